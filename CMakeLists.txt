@@ -1,0 +1,32 @@
+cmake_minimum_required(VERSION 3.20)
+project(Relay VERSION 0.1.0 LANGUAGES CXX
+        DESCRIPTION "Billions of tiny updates between thousands of processes")
+
+string(COMPARE EQUAL "${CMAKE_SOURCE_DIR}" "${PROJECT_SOURCE_DIR}" relay_is_top_level)
+option(RELAY_BUILD_PROGRAMS "Build the launcher, the benchmark and the other programs"
+       ${relay_is_top_level})
+option(RELAY_BUILD_TESTS "Build the tests" OFF)
+option(RELAY_WARNINGS_AS_ERRORS "Stop the build at a compiler warning" OFF)
+set(RELAY_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
+
+if(relay_is_top_level AND NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
+endif()
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+include(cmake/CompilerFlags.cmake)
+
+add_subdirectory(src)
+
+if(RELAY_BUILD_PROGRAMS)
+  include(cmake/Programs.cmake)
+endif()
+
+if(RELAY_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

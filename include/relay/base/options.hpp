@@ -1,0 +1,64 @@
+// Everything that can be set. An option left empty is read from the environment variable named
+// beside it, and otherwise takes its default.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace relay {
+
+/// Both ends are included.
+struct PortRange {
+  std::uint16_t first = 0;
+  std::uint16_t last = 0;
+};
+
+struct JobOptions {
+  /// RELAY_TIMEOUT_S. A host whose kernel has not answered for this long is lost. Default: 30 s.
+  std::optional<std::chrono::milliseconds> timeout;
+  /// RELAY_PAUSE_LIMIT_S. A process that keeps others waiting this long is lost. Default: never.
+  std::optional<std::chrono::milliseconds> pause_limit;
+  /// RELAY_LISTEN_ADDRESS. Default: the address by which this host reached the rendezvous.
+  std::optional<std::string> listen_address;
+  /// RELAY_PORT_RANGE, as FIRST-LAST. Each process listens on one port. Default: any port.
+  std::optional<PortRange> port_range;
+};
+
+/// Sizes that Relay otherwise derives from the memory bound. Zero leaves one to Relay.
+struct BufferSizes {
+  /// One direction of a shared-memory link.
+  std::size_t ring_bytes = 0;
+  /// How much of a ring is filled before it is handed over.
+  std::size_t block_bytes = 0;
+  /// The payload of a full frame on a TCP link.
+  std::size_t frame_bytes = 0;
+  /// The kernel's buffer for one direction of a TCP link, as `ss -m` shows it.
+  std::size_t socket_bytes = 0;
+};
+
+/// All but max_nap must be the same in every process.
+struct ConveyorOptions {
+  /// RELAY_MEMORY_BYTES. The most that this conveyor may use in one process: private memory, its
+  /// share of shared memory, and kernel socket buffers. Default: 8 MiB.
+  std::optional<std::size_t> memory_bytes;
+  /// RELAY_HOPS. 1, 2 or 3. Default: chosen to suit the job's shape and the memory bound.
+  std::optional<int> hops;
+  /// RELAY_MAX_NAP_S. The longest that one call of advance() sleeps when its caller is stuck.
+  /// Zero turns naps off. Default: 16 ms.
+  std::optional<std::chrono::microseconds> max_nap;
+  /// RELAY_RING_BYTES, RELAY_BLOCK_BYTES, RELAY_FRAME_BYTES and RELAY_SOCKET_BYTES.
+  BufferSizes buffers;
+};
+
+struct RegroupOptions {
+  /// RELAY_REPLACEMENT_WAIT_S. How long to wait for replacements of the processes that exited.
+  /// Default: not at all, or 10 s under `relay run --restart`.
+  std::optional<std::chrono::milliseconds> replacement_wait;
+  /// Lets a side of any size carry on. Two sides may then both believe that they are the job.
+  bool allow_minority = false;
+};
+
+}  // namespace relay

@@ -1,0 +1,94 @@
+// A conveyor carries items of one type from any process to any process, in bulk.
+//
+//   relay::Conveyor<Update> conveyor{job};
+//   conveyor.begin();
+//   std::size_t next = 0;
+//   while (conveyor.advance(next == updates.size()) == relay::Status::working) {
+//     while (next < updates.size() && conveyor.push(owner(updates[next]), updates[next])) ++next;
+//     while (auto arrival = conveyor.pull()) apply(arrival->item, arrival->from);
+//   }
+//   if (auto failure = conveyor.failure()) report(failure->lost);
+//
+// docs/reference.md has the operations, the states and the contract.
+#pragma once
+
+#include <cstddef>
+#include <cstring>
+#include <optional>
+#include <span>
+#include <type_traits>
+
+#include "relay/conveyor_base.hpp"
+
+namespace relay {
+
+/// An item is copied as bytes into another process, where a pointer would mean nothing.
+template <typename T>
+concept Item =
+    std::is_trivially_copyable_v<T> && std::is_default_constructible_v<T> && !std::is_pointer_v<T>;
+
+template <typename T>
+struct Arrival {
+  T item;
+  Rank from;
+};
+
+template <Item T>
+class Conveyor : public ConveyorBase {
+ public:
+  /// Every process of the job makes its conveyors in the same order. This waits until the
+  /// neighbours have made theirs, or until the job fails; the first epoch then reports that.
+  /// Throws MisuseError if the memory bound is too small for the job's shape.
+  explicit Conveyor(const Job& job, const ConveyorOptions& options = {})
+      : ConveyorBase(job, sizeof(T), options) {}
+
+  /// Starts an epoch, once the last has ended. It waits for nobody.
+  void begin(Ending ending = Ending::when_closed) { begin_epoch(sizeof(T), ending); }
+
+  /// False means busy: the item was not taken. Pull and advance, then try again.
+  [[nodiscard]] bool push(Rank target, const T& item) {
+    return push_item(target, &item, sizeof(T));
+  }
+
+  /// Pushes items to one target until one is refused, and returns how many were accepted.
+  [[nodiscard]] std::size_t push(Rank target, std::span<const T> items) {
+    std::size_t accepted = 0;
+    while (accepted < items.size() && push(target, items[accepted])) ++accepted;
+    return accepted;
+  }
+
+  /// The same, with items[i] going to targets[i].
+  [[nodiscard]] std::size_t push(std::span<const Rank> targets, std::span<const T> items) {
+    if (targets.size() != items.size()) throw MisuseError("push: give one target for each item");
+    std::size_t accepted = 0;
+    while (accepted < items.size() && push(targets[accepted], items[accepted])) ++accepted;
+    return accepted;
+  }
+
+  /// The next item that has arrived, or nothing for now.
+  [[nodiscard]] std::optional<Arrival<T>> pull() {
+    const std::byte* const record = pull_record();
+    if (record == nullptr) return std::nullopt;
+    Arrival<T> arrival;
+    std::memcpy(&arrival.item, record, sizeof(T));
+    arrival.from = sender_of(record, sizeof(T));
+    return arrival;
+  }
+
+  /// Fills the front of `items`, and of `senders` unless that is empty, and returns how many.
+  [[nodiscard]] std::size_t pull(std::span<T> items, std::span<Rank> senders = {}) {
+    if (!senders.empty() && senders.size() < items.size()) {
+      throw MisuseError("pull: give room for as many senders as items, or for none");
+    }
+    std::size_t count = 0;
+    for (; count < items.size(); ++count) {
+      const std::byte* const record = pull_record();
+      if (record == nullptr) break;
+      std::memcpy(&items[count], record, sizeof(T));
+      if (!senders.empty()) senders[count] = sender_of(record, sizeof(T));
+    }
+    return count;
+  }
+};
+
+}  // namespace relay

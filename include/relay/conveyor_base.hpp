@@ -1,0 +1,86 @@
+// What the typed conveyor and the byte conveyor have in common: everything but the item's type.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+
+#include "relay/base/options.hpp"
+#include "relay/base/outcome.hpp"
+#include "relay/base/statistics.hpp"
+#include "relay/base/window.hpp"
+#include "relay/job.hpp"
+
+namespace relay {
+
+class Station;
+
+class ConveyorBase {
+ public:
+  ConveyorBase(ConveyorBase&&) noexcept;
+  ConveyorBase& operator=(ConveyorBase&&) noexcept;
+
+  /// Moves items along and returns `working` until the epoch has ended; after that, the outcome.
+  /// Pass true once this process has nothing more to push, and keep pulling until the end.
+  /// It waits for nobody, but may nap for up to ConveyorOptions::max_nap if its caller is stuck.
+  [[nodiscard]] Status advance(bool no_more_pushes);
+
+  /// Puts back the item pulled last, so that the next pull returns it again. Only directly after a
+  /// pull that returned an item, with no advance() in between.
+  void unpull();
+
+  /// Set once advance() has returned `failed`.
+  std::optional<Failure> failure() const;
+
+  Statistics statistics() const;
+
+  const Job& job() const { return job_; }
+
+ protected:
+  ConveyorBase(const Job& job, std::size_t max_item_bytes, const ConveyorOptions& options);
+  /// Destroying a conveyor in the middle of an epoch fails the job.
+  ~ConveyorBase();
+
+  void begin_epoch(std::size_t item_bytes, Ending ending);
+
+  bool push_item(Rank target, const void* item, std::size_t item_bytes) {
+    if (static_cast<unsigned>(target) >= push_.targets) [[unlikely]] {
+      if (!admit_push(target)) return false;
+    }
+    const detail::Turn turn = push_.turns[target];
+    detail::WriteWindow& window = push_.windows[turn.link];
+    if (window.next == window.end) [[unlikely]] {
+      if (!renew_window(turn.link)) return false;
+    }
+    detail::write_record(window, item, item_bytes, turn.tag, push_.record_bytes);
+    return true;
+  }
+
+  /// The next record that has arrived, or null.
+  const std::byte* pull_record() {
+    if (pull_.next == pull_.end) [[unlikely]] {
+      if (!next_arrivals()) return nullptr;
+    }
+    const std::byte* const record = pull_.next;
+    pull_.next = record + pull_.record_bytes;
+    return record;
+  }
+
+  /// Valid for the record pulled last.
+  Rank sender_of(const std::byte* record, std::size_t item_bytes) const {
+    return pull_.senders[detail::read_tag(record, item_bytes, pull_.tag_mask)];
+  }
+
+ private:
+  // The slow halves of push and pull, which run once a buffer.
+  bool admit_push(Rank target);
+  bool renew_window(std::size_t link);
+  bool next_arrivals();
+
+  detail::PushState push_;
+  detail::PullState pull_;
+  Job job_;
+  std::unique_ptr<Station> station_;
+};
+
+}  // namespace relay

@@ -1,0 +1,70 @@
+// A job: the processes that were started together, and this process's place among them.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "relay/base/error.hpp"
+#include "relay/base/options.hpp"
+#include "relay/base/outcome.hpp"
+#include "relay/base/rank.hpp"
+
+namespace relay {
+
+class Generation;
+class Process;
+
+/// One thread at a time may use a job and its conveyors. Copies of a Job refer to the same job.
+class Job {
+ public:
+  /// Waits until every process of the job has called join(). Without a launcher, this process is a
+  /// job of one. A spare or a replacement waits here until a regroup admits it.
+  /// Throws StartupError if the job does not form.
+  static Job join(const JobOptions& options = {});
+
+  Rank rank() const;
+  int size() const;
+
+  /// Processes on one node talk through shared memory. Nodes are numbered from 0.
+  int node_count() const;
+  int node_of(Rank rank) const;
+  const std::string& host_of(Rank rank) const;
+
+  /// 0 for the job as launched, and one more after each regroup.
+  int generation() const;
+  /// The RELAY_RANK that a process was launched with, which no regroup changes. A replacement has
+  /// that of the process it replaces. Ranks are in the order of launch ranks.
+  Rank launch_rank(Rank rank) const;
+  /// The rank that a process had in the generation before, or nothing for a newcomer, and for
+  /// everyone in generation 0.
+  std::optional<Rank> previous_rank(Rank rank) const;
+  /// The inverse: what became of a rank of the generation before. Nothing if it was lost.
+  std::optional<Rank> rank_of_previous(Rank previous) const;
+
+  /// Set once the survivors have settled that this job has failed. All its later epochs fail too.
+  std::optional<Failure> failure() const;
+
+  /// Fails the job in every process, with Reason::aborted and this message. Returns at once.
+  void abort(const std::string& message);
+
+  /// Returns a new job of the survivors, and of any replacements and spares that are waiting.
+  /// Every survivor must call it or leave, and it waits for those that are paused. Conveyors stay
+  /// with the old job, so make new ones. Throws RegroupRefused on a minority side.
+  [[nodiscard]] Job regroup(const RegroupOptions& options = {});
+
+  /// Hands on the outcomes that this process knows, and leaves in good order. The same happens
+  /// when the last Job and conveyor of this process are destroyed. Exiting without either, by
+  /// std::exit() for one, counts as a crash.
+  void leave();
+
+ private:
+  friend class ConveyorBase;
+
+  Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
+
+  std::shared_ptr<Process> process_;
+  std::shared_ptr<Generation> generation_;
+};
+
+}  // namespace relay

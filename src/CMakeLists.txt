@@ -1,0 +1,20 @@
+find_package(Threads REQUIRED)
+find_path(SODIUM_INCLUDE_DIR sodium.h REQUIRED)
+find_library(SODIUM_LIBRARY sodium REQUIRED)
+find_path(XXHASH_INCLUDE_DIR xxhash.h REQUIRED)
+
+file(GLOB_RECURSE relay_sources CONFIGURE_DEPENDS *.cpp)
+add_library(relay ${relay_sources})
+add_library(Relay::relay ALIAS relay)
+set_target_properties(relay PROPERTIES POSITION_INDEPENDENT_CODE ON)
+target_compile_features(relay PUBLIC cxx_std_20)
+target_compile_options(relay PRIVATE -fno-semantic-interposition)
+target_include_directories(relay
+  PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+  PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${SODIUM_INCLUDE_DIR} ${XXHASH_INCLUDE_DIR})
+target_link_libraries(relay PRIVATE Threads::Threads ${SODIUM_LIBRARY})
+
+# For the launcher and the tests, which reach below the public headers.
+add_library(relay_internals INTERFACE)
+target_include_directories(relay_internals INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(relay_internals INTERFACE relay)

@@ -1,0 +1,34 @@
+// Chooses a conveyor's grid and buffer sizes from the job's shape and the memory bound. It is a
+// pure function, so every process arrives at the same plan without a word between them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "relay/base/options.hpp"
+#include "route/routes.hpp"
+#include "route/shape.hpp"
+
+namespace relay {
+
+/// Fills what the code left empty from the environment.
+ConveyorOptions with_environment(ConveyorOptions options);
+
+class Plan {
+ public:
+  /// Throws MisuseError if nothing fits the bound, saying how much would do.
+  Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options);
+
+  int hops() const;
+  /// None is zero. A block and a frame hold at least one record of the largest item.
+  const BufferSizes& buffers() const;
+  /// Differs between two plans that could not work together.
+  std::uint64_t fingerprint() const;
+
+  Routes routes_of(Rank rank) const;
+  int neighbours_of(Rank rank) const;
+  /// The bound of P9 for one process.
+  std::size_t memory_bytes_of(Rank rank) const;
+};
+
+}  // namespace relay

@@ -1,0 +1,54 @@
+// The memory that one link costs each of its two ends. The plan adds these up to the bound of P9,
+// and the links allocate by the same functions.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "relay/base/options.hpp"
+
+namespace relay {
+
+inline constexpr std::size_t page_bytes = 4096;
+
+/// The links of the endgame's tree carry a few small messages an epoch.
+inline constexpr BufferSizes tree_link_buffers{
+    .ring_bytes = 1024, .block_bytes = 256, .frame_bytes = 256, .socket_bytes = 8192};
+
+constexpr std::size_t round_up(std::size_t bytes, std::size_t unit) {
+  return (bytes + unit - 1) / unit * unit;
+}
+
+/// A ring's counters, and the slack behind its last window.
+inline constexpr std::size_t ring_overhead_bytes = 512;
+
+/// One direction of a shared-memory link. A link maps two, shared between its two ends; a link
+/// from a process to itself maps one.
+constexpr std::size_t ring_mapping_bytes(const BufferSizes& sizes) {
+  return round_up(sizes.ring_bytes + ring_overhead_bytes, page_bytes);
+}
+
+constexpr std::size_t ring_link_footprint(const BufferSizes& sizes) {
+  constexpr std::size_t object_bytes = 1024;
+  constexpr std::size_t peer_doorbell_bytes = page_bytes / 2;
+  return ring_mapping_bytes(sizes) + peer_doorbell_bytes + object_bytes;
+}
+
+/// One direction of a TCP link in user space: a frame, its header, the next header, and slack.
+constexpr std::size_t frame_buffer_bytes(const BufferSizes& sizes) {
+  return sizes.frame_bytes + 128;
+}
+
+/// One direction of a TCP link in the kernel. Linux checks a socket's limit before it takes on a
+/// segment, not after, so a queue can pass it by one: up to 64 KiB, and up to half the window.
+constexpr std::size_t socket_queue_bytes(const BufferSizes& sizes) {
+  constexpr std::size_t max_segment_bytes = 65536;
+  return sizes.socket_bytes + std::min(max_segment_bytes, sizes.socket_bytes / 2) + page_bytes;
+}
+
+constexpr std::size_t tcp_link_footprint(const BufferSizes& sizes) {
+  constexpr std::size_t object_bytes = 1024;
+  return 2 * frame_buffer_bytes(sizes) + 2 * socket_queue_bytes(sizes) + object_bytes;
+}
+
+}  // namespace relay

@@ -1,0 +1,23 @@
+// Building the text of errors and logs.
+#pragma once
+
+#include <span>
+#include <sstream>
+#include <string>
+
+namespace relay {
+
+template <typename... Parts>
+std::string concat(const Parts&... parts) {
+  std::ostringstream text;
+  (text << ... << parts);
+  return text.str();
+}
+
+/// "3, 8-11, 20" for ascending numbers. A long list ends in "and N more".
+std::string list_numbers(std::span<const int> numbers);
+
+/// "rank 3", or "ranks 3, 8-11".
+std::string list_named(const std::string& noun, std::span<const int> numbers);
+
+}  // namespace relay

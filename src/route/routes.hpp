@@ -1,0 +1,38 @@
+// One process's view of the grid: tables that tell its porters where each item goes next.
+//
+// A tag numbers the (sender, target) pairs that share one direction of a link, so it is as short
+// as it can be, and a porter needs to know nothing of the grid: it looks the tag up and goes on.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "relay/base/rank.hpp"
+#include "relay/base/window.hpp"
+
+namespace relay {
+
+struct HopRoutes {
+  /// Whom this process sends to or receives from on this hop, in ascending order; itself too, if
+  /// items stay here. A link is known by its position in this list. If A lists B, B lists A.
+  std::vector<Rank> peers;
+  /// 0, 1 or 2, and the same in every process.
+  std::size_t tag_bytes = 0;
+
+  // Both tables go by link, then by the tag that an item arrived under. Each row's length is a
+  // power of two, at most 256^tag_bytes, so that a masked tag is always inside it. Entries that no
+  // route uses repeat a valid one.
+
+  /// On every hop but the last: the item's turn onto the next hop.
+  std::vector<std::vector<detail::Turn>> turns;
+  /// On the last hop: who pushed the item.
+  std::vector<std::vector<Rank>> senders;
+};
+
+struct Routes {
+  /// By target: the turn onto the first hop.
+  std::vector<detail::Turn> first_turns;
+  std::vector<HopRoutes> hops;
+};
+
+}  // namespace relay
