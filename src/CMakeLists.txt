@@ -13,6 +13,11 @@ target_include_directories(relay
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${SODIUM_INCLUDE_DIR} ${XXHASH_INCLUDE_DIR})
 target_link_libraries(relay PRIVATE Threads::Threads ${SODIUM_LIBRARY})
+if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
+  set_source_files_properties(link/checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
+  # Lets the inline push prefetch for writing. Processors without the instruction ignore it.
+  target_compile_options(relay PUBLIC -mprfchw)
+endif()
 
 # For the launcher and the tests, which reach below the public headers.
 add_library(relay_internals INTERFACE)

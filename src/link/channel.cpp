@@ -1,0 +1,173 @@
+#include "link/channel.hpp"
+
+#include <utility>
+
+namespace relay {
+namespace {
+
+/// Room for the roster of a million processes.
+constexpr std::size_t max_message_bytes = 128 << 20;
+
+using Result = os::Transfer::Result;
+
+}  // namespace
+
+Channel::Channel(os::Socket socket, Handshake::Role role, const Secret& secret)
+    : socket_(std::move(socket)), handshake_(role, secret) {}
+
+std::unique_ptr<Channel> Channel::dial(os::Poller& poller, const os::Address& address,
+                                       const Secret& secret, std::size_t socket_bytes) {
+  std::unique_ptr<Channel> channel{
+      new Channel{os::Socket::open(address), Handshake::Role::dialler, secret}};
+  if (socket_bytes > 0) channel->socket_.limit_buffers(socket_bytes);
+  channel->address_ = address;
+  channel->continue_connecting();
+  // Only now, because a socket that is not yet connecting polls as hung up.
+  channel->readiness_.emplace(poller, channel->socket_.descriptor(),
+                              os::Readiness::Interest::reading_and_writing);
+  return channel;
+}
+
+std::unique_ptr<Channel> Channel::accept(os::Poller& poller, os::Socket socket,
+                                         const Secret& secret) {
+  std::unique_ptr<Channel> channel{
+      new Channel{std::move(socket), Handshake::Role::acceptor, secret}};
+  channel->readiness_.emplace(poller, channel->socket_.descriptor(),
+                              os::Readiness::Interest::reading_and_writing);
+  channel->readiness_->writable = true;
+  channel->state_ = State::greeting;
+  channel->queue_handshake_output();
+  channel->flush();
+  return channel;
+}
+
+void Channel::send(std::span<const std::byte> message, std::vector<int> descriptors) {
+  if (is_closed() || is_send_broken_) return;
+  wire::Bytes frame(frame_header_bytes);
+  frame.insert(frame.end(), message.begin(), message.end());
+  unsealed_.push_back({std::move(frame), std::move(descriptors)});
+  flush();
+}
+
+std::optional<wire::Bytes> Channel::receive() {
+  if (state_ == State::connecting && readiness_->writable) {
+    readiness_->writable = false;
+    continue_connecting();
+    readiness_->writable = state_ == State::greeting;
+  }
+  if (state_ == State::greeting) continue_greeting();
+  flush();
+  return state_ == State::open ? read_message() : std::nullopt;
+}
+
+bool Channel::flush() {
+  if (state_ == State::open) {
+    for (Outgoing& message : std::exchange(unsealed_, {})) {
+      sequences_.sending.seal(message.bytes);
+      outgoing_.push_back(std::move(message));
+    }
+  }
+  needs_retry_ = false;
+  while (!outgoing_.empty() && readiness_->writable && !needs_retry_) {
+    Outgoing& first = outgoing_.front();
+    const os::Transfer transfer =
+        socket_.send(std::span{first.bytes}.subspan(sent_bytes_), first.descriptors);
+    if (transfer.result == Result::moved) {
+      first.descriptors.clear();
+      sent_bytes_ += transfer.bytes;
+      if (sent_bytes_ < first.bytes.size()) continue;
+      outgoing_.pop_front();
+      sent_bytes_ = 0;
+    } else if (transfer.result == Result::would_block) {
+      readiness_->writable = false;
+    } else if (transfer.result == Result::try_later) {
+      needs_retry_ = true;
+    } else {
+      // The peer's last words may still be waiting, so it is reading that closes the channel.
+      is_send_broken_ = true;
+      outgoing_.clear();
+      recheck();
+    }
+  }
+  return is_flushed();
+}
+
+Channel::Remains Channel::dismantle() && {
+  readiness_.reset();
+  return {std::move(socket_), sequences_};
+}
+
+void Channel::continue_connecting() {
+  switch (socket_.connect(address_)) {
+    case os::Connecting::connected:
+      state_ = State::greeting;
+      break;
+    case os::Connecting::in_progress:
+      break;
+    case os::Connecting::refused:
+      state_ = State::refused;
+      break;
+    case os::Connecting::unreachable:
+      state_ = State::unreachable;
+      break;
+  }
+}
+
+void Channel::continue_greeting() {
+  while (state_ == State::greeting && fill(handshake_.expected_bytes())) {
+    handshake_.receive(std::exchange(incoming_, {}));
+    queue_handshake_output();
+    if (handshake_.state() == Handshake::State::failed) state_ = State::denied;
+    if (handshake_.state() == Handshake::State::succeeded) {
+      sequences_ = handshake_.frame_sequences();
+      state_ = State::open;
+    }
+  }
+}
+
+void Channel::queue_handshake_output() {
+  wire::Bytes output = handshake_.take_output();
+  if (!output.empty()) outgoing_.push_back({std::move(output), {}});
+}
+
+std::optional<wire::Bytes> Channel::read_message() {
+  if (!header_) {
+    if (!fill(frame_header_bytes)) return std::nullopt;
+    header_ = sequences_.receiving.check_header(incoming_);
+    if (!header_ || header_->payload_bytes > max_message_bytes) {
+      state_ = State::broken;
+      return std::nullopt;
+    }
+  }
+  if (!fill(header_->payload_bytes)) return std::nullopt;
+  if (!sequences_.receiving.check_payload(*std::exchange(header_, std::nullopt), incoming_)) {
+    state_ = State::broken;
+    return std::nullopt;
+  }
+  return std::exchange(incoming_, {});
+}
+
+bool Channel::fill(std::size_t bytes) {
+  incoming_.resize(bytes);
+  while (received_bytes_ < bytes) {
+    if (!readiness_->readable) return false;
+    const auto room = std::span{incoming_}.subspan(received_bytes_);
+    // A stranger's descriptors are left for the kernel to discard.
+    const os::Transfer transfer =
+        state_ == State::open ? socket_.receive(room, descriptors_) : socket_.receive(room);
+    if (transfer.result == Result::moved) {
+      received_bytes_ += transfer.bytes;
+    } else if (transfer.result == Result::would_block) {
+      readiness_->readable = false;
+    } else {
+      // A failed send has used up the kernel's one report of a reset, which then reads as an end.
+      const bool is_orderly = transfer.result == Result::finished && !is_send_broken_;
+      state_ = is_orderly ? State::finished : State::broken;
+      return false;
+    }
+  }
+  received_bytes_ = 0;
+  return true;
+}
+
+}  // namespace relay

@@ -1,0 +1,116 @@
+// An authenticated connection that carries whole, checksummed messages, without ever blocking.
+// Every connection in a job starts as one; a data link then takes the socket over.
+//
+// Its owner waits on the poller, then calls receive() until that returns nothing.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "link/frame.hpp"
+#include "link/handshake.hpp"
+#include "link/wire.hpp"
+#include "os/poller.hpp"
+#include "os/socket.hpp"
+
+namespace relay {
+
+class Channel {
+ public:
+  enum class State {
+    connecting,
+    greeting,  ///< The peer's kernel has answered. A paused peer leaves it here indefinitely.
+    open,
+    // The rest are closed.
+    unreachable,  ///< Connecting failed with no answer from the host.
+    refused,      ///< The host says that nobody listens there.
+    denied,       ///< The peer does not hold the same secret, or is not Relay.
+    finished,     ///< The peer closed its end, or exited.
+    broken,       ///< Reset, or damaged.
+  };
+
+  /// The socket and its place in the stream of frames, for a data link to carry on from.
+  struct Remains {
+    os::Socket socket;
+    FrameSequences sequences;
+  };
+
+  /// With socket_bytes, the kernel's buffers are limited from the first packet on.
+  static std::unique_ptr<Channel> dial(os::Poller& poller, const os::Address& address,
+                                       const Secret& secret, std::size_t socket_bytes = 0);
+  static std::unique_ptr<Channel> accept(os::Poller& poller, os::Socket socket,
+                                         const Secret& secret);
+
+  State state() const { return state_; }
+  bool is_closed() const { return state_ > State::open; }
+
+  /// Queues a message, which leaves once the channel is open. The descriptors must stay open until
+  /// is_flushed(). On a closed channel it does nothing.
+  void send(std::span<const std::byte> message, std::vector<int> descriptors = {});
+  /// Makes what progress it can in both directions, and returns the next message if there is one.
+  /// Messages that arrived before the peer closed are all returned before the channel closes.
+  std::optional<wire::Bytes> receive();
+  /// Those that came with the messages received so far.
+  std::vector<os::Descriptor> take_descriptors() { return std::move(descriptors_); }
+
+  /// The same for a type of link/wire.hpp. A message that is not a T breaks the channel.
+  template <typename T>
+  std::optional<T> receive_as() {
+    const auto bytes = receive();
+    if (!bytes) return std::nullopt;
+    auto message = wire::decode<T>(*bytes);
+    if (!message) state_ = State::broken;
+    return message;
+  }
+
+  /// Sends what is queued without reading. Returns is_flushed().
+  bool flush();
+  /// Whether the kernel has taken everything sent.
+  bool is_flushed() const { return unsealed_.empty() && outgoing_.empty(); }
+  /// The poller will not report when this channel can go on, so call receive() again soon.
+  bool needs_retry() const { return needs_retry_; }
+  /// Makes the next receive() ask the kernel, whatever the poller has said.
+  void recheck() { readiness_->readable = true; }
+
+  os::Socket& socket() { return socket_; }
+  const os::Socket& socket() const { return socket_; }
+  /// The channel must be flushed. It has never read past the last message that it returned.
+  Remains dismantle() &&;
+
+ private:
+  struct Outgoing {
+    wire::Bytes bytes;
+    std::vector<int> descriptors;
+  };
+
+  Channel(os::Socket socket, Handshake::Role role, const Secret& secret);
+
+  void continue_connecting();
+  void continue_greeting();
+  void queue_handshake_output();
+  std::optional<wire::Bytes> read_message();
+  /// Reads until incoming_ holds `bytes`, and returns whether it does.
+  bool fill(std::size_t bytes);
+
+  os::Socket socket_;
+  std::optional<os::Readiness> readiness_;
+  os::Address address_;
+  State state_ = State::connecting;
+  Handshake handshake_;
+  FrameSequences sequences_;
+
+  std::vector<Outgoing> unsealed_;
+  std::deque<Outgoing> outgoing_;
+  std::size_t sent_bytes_ = 0;
+  bool needs_retry_ = false;
+  bool is_send_broken_ = false;
+
+  wire::Bytes incoming_;
+  std::size_t received_bytes_ = 0;
+  std::optional<FrameHeader> header_;
+  std::vector<os::Descriptor> descriptors_;
+};
+
+}  // namespace relay

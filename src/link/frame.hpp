@@ -1,0 +1,55 @@
+// Frames: how bytes are checked on every connection, data and control alike.
+//
+// The checksums are seeded with a key that belongs to one direction of one connection, and with the
+// frame's number. So a frame that is repeated, missing, out of place, or from another connection,
+// generation or job fails just as a damaged one does.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+namespace relay {
+
+struct FrameHeader {
+  std::uint64_t payload_checksum = 0;
+  std::uint32_t payload_bytes = 0;
+  /// The low bits of the epoch and the size of its items. Zero on control connections.
+  std::uint32_t epoch = 0;
+  std::uint32_t item_bytes = 0;
+  /// The header is checked by itself, or a damaged length would leave its reader waiting for ever.
+  std::uint32_t header_checksum = 0;
+};
+
+inline constexpr std::size_t frame_header_bytes = sizeof(FrameHeader);
+static_assert(frame_header_bytes == 24);
+
+/// One direction of a connection. The writer seals frames with one copy, and the reader checks them
+/// with another.
+class FrameSequence {
+ public:
+  FrameSequence() = default;
+  explicit FrameSequence(std::uint64_t key) : seed_(key) {}
+
+  /// Fills in the header at the front of `frame`; the rest of it is the payload.
+  void seal(std::span<std::byte> frame, std::uint32_t epoch = 0, std::uint32_t item_bytes = 0);
+
+  /// The next frame's header, from the front of `bytes`, or nothing if it is damaged.
+  std::optional<FrameHeader> check_header(std::span<const std::byte> bytes) const;
+  /// If the payload is intact, moves on to the next frame.
+  bool check_payload(const FrameHeader& header, std::span<const std::byte> payload);
+
+ private:
+  std::uint32_t checksum_of(const FrameHeader& header) const;
+
+  std::uint64_t seed_ = 0;
+};
+
+/// Both directions, as one end sees them.
+struct FrameSequences {
+  FrameSequence sending;
+  FrameSequence receiving;
+};
+
+}  // namespace relay

@@ -1,0 +1,71 @@
+#include "link/reception.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "os/log.hpp"
+
+namespace relay {
+namespace {
+
+constexpr Duration patience = 30s;
+/// When the room is full, the oldest caller makes way once it has had this long.
+constexpr Duration patience_in_a_crowd = 250ms;
+
+/// A quarter of the descriptors, so that strangers never crowd out the job's own connections.
+std::size_t room_for_strangers() {
+  return static_cast<std::size_t>(std::clamp(::sysconf(_SC_OPEN_MAX) / 4, 4L, 2048L));
+}
+
+}  // namespace
+
+Reception::Reception(os::Poller& poller, os::Socket listener, const Secret& secret)
+    : poller_(poller),
+      listener_(std::move(listener)),
+      readiness_(poller, listener_.descriptor(), os::Readiness::Interest::reading),
+      secret_(secret),
+      max_strangers_(room_for_strangers()) {}
+
+std::vector<Caller> Reception::step(Time now) {
+  std::vector<Caller> callers;
+  std::erase_if(strangers_, [&](Stranger& stranger) {
+    if (auto introduction = stranger.channel->receive()) {
+      callers.push_back({std::move(stranger.channel), std::move(*introduction)});
+      return true;
+    }
+    if (stranger.channel->state() == Channel::State::denied) {
+      os::log(os::LogLevel::info, "turned away a caller without the job's secret");
+    }
+    return stranger.channel->is_closed() || now >= stranger.arrival + patience;
+  });
+  if (now >= next_admission_) admit(now);
+  return callers;
+}
+
+Time Reception::deadline() const {
+  const Time expiry = strangers_.empty() ? never : strangers_.front().arrival + patience;
+  return readiness_.readable ? std::min(expiry, next_admission_) : expiry;
+}
+
+void Reception::admit(Time now) {
+  while (readiness_.readable) {
+    if (strangers_.size() >= max_strangers_) {
+      next_admission_ = strangers_.front().arrival + patience_in_a_crowd;
+      if (now < next_admission_) return;
+      strangers_.pop_front();
+    }
+    std::optional<os::Socket> socket;
+    try {
+      socket = listener_.accept();
+    } catch (const os::Exhausted&) {
+      if (strangers_.empty()) throw;
+      max_strangers_ = strangers_.size();
+      continue;
+    }
+    readiness_.readable = socket.has_value();
+    if (socket) strangers_.push_back({Channel::accept(poller_, std::move(*socket), secret_), now});
+  }
+}
+
+}  // namespace relay

@@ -1,0 +1,49 @@
+// A listening socket and the callers that have not yet said who they are. Strangers can cost it a
+// bounded number of descriptors for a bounded time, and nothing else.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "link/channel.hpp"
+
+namespace relay {
+
+/// An authenticated connection, and the first thing said on it.
+struct Caller {
+  std::unique_ptr<Channel> channel;
+  wire::Bytes introduction;
+};
+
+class Reception {
+ public:
+  Reception(os::Poller& poller, os::Socket listener, const Secret& secret);
+
+  /// Call after every wait on the poller. A genuine caller may be dropped before it is introduced,
+  /// if it is slow or among many strangers, and should call again.
+  std::vector<Caller> step(Time now);
+  /// When step() is due even if the poller stays quiet.
+  Time deadline() const;
+
+  os::Address address() const { return listener_.own_address(); }
+
+ private:
+  struct Stranger {
+    std::unique_ptr<Channel> channel;
+    Time arrival;
+  };
+
+  void admit(Time now);
+
+  os::Poller& poller_;
+  os::Socket listener_;
+  os::Readiness readiness_;
+  Secret secret_;
+  std::size_t max_strangers_;
+  /// Oldest first.
+  std::list<Stranger> strangers_;
+  Time next_admission_{};
+};
+
+}  // namespace relay

@@ -1,0 +1,111 @@
+#include "os/address.hpp"
+
+#include <arpa/inet.h>
+#include <netdb.h>
+#include <netinet/in.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <cstring>
+#include <memory>
+
+#include "os/text.hpp"
+#include "relay/base/error.hpp"
+
+namespace relay::os {
+namespace {
+
+template <typename Kind>
+Kind view_as(const Address& address) {
+  Kind kind;
+  std::memcpy(&kind, address.data(), sizeof kind);
+  return kind;
+}
+
+template <typename Kind>
+Address address_of(const Kind& kind, socklen_t length = sizeof(Kind)) {
+  return {reinterpret_cast<const sockaddr*>(&kind), length};
+}
+
+}  // namespace
+
+Address::Address(const sockaddr* address, socklen_t length)
+    : length_(std::min<socklen_t>(length, sizeof storage_)) {
+  std::memcpy(&storage_, address, length_);
+}
+
+std::optional<Address> Address::parse(const std::string& ip, std::uint16_t port) {
+  sockaddr_in v4{.sin_family = AF_INET, .sin_port = htons(port)};
+  if (::inet_pton(AF_INET, ip.c_str(), &v4.sin_addr) == 1) return address_of(v4);
+  sockaddr_in6 v6{.sin6_family = AF_INET6, .sin6_port = htons(port)};
+  if (::inet_pton(AF_INET6, ip.c_str(), &v6.sin6_addr) == 1) return address_of(v6);
+  return std::nullopt;
+}
+
+Address Address::resolve(const std::string& host, std::uint16_t port) {
+  if (auto numeric = parse(host, port)) return *numeric;
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int code = ::getaddrinfo(host.c_str(), nullptr, &hints, &found); code != 0) {
+    throw Error(concat("could not find the address of \"", host, "\": ", ::gai_strerror(code)));
+  }
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner{found, ::freeaddrinfo};
+  const addrinfo* chosen = found;
+  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
+  if (chosen == nullptr) chosen = found;
+  return Address{chosen->ai_addr, chosen->ai_addrlen}.with_port(port);
+}
+
+Address Address::local(const std::string& name) {
+  sockaddr_un local{.sun_family = AF_UNIX};
+  const std::size_t length = name.copy(local.sun_path + 1, sizeof local.sun_path - 1);
+  return address_of(local, static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + length));
+}
+
+bool Address::is_loopback() const {
+  const std::string text = ip();
+  return text.starts_with("127.") || text == "::1";
+}
+
+bool Address::is_wildcard() const {
+  const std::string text = ip();
+  return text == "0.0.0.0" || text == "::";
+}
+
+std::string Address::ip() const {
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  if (family() == AF_INET) {
+    const auto v4 = view_as<sockaddr_in>(*this);
+    ::inet_ntop(AF_INET, &v4.sin_addr, text.data(), text.size());
+  } else if (family() == AF_INET6) {
+    const auto v6 = view_as<sockaddr_in6>(*this);
+    ::inet_ntop(AF_INET6, &v6.sin6_addr, text.data(), text.size());
+  }
+  return text.data();
+}
+
+std::uint16_t Address::port() const {
+  if (family() == AF_INET) return ntohs(view_as<sockaddr_in>(*this).sin_port);
+  if (family() == AF_INET6) return ntohs(view_as<sockaddr_in6>(*this).sin6_port);
+  return 0;
+}
+
+Address Address::with_port(std::uint16_t port) const {
+  return parse(ip(), port).value_or(*this);
+}
+
+std::string Address::to_string() const {
+  if (is_local()) return "a socket on this host";
+  return family() == AF_INET6 ? concat('[', ip(), "]:", port()) : concat(ip(), ':', port());
+}
+
+std::string host_name() {
+  std::array<char, 256> name{};
+  ::gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+}  // namespace relay::os

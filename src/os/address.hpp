@@ -1,0 +1,43 @@
+// Where a socket listens: an IPv4 or IPv6 address and port, or a name on this host.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace relay::os {
+
+class Address {
+ public:
+  Address() = default;
+  Address(const sockaddr* address, socklen_t length);
+
+  /// Only a numeric address. It never asks a name server.
+  static std::optional<Address> parse(const std::string& ip, std::uint16_t port);
+  /// A name or a numeric address, preferring IPv4. Throws Error if it is unknown.
+  static Address resolve(const std::string& host, std::uint16_t port);
+  /// A name in Linux's abstract namespace, which disappears with its socket.
+  static Address local(const std::string& name);
+
+  bool is_local() const { return family() == AF_UNIX; }
+  bool is_loopback() const;
+  bool is_wildcard() const;
+  std::string ip() const;
+  std::uint16_t port() const;
+  Address with_port(std::uint16_t port) const;
+  std::string to_string() const;
+
+  int family() const { return storage_.ss_family; }
+  const sockaddr* data() const { return reinterpret_cast<const sockaddr*>(&storage_); }
+  socklen_t length() const { return length_; }
+
+ private:
+  sockaddr_storage storage_{};
+  socklen_t length_ = 0;
+};
+
+std::string host_name();
+
+}  // namespace relay::os

@@ -1,0 +1,105 @@
+#include "os/descriptor.hpp"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <mutex>
+#include <system_error>
+#include <unordered_set>
+
+#include "os/text.hpp"
+
+namespace relay::os {
+namespace {
+
+/// The descriptors that a forked child must not keep.
+class Withheld {
+ public:
+  /// Never destroyed: a Job with static lifetime closes its descriptors during exit.
+  static Withheld& instance() {
+    static Withheld* const withheld = new Withheld;
+    return *withheld;
+  }
+
+  void add(int number) {
+    const std::scoped_lock lock{mutex_};
+    numbers_.insert(number);
+  }
+
+  void remove(int number) {
+    const std::scoped_lock lock{mutex_};
+    numbers_.erase(number);
+  }
+
+ private:
+  Withheld() {
+    ::pthread_atfork([] { instance().mutex_.lock(); }, [] { instance().mutex_.unlock(); },
+                     [] { instance().release_in_child(); });
+  }
+
+  /// The numbers stay taken, so that the child's copies of their owners close nothing else.
+  void release_in_child() {
+    const int placeholder = ::open("/dev/null", O_RDWR | O_CLOEXEC);
+    for (const int number : numbers_) ::dup3(placeholder, number, O_CLOEXEC);
+    ::close(placeholder);
+    mutex_.unlock();
+  }
+
+  std::mutex mutex_;
+  std::unordered_set<int> numbers_;
+};
+
+}  // namespace
+
+void throw_system_error(const std::string& action) {
+  const int code = errno;
+  const std::string what =
+      concat("could not ", action, ": ", std::generic_category().message(code));
+  switch (code) {
+    case EMFILE:
+    case ENFILE:
+      throw Exhausted(what + ". Raise the limit on open descriptors (ulimit -n)");
+    case ENOMEM:
+    case ENOSPC:
+    case ENOBUFS:
+    case EFBIG:
+      throw Exhausted(what + ". Free some memory, raise its limit or lower RELAY_MEMORY_BYTES");
+    default:
+      throw Error(what);
+  }
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Descriptor& Descriptor::operator=(Descriptor&& other) noexcept {
+  if (this != &other) {
+    close();
+    number_ = std::exchange(other.number_, -1);
+  }
+  return *this;
+}
+
+Descriptor Descriptor::checked(int number, const char* action) {
+  if (number < 0) throw_system_error(action);
+  return Descriptor{number};
+}
+
+void Descriptor::close() {
+  if (number_ < 0) return;
+  Withheld::instance().remove(number_);
+  ::close(std::exchange(number_, -1));
+}
+
+void Descriptor::withhold_from_children() {
+  Withheld::instance().add(number_);
+}
+
+}  // namespace relay::os

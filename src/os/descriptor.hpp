@@ -1,0 +1,46 @@
+// An owned file descriptor, and errors from system calls.
+#pragma once
+
+#include <string>
+#include <utility>
+
+#include "relay/base/error.hpp"
+
+namespace relay::os {
+
+/// Out of descriptors or memory. Unlike other errors, it may pass.
+class Exhausted : public Error {
+ public:
+  using Error::Error;
+};
+
+/// Throws for the current errno: "could not <action>: <why>", with advice where there is some.
+[[noreturn]] void throw_system_error(const std::string& action);
+
+/// Lifts the soft limit on open files to the hard one.
+void raise_descriptor_limit();
+
+class Descriptor {
+ public:
+  Descriptor() = default;
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept;
+  ~Descriptor() { close(); }
+
+  /// Takes the result of a system call, and throws if that failed.
+  static Descriptor checked(int number, const char* action);
+
+  int number() const { return number_; }
+  explicit operator bool() const { return number_ >= 0; }
+  void close();
+
+  /// Peers learn of a crash when this process's sockets close. A forked child that kept one open
+  /// would hide the crash, so the child loses every descriptor marked with this.
+  void withhold_from_children();
+
+ private:
+  int number_ = -1;
+};
+
+}  // namespace relay::os

@@ -1,0 +1,57 @@
+#include "os/mapping.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+
+#include "os/text.hpp"
+
+namespace relay::os {
+
+Descriptor make_shared_memory(std::size_t bytes) {
+  const std::string action = concat("allocate ", bytes, " bytes of shared memory");
+  // Passing the limit on file sizes would raise SIGXFSZ instead of returning an error.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur) {
+    errno = EFBIG;
+    throw_system_error(action + " (see ulimit -f)");
+  }
+  auto memory = Descriptor::checked(::memfd_create("relay", MFD_CLOEXEC), "create shared memory");
+  while (::fallocate(memory.number(), 0, 0, static_cast<off_t>(bytes)) != 0) {
+    if (errno != EINTR) throw_system_error(action);
+  }
+  return memory;
+}
+
+Mapping::Mapping(void* start, std::size_t bytes) {
+  if (start == MAP_FAILED) throw_system_error(concat("map ", bytes, " bytes of memory"));
+  bytes_ = {static_cast<std::byte*>(start), bytes};
+}
+
+Mapping& Mapping::operator=(Mapping&& other) noexcept {
+  std::swap(bytes_, other.bytes_);
+  return *this;
+}
+
+Mapping::~Mapping() {
+  if (!bytes_.empty()) ::munmap(bytes_.data(), bytes_.size());
+}
+
+Mapping Mapping::shared(const Descriptor& memory, std::size_t bytes) {
+  struct stat status {};
+  if (::fstat(memory.number(), &status) != 0) throw_system_error("inspect shared memory");
+  if (static_cast<std::size_t>(status.st_size) != bytes) {
+    throw Error(concat("a peer's shared memory has ", status.st_size, " bytes, not ", bytes));
+  }
+  constexpr int flags = MAP_SHARED | MAP_POPULATE;
+  return {::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags, memory.number(), 0), bytes};
+}
+
+Mapping Mapping::anonymous(std::size_t bytes) {
+  constexpr int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE;
+  return {::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags, -1, 0), bytes};
+}
+
+}  // namespace relay::os

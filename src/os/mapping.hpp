@@ -1,0 +1,34 @@
+// Mapped memory. Shared memory has no name, so it goes when its last user does.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <utility>
+
+#include "os/descriptor.hpp"
+
+namespace relay::os {
+
+/// Zeroed and fully allocated, so that a shortage is an error now and not a signal later.
+Descriptor make_shared_memory(std::size_t bytes);
+
+class Mapping {
+ public:
+  Mapping() = default;
+  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  Mapping& operator=(Mapping&& other) noexcept;
+  ~Mapping();
+
+  /// Throws if the memory is not of this size.
+  static Mapping shared(const Descriptor& memory, std::size_t bytes);
+  static Mapping anonymous(std::size_t bytes);
+
+  std::span<std::byte> bytes() const { return bytes_; }
+
+ private:
+  Mapping(void* start, std::size_t bytes);
+
+  std::span<std::byte> bytes_;
+};
+
+}  // namespace relay::os

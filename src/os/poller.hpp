@@ -1,0 +1,60 @@
+// Waiting for descriptors, without callbacks: the poller sets flags, and whoever owns a descriptor
+// clears a flag when a call would have blocked. So a descriptor that nobody is serving, such as
+// that of a stalled conveyor, keeps nobody awake.
+#pragma once
+
+#include "os/clock.hpp"
+#include "os/descriptor.hpp"
+
+namespace relay::os {
+
+class Poller {
+ public:
+  Poller();
+
+  /// Sleeps until a flag is set, the time is up or a signal arrives. Returns whether one was set.
+  bool wait(Duration limit);
+  bool wait_until(Time deadline);
+
+ private:
+  friend class Readiness;
+
+  Descriptor epoll_;
+  bool has_fine_timeouts_ = true;
+};
+
+/// One descriptor's flags. It must not outlive the descriptor or the poller. The end of a stream
+/// and an error set both.
+class Readiness {
+ public:
+  enum class Interest { reading, reading_and_writing };
+
+  Readiness(Poller& poller, const Descriptor& descriptor, Interest interest);
+  Readiness(const Readiness&) = delete;
+  Readiness& operator=(const Readiness&) = delete;
+  ~Readiness();
+
+  bool readable = false;
+  bool writable = false;
+  /// The peer has closed, so a short read does not mean that there is nothing more to learn.
+  bool hung_up = false;
+
+ private:
+  int epoll_;
+  int watched_;
+};
+
+/// Wakes a poller from another thread or process. Nobody ever reads it: each ring is an edge.
+class Bell {
+ public:
+  Bell();
+  explicit Bell(Descriptor event) : event_(std::move(event)) {}
+
+  void ring() const;
+  const Descriptor& descriptor() const { return event_; }
+
+ private:
+  Descriptor event_;
+};
+
+}  // namespace relay::os

@@ -1,0 +1,186 @@
+#include "os/socket.hpp"
+
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+namespace relay::os {
+namespace {
+
+constexpr std::size_t max_descriptors = 4;
+
+struct alignas(cmsghdr) DescriptorSpace {
+  std::array<std::byte, CMSG_SPACE(max_descriptors * sizeof(int))> bytes{};
+};
+
+Transfer transfer_of(ssize_t count) {
+  using enum Transfer::Result;
+  if (count > 0) return {moved, static_cast<std::size_t>(count)};
+  if (count == 0) return {finished};
+  if (errno == EAGAIN) return {would_block};
+  if (errno == ETOOMANYREFS || errno == ENOBUFS || errno == ENOMEM) return {try_later};
+  return {broken};
+}
+
+}  // namespace
+
+Socket::Socket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {
+  descriptor_.withhold_from_children();
+  is_local_ = own_address().is_local();
+  if (!is_local_) set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+}
+
+Socket Socket::open(const Address& kind) {
+  const int number = ::socket(kind.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  return Socket{Descriptor::checked(number, "open a socket")};
+}
+
+std::optional<Socket> Socket::listen(const Address& address) {
+  // A paused process accepts nothing, and its kernel must still answer everyone who calls.
+  constexpr int backlog = 65535;
+  Socket socket = open(address);
+  if (!address.is_local()) socket.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  const int number = socket.descriptor_.number();
+  if (::bind(number, address.data(), address.length()) == 0 && ::listen(number, backlog) == 0) {
+    return socket;
+  }
+  if (errno == EADDRINUSE) return std::nullopt;
+  throw_system_error("listen on " + address.to_string());
+}
+
+Connecting Socket::connect(const Address& address) {
+  if (::connect(descriptor_.number(), address.data(), address.length()) == 0) {
+    return Connecting::connected;
+  }
+  switch (errno) {
+    case EISCONN:
+      return Connecting::connected;
+    case EINPROGRESS:
+    case EALREADY:
+      return Connecting::in_progress;
+    case ECONNREFUSED:
+      return Connecting::refused;
+    default:
+      return Connecting::unreachable;
+  }
+}
+
+std::optional<Socket> Socket::accept() {
+  while (true) {
+    const int number =
+        ::accept4(descriptor_.number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (number >= 0) return Socket{Descriptor{number}};
+    if (errno == EAGAIN) return std::nullopt;
+    const bool is_the_callers_fault = errno == ECONNABORTED || errno == EPROTO || errno == EPERM ||
+                                      errno == EHOSTUNREACH || errno == ENETUNREACH ||
+                                      errno == ENETDOWN || errno == EHOSTDOWN;
+    if (!is_the_callers_fault) throw_system_error("accept a connection");
+  }
+}
+
+Transfer Socket::send(std::span<const std::byte> bytes, std::span<const int> descriptors) {
+  if (descriptors.empty()) {
+    return transfer_of(::send(descriptor_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+  }
+  descriptors = descriptors.first(std::min(descriptors.size(), max_descriptors));
+  iovec part{const_cast<std::byte*>(bytes.data()), bytes.size()};
+  DescriptorSpace space;
+  const msghdr message{.msg_iov = &part,
+                       .msg_iovlen = 1,
+                       .msg_control = space.bytes.data(),
+                       .msg_controllen = CMSG_SPACE(descriptors.size_bytes())};
+  cmsghdr* const header = CMSG_FIRSTHDR(&message);
+  header->cmsg_len = CMSG_LEN(descriptors.size_bytes());
+  header->cmsg_level = SOL_SOCKET;
+  header->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(header), descriptors.data(), descriptors.size_bytes());
+  return transfer_of(::sendmsg(descriptor_.number(), &message, MSG_NOSIGNAL));
+}
+
+Transfer Socket::receive(std::span<std::byte> room) {
+  return transfer_of(::recv(descriptor_.number(), room.data(), room.size(), 0));
+}
+
+Transfer Socket::receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors) {
+  iovec part{room.data(), room.size()};
+  DescriptorSpace space;
+  msghdr message{.msg_iov = &part,
+                 .msg_iovlen = 1,
+                 .msg_control = space.bytes.data(),
+                 .msg_controllen = space.bytes.size()};
+  const Transfer transfer =
+      transfer_of(::recvmsg(descriptor_.number(), &message, MSG_CMSG_CLOEXEC));
+  if (transfer.result != Transfer::Result::moved) return transfer;
+
+  const cmsghdr* const header = CMSG_FIRSTHDR(&message);
+  if (header != nullptr && header->cmsg_type == SCM_RIGHTS) {
+    std::array<int, max_descriptors> numbers{};
+    const std::size_t bytes = std::min(header->cmsg_len - CMSG_LEN(0), sizeof numbers);
+    std::memcpy(numbers.data(), CMSG_DATA(header), bytes);
+    for (const int number : std::span{numbers}.first(bytes / sizeof(int))) {
+      descriptors.emplace_back(number);
+    }
+  }
+  if ((message.msg_flags & MSG_CTRUNC) != 0) {
+    errno = EMFILE;
+    throw_system_error("receive a neighbour's shared memory");
+  }
+  return transfer;
+}
+
+void Socket::limit_buffers(std::size_t bytes) {
+  // Linux doubles what it is given, to allow for its own bookkeeping.
+  const int half = static_cast<int>(std::min<std::size_t>(bytes / 2, 1 << 29));
+  set_option(SOL_SOCKET, SO_SNDBUF, half);
+  set_option(SOL_SOCKET, SO_RCVBUF, half);
+  // An accepted socket would keep the window that suited its listener's buffer.
+  set_option(IPPROTO_TCP, TCP_WINDOW_CLAMP, 2 * half);
+}
+
+void Socket::keep_alive(std::chrono::seconds interval) {
+  // Relay decides when silence has lasted too long, so the kernel gets the most probes it allows.
+  constexpr int most_probes = 127;
+  const int seconds = static_cast<int>(std::clamp<std::int64_t>(interval.count(), 1, 32767));
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, seconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, seconds);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, most_probes);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+void Socket::reset_on_close() {
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(descriptor_.number(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
+PeerSigns Socket::peer_signs() const {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  if (::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return {};
+  return {.silence = std::chrono::milliseconds{info.tcpi_last_ack_recv},
+          .unanswered = std::max(info.tcpi_retransmits, info.tcpi_probes)};
+}
+
+bool Socket::is_acknowledged() const {
+  int waiting = 0;
+  return is_local_ || ::ioctl(descriptor_.number(), SIOCOUTQ, &waiting) != 0 || waiting == 0;
+}
+
+Address Socket::own_address() const {
+  sockaddr_storage storage{};
+  socklen_t length = sizeof storage;
+  ::getsockname(descriptor_.number(), reinterpret_cast<sockaddr*>(&storage), &length);
+  return {reinterpret_cast<const sockaddr*>(&storage), length};
+}
+
+/// These fail only on a connection that has already broken, which its next use will show.
+void Socket::set_option(int level, int name, int value) {
+  ::setsockopt(descriptor_.number(), level, name, &value, sizeof value);
+}
+
+}  // namespace relay::os

@@ -1,0 +1,85 @@
+// A stream socket, TCP or local, that never blocks and never raises SIGPIPE.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "os/address.hpp"
+#include "os/clock.hpp"
+#include "os/descriptor.hpp"
+
+namespace relay::os {
+
+/// The result of one send or receive.
+struct Transfer {
+  enum class Result {
+    moved,
+    would_block,
+    try_later,  ///< The system has no room for descriptors in transit, and won't say when it has.
+    finished,   ///< The peer closed in good order, as its kernel does when it exits.
+    broken,
+  };
+
+  Result result = Result::moved;
+  std::size_t bytes = 0;
+};
+
+enum class Connecting {
+  connected,
+  in_progress,
+  refused,      ///< The host answered that nobody listens there.
+  unreachable,  ///< No answer from the host.
+};
+
+/// What the kernel knows of a TCP connection's peer.
+struct PeerSigns {
+  /// Since the peer's kernel last acknowledged anything, keepalive probes included.
+  Duration silence{};
+  /// Retransmissions and probes in a row that have had no answer.
+  int unanswered = 0;
+};
+
+class Socket {
+ public:
+  Socket() = default;
+  explicit Socket(Descriptor descriptor);
+
+  /// Not yet connected, for an address of this kind.
+  static Socket open(const Address& kind);
+  /// Nothing if the address is in use.
+  static std::optional<Socket> listen(const Address& address);
+
+  /// Call again once the socket is writable, for as long as it is in progress.
+  Connecting connect(const Address& address);
+  /// Nothing if nobody is waiting. Throws Exhausted without descriptors.
+  std::optional<Socket> accept();
+
+  /// Descriptors travel only over local sockets, with the first byte.
+  Transfer send(std::span<const std::byte> bytes, std::span<const int> descriptors = {});
+  Transfer receive(std::span<std::byte> room);
+  Transfer receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors);
+
+  /// Fixes each direction's kernel buffer at this size, as `ss -m` shows it.
+  void limit_buffers(std::size_t bytes);
+  /// Has the kernel probe the peer whenever the connection is idle for this long.
+  void keep_alive(std::chrono::seconds interval);
+  /// Makes closing reset the connection, which leaves no state behind on either host.
+  void reset_on_close();
+  PeerSigns peer_signs() const;
+  /// Whether a TCP peer's kernel has acknowledged all that was sent.
+  bool is_acknowledged() const;
+
+  bool is_local() const { return is_local_; }
+  Address own_address() const;
+  const Descriptor& descriptor() const { return descriptor_; }
+
+ private:
+  void set_option(int level, int name, int value);
+
+  Descriptor descriptor_;
+  bool is_local_ = false;
+};
+
+}  // namespace relay::os
