@@ -1,0 +1,48 @@
+// A process's side of start-up: it tells its launcher where it listens, and is told who else is in
+// the job. Without a launcher it is a job of one.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "link/handshake.hpp"
+#include "membership/roster.hpp"
+
+namespace relay {
+
+struct Admission {
+  Roster roster;
+  /// This process is a spare or a replacement. It is not in the roster, which is the latest that
+  /// the launcher knows, and must apply to those who are.
+  bool must_apply = false;
+};
+
+class LauncherLink {
+ public:
+  /// Reads what the launcher put in the environment.
+  LauncherLink();
+  ~LauncherLink();
+
+  bool has_launcher() const;
+  /// The same in every process of this run of this job, and in no other.
+  const Secret& secret() const;
+  /// Where to listen, unless the user says otherwise. Numeric.
+  const std::string& suggested_ip() const;
+  /// Whether there are more processes of the job on this host than cores for them.
+  bool is_host_crowded() const;
+
+  /// Waits until the job has formed. Throws StartupError if it does not. The launcher supplies the
+  /// rest of this process's Member.
+  Admission enrol(std::uint64_t incarnation, const std::string& ip, std::uint16_t port);
+  /// This process's own entry, once it has enrolled.
+  const Member& self() const;
+
+  // These return within a moment even if the launcher is paused or gone.
+
+  /// This process is now a member of that generation.
+  void report_regroup(const Roster& roster);
+  /// This process's generation has failed.
+  void report_failure(int generation);
+};
+
+}  // namespace relay

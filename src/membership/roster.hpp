@@ -1,0 +1,63 @@
+// Who is in one generation of a job, and where to reach them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "relay/base/rank.hpp"
+#include "route/shape.hpp"
+
+namespace relay {
+
+struct Member {
+  /// Random, and new each time a process starts. It also names the process's local socket.
+  std::uint64_t incarnation = 0;
+  Rank launch_rank = 0;
+  /// Equal for the processes of one node.
+  std::uint64_t node_key = 0;
+  /// For people to read.
+  std::string host;
+  std::string ip;
+  std::uint16_t port = 0;
+
+  static auto fields(auto& self) {
+    return std::tie(self.incarnation, self.launch_rank, self.node_key, self.host, self.ip,
+                    self.port);
+  }
+  bool operator==(const Member&) const = default;
+};
+
+struct Roster {
+  /// Tells this generation from every other, of this job or any.
+  std::uint64_t id = 0;
+  int generation = 0;
+  /// The size of generation 0. Spares are admitted only up to it.
+  int launch_size = 0;
+  /// By rank.
+  std::vector<Member> members;
+  /// The generation before, and each member's rank in it or `newcomer`.
+  std::uint64_t previous_id = 0;
+  std::vector<Rank> previous_ranks;
+
+  static constexpr Rank newcomer = -1;
+
+  /// Generation 0, in which everyone is a newcomer.
+  static Roster first(std::uint64_t id, std::vector<Member> members);
+
+  int size() const { return static_cast<int>(members.size()); }
+  /// Nodes are numbered in the order of their lowest ranks.
+  Shape shape() const;
+  /// `newcomer` if that process is not a member.
+  Rank rank_of(std::uint64_t incarnation) const;
+  /// Check this of any roster that was received.
+  bool is_well_formed() const;
+
+  static auto fields(auto& self) {
+    return std::tie(self.id, self.generation, self.launch_size, self.members, self.previous_id,
+                    self.previous_ranks);
+  }
+};
+
+}  // namespace relay
