@@ -24,6 +24,7 @@ add_subdirectory(src)
 
 if(RELAY_BUILD_PROGRAMS)
   include(cmake/Programs.cmake)
+  add_subdirectory(tools/relay)
 endif()
 
 if(RELAY_BUILD_TESTS)

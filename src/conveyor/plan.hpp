@@ -4,8 +4,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
+#include "conveyor/choice.hpp"
+#include "conveyor/demand.hpp"
 #include "relay/base/options.hpp"
+#include "route/grid.hpp"
 #include "route/routes.hpp"
 #include "route/shape.hpp"
 
@@ -19,9 +23,9 @@ class Plan {
   /// Throws MisuseError if nothing fits the bound, saying how much would do.
   Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options);
 
-  int hops() const;
+  int hops() const { return choice_.grid->hops(); }
   /// None is zero. A block and a frame hold at least one record of the largest item.
-  const BufferSizes& buffers() const;
+  const BufferSizes& buffers() const { return choice_.buffers; }
   /// Differs between two plans that could not work together.
   std::uint64_t fingerprint() const;
 
@@ -29,6 +33,19 @@ class Plan {
   int neighbours_of(Rank rank) const;
   /// The bound of P9 for one process.
   std::size_t memory_bytes_of(Rank rank) const;
+  Demand demand_of(Rank rank) const;
+
+  const Grid& grid() const { return *choice_.grid; }
+  /// The bound that was asked for, or the default for this shape.
+  std::size_t bound_bytes() const { return choice_.bound_bytes; }
+  /// No route crosses the network more often.
+  int network_crossings() const { return choice_.network_crossings; }
+  int max_neighbours() const { return choice_.peak.neighbours(); }
+  std::size_t max_memory_bytes() const { return choice_.peak.memory_bytes(buffers()); }
+
+ private:
+  std::vector<std::size_t> tree_bytes_;
+  Choice choice_;
 };
 
 }  // namespace relay

@@ -1,0 +1,29 @@
+// Picks the best grid that fits the neighbour limit and the memory bound: the fewest network
+// crossings, then the fewest hops that leave comfortable buffers, or else the largest buffers.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+
+#include "conveyor/demand.hpp"
+#include "relay/base/options.hpp"
+#include "route/grid.hpp"
+#include "route/shape.hpp"
+
+namespace relay {
+
+struct Choice {
+  std::shared_ptr<const Grid> grid;
+  PeakDemand peak;
+  int network_crossings = 0;
+  std::size_t bound_bytes = 0;
+  std::size_t unit_bytes = 0;
+  BufferSizes buffers;
+};
+
+/// Throws MisuseError if an option is out of range, or if nothing fits the bound.
+Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
+                   std::size_t max_item_bytes, const ConveyorOptions& options);
+
+}  // namespace relay

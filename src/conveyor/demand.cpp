@@ -1,0 +1,106 @@
+#include "conveyor/demand.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "conveyor/tuning.hpp"
+#include "link/footprint.hpp"
+#include "route/tables.hpp"
+#include "route/tree.hpp"
+
+namespace relay {
+namespace {
+
+/// Works out once what is the same for all the members of a group.
+class GroupDemand {
+ public:
+  GroupDemand(const Grid& grid, std::span<const std::size_t> tree_bytes, int group)
+      : grid_(grid), tree_bytes_(tree_bytes), group_(group), hops_(grid.hops()) {
+    for (int hop = 0; hop < hops_; ++hop) row_bytes_[hop] = table_bytes_per_link(grid, hop, group);
+  }
+
+  Demand of_member(int member) const {
+    const Seat seat{group_, member};
+    Demand demand{.table_bytes = first_turns_bytes(grid_),
+                  .tree_bytes = tree_bytes_[grid_.groups().rank_of(seat)]};
+    for (int hop = 0; hop < hops_; ++hop) {
+      const LinkCount links = grid_.links(hop, seat);
+      if (!repeats_first_peers(hop)) demand.neighbours += links.to_others();
+      demand.ring_links += links.on_node;
+      demand.tcp_links += links.over_network();
+      demand.table_bytes += links.total * row_bytes_[hop];
+    }
+    return demand;
+  }
+
+ private:
+  const Grid& grid_;
+  std::span<const std::size_t> tree_bytes_;
+  int group_;
+  int hops_;
+  std::array<std::size_t, max_hops> row_bytes_{};
+};
+
+/// Whether `one` needs at least the memory of `other`, whatever the buffer sizes.
+bool covers(const Demand& one, const Demand& other) {
+  return one.ring_links >= other.ring_links && one.tcp_links >= other.tcp_links &&
+         one.table_bytes + one.tree_bytes >= other.table_bytes + other.tree_bytes;
+}
+
+}  // namespace
+
+MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers) {
+  return {.ring_link_bytes = demand.ring_links * ring_link_footprint(buffers),
+          .tcp_link_bytes = demand.tcp_links * tcp_link_footprint(buffers),
+          .table_bytes = demand.table_bytes,
+          .tree_bytes = demand.tree_bytes,
+          .other_bytes = tuning::other_bytes};
+}
+
+std::vector<std::size_t> tree_bytes_by_rank(const Shape& shape) {
+  std::vector<std::size_t> bytes(shape.size());
+  for (Rank rank = 0; rank < shape.size(); ++rank) {
+    const auto parent = tree_position(shape, rank).parent;
+    if (!parent) continue;
+    const std::size_t link_bytes = shape.share_node(rank, *parent)
+                                       ? ring_link_footprint(tree_link_buffers)
+                                       : tcp_link_footprint(tree_link_buffers);
+    bytes[rank] += link_bytes;
+    bytes[*parent] += link_bytes;
+  }
+  return bytes;
+}
+
+Demand demand_of(const Grid& grid, std::span<const std::size_t> tree_bytes, Rank rank) {
+  const Seat seat = grid.groups().seat_of(rank);
+  return GroupDemand{grid, tree_bytes, seat.group}.of_member(seat.member);
+}
+
+PeakDemand::PeakDemand(const Grid& grid, std::span<const std::size_t> tree_bytes) {
+  for (int group = 0; group < grid.groups().count(); ++group) {
+    const GroupDemand demand{grid, tree_bytes, group};
+    for (int member = 0; member < grid.groups().width_of(group); ++member) {
+      include(demand.of_member(member));
+    }
+  }
+}
+
+void PeakDemand::include(const Demand& demand) {
+  neighbours_ = std::max(neighbours_, demand.neighbours);
+  tcp_links_ = std::max(tcp_links_, demand.tcp_links);
+  for (const Demand& contender : contenders_) {
+    if (covers(contender, demand)) return;
+  }
+  std::erase_if(contenders_, [&](const Demand& contender) { return covers(demand, contender); });
+  contenders_.push_back(demand);
+}
+
+std::size_t PeakDemand::memory_bytes(const BufferSizes& buffers) const {
+  std::size_t most = 0;
+  for (const Demand& demand : contenders_) {
+    most = std::max(most, memory_use(demand, buffers).total());
+  }
+  return most;
+}
+
+}  // namespace relay

@@ -1,0 +1,60 @@
+// What a grid asks of a process, and the memory which that comes to: the bound of P9.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "relay/base/options.hpp"
+#include "route/grid.hpp"
+#include "route/shape.hpp"
+
+namespace relay {
+
+struct Demand {
+  int neighbours = 0;
+  /// Links to itself count among these.
+  int ring_links = 0;
+  int tcp_links = 0;
+  std::size_t table_bytes = 0;
+  std::size_t tree_bytes = 0;
+};
+
+struct MemoryUse {
+  std::size_t ring_link_bytes = 0;
+  std::size_t tcp_link_bytes = 0;
+  std::size_t table_bytes = 0;
+  std::size_t tree_bytes = 0;
+  std::size_t other_bytes = 0;
+
+  std::size_t total() const {
+    return ring_link_bytes + tcp_link_bytes + table_bytes + tree_bytes + other_bytes;
+  }
+};
+
+MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers);
+
+/// By rank: the memory of its links in the endgame's tree, which is the same on any grid.
+std::vector<std::size_t> tree_bytes_by_rank(const Shape& shape);
+
+Demand demand_of(const Grid& grid, std::span<const std::size_t> tree_bytes, Rank rank);
+
+/// The worst that a grid asks of any process.
+class PeakDemand {
+ public:
+  PeakDemand(const Grid& grid, std::span<const std::size_t> tree_bytes);
+
+  int neighbours() const { return neighbours_; }
+  int tcp_links() const { return tcp_links_; }
+  std::size_t memory_bytes(const BufferSizes& buffers) const;
+
+ private:
+  void include(const Demand& demand);
+
+  int neighbours_ = 0;
+  int tcp_links_ = 0;
+  /// Which process needs the most memory depends on the buffer sizes. It is one of these.
+  std::vector<Demand> contenders_;
+};
+
+}  // namespace relay

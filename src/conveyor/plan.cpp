@@ -1,0 +1,65 @@
+#include "conveyor/plan.hpp"
+
+#include <span>
+
+#include "link/checksum.hpp"
+#include "os/environment.hpp"
+#include "route/tables.hpp"
+
+namespace relay {
+namespace {
+
+void fill_size(std::size_t& bytes, const char* variable) {
+  if (bytes == 0) bytes = os::bytes_from_environment(variable).value_or(0);
+}
+
+}  // namespace
+
+ConveyorOptions with_environment(ConveyorOptions options) {
+  if (!options.memory_bytes) {
+    options.memory_bytes = os::bytes_from_environment("RELAY_MEMORY_BYTES");
+  }
+  if (!options.hops) options.hops = os::count_from_environment("RELAY_HOPS");
+  if (!options.max_nap) options.max_nap = os::seconds_from_environment("RELAY_MAX_NAP_S");
+  fill_size(options.buffers.ring_bytes, "RELAY_RING_BYTES");
+  fill_size(options.buffers.block_bytes, "RELAY_BLOCK_BYTES");
+  fill_size(options.buffers.frame_bytes, "RELAY_FRAME_BYTES");
+  fill_size(options.buffers.socket_bytes, "RELAY_SOCKET_BYTES");
+  return options;
+}
+
+Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options)
+    : tree_bytes_(tree_bytes_by_rank(shape)),
+      choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options)) {}
+
+std::uint64_t Plan::fingerprint() const {
+  const BufferSizes& sizes = buffers();
+  std::vector<std::uint64_t> facts{static_cast<std::uint64_t>(hops()), sizes.ring_bytes,
+                                   sizes.block_bytes, sizes.frame_bytes, sizes.socket_bytes};
+  const Groups& groups = grid().groups();
+  for (Rank rank = 0; rank < groups.job_size(); ++rank) {
+    const Seat seat = groups.seat_of(rank);
+    facts.push_back(seat.group);
+    facts.push_back(seat.member);
+    facts.push_back(groups.node_of(seat).begin);
+  }
+  return checksum(std::as_bytes(std::span{facts}), /*seed=*/0);
+}
+
+Routes Plan::routes_of(Rank rank) const {
+  return make_routes(grid(), rank);
+}
+
+int Plan::neighbours_of(Rank rank) const {
+  return demand_of(rank).neighbours;
+}
+
+std::size_t Plan::memory_bytes_of(Rank rank) const {
+  return memory_use(demand_of(rank), buffers()).total();
+}
+
+Demand Plan::demand_of(Rank rank) const {
+  return relay::demand_of(grid(), tree_bytes_, rank);
+}
+
+}  // namespace relay

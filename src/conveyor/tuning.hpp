@@ -1,0 +1,51 @@
+// Every threshold by which a plan is chosen.
+#pragma once
+
+#include <cstddef>
+
+namespace relay::tuning {
+
+inline constexpr std::size_t kib = 1024;
+inline constexpr std::size_t mib = 1024 * kib;
+
+inline constexpr std::size_t default_memory_bytes = 8 * mib;
+/// In a larger job the default grows if nothing fits it.
+inline constexpr int largest_job_with_fixed_default = 4096;
+/// A conveyor's memory besides its links and tables: porters, the endgame, statistics.
+inline constexpr std::size_t other_bytes = 64 * kib;
+
+/// The most distinct data peers that a process may have.
+inline int neighbour_limit(int job_size) {
+  if (job_size <= 4096) return 64;
+  if (job_size <= 16384) return 96;
+  // The neighbours on three hops grow with the cube root.
+  int limit = 96;
+  while (static_cast<double>(limit) * limit * limit * 16384 < 96.0 * 96 * 96 * job_size) ++limit;
+  return limit;
+}
+
+// All buffers grow with one number, the *unit*: a ring and a frame hold one unit, and a socket
+// holds several, each between its own minimum and cap.
+inline constexpr std::size_t units_per_socket = 8;
+inline constexpr std::size_t blocks_per_ring = 4;
+inline constexpr std::size_t min_blocks_per_ring = 2;
+inline constexpr std::size_t min_frames_per_socket = 4;
+
+/// From here on, larger buffers are not worth another hop.
+inline constexpr std::size_t comfortable_unit_bytes = 16 * kib;
+
+// Smaller buffers than these are not worth saving a network crossing. With sockets of 32 KiB,
+// 1,000 nodes of 16 would miss the default bound.
+inline constexpr std::size_t min_socket_bytes = 24 * kib;
+inline constexpr std::size_t min_frame_bytes = 4 * kib;
+inline constexpr std::size_t min_ring_bytes = 4 * kib;
+
+// Staying in the cache matters more than room. The caps on rings and sockets are for the default
+// bound, and grow in proportion to a larger one, up to the last.
+inline constexpr std::size_t max_block_bytes = 16 * kib;
+inline constexpr std::size_t max_frame_bytes = 64 * kib;
+inline constexpr std::size_t max_ring_bytes = 64 * kib;
+inline constexpr std::size_t max_socket_bytes = 1 * mib;
+inline constexpr std::size_t max_buffer_bytes = 1024 * mib;
+
+}  // namespace relay::tuning

@@ -1,0 +1,3 @@
+add_executable(relay-launcher main.cpp plan_command.cpp)
+set_target_properties(relay-launcher PROPERTIES OUTPUT_NAME relay)
+target_link_libraries(relay-launcher PRIVATE relay_program relay_internals)

@@ -1,0 +1,26 @@
+// The `relay` program. Each subcommand lives in a file of its own, and sets the exit code.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <cstdlib>
+#include <exception>
+
+#include "plan_command.hpp"
+
+int main(int argc, char** argv) {
+  CLI::App app{"Starts and explains jobs that use Relay.", "relay"};
+  app.require_subcommand(1);
+  int exit_code = EXIT_SUCCESS;
+  add_plan_command(app, exit_code);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "relay: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+  return exit_code;
+}

@@ -1,0 +1,195 @@
+#include "plan_command.hpp"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <cstdlib>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "conveyor/plan.hpp"
+#include "conveyor/tuning.hpp"
+#include "relay/base/error.hpp"
+#include "route/tables.hpp"
+
+namespace {
+
+using namespace relay;
+
+constexpr int max_processes = 1'000'000;
+
+struct Request {
+  int processes = 0;
+  int nodes = 1;
+  std::size_t item_bytes = 16;
+  ConveyorOptions options;
+  /// The sender and the target, or nothing for the first rank and the last.
+  std::vector<Rank> route;
+  bool json = false;
+};
+
+void check(const Request& request) {
+  if (request.nodes > request.processes) {
+    throw MisuseError(fmt::format("--nodes is {}, but -n, which counts all nodes' processes, is {}",
+                                  request.nodes, request.processes));
+  }
+  for (const Rank rank : request.route) {
+    if (rank < 0 || rank >= request.processes) {
+      throw MisuseError(fmt::format("--route names rank {}, but the ranks are 0 to {}", rank,
+                                    request.processes - 1));
+    }
+  }
+}
+
+/// The sender, and then where the item is after each hop.
+std::vector<Rank> stops_of(const Grid& grid, Rank sender, Rank target) {
+  const Journey journey{grid.groups().seat_of(sender), grid.groups().seat_of(target)};
+  std::vector<Rank> stops{sender};
+  for (int hop = 0; hop < grid.hops(); ++hop) {
+    stops.push_back(grid.groups().rank_of(grid.step(hop, journey).to));
+  }
+  return stops;
+}
+
+Rank rank_with_most_memory(const Plan& plan) {
+  const std::size_t most = plan.max_memory_bytes();
+  Rank rank = 0;
+  while (plan.memory_bytes_of(rank) < most) ++rank;
+  return rank;
+}
+
+std::string size_text(std::size_t bytes) {
+  if (bytes < tuning::kib) return fmt::format("{} B", bytes);
+  if (bytes < tuning::mib) return fmt::format("{:.1f} KiB", 1.0 * bytes / tuning::kib);
+  return fmt::format("{:.2f} MiB", 1.0 * bytes / tuning::mib);
+}
+
+const char* purpose_of(int hop, int hops) {
+  constexpr std::array from_the_end{"within the target's group, to the target",
+                                    "across to the target's group",
+                                    "within the sender's group, to a gateway"};
+  return hops == 1 ? "straight to the target" : from_the_end.at(hops - 1 - hop);
+}
+
+void print_grid(const Shape& shape, const Plan& plan) {
+  const GroupsSummary& groups = plan.grid().groups().summary();
+  fmt::print("Grid\n  processes          {}\n  nodes              {}\n", shape.size(),
+             shape.node_count());
+  if (plan.hops() > 1) {
+    fmt::print("  groups             {} of {}", groups.count, groups.min_width);
+    if (groups.max_width > groups.min_width) fmt::print(" to {}", groups.max_width);
+    if (groups.mixed_groups == 0) {
+      fmt::print(", each on one node\n");
+    } else {
+      fmt::print(", {} of them on several nodes\n", groups.mixed_groups);
+    }
+  }
+  fmt::print("  hops               {}\n", plan.hops());
+  for (int hop = 0; hop < plan.hops(); ++hop) {
+    fmt::print("    {}. {} (tags of {} B)\n", hop + 1, purpose_of(hop, plan.hops()),
+               tag_bytes(plan.grid(), hop));
+  }
+  fmt::print("  network crossings  at most {} on a route\n", plan.network_crossings());
+  fmt::print("  neighbours         at most {} a process (the limit at this size is {})\n",
+             plan.max_neighbours(), tuning::neighbour_limit(shape.size()));
+}
+
+void print_route(const Shape& shape, const std::vector<Rank>& stops) {
+  fmt::print("\nRoute from rank {} on node {} to rank {}\n", stops.front(),
+             shape.node_of(stops.front()), stops.back());
+  for (std::size_t hop = 1; hop < stops.size(); ++hop) {
+    const Rank from = stops[hop - 1];
+    const Rank to = stops[hop];
+    if (from == to) {
+      fmt::print("    {}. stays at rank {}\n", hop, to);
+    } else {
+      fmt::print("    {}. to rank {} on node {}, by {}\n", hop, to, shape.node_of(to),
+                 shape.share_node(from, to) ? "shared memory" : "TCP");
+    }
+  }
+}
+
+void print_memory(const Plan& plan) {
+  const Rank rank = rank_with_most_memory(plan);
+  const Demand demand = plan.demand_of(rank);
+  const BufferSizes& buffers = plan.buffers();
+  const MemoryUse use = memory_use(demand, buffers);
+  const auto print_row = [](std::size_t bytes, const std::string& what) {
+    if (bytes > 0) fmt::print("  {:>10}  {}\n", size_text(bytes), what);
+  };
+
+  fmt::print("\nMemory of rank {}, which needs the most\n", rank);
+  print_row(use.ring_link_bytes,
+            fmt::format("links in memory: {}, with rings of {} and blocks of {}", demand.ring_links,
+                        size_text(buffers.ring_bytes), size_text(buffers.block_bytes)));
+  print_row(
+      use.tcp_link_bytes,
+      fmt::format("TCP links: {}, with socket buffers of {} and frames of {}", demand.tcp_links,
+                  size_text(buffers.socket_bytes), size_text(buffers.frame_bytes)));
+  print_row(use.tree_bytes, "links of the endgame's tree");
+  print_row(use.table_bytes, "route tables");
+  print_row(use.other_bytes, "everything else");
+  print_row(use.total(), fmt::format("in all, under a bound of {}", size_text(plan.bound_bytes())));
+}
+
+void print_json(const Shape& shape, const Plan& plan, const std::vector<Rank>& stops) {
+  const nlohmann::ordered_json json{{"processes", shape.size()},
+                                    {"nodes", shape.node_count()},
+                                    {"groups", plan.grid().groups().count()},
+                                    {"hops", plan.hops()},
+                                    {"network_crossings", plan.network_crossings()},
+                                    {"max_neighbours", plan.max_neighbours()},
+                                    {"max_bytes_per_process", plan.max_memory_bytes()},
+                                    {"bound_bytes", plan.bound_bytes()},
+                                    {"ring_bytes", plan.buffers().ring_bytes},
+                                    {"block_bytes", plan.buffers().block_bytes},
+                                    {"frame_bytes", plan.buffers().frame_bytes},
+                                    {"socket_bytes", plan.buffers().socket_bytes},
+                                    {"route", stops}};
+  fmt::print("{}\n", json.dump());
+}
+
+int explain(const Request& request) {
+  check(request);
+  const Shape shape = Shape::even(request.processes, request.nodes);
+  const Plan plan{shape, request.item_bytes, with_environment(request.options)};
+  const auto ends = request.route.empty() ? std::vector{0, shape.size() - 1} : request.route;
+  const auto stops = stops_of(plan.grid(), ends.front(), ends.back());
+  if (request.json) {
+    print_json(shape, plan, stops);
+  } else {
+    print_grid(shape, plan);
+    print_route(shape, stops);
+    print_memory(plan);
+  }
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+
+void add_plan_command(CLI::App& app, int& exit_code) {
+  const auto request = std::make_shared<Request>();
+  CLI::App& plan =
+      *app.add_subcommand("plan", "Explain a job's grid, routes and memory without running it");
+  plan.add_option("-n", request->processes, "Processes in the whole job")
+      ->required()
+      ->check(CLI::Range(1, max_processes));
+  plan.add_option("--nodes", request->nodes, "Nodes, which share them evenly (default: 1)")
+      ->check(CLI::Range(1, max_processes));
+  plan.add_option("--hops", request->options.hops, "Hops (default: RELAY_HOPS, or the best)")
+      ->check(CLI::Range(1, max_hops));
+  plan.add_option("--item-bytes", request->item_bytes, "Size of the largest item (default: 16)")
+      ->check(CLI::Range(std::size_t{1}, tuning::max_buffer_bytes));
+  plan.add_option("--memory", request->options.memory_bytes,
+                  "Bound for each process, such as 16M (default: RELAY_MEMORY_BYTES, or 8M)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->type_name("BYTES");
+  plan.add_option("--route", request->route, "The route to show (default: first rank to last)")
+      ->expected(2)
+      ->option_text("FROM TO");
+  plan.add_flag("--json", request->json, "Print one line of JSON");
+  plan.footer("Example: relay plan -n 4096 --nodes 256");
+  plan.callback([request, &exit_code] { exit_code = explain(*request); });
+}
