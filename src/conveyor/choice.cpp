@@ -18,7 +18,7 @@
 namespace relay {
 namespace {
 
-/// What a detail::Turn can name, less the link to itself.
+/// With the link to itself, as many as a detail::Turn can name.
 constexpr int most_neighbours_ever = std::numeric_limits<decltype(detail::Turn::link)>::max();
 
 bool is_comfortable(const Choice& choice) {
@@ -53,6 +53,7 @@ class Search {
         options_(options) {}
 
   std::optional<Choice> best_within(std::size_t bound_bytes) {
+    least_bytes_.reset();
     int limit = tuning::neighbour_limit(lineup_->size());
     auto best = best_within(bound_bytes, limit);
     // A forced hop count may pass the limit, if no grid with that many hops keeps it.
@@ -148,7 +149,8 @@ Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
     throw MisuseError(concat("No grid can number the routes of ",
                              describe(shape, max_item_bytes, options), ". Allow more hops"));
   }
-  if (!options.memory_bytes && shape.size() > tuning::largest_job_with_fixed_default) {
+  const bool is_left_to_relay = !options.memory_bytes && !options.hops;
+  if (is_left_to_relay && shape.size() > tuning::largest_job_with_fixed_default) {
     return search.best_within(round_up(*least_bytes, tuning::default_memory_bytes)).value();
   }
   throw MisuseError(concat("A memory bound of ", bound_bytes, " bytes is too small for ",

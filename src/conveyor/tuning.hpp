@@ -9,7 +9,7 @@ inline constexpr std::size_t kib = 1024;
 inline constexpr std::size_t mib = 1024 * kib;
 
 inline constexpr std::size_t default_memory_bytes = 8 * mib;
-/// In a larger job the default grows if nothing fits it.
+/// In a larger job the default grows if nothing fits it, unless the hops were forced.
 inline constexpr int largest_job_with_fixed_default = 4096;
 /// A conveyor's memory besides its links and tables: porters, the endgame, statistics.
 inline constexpr std::size_t other_bytes = 64 * kib;
