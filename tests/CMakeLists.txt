@@ -2,3 +2,6 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 
 add_subdirectory(unit)
+if(RELAY_BUILD_PROGRAMS)
+  add_subdirectory(plan)
+endif()
