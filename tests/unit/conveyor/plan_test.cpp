@@ -77,6 +77,9 @@ TEST(Plan, NarrowNodesDoNotMixTheOthers) {
   EXPECT_EQ(one_narrow.network_crossings(), 2);
   const Plan many_narrow = plan_for(two_widths(250, 16, 96, 1));
   EXPECT_LE(many_narrow.grid().groups().summary().ranks_in_mixed_groups, 96 + 16);
+  // Here, mixing every node would buy slightly larger buffers.
+  const Plan tempting = plan_for(two_widths(200, 8, 40, 1));
+  EXPECT_EQ(tempting.grid().groups().summary().ranks_in_mixed_groups, 40);
 }
 
 TEST(Plan, KeepsTheNeighbourLimitAndTheDefaultBoundOnAnyShape) {
