@@ -3,10 +3,18 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
+#include <vector>
 
+#include "link/channel.hpp"
 #include "link/handshake.hpp"
 #include "membership/roster.hpp"
+#include "rendezvous/messages.hpp"
+#include "rendezvous/shared_roster.hpp"
+#include "rendezvous/ticket.hpp"
 
 namespace relay {
 
@@ -37,12 +45,28 @@ class LauncherLink {
   /// This process's own entry, once it has enrolled.
   const Member& self() const;
 
-  // These return within a moment even if the launcher is paused or gone.
+  // These return within a moment even if the launcher is paused or gone. Any thread may call them.
 
   /// This process is now a member of that generation.
   void report_regroup(const Roster& roster);
   /// This process's generation has failed.
   void report_failure(int generation);
+
+ private:
+  /// Nothing if the launcher was too busy to take the call.
+  std::optional<rendezvous::FromAgent> call_launcher(const rendezvous::Enrolment& enrolment);
+  void report(const rendezvous::ToAgent& message, std::optional<rendezvous::SharedRoster> roster);
+
+  std::optional<rendezvous::Ticket> ticket_;
+  Secret secret_;
+  std::string suggested_ip_;
+  bool is_host_crowded_ = false;
+  Member self_;
+
+  std::mutex reporting_;
+  os::Poller poller_;
+  std::unique_ptr<Channel> channel_;
+  std::vector<rendezvous::SharedRoster> rosters_in_transit_;
 };
 
 }  // namespace relay

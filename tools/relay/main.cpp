@@ -7,11 +7,13 @@
 #include <exception>
 
 #include "plan_command.hpp"
+#include "run_command.hpp"
 
 int main(int argc, char** argv) {
   CLI::App app{"Starts and explains jobs that use Relay.", "relay"};
   app.require_subcommand(1);
   int exit_code = EXIT_SUCCESS;
+  add_run_command(app, exit_code, {argv, argv + argc});
   add_plan_command(app, exit_code);
 
   try {

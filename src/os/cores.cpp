@@ -1,0 +1,45 @@
+#include "os/cores.hpp"
+
+#include <sched.h>
+
+#include <array>
+#include <fstream>
+#include <string>
+
+#include "os/address.hpp"
+#include "os/descriptor.hpp"
+#include "os/text.hpp"
+
+namespace relay::os {
+namespace {
+
+/// Linux allows 8,192 cores, and one cpu_set_t holds 1,024.
+constexpr int max_cores = 8192;
+using CoreSet = std::array<cpu_set_t, max_cores / CPU_SETSIZE>;
+
+}  // namespace
+
+std::vector<int> allowed_cores() {
+  CoreSet set{};
+  if (::sched_getaffinity(0, sizeof set, set.data()) != 0) throw_system_error("list the cores");
+  std::vector<int> cores;
+  for (int core = 0; core < max_cores; ++core) {
+    if (CPU_ISSET_S(core, sizeof set, set.data())) cores.push_back(core);
+  }
+  return cores;
+}
+
+void pin_to_core(int core) {
+  CoreSet set{};
+  CPU_SET_S(core, sizeof set, set.data());
+  ::sched_setaffinity(0, sizeof set, set.data());
+}
+
+std::uint64_t cores_key() {
+  // Machines may share a name, and those cloned from one snapshot share a boot id.
+  std::string boot_id;
+  std::ifstream{"/proc/sys/kernel/random/boot_id"} >> boot_id;
+  return std::hash<std::string>{}(concat(host_name(), boot_id, list_numbers(allowed_cores())));
+}
+
+}  // namespace relay::os

@@ -1,0 +1,16 @@
+// The cores that this process may run on, as taskset and cpusets leave them.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace relay::os {
+
+/// Ascending, and never empty.
+std::vector<int> allowed_cores();
+/// Does nothing if the system refuses.
+void pin_to_core(int core);
+/// Equal in processes that are allowed the same cores of the same machine.
+std::uint64_t cores_key();
+
+}  // namespace relay::os

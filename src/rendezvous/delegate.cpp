@@ -1,0 +1,166 @@
+#include "rendezvous/delegate.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "os/text.hpp"
+
+namespace relay::rendezvous {
+namespace {
+
+constexpr Duration first_call_interval = 10ms;
+constexpr Duration last_call_interval = 500ms;
+/// The kernel's own retries grow too far apart to notice a host that has just come up.
+constexpr Duration patience_with_a_silent_host = 4s;
+/// After the timeout, how long the meeting point has to say who is missing.
+constexpr Duration patience_for_the_names = 2s;
+
+bool fits(const Placement& placement, const Announcement& node) {
+  const auto is_within = [](int value, int low, int high) { return value >= low && value <= high; };
+  return is_within(placement.job_size, node.process_count, max_processes) &&
+         is_within(placement.first_rank, 0, placement.job_size - node.process_count) &&
+         is_within(placement.first_spare_rank, placement.job_size, max_processes) &&
+         is_within(placement.ranks_on_node_zero, 1, placement.job_size) &&
+         is_within(placement.core_sharers, 1, placement.job_size) &&
+         is_within(placement.earlier_core_sharers, 0, placement.job_size) &&
+         (placement.meeting_ip.empty() || os::Address::parse(placement.meeting_ip, 0));
+}
+
+}  // namespace
+
+Delegate::Delegate(os::Poller& poller, Config config, Time now)
+    : poller_(poller),
+      config_(std::move(config)),
+      next_call_(now),
+      call_interval_(first_call_interval) {
+  const auto likely_size = std::int64_t{config_.node.node_count} * config_.node.process_count;
+  timeout_ = now + config_.startup_timeout(std::min<std::int64_t>(likely_size, max_processes));
+}
+
+void Delegate::step(Time now) {
+  while (channel_) {
+    auto message = channel_->receive_as<FromMeeting>();
+    if (!message) break;
+    if (!is_settled_ && !handle(std::move(*message))) channel_.reset();
+  }
+  if (is_settled_) return;
+  if (!placement_) {
+    keep_calling(now);
+  } else if ((!channel_ || channel_->is_closed()) && is_awaited_) {
+    blame_node_zero("the launcher of node rank 0 has gone before the job formed");
+  }
+  if (!is_settled_) watch_the_clock(now);
+}
+
+Time Delegate::deadline() const {
+  if (is_settled_) return never;
+  const bool is_calling = !channel_ || channel_->state() == Channel::State::connecting;
+  return !placement_ && is_calling ? std::min(next_call_, timeout_) : timeout_;
+}
+
+void Delegate::enrol(Enrolments enrolments, Time now) {
+  if (is_settled_) return;
+  if (!std::exchange(is_awaited_, true)) {
+    timeout_ = now + config_.startup_timeout(placement_->job_size);
+  }
+  send(std::move(enrolments));
+}
+
+void Delegate::send(const ToMeeting& message) {
+  if (channel_) channel_->send(wire::encode(message));
+}
+
+void Delegate::dial(Time now) {
+  try {
+    const os::Address address = config_.venue.resolve();
+    channel_ = Channel::dial(poller_, address, Secret{config_.secret});
+    // A call to a free port of this host may be given that very port, and so answer itself.
+    if (!address.is_local() &&
+        channel_->socket().own_address().to_string() == address.to_string()) {
+      channel_->socket().reset_on_close();
+      channel_.reset();
+    }
+  } catch (const Error& error) {
+    last_obstacle_ = error.what();
+  }
+  send(config_.node);
+  next_call_ = now + (channel_ ? patience_with_a_silent_host : last_call_interval);
+}
+
+void Delegate::keep_calling(Time now) {
+  if (now >= next_call_ && (!channel_ || channel_->state() == Channel::State::connecting)) {
+    channel_.reset();
+    dial(now);
+  }
+  if (!channel_ || !channel_->is_closed()) return;
+  if (channel_->state() == Channel::State::denied) {
+    return fail({concat("the rendezvous ", config_.venue.to_string(),
+                        " has a different secret, or "
+                        "is not Relay. Give every launcher the same RELAY_SECRET or "
+                        "--secret-file")});
+  }
+  last_obstacle_ = channel_->state() == Channel::State::refused ? "nobody listens" : "no answer";
+  channel_.reset();
+  next_call_ = now + call_interval_;
+  call_interval_ = std::min(2 * call_interval_, last_call_interval);
+}
+
+bool Delegate::handle(FromMeeting message) {
+  if (const auto* const placement = std::get_if<Placement>(&message)) {
+    return accept_placement(*placement);
+  }
+  if (auto* const failure = std::get_if<StartFailure>(&message)) {
+    const auto is_rank = [](Rank rank) { return rank >= 0 && rank < max_processes; };
+    if (!std::ranges::all_of(failure->missing, is_rank)) return false;
+    fail(std::move(*failure));
+    return true;
+  }
+  auto& roster = std::get<Roster>(message);
+  if (!placement_ || !roster.is_well_formed() || roster.launch_size != placement_->job_size) {
+    return false;
+  }
+  roster_ = std::move(roster);
+  is_settled_ = true;
+  return true;
+}
+
+bool Delegate::accept_placement(const Placement& placement) {
+  if (placement_ || !fits(placement, config_.node)) return false;
+  placement_ = placement;
+  timeout_ = never;
+  has_given_up_ = false;
+  const os::Address own = channel_->socket().own_address();
+  own_ip_ = own.is_local() ? "127.0.0.1" : own.ip();
+  if (own.is_loopback() && !placement.meeting_ip.empty()) own_ip_ = placement.meeting_ip;
+  return true;
+}
+
+void Delegate::watch_the_clock(Time now) {
+  if (now < timeout_) return;
+  if (channel_ && channel_->state() == Channel::State::open && !has_given_up_) {
+    send(GivingUp{});
+    has_given_up_ = true;
+    timeout_ = now + patience_for_the_names;
+    return;
+  }
+  blame_node_zero(concat("timed out with node rank 0 missing (",
+                         channel_ && has_given_up_ ? "no answer" : last_obstacle_, " at ",
+                         config_.venue.to_string(),
+                         "). Check that its launcher runs, or raise --startup-timeout"));
+}
+
+void Delegate::blame_node_zero(const std::string& explanation) {
+  std::vector<Rank> missing(placement_ ? placement_->ranks_on_node_zero : 0);
+  std::iota(missing.begin(), missing.end(), 0);
+  fail({explanation, std::move(missing)});
+}
+
+void Delegate::fail(StartFailure failure) {
+  const std::string names =
+      failure.missing.empty() ? "" : concat(", for lack of ", list_named("rank", failure.missing));
+  failure.message = concat("the job did not start", names, ": ", failure.message);
+  failure_ = std::move(failure);
+  is_settled_ = true;
+}
+
+}  // namespace relay::rendezvous

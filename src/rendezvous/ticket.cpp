@@ -1,0 +1,43 @@
+#include "rendezvous/ticket.hpp"
+
+#include <cstdlib>
+#include <sstream>
+
+#include "os/environment.hpp"
+#include "os/text.hpp"
+#include "relay/base/error.hpp"
+
+namespace relay::rendezvous {
+namespace {
+
+/// Everything but the secret, separated by spaces. RELAY_RANK and RELAY_SIZE are for the user.
+constexpr const char* ticket_variable = "RELAY_TICKET";
+constexpr const char* secret_variable = "RELAY_TICKET_SECRET";
+
+}  // namespace
+
+std::optional<Ticket> Ticket::from_environment() {
+  const auto text = os::text_from_environment(ticket_variable);
+  if (!text) return std::nullopt;
+  Ticket ticket{.secret = os::text_from_environment(secret_variable).value_or("")};
+  std::istringstream words{*text};
+  words >> ticket.launch_rank >> ticket.job_size >> ticket.agent >> ticket.serial >>
+      ticket.run_id >> ticket.suggested_ip >> ticket.core_sharers >> ticket.pinned_cores;
+  if (!words || ticket.secret.empty()) {
+    throw MisuseError(concat(ticket_variable, " and ", secret_variable,
+                             " are not as `relay run` sets them. Pass both on unchanged, or unset "
+                             "both for a job of one"));
+  }
+  return ticket;
+}
+
+void Ticket::put_in_environment() const {
+  const std::string text = concat(launch_rank, ' ', job_size, ' ', agent, ' ', serial, ' ', run_id,
+                                  ' ', suggested_ip, ' ', core_sharers, ' ', pinned_cores);
+  ::setenv(ticket_variable, text.c_str(), 1);
+  ::setenv(secret_variable, secret.c_str(), 1);
+  ::setenv("RELAY_RANK", concat(launch_rank).c_str(), 1);
+  ::setenv("RELAY_SIZE", concat(job_size).c_str(), 1);
+}
+
+}  // namespace relay::rendezvous

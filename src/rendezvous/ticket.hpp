@@ -1,0 +1,34 @@
+// What a launcher tells a process before it starts. It travels in the environment, so that it
+// passes through wrappers such as shell scripts, debuggers and tracers.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "relay/base/rank.hpp"
+
+namespace relay::rendezvous {
+
+struct Ticket {
+  Rank launch_rank = 0;
+  int job_size = 1;
+  /// The name of the agent's local socket.
+  std::string agent;
+  /// Tells this process from every other of that agent, its own replacement included.
+  int serial = 0;
+  std::string secret;
+  std::uint64_t run_id = 0;
+  std::string suggested_ip;
+  /// The processes of the job that compete for this host's cores.
+  int core_sharers = 1;
+  /// How many cores the launcher pins them over, or zero if it does not.
+  int pinned_cores = 0;
+
+  /// Nothing without a launcher. Throws MisuseError if a part is missing or makes no sense.
+  static std::optional<Ticket> from_environment();
+  /// Changes this process's own environment.
+  void put_in_environment() const;
+};
+
+}  // namespace relay::rendezvous

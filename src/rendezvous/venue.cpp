@@ -1,0 +1,69 @@
+#include "rendezvous/venue.hpp"
+
+#include <charconv>
+
+#include "link/handshake.hpp"
+#include "os/text.hpp"
+
+namespace relay::rendezvous {
+namespace {
+
+bool is_own(const os::Address& address) {
+  try {
+    return address.is_local() || os::Socket::listen(address.with_port(0)).has_value();
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+Venue Venue::parse(const std::string& text) {
+  Venue venue;
+  venue.text_ = text;
+  const std::size_t colon = text.rfind(':');
+  const char* const end = text.data() + text.size();
+  const bool has_port = colon != std::string::npos && colon > 0 &&
+                        std::from_chars(text.data() + colon + 1, end, venue.port_).ptr == end;
+  if (!has_port || venue.port_ == 0) {
+    throw MisuseError(
+        concat("the rendezvous is \"", text, "\", but must be HOST:PORT, such as node0:7000"));
+  }
+  venue.host_ = text.substr(0, colon);
+  if (venue.host_.starts_with('[') && venue.host_.ends_with(']')) {
+    venue.host_ = venue.host_.substr(1, venue.host_.size() - 2);
+  }
+  venue.fixed_ = os::Address::parse(venue.host_, venue.port_);
+  return venue;
+}
+
+Venue Venue::on_this_host() {
+  return Venue{os::Address::local(concat("relay-meeting-", std::hex, random_number()))};
+}
+
+Venue Venue::of_listener(const os::Address& address) {
+  if (!address.is_wildcard()) return Venue{address};
+  const char* const loopback = address.family() == AF_INET6 ? "::1" : "127.0.0.1";
+  return Venue{*os::Address::parse(loopback, address.port())};
+}
+
+os::Socket Venue::listen() const {
+  os::Address address = resolve();
+  // A host's own name often resolves to loopback there, and to something else everywhere else.
+  if (!fixed_ || !is_own(address)) {
+    address = *os::Address::parse(address.family() == AF_INET6 ? "::" : "0.0.0.0", port_);
+  }
+  auto listener = os::Socket::listen(address);
+  if (!listener) {
+    throw StartupError(concat("the rendezvous ", text_,
+                              " is already in use. Check that only one "
+                              "launcher has node rank 0, or choose another port"));
+  }
+  return std::move(*listener);
+}
+
+os::Address Venue::resolve() const {
+  return fixed_ ? *fixed_ : os::Address::resolve(host_, port_);
+}
+
+}  // namespace relay::rendezvous

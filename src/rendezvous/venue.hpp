@@ -1,0 +1,38 @@
+// Where a job's meeting point is: HOST:PORT, or a local socket if the job has only one host.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "os/socket.hpp"
+
+namespace relay::rendezvous {
+
+class Venue {
+ public:
+  /// HOST:PORT, with an IPv6 address in brackets. Throws MisuseError.
+  static Venue parse(const std::string& text);
+  /// A new one that no other host can reach.
+  static Venue on_this_host();
+  /// The way to a listener of this process.
+  static Venue of_listener(const os::Address& address);
+
+  /// Listens on the host's address if it is numeric and this host's own, and otherwise on all.
+  os::Socket listen() const;
+  /// May ask a name server. Throws Error if the host is unknown, which may pass.
+  os::Address resolve() const;
+  const std::string& to_string() const { return text_; }
+
+ private:
+  explicit Venue(const os::Address& address) : text_(address.to_string()), fixed_(address) {}
+  Venue() = default;
+
+  std::string text_;
+  std::string host_;
+  std::uint16_t port_ = 0;
+  /// Unless the host is a name.
+  std::optional<os::Address> fixed_;
+};
+
+}  // namespace relay::rendezvous

@@ -1,0 +1,144 @@
+#include "children.hpp"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+#include "os/address.hpp"
+#include "os/cores.hpp"
+#include "os/log.hpp"
+
+namespace relay::tool {
+namespace {
+
+/// The kernel walks all of a pipe's readers whenever one closes.
+constexpr int children_per_lifeline = 64;
+
+struct Pipe {
+  os::Descriptor reading_end;
+  os::Descriptor writing_end;
+
+  static Pipe open() {
+    std::array<int, 2> numbers{};
+    if (::pipe2(numbers.data(), O_CLOEXEC) != 0) os::throw_system_error("create a pipe");
+    return {os::Descriptor{numbers[0]}, os::Descriptor{numbers[1]}};
+  }
+};
+
+bool reads_input(const rendezvous::Ticket& ticket) {
+  return ticket.launch_rank == 0;
+}
+
+void leave_the_launchers_group(const rendezvous::Ticket& ticket) {
+  // A background group that reads its terminal is stopped, but another session may read it freely.
+  if (reads_input(ticket) && ::isatty(STDIN_FILENO) != 0) {
+    ::setsid();
+  } else {
+    ::setpgid(0, 0);
+  }
+}
+
+}  // namespace
+
+CannotRun::CannotRun(const std::string& program, int error_number)
+    : Error(concat("could not run \"", program, "\" on ", os::host_name(), ": ",
+                   std::strerror(error_number))),
+      exit_code_(error_number == ENOENT ? 127 : 126) {}
+
+std::string Exit::describe() const {
+  if (signal == 0) return concat("exited with code ", code);
+  return concat("died of signal ", signal, " (", ::strsignal(signal), ')');
+}
+
+Children::Children(std::vector<std::string> command, const Signals& signals)
+    : command_(std::move(command)), signals_(signals) {}
+
+Children::~Children() {
+  signal_all(SIGKILL);
+  for (const auto& [pid, serial] : serial_of_) ::waitpid(pid, nullptr, 0);
+}
+
+void Children::spawn(const rendezvous::Ticket& ticket, std::optional<int> core) {
+  if (spawned_count_ % children_per_lifeline == 0) lifelines_.emplace_back();
+  // Waiting for every child's exec would start them one by one, and the first speaks for the rest.
+  const bool must_wait = spawned_count_++ == 0 || reads_input(ticket);
+  Pipe errors = must_wait ? Pipe::open() : Pipe{};
+
+  const pid_t launcher = ::getpid();
+  const pid_t pid = ::fork();
+  if (pid < 0) {
+    os::throw_system_error(concat("start rank ", ticket.launch_rank, " (see ulimit -u)"));
+  }
+  if (pid == 0) become_child(ticket, core, launcher, errors.writing_end);
+  serial_of_[pid] = ticket.serial;
+  if (!must_wait) {
+    // Whichever of the two runs first, the group exists before it is signalled.
+    ::setpgid(pid, pid);
+    return;
+  }
+  errors.writing_end.close();
+  int error_number = 0;
+  if (::read(errors.reading_end.number(), &error_number, sizeof error_number) > 0) {
+    throw CannotRun(command_.front(), error_number);
+  }
+}
+
+std::optional<Exit> Children::reap() {
+  int status = 0;
+  for (pid_t pid = 0; (pid = ::waitpid(-1, &status, WNOHANG)) > 0;) {
+    // A shell that became the launcher by exec may have left it children of its own.
+    const auto child = serial_of_.extract(pid);
+    if (!child) continue;
+    const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+    return Exit{child.mapped(), pid, signal, signal != 0 ? 128 + signal : WEXITSTATUS(status)};
+  }
+  return std::nullopt;
+}
+
+void Children::signal_all(int signal) const {
+  for (const auto& [pid, serial] : serial_of_) {
+    // The kernel discards SIGTSTP for a group that is alone in its session.
+    const int effective = signal == SIGTSTP && ::getsid(pid) == pid ? SIGSTOP : signal;
+    if (::kill(-pid, effective) != 0) ::kill(pid, effective);
+  }
+}
+
+void Children::kill_remains(const Exit& exit) {
+  ::kill(-exit.pid, SIGKILL);
+}
+
+bool Children::has_descendants() const {
+  return std::ranges::any_of(lifelines_, &os::Lifeline::is_held);
+}
+
+void Children::become_child(const rendezvous::Ticket& ticket, std::optional<int> core,
+                            pid_t launcher, const os::Descriptor& error_pipe) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != launcher) ::_exit(1);
+  leave_the_launchers_group(ticket);
+  lifelines_.back().tie_own_group();
+  if (!reads_input(ticket)) ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
+  if (core) os::pin_to_core(*core);
+  ticket.put_in_environment();
+  signals_.unblock();
+
+  std::vector<char*> arguments;
+  for (std::string& word : command_) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  ::execvp(arguments.front(), arguments.data());
+
+  const int error_number = errno;
+  const CannotRun error{command_.front(), error_number};
+  if (::write(error_pipe.number(), &error_number, sizeof error_number) < 0) {
+    os::write_log_line(error.what());
+  }
+  ::_exit(error.exit_code());
+}
+
+}  // namespace relay::tool

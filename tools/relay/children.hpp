@@ -1,0 +1,76 @@
+// Starts, signals and reaps the launcher's children, none of which outlives this object.
+//
+// Each child leads a process group of its own. So a signal reaches a wrapper script's program too,
+// and one sent to the launcher's group, as by Ctrl-C, arrives once: through the launcher.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "os/lifeline.hpp"
+#include "rendezvous/ticket.hpp"
+#include "signals.hpp"
+
+namespace relay::tool {
+
+/// PROGRAM could not be started.
+class CannotRun : public Error {
+ public:
+  CannotRun(const std::string& program, int error_number);
+
+  /// What a shell would exit with.
+  int exit_code() const { return exit_code_; }
+
+ private:
+  int exit_code_;
+};
+
+/// How a child ended.
+struct Exit {
+  /// From its ticket.
+  int serial = 0;
+  pid_t pid = 0;
+  /// Zero if it exited by itself.
+  int signal = 0;
+  /// As a shell reports it: 128 more than the signal, if there was one.
+  int code = 0;
+
+  /// Such as "exited with code 3".
+  std::string describe() const;
+};
+
+class Children {
+ public:
+  Children(std::vector<std::string> command, const Signals& signals);
+  Children(const Children&) = delete;
+  Children& operator=(const Children&) = delete;
+  ~Children();
+
+  /// Throws CannotRun if the first child can't start the program.
+  void spawn(const rendezvous::Ticket& ticket, std::optional<int> core);
+  /// One that has ended, if any has. A stopped child has not.
+  std::optional<Exit> reap();
+  bool is_empty() const { return serial_of_.empty(); }
+
+  void signal_all(int signal) const;
+  /// Kills what is left of the group of a child that has just been reaped.
+  static void kill_remains(const Exit& exit);
+  /// Whether anything that the children started is still running.
+  bool has_descendants() const;
+
+ private:
+  [[noreturn]] void become_child(const rendezvous::Ticket& ticket, std::optional<int> core,
+                                 pid_t launcher, const os::Descriptor& error_pipe);
+
+  std::vector<std::string> command_;
+  const Signals& signals_;
+  std::unordered_map<pid_t, int> serial_of_;
+  std::vector<os::Lifeline> lifelines_;
+  int spawned_count_ = 0;
+};
+
+}  // namespace relay::tool

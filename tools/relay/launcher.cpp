@@ -1,0 +1,242 @@
+#include "launcher.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "os/cores.hpp"
+#include "os/log.hpp"
+
+namespace relay::tool {
+namespace {
+
+/// For a process to see for itself that it has nothing to wait for, and say so.
+constexpr Duration time_to_leave = 3s;
+/// From SIGTERM to SIGKILL, and for what the children leave running.
+constexpr Duration time_to_clean_up = 2s;
+
+std::optional<rendezvous::MeetingPoint> open_meeting(os::Poller& poller,
+                                                     const RunOptions& options) {
+  if (options.node_rank != 0) return std::nullopt;
+  return std::optional<rendezvous::MeetingPoint>{std::in_place, poller, options.venue.listen(),
+                                                 Secret{options.secret}, options.node_count};
+}
+
+}  // namespace
+
+Launcher::Launcher(RunOptions options)
+    : options_(std::move(options)),
+      cores_(os::allowed_cores()),
+      signals_(poller_),
+      meeting_(open_meeting(poller_, options_)),
+      agent_(poller_, agent_config(), Clock::now()),
+      children_(options_.command, signals_) {}
+
+int Launcher::run() {
+  while (!agent_.placement() && !agent_.failure() && !ending_signal_) wait_and_step(never);
+  if (!agent_.failure() && !ending_signal_) start_children();
+  while (!children_.is_empty()) {
+    wait_and_step(dismissal_);
+    replace_the_dead();
+    dismiss_stragglers(Clock::now());
+  }
+  const int code = exit_code();
+  if (code == 0) agent_.say_farewell();
+  linger();
+  return code;
+}
+
+rendezvous::Delegate::Config Launcher::agent_config() const {
+  return {.venue = meeting_ ? rendezvous::Venue::of_listener(meeting_->address()) : options_.venue,
+          .secret = options_.secret,
+          .node = {.node_rank = options_.node_rank,
+                   .node_count = options_.node_count,
+                   .process_count = options_.process_count,
+                   .spare_count = options_.spare_count,
+                   .host = os::host_name(),
+                   .cores_key = os::cores_key()},
+          .startup_timeout = [this](int job_size) {
+            return options_.startup_timeout + job_size * options_.startup_timeout_per_process;
+          }};
+}
+
+void Launcher::wait_and_step(Time limit) {
+  poller_.wait_until(std::min({limit, agent_.deadline(), meeting_ ? meeting_->deadline() : never}));
+  bool has_exits = false;
+  while (const auto signal = signals_.take()) {
+    has_exits |= *signal == SIGCHLD;
+    if (*signal != SIGCHLD) pass_on(*signal);
+  }
+  agent_.step(Clock::now());
+  if (has_exits) reap_children();
+  if (meeting_) {
+    if (agent_.roster()) meeting_->note_roster(*agent_.roster());
+    meeting_->step(Clock::now());
+  }
+  if (agent_.failure() && !std::exchange(has_reported_failure_, true)) {
+    os::write_log_line(agent_.failure()->message);
+  }
+}
+
+void Launcher::pass_on(int signal) {
+  children_.signal_all(signal);
+  if (signal == SIGTSTP) {
+    ::raise(SIGSTOP);
+    children_.signal_all(SIGCONT);
+  } else if (Signals::is_request_to_end(signal)) {
+    ending_signal_ = signal;
+    // A stopped child would hold the signal, and the launcher with it, for ever.
+    children_.signal_all(SIGCONT);
+  }
+}
+
+void Launcher::start_children() {
+  const rendezvous::Placement& placement = *agent_.placement();
+  const Shape shape = Shape::even(options_.process_count, options_.emulated_nodes);
+  std::vector<std::uint64_t> node_keys(options_.emulated_nodes);
+  std::ranges::generate(node_keys, random_number);
+
+  for (int index = 0; index < options_.process_count + options_.spare_count; ++index) {
+    const int spare = index - options_.process_count;
+    const bool is_spare = spare >= 0;
+    Post post{
+        .launch_rank = is_spare ? placement.first_spare_rank + spare : placement.first_rank + index,
+        .node_key = node_keys[is_spare ? spare % shape.node_count() : shape.node_of(index)]};
+    if (options_.pin) post.core = cores_[(placement.earlier_core_sharers + index) % cores_.size()];
+    spawn(post, is_spare || placement.is_late);
+  }
+}
+
+void Launcher::spawn(const Post& post, bool is_applicant) {
+  rendezvous::Ticket ticket = agent_.expect(post.launch_rank, post.node_key, is_applicant);
+  if (post.core) ticket.pinned_cores = static_cast<int>(cores_.size());
+  posts_.push_back(post);
+  is_running_.push_back(false);
+  children_.spawn(ticket, post.core);
+  is_running_.back() = true;
+}
+
+void Launcher::reap_children() {
+  const std::size_t earlier = exits_.size();
+  while (const auto exit = children_.reap()) {
+    agent_.note_exit(exit->serial, exit->describe());
+    is_running_[exit->serial] = false;
+    exits_.push_back(*exit);
+    const bool is_job_ending = ending_signal_ || is_dismissing_;
+    if (exit->signal != 0 && !is_job_ending &&
+        posts_[exit->serial].restarts < options_.max_restarts) {
+      // If it was a wrapper, its program must not run on beside the replacement.
+      Children::kill_remains(*exit);
+      to_replace_.push_back(exit->serial);
+    }
+  }
+  if (!is_dismissing_) report_exits(std::span{exits_}.subspan(earlier));
+}
+
+void Launcher::report_exits(std::span<const Exit> exits) const {
+  std::map<std::string, std::vector<Rank>> ranks_by_cause;
+  for (const Exit& exit : exits) {
+    const bool was_asked_for = exit.signal == ending_signal_;
+    const bool was_not_needed = exit.signal == 0 && agent_.standing(exit.serial).is_applicant;
+    if (exit.code == 0 || was_asked_for || was_not_needed) continue;
+    ranks_by_cause[exit.describe()].push_back(posts_[exit.serial].launch_rank);
+  }
+  for (auto& [cause, ranks] : ranks_by_cause) {
+    std::ranges::sort(ranks);
+    os::write_log_line(concat(list_named("rank", ranks), " on ", os::host_name(), ' ', cause));
+  }
+}
+
+void Launcher::replace_the_dead() {
+  if (to_replace_.empty() || !agent_.roster()) return;
+  const bool may_job_go_on = !ending_signal_ && (options_.node_count > 1 || has_running_member());
+  for (const int serial : std::exchange(to_replace_, {})) {
+    if (!may_job_go_on) break;
+    Post post = posts_[serial];
+    ++post.restarts;
+    os::write_log_line(concat("restarting rank ", post.launch_rank, " (", post.restarts, " of ",
+                              options_.max_restarts, " times)"));
+    try {
+      spawn(post, /*is_applicant=*/true);
+    } catch (const Error& error) {
+      // The survivors can do without it.
+      os::write_log_line(error.what());
+    }
+    dismissal_ = never;
+  }
+}
+
+bool Launcher::has_running_member() const {
+  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
+    if (is_running_[serial] && !agent_.standing(serial).is_applicant) return true;
+  }
+  return false;
+}
+
+void Launcher::dismiss_stragglers(Time now) {
+  const auto patience = patience_with_stragglers();
+  if (!patience && !is_dismissing_) {
+    dismissal_ = never;
+  } else if (dismissal_ == never) {
+    dismissal_ = now + patience.value_or(time_to_clean_up);
+  } else if (now >= dismissal_) {
+    children_.signal_all(is_dismissing_ ? SIGKILL : SIGTERM);
+    children_.signal_all(SIGCONT);
+    is_dismissing_ = true;
+    dismissal_ = now + time_to_clean_up;
+  }
+}
+
+/// Nothing while the children have a job to do, or are the first of this launcher to apply.
+std::optional<Duration> Launcher::patience_with_stragglers() const {
+  if (agent_.failure()) return time_to_leave;
+  if (has_running_member()) return std::nullopt;
+  const auto last_member = std::find_if(exits_.rbegin(), exits_.rend(), [this](const Exit& exit) {
+    return !agent_.standing(exit.serial).is_applicant;
+  });
+  if (last_member == exits_.rend()) return std::nullopt;
+  if (options_.node_count == 1 || has_ended_well(*last_member)) return time_to_leave;
+  // The job may live on elsewhere. A replacement must start, and the others must regroup.
+  return agent_config().startup_timeout(agent_.placement()->job_size) + options_.recovery_time;
+}
+
+/// The other launchers may not have heard the last word yet, and a wrapper's program or a filter
+/// on its output may still be finishing. The poller reports neither.
+void Launcher::linger() {
+  const Time limit = Clock::now() + time_to_clean_up;
+  while (Clock::now() < limit &&
+         (children_.has_descendants() || (meeting_ && !meeting_->is_flushed()))) {
+    wait_and_step(Clock::now() + 5ms);
+  }
+}
+
+int Launcher::exit_code() const {
+  bool has_had_member = false;
+  for (const Exit& exit : exits_) {
+    if (agent_.standing(exit.serial).is_applicant) continue;
+    has_had_member = true;
+    if (has_ended_well(exit) || is_forgiven(exit)) continue;
+    if (exit.code != 0) return exit.code;
+    os::write_log_line(concat("the job failed, although rank ", posts_[exit.serial].launch_rank,
+                              " exited with code 0"));
+    return 1;
+  }
+  if (agent_.failure()) return 1;
+  if (has_had_member) return 0;
+  if (ending_signal_) return 128 + *ending_signal_;
+  os::write_log_line("the job was already running, and admitted none of this launcher's processes");
+  return 1;
+}
+
+bool Launcher::has_ended_well(const Exit& exit) const {
+  return exit.code == 0 && !agent_.standing(exit.serial).has_failed();
+}
+
+/// The job went on without it. Those that went on are in the roster, and answer for themselves.
+bool Launcher::is_forgiven(const Exit& exit) const {
+  const rendezvous::Standing& standing = agent_.standing(exit.serial);
+  const std::optional<Roster>& roster = agent_.roster();
+  return roster && roster->generation > standing.generation &&
+         roster->rank_of(standing.member.incarnation) == Roster::newcomer;
+}
+
+}  // namespace relay::tool

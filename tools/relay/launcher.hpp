@@ -1,0 +1,74 @@
+// One `relay run`, from the rendezvous to the exit code: which processes to start, which to
+// replace, and when to stop waiting for those that will never take part.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "children.hpp"
+#include "rendezvous/meeting_point.hpp"
+#include "rendezvous/node_agent.hpp"
+#include "run_options.hpp"
+#include "signals.hpp"
+
+namespace relay::tool {
+
+class Launcher {
+ public:
+  explicit Launcher(RunOptions options);
+
+  /// Returns the exit code.
+  int run();
+
+ private:
+  /// A place in the job, which replacements fill in turn.
+  struct Post {
+    Rank launch_rank = 0;
+    std::uint64_t node_key = 0;
+    std::optional<int> core;
+    int restarts = 0;
+  };
+
+  rendezvous::Delegate::Config agent_config() const;
+  void wait_and_step(Time limit);
+  void pass_on(int signal);
+
+  void start_children();
+  void spawn(const Post& post, bool is_applicant);
+  void reap_children();
+  void report_exits(std::span<const Exit> exits) const;
+  void replace_the_dead();
+  bool has_running_member() const;
+
+  void dismiss_stragglers(Time now);
+  std::optional<Duration> patience_with_stragglers() const;
+  void linger();
+
+  int exit_code() const;
+  bool has_ended_well(const Exit& exit) const;
+  bool is_forgiven(const Exit& exit) const;
+
+  RunOptions options_;
+  std::vector<int> cores_;
+  os::Poller poller_;
+  Signals signals_;
+  std::optional<rendezvous::MeetingPoint> meeting_;
+  rendezvous::NodeAgent agent_;
+  Children children_;
+
+  /// These two are by serial.
+  std::vector<Post> posts_;
+  std::vector<bool> is_running_;
+  /// In the order that they happened.
+  std::vector<Exit> exits_;
+  /// Serials of the killed, until it is known whether the job formed.
+  std::vector<int> to_replace_;
+
+  std::optional<int> ending_signal_;
+  bool has_reported_failure_ = false;
+  /// When the children that are left get their next signal, and whether they have had the first.
+  Time dismissal_ = never;
+  bool is_dismissing_ = false;
+};
+
+}  // namespace relay::tool

@@ -1,0 +1,187 @@
+#include "run_command.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <fstream>
+#include <iterator>
+#include <memory>
+
+#include "launcher.hpp"
+#include "os/environment.hpp"
+#include "os/log.hpp"
+
+namespace relay::tool {
+namespace {
+
+using rendezvous::max_processes;
+
+constexpr const char* examples = R"(Examples:
+  relay run -n 32 PROGRAM ARGS                      a job on this host
+  relay run -n 32 --emulate-nodes 8 PROGRAM ARGS    the same, as 8 nodes that talk over TCP
+  relay run -n 16 --nodes 256 --node-rank I --rendezvous node0:7000 PROGRAM ARGS
+                                                    on each of 256 hosts, in any order
+
+Each process gets RELAY_RANK and RELAY_SIZE, and rank 0 gets standard input. Signals are passed on.
+When a process dies the others run on. The exit code is 0 if every process ended well, or if the
+job regrouped without those that did not.)";
+
+/// The flags that RunOptions does not hold as they are.
+struct Flags {
+  RunOptions options;
+  std::string rendezvous;
+  std::string secret_file;
+  bool restart = false;
+  int max_restarts = 10;
+};
+
+void add_host_flags(CLI::App& command, Flags& flags) {
+  RunOptions& options = flags.options;
+  command.add_option("-n,--processes", options.process_count, "Processes on this host")
+      ->required()
+      ->check(CLI::Range(1, max_processes).description(""));
+  command
+      .add_option("--emulate-nodes", options.emulated_nodes,
+                  "Split them into this many nodes that talk over TCP")
+      ->check(CLI::Range(1, max_processes).description(""));
+  command.add_flag("--pin", options.pin, "Bind the processes to cores, round robin");
+  auto* const restart = command.add_flag(
+      "--restart", flags.restart, "Replace a process that dies of a signal, at the next regroup");
+  command.add_option("--max-restarts", flags.max_restarts, "For each rank (default 10)")
+      ->needs(restart)
+      ->check(CLI::Range(0, max_processes).description(""));
+  command.add_option("--spares", options.spare_count, "Extra processes that wait for a regroup")
+      ->check(CLI::Range(0, max_processes).description(""));
+}
+
+void add_rendezvous_flags(CLI::App& command, Flags& flags) {
+  const std::string group = "Across hosts";
+  auto* const nodes = command.add_option("--nodes", flags.options.node_count, "Launchers in all")
+                          ->check(CLI::Range(1, max_processes).description(""))
+                          ->group(group);
+  command.add_option("--node-rank", flags.options.node_rank, "This launcher's number, from 0")
+      ->needs(nodes)
+      ->group(group);
+  command.add_option("--rendezvous", flags.rendezvous, "Where node rank 0 listens")
+      ->type_name("HOST:PORT")
+      ->needs(nodes)
+      ->group(group);
+  command.add_option("--secret-file", flags.secret_file, "The job's secret, if not RELAY_SECRET")
+      ->type_name("FILE")
+      ->group(group);
+}
+
+void add_environment_flags(CLI::App& command) {
+  const auto add = [&](const char* flag, const char* type, const char* variable, const char* help) {
+    const auto set = [variable](const std::string& value) { ::setenv(variable, value.c_str(), 1); };
+    command.add_option_function<std::string>(flag, set, concat(variable, ": ", help))
+        ->type_name(type)
+        ->group("Environment of the processes");
+  };
+  add("--timeout", "SECONDS", "RELAY_TIMEOUT_S", "a host that is silent this long is lost (30)");
+  add("--pause-limit", "SECONDS", "RELAY_PAUSE_LIMIT_S",
+      "so is a process paused this long (never)");
+  add("--startup-timeout", "SECONDS", "RELAY_STARTUP_TIMEOUT_S",
+      "for launchers to meet, and again for processes to join (60, or after --timeout)");
+  add("--listen-address", "IP", "RELAY_LISTEN_ADDRESS", "where the processes listen");
+  add("--port-range", "FIRST-LAST", "RELAY_PORT_RANGE", "and on which ports, one each");
+  add("--memory", "BYTES", "RELAY_MEMORY_BYTES", "the bound for each conveyor and process (8M)");
+}
+
+std::string read_secret(const Flags& flags) {
+  std::string secret = os::text_from_environment("RELAY_SECRET").value_or("");
+  if (!flags.secret_file.empty()) {
+    std::ifstream file{flags.secret_file};
+    if (!file) os::throw_system_error(concat("read the secret in ", flags.secret_file));
+    secret.assign(std::istreambuf_iterator<char>{file}, {});
+  }
+  secret.erase(secret.find_last_not_of("\r\n") + 1);
+  if (secret.empty()) {
+    throw MisuseError(
+        "a job across hosts needs a secret. Give every launcher the same one, in RELAY_SECRET or "
+        "--secret-file; `openssl rand -hex 24` makes a good one");
+  }
+  // Processes get it in their environment, which can't hold every byte that a file can.
+  std::string text;
+  for (const unsigned char byte : secret) text += concat(std::hex, byte >> 4, byte & 0xf);
+  return text;
+}
+
+void read_timeouts(RunOptions& options) {
+  const auto timeout = os::seconds_from_environment("RELAY_TIMEOUT_S");
+  if (const auto chosen = os::seconds_from_environment("RELAY_STARTUP_TIMEOUT_S")) {
+    options.startup_timeout = *chosen;
+  } else if (timeout) {
+    options.startup_timeout = std::max<Duration>(*timeout, 20s);
+    options.startup_timeout_per_process = 10ms;
+  } else {
+    options.startup_timeout = 60s;
+  }
+  options.recovery_time =
+      timeout.value_or(30s) + os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);
+}
+
+RunOptions settle(const Flags& flags, bool has_node_rank) {
+  RunOptions options = flags.options;
+  if (options.emulated_nodes > options.process_count) {
+    throw MisuseError(concat("--emulate-nodes ", options.emulated_nodes,
+                             " needs at least as many processes, but -n is ",
+                             options.process_count));
+  }
+  if (options.node_rank < 0 || options.node_rank >= options.node_count) {
+    throw MisuseError(concat("--node-rank must be from 0 to ", options.node_count - 1));
+  }
+  if (options.node_count == 1) {
+    options.secret = random_secret();
+  } else if (has_node_rank && !flags.rendezvous.empty()) {
+    options.venue = rendezvous::Venue::parse(flags.rendezvous);
+    options.secret = read_secret(flags);
+  } else {
+    throw MisuseError(
+        "--nodes needs --node-rank and --rendezvous. For many nodes on one host, use "
+        "--emulate-nodes");
+  }
+  if (flags.restart) {
+    options.max_restarts = flags.max_restarts;
+    ::setenv("RELAY_REPLACEMENT_WAIT_S", "10", /*overwrite=*/0);
+  }
+  read_timeouts(options);
+  // Better one error now than one from every process.
+  os::seconds_from_environment("RELAY_PAUSE_LIMIT_S");
+  os::ports_from_environment("RELAY_PORT_RANGE");
+  os::bytes_from_environment("RELAY_MEMORY_BYTES");
+  return options;
+}
+
+int run(RunOptions options) {
+  os::raise_descriptor_limit();
+  try {
+    return Launcher{std::move(options)}.run();
+  } catch (const CannotRun& error) {
+    os::write_log_line(error.what());
+    return error.exit_code();
+  }
+}
+
+}  // namespace
+}  // namespace relay::tool
+
+void add_run_command(CLI::App& app, int& exit_code, std::span<char* const> arguments) {
+  using namespace relay::tool;
+  CLI::App* const command = app.add_subcommand("run", "Start a job, or this host's share of one");
+  command->footer(examples)->positionals_at_end();
+  const auto flags = std::make_shared<Flags>();
+  add_host_flags(*command, *flags);
+  add_rendezvous_flags(*command, *flags);
+  add_environment_flags(*command);
+  const CLI::Option* const program =
+      command->add_option("PROGRAM", flags->options.command, "The program and its arguments")
+          ->required();
+
+  command->callback([=, &exit_code] {
+    const auto words = arguments.last(std::ranges::count(command->parse_order(), program));
+    flags->options.command.assign(words.begin(), words.end());
+    exit_code = run(settle(*flags, command->count("--node-rank") > 0));
+  });
+}
