@@ -88,6 +88,7 @@ class Reader {
     for (int shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
       const auto byte = static_cast<std::uint64_t>(rest_.front());
       rest_ = rest_.subspan(1);
+      if (shift == 63 && byte > 1) return false;
       number |= (byte & 0x7f) << shift;
       if (byte >= 0x80) continue;
       value = static_cast<T>(number);

@@ -1,0 +1,85 @@
+#include "link/reception.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "../sockets.hpp"
+
+namespace relay {
+namespace {
+
+class ReceptionTest : public testing::Test {
+ protected:
+  /// It takes its room, for 16 strangers, from the descriptor limit.
+  Reception open_small_reception() {
+    os::Socket listener = test::listen_locally();
+    const test::LoweredLimit limit{RLIMIT_NOFILE, 64};
+    return {poller, std::move(listener), secret};
+  }
+
+  std::vector<Caller> step() {
+    poller.wait(0s);
+    return reception.step(now);
+  }
+
+  /// Local sockets deliver at once, so a few rounds are enough for a whole handshake.
+  bool is_let_in(const Secret& callers_secret) {
+    const auto channel = Channel::dial(poller, reception.address(), callers_secret);
+    channel->send(wire::encode(42));
+    for (int round = 0; round < 20; ++round, now += 300ms) {
+      const std::vector<Caller> callers = step();
+      if (!callers.empty()) return callers.front().introduction == wire::encode(42);
+      channel->receive();
+    }
+    return false;
+  }
+
+  static bool is_dropped(os::Socket& stranger) {
+    wire::Bytes room(1024);
+    os::Transfer transfer;
+    while (transfer.result == os::Transfer::Result::moved) transfer = stranger.receive(room);
+    return transfer.result != os::Transfer::Result::would_block;
+  }
+
+  os::Poller poller;
+  Secret secret{"sesame"};
+  Reception reception = open_small_reception();
+  Time now = Clock::now();
+};
+
+TEST_F(ReceptionTest, LetsInOnlyHoldersOfTheSecret) {
+  EXPECT_FALSE(is_let_in(Secret{"barley"}));
+  EXPECT_TRUE(is_let_in(secret));
+  EXPECT_EQ(reception.deadline(), never);
+}
+
+TEST_F(ReceptionTest, DropsGarbageAtOnceAndSilenceAtItsDeadline) {
+  os::Socket noisy = test::connect_to(reception.address());
+  os::Socket silent = test::connect_to(reception.address());
+  noisy.send(wire::Bytes(100, std::byte{'x'}));
+  step();
+  step();
+  EXPECT_TRUE(is_dropped(noisy));
+  EXPECT_FALSE(is_dropped(silent));
+  ASSERT_NE(reception.deadline(), never);
+  now = reception.deadline();
+  step();
+  EXPECT_TRUE(is_dropped(silent));
+}
+
+TEST_F(ReceptionTest, ASilentCrowdHoldsFewDescriptorsAndKeepsNobodyOut) {
+  std::vector<os::Socket> crowd;
+  while (crowd.size() < 100) crowd.push_back(test::connect_to(reception.address()));
+  EXPECT_TRUE(is_let_in(secret));
+  EXPECT_GE(std::ranges::count_if(crowd, is_dropped), 100 - 16);
+}
+
+TEST_F(ReceptionTest, HavingNoDescriptorsAtAllIsAnError) {
+  const os::Socket caller = test::connect_to(reception.address());
+  const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
+  EXPECT_THROW(step(), os::Exhausted);
+}
+
+}  // namespace
+}  // namespace relay

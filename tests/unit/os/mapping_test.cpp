@@ -1,0 +1,31 @@
+#include "os/mapping.hpp"
+
+#include <gtest/gtest.h>
+
+#include "../sockets.hpp"
+
+namespace relay::os {
+namespace {
+
+TEST(Mapping, SharedMemoryStartsZeroedAndOutlivesItsDescriptor) {
+  Descriptor memory = make_shared_memory(8192);
+  const Mapping writer = Mapping::shared(memory, 8192);
+  Mapping reader;
+  reader = Mapping::shared(memory, 8192);
+  memory.close();
+  EXPECT_EQ(reader.bytes().back(), std::byte{0});
+  writer.bytes().back() = std::byte{7};
+  EXPECT_EQ(reader.bytes().back(), std::byte{7});
+}
+
+TEST(Mapping, MemoryOfAnotherSizeIsAnErrorRatherThanALaterCrash) {
+  EXPECT_THROW(Mapping::shared(make_shared_memory(4096), 8192), Error);
+}
+
+TEST(Mapping, ALimitOnFileSizesIsAnErrorRatherThanASignal) {
+  const test::LoweredLimit limit{RLIMIT_FSIZE, 1 << 20};
+  EXPECT_THROW(make_shared_memory(2 << 20), Exhausted);
+}
+
+}  // namespace
+}  // namespace relay::os

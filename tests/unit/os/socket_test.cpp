@@ -1,0 +1,62 @@
+#include "os/socket.hpp"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "../sockets.hpp"
+#include "os/mapping.hpp"
+
+namespace relay::os {
+namespace {
+
+using enum Transfer::Result;
+
+class SocketTest : public testing::Test {
+ protected:
+  Socket listener = test::listen_locally();
+  Socket near = test::connect_to(listener.own_address());
+  Socket far = listener.accept().value();
+  std::array<std::byte, 4096> bytes{};
+};
+
+TEST_F(SocketTest, NeverBlocks) {
+  EXPECT_FALSE(listener.accept());
+  EXPECT_EQ(far.receive(bytes).result, would_block);
+  Transfer transfer;
+  while (transfer.result == moved) transfer = near.send(bytes);
+  EXPECT_EQ(transfer.result, would_block);
+}
+
+TEST_F(SocketTest, AClosedPeerIsAResultRatherThanASignal) {
+  far = Socket{};
+  EXPECT_EQ(near.receive(bytes).result, finished);
+  EXPECT_EQ(near.send(bytes).result, broken);
+}
+
+TEST_F(SocketTest, ADescriptorWithNoRoomForItIsAnErrorRatherThanLost) {
+  const Descriptor memory = make_shared_memory(1);
+  near.send(bytes, std::array{memory.number()});
+  std::vector<Descriptor> descriptors;
+  const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
+  EXPECT_THROW(far.receive(bytes, descriptors), Exhausted);
+}
+
+TEST(Socket, AnAddressInUseIsNotAnErrorButAForeignOneIs) {
+  const Socket listener = test::listen_on_loopback();
+  EXPECT_FALSE(Socket::listen(listener.own_address()));
+  EXPECT_THROW(Socket::listen(*Address::parse("198.51.100.77", 0)), Error);
+}
+
+TEST(Socket, ReportsARefusal) {
+  // The port of a connection's calling end is taken, yet nobody listens there.
+  const Socket listener = test::listen_on_loopback();
+  const Socket caller = test::connect_to(listener.own_address());
+  Socket socket = Socket::open(caller.own_address());
+  Connecting result = Connecting::in_progress;
+  while (result == Connecting::in_progress) result = socket.connect(caller.own_address());
+  EXPECT_EQ(result, Connecting::refused);
+}
+
+}  // namespace
+}  // namespace relay::os

@@ -1,0 +1,56 @@
+// What the tests on real sockets share.
+#pragma once
+
+#include <sys/resource.h>
+
+#include "link/handshake.hpp"
+#include "os/poller.hpp"
+#include "os/socket.hpp"
+#include "os/text.hpp"
+
+namespace relay::test {
+
+inline os::Socket listen_on_loopback() {
+  return os::Socket::listen(*os::Address::parse("127.0.0.1", 0)).value();
+}
+
+inline os::Socket listen_locally() {
+  return os::Socket::listen(os::Address::local(concat("relay-test-", random_number()))).value();
+}
+
+/// Polls until `step` returns true. Returns false after so long that it must be a hang.
+template <typename Step>
+[[nodiscard]] bool eventually(os::Poller& poller, Step step) {
+  const Time limit = Clock::now() + 30s;
+  while (!step()) {
+    if (Clock::now() > limit) return false;
+    poller.wait(1ms);
+  }
+  return true;
+}
+
+/// A plain connection, which says nothing of its own accord.
+inline os::Socket connect_to(const os::Address& address) {
+  os::Socket socket = os::Socket::open(address);
+  while (socket.connect(address) == os::Connecting::in_progress) continue;
+  return socket;
+}
+
+/// Lowers one of this process's soft limits for a while.
+class LoweredLimit {
+ public:
+  LoweredLimit(int resource, rlim_t value) : resource_(resource) {
+    ::getrlimit(resource_, &original_);
+    const rlimit lowered{value, original_.rlim_max};
+    ::setrlimit(resource_, &lowered);
+  }
+  LoweredLimit(const LoweredLimit&) = delete;
+  LoweredLimit& operator=(const LoweredLimit&) = delete;
+  ~LoweredLimit() { ::setrlimit(resource_, &original_); }
+
+ private:
+  int resource_;
+  rlimit original_{};
+};
+
+}  // namespace relay::test
