@@ -1,0 +1,166 @@
+"""Runs `relay run` on puppets (puppet.cpp), and watches it from outside."""
+
+import json
+import os
+import queue
+import signal
+import socket
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+from pathlib import Path
+
+RELAY = str(Path(os.environ["PROGRAM_FOLDER"], "relay"))
+PUPPET = str(Path(os.environ["PROGRAM_FOLDER"], "launcher-puppet"))
+# Only a hang takes this long.
+PATIENCE_S = 120
+# A start-up timeout that a test would not live to see.
+ENDLESS = ["--startup-timeout", "10000"]
+
+
+def wait_until(condition, what):
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise AssertionError(f"gave up waiting until {what}")
+        time.sleep(0.01)
+
+
+def state_of(pid):
+    """The letter that ps shows, or Z for a process that is gone."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+    except OSError:
+        return "Z"
+
+
+def is_alive(pid):
+    return state_of(pid) != "Z"
+
+
+def clean_environment(**additions):
+    kept = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
+    return kept | additions
+
+
+class Launcher:
+    """One `relay run`, with its output collected as it comes."""
+
+    def __init__(self, arguments, environment, prefix):
+        self.process = subprocess.Popen(
+            [*prefix, RELAY, "run", *map(str, arguments)],
+            env=clean_environment(**environment),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            start_new_session=True,
+        )
+        self.pid = self.process.pid
+        self.errors = ""
+        self._lines = queue.Queue()
+        self._readers = [
+            threading.Thread(target=read, daemon=True)
+            for read in (self._read_output, self._read_errors)
+        ]
+        for reader in self._readers:
+            reader.start()
+
+    def _read_output(self):
+        with self.process.stdout as output:
+            for line in output:
+                self._lines.put(line.rstrip("\n"))
+        self._lines.put(None)
+
+    def _read_errors(self):
+        with self.process.stderr as errors:
+            for line in errors:
+                self.errors += line
+
+    def lines(self, count):
+        lines = []
+        while len(lines) < count:
+            lines.append(self._lines.get(timeout=PATIENCE_S))
+            assert lines[-1] is not None, f"the output ended after {lines[:-1]}: {self.errors}"
+        return lines
+
+    def remaining_lines(self):
+        return list(iter(lambda: self._lines.get(timeout=PATIENCE_S), None))
+
+    def events(self, kind, count):
+        """The next lines of the puppets, by rank. They must all be of that kind."""
+        events = [json.loads(line) for line in self.lines(count)]
+        assert all(event["event"] == kind for event in events), events
+        return sorted(events, key=lambda event: event["rank"])
+
+    def children(self):
+        text = Path(f"/proc/{self.pid}/task/{self.pid}/children").read_text()
+        return [int(word) for word in text.split()]
+
+    def wait_for_error(self, text):
+        wait_until(lambda: text in self.errors, f"the launcher says {text!r}")
+
+    def finish(self):
+        """Returns the exit code, once everything that held the output has gone too."""
+        code = self.process.wait(PATIENCE_S)
+        for reader in self._readers:
+            reader.join(PATIENCE_S)
+            assert not reader.is_alive(), "something outlived the launcher"
+        return code
+
+    def close(self):
+        self.process.kill()
+        self.process.wait()
+        self.process.stdin.close()
+
+
+class LauncherTest(unittest.TestCase):
+    def setUp(self):
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.folder = Path(folder.name)
+        self.obedient_puppet = [PUPPET, folder.name]
+        # Bound but not listening: a launcher can have the port, and no other test is given it.
+        reservation = socket.socket()
+        self.addCleanup(reservation.close)
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("0.0.0.0", 0))
+        self.port = reservation.getsockname()[1]
+
+    def start(self, *arguments, prefix=(), **environment):
+        launcher = Launcher(arguments, environment, prefix)
+        self.addCleanup(launcher.close)
+        return launcher
+
+    def start_node(self, node_rank, nodes, *arguments, host="127.0.0.1", prefix=(), **environment):
+        place = ["--nodes", nodes, "--node-rank", node_rank, "--rendezvous", f"{host}:{self.port}"]
+        environment.setdefault("RELAY_SECRET", "sesame")
+        return self.start(*place, *arguments, prefix=prefix, **environment)
+
+    def order(self, launcher, puppets, line):
+        for puppet in puppets:
+            with open(self.folder / str(puppet["pid"]), "a") as orders:
+                orders.write(line + "\n")
+        if not line.startswith("exit"):
+            launcher.events("obeyed", len(puppets))
+
+    def regroup(self, launcher, puppets, generation, elsewhere=()):
+        members = sorted([*puppets, *elsewhere], key=lambda member: member["rank"])
+        incarnations = " ".join(str(member["incarnation"]) for member in members)
+        self.order(launcher, puppets, f"regroup {generation} {incarnations}")
+
+    def kill(self, puppets):
+        for puppet in puppets:
+            os.kill(puppet["pid"], signal.SIGKILL)
+        wait_until(lambda: not any(is_alive(puppet["pid"]) for puppet in puppets), "they are dead")
+
+
+def unless_rank(rank, instead):
+    """A command that runs a puppet, except that one rank runs a line of shell."""
+    return ["sh", "-c", f'if [ $RELAY_RANK = {rank} ]; then {instead}; else exec "$0"; fi', PUPPET]
+
+
+def values(events, field):
+    return [event[field] for event in events]

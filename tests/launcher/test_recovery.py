@@ -1,0 +1,195 @@
+"""Exit codes, replacements, spares and restarted launchers."""
+
+import os
+import signal
+import time
+import unittest
+
+from harness import ENDLESS, PUPPET, LauncherTest, is_alive, values, wait_until
+
+KILLED = 128 + signal.SIGKILL
+
+
+class RecoveryTest(LauncherTest):
+    def start_job(self, count, *flags):
+        launcher = self.start("-n", count, *flags, *self.obedient_puppet)
+        return launcher, launcher.events("joined", count)
+
+    def start_pair_on(self, node, nodes, *flags):
+        return self.start_node(node, nodes, "-n", 2, *flags, *self.obedient_puppet)
+
+    def assert_ends(self, launcher, puppets, code):
+        self.order(launcher, puppets, "exit 0")
+        self.assertEqual(launcher.finish(), code, launcher.errors)
+
+
+class ExitCode(RecoveryTest):
+    def test_survivors_run_on_and_the_death_is_reported(self):
+        launcher, (dead, *survivors) = self.start_job(3)
+        self.kill([dead])
+        launcher.wait_for_error("died of signal 9")
+        self.assertRegex(launcher.errors, "rank 0 on .* died")
+        self.order(launcher, survivors, "fail 0")
+        self.assert_ends(launcher, survivors, KILLED)
+
+    def test_a_reported_failure_counts_although_all_exit_0(self):
+        launcher, joined = self.start_job(2)
+        self.order(launcher, joined[:1], "fail 0")
+        self.assert_ends(launcher, joined, 1)
+
+    def test_last_words_to_a_paused_launcher_are_heard(self):
+        launcher, joined = self.start_job(1)
+        os.kill(launcher.pid, signal.SIGSTOP)
+        self.order(launcher, joined, "fail 0")
+        self.order(launcher, joined, "exit 0")
+        wait_until(lambda: not is_alive(joined[0]["pid"]), "it has exited")
+        os.kill(launcher.pid, signal.SIGCONT)
+        self.assertEqual(launcher.finish(), 1)
+
+    def test_those_left_out_of_a_regroup_are_forgiven(self):
+        launcher, (dead, expelled, *survivors) = self.start_job(4)
+        self.kill([dead])
+        self.order(launcher, [expelled, *survivors], "fail 0")
+        self.regroup(launcher, survivors, 1)
+        self.order(launcher, survivors, "fail 0")
+        self.order(launcher, [expelled], "exit 3")
+        self.assert_ends(launcher, survivors, 0)
+
+    def test_a_failure_of_the_new_generation_is_not(self):
+        launcher, (dead, *survivors) = self.start_job(3)
+        self.kill([dead])
+        self.regroup(launcher, survivors, 1)
+        self.order(launcher, survivors, "fail 1")
+        self.assert_ends(launcher, survivors, 1)
+
+    def test_a_member_of_the_new_generation_that_died_before_saying_so_is_not(self):
+        launcher, (survivor, dead) = self.start_job(2)
+        self.kill([dead])
+        self.regroup(launcher, [survivor], 1, elsewhere=[dead])
+        self.assert_ends(launcher, [survivor], KILLED)
+
+
+class Replacements(RecoveryTest):
+    def test_a_replacement_takes_the_rank_and_node_and_applies_to_the_latest_roster(self):
+        launcher, members = self.start_job(3, "--restart", "--emulate-nodes", 3)
+        for generation in range(2):
+            dead = members[generation]
+            self.kill([dead])
+            [replacement] = launcher.events("joined", 1)
+            for field in ("rank", "launch_rank", "node_key", "signature"):
+                self.assertEqual(replacement[field], dead[field])
+            self.assertTrue(replacement["must_apply"])
+            self.assertEqual(replacement["generation"], generation)
+            members[generation] = replacement
+            self.regroup(launcher, members, generation + 1)
+        self.assert_ends(launcher, members, 0)
+
+    def test_an_admitted_replacement_answers_for_itself(self):
+        launcher, (survivor, dead) = self.start_job(2, "--restart")
+        self.kill([dead])
+        [replacement] = launcher.events("joined", 1)
+        self.regroup(launcher, [survivor, replacement], 1)
+        self.order(launcher, [replacement], "exit 7")
+        self.assert_ends(launcher, [survivor], 7)
+        self.assertEqual(launcher.errors.count("restarting"), 1)
+
+    def test_restarts_stop_at_the_limit(self):
+        launcher, (survivor, dead) = self.start_job(2, "--restart", "--max-restarts", 1)
+        self.kill([dead])
+        self.kill(launcher.events("joined", 1))
+        wait_until(lambda: launcher.errors.count("died") == 2, "both deaths are reported")
+        self.assert_ends(launcher, [survivor], KILLED)
+        self.assertEqual(launcher.errors.count("restarting"), 1)
+
+    def test_the_program_of_a_dead_wrapper_does_not_run_beside_its_replacement(self):
+        launcher = self.start("-n", 2, "--restart", "sh", "-c", '"$@"; true', "sh",
+                              *self.obedient_puppet)
+        orphan = launcher.events("joined", 2)[1]["pid"]
+        wrapper = os.getpgid(orphan)
+        os.kill(wrapper, signal.SIGKILL)
+        launcher.events("joined", 1)
+        wait_until(lambda: not is_alive(orphan), "the program has gone")
+
+    def test_a_whole_nodes_replacements_get_their_chance_without_node_0(self):
+        launchers = [self.start_pair_on(node, 3, "--restart") for node in range(3)]
+        _, survivors, dead = [launcher.events("joined", 2) for launcher in launchers]
+        launchers[0].process.kill()
+        self.kill(dead)
+        replacements = launchers[2].events("joined", 2)
+        time.sleep(6)  # Longer than applicants get when the job is plainly over.
+        self.regroup(launchers[1], survivors, 1, elsewhere=replacements)
+        self.regroup(launchers[2], replacements, 1, elsewhere=survivors)
+        self.assert_ends(launchers[1], survivors, 0)
+        self.assert_ends(launchers[2], replacements, 0)
+
+    def test_replacements_that_nobody_admits_are_ended(self):
+        flags = ["--restart", "--startup-timeout", 5, "--timeout", 1]
+        launchers = [self.start_node(node, 2, "-n", 1, *flags, *self.obedient_puppet,
+                                     RELAY_REPLACEMENT_WAIT_S="0") for node in range(2)]
+        self.kill(launchers[1].events("joined", 1))
+        self.assertEqual(launchers[1].finish(), KILLED)
+
+
+class Spares(RecoveryTest):
+    def test_spares_have_unique_ranks_past_the_job_and_do_not_keep_it_from_ending(self):
+        launchers = [self.start_pair_on(node, 2, "--spares", node + 1) for node in range(2)]
+        joined = [launchers[0].events("joined", 3), launchers[1].events("joined", 4)]
+        self.assertEqual([values(each, "rank") for each in joined], [[0, 1, 4], [2, 3, 5, 6]])
+        for launcher, puppets in zip(launchers, joined):
+            for puppet in puppets:
+                self.assertEqual((puppet["size"], puppet["must_apply"]), (4, puppet["rank"] >= 4))
+            self.order(launcher, puppets[:2], "exit 0")
+        for launcher in launchers:
+            self.assertEqual((launcher.finish(), launcher.errors), (0, ""))
+
+    def test_a_spare_that_crashes_at_once_does_not_matter(self):
+        script = '[ $RELAY_RANK = 2 ] && kill -KILL $$; exec "$0"'
+        self.assertEqual(self.start("-n", 2, "--spares", 1, "sh", "-c", script, PUPPET).finish(), 0)
+
+    def test_an_admitted_spare_outlives_the_first_members(self):
+        launcher = self.start("-n", 1, "--spares", 1, *self.obedient_puppet)
+        member, spare = launcher.events("joined", 2)
+        self.regroup(launcher, [member, spare], 1)
+        self.order(launcher, [member], "exit 0")
+        time.sleep(4)  # Longer than a spare that was not admitted gets.
+        self.assert_ends(launcher, [spare], 0)
+
+
+class RestartedLaunchers(RecoveryTest):
+    def setUp(self):
+        super().setUp()
+        self.first, self.second = [self.start_pair_on(node, 2) for node in range(2)]
+        self.survivors = self.first.events("joined", 2)
+        self.others = self.second.events("joined", 2)
+
+    def restart_second(self):
+        self.second.process.kill()
+        self.second.finish()
+        self.regroup(self.first, self.survivors, 1)
+        return self.start_pair_on(1, 2)
+
+    def test_its_children_apply_to_the_latest_roster_with_their_old_ranks(self):
+        restarted = self.restart_second()
+        applicants = restarted.events("joined", 2)
+        self.assertEqual(values(applicants, "launch_rank"), [2, 3])
+        self.assertEqual(values(applicants, "must_apply"), [True, True])
+        self.assertEqual(values(applicants, "generation"), [1, 1])
+        self.assertEqual(applicants[0]["signature"], self.survivors[0]["signature"])
+        self.regroup(restarted, applicants, 2, elsewhere=self.survivors)
+        self.assert_ends(restarted, applicants, 0)
+
+    def test_it_does_not_claim_success_if_none_was_admitted(self):
+        restarted = self.restart_second()
+        self.assert_ends(restarted, restarted.events("joined", 2), 1)
+
+    def test_the_next_job_at_the_same_address_is_not_taken_for_one(self):
+        self.assert_ends(self.second, self.others, 0)
+        early = self.start_pair_on(1, 2, *ENDLESS)
+        time.sleep(0.5)
+        self.assert_ends(self.first, self.survivors, 0)
+        self.start_pair_on(0, 2)
+        self.assertEqual(values(early.events("joined", 2), "must_apply"), [False, False])
+
+
+if __name__ == "__main__":
+    unittest.main()
