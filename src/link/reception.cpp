@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "os/log.hpp"
+#include "os/sweep.hpp"
 
 namespace relay {
 namespace {
@@ -29,7 +30,7 @@ Reception::Reception(os::Poller& poller, os::Socket listener, const Secret& secr
 
 std::vector<Caller> Reception::step(Time now) {
   std::vector<Caller> callers;
-  std::erase_if(strangers_, [&](Stranger& stranger) {
+  sweep(strangers_, [&](Stranger& stranger) {
     if (auto introduction = stranger.channel->receive()) {
       callers.push_back({std::move(stranger.channel), std::move(*introduction)});
       return true;

@@ -1,0 +1,71 @@
+#include "relay/conveyor_base.hpp"
+
+#include <utility>
+
+#include "conveyor/station.hpp"
+
+namespace relay {
+namespace {
+
+Station& usable(const std::unique_ptr<Station>& station) {
+  if (!station) throw MisuseError("this conveyor has been moved from");
+  return *station;
+}
+
+}  // namespace
+
+ConveyorBase::ConveyorBase(const Job& job, std::size_t max_item_bytes,
+                           const ConveyorOptions& options)
+    : job_(job),
+      station_(std::make_unique<Station>(job.process_, job.generation_, max_item_bytes, options)) {
+  station_->engine().attach(push_, pull_);
+}
+
+ConveyorBase::ConveyorBase(ConveyorBase&& other) noexcept : job_(other.job_) {
+  *this = std::move(other);
+}
+
+ConveyorBase& ConveyorBase::operator=(ConveyorBase&& other) noexcept {
+  push_ = std::exchange(other.push_, {});
+  pull_ = std::exchange(other.pull_, {});
+  station_ = std::move(other.station_);
+  job_ = other.job_;
+  if (station_) station_->engine().attach(push_, pull_);
+  return *this;
+}
+
+ConveyorBase::~ConveyorBase() = default;
+
+Status ConveyorBase::advance(bool no_more_pushes) {
+  return usable(station_).advance(no_more_pushes);
+}
+
+void ConveyorBase::unpull() {
+  usable(station_).engine().unpull();
+}
+
+std::optional<Failure> ConveyorBase::failure() const {
+  return usable(station_).failure();
+}
+
+Statistics ConveyorBase::statistics() const {
+  return usable(station_).statistics();
+}
+
+void ConveyorBase::begin_epoch(std::size_t item_bytes, Ending ending) {
+  usable(station_).begin(item_bytes, ending);
+}
+
+bool ConveyorBase::admit_push(Rank target) {
+  return usable(station_).engine().admit_push(target);
+}
+
+bool ConveyorBase::renew_window(std::size_t link) {
+  return station_->renew_window(link);
+}
+
+bool ConveyorBase::next_arrivals() {
+  return usable(station_).engine().next_arrivals();
+}
+
+}  // namespace relay

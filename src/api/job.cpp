@@ -1,0 +1,87 @@
+#include "relay/job.hpp"
+
+#include <algorithm>
+
+#include "job/process.hpp"
+#include "os/text.hpp"
+
+namespace relay {
+namespace {
+
+Rank checked(Rank rank, const Generation& generation) {
+  if (rank >= 0 && rank < generation.roster.size()) return rank;
+  throw MisuseError(concat("there is no rank ", rank, " in a job of ", generation.roster.size()));
+}
+
+}  // namespace
+
+Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation)
+    : process_(std::move(process)), generation_(std::move(generation)) {}
+
+Job Job::join(const JobOptions& options) {
+  auto process = std::make_shared<Process>(options);
+  auto generation = process->join();
+  return {std::move(process), std::move(generation)};
+}
+
+Rank Job::rank() const {
+  return generation_->self;
+}
+
+int Job::size() const {
+  return generation_->roster.size();
+}
+
+int Job::node_count() const {
+  return generation_->shape.node_count();
+}
+
+int Job::node_of(Rank rank) const {
+  return generation_->shape.node_of(checked(rank, *generation_));
+}
+
+const std::string& Job::host_of(Rank rank) const {
+  return generation_->roster.members[checked(rank, *generation_)].host;
+}
+
+int Job::generation() const {
+  return generation_->roster.generation;
+}
+
+Rank Job::launch_rank(Rank rank) const {
+  return generation_->roster.members[checked(rank, *generation_)].launch_rank;
+}
+
+std::optional<Rank> Job::previous_rank(Rank rank) const {
+  const Rank previous = generation_->roster.previous_ranks[checked(rank, *generation_)];
+  if (previous == Roster::newcomer) return std::nullopt;
+  return previous;
+}
+
+std::optional<Rank> Job::rank_of_previous(Rank previous) const {
+  const std::vector<Rank>& previous_ranks = generation_->roster.previous_ranks;
+  const auto found = std::ranges::find(previous_ranks, previous);
+  if (previous < 0 || found == previous_ranks.end()) return std::nullopt;
+  return static_cast<Rank>(found - previous_ranks.begin());
+}
+
+std::optional<Failure> Job::failure() const {
+  const auto verdict = generation_->ledger.verdict();
+  if (!verdict) return std::nullopt;
+  return explain(*verdict, generation_->roster);
+}
+
+void Job::abort(const std::string& message) {
+  generation_->ledger.raise_alarm({Reason::aborted, message});
+  process_->note_failure(*generation_);
+}
+
+Job Job::regroup(const RegroupOptions& options) {
+  return {process_, process_->regroup(*generation_, options)};
+}
+
+void Job::leave() {
+  process_->leave();
+}
+
+}  // namespace relay

@@ -1,0 +1,235 @@
+#include "conveyor/engine.hpp"
+
+#include <algorithm>
+
+#include "os/text.hpp"
+#include "relay/base/error.hpp"
+
+namespace relay {
+namespace {
+
+std::vector<Porter> make_porters(std::vector<HopRoutes> hops, const Engine::MakeLink& make_link) {
+  std::vector<Porter> porters;
+  for (HopRoutes& routes : hops) {
+    const int hop = static_cast<int>(porters.size());
+    std::vector<std::unique_ptr<Link>> links;
+    for (const Rank peer : routes.peers) links.push_back(make_link({hop, peer}));
+    porters.emplace_back(std::move(routes), std::move(links));
+  }
+  return porters;
+}
+
+WaveLinks make_wave_links(const TreePosition& tree, const Engine::MakeLink& make_link) {
+  const auto link_to = [&](Rank peer) { return TreeLink{peer, make_link({LinkId::tree, peer})}; };
+  std::vector<TreeLink> children;
+  for (const Rank child : tree.children) children.push_back(link_to(child));
+  if (!tree.parent) return {std::nullopt, std::move(children)};
+  return {link_to(*tree.parent), std::move(children)};
+}
+
+Cause cause_of(const FaultyLink& link, Rank self) {
+  const std::string ends = concat("rank ", self, " and rank ", link.peer);
+  switch (link.fault) {
+    case LinkFault::mismatched:
+      return {Reason::misuse, ends + " began the same epoch with different item sizes"};
+    case LinkFault::damaged:
+      return {Reason::broken_link, "a frame between " + ends + " arrived damaged"};
+    case LinkFault::closed:
+      return {Reason::broken_link, concat("rank ", link.peer, " let go of a conveyor that rank ",
+                                          self, " is still using")};
+    default:
+      return {Reason::broken_link, "the connection between " + ends + " broke"};
+  }
+}
+
+}  // namespace
+
+Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
+               const TreePosition& tree, const MakeLink& make_link)
+    : ledger_(ledger),
+      conveyor_(conveyor),
+      self_(self),
+      first_turns_(std::move(routes.first_turns)),
+      porters_(make_porters(std::move(routes.hops), make_link)),
+      waves_(make_wave_links(tree, make_link)),
+      endgame_(ledger, conveyor, waves_.is_root(), waves_.child_count()) {}
+
+Engine::~Engine() {
+  if (!is_running() || ledger_.is_halted()) return;
+  ledger_.raise_alarm(
+      {Reason::misuse, concat("rank ", self_, " destroyed a conveyor in the middle of an epoch")});
+}
+
+void Engine::attach(detail::PushState& push, detail::PullState& pull) {
+  push_ = &push;
+  pull_ = &pull;
+}
+
+void Engine::begin(std::size_t item_bytes, Ending ending) {
+  if (is_running()) {
+    throw MisuseError("begin: the last epoch has not ended. Call advance() until it does");
+  }
+  ending_ = ending;
+  for (Porter& porter : porters_) porter.begin(epoch_ + 1, item_bytes);
+  endgame_.begin(++epoch_, {static_cast<std::uint32_t>(item_bytes), ending});
+  *push_ = {.turns = first_turns_.data(),
+            .windows = porters_.front().windows(),
+            .record_bytes = porters_.front().record_bytes()};
+  set_phase(Phase::open);
+}
+
+Status Engine::advance(bool no_more_pushes, Time now) {
+  if (phase_ == Phase::unused) throw MisuseError("advance: no epoch has begun. Call begin() first");
+  if (!is_running()) return has_failed() ? Status::failed : Status::done;
+
+  porters_.back().release_arrivals(*pull_);
+  pulled_after_unpull_.reset();
+  note_closing(no_more_pushes);
+  deadline_ = never;
+
+  if (ledger_.has_news()) {
+    const Status ruling = ledger_.status(conveyor_, epoch_);
+    if (ruling == Status::done) waves_.send(endgame_.accept_done());
+    if (ruling != Status::working) return end_epoch(ruling);
+    if (ledger_.is_halted()) return Status::working;
+  }
+  move_items(now);
+  run_endgame(now);
+  report_faults();
+  return endgame_.is_done() ? end_epoch(Status::done) : Status::working;
+}
+
+bool Engine::admit_push(Rank target) {
+  const auto job_size = static_cast<Rank>(first_turns_.size());
+  if (target < 0 || target >= job_size) {
+    throw MisuseError(concat("push: rank ", self_, " pushed to rank ", target,
+                             ", but the job's ranks are 0 to ", job_size - 1));
+  }
+  if (has_failed()) return false;
+  if (!is_running()) throw MisuseError("push: no epoch is running. Call begin() first");
+  if (ending_ == Ending::when_closed) {
+    throw MisuseError(concat("push: rank ", self_, " pushed after advance(true) had closed it"));
+  }
+  reopen();
+  return true;
+}
+
+bool Engine::renew_window(std::size_t link) {
+  if (!ledger_.is_halted() && porters_.front().renew_window(link)) return true;
+  ++refused_;
+  return false;
+}
+
+bool Engine::next_arrivals() {
+  if (phase_ == Phase::unused) throw MisuseError("pull: no epoch has begun. Call begin() first");
+  // A failed epoch leaves records in the links, and they must never come out in a later one.
+  return is_running() && !ledger_.is_halted() && porters_.back().next_arrivals(*pull_);
+}
+
+void Engine::unpull() {
+  if (porters_.back().pulled_from(*pull_) == 0 || pulled() == pulled_after_unpull_) {
+    throw MisuseError("unpull: it must directly follow a pull that returned an item");
+  }
+  pull_->next -= pull_->record_bytes;
+  pulled_after_unpull_ = pulled();
+}
+
+std::uint64_t Engine::activity() const {
+  std::uint64_t count = porters_.front().taken() + pulled() + waves_.messages() + epochs_done_;
+  for (const Porter& porter : std::span{porters_}.first(porters_.size() - 1)) {
+    count += porter.passed_on();
+  }
+  return count;
+}
+
+Statistics Engine::statistics() const {
+  Statistics statistics{.epochs_done = epochs_done_,
+                        .pushed = porters_.front().taken(),
+                        .refused = refused_,
+                        .pulled = pulled()};
+  for (const Porter& porter : std::span{porters_}.subspan(1))
+    statistics.forwarded += porter.taken();
+  for (const Link* const link : links()) {
+    statistics.frames_sent += link->traffic().frames_sent;
+    statistics.wire_bytes += link->traffic().wire_bytes;
+  }
+  return statistics;
+}
+
+std::vector<Link*> Engine::links() const {
+  std::vector<Link*> links = waves_.links();
+  for (const Porter& porter : porters_) {
+    for (const auto& link : porter.links()) links.push_back(link.get());
+  }
+  return links;
+}
+
+std::uint64_t Engine::pulled() const {
+  return porters_.back().passed_on() + porters_.back().pulled_from(*pull_);
+}
+
+void Engine::set_phase(Phase phase) {
+  phase_ = phase;
+  push_->targets = phase == Phase::open ? static_cast<unsigned>(first_turns_.size()) : 0;
+}
+
+void Engine::note_closing(bool no_more_pushes) {
+  if (no_more_pushes) {
+    set_phase(Phase::closed);
+    pulled_when_closed_ = pulled();
+  } else if (phase_ == Phase::closed && ending_ == Ending::when_quiet) {
+    reopen();
+  }
+}
+
+/// Only a delivery may wake a process that has come to rest, or two equal waves would prove
+/// nothing.
+void Engine::reopen() {
+  if (pulled() == pulled_when_closed_) {
+    throw MisuseError(concat("rank ", self_, " called advance(true), and then had more to push ",
+                             "although it had pulled nothing since"));
+  }
+  set_phase(Phase::open);
+}
+
+void Engine::move_items(Time now) {
+  const bool is_closed = phase_ == Phase::closed;
+  for (std::size_t hop = 0; hop < porters_.size(); ++hop) {
+    if (hop > 0) porters_[hop - 1].forward_to(porters_[hop]);
+    const bool is_finished = hop == 0 && is_closed && ending_ == Ending::when_closed;
+    const Haste haste = is_finished ? Haste::finished : is_closed ? Haste::ending : Haste::none;
+    deadline_ = std::min(deadline_, porters_[hop].flush(now, haste));
+  }
+}
+
+void Engine::run_endgame(Time now) {
+  waves_.feed(endgame_);
+  const auto is_at_rest = [&] {
+    return phase_ == Phase::closed && std::ranges::none_of(porters_, &Porter::holds_items);
+  };
+  // Counts run on from epoch to epoch: each earlier one ended with its sums in balance.
+  if (endgame_.wants_tally(now) && is_at_rest()) {
+    waves_.send(endgame_.answer({porters_.front().taken(), pulled()}, now));
+    if (endgame_.wants_tally(now)) deadline_ = now;
+  }
+  deadline_ = std::min(deadline_, endgame_.deadline(now));
+}
+
+void Engine::report_faults() {
+  std::optional<FaultyLink> faulty = waves_.find_fault(endgame_.has_voted());
+  // After the vote no item is on its way, and peers that have heard `done` may let go of their
+  // links.
+  if (!endgame_.has_voted()) {
+    for (const Porter& porter : porters_) faulty = faulty ? faulty : porter.find_fault();
+  }
+  if (faulty) ledger_.raise_alarm(cause_of(*faulty, self_));
+}
+
+Status Engine::end_epoch(Status outcome) {
+  set_phase(outcome == Status::done ? Phase::done : Phase::failed);
+  epochs_done_ += outcome == Status::done ? 1 : 0;
+  deadline_ = never;
+  return outcome;
+}
+
+}  // namespace relay

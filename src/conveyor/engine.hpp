@@ -1,0 +1,85 @@
+// Runs a conveyor's epochs in one process: a chain of porters, and the endgame beside it. It knows
+// links only by their seam and takes the time as an argument, so the simulator runs it unchanged.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "conveyor/wave_links.hpp"
+#include "endgame/endgame.hpp"
+#include "porter/porter.hpp"
+#include "relay/base/statistics.hpp"
+#include "route/routes.hpp"
+#include "route/tree.hpp"
+
+namespace relay {
+
+class Engine {
+ public:
+  using MakeLink = std::function<std::unique_ptr<Link>(LinkId)>;
+
+  /// Calls `make_link` once for each of this process's links.
+  Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes, const TreePosition& tree,
+         const MakeLink& make_link);
+  Engine(const Engine&) = delete;
+  Engine& operator=(const Engine&) = delete;
+  /// In the middle of an epoch, this fails the job: the others would wait for ever.
+  ~Engine();
+
+  /// Where the inline push and pull keep their state. Call again if that moves.
+  void attach(detail::PushState& push, detail::PullState& pull);
+
+  // The operations of relay/conveyor_base.hpp. Misuse throws MisuseError.
+  void begin(std::size_t item_bytes, Ending ending);
+  Status advance(bool no_more_pushes, Time now);
+  bool admit_push(Rank target);
+  bool renew_window(std::size_t link);
+  bool next_arrivals();
+  void unpull();
+
+  bool has_failed() const { return phase_ == Phase::failed; }
+  /// Changes whenever anything is pushed, forwarded or pulled, or a wave moves.
+  std::uint64_t activity() const;
+  /// When advance() has something to do even if no link stirs.
+  Time deadline() const { return deadline_; }
+  /// The counts that the engine keeps; the rest is left zero.
+  Statistics statistics() const;
+  std::vector<Link*> links() const;
+
+ private:
+  enum class Phase { unused, open, closed, done, failed };
+
+  bool is_running() const { return phase_ == Phase::open || phase_ == Phase::closed; }
+  std::uint64_t pulled() const;
+  void set_phase(Phase phase);
+  void note_closing(bool no_more_pushes);
+  void reopen();
+  void move_items(Time now);
+  void run_endgame(Time now);
+  void report_faults();
+  Status end_epoch(Status outcome);
+
+  Ledger& ledger_;
+  ConveyorId conveyor_;
+  Rank self_;
+  std::vector<detail::Turn> first_turns_;
+  std::vector<Porter> porters_;
+  WaveLinks waves_;
+  Endgame endgame_;
+  detail::PushState* push_ = nullptr;
+  detail::PullState* pull_ = nullptr;
+
+  Phase phase_ = Phase::unused;
+  Epoch epoch_ = 0;
+  Ending ending_ = Ending::when_closed;
+  Time deadline_ = never;
+  /// As of the last advance(true).
+  std::uint64_t pulled_when_closed_ = 0;
+  /// As of the last unpull(), to catch a second in a row.
+  std::optional<std::uint64_t> pulled_after_unpull_;
+  std::uint64_t refused_ = 0;
+  std::uint64_t epochs_done_ = 0;
+};
+
+}  // namespace relay

@@ -1,0 +1,104 @@
+#include "conveyor/station.hpp"
+
+#include <utility>
+
+#include "conveyor/wiring.hpp"
+#include "os/text.hpp"
+
+namespace relay {
+namespace {
+
+constexpr std::chrono::microseconds default_max_nap = 16ms;
+constexpr Duration examination_interval = 1s;
+
+}  // namespace
+
+Station::Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation,
+                 std::size_t max_item_bytes, const ConveyorOptions& options)
+    : process_(std::move(process)),
+      generation_(std::move(generation)),
+      max_item_bytes_(max_item_bytes) {
+  if (max_item_bytes == 0) throw MisuseError("a conveyor's items must have at least one byte");
+  connect(with_environment(options));
+  process_->waiter().add(*this);
+}
+
+Station::~Station() {
+  process_->waiter().remove(*this);
+}
+
+void Station::connect(const ConveyorOptions& options) {
+  Generation& generation = *generation_;
+  const Plan plan{generation.shape, max_item_bytes_, options};
+  max_nap_ = options.max_nap.value_or(default_max_nap);
+  own_statistics_ = {.hops = plan.hops(),
+                     .neighbours = plan.neighbours_of(generation.self),
+                     .memory_bound_bytes = plan.memory_bytes_of(generation.self)};
+
+  // From here on the others count on this process, so they must hear if it can't go on.
+  const ConveyorId conveyor = generation.ledger.add_conveyor();
+  try {
+    Routes routes = plan.routes_of(generation.self);
+    const TreePosition tree = tree_position(generation.shape, generation.self);
+    Wiring wiring{*process_, generation, conveyor, plan, routes, tree};
+    engine_.emplace(generation.ledger, conveyor, generation.self, std::move(routes), tree,
+                    [&](LinkId id) { return wiring.make_link(id); });
+    has_sockets_ = wiring.has_sockets();
+  } catch (const std::exception& error) {
+    generation.ledger.raise_alarm(
+        {Reason::aborted,
+         concat(name_ranks(generation.roster, {generation.self}), ' ', error.what())});
+    throw;
+  }
+}
+
+void Station::begin(std::size_t item_bytes, Ending ending) {
+  if (item_bytes == 0 || item_bytes > max_item_bytes_) {
+    throw MisuseError(concat("begin: items of ", item_bytes,
+                             " bytes, but this conveyor was made for ", "1 to ", max_item_bytes_));
+  }
+  engine_->begin(item_bytes, ending);
+}
+
+Status Station::advance(bool no_more_pushes) {
+  const Time now = Clock::now();
+  Waiter& waiter = process_->waiter();
+  if (has_sockets_) {
+    waiter.poll();
+    if (now >= next_examination_) {
+      for (Link* const link : engine_->links())
+        link->examine(process_->timeouts().for_one_connection());
+      next_examination_ = now + examination_interval;
+    }
+  }
+
+  const Status status = engine_->advance(no_more_pushes, now);
+  if (status == Status::failed) process_->note_failure(*generation_);
+  if (status != Status::working) return status;
+
+  const bool is_blocked = std::exchange(was_push_refused_, false) || no_more_pushes;
+  if (waiter.rest(*this, {now, is_blocked, max_nap_})) ++own_statistics_.naps;
+  return Status::working;
+}
+
+bool Station::renew_window(std::size_t link) {
+  const bool has_room = engine_->renew_window(link);
+  was_push_refused_ |= !has_room;
+  return has_room;
+}
+
+std::optional<Failure> Station::failure() const {
+  if (!engine_->has_failed()) return std::nullopt;
+  return explain(generation_->ledger.verdict().value(), generation_->roster);
+}
+
+Statistics Station::statistics() const {
+  Statistics statistics = engine_->statistics();
+  statistics.naps = own_statistics_.naps;
+  statistics.hops = own_statistics_.hops;
+  statistics.neighbours = own_statistics_.neighbours;
+  statistics.memory_bound_bytes = own_statistics_.memory_bound_bytes;
+  return statistics;
+}
+
+}  // namespace relay

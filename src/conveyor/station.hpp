@@ -1,0 +1,48 @@
+// One process's end of a conveyor: the engine on real links, with a real clock and naps.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "conveyor/engine.hpp"
+#include "job/process.hpp"
+
+namespace relay {
+
+class Station final : private Waiter::Client {
+ public:
+  Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation,
+          std::size_t max_item_bytes, const ConveyorOptions& options);
+  Station(const Station&) = delete;
+  Station& operator=(const Station&) = delete;
+  ~Station();
+
+  Engine& engine() { return *engine_; }
+
+  void begin(std::size_t item_bytes, Ending ending);
+  Status advance(bool no_more_pushes);
+  bool renew_window(std::size_t link);
+
+  std::optional<Failure> failure() const;
+  Statistics statistics() const;
+
+ private:
+  std::uint64_t activity() const override { return engine_->activity(); }
+  Time deadline() const override { return engine_->deadline(); }
+
+  void connect(const ConveyorOptions& options);
+
+  std::shared_ptr<Process> process_;
+  std::shared_ptr<Generation> generation_;
+  std::size_t max_item_bytes_;
+  Duration max_nap_{};
+  std::optional<Engine> engine_;
+  bool has_sockets_ = false;
+
+  bool was_push_refused_ = false;
+  Time next_examination_{};
+  /// Those that the engine does not keep.
+  Statistics own_statistics_;
+};
+
+}  // namespace relay

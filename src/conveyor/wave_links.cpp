@@ -1,0 +1,74 @@
+#include "conveyor/wave_links.hpp"
+
+#include <cstring>
+
+namespace relay {
+
+WaveLinks::WaveLinks(std::optional<TreeLink> parent, std::vector<TreeLink> children)
+    : parent_(std::move(parent)), children_(std::move(children)) {
+  // These links stay in one epoch for life: `done` is still on its way when its sender moves on.
+  for (Link* const link : links()) link->begin({1, sizeof(WaveMessage), sizeof(WaveMessage)});
+}
+
+void WaveLinks::feed(Endgame& endgame) {
+  if (parent_) {
+    parent_->link->drain();
+    while (!endgame.is_done()) {
+      const auto message = receive_from(*parent_->link);
+      if (!message) break;
+      send(endgame.hear_parent(*message));
+    }
+  }
+  // Once children have been told `done`, what they say belongs to the next epoch.
+  if (endgame.is_done()) return;
+  for (const TreeLink& child : children_) {
+    child.link->drain();
+    while (const auto message = receive_from(*child.link)) endgame.hear_child(*message);
+  }
+}
+
+void WaveLinks::send(const Endgame::Output& output) {
+  if (output.to_parent) send_on(*parent_->link, *output.to_parent);
+  if (!output.to_children) return;
+  for (const TreeLink& child : children_) send_on(*child.link, *output.to_children);
+}
+
+std::optional<FaultyLink> WaveLinks::find_fault(bool may_children_close) const {
+  if (parent_ && parent_->link->fault() != LinkFault::none) {
+    return FaultyLink{parent_->peer, parent_->link->fault()};
+  }
+  for (const TreeLink& child : children_) {
+    const LinkFault fault = child.link->fault();
+    if (fault == LinkFault::none || (fault == LinkFault::closed && may_children_close)) continue;
+    return FaultyLink{child.peer, fault};
+  }
+  return std::nullopt;
+}
+
+std::vector<Link*> WaveLinks::links() const {
+  std::vector<Link*> links;
+  if (parent_) links.push_back(parent_->link.get());
+  for (const TreeLink& child : children_) links.push_back(child.link.get());
+  return links;
+}
+
+std::optional<WaveMessage> WaveLinks::receive_from(Link& link) {
+  const std::span<const std::byte> records = link.peek();
+  if (records.empty()) return std::nullopt;
+  WaveMessage message;
+  std::memcpy(&message, records.data(), sizeof message);
+  link.release(sizeof message);
+  ++messages_;
+  return message;
+}
+
+void WaveLinks::send_on(Link& link, const WaveMessage& message) {
+  // There is always room for the endgame's two messages, unless the link has a fault.
+  const std::span<std::byte> room = link.reserve();
+  if (room.empty()) return;
+  std::memcpy(room.data(), &message, sizeof message);
+  link.send(sizeof message);
+  ++messages_;
+}
+
+}  // namespace relay

@@ -1,0 +1,45 @@
+// Carries the endgame's messages to and from this process's neighbours in the tree.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "endgame/endgame.hpp"
+#include "link/link.hpp"
+#include "porter/porter.hpp"
+
+namespace relay {
+
+struct TreeLink {
+  Rank peer = 0;
+  std::unique_ptr<Link> link;
+};
+
+class WaveLinks {
+ public:
+  WaveLinks(std::optional<TreeLink> parent, std::vector<TreeLink> children);
+
+  bool is_root() const { return !parent_; }
+  std::size_t child_count() const { return children_.size(); }
+
+  /// Hands the endgame what has arrived, and sends what it makes of that.
+  void feed(Endgame& endgame);
+  void send(const Endgame::Output& output);
+
+  /// Sent and received, over all epochs.
+  std::uint64_t messages() const { return messages_; }
+  /// A child may let go of its link as soon as it has learnt the outcome from anyone.
+  std::optional<FaultyLink> find_fault(bool may_children_close) const;
+  std::vector<Link*> links() const;
+
+ private:
+  std::optional<WaveMessage> receive_from(Link& link);
+  void send_on(Link& link, const WaveMessage& message);
+
+  std::optional<TreeLink> parent_;
+  std::vector<TreeLink> children_;
+  std::uint64_t messages_ = 0;
+};
+
+}  // namespace relay

@@ -1,0 +1,33 @@
+// Turns a conveyor's plan into real links: rings to the neighbours on this node, TCP to the others.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "conveyor/engine.hpp"
+#include "conveyor/plan.hpp"
+#include "job/process.hpp"
+
+namespace relay {
+
+class Wiring {
+ public:
+  /// Waits until every link is connected, or the generation has failed.
+  Wiring(Process& process, Generation& generation, ConveyorId conveyor, const Plan& plan,
+         const Routes& routes, const TreePosition& tree);
+
+  /// Once for each link. If the generation has failed, the link carries nothing.
+  std::unique_ptr<Link> make_link(LinkId id);
+  bool has_sockets() const { return has_sockets_; }
+
+ private:
+  const BufferSizes& buffers_of(LinkId id) const;
+
+  Process& process_;
+  const Generation& generation_;
+  const Plan& plan_;
+  std::optional<std::map<LinkId, LinkParts>> parts_;
+  bool has_sockets_ = false;
+};
+
+}  // namespace relay

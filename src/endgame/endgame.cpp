@@ -1,0 +1,109 @@
+#include "endgame/endgame.hpp"
+
+#include <algorithm>
+
+#include "os/text.hpp"
+
+namespace relay {
+namespace {
+
+using Kind = WaveMessage::Kind;
+
+// Items that sit in the network keep no process busy, so nothing would slow the waves down.
+constexpr Duration shortest_pause = 50us;
+constexpr Duration longest_pause = 20ms;
+
+std::string describe(const EpochTerms& terms) {
+  return concat(terms.item_bytes, "-byte items and Ending::",
+                terms.ending == Ending::when_quiet ? "when_quiet" : "when_closed");
+}
+
+}  // namespace
+
+Endgame::Endgame(Ledger& ledger, ConveyorId conveyor, bool is_root, std::size_t child_count)
+    : ledger_(ledger), conveyor_(conveyor), is_root_(is_root), child_count_(child_count) {}
+
+void Endgame::begin(Epoch epoch, EpochTerms terms) {
+  epoch_ = epoch;
+  terms_ = terms;
+  is_done_ = false;
+  has_voted_ = false;
+  previous_sums_.reset();
+  pause_ = {};
+  resume_at_ = {};
+  start_wave(Kind::count);
+  ledger_.await(conveyor_, epoch);
+}
+
+Endgame::Output Endgame::hear_parent(const WaveMessage& message) {
+  // Another epoch's message comes only once a process has left, when no later epoch can succeed.
+  if (message.epoch != epoch_ || is_done_) return {};
+  if (message.kind != Kind::done) return start_wave(message.kind);
+  return ledger_.finish(conveyor_, epoch_) ? accept_done() : Output{};
+}
+
+void Endgame::hear_child(const WaveMessage& message) {
+  if (message.epoch != epoch_) return;
+  if (const EpochTerms theirs{message.item_bytes, message.ending}; theirs != terms_) {
+    ledger_.raise_alarm(
+        {Reason::misuse, concat("one process began an epoch with ", describe(terms_),
+                                ", and another with ", describe(theirs))});
+    return;
+  }
+  ++children_heard_;
+  sums_.pushed += message.tally.pushed;
+  sums_.delivered += message.tally.delivered;
+}
+
+bool Endgame::wants_tally(Time now) const {
+  return wave_ && children_heard_ == child_count_ && now >= resume_at_;
+}
+
+Endgame::Output Endgame::answer(Tally own, Time now) {
+  if (wave_ == Kind::count_and_vote) {
+    has_voted_ = ledger_.vote(conveyor_, epoch_);
+    if (!has_voted_) return {};
+  }
+  sums_.pushed += own.pushed;
+  sums_.delivered += own.delivered;
+  if (is_root_) return judge_wave(now);
+  wave_.reset();
+  return {.to_parent = message_of(Kind::answer)};
+}
+
+Endgame::Output Endgame::accept_done() {
+  is_done_ = true;
+  wave_.reset();
+  return {.to_children = message_of(Kind::done)};
+}
+
+Endgame::Output Endgame::start_wave(Kind kind) {
+  if (has_voted_) ledger_.withdraw_vote(conveyor_);
+  has_voted_ = false;
+  wave_ = kind;
+  children_heard_ = 0;
+  sums_ = {};
+  return {.to_children = message_of(kind)};
+}
+
+Endgame::Output Endgame::judge_wave(Time now) {
+  const bool is_unchanged = sums_ == previous_sums_;
+  if (wave_ == Kind::count_and_vote && is_unchanged) {
+    wave_.reset();
+    return ledger_.finish(conveyor_, epoch_) ? accept_done() : Output{};
+  }
+  pause_ = is_unchanged ? std::clamp(2 * pause_, shortest_pause, longest_pause) : Duration{};
+  resume_at_ = now + pause_;
+  previous_sums_ = sums_;
+  return start_wave(sums_.pushed == sums_.delivered ? Kind::count_and_vote : Kind::count);
+}
+
+WaveMessage Endgame::message_of(Kind kind) const {
+  return {.epoch = epoch_,
+          .tally = sums_,
+          .item_bytes = terms_.item_bytes,
+          .ending = terms_.ending,
+          .kind = kind};
+}
+
+}  // namespace relay

@@ -1,0 +1,102 @@
+// Decides when an epoch is done. No I/O: messages go in, messages come out, time is an argument.
+//
+// Waves run down a tree and sum, on the way back, how many items were pushed and how many
+// delivered. A process answers only while it is at rest, so waves do not spin while there is work
+// to do. After a wave whose sums balance comes a closing wave. If that finds the same sums, then
+// between the two every process was at rest with nothing on its way, and the root announces `done`.
+//
+// An answer to a closing wave is also the vote of membership/ledger.hpp. So a process is in doubt
+// about the outcome only after everything has been delivered, for the length of one wave.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "membership/ledger.hpp"
+#include "os/clock.hpp"
+
+namespace relay {
+
+struct Tally {
+  std::uint64_t pushed = 0;
+  std::uint64_t delivered = 0;
+
+  bool operator==(const Tally&) const = default;
+};
+
+/// What every process must have said alike when it began the epoch.
+struct EpochTerms {
+  std::uint32_t item_bytes = 0;
+  Ending ending = Ending::when_closed;
+
+  bool operator==(const EpochTerms&) const = default;
+};
+
+struct WaveMessage {
+  enum class Kind : std::uint8_t { count, count_and_vote, done, answer };
+
+  Epoch epoch = 0;
+  Tally tally;
+  std::uint32_t item_bytes = 0;
+  Ending ending = Ending::when_closed;
+  Kind kind = Kind::count;
+  std::uint16_t padding = 0;
+};
+
+class Endgame {
+ public:
+  /// To send now. The tree never holds more than two messages on one edge.
+  struct Output {
+    std::optional<WaveMessage> to_parent;
+    std::optional<WaveMessage> to_children;
+  };
+
+  Endgame(Ledger& ledger, ConveyorId conveyor, bool is_root, std::size_t child_count);
+
+  /// The first wave needs no message: every process joins it by coming to rest.
+  void begin(Epoch epoch, EpochTerms terms);
+
+  Output hear_parent(const WaveMessage& message);
+  void hear_child(const WaveMessage& message);
+
+  /// Whether the wave now waits for this process alone.
+  bool wants_tally(Time now) const;
+  /// When wants_tally(), and this process is at rest: it has nothing to push or pass on.
+  Output answer(Tally own, Time now);
+  /// The ledger has learnt elsewhere that the epoch is done.
+  Output accept_done();
+
+  bool is_done() const { return is_done_; }
+  /// While true, every item has been delivered as far as this process knows.
+  bool has_voted() const { return has_voted_; }
+  /// When wants_tally() may change with no message.
+  Time deadline(Time now) const { return now < resume_at_ ? resume_at_ : never; }
+
+ private:
+  Output start_wave(WaveMessage::Kind kind);
+  Output judge_wave(Time now);
+  WaveMessage message_of(WaveMessage::Kind kind) const;
+
+  Ledger& ledger_;
+  ConveyorId conveyor_;
+  bool is_root_;
+  std::size_t child_count_;
+
+  Epoch epoch_ = 0;
+  EpochTerms terms_;
+  bool is_done_ = false;
+  bool has_voted_ = false;
+
+  /// The wave that this process has yet to answer, if any, and the sums so far.
+  std::optional<WaveMessage::Kind> wave_;
+  std::size_t children_heard_ = 0;
+  Tally sums_;
+
+  // At the root.
+  std::optional<Tally> previous_sums_;
+  Duration pause_{};
+  Time resume_at_{};
+};
+
+}  // namespace relay

@@ -1,0 +1,37 @@
+// A spare's or a replacement's wait to be admitted. It keeps a few members as sponsors, who put it
+// forward at the next regroup and tell it of every new generation.
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "job/line.hpp"
+
+namespace relay {
+
+class Application {
+ public:
+  Application(Switchboard& switchboard, Member self, Roster latest);
+
+  /// Returns the generation that has admitted this process, once there is one.
+  std::optional<Roster> step(Time now);
+  /// No member is left to ask.
+  bool is_hopeless() const { return sponsors_.empty() && members_approached_ == latest_.size(); }
+
+ private:
+  struct Sponsor {
+    Line line;
+    Time last_answer;
+  };
+
+  void approach_next_member(Time now);
+
+  Switchboard& switchboard_;
+  Member self_;
+  Roster latest_;
+  std::list<Sponsor> sponsors_;
+  int members_approached_ = 0;
+  Time next_approach_{};
+};
+
+}  // namespace relay

@@ -1,0 +1,166 @@
+#include "job/control_plane.hpp"
+
+#include "os/log.hpp"
+#include "os/sweep.hpp"
+
+namespace relay {
+namespace {
+
+constexpr Duration retry_after_shortage = 100ms;
+
+}  // namespace
+
+ControlPlane::ControlPlane(Switchboard& switchboard, Member self, std::vector<os::Socket> listeners,
+                           Doorbell& doorbell, const Attendance& attendance,
+                           std::function<void()> on_cause)
+    : switchboard_(switchboard),
+      self_(std::move(self)),
+      doorbell_(doorbell),
+      attendance_(attendance),
+      on_cause_(std::move(on_cause)) {
+  for (os::Socket& listener : listeners) {
+    receptions_.emplace_back(switchboard.poller, std::move(listener), switchboard.secret);
+  }
+}
+
+void ControlPlane::enter(Roster roster, Time now) {
+  if (mesh_) mesh_->close(Elsewhere{roster}, now);
+  for (const Applicant& applicant : applicants_) tell(*applicant.channel, Elsewhere{roster});
+  link_broker_.reset();
+  mesh_.reset();
+  first_shortage_.reset();
+
+  const Rank rank = roster.rank_of(self_.incarnation);
+  generation_ = std::make_shared<Generation>(std::move(roster), rank, on_cause_);
+  mesh_.emplace(switchboard_, *generation_, attendance_, now);
+  link_broker_.emplace(switchboard_, *generation_, mesh_->lookout(), doorbell_);
+  switchboard_.wake_by(now);
+  os::log(os::LogLevel::debug, "launch rank ", self_.launch_rank, " is rank ", rank, " of ",
+          generation_->roster.size(), " in generation ", generation_->roster.generation);
+}
+
+void ControlPlane::apply_to(Roster roster) {
+  application_.emplace(switchboard_, self_, std::move(roster));
+}
+
+bool ControlPlane::is_application_hopeless() const {
+  return application_ && application_->is_hopeless();
+}
+
+void ControlPlane::leave(Time now) {
+  has_left_ = true;
+  application_.reset();
+  applicants_.clear();
+  if (!mesh_) return;
+  mesh_->close(mesh_->membership().farewell(), now);
+  link_broker_.reset();
+  mesh_.reset();
+  generation_->ledger.halt();
+  generation_->ledger.rule({{Reason::misuse, "this process has left the job"}, {}}, {});
+}
+
+void ControlPlane::step(Time now) {
+  // The listeners stay open until the farewells are out, or a refusal could get there first.
+  if (!has_left_) {
+    answer_callers(now);
+    if (auto roster = application_ ? application_->step(now) : std::nullopt) {
+      application_.reset();
+      enter(std::move(*roster), now);
+    }
+    if (mesh_) step_generation(now);
+  }
+  switchboard_.continue_hanging_up(now);
+}
+
+void ControlPlane::answer_callers(Time now) {
+  for (Reception& reception : receptions_) {
+    try {
+      for (Caller& caller : reception.step(now)) answer(std::move(caller), now);
+      switchboard_.wake_by(reception.deadline());
+    } catch (const os::Exhausted& error) {
+      switchboard_.shortage = error.what();
+      switchboard_.wake_by(now + retry_after_shortage);
+    }
+  }
+}
+
+void ControlPlane::answer(Caller caller, Time now) {
+  const auto message = wire::decode<Message>(caller.introduction);
+  const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;
+  if (hello == nullptr) return;
+
+  const bool is_for_a_member = mesh_ && hello->to == self_.incarnation;
+  if (is_for_a_member && hello->purpose == Purpose::apply && hello->applicant) {
+    tell(*caller.channel, Accepted{});
+    if (hello->roster_id != generation_->roster.id) {
+      tell(*caller.channel, Elsewhere{generation_->roster});
+    }
+    applicants_.push_back({*hello->applicant, std::move(caller.channel)});
+    return;
+  }
+  if (!is_for_a_member || hello->roster_id != generation_->roster.id) {
+    tell(*caller.channel, refusal_of(*hello));
+    switchboard_.hang_up(std::move(caller.channel), now);
+    return;
+  }
+  const Rank rank = generation_->roster.rank_of(hello->from);
+  if (rank == Roster::newcomer || rank == generation_->self) return;
+  if (hello->purpose == Purpose::link && hello->link) {
+    link_broker_->welcome(rank, *hello->link, std::move(caller.channel));
+  } else if (hello->purpose == Purpose::control || hello->purpose == Purpose::watch) {
+    mesh_->welcome(rank, hello->purpose, std::move(caller.channel));
+  }
+}
+
+/// For a caller that is not in this process's generation.
+Message ControlPlane::refusal_of(const Hello& hello) {
+  if (hello.to != self_.incarnation) return Nobody{};
+  if (!mesh_) return Later{};
+  const Roster& roster = generation_->roster;
+  const Membership& membership = mesh_->membership();
+  const Rank rank = roster.rank_of(hello.from);
+  const bool will_never_follow = membership.refusal() || membership.is_lost(generation_->self) ||
+                                 (rank != Roster::newcomer && membership.is_lost(rank));
+  if (hello.generation > roster.generation && !will_never_follow) return Later{};
+  return Elsewhere{roster};
+}
+
+void ControlPlane::look_after_applicants(Time now) {
+  sweep(applicants_, [&](Applicant& applicant) {
+    if (generation_->roster.rank_of(applicant.member.incarnation) != Roster::newcomer) {
+      switchboard_.hang_up(std::move(applicant.channel), now);
+      return true;
+    }
+    applicant.channel->receive();
+    if (applicant.channel->is_closed()) return true;
+    mesh_->membership().sponsor(applicant.member, now);
+    return false;
+  });
+}
+
+void ControlPlane::step_generation(Time now) {
+  look_after_applicants(now);
+  try {
+    link_broker_->step(now);
+  } catch (const os::Exhausted& error) {
+    switchboard_.shortage = error.what();
+  }
+  report_shortage(now);
+  mesh_->step(now);
+  if (generation_->ledger.has_news()) doorbell_.ring();
+  if (const auto& successor = mesh_->membership().successor()) enter(*successor, now);
+}
+
+void ControlPlane::report_shortage(Time now) {
+  if (!switchboard_.shortage) return;
+  const Cause cause{Reason::aborted, concat(name_ranks(generation_->roster, {generation_->self}),
+                                            ' ', *switchboard_.shortage)};
+  generation_->ledger.raise_alarm(cause);
+  // Without descriptors it may never hear from the others, and must not wait for them for ever.
+  if (!first_shortage_) first_shortage_ = now;
+  if (now >= *first_shortage_ + switchboard_.timeouts.timeout) {
+    mesh_->membership().resign(cause, now);
+  }
+}
+
+}  // namespace relay

@@ -1,0 +1,68 @@
+// All that the control thread does in one step: it answers callers, and keeps the current
+// generation's mesh and link broker going. Only the control thread may touch it once that runs.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "job/application.hpp"
+#include "job/link_broker.hpp"
+#include "job/mesh.hpp"
+#include "link/reception.hpp"
+
+namespace relay {
+
+class ControlPlane {
+ public:
+  /// `on_cause` is for the ledgers, and must wake the control thread.
+  ControlPlane(Switchboard& switchboard, Member self, std::vector<os::Socket> listeners,
+               Doorbell& doorbell, const Attendance& attendance, std::function<void()> on_cause);
+
+  /// Becomes a member of that generation.
+  void enter(Roster roster, Time now);
+  /// Asks that generation's members for admission, and enters the one that grants it.
+  void apply_to(Roster roster);
+  bool is_application_hopeless() const;
+  /// Says farewell. From then on, steps only finish hanging up.
+  void leave(Time now);
+
+  void step(Time now);
+
+  /// Null until this process is a member.
+  const std::shared_ptr<Generation>& generation() const { return generation_; }
+  bool has_left() const { return has_left_; }
+  /// While it is a member and has not left.
+  Mesh& mesh() { return *mesh_; }
+  LinkBroker& link_broker() { return *link_broker_; }
+
+ private:
+  struct Applicant {
+    Member member;
+    std::unique_ptr<Channel> channel;
+  };
+
+  void answer_callers(Time now);
+  void answer(Caller caller, Time now);
+  Message refusal_of(const Hello& hello);
+  void look_after_applicants(Time now);
+  void step_generation(Time now);
+  void report_shortage(Time now);
+
+  Switchboard& switchboard_;
+  Member self_;
+  Doorbell& doorbell_;
+  const Attendance& attendance_;
+  std::function<void()> on_cause_;
+  std::list<Reception> receptions_;
+
+  std::optional<Application> application_;
+  std::shared_ptr<Generation> generation_;
+  std::optional<Mesh> mesh_;
+  std::optional<LinkBroker> link_broker_;
+  std::list<Applicant> applicants_;
+  std::optional<Time> first_shortage_;
+  bool has_left_ = false;
+};
+
+}  // namespace relay

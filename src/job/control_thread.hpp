@@ -1,0 +1,48 @@
+// The thread that answers for a process while its application is busy. The application's thread
+// never touches the control plane: it hands over an errand, and sleeps until that is finished.
+#pragma once
+
+#include <condition_variable>
+#include <exception>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "job/control_plane.hpp"
+
+namespace relay {
+
+class ControlThread {
+ public:
+  /// Run on the control thread after each step, until it returns true.
+  using Errand = std::function<bool(ControlPlane& plane, Time now)>;
+
+  ControlThread(const Secret& secret, const Timeouts& timeouts, const Member& self,
+                std::vector<os::Socket> listeners, Doorbell& doorbell, Attendance& attendance);
+  /// Leaves the job in good order.
+  ~ControlThread();
+
+  /// Rethrows what the errand throws, or what the control plane does in the meantime.
+  void run(const Errand& errand);
+
+ private:
+  void serve();
+  void continue_errand(Time now);
+  void finish_errand(std::exception_ptr error);
+
+  Attendance& attendance_;
+  Switchboard switchboard_;
+  /// Shared with the ledgers, which may outlive this.
+  std::shared_ptr<os::Bell> bell_;
+  os::Readiness bell_readiness_;
+  ControlPlane plane_;
+
+  std::mutex mutex_;
+  std::condition_variable errand_finished_;
+  const Errand* errand_ = nullptr;
+  std::exception_ptr error_;
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace relay

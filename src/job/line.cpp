@@ -1,0 +1,88 @@
+#include "job/line.hpp"
+
+#include <algorithm>
+
+namespace relay {
+namespace {
+
+constexpr Duration shortest_back_off = 2ms;
+constexpr Duration longest_back_off = 500ms;
+/// The kernel's own retries grow ever further apart, so a fresh attempt finds a healed path sooner.
+constexpr Duration longest_attempt = 5s;
+
+}  // namespace
+
+Line::Line(Switchboard& switchboard, const os::Address& address, const Hello& hello, Extras extras)
+    : switchboard_(switchboard), address_(address), hello_(hello), extras_(std::move(extras)) {}
+
+std::optional<Message> Line::receive(Time now) {
+  if (!channel_ && now >= next_dial_) dial(now);
+  std::optional<Message> message = channel_ ? read(now) : std::nullopt;
+
+  if (!channel_) {
+    switchboard_.wake_by(next_dial_);
+  } else if (channel_->state() == Channel::State::connecting) {
+    switchboard_.wake_by(dialled_at_ + longest_attempt);
+  } else if (channel_->needs_retry()) {
+    switchboard_.wake_by(now + shortest_back_off);
+  }
+  return message;
+}
+
+void Line::recheck() {
+  if (channel_) channel_->recheck();
+}
+
+std::optional<Time> Line::last_answer(Time now) const {
+  if (!channel_ || channel_->state() == Channel::State::connecting) return std::nullopt;
+  return address_.is_local() ? now : now - channel_->socket().peer_signs().silence;
+}
+
+void Line::dial(Time now) {
+  dialled_at_ = now;
+  try {
+    channel_ = Channel::dial(switchboard_.poller, address_, switchboard_.secret,
+                             hello_.link && !address_.is_local() ? hello_.link->socket_bytes : 0);
+  } catch (const os::Exhausted& error) {
+    switchboard_.shortage = error.what();
+    drop(now);
+    return;
+  }
+  if (extras_.keepalive) channel_->socket().keep_alive(*extras_.keepalive);
+  tell(*channel_, hello_, extras_.descriptors);
+}
+
+std::optional<Message> Line::read(Time now) {
+  using State = Channel::State;
+  std::optional<Message> message = channel_->receive_as<Message>();
+  const State state = channel_->state();
+  if (!message) {
+    const bool is_overdue = state == State::connecting && now >= dialled_at_ + longest_attempt;
+    if (!channel_->is_closed() && !is_overdue) return std::nullopt;
+    saw_orderly_close_ |= state == State::finished;
+    // Whoever fails the handshake at that address is not the process that was called.
+    is_refused_ = state == State::refused || state == State::denied;
+    drop(now);
+    return std::nullopt;
+  }
+
+  is_refused_ = std::holds_alternative<Nobody>(*message);
+  if (std::holds_alternative<Accepted>(*message)) {
+    is_accepted_ = was_ever_accepted_ = true;
+    saw_orderly_close_ = false;
+    back_off_ = {};
+  } else if (is_refused_ || std::holds_alternative<Later>(*message)) {
+    drop(now);
+    return std::nullopt;
+  }
+  return message;
+}
+
+void Line::drop(Time now) {
+  channel_.reset();
+  is_accepted_ = false;
+  next_dial_ = now + back_off_;
+  back_off_ = std::clamp(2 * back_off_, shortest_back_off, longest_back_off);
+}
+
+}  // namespace relay

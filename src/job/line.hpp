@@ -1,0 +1,62 @@
+// An outgoing connection that keeps dialling until it is accepted, and again whenever it breaks. On
+// the way it gathers what the peer's kernel reveals about the peer.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "job/messages.hpp"
+#include "job/switchboard.hpp"
+
+namespace relay {
+
+class Line {
+ public:
+  struct Extras {
+    /// Sent with every Hello. They must outlive the line.
+    std::vector<int> descriptors;
+    std::optional<std::chrono::seconds> keepalive;
+  };
+
+  Line(Switchboard& switchboard, const os::Address& address, const Hello& hello, Extras extras);
+
+  /// Call at every step until it returns nothing. Each Accepted starts a new conversation.
+  std::optional<Message> receive(Time now);
+
+  /// Null unless the line is up.
+  Channel* channel() { return is_accepted_ ? channel_.get() : nullptr; }
+  /// Ends the line's use.
+  std::unique_ptr<Channel> release() { return std::move(channel_); }
+  void recheck();
+
+  bool was_ever_accepted() const { return was_ever_accepted_; }
+  /// The last attempt found no such process at the address.
+  bool is_refused() const { return is_refused_; }
+  /// The peer's kernel has closed a connection in good order since the line was last up. It does
+  /// that when a process exits, and firewalls that forge resets and refusals do not.
+  bool saw_orderly_close() const { return saw_orderly_close_; }
+  /// When the peer's kernel last showed that the connection stands.
+  std::optional<Time> last_answer(Time now) const;
+
+ private:
+  void dial(Time now);
+  std::optional<Message> read(Time now);
+  void drop(Time now);
+
+  Switchboard& switchboard_;
+  os::Address address_;
+  Hello hello_;
+  Extras extras_;
+
+  std::unique_ptr<Channel> channel_;
+  Time dialled_at_{};
+  Time next_dial_{};
+  Duration back_off_{};
+  bool is_accepted_ = false;
+  bool was_ever_accepted_ = false;
+  bool is_refused_ = false;
+  bool saw_orderly_close_ = false;
+};
+
+}  // namespace relay

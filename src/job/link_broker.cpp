@@ -1,0 +1,135 @@
+#include "job/link_broker.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "os/sweep.hpp"
+#include "os/text.hpp"
+
+namespace relay {
+namespace {
+
+/// Within a node, each end sends its doorbell's two descriptors, and the dialler adds the memory.
+LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
+  descriptors.resize(3);
+  return {.shared_memory = std::move(descriptors[2]),
+          .doorbell_memory = std::move(descriptors[0]),
+          .doorbell_bell = std::move(descriptors[1])};
+}
+
+}  // namespace
+
+LinkBroker::LinkBroker(Switchboard& switchboard, Generation& generation, Lookout& lookout,
+                       const Doorbell& doorbell)
+    : switchboard_(switchboard), generation_(generation), lookout_(lookout), doorbell_(doorbell) {}
+
+void LinkBroker::order(ConveyorId conveyor, std::uint64_t plan, const std::vector<LinkOrder>& links,
+                       Time now) {
+  conveyor_ = conveyor;
+  plan_ = plan;
+  ordered_.clear();
+  for (const LinkOrder& link : links) {
+    const Rank peer = link.id.peer;
+    ordered_.push_back(link.id);
+    if (peer < generation_.self) continue;
+
+    Hello hello = hello_to(peer, Purpose::link, generation_);
+    hello.link = {conveyor, link.id.hop, plan, link.socket_bytes};
+    const os::Address address =
+        address_of(generation_.roster.members[peer], generation_.own_entry());
+    os::Descriptor memory;
+    Line::Extras extras;
+    if (address.is_local()) {
+      memory = os::make_shared_memory(link.shared_bytes);
+      extras.descriptors = doorbell_.descriptors();
+      extras.descriptors.push_back(memory.number());
+    }
+    calls_.emplace(link.id, Call{{switchboard_, address, hello, extras}, std::move(memory), now});
+    lookout_.watch(peer, now);
+  }
+  switchboard_.wake_by(now);
+}
+
+std::optional<std::map<LinkId, LinkParts>> LinkBroker::collect() {
+  if (!std::ranges::all_of(ordered_, [&](LinkId id) { return finished_.contains(id); })) {
+    return std::nullopt;
+  }
+  conveyor_.reset();
+  return std::exchange(finished_, {});
+}
+
+void LinkBroker::welcome(Rank rank, const LinkRequest& request, std::unique_ptr<Channel> channel) {
+  Visit visit{.plan = request.plan};
+  if (channel->socket().is_local()) {
+    visit.parts = parts_from(channel->take_descriptors());
+    tell(*channel, Accepted{}, doorbell_.descriptors());
+  } else {
+    channel->socket().limit_buffers(request.socket_bytes);
+    tell(*channel, Accepted{});
+  }
+  visit.channel = std::move(channel);
+  visits_.insert_or_assign({request.conveyor, {request.hop, rank}}, std::move(visit));
+}
+
+void LinkBroker::step(Time now) {
+  if (generation_.ledger.is_halted()) {
+    calls_.clear();
+    visits_.clear();
+    finished_.clear();
+  }
+  sweep(calls_, [&](auto& entry) { return continue_call(entry.first, entry.second, now); });
+  sweep(visits_, [&](auto& entry) {
+    return continue_visit(entry.first.first, entry.first.second, entry.second, now);
+  });
+}
+
+bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
+  while (const auto message = call.line.receive(now)) {
+    if (!std::holds_alternative<Accepted>(*message)) continue;
+    std::unique_ptr<Channel> channel = call.line.release();
+    LinkParts& parts = finished_[id];
+    if (call.shared_memory) {
+      parts = parts_from(channel->take_descriptors());
+      parts.shared_memory = std::move(call.shared_memory);
+    } else {
+      parts.connection = std::move(*channel).dismantle();
+    }
+    return true;
+  }
+
+  // A host that is lost is the lookout's business. This is for one connection that can't be made.
+  const Duration patience = switchboard_.timeouts.for_one_connection();
+  if (now >= call.last_answer + patience) {
+    if (call.line.last_answer(now)) {
+      call.last_answer = now;
+    } else {
+      generation_.ledger.raise_alarm(
+          {Reason::broken_link, concat("rank ", generation_.self, " could not connect to ",
+                                       name_ranks(generation_.roster, {id.peer}))});
+    }
+  }
+  switchboard_.wake_by(call.last_answer + patience);
+  return false;
+}
+
+bool LinkBroker::continue_visit(ConveyorId conveyor, LinkId id, Visit& visit, Time now) {
+  if (visit.channel) {
+    if (!visit.channel->flush()) {
+      switchboard_.wake_by(now + 2ms);
+      return false;
+    }
+    const std::unique_ptr<Channel> channel = std::move(visit.channel);
+    if (!channel->socket().is_local()) visit.parts.connection = std::move(*channel).dismantle();
+  }
+  if (conveyor != conveyor_) return false;
+  if (visit.plan != plan_) {
+    generation_.ledger.raise_alarm(
+        {Reason::misuse, concat("ranks ", id.peer, " and ", generation_.self, " made conveyor ",
+                                conveyor, " with different item sizes or options")});
+    return false;
+  }
+  finished_.insert_or_assign(id, std::move(visit.parts));
+  return true;
+}
+
+}  // namespace relay

@@ -1,0 +1,77 @@
+// Makes the connections for conveyors' links. Of two peers the lower rank dials, and the other
+// keeps the connection until its own application gets round to making that conveyor.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "job/generation.hpp"
+#include "job/lookout.hpp"
+#include "link/doorbell.hpp"
+#include "link/link.hpp"
+
+namespace relay {
+
+struct LinkOrder {
+  LinkId id;
+  /// For a peer on another node.
+  std::size_t socket_bytes = 0;
+  /// For a peer on this node, if this process dials: the link's shared memory.
+  std::size_t shared_bytes = 0;
+};
+
+/// What a link is built from: a socket, or else the other three.
+struct LinkParts {
+  std::optional<Channel::Remains> connection;
+  os::Descriptor shared_memory;
+  os::Descriptor doorbell_memory;
+  os::Descriptor doorbell_bell;
+};
+
+class LinkBroker {
+ public:
+  LinkBroker(Switchboard& switchboard, Generation& generation, Lookout& lookout,
+             const Doorbell& doorbell);
+
+  /// One conveyor at a time. `plan` is the fingerprint that its peers must share.
+  void order(ConveyorId conveyor, std::uint64_t plan, const std::vector<LinkOrder>& links,
+             Time now);
+  /// All that was ordered, once it is there.
+  std::optional<std::map<LinkId, LinkParts>> collect();
+
+  void welcome(Rank rank, const LinkRequest& request, std::unique_ptr<Channel> channel);
+  void step(Time now);
+
+ private:
+  struct Call {
+    Line line;
+    os::Descriptor shared_memory;
+    Time last_answer;
+  };
+
+  struct Visit {
+    std::uint64_t plan = 0;
+    /// Until the answer has been sent.
+    std::unique_ptr<Channel> channel;
+    LinkParts parts;
+  };
+
+  /// Both return whether the link is now among the finished.
+  bool continue_call(LinkId id, Call& call, Time now);
+  bool continue_visit(ConveyorId conveyor, LinkId id, Visit& visit, Time now);
+
+  Switchboard& switchboard_;
+  Generation& generation_;
+  Lookout& lookout_;
+  const Doorbell& doorbell_;
+
+  std::optional<ConveyorId> conveyor_;
+  std::uint64_t plan_ = 0;
+  std::vector<LinkId> ordered_;
+  std::map<LinkId, Call> calls_;
+  std::map<std::pair<ConveyorId, LinkId>, Visit> visits_;
+  std::map<LinkId, LinkParts> finished_;
+};
+
+}  // namespace relay

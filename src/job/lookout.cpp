@@ -1,0 +1,168 @@
+#include "job/lookout.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace relay {
+namespace {
+
+/// A scout looks this many times as far ahead as the silent stretch is long.
+constexpr int scouting_growth = 8;
+
+}  // namespace
+
+Hello hello_to(Rank rank, Purpose purpose, const Generation& generation) {
+  return {.purpose = purpose,
+          .from = generation.own_entry().incarnation,
+          .to = generation.roster.members[rank].incarnation,
+          .roster_id = generation.roster.id,
+          .generation = generation.roster.generation};
+}
+
+std::vector<Line*> Lookout::Peer::lines() {
+  std::vector<Line*> lines;
+  if (control) lines.push_back(&*control);
+  if (watch) lines.push_back(&watch->line());
+  return lines;
+}
+
+Lookout::Lookout(Switchboard& switchboard, const Generation& generation, Membership& membership,
+                 Time now)
+    : switchboard_(switchboard),
+      generation_(generation),
+      membership_(membership),
+      overlay_(generation.shape, generation.self) {
+  for (const Rank rank : overlay_.successors()) add_control(rank, now);
+}
+
+void Lookout::watch(Rank rank, Time now) {
+  add_watch(rank, Watch::Pace::lazy, now);
+}
+
+void Lookout::step(Time now) {
+  for (auto& [rank, peer] : peers_) {
+    weigh_refusal(rank, peer, now);
+    if (!peer.watch || membership_.is_absent(rank)) continue;
+    peer.watch->look(now);
+    if (peer.watch->has_timed_out()) membership_.complain_of(generation_.shape.node_of(rank), now);
+  }
+  if (const auto since = membership_.attestation_since(now)) attest(*since, now);
+  seek(now);
+  if (overlay_.is_scout()) scout(now);
+}
+
+bool Lookout::is_established() {
+  return std::ranges::all_of(peers_, [&](auto& entry) {
+    auto& [rank, peer] = entry;
+    return peer.is_scouted || membership_.is_absent(rank) ||
+           std::ranges::all_of(peer.lines(), &Line::was_ever_accepted);
+  });
+}
+
+void Lookout::add_watch(Rank rank, Watch::Pace pace, Time now) {
+  if (generation_.shape.share_node(rank, generation_.self) || membership_.is_absent(rank)) return;
+  Peer& peer = peers_[rank];
+  const bool is_scouting = pace == Watch::Pace::scouting;
+  if (peer.watch) {
+    peer.is_scouted &= is_scouting;
+    return;
+  }
+  peer.is_scouted = is_scouting;
+  peer.watch.emplace(switchboard_,
+                     address_of(generation_.roster.members[rank], generation_.own_entry()),
+                     hello_to(rank, Purpose::watch, generation_), pace, now);
+  switchboard_.wake_by(now);
+}
+
+void Lookout::add_control(Rank rank, Time now) {
+  add_watch(rank, Watch::Pace::eager, now);
+  Peer& peer = peers_[rank];
+  if (peer.control) return;
+  peer.control.emplace(switchboard_,
+                       address_of(generation_.roster.members[rank], generation_.own_entry()),
+                       hello_to(rank, Purpose::control, generation_), Line::Extras{});
+  switchboard_.wake_by(now);
+}
+
+/// From another host, a refusal may come from a firewall and not from the peer's kernel. With
+/// nothing to back it up it counts as silence, so that such a cut gets the same timeout as any
+/// other.
+void Lookout::weigh_refusal(Rank rank, Peer& peer, Time now) {
+  const std::vector<Line*> lines = peer.lines();
+  if (std::ranges::none_of(lines, &Line::is_refused)) return;
+
+  const View& view = membership_.gossip().view;
+  const auto node_mates = generation_.shape.ranks_on(generation_.shape.node_of(rank));
+  const bool has_node_seen_exits =
+      std::ranges::any_of(node_mates, [&](Rank mate) { return view.exited.contains(mate); });
+  if (!peer.watch || has_node_seen_exits || std::ranges::any_of(lines, &Line::saw_orderly_close)) {
+    membership_.witness_exit(rank, now);
+    return;
+  }
+  const bool are_processes_dying = !view.exited.empty() || !view.gone.empty();
+  const bool never_started =
+      !membership_.is_alarmed() && !peer.is_scouted && !peer.watch->last_answer();
+  if (are_processes_dying || never_started) {
+    membership_.give_up_on(rank, "no longer accepts connections", now);
+  }
+}
+
+void Lookout::attest(Time since, Time now) {
+  const RankSet& present = membership_.gossip().roll_call.present;
+  for (auto& [rank, peer] : peers_) {
+    if (present.contains(rank) || membership_.is_absent(rank)) continue;
+    const auto has_answered = [&](const Line* line) { return line->last_answer(now) >= since; };
+    if (std::ranges::any_of(peer.lines(), has_answered)) membership_.attest(rank);
+  }
+}
+
+void Lookout::seek(Time now) {
+  const std::vector<Rank> sought = membership_.ranks_to_seek(now);
+  if (sought.empty()) return;
+
+  // One call is enough to find out that a node does not answer.
+  const Shape& shape = generation_.shape;
+  std::set<int> unanswering_nodes;
+  for (const auto& [rank, peer] : peers_) {
+    const bool is_unanswered =
+        peer.watch && (!peer.watch->last_answer() || peer.watch->is_silent());
+    if (is_unanswered && !membership_.is_absent(rank))
+      unanswering_nodes.insert(shape.node_of(rank));
+  }
+  for (const Rank rank : sought) {
+    if (unanswering_nodes.contains(shape.node_of(rank))) continue;
+    const bool is_new = !peers_.contains(rank);
+    add_control(rank, now);
+    if (is_new && peers_[rank].watch) unanswering_nodes.insert(shape.node_of(rank));
+  }
+}
+
+void Lookout::scout(Time now) {
+  std::set<Rank> wanted;
+  const int other_nodes = generation_.shape.node_count() - 1;
+  for (int ring = 0; ring < overlay_.ring_count(); ++ring) {
+    int reach = 1;
+    for (int steps = 1; steps <= std::min(reach, other_nodes); ++steps) {
+      const Rank rank = overlay_.along_ring(ring, steps);
+      if (membership_.is_absent(rank)) {
+        // Those that leave a healthy job are just the first to finish.
+        if (membership_.is_alarmed()) ++reach;
+        continue;
+      }
+      add_watch(rank, Watch::Pace::scouting, now);
+      wanted.insert(rank);
+      const Watch& watch = *peers_[rank].watch;
+      if (watch.is_silent()) {
+        reach = std::max(reach, steps * scouting_growth);
+      } else if (watch.last_answer()) {
+        break;
+      }
+    }
+  }
+  if (membership_.is_alarmed()) return;
+  std::erase_if(peers_, [&](const auto& entry) {
+    return entry.second.is_scouted && !wanted.contains(entry.first);
+  });
+}
+
+}  // namespace relay

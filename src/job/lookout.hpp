@@ -1,0 +1,58 @@
+// The connections that this process makes to keep an eye on others, and the evidence that they give
+// to membership: who has exited, which hosts are silent, and who is there although it says nothing.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "job/generation.hpp"
+#include "job/watch.hpp"
+#include "membership/membership.hpp"
+#include "membership/overlay.hpp"
+
+namespace relay {
+
+Hello hello_to(Rank rank, Purpose purpose, const Generation& generation);
+
+class Lookout {
+ public:
+  struct Peer {
+    /// For those that this process gossips with.
+    std::optional<Line> control;
+    /// For those on other nodes.
+    std::optional<Watch> watch;
+    /// It is watched only while a ring has a silent stretch.
+    bool is_scouted = false;
+
+    /// Those that it has.
+    std::vector<Line*> lines();
+  };
+
+  Lookout(Switchboard& switchboard, const Generation& generation, Membership& membership, Time now);
+
+  /// Keeps an eye on the host at the other end of one of a conveyor's links.
+  void watch(Rank rank, Time now);
+
+  /// Call at every step, after reading all the peers' lines.
+  void step(Time now);
+
+  std::map<Rank, Peer>& peers() { return peers_; }
+  /// Whether every peer that is still there has accepted its lines at some time.
+  bool is_established();
+
+ private:
+  void add_watch(Rank rank, Watch::Pace pace, Time now);
+  void add_control(Rank rank, Time now);
+  void weigh_refusal(Rank rank, Peer& peer, Time now);
+  void attest(Time since, Time now);
+  void seek(Time now);
+  void scout(Time now);
+
+  Switchboard& switchboard_;
+  const Generation& generation_;
+  Membership& membership_;
+  Overlay overlay_;
+  std::map<Rank, Peer> peers_;
+};
+
+}  // namespace relay

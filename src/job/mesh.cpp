@@ -1,0 +1,189 @@
+#include "job/mesh.hpp"
+
+#include <algorithm>
+
+#include "os/log.hpp"
+#include "os/sweep.hpp"
+
+namespace relay {
+namespace {
+
+/// The first news leaves at once. After that, what arrives within this time leaves together.
+constexpr Duration gossip_interval = 10ms;
+constexpr int gossips_per_receipt = 4;
+constexpr int most_gossips_unreceipted = 2 * gossips_per_receipt;
+
+}  // namespace
+
+Mesh::Mesh(Switchboard& switchboard, Generation& generation, const Attendance& attendance, Time now)
+    : switchboard_(switchboard),
+      generation_(generation),
+      attendance_(attendance),
+      membership_(generation.roster, generation.shape, generation.self, generation.ledger),
+      lookout_(switchboard, generation, membership_, now),
+      vigil_(switchboard.timeouts, attendance) {}
+
+void Mesh::welcome(Rank rank, Purpose purpose, std::unique_ptr<Channel> channel) {
+  tell(*channel, Accepted{});
+  guests_[{rank, purpose}] = {std::move(channel), {}};
+}
+
+void Mesh::step(Time now) {
+  listen(now);
+  lookout_.step(now);
+  keep_vigil(now);
+  part_from_the_absent(now);
+  const std::uint64_t version_before = membership_.version();
+  membership_.tick(now);
+  spread_gossip(now);
+  switchboard_.wake_by(membership_.version() != version_before ? now : membership_.deadline(now));
+}
+
+void Mesh::close(const Message& last_words, Time now) {
+  const wire::Bytes encoded = wire::encode(last_words);
+  for (auto& [rank, peer] : lookout_.peers()) {
+    if (!peer.control || (peer.watch && peer.watch->is_silent())) continue;
+    if (auto channel = peer.control->release()) {
+      channel->send(encoded);
+      switchboard_.hang_up(std::move(channel), now);
+    }
+  }
+  for (auto& [who, guest] : guests_) {
+    guest.channel->send(encoded);
+    switchboard_.hang_up(std::move(guest.channel), now);
+  }
+  guests_.clear();
+  lookout_.peers().clear();
+}
+
+void Mesh::listen(Time now) {
+  for (auto& [rank, peer] : lookout_.peers()) {
+    for (Line* const line : peer.lines()) {
+      const bool is_control = peer.control && line == &*peer.control;
+      while (const auto message = line->receive(now)) {
+        Conversation unused;
+        Conversation& conversation = is_control ? conversations_[rank] : unused;
+        handle(rank, *message, is_control ? line->channel() : nullptr, conversation, now);
+      }
+    }
+  }
+  for (auto& [who, guest] : guests_) {
+    while (const auto message = guest.channel->receive_as<Message>()) {
+      handle(who.first, *message, guest.channel.get(), guest.conversation, now);
+    }
+  }
+  sweep(guests_, [](const auto& entry) { return entry.second.channel->is_closed(); });
+}
+
+void Mesh::handle(Rank rank, const Message& message, Channel* channel, Conversation& conversation,
+                  Time now) {
+  if (const auto* const gossip = std::get_if<Gossip>(&message)) {
+    membership_.hear(rank, *gossip, now);
+    if (channel && ++conversation.heard % gossips_per_receipt == 0) tell(*channel, Receipt{});
+  } else if (const auto* const farewell = std::get_if<Farewell>(&message)) {
+    membership_.hear(rank, *farewell, now);
+  } else if (const auto* const elsewhere = std::get_if<Elsewhere>(&message)) {
+    membership_.hear(rank, elsewhere->roster, now);
+  } else if (const auto* const pong = std::get_if<Pong>(&message)) {
+    vigil_.hear_pong(rank, std::chrono::milliseconds{pong->away_ms}, now);
+  } else if (std::holds_alternative<Receipt>(message)) {
+    conversation.told_since_receipt =
+        std::max(0, conversation.told_since_receipt - gossips_per_receipt);
+  } else if (channel && std::holds_alternative<Accepted>(message)) {
+    conversation = {};
+    vigil_.forget_ping(rank);
+  } else if (channel && std::holds_alternative<Ping>(message)) {
+    const Duration away = now - attendance_.last_call.load(std::memory_order_relaxed);
+    const auto away_ms = std::clamp<Duration>(away, 0s, 24h) / 1ms;
+    tell(*channel, Pong{static_cast<std::uint32_t>(away_ms)});
+  }
+}
+
+/// The lost get the gossip that names them, so that one that is alive learns where it stands.
+void Mesh::part_from_the_absent(Time now) {
+  const auto is_lost = [&](Rank rank) { return membership_.is_lost(rank); };
+  bool has_lost_neighbours = false;
+  for (auto& [rank, peer] : lookout_.peers()) {
+    if (!is_lost(rank)) continue;
+    has_lost_neighbours = true;
+    for (Line* const line : peer.lines()) line->recheck();
+  }
+  for (auto& [who, guest] : guests_) {
+    if (!is_lost(who.first)) continue;
+    has_lost_neighbours = true;
+    guest.channel->recheck();
+  }
+  if (has_lost_neighbours) listen(now);
+
+  const auto part = [&](std::unique_ptr<Channel> channel) {
+    if (channel) tell(*channel, membership_.gossip());
+    switchboard_.hang_up(std::move(channel), now);
+  };
+  sweep(lookout_.peers(), [&](auto& entry) {
+    auto& [rank, peer] = entry;
+    if (is_lost(rank) && peer.control) part(peer.control->release());
+    // One that has exited may still have a farewell on its way, until it is lost.
+    const auto is_down = [](Line* line) { return line->channel() == nullptr; };
+    return is_lost(rank) ||
+           (membership_.is_absent(rank) && std::ranges::all_of(peer.lines(), is_down));
+  });
+  sweep(guests_, [&](auto& entry) {
+    if (!is_lost(entry.first.first)) return false;
+    part(std::move(entry.second.channel));
+    return true;
+  });
+}
+
+void Mesh::spread_gossip(Time now) {
+  if (!membership_.is_alarmed()) return;
+  wire::Bytes encoded;
+  const auto offer = [&](Channel* channel, Conversation& conversation) {
+    if (channel == nullptr || conversation.version_told == membership_.version() ||
+        conversation.told_since_receipt >= most_gossips_unreceipted) {
+      return;
+    }
+    if (now < next_gossip_) {
+      switchboard_.wake_by(next_gossip_);
+      return;
+    }
+    if (encoded.empty()) encoded = wire::encode(Message{membership_.gossip()});
+    channel->send(encoded);
+    conversation.version_told = membership_.version();
+    ++conversation.told_since_receipt;
+  };
+  for (auto& [rank, peer] : lookout_.peers()) {
+    if (peer.control) offer(peer.control->channel(), conversations_[rank]);
+  }
+  for (auto& [who, guest] : guests_) {
+    if (who.second == Purpose::control) offer(guest.channel.get(), guest.conversation);
+  }
+  if (!encoded.empty()) next_gossip_ = now + gossip_interval;
+}
+
+void Mesh::keep_vigil(Time now) {
+  if (now >= vigil_.next_review()) {
+    std::vector<Rank> neighbours;
+    for (const auto& [rank, peer] : lookout_.peers()) {
+      if (peer.control && !membership_.is_absent(rank)) neighbours.push_back(rank);
+    }
+    const Vigil::Findings findings = vigil_.review(neighbours, now);
+    for (const Rank rank : findings.to_ping) {
+      if (Channel* const channel = lookout_.peers()[rank].control->channel())
+        tell(*channel, Ping{});
+    }
+    if (!findings.to_report.empty()) {
+      os::log(
+          os::LogLevel::warn, "waiting for ", name_ranks(generation_.roster, findings.to_report),
+          ": stopped, cut off or busy outside Relay for ", findings.reported_absence / 1s, " s");
+    }
+    for (const Rank rank : findings.past_pause_limit) {
+      // A host that does not answer gets the timeout, and not the pause limit.
+      const std::optional<Watch>& watch = lookout_.peers()[rank].watch;
+      if (watch && watch->is_silent()) continue;
+      membership_.give_up_on(rank, "was paused for longer than the pause limit", now);
+    }
+  }
+  switchboard_.wake_by(vigil_.next_review());
+}
+
+}  // namespace relay

@@ -1,0 +1,61 @@
+// The conversations of one generation: it carries membership's gossip between neighbours, and the
+// questions of a process that has waited long.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "job/lookout.hpp"
+#include "job/vigil.hpp"
+
+namespace relay {
+
+class Mesh {
+ public:
+  Mesh(Switchboard& switchboard, Generation& generation, const Attendance& attendance, Time now);
+
+  /// Takes a control or watch connection that a member has made.
+  void welcome(Rank rank, Purpose purpose, std::unique_ptr<Channel> channel);
+  void step(Time now);
+  /// Says the same last words on every connection, and hangs up.
+  void close(const Message& last_words, Time now);
+
+  Membership& membership() { return membership_; }
+  Lookout& lookout() { return lookout_; }
+
+ private:
+  /// One control connection's place in the flow of gossip.
+  struct Conversation {
+    std::uint64_t version_told = 0;
+    int told_since_receipt = 0;
+    int heard = 0;
+  };
+
+  /// A connection that the other end made.
+  struct Guest {
+    std::unique_ptr<Channel> channel;
+    Conversation conversation;
+  };
+
+  void listen(Time now);
+  void handle(Rank rank, const Message& message, Channel* channel, Conversation& conversation,
+              Time now);
+  void part_from_the_absent(Time now);
+  void spread_gossip(Time now);
+  void keep_vigil(Time now);
+
+  Switchboard& switchboard_;
+  Generation& generation_;
+  const Attendance& attendance_;
+  Membership membership_;
+  Lookout lookout_;
+  Vigil vigil_;
+
+  /// On the lookout's control lines.
+  std::map<Rank, Conversation> conversations_;
+  std::map<std::pair<Rank, Purpose>, Guest> guests_;
+  Time next_gossip_{};
+};
+
+}  // namespace relay

@@ -1,0 +1,162 @@
+#include "job/process.hpp"
+
+#include <unistd.h>
+
+#include "os/environment.hpp"
+#include "os/text.hpp"
+
+namespace relay {
+namespace {
+
+constexpr Duration default_timeout = 30s;
+
+std::optional<Duration> duration_option(std::optional<std::chrono::milliseconds> from_code,
+                                        const char* variable) {
+  if (from_code) return from_code;
+  return os::seconds_from_environment(variable);
+}
+
+Timeouts timeouts_from(const JobOptions& options) {
+  Timeouts timeouts{duration_option(options.timeout, "RELAY_TIMEOUT_S").value_or(default_timeout),
+                    duration_option(options.pause_limit, "RELAY_PAUSE_LIMIT_S")};
+  if (timeouts.timeout <= 0s) throw MisuseError("the timeout (RELAY_TIMEOUT_S) must be above zero");
+  if (timeouts.pause_limit <= 0s) timeouts.pause_limit.reset();
+  return timeouts;
+}
+
+os::Socket listen_on_network(const JobOptions& options, const std::string& suggested_ip) {
+  const auto host = options.listen_address ? options.listen_address
+                                           : os::text_from_environment("RELAY_LISTEN_ADDRESS");
+  const auto range =
+      options.port_range ? options.port_range : os::ports_from_environment("RELAY_PORT_RANGE");
+  const os::Address address = os::Address::resolve(host.value_or(suggested_ip), 0);
+  const PortRange ports = range.value_or(PortRange{});
+
+  // From a random port on, so that the processes of one host seldom try the same one.
+  const int count = ports.last - ports.first + 1;
+  const std::uint64_t start = random_number() >> 1;
+  for (int attempt = 0; attempt < count; ++attempt) {
+    const auto port = static_cast<std::uint16_t>(ports.first + (start + attempt) % count);
+    if (auto listener = os::Socket::listen(address.with_port(port))) return std::move(*listener);
+  }
+  throw StartupError(concat("no free port on ", address.ip(), range ? " in RELAY_PORT_RANGE" : "",
+                            ". Each process on a host needs one"));
+}
+
+}  // namespace
+
+Process::Process(const JobOptions& options)
+    : options_(options),
+      timeouts_(timeouts_from(options)),
+      process_id_(::getpid()),
+      waiter_(doorbell_, attendance_, launcher_.is_host_crowded()) {}
+
+Process::~Process() {
+  // A forked child has a copy of this object, but no control thread and no part in the job.
+  if (::getpid() != process_id_) static_cast<void>(control_.release());
+}
+
+std::shared_ptr<Generation> Process::join() {
+  const std::uint64_t incarnation = random_number();
+  std::vector<os::Socket> listeners;
+  listeners.push_back(listen_on_network(options_, launcher_.suggested_ip()));
+  listeners.push_back(os::Socket::listen(local_address_of(incarnation)).value());
+  const os::Address address = listeners.front().own_address();
+  const std::string ip = address.is_wildcard() ? launcher_.suggested_ip() : address.ip();
+
+  Admission admission = launcher_.enrol(incarnation, ip, address.port());
+  control_ = std::make_unique<ControlThread>(launcher_.secret(), timeouts_, launcher_.self(),
+                                             std::move(listeners), doorbell_, attendance_);
+  control_->run([&](ControlPlane& plane, Time now) {
+    if (admission.must_apply) {
+      plane.apply_to(std::move(admission.roster));
+    } else {
+      plane.enter(std::move(admission.roster), now);
+    }
+    return true;
+  });
+  std::shared_ptr<Generation> generation;
+  control_->run([&](ControlPlane& plane, Time) {
+    generation = plane.generation();
+    return generation != nullptr || plane.is_application_hopeless();
+  });
+  if (!generation) {
+    throw NotAdmitted(concat("rank ", launcher_.self().launch_rank, " was not admitted: no member ",
+                             "of the job is left, or none can be reached"));
+  }
+  if (admission.must_apply) launcher_.report_regroup(generation->roster);
+  return generation;
+}
+
+std::shared_ptr<Generation> Process::regroup(Generation& generation,
+                                             const RegroupOptions& options) {
+  if (!control_) throw MisuseError("regroup: this process has left the job");
+  const RegroupTerms terms{
+      duration_option(options.replacement_wait, "RELAY_REPLACEMENT_WAIT_S").value_or(0s),
+      options.allow_minority};
+  control_->run([&](ControlPlane& plane, Time now) {
+    if (plane.generation().get() != &generation) {
+      throw MisuseError("regroup: this job has been regrouped. Use the job that was returned then");
+    }
+    plane.mesh().membership().ask_to_regroup(terms, now);
+    return true;
+  });
+
+  std::shared_ptr<Generation> next;
+  std::optional<std::string> refusal;
+  control_->run([&](ControlPlane& plane, Time) {
+    next = plane.generation();
+    refusal = plane.mesh().membership().refusal();
+    return next.get() != &generation || refusal;
+  });
+  if (refusal) {
+    note_failure(generation);
+    throw RegroupRefused(concat("rank ", generation.self, " can't regroup: ", *refusal));
+  }
+  launcher_.report_regroup(next->roster);
+  return next;
+}
+
+void Process::leave() {
+  control_.reset();
+}
+
+std::optional<std::map<LinkId, LinkParts>> Process::connect_links(
+    Generation& generation, ConveyorId conveyor, std::uint64_t plan,
+    const std::vector<LinkOrder>& links) {
+  std::optional<std::map<LinkId, LinkParts>> parts;
+  // That covers a generation that this process has left or regrouped from.
+  if (generation.ledger.is_halted()) return parts;
+
+  generation.ledger.await(conveyor, 1);
+  control_->run([&](ControlPlane& plane, Time now) {
+    plane.link_broker().order(conveyor, plan, links, now);
+    return true;
+  });
+  control_->run([&](ControlPlane& plane, Time) {
+    if (generation.ledger.is_halted()) return true;
+    // With the lookout's lines up before any epoch, whoever leaves has someone to tell.
+    if (plane.mesh().lookout().is_established()) parts = plane.link_broker().collect();
+    return parts.has_value();
+  });
+  generation.ledger.await(conveyor, 0);
+  return parts;
+}
+
+std::shared_ptr<const Doorbell> Process::doorbell_of(const Member& neighbour, LinkParts& parts) {
+  std::weak_ptr<const Doorbell>& known = neighbours_doorbells_[neighbour.incarnation];
+  std::shared_ptr<const Doorbell> doorbell = known.lock();
+  if (!doorbell) {
+    doorbell = std::make_shared<Doorbell>(parts.doorbell_memory, std::move(parts.doorbell_bell));
+    known = doorbell;
+  }
+  return doorbell;
+}
+
+void Process::note_failure(const Generation& generation) {
+  if (generation.roster.generation <= last_failure_reported_) return;
+  last_failure_reported_ = generation.roster.generation;
+  launcher_.report_failure(generation.roster.generation);
+}
+
+}  // namespace relay

@@ -1,0 +1,52 @@
+// This process's part in a job, through all its generations: it joins, makes links, regroups and
+// leaves. It belongs to the application's thread.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "job/control_thread.hpp"
+#include "job/launcher_link.hpp"
+#include "job/waiter.hpp"
+#include "relay/base/options.hpp"
+
+namespace relay {
+
+class Process {
+ public:
+  explicit Process(const JobOptions& options);
+  ~Process();
+
+  /// Waits until this process is a member of a job. Call once.
+  std::shared_ptr<Generation> join();
+  std::shared_ptr<Generation> regroup(Generation& generation, const RegroupOptions& options);
+  void leave();
+
+  /// Waits until a new conveyor's links are connected. Nothing if the generation fails first.
+  std::optional<std::map<LinkId, LinkParts>> connect_links(Generation& generation,
+                                                           ConveyorId conveyor, std::uint64_t plan,
+                                                           const std::vector<LinkOrder>& links);
+  /// One doorbell serves all the links to a neighbour, so these parts may go unused.
+  std::shared_ptr<const Doorbell> doorbell_of(const Member& neighbour, LinkParts& parts);
+
+  /// The application has been told that this generation failed.
+  void note_failure(const Generation& generation);
+
+  Waiter& waiter() { return waiter_; }
+  const Timeouts& timeouts() const { return timeouts_; }
+
+ private:
+  JobOptions options_;
+  Timeouts timeouts_;
+  int process_id_;
+  LauncherLink launcher_;
+  Doorbell doorbell_;
+  Attendance attendance_;
+  Waiter waiter_;
+  std::map<std::uint64_t, std::weak_ptr<const Doorbell>> neighbours_doorbells_;
+  int last_failure_reported_ = -1;
+  /// Null before joining and after leaving.
+  std::unique_ptr<ControlThread> control_;
+};
+
+}  // namespace relay

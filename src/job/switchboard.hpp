@@ -1,0 +1,54 @@
+// What every part of the control thread shares: its poller, the job's secret and timeouts, and the
+// connections that are on their way out.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "link/channel.hpp"
+
+namespace relay {
+
+struct Timeouts {
+  Duration timeout{};
+  std::optional<Duration> pause_limit;
+
+  /// How long one connection may go unanswered while its host still answers others. It leaves room
+  /// for TCP's back-off after a cut that healed just in time.
+  Duration for_one_connection() const { return 2 * timeout + 2s; }
+};
+
+class Switchboard {
+ public:
+  Switchboard(const Secret& job_secret, const Timeouts& job_timeouts)
+      : secret(job_secret), timeouts(job_timeouts) {}
+
+  /// Asks for the control thread's next step to be no later than this.
+  void wake_by(Time time) { deadline_ = std::min(deadline_, time); }
+  /// Sleeps until then, or until there is something to read or write.
+  void wait();
+
+  /// Closes a channel once the peer's kernel has what was sent on it, or has had its chance.
+  void hang_up(std::unique_ptr<Channel> channel, Time now);
+  bool is_hanging_up() const { return !closing_.empty(); }
+  void continue_hanging_up(Time now);
+
+  os::Poller poller;
+  const Secret secret;
+  const Timeouts timeouts;
+  /// Set by whoever runs out of descriptors or memory, and tries again later.
+  std::optional<std::string> shortage;
+
+ private:
+  struct Closing {
+    std::unique_ptr<Channel> channel;
+    Time limit;
+  };
+
+  Time deadline_{};
+  std::list<Closing> closing_;
+};
+
+}  // namespace relay

@@ -1,0 +1,58 @@
+#include "job/vigil.hpp"
+
+#include <algorithm>
+
+namespace relay {
+
+Vigil::Vigil(const Timeouts& timeouts, const Attendance& attendance)
+    : timeouts_(timeouts),
+      attendance_(attendance),
+      long_wait_(std::clamp<Duration>(timeouts.timeout, 2s, 10s)),
+      interval_(std::min(long_wait_ / 8, timeouts.pause_limit.value_or(long_wait_) / 8)) {}
+
+Vigil::Findings Vigil::review(const std::vector<Rank>& neighbours, Time now) {
+  const Duration lapse = std::max<Duration>(4 * interval_, 500ms);
+  const bool was_paused_too = now > last_review_ + lapse;
+  last_review_ = now;
+  const bool is_waiting = now < attendance_.last_call.load(std::memory_order_relaxed) + lapse;
+  const Duration stuck_for = now - attendance_.last_progress.load(std::memory_order_relaxed);
+  const bool is_asking = is_waiting && (timeouts_.pause_limit || stuck_for >= interval_);
+
+  Findings findings{.reported_absence = Duration::max()};
+  for (const Rank rank : neighbours) {
+    Neighbour& neighbour =
+        neighbours_.try_emplace(rank, Neighbour{now, false, long_wait_}).first->second;
+    // Nobody is at fault for a time in which this process was not waiting.
+    if (!is_asking || was_paused_too) neighbour.seen_running = now;
+    const Duration absence = now - neighbour.seen_running;
+
+    if (is_asking && !neighbour.is_pinged) findings.to_ping.push_back(rank);
+    neighbour.is_pinged |= is_asking;
+    if (absence < long_wait_) neighbour.next_report = long_wait_;
+    if (absence >= neighbour.next_report && stuck_for >= long_wait_) {
+      findings.to_report.push_back(rank);
+      findings.reported_absence = std::min(findings.reported_absence, absence);
+      neighbour.next_report = 2 * absence;
+    }
+    // What is known of a neighbour is one interval old, even when it answers at once.
+    if (timeouts_.pause_limit && absence >= *timeouts_.pause_limit + interval_) {
+      findings.past_pause_limit.push_back(rank);
+    }
+  }
+  return findings;
+}
+
+void Vigil::hear_pong(Rank rank, Duration away, Time now) {
+  const auto found = neighbours_.find(rank);
+  if (found == neighbours_.end()) return;
+  found->second.seen_running = std::max(found->second.seen_running, now - away);
+  found->second.is_pinged = false;
+}
+
+void Vigil::forget_ping(Rank rank) {
+  if (const auto found = neighbours_.find(rank); found != neighbours_.end()) {
+    found->second.is_pinged = false;
+  }
+}
+
+}  // namespace relay

@@ -1,0 +1,77 @@
+// Puts the application's thread to sleep when it is plainly stuck, on one doorbell and one poller
+// for all its conveyors.
+//
+// A nap in one conveyor's advance() must not delay another conveyor, nor the caller's own work. So
+// the doorbell is armed one whole turn of the caller's loop before the nap: if that turn does
+// nothing on any conveyor, and nobody rings meanwhile, then the next turn would do nothing either.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "job/vigil.hpp"
+#include "link/doorbell.hpp"
+
+namespace relay {
+
+class Waiter {
+ public:
+  /// A conveyor, as the waiter sees it.
+  class Client {
+   public:
+    /// Changes whenever anything moves.
+    virtual std::uint64_t activity() const = 0;
+    /// When it has something to do even if nobody rings.
+    virtual Time deadline() const = 0;
+
+   protected:
+    ~Client() = default;
+
+   private:
+    friend class Waiter;
+
+    std::uint64_t activity_seen_ = 0;
+    /// Which arming of the doorbell it was last idle under.
+    std::uint64_t arming_seen_ = 0;
+  };
+
+  struct Turn {
+    /// When this call of advance() began.
+    Time now;
+    /// The caller has closed, or has had a push refused, so it can only be waiting.
+    bool is_blocked = false;
+    Duration max_nap{};
+  };
+
+  Waiter(Doorbell& doorbell, Attendance& attendance, bool is_host_crowded);
+
+  void add(Client& client) { clients_.push_back(&client); }
+  void remove(Client& client) { std::erase(clients_, &client); }
+
+  os::Poller& poller() { return poller_; }
+  /// Brings the sockets' readiness up to date, without sleeping.
+  void poll();
+  /// Call at the end of every advance() that returns `working`. Returns whether it napped.
+  bool rest(Client& client, const Turn& turn);
+
+ private:
+  bool has_moved(Client& client);
+  void stay_awake(Time now);
+  void disarm();
+  bool nap(const Turn& turn);
+
+  Doorbell& doorbell_;
+  Attendance& attendance_;
+  bool is_host_crowded_;
+  os::Poller poller_;
+  os::Readiness bell_readiness_;
+  std::vector<Client*> clients_;
+
+  Time idle_since_{};
+  Time last_return_{};
+  bool is_armed_ = false;
+  std::uint64_t arming_ = 0;
+  Time armed_at_{};
+};
+
+}  // namespace relay

@@ -1,0 +1,91 @@
+#include "job/watch.hpp"
+
+#include <algorithm>
+
+namespace relay {
+namespace {
+
+/// The kernel's timers are coarse, and an answer takes a round trip.
+constexpr Duration keepalive_grace = 250ms;
+constexpr Duration look_in_silence = 100ms;
+/// However long the silence, as after this process's own pause, some probes must have failed too.
+constexpr int fewest_looks_in_silence = 6;
+/// A scout starts over a second into a partition. Allowing for part of that keeps the list on time.
+constexpr Duration longest_head_start = 750ms;
+
+std::chrono::seconds keepalive_for(Watch::Pace pace, Duration timeout) {
+  // The kernel gives up after 127 probes, and that must not come before the timeout.
+  const int probes_per_timeout = pace == Watch::Pace::lazy ? 10 : 100;
+  return std::chrono::ceil<std::chrono::seconds>(timeout / probes_per_timeout);
+}
+
+}  // namespace
+
+Watch::Watch(Switchboard& switchboard, const os::Address& address, const Hello& hello, Pace pace,
+             Time now)
+    : switchboard_(switchboard),
+      address_(address),
+      keepalive_(keepalive_for(pace, switchboard.timeouts.timeout)),
+      line_(switchboard, address, hello, {.keepalive = keepalive_}),
+      start_(now) {
+  const Duration timeout = switchboard.timeouts.timeout;
+  if (pace == Pace::scouting) {
+    start_ -= std::min(longest_head_start, timeout / 4);
+    next_look_ = now + look_in_silence;
+    looks_in_silence_ = 1;
+  } else {
+    // The first packets between two hosts can be slow, so the first look is in no hurry.
+    next_look_ = now + timeout / 4;
+  }
+}
+
+void Watch::look(Time now) {
+  // The first answer sets the pace of the looks that follow.
+  if (!last_answer_) last_answer_ = line_.last_answer(now);
+  if (last_answer_ && looks_in_silence_ == 0) {
+    next_look_ = std::min(next_look_, *last_answer_ + keepalive_ + keepalive_grace);
+  }
+  if (now >= next_look_) {
+    collect_answers(now);
+    if (last_answer_ && now < *last_answer_ + keepalive_ + keepalive_grace) {
+      next_look_ = *last_answer_ + keepalive_ + keepalive_grace;
+      looks_in_silence_ = 0;
+      probe_.reset();
+    } else {
+      next_look_ = now + look_in_silence;
+      ++looks_in_silence_;
+      send_probe(now);
+    }
+    has_timed_out_ = looks_in_silence_ >= fewest_looks_in_silence &&
+                     now >= last_answer_.value_or(start_) + switchboard_.timeouts.timeout;
+  }
+  switchboard_.wake_by(next_look_);
+}
+
+void Watch::collect_answers(Time now) {
+  last_answer_ = std::max(last_answer_, line_.last_answer(now));
+  if (!probe_) return;
+  const os::Connecting result = probe_->connect(address_);
+  if (result == os::Connecting::connected) {
+    last_answer_ = std::max<std::optional<Time>>(last_answer_, probed_at_);
+  }
+  if (result != os::Connecting::in_progress) probe_.reset();
+}
+
+/// One lost keepalive packet costs a second, which a short timeout can't spare on a lossy network.
+void Watch::send_probe(Time now) {
+  const Duration gap = std::min<Duration>(switchboard_.timeouts.timeout / 20, 500ms);
+  if (now < probed_at_ + gap) return;
+  try {
+    probe_ = os::Socket::open(address_);
+  } catch (const os::Exhausted&) {
+    // Keepalive still works, and needs no descriptor.
+    return;
+  }
+  probe_->reset_on_close();
+  probed_at_ = now;
+  const os::Connecting result = probe_->connect(address_);
+  if (result == os::Connecting::refused || result == os::Connecting::unreachable) probe_.reset();
+}
+
+}  // namespace relay

@@ -1,0 +1,58 @@
+// Tells whether a remote process's host still answers. A process's own silence proves nothing,
+// since it may be paused, so this listens only to its kernel: keepalive on a connection that is
+// never written to and, when that is late, bare attempts to connect.
+#pragma once
+
+#include <optional>
+
+#include "job/line.hpp"
+
+namespace relay {
+
+class Watch {
+ public:
+  enum class Pace {
+    /// Notices silence within about a second.
+    eager,
+    /// Sends fewer probes, and still knows by the timeout.
+    lazy,
+    /// Eager, and started because other hosts have already been silent for a while.
+    scouting,
+  };
+
+  Watch(Switchboard& switchboard, const os::Address& address, const Hello& hello, Pace pace,
+        Time now);
+
+  Line& line() { return line_; }
+  const Line& line() const { return line_; }
+
+  /// Call at every step.
+  void look(Time now);
+
+  /// When the kernel last answered, as of the last look.
+  std::optional<Time> last_answer() const { return last_answer_; }
+  /// Keepalive is late, and so is the answer to a probe.
+  bool is_silent() const { return looks_in_silence_ >= 2; }
+  bool has_timed_out() const { return has_timed_out_; }
+
+ private:
+  void collect_answers(Time now);
+  void send_probe(Time now);
+
+  Switchboard& switchboard_;
+  os::Address address_;
+  std::chrono::seconds keepalive_;
+  Line line_;
+
+  std::optional<Time> last_answer_;
+  /// What counts in place of last_answer_ until there is one.
+  Time start_;
+  Time next_look_;
+  int looks_in_silence_ = 0;
+  bool has_timed_out_ = false;
+
+  std::optional<os::Socket> probe_;
+  Time probed_at_{};
+};
+
+}  // namespace relay

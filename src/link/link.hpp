@@ -1,0 +1,82 @@
+// The seam between a porter and a transport: a first-in, first-out path in both directions between
+// two processes. It is crossed once a buffer, never once an item, and no call blocks.
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "os/clock.hpp"
+#include "relay/base/rank.hpp"
+
+namespace relay {
+
+/// Which of a conveyor's links: the one to `peer` on a hop, or in the endgame's tree.
+struct LinkId {
+  static constexpr int tree = -1;
+
+  int hop = 0;
+  Rank peer = 0;
+
+  auto operator<=>(const LinkId&) const = default;
+};
+
+/// What a link carries during one epoch.
+struct Cargo {
+  std::uint64_t epoch = 0;
+  std::size_t item_bytes = 0;
+  /// An item and its tag.
+  std::size_t record_bytes = 0;
+};
+
+enum class LinkFault : std::uint8_t {
+  none,
+  closed,      ///< The peer has let go of the link, and all that it sent has been read.
+  reset,       ///< The connection broke, or stopped answering.
+  damaged,     ///< Bytes arrived that fail their checksum.
+  mismatched,  ///< The peer began this epoch with another item size.
+};
+
+struct LinkTraffic {
+  std::uint64_t frames_sent = 0;
+  std::uint64_t wire_bytes = 0;
+};
+
+/// Every span holds whole records, and is followed by detail::window_slack_bytes that may be
+/// touched. A link with a fault gives only empty spans.
+class Link {
+ public:
+  Link() = default;
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+  virtual ~Link() = default;
+
+  /// All of the last epoch's records must have been released, at both ends. The peer may begin
+  /// earlier or later: what it sends is held back until this end is in the same epoch.
+  virtual void begin(const Cargo& cargo) = 0;
+
+  /// Room to fill in place, or none for now.
+  virtual std::span<std::byte> reserve() = 0;
+  /// Sends the front of the room last reserved, and gives up the rest.
+  virtual void send(std::size_t bytes) = 0;
+  /// Carries on with earlier sends. Returns whether they have all left this process.
+  virtual bool drain() { return true; }
+
+  /// The oldest records not yet released, or none for now.
+  virtual std::span<const std::byte> peek() = 0;
+  /// Gives up the front of what was last peeked.
+  virtual void release(std::size_t bytes) = 0;
+
+  /// A costly look for a connection that has gone silent by itself, to be made now and then.
+  virtual void examine(Duration /*patience*/) {}
+
+  LinkFault fault() const { return fault_; }
+  const LinkTraffic& traffic() const { return traffic_; }
+
+ protected:
+  LinkFault fault_ = LinkFault::none;
+  LinkTraffic traffic_;
+};
+
+}  // namespace relay

@@ -1,0 +1,67 @@
+// A link inside a node: a ring in shared memory for each direction, which the producer fills in
+// place and the consumer reads in place.
+#pragma once
+
+#include <memory>
+
+#include "link/doorbell.hpp"
+#include "link/link.hpp"
+#include "os/mapping.hpp"
+#include "relay/base/options.hpp"
+
+namespace relay {
+
+class RingLink final : public Link {
+ public:
+  enum class End { first, second };
+
+  /// How much zeroed shared memory a link between two processes needs.
+  static std::size_t shared_bytes(const BufferSizes& sizes);
+
+  /// The two processes map the same memory, and take one end each.
+  RingLink(os::Mapping memory, End end, const BufferSizes& sizes,
+           std::shared_ptr<const Doorbell> peer);
+  /// From this process to itself.
+  explicit RingLink(const BufferSizes& sizes);
+  ~RingLink() override;
+
+  void begin(const Cargo& cargo) override;
+  std::span<std::byte> reserve() override;
+  void send(std::size_t bytes) override;
+  std::span<const std::byte> peek() override;
+  void release(std::size_t bytes) override;
+
+ private:
+  struct Counters;
+
+  /// This end's place in one ring. Counts are of records, and run on from epoch to epoch.
+  struct Cursor {
+    Counters* counters = nullptr;
+    std::byte* records = nullptr;
+    std::uint64_t own_count = 0;
+    /// As last read. Reading it again costs a cache miss, so that waits until it matters.
+    std::uint64_t peers_count = 0;
+    std::size_t slot = 0;
+  };
+
+  Cursor cursor_in_ring(std::size_t ring) const;
+  std::size_t free_records() const;
+  void move_on(Cursor& cursor, std::size_t bytes) const;
+  void look_for_records();
+  void wake_peer() const;
+
+  os::Mapping memory_;
+  BufferSizes sizes_;
+  std::shared_ptr<const Doorbell> peer_;
+  Cursor out_;
+  Cursor in_;
+
+  Cargo cargo_;
+  std::size_t ring_records_ = 0;
+  std::size_t block_records_ = 0;
+  /// Kept free behind the unread records, for the slack after a window.
+  std::size_t guard_records_ = 0;
+  bool has_announced_cargo_ = false;
+};
+
+}  // namespace relay

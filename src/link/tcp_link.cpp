@@ -1,0 +1,135 @@
+#include "link/tcp_link.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "link/footprint.hpp"
+#include "relay/base/window.hpp"
+
+namespace relay {
+
+using Result = os::Transfer::Result;
+
+TcpLink::TcpLink(Channel::Remains connection, os::Poller& poller, const BufferSizes& sizes)
+    : socket_(std::move(connection.socket)),
+      readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing),
+      sequences_(connection.sequences),
+      max_payload_bytes_(sizes.frame_bytes),
+      outgoing_(frame_buffer_bytes(sizes)),
+      incoming_(frame_buffer_bytes(sizes)) {
+  readiness_.readable = true;
+  readiness_.writable = true;
+}
+
+void TcpLink::begin(const Cargo& cargo) {
+  cargo_ = cargo;
+  full_payload_bytes_ = max_payload_bytes_ / cargo.record_bytes * cargo.record_bytes;
+}
+
+std::span<std::byte> TcpLink::reserve() {
+  if (!drain() || fault_ != LinkFault::none) return {};
+  return std::span{outgoing_}.subspan(frame_header_bytes, full_payload_bytes_);
+}
+
+void TcpLink::send(std::size_t bytes) {
+  const auto frame = std::span{outgoing_}.first(frame_header_bytes + bytes);
+  sequences_.sending.seal(frame, static_cast<std::uint32_t>(cargo_.epoch),
+                          static_cast<std::uint32_t>(cargo_.item_bytes));
+  unsent_ = frame;
+  ++traffic_.frames_sent;
+  drain();
+}
+
+bool TcpLink::drain() {
+  while (!unsent_.empty() && readiness_.writable && fault_ == LinkFault::none) {
+    const os::Transfer transfer = socket_.send(unsent_);
+    if (transfer.result == Result::try_later) break;
+    if (transfer.result == Result::would_block) readiness_.writable = false;
+    if (transfer.result == Result::broken) fault_ = LinkFault::reset;
+    unsent_ = unsent_.subspan(transfer.bytes);
+    traffic_.wire_bytes += transfer.bytes;
+  }
+  return unsent_.empty();
+}
+
+std::span<const std::byte> TcpLink::peek() {
+  if (checked_.empty() && fault_ == LinkFault::none) open_next_frame();
+  return checked_;
+}
+
+void TcpLink::release(std::size_t bytes) {
+  checked_ = checked_.subspan(bytes);
+}
+
+void TcpLink::examine(Duration patience) {
+  // A silent host is the watch connections' business. This is for one connection that fails alone.
+  // Probes of a full window are minutes apart, so on a lossy network the time alone proves nothing.
+  constexpr int most_unanswered = 6;
+  const os::PeerSigns signs = socket_.peer_signs();
+  if (signs.unanswered >= most_unanswered && signs.silence >= patience) {
+    fault_ = LinkFault::reset;
+  }
+}
+
+void TcpLink::open_next_frame() {
+  if (!header_ && !read_header()) return;
+
+  const auto epoch = static_cast<std::uint32_t>(cargo_.epoch);
+  if (header_->epoch == epoch + 1) return;
+  if (header_->epoch == epoch && header_->item_bytes != cargo_.item_bytes) {
+    fault_ = LinkFault::mismatched;
+    return;
+  }
+  const std::size_t bytes = header_->payload_bytes;
+  if (header_->epoch != epoch || bytes == 0 || bytes > max_payload_bytes_ ||
+      bytes % cargo_.record_bytes != 0) {
+    fault_ = LinkFault::damaged;
+    return;
+  }
+
+  // Taking the next header too makes it one system call a frame, with nothing to move afterwards.
+  if (!receive_until(bytes, bytes + frame_header_bytes)) return;
+  const auto payload = std::span{incoming_}.subspan(unchecked_start_, bytes);
+  if (!sequences_.receiving.check_payload(*header_, payload)) {
+    fault_ = LinkFault::damaged;
+    return;
+  }
+  checked_ = payload;
+  unchecked_start_ += bytes;
+  header_.reset();
+}
+
+bool TcpLink::read_header() {
+  if (!receive_until(frame_header_bytes, max_payload_bytes_ + 2 * frame_header_bytes)) return false;
+  header_ = sequences_.receiving.check_header(std::span{incoming_}.subspan(unchecked_start_));
+  if (!header_) {
+    fault_ = LinkFault::damaged;
+    return false;
+  }
+  unchecked_start_ += frame_header_bytes;
+  return true;
+}
+
+bool TcpLink::receive_until(std::size_t needed, std::size_t wanted) {
+  const std::size_t waiting = unchecked_end_ - unchecked_start_;
+  if (waiting >= needed) return true;
+  if (!readiness_.readable) return false;
+  if (unchecked_start_ + wanted + detail::window_slack_bytes > incoming_.size()) {
+    std::memmove(incoming_.data(), incoming_.data() + unchecked_start_, waiting);
+    unchecked_start_ = 0;
+    unchecked_end_ = waiting;
+  }
+
+  const auto room = std::span{incoming_}.subspan(unchecked_end_, wanted - waiting);
+  const os::Transfer transfer = socket_.receive(room);
+  if (transfer.result == Result::finished) fault_ = LinkFault::closed;
+  if (transfer.result == Result::broken) fault_ = LinkFault::reset;
+  // A short read has emptied the socket, and the poller will report whatever comes next.
+  if (transfer.bytes < room.size() && transfer.result != Result::try_later) {
+    readiness_.readable = readiness_.hung_up;
+  }
+  unchecked_end_ += transfer.bytes;
+  return waiting + transfer.bytes >= needed;
+}
+
+}  // namespace relay

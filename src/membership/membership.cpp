@@ -1,0 +1,280 @@
+#include "membership/membership.hpp"
+
+#include <algorithm>
+
+#include "os/text.hpp"
+
+namespace relay {
+namespace {
+
+/// A few accusers are enough to tell a dead node from a dead link, and more would swell the gossip.
+constexpr std::ptrdiff_t enough_accusers = 3;
+
+/// The search for unanswered ranks starts with this many, and then doubles at every step.
+constexpr std::size_t first_reach = 4;
+constexpr Duration search_step = 50ms;
+
+const Cause exit_cause{Reason::lost, "exited without leaving the job"};
+const Cause silence_cause{Reason::lost, "did not answer the network for the timeout"};
+const Cause exclusion_cause{Reason::excluded, "the others have gone on without this process"};
+
+}  // namespace
+
+Membership::Membership(const Roster& roster, const Shape& shape, Rank self, Ledger& ledger)
+    : roster_(roster), shape_(shape), self_(self), ledger_(ledger) {}
+
+void Membership::witness_exit(Rank rank, Time now) {
+  if (leavers_.contains(rank) || gossip_.view.exited.contains(rank)) return;
+  alarm(exit_cause, now);
+  note_view(gossip_.view.exited.insert(rank), now);
+}
+
+void Membership::give_up_on(Rank rank, const std::string& why, Time now) {
+  if (is_absent(rank)) return;
+  alarm({Reason::lost, why}, now);
+  note_view(gossip_.view.gone.insert(rank), now);
+}
+
+void Membership::complain_of(int node, Time now) {
+  const auto open = open_complaints(gossip_.view, shape_);
+  if (std::ranges::count(open, node, &Complaint::accused) >= enough_accusers) return;
+  if (std::ranges::all_of(shape_.ranks_on(node), [&](Rank rank) { return is_absent(rank); }))
+    return;
+  alarm(silence_cause, now);
+  note_view(gossip_.view.add(Complaint{shape_.node_of(self_), node}), now);
+}
+
+void Membership::attest(Rank rank) {
+  note(gossip_.roll_call.present.insert(rank));
+}
+
+void Membership::hear(Rank from, const Gossip& gossip, Time now) {
+  if (is_lost(from) || is_excluded() || successor_ || !gossip.is_well_formed(shape_)) return;
+  if (!gossip.view.lost.contains(self_)) {
+    merge(gossip, now);
+  } else if (has_quorum_in(gossip)) {
+    ledger_.learn_done(gossip.done);
+    be_excluded(gossip.view.lost, now);
+  } else {
+    // A minority that has cut itself off must not take anyone with it.
+    give_up_on(from, "was cut off, and has given up on the rest", now);
+  }
+}
+
+void Membership::hear(Rank from, const Farewell& farewell, Time now) {
+  if (ignored_.contains(from)) return;
+  if (farewell.gossip) hear(from, *farewell.gossip, now);
+  if (is_excluded()) return;
+  ledger_.note_leaver(farewell.done);
+  leavers_.insert(from);
+}
+
+void Membership::hear(Rank from, const Roster& roster, Time now) {
+  if (is_lost(from) || is_excluded() || successor_ || !roster.is_well_formed()) return;
+  const bool is_member = roster.rank_of(roster_.members[self_].incarnation) != Roster::newcomer;
+  if (is_member && roster.previous_id == roster_.id && regroup_terms_) {
+    successor_ = roster;
+  } else if (!is_member && roster.generation > roster_.generation) {
+    RankSet lost;
+    for (Rank rank = 0; rank < roster_.size(); ++rank) {
+      if (roster.rank_of(roster_.members[rank].incarnation) == Roster::newcomer) lost.insert(rank);
+    }
+    be_excluded(lost, now);
+  } else {
+    give_up_on(from, "has gone on with another side", now);
+  }
+}
+
+void Membership::sponsor(const Member& applicant, Time now) {
+  // Not before the verdict, which a growing view would put off.
+  if (gossip_.verdict && roster_.rank_of(applicant.incarnation) == Roster::newcomer) {
+    note_view(gossip_.view.add(applicant), now);
+  }
+}
+
+void Membership::ask_to_regroup(const RegroupTerms& terms, Time now) {
+  if (!is_alarmed_) alarm({Reason::regrouping, "a process called regroup()"}, now);
+  regroup_terms_ = terms;
+  replacements_due_ = now + terms.replacement_wait;
+  refusal_.reset();
+}
+
+void Membership::resign(const Cause& cause, Time now) {
+  alarm(cause, now);
+  note_view(gossip_.view.lost.insert(self_), now);
+  if (!gossip_.verdict) gossip_.verdict = {cause, gossip_.view.lost};
+}
+
+void Membership::tick(Time now) {
+  if (const auto cause = ledger_.take_cause()) alarm(*cause, now);
+  if (!is_alarmed_ || successor_) return;
+
+  note(raise_to(gossip_.done, ledger_.done()));
+  if (!is_excluded()) {
+    note_view(gossip_.view.exited.merge(leavers_), now);
+    answer_roll_call();
+    judge(now);
+  }
+  update_ledger();
+  consider_regroup(now);
+}
+
+Time Membership::deadline(Time now) const {
+  if (!is_alarmed_ || is_excluded() || successor_) return never;
+  if (!gossip_.roll_call.answered.contains(self_)) return now;
+  Time deadline = regroup_terms_ && now < replacements_due_ ? replacements_due_ : never;
+  if (!has_settled(now)) return std::min(deadline, view_changed_at_ + settling_time);
+  if (!covers_everyone(gossip_.roll_call.present | written_off(gossip_.view, shape_)) ||
+      now < view_changed_at_ + settling_time + 20 * search_step) {
+    deadline = std::min(deadline, now + search_step);
+  }
+  return deadline;
+}
+
+Farewell Membership::farewell() const {
+  if (!is_alarmed_) return {ledger_.done(), std::nullopt};
+  return {ledger_.done(), gossip_};
+}
+
+bool Membership::is_absent(Rank rank) const {
+  const View& view = gossip_.view;
+  return is_lost(rank) || view.exited.contains(rank) || view.gone.contains(rank) ||
+         leavers_.contains(rank);
+}
+
+/// Each process looks after the ranks that follow it, up to the next that has answered. Between
+/// them they cover everyone, and they join into a ring however many in between are lost or paused.
+std::vector<Rank> Membership::ranks_to_seek(Time now) const {
+  if (!is_alarmed_ || is_excluded()) return {};
+  const auto steps = (now - view_changed_at_ - settling_time) / search_step;
+  const std::size_t reach = first_reach << std::clamp<std::int64_t>(steps, 0, 20);
+  const RankSet skipped = written_off(gossip_.view, shape_);
+
+  std::vector<Rank> sought;
+  for (int offset = 1; offset < shape_.size() && sought.size() < reach; ++offset) {
+    const Rank rank = (self_ + offset) % shape_.size();
+    if (skipped.contains(rank)) continue;
+    if (gossip_.roll_call.answered.contains(rank)) break;
+    sought.push_back(rank);
+  }
+  return sought;
+}
+
+std::optional<Time> Membership::attestation_since(Time now) const {
+  if (!is_alarmed_ || !has_settled(now)) return std::nullopt;
+  return view_changed_at_;
+}
+
+bool Membership::has_quorum_in(const Gossip& gossip) const {
+  const bool has_finished_epoch =
+      std::ranges::any_of(gossip.done, [](Epoch epoch) { return epoch > 0; });
+  return has_quorum(gossip.view, roster_, has_finished_epoch);
+}
+
+void Membership::alarm(const Cause& cause, Time now) {
+  if (!is_alarmed_) {
+    is_alarmed_ = true;
+    ledger_.halt();
+    gossip_.done = ledger_.done();
+    gossip_.possible = ledger_.possible();
+    view_changed_at_ = now;
+  } else if (cause >= gossip_.cause) {
+    return;
+  }
+  gossip_.cause = cause;
+  ++version_;
+}
+
+void Membership::note_view(bool has_grown, Time now) {
+  if (!has_grown) return;
+  gossip_.roll_call = {};
+  view_changed_at_ = now;
+  ++version_;
+}
+
+void Membership::merge(const Gossip& gossip, Time now) {
+  alarm(gossip.cause, now);
+  note(raise_to(gossip_.done, gossip.done));
+  note(lower_to(gossip_.possible, gossip.possible));
+  if (!gossip_.verdict && gossip.verdict) {
+    gossip_.verdict = gossip.verdict;
+    ++version_;
+  }
+  note_view(gossip_.view.merge(gossip.view), now);
+  if (gossip_.view == gossip.view) {
+    note(gossip_.roll_call.answered.merge(gossip.roll_call.answered));
+    note(gossip_.roll_call.present.merge(gossip.roll_call.present));
+    note(gossip_.roll_call.ready.merge(gossip.roll_call.ready));
+  }
+}
+
+void Membership::be_excluded(const RankSet& lost, Time now) {
+  alarm({Reason::lost, "was cut off from the rest"}, now);
+  // Only what the others concluded is kept: this process's own evidence counts for nothing now.
+  gossip_.view = {.lost = lost};
+  note_view(true, now);
+  gossip_.verdict = {gossip_.cause, lost};
+}
+
+void Membership::answer_roll_call() {
+  ignored_ = gossip_.view.lost;
+  note(gossip_.roll_call.answered.insert(self_));
+  note(gossip_.roll_call.present.insert(self_));
+}
+
+void Membership::judge(Time now) {
+  View& view = gossip_.view;
+  const RollCall& roll_call = gossip_.roll_call;
+  if (has_settled(now) && covers_everyone(roll_call.present | written_off(view, shape_))) {
+    note_view(view.lost.merge(name_the_lost(view, shape_, roll_call.present)), now);
+    if (!gossip_.verdict) {
+      // A process that dies breaks its links too, and some may notice that first.
+      if (!view.lost.empty()) alarm(exit_cause, now);
+      gossip_.verdict = {gossip_.cause, view.lost};
+      ++version_;
+    }
+  }
+  // Everyone who answered has stopped listening to the lost, so `done` can never rise again.
+  if (gossip_.verdict && covers_everyone(roll_call.answered | view.lost)) {
+    note(lower_to(gossip_.possible, gossip_.done));
+  }
+}
+
+void Membership::consider_regroup(Time now) {
+  if (!regroup_terms_ || refusal_) return;
+  if (is_excluded()) {
+    refusal_ = "the others have named this process lost. Start it again to have it readmitted";
+    return;
+  }
+  const View& view = gossip_.view;
+  RollCall& roll_call = gossip_.roll_call;
+  if (!gossip_.verdict || !is_judged() || !covers_everyone(roll_call.present | view.lost)) return;
+  if (!regroup_terms_->allow_minority && !has_quorum_in(gossip_)) {
+    if (!has_settled(now)) return;
+    refusal_ = concat("only ", shape_.size() - view.lost.count(), " of ", shape_.size(),
+                      " processes are on this side, and the rest may be carrying on without them");
+    return;
+  }
+  // Answering also lowers `possible`, so nobody takes an epoch in doubt into the next generation.
+  if (!covers_everyone(roll_call.answered | view.lost)) return;
+
+  if (!roll_call.ready.contains(self_) && now < replacements_due_) {
+    const int wanted = shape_.size() - view.lost.count() + view.exited.count();
+    if (successor_of(roster_, view).size() < wanted) return;
+  }
+  note(roll_call.ready.insert(self_));
+  if (covers_everyone(roll_call.ready | view.lost)) successor_ = successor_of(roster_, view);
+}
+
+void Membership::update_ledger() {
+  ledger_.learn_done(gossip_.done);
+  if (!gossip_.verdict) return;
+  if (!is_excluded()) {
+    ledger_.rule(*gossip_.verdict, gossip_.possible);
+    return;
+  }
+  const bool was_told = gossip_.verdict->cause.reason == Reason::lost;
+  ledger_.rule({was_told ? exclusion_cause : gossip_.verdict->cause, gossip_.view.lost}, {});
+}
+
+}  // namespace relay

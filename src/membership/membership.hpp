@@ -1,0 +1,124 @@
+// Settles who is lost, how each epoch ended, and who forms the next generation. No I/O: evidence
+// and gossip go in, gossip and conclusions come out, and time is an argument.
+//
+// There is no leader to lose or to wait for. The first sign of trouble halts the ledger, and gossip
+// spreads it. Each process then concludes for itself, from the same facts:
+//
+//   the list     once the view has held still for a moment and every rank is present or written
+//   off.
+//                A paused process is present, on the word of its kernel, so it holds nothing back.
+//   an outcome   `done` if anyone has it; `failed` if anyone never voted for it, or once everyone
+//                who is not lost has answered without it. Only that last case waits for the paused.
+//   a successor  once everyone who is not lost is ready under one and the same view.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "membership/gossip.hpp"
+#include "os/clock.hpp"
+
+namespace relay {
+
+struct RegroupTerms {
+  Duration replacement_wait{};
+  bool allow_minority = false;
+};
+
+class Membership {
+ public:
+  /// Losses that strike together are noticed a little apart, and should make one list.
+  static constexpr Duration settling_time = 300ms;
+
+  /// All three references must outlive it.
+  Membership(const Roster& roster, const Shape& shape, Rank self, Ledger& ledger);
+
+  // Evidence from this process's own connections. None of it is ever taken from mere silence of a
+  // process, only from what its kernel does or fails to do.
+
+  void witness_exit(Rank rank, Time now);
+  void give_up_on(Rank rank, const std::string& why, Time now);
+  /// That node's kernel has not answered for the timeout. Repeat for as long as that holds.
+  void complain_of(int node, Time now);
+  /// The rank's process existed, and its kernel answered, at some time after attestation_since().
+  void attest(Rank rank);
+
+  // Messages. One that is not well formed is ignored.
+
+  void hear(Rank from, const Gossip& gossip, Time now);
+  void hear(Rank from, const Farewell& farewell, Time now);
+  /// `from` belongs to another generation, which is this.
+  void hear(Rank from, const Roster& roster, Time now);
+
+  void sponsor(const Member& applicant, Time now);
+  void ask_to_regroup(const RegroupTerms& terms, Time now);
+  /// This process can take no further part, and gives its own epochs up as failed.
+  void resign(const Cause& cause, Time now);
+
+  /// Draws conclusions. Call after any of the above, after a new cause in the ledger, and at
+  /// deadline(). A farewell that has already arrived from a lost rank must be heard first: it may
+  /// be the only word that an epoch was done.
+  void tick(Time now);
+  Time deadline(Time now) const;
+
+  bool is_alarmed() const { return is_alarmed_; }
+  /// Once alarmed: send it to every neighbour whenever version() has changed, and one last time to
+  /// each that is lost.
+  const Gossip& gossip() const { return gossip_; }
+  std::uint64_t version() const { return version_; }
+  Farewell farewell() const;
+
+  bool is_lost(Rank rank) const { return gossip_.view.lost.contains(rank); }
+  /// It has left, exited or been given up on: there is no use in calling it.
+  bool is_absent(Rank rank) const;
+  /// Ranks to make neighbours of, because they may be out of everyone else's reach.
+  std::vector<Rank> ranks_to_seek(Time now) const;
+  /// When it is time to vouch for neighbours that have not answered: how fresh the evidence must
+  /// be.
+  std::optional<Time> attestation_since(Time now) const;
+
+  const std::optional<Roster>& successor() const { return successor_; }
+  /// Why the last ask_to_regroup() can't succeed.
+  const std::optional<std::string>& refusal() const { return refusal_; }
+
+ private:
+  bool is_excluded() const { return is_lost(self_); }
+  bool has_settled(Time now) const { return now >= view_changed_at_ + settling_time; }
+  bool covers_everyone(const RankSet& ranks) const { return ranks.count() == shape_.size(); }
+  bool has_quorum_in(const Gossip& gossip) const;
+  /// Whether `lost` says all that the evidence does.
+  bool is_judged() const { return written_off(gossip_.view, shape_) == gossip_.view.lost; }
+
+  void alarm(const Cause& cause, Time now);
+  void note(bool has_changed) { version_ += has_changed ? 1 : 0; }
+  void note_view(bool has_grown, Time now);
+  void merge(const Gossip& gossip, Time now);
+  void be_excluded(const RankSet& lost, Time now);
+  void answer_roll_call();
+  void judge(Time now);
+  void consider_regroup(Time now);
+  void update_ledger();
+
+  const Roster& roster_;
+  const Shape& shape_;
+  Rank self_;
+  Ledger& ledger_;
+
+  bool is_alarmed_ = false;
+  Gossip gossip_;
+  std::uint64_t version_ = 0;
+  Time view_changed_at_{};
+  /// The lost, as of this process's last answer. It has promised to learn nothing more from them.
+  RankSet ignored_;
+  /// Leaving is no cause for alarm, so these count as exited only once there is one.
+  RankSet leavers_;
+
+  std::optional<RegroupTerms> regroup_terms_;
+  Time replacements_due_ = never;
+  std::optional<Roster> successor_;
+  std::optional<std::string> refusal_;
+};
+
+}  // namespace relay

@@ -1,0 +1,37 @@
+// A set of ranks, one bit each. Sets only grow, which is what lets gossip merge them in any order.
+#pragma once
+
+#include <cstdint>
+#include <tuple>
+#include <vector>
+
+#include "relay/base/rank.hpp"
+
+namespace relay {
+
+class RankSet {
+ public:
+  bool contains(Rank rank) const;
+  bool includes(const RankSet& other) const;
+  bool empty() const { return words_.empty(); }
+  int count() const;
+  /// In ascending order.
+  std::vector<Rank> ranks() const;
+  /// Whether a set that was received holds only ranks of a job of this size.
+  bool fits(int job_size) const;
+
+  // Both return whether the set grew.
+  bool insert(Rank rank);
+  bool merge(const RankSet& other);
+
+  bool operator==(const RankSet&) const = default;
+  static auto fields(auto& self) { return std::tie(self.words_); }
+
+ private:
+  /// The last is never zero, so that equal sets compare equal.
+  std::vector<std::uint64_t> words_;
+};
+
+RankSet operator|(RankSet one, const RankSet& other);
+
+}  // namespace relay

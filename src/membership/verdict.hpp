@@ -1,0 +1,36 @@
+// Why a generation failed, and who was lost.
+#pragma once
+
+#include <compare>
+#include <string>
+#include <tuple>
+
+#include "membership/rank_set.hpp"
+#include "membership/roster.hpp"
+#include "relay/base/outcome.hpp"
+
+namespace relay {
+
+/// Of several causes, the least is kept: by reason, and then by text so that all keep the same.
+struct Cause {
+  Reason reason = Reason::lost;
+  std::string detail;
+
+  auto operator<=>(const Cause&) const = default;
+  static auto fields(auto& self) { return std::tie(self.reason, self.detail); }
+};
+
+struct Verdict {
+  Cause cause;
+  RankSet lost;
+
+  static auto fields(auto& self) { return std::tie(self.cause, self.lost); }
+};
+
+/// "ranks 4-7 (on alpha, beta)".
+std::string name_ranks(const Roster& roster, const std::vector<Rank>& ranks);
+
+/// The verdict as a user sees it.
+Failure explain(const Verdict& verdict, const Roster& roster);
+
+}  // namespace relay

@@ -1,0 +1,168 @@
+#include "membership/view.hpp"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "link/checksum.hpp"
+
+namespace relay {
+namespace {
+
+bool is_whole_node_in(const RankSet& set, const Shape& shape, int node) {
+  return std::ranges::all_of(shape.ranks_on(node), [&](Rank rank) { return set.contains(rank); });
+}
+
+bool is_any_of_node_in(const RankSet& set, const Shape& shape, int node) {
+  return std::ranges::any_of(shape.ranks_on(node), [&](Rank rank) { return set.contains(rank); });
+}
+
+void insert_node(RankSet& set, const Shape& shape, int node) {
+  for (const Rank rank : shape.ranks_on(node)) set.insert(rank);
+}
+
+/// The node with the most dead links; among equals the narrowest, and then the last.
+int worst_node(const std::vector<Complaint>& complaints, const Shape& shape) {
+  std::set<std::pair<int, int>> dead_links;
+  for (const Complaint& complaint : complaints) {
+    dead_links.insert(std::minmax(complaint.accuser, complaint.accused));
+  }
+  std::vector<int> dead_links_of(shape.node_count());
+  for (const auto& [one, other] : dead_links) {
+    ++dead_links_of[one];
+    ++dead_links_of[other];
+  }
+  const auto badness = [&](int node) {
+    return std::pair{dead_links_of[node], -std::ssize(shape.ranks_on(node))};
+  };
+  int worst = 0;
+  for (int node = 1; node < shape.node_count(); ++node) {
+    if (badness(node) >= badness(worst)) worst = node;
+  }
+  return worst;
+}
+
+bool is_quorum_among(const std::vector<Rank>& counted, const RankSet& lost) {
+  const auto survivors =
+      std::ranges::count_if(counted, [&](Rank rank) { return !lost.contains(rank); });
+  if (2 * survivors != std::ssize(counted)) return 2 * survivors > std::ssize(counted);
+  return !counted.empty() && !lost.contains(counted.front());
+}
+
+}  // namespace
+
+bool View::merge(const View& other) {
+  bool has_grown = exited.merge(other.exited);
+  has_grown |= gone.merge(other.gone);
+  has_grown |= lost.merge(other.lost);
+  for (const Complaint& complaint : other.complaints) has_grown |= add(complaint);
+  for (const Member& applicant : other.applicants) has_grown |= add(applicant);
+  return has_grown;
+}
+
+bool View::add(const Complaint& complaint) {
+  const auto place = std::ranges::lower_bound(complaints, complaint);
+  if (place != complaints.end() && *place == complaint) return false;
+  complaints.insert(place, complaint);
+  return true;
+}
+
+bool View::add(const Member& applicant) {
+  const auto place =
+      std::ranges::lower_bound(applicants, applicant.incarnation, {}, &Member::incarnation);
+  if (place != applicants.end() && place->incarnation == applicant.incarnation) return false;
+  applicants.insert(place, applicant);
+  return true;
+}
+
+bool View::is_well_formed(const Shape& shape) const {
+  const auto is_node = [&](int node) { return node >= 0 && node < shape.node_count(); };
+  const auto is_between_nodes = [&](const Complaint& complaint) {
+    return is_node(complaint.accuser) && is_node(complaint.accused) &&
+           complaint.accuser != complaint.accused;
+  };
+  return exited.fits(shape.size()) && gone.fits(shape.size()) && lost.fits(shape.size()) &&
+         std::ranges::all_of(complaints, is_between_nodes);
+}
+
+std::vector<Complaint> open_complaints(const View& view, const Shape& shape) {
+  std::vector<Complaint> open = view.complaints;
+  std::erase_if(open, [&](const Complaint& complaint) {
+    return is_whole_node_in(view.lost, shape, complaint.accuser) ||
+           is_whole_node_in(view.lost, shape, complaint.accused);
+  });
+  return open;
+}
+
+RankSet written_off(const View& view, const Shape& shape) {
+  RankSet ranks = view.exited | view.gone | view.lost;
+  for (const Complaint& complaint : open_complaints(view, shape)) {
+    insert_node(ranks, shape, complaint.accused);
+  }
+  return ranks;
+}
+
+RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& present) {
+  View judged = view;
+  judged.lost.merge(view.exited | view.gone);
+  for (const Complaint& complaint : open_complaints(view, shape)) {
+    if (!is_any_of_node_in(present, shape, complaint.accused)) {
+      insert_node(judged.lost, shape, complaint.accused);
+    }
+  }
+  while (true) {
+    judged.complaints = open_complaints(judged, shape);
+    if (judged.complaints.empty()) return judged.lost;
+    insert_node(judged.lost, shape, worst_node(judged.complaints, shape));
+  }
+}
+
+bool has_quorum(const View& view, const Roster& roster, bool has_finished_epoch) {
+  std::vector<Rank> counted;
+  std::vector<Rank> veterans;
+  for (Rank rank = 0; rank < roster.size(); ++rank) {
+    if (view.exited.contains(rank)) continue;
+    counted.push_back(rank);
+    if (roster.previous_ranks[rank] != Roster::newcomer) veterans.push_back(rank);
+  }
+  return is_quorum_among(has_finished_epoch || veterans.empty() ? counted : veterans, view.lost);
+}
+
+Roster successor_of(const Roster& roster, const View& view) {
+  struct Seat {
+    const Member* member;
+    Rank previous_rank;
+  };
+  std::vector<Seat> seats;
+  std::set<Rank> launch_ranks;
+  for (Rank rank = 0; rank < roster.size(); ++rank) {
+    if (view.lost.contains(rank)) continue;
+    seats.push_back({&roster.members[rank], rank});
+    launch_ranks.insert(roster.members[rank].launch_rank);
+  }
+
+  // In this order, replacements come before spares.
+  std::vector<Member> applicants = view.applicants;
+  std::ranges::stable_sort(applicants, {}, &Member::launch_rank);
+  for (const Member& applicant : applicants) {
+    if (std::ssize(seats) < roster.launch_size &&
+        launch_ranks.insert(applicant.launch_rank).second) {
+      seats.push_back({&applicant, Roster::newcomer});
+    }
+  }
+  std::ranges::stable_sort(seats, {}, [](const Seat& seat) { return seat.member->launch_rank; });
+
+  Roster next{.generation = roster.generation + 1,
+              .launch_size = roster.launch_size,
+              .previous_id = roster.id};
+  std::vector<std::uint64_t> incarnations;
+  for (const Seat& seat : seats) {
+    next.members.push_back(*seat.member);
+    next.previous_ranks.push_back(seat.previous_rank);
+    incarnations.push_back(seat.member->incarnation);
+  }
+  next.id = checksum(std::as_bytes(std::span{incarnations}), roster.id);
+  return next;
+}
+
+}  // namespace relay

@@ -1,0 +1,69 @@
+// The evidence about who is lost, and the pure rules that draw conclusions from it. Every part of a
+// view only grows, so processes that have heard the same things, in any order, hold equal views.
+#pragma once
+
+#include <compare>
+#include <tuple>
+#include <vector>
+
+#include "membership/rank_set.hpp"
+#include "membership/roster.hpp"
+#include "route/shape.hpp"
+
+namespace relay {
+
+/// One node's kernel has not answered another for the timeout. That does not say which of the two
+/// is at fault, so it condemns neither until the roll call has shown who else can be reached.
+struct Complaint {
+  int accuser = 0;
+  int accused = 0;
+
+  auto operator<=>(const Complaint&) const = default;
+  static auto fields(auto& self) { return std::tie(self.accuser, self.accused); }
+};
+
+struct View {
+  /// Their exit was witnessed, so they can't be carrying on as another side.
+  RankSet exited;
+  /// Certainly no use to this side, but perhaps alive.
+  RankSet gone;
+  /// Sorted.
+  std::vector<Complaint> complaints;
+  /// Named lost, for good. Nothing more is accepted from them.
+  RankSet lost;
+  /// Replacements and spares that wait to be admitted, sorted by incarnation.
+  std::vector<Member> applicants;
+
+  // These return whether the view grew.
+  bool merge(const View& other);
+  bool add(const Complaint& complaint);
+  bool add(const Member& applicant);
+
+  bool is_well_formed(const Shape& shape) const;
+
+  bool operator==(const View&) const = default;
+  static auto fields(auto& self) {
+    return std::tie(self.exited, self.gone, self.complaints, self.lost, self.applicants);
+  }
+};
+
+/// Those whose two nodes both still have a process that is not lost.
+std::vector<Complaint> open_complaints(const View& view, const Shape& shape);
+
+/// The ranks that a roll call need not wait for: there is evidence against them.
+RankSet written_off(const View& view, const Shape& shape);
+
+/// Who is lost, once everyone is either written off or `present`. An accused node that nobody can
+/// reach is lost. Where both ends of a complaint are present, it is the link that is dead, and as
+/// few nodes as will do are named so that no dead link remains.
+RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& present);
+
+/// Whether those not lost may carry on as the job. No two sides of one generation can both.
+/// Until a generation has finished an epoch, some of its members may have regrouped without it, so
+/// its newcomers could tip the scale twice and are not counted.
+bool has_quorum(const View& view, const Roster& roster, bool has_finished_epoch);
+
+/// The next generation: the survivors, and the applicants that there is room for.
+Roster successor_of(const Roster& roster, const View& view);
+
+}  // namespace relay

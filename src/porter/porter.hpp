@@ -1,0 +1,99 @@
+// A porter is one hop of a conveyor in one process: links to a fixed set of peers, and a window of
+// room on each. It does no I/O of its own and reads no clock.
+//
+// Each porter owns its links, and an item waits only for room on the next hop. So every wait points
+// forward, toward a process that pulls, and no circle of waits can form.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "link/link.hpp"
+#include "porter/flush_timer.hpp"
+#include "relay/base/window.hpp"
+#include "route/routes.hpp"
+
+namespace relay {
+
+struct FaultyLink {
+  Rank peer = 0;
+  LinkFault fault = LinkFault::none;
+};
+
+class Porter {
+ public:
+  /// links[i] leads to routes.peers[i].
+  Porter(HopRoutes routes, std::vector<std::unique_ptr<Link>> links);
+
+  void begin(std::uint64_t epoch, std::size_t item_bytes);
+
+  // Sending.
+
+  detail::WriteWindow* windows() { return windows_.data(); }
+  std::size_t record_bytes() const { return cargo_.record_bytes; }
+  /// Sends what a window holds and opens a new one. Returns whether there is room now.
+  bool renew_window(std::size_t link);
+  /// Sends the windows that are full or have waited enough. Returns when to call again at the
+  /// latest.
+  Time flush(Time now, Haste haste);
+  /// Items written to this porter, over all epochs.
+  std::uint64_t taken() const;
+
+  // Receiving.
+
+  /// Moves what has arrived onto the next hop, as far as there is room.
+  void forward_to(Porter& next);
+  /// On the last hop: gives up the records that have been pulled, and points `pull` at more.
+  /// Returns false if there are none, and once in a while regardless, so that a caller who pulls
+  /// until there is nothing left still gets round to forwarding.
+  bool next_arrivals(detail::PullState& pull);
+  /// Gives up the records that have been pulled, and empties `pull`.
+  void release_arrivals(detail::PullState& pull);
+  /// Records in `pull` that have been pulled and not yet given up.
+  std::size_t pulled_from(const detail::PullState& pull) const;
+  /// Items forwarded or given up, over all epochs.
+  std::uint64_t passed_on() const { return passed_on_; }
+
+  /// Whether any item is waiting in this process, to leave or to be taken.
+  bool holds_items();
+  std::optional<FaultyLink> find_fault() const;
+  std::span<const std::unique_ptr<Link>> links() const { return links_; }
+
+ private:
+  struct Outgoing {
+    std::byte* window_start = nullptr;
+    /// When flush() first saw something in the window.
+    Time waiting_since = never;
+  };
+
+  std::size_t filled_bytes(std::size_t link) const;
+  void send_window(std::size_t link);
+  /// Returns how many bytes of `records` it moved. ItemBytes is 0 for a size known only at run
+  /// time.
+  template <std::size_t ItemBytes>
+  std::size_t sort_onto(Porter& next, std::span<const std::byte> records,
+                        std::span<const detail::Turn> turns) const;
+  bool forward_link(std::size_t link, Porter& next);
+  std::size_t link_after(std::size_t link) const {
+    return link + 1 == links_.size() ? 0 : link + 1;
+  }
+
+  HopRoutes routes_;
+  std::vector<std::unique_ptr<Link>> links_;
+  Cargo cargo_{.record_bytes = 1};
+
+  std::vector<detail::WriteWindow> windows_;
+  std::vector<Outgoing> outgoing_;
+  FlushTimer flush_timer_;
+  std::uint64_t taken_in_earlier_epochs_ = 0;
+  std::uint64_t sent_bytes_ = 0;
+
+  /// The link whose turn it is to be read. Taking turns keeps any sender from starving.
+  std::size_t reading_link_ = 0;
+  const std::byte* arrivals_start_ = nullptr;
+  std::size_t arrivals_in_a_row_ = 0;
+  std::uint64_t passed_on_ = 0;
+};
+
+}  // namespace relay
