@@ -1,0 +1,134 @@
+#include "relay_bench/attempts.hpp"
+
+#include <fmt/format.h>
+
+#include <cstdlib>
+#include <exception>
+#include <utility>
+#include <vector>
+
+#include "relay_bench/exchange.hpp"
+#include "relay_bench/figures.hpp"
+#include "relay_bench/job_failed.hpp"
+#include "relay_bench/output.hpp"
+#include "relay_bench/timed_run.hpp"
+
+namespace bench {
+namespace {
+
+/// `lost` is in ascending order.
+relay::Rank lowest_survivor(const std::vector<relay::Rank>& lost) {
+  relay::Rank lowest = 0;
+  for (const relay::Rank rank : lost) {
+    if (rank == lowest) ++lowest;
+  }
+  return lowest;
+}
+
+/// Going on would only meet a mistake or an abort again.
+bool is_worth_redoing(relay::Reason reason) {
+  return reason != relay::Reason::misuse && reason != relay::Reason::aborted;
+}
+
+class Attempts {
+ public:
+  Attempts(relay::Job& job, const Settings& settings) : job_(job), settings_(settings) {
+    outcome_.rank = job.launch_rank(job.rank());
+    outcome_.seed = settings.seed;
+  }
+
+  Outcome run() && {
+    try {
+      while (const std::optional<relay::Reason> setback = try_phase()) {
+        if (!settings_.recover || !is_worth_redoing(*setback)) break;
+        regroup();
+      }
+    } catch (const relay::RegroupRefused& refusal) {
+      outcome_.message += fmt::format("; then {}", refusal.what());
+      outcome_.time = std::chrono::system_clock::now();
+    } catch (const relay::MisuseError& error) {
+      give_up(relay::Reason::misuse, error);
+    } catch (const std::exception& error) {
+      give_up(relay::Reason::aborted, error);
+    }
+    return std::move(outcome_);
+  }
+
+ private:
+  /// Returns why it failed, if it did.
+  std::optional<relay::Reason> try_phase() {
+    outcome_.processes = job_.size();
+    outcome_.nodes = job_.node_count();
+    outcome_.generation = job_.generation();
+    try {
+      const TimedRun run = run_timed_epochs(job_, settings_, outcome_.seed);
+      Exchange exchange{job_, settings_.conveyor};
+      if (job_.generation() > 0) share_losses(exchange);
+      outcome_.figures = verify_and_add_up(exchange, settings_, run);
+      outcome_.speaks_for_job = job_.rank() == 0;
+      outcome_.time = std::chrono::system_clock::now();
+      return std::nullopt;
+    } catch (const JobFailed& failed) {
+      note(failed);
+      return failed.failure.reason;
+    }
+  }
+
+  void note(const JobFailed& failed) {
+    const relay::Failure& failure = failed.failure;
+    for (const relay::Rank rank : failure.lost) outcome_.lost.insert(job_.launch_rank(rank));
+    outcome_.reason = to_string(failure.reason);
+    outcome_.message = failure.message;
+    outcome_.time = failed.learned_at;
+    outcome_.speaks_for_job =
+        failure.reason != relay::Reason::excluded && job_.rank() == lowest_survivor(failure.lost);
+  }
+
+  /// After an error in this process alone, the abort takes its message to the one that prints.
+  void give_up(relay::Reason reason, const std::exception& error) {
+    job_.abort(error.what());
+    note(JobFailed{{.reason = reason, .message = error.what()}});
+  }
+
+  void regroup() {
+    if (outcome_.speaks_for_job) print_notice("regrouping to redo the phase: " + outcome_.message);
+    relay::Job next = job_.regroup();
+    // More may have been lost since the failure was settled.
+    for (relay::Rank rank = 0; rank < job_.size(); ++rank) {
+      if (!next.rank_of_previous(rank)) outcome_.lost.insert(job_.launch_rank(rank));
+    }
+    job_ = std::move(next);
+  }
+
+  /// Tells replacements and spares who was lost before their time.
+  void share_losses(Exchange& exchange) {
+    const auto own = [this] { return std::vector(outcome_.lost.begin(), outcome_.lost.end()); };
+    for (const relay::Rank rank : exchange.gather(own())) outcome_.lost.insert(rank);
+    for (const relay::Rank rank : exchange.broadcast(own())) outcome_.lost.insert(rank);
+  }
+
+  relay::Job& job_;
+  const Settings& settings_;
+  Outcome outcome_;
+};
+
+}  // namespace
+
+Outcome attempt_phase(relay::Job& job, const Settings& settings) {
+  return Attempts{job, settings}.run();
+}
+
+Outcome outcome_of(const relay::StartupError& error) {
+  const char* const launch_rank = std::getenv("RELAY_RANK");
+  Outcome outcome;
+  outcome.rank = launch_rank == nullptr ? 0 : std::atoi(launch_rank);
+  outcome.lost.insert(error.missing().begin(), error.missing().end());
+  outcome.speaks_for_job =
+      outcome.rank == lowest_survivor({outcome.lost.begin(), outcome.lost.end()});
+  outcome.reason = "startup";
+  outcome.message = error.what();
+  outcome.time = std::chrono::system_clock::now();
+  return outcome;
+}
+
+}  // namespace bench

@@ -1,0 +1,31 @@
+// Verifies the timed epochs and adds up the whole job's figures.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "relay_bench/clock.hpp"
+#include "relay_bench/exchange.hpp"
+#include "relay_bench/settings.hpp"
+#include "relay_bench/timed_run.hpp"
+#include "workload/wait_histogram.hpp"
+
+namespace bench {
+
+/// `verified` is known everywhere, and the rest in rank 0.
+struct Figures {
+  bool verified = false;
+  Seconds duration{0};
+  std::uint64_t updates = 0;
+  std::uint64_t max_intake = 0;  ///< The updates that the busiest target took.
+  std::uint64_t wire_bytes = 0;
+  std::size_t max_bytes_per_process = 0;
+  int max_neighbours = 0;
+  int hops = 0;
+  WaitHistogram waits;
+};
+
+/// Says on standard error what is wrong, if anything is. Throws JobFailed.
+Figures verify_and_add_up(Exchange& exchange, const Settings& settings, const TimedRun& run);
+
+}  // namespace bench

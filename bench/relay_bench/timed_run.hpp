@@ -1,0 +1,30 @@
+// One process's part in the timed epochs, from making the conveyor to destroying it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "relay/base/statistics.hpp"
+#include "relay/job.hpp"
+#include "relay_bench/clock.hpp"
+#include "relay_bench/settings.hpp"
+#include "workload/tally.hpp"
+#include "workload/wait_histogram.hpp"
+
+namespace bench {
+
+struct TimedRun {
+  Clock::time_point first_push;
+  Clock::time_point last_done;
+  relay::Statistics statistics;  ///< Its wire_bytes cover the timed epochs only.
+  WaitHistogram waits;
+  Tally got;
+  std::vector<Tally> sent;  ///< By target.
+};
+
+/// Sets `seed` to rank 0's, which picks a fresh one if it has none. Throws JobFailed.
+TimedRun run_timed_epochs(const relay::Job& job, const Settings& settings,
+                          std::optional<std::uint64_t>& seed);
+
+}  // namespace bench
