@@ -25,6 +25,8 @@ add_subdirectory(src)
 if(RELAY_BUILD_PROGRAMS)
   include(cmake/Programs.cmake)
   add_subdirectory(tools/relay)
+  add_subdirectory(bench)
+  add_subdirectory(examples)
 endif()
 
 if(RELAY_BUILD_TESTS)

@@ -54,10 +54,10 @@ void print_table(const Settings& settings, const Outcome& outcome) {
                                   100.0 * figures.max_intake / figures.updates));
   }
   if (const WaitHistogram& waits = figures.waits; waits.samples() > 0) {
-    print_row("wait", fmt::format("median {}, 99% within {}, worst {}, of {}",
-                                  with_unit(waits.quantile(0.5)), with_unit(waits.quantile(0.99)),
-                                  with_unit(waits.quantile(1)),
-                                  counted(waits.samples(), "item", "items")));
+    print_row("wait",
+              fmt::format("median {}, 99% within {}, worst {}, of {}",
+                          with_unit(waits.quantile(0.5)), with_unit(waits.quantile(0.99)),
+                          with_unit(waits.quantile(1)), counted(waits.samples(), "item", "items")));
   }
   print_row("routes", fmt::format("{}, at most {} a process", counted(figures.hops, "hop", "hops"),
                                   counted(figures.max_neighbours, "neighbour", "neighbours")));

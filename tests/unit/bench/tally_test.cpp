@@ -84,7 +84,8 @@ TYPED_TEST_SUITE(Verification, Workloads);
 
 TYPED_TEST(Verification, AcceptsAnyInterleavingOfSenders) {
   EXPECT_THAT(this->wrong_targets(), IsEmpty());
-  std::ranges::stable_partition(this->inboxes[1], [](auto& one) { return one.sender == 2; });
+  auto& inbox = this->inboxes[1];
+  std::stable_partition(inbox.begin(), inbox.end(), [](auto& one) { return one.sender == 2; });
   EXPECT_THAT(this->wrong_targets(), IsEmpty());
 }
 

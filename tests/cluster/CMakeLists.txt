@@ -1,0 +1,96 @@
+# Tests on real processes and sockets, under `relay run`. All have the label `cluster`; those that
+# are light enough for a build with sanitizers also have `sanitize`.
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
+file(GLOB client_sources CONFIGURE_DEPENDS client/*.cpp)
+add_executable(cluster-client ${client_sources})
+target_link_libraries(cluster-client PRIVATE relay_internals GTest::gmock)
+
+set(bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
+# A light test's processes mostly wait. A heavy one keeps about eight cores busy.
+function(add_cluster_test name weight)
+  add_test(NAME cluster.${name} COMMAND ${ARGN})
+  set_tests_properties(cluster.${name} PROPERTIES TIMEOUT 300)
+  if(weight STREQUAL "light")
+    set_tests_properties(cluster.${name} PROPERTIES LABELS "cluster;sanitize" PROCESSORS 4)
+  else()
+    set_tests_properties(cluster.${name} PROPERTIES LABELS cluster PROCESSORS 8)
+  endif()
+endfunction()
+
+# Runs each of cluster-client's SCENARIOS on each of the SHAPES, given as PROCESSES:NODES:HOPS.
+function(add_scenarios weight)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SHAPES;SCENARIOS")
+  foreach(shape IN LISTS arg_SHAPES)
+    string(REPLACE ":" ";" numbers ${shape})
+    list(POP_FRONT numbers processes nodes hops)
+    foreach(scenario IN LISTS arg_SCENARIOS)
+      add_cluster_test(${scenario}/${processes}_on_${nodes}_in_${hops}_hops ${weight}
+        ${CMAKE_COMMAND} -E env RELAY_HOPS=${hops}
+        ${bin}/relay run -n ${processes} --emulate-nodes ${nodes} ${bin}/cluster-client ${scenario})
+    endforeach()
+  endforeach()
+endfunction()
+
+# Runs each of the named classes or methods of a Python file as a test of its own.
+function(add_drivers weight file)
+  foreach(case IN LISTS ARGN)
+    add_cluster_test(${file}.${case} ${weight} ${CMAKE_COMMAND} -E env RELAY_BIN=${bin}
+      ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file}_test.py ${case})
+  endforeach()
+endfunction()
+
+add_scenarios(light SHAPES 1:1:1 4:1:1 5:2:2 7:3:3 SCENARIOS
+  Delivery.ItemSizeChangesBetweenEpochs
+  Delivery.UnpulledItemComesAgain
+  Delivery.UnpulledItemHoldsBackDone
+  Delivery.SelfSendsArriveInOrder
+  Delivery.EpochsStayApartWithFastAndSlowProcesses
+  Delivery.QuietEndingWaitsForWhatDeliveriesPush
+  Spans.ToManyTargets
+  Spans.ToOneTargetAtATime
+  Spans.OfBytes
+  Progress.SeveralConveyorsRunAtOnce
+  Progress.LoneItemArrivesWithoutAClose
+  Deadlock.NoneWithEveryTinyBufferFull
+  Deadlock.NoneOnARequestAndReplyPair)
+
+add_scenarios(light SHAPES 1:1:1 6:3:3 SCENARIOS
+  Misuse.RankOutOfRange
+  Misuse.PushBeforeBeginOrAfterClose
+  Misuse.CallsOutOfTurn
+  Misuse.ItemOfTheWrongSize
+  Misuse.MemoryBoundTooSmall)
+
+add_scenarios(light SHAPES 4:2:1 8:4:3 SCENARIOS
+  Misuse.ItemSizesDifferAtBegin
+  Misuse.ItemSizesDifferWithNothingPushed
+  Misuse.ItemTypesDiffer
+  Misuse.HopsDiffer
+  Misuse.BufferSizesDiffer)
+
+add_scenarios(heavy SHAPES 4:1:1 9:9:2 16:4:3 SCENARIOS
+  Progress.StalledConveyorDoesNotStallAnother
+  Sleep.WhileOpenAndWhileClosed
+  Sleep.WhilePushesAreRefused
+  Deadlock.NoneWithEveryDefaultBufferFull)
+
+add_scenarios(heavy SHAPES 27:27:3 32:8:3 SCENARIOS
+  Delivery.EpochsStayApartWithFastAndSlowProcesses
+  Delivery.QuietEndingWaitsForWhatDeliveriesPush
+  Progress.LoneItemArrivesWithoutAClose
+  Deadlock.NoneWithEveryTinyBufferFull
+  Deadlock.NoneOnARequestAndReplyPair)
+
+add_scenarios(heavy SHAPES 8:4:3 SCENARIOS Endgame.NobodyIsDoneWhileTenMillionItemsAreHeldAtHops)
+
+add_drivers(heavy memory
+  Memory.test_one_node Memory.test_three_hops Memory.test_sockets_only Memory.test_tight_bound)
+
+add_drivers(light bench
+  Shapes.test_no_launcher Shapes.test_one_node Shapes.test_primes Shapes.test_one_process_a_node
+  Shapes.test_unequal_nodes Workloads Output)
+add_drivers(heavy bench Shapes.test_many_processes)
+
+add_cluster_test(example.histogram light ${bin}/relay run -n 6 --emulate-nodes 3 ${bin}/histogram)

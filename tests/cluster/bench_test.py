@@ -1,0 +1,142 @@
+"""relay-bench verifies the main job on many shapes, and its output keeps its form."""
+
+import contextlib
+import itertools
+import json
+import pathlib
+import socket
+import tempfile
+import unittest
+
+import programs
+
+
+def bench(*options):
+    return [programs.program("relay-bench"), "--json", *map(str, options)]
+
+
+class BenchCase(unittest.TestCase):
+    def verified(self, result):
+        """Returns the figures of a run that must have been verified."""
+        self.assertEqual(result.returncode, 0, f"{result.args}\n{result.stderr}")
+        figures = json.loads(result.stdout)
+        self.assertIs(figures["verified"], True)
+        return figures
+
+    def run_bench(self, processes, nodes, *options):
+        return self.verified(programs.run(programs.launcher(processes, nodes) + bench(*options)))
+
+
+class Shapes(BenchCase):
+    def check_all_hops(self, *shapes):
+        for (processes, nodes), hops in itertools.product(shapes, (1, 2, 3)):
+            with self.subTest(processes=processes, nodes=nodes, hops=hops):
+                figures = self.run_bench(processes, nodes, "--items", 20000, "--epochs", 2,
+                                         "--hops", hops, "--check-order")
+                self.assertEqual(figures["updates"], processes * 40000)
+                self.assertEqual(figures["wire_bytes"] > 0, nodes > 1)
+
+    def test_no_launcher(self):
+        figures = self.verified(programs.run(bench("--items", 100000, "--check-order")))
+        self.assertEqual((figures["updates"], figures["max_neighbours"]), (100000, 0))
+
+    def test_one_node(self):
+        self.check_all_hops((1, 1), (2, 1), (7, 1))
+
+    def test_primes(self):
+        self.check_all_hops((5, 2), (13, 3), (17, 7))
+
+    def test_one_process_a_node(self):
+        self.check_all_hops((2, 2), (11, 11))
+
+    def test_unequal_nodes(self):
+        sizes = (1, 6, 2, 4)
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            rendezvous = f"127.0.0.1:{probe.getsockname()[1]}"
+        options = bench("--items", 50000, "--hops", 3, "--pattern", "zipf", "--check-order")
+        with contextlib.ExitStack() as stack:
+            launchers = []
+            for node, size in enumerate(sizes):
+                command = [programs.program("relay"), "run", "-n", str(size),
+                           "--nodes", str(len(sizes)), "--node-rank", str(node),
+                           "--rendezvous", rendezvous, *options]
+                launchers.append(stack.enter_context(
+                    programs.started(command, RELAY_SECRET=f"the secret of {rendezvous}")))
+            results = [programs.finish(launcher) for launcher in launchers]
+        self.assertEqual(self.verified(results[0])["updates"], sum(sizes) * 50000)
+        for result in results[1:]:
+            self.assertEqual((result.returncode, result.stdout), (0, ""), result.stderr)
+
+    def test_many_processes(self):
+        for processes, nodes in ((128, 1), (101, 101), (256, 16)):
+            with self.subTest(processes=processes, nodes=nodes):
+                figures = self.run_bench(processes, nodes, "--items", 20000, "--pattern", "hot",
+                                         "--check-order")
+                self.assertLessEqual(figures["max_neighbours"], 64)
+                self.assertLessEqual(figures["max_bytes_per_process"], 8 << 20)
+
+
+class Workloads(BenchCase):
+    def test_patterns_and_works(self):
+        for pattern, work in itertools.product(("uniform", "hot", "zipf"),
+                                               ("table", "count", "append")):
+            with self.subTest(pattern=pattern, work=work):
+                self.run_bench(6, 3, "--items", 50000, "--pattern", pattern, "--work", work)
+
+    def test_item_sizes_and_spans(self):
+        manners = ([], ["--spans"], ["--spans", "--check-order"])
+        for size, manner in itertools.product((8, 16, 32, 128), manners):
+            with self.subTest(size=size, manner=manner):
+                self.run_bench(4, 2, "--items", 20001, "--item-bytes", size, *manner)
+
+    def test_empty_epochs(self):
+        figures = self.run_bench(6, 3, "--items", 0, "--epochs", 200)
+        self.assertEqual(figures["updates"], 0)
+        self.assertAlmostEqual(figures["seconds_per_epoch"] * 200, figures["seconds"])
+
+    def test_latency(self):
+        loaded = self.run_bench(4, 2, "--items", 100000, "--latency", "--check-order")
+        self.assertAlmostEqual(loaded["wait_samples"], 400000 / 1024, delta=150)
+        lone = self.run_bench(4, 2, "--items", 10, "--epochs", 2, "--latency", "--lone")
+        self.assertEqual(lone["wait_samples"], 20)
+        for figures in (loaded, lone):
+            waits = [0] + [figures[f"wait_{name}_s"] for name in ("median", "p99", "worst")]
+            self.assertEqual(waits + [figures["seconds"]], sorted(waits + [figures["seconds"]]))
+
+
+class Output(BenchCase):
+    def run_with_reports(self, **environment):
+        with tempfile.TemporaryDirectory() as directory:
+            command = programs.launcher(4, 2) + bench("--items", 1000, "--report-dir", directory)
+            result = programs.run(command, **environment)
+            reports = {path.name: json.loads(path.read_text())
+                       for path in pathlib.Path(directory).iterdir()}
+        self.assertEqual(sorted(reports), [f"{rank}.json" for rank in range(4)], result.stderr)
+        return result, reports.values()
+
+    def test_done_run(self):
+        result, reports = self.run_with_reports()
+        figures = self.verified(result)
+        self.assertAlmostEqual(figures["updates_per_s"] * figures["seconds"], 4000)
+        for report in reports:
+            self.assertEqual((report["outcome"], report["lost"]), ("done", []))
+            self.assertEqual(report["seed"], figures["seed"])
+
+    def test_failed_run(self):
+        result, reports = self.run_with_reports(RELAY_MEMORY_BYTES="1000")
+        self.assertNotEqual(result.returncode, 0)
+        self.assertIs(json.loads(result.stdout)["verified"], False)
+        for report in reports:
+            self.assertEqual((report["outcome"], report["lost"]), ("failed", []))
+            self.assertIn("memory", report["message"])
+
+    def test_seed_is_fresh_unless_given(self):
+        def seed(*options):
+            return self.run_bench(2, 1, "--items", 10, *options)["seed"]
+
+        self.assertNotEqual(seed(), seed())
+        self.assertEqual(seed("--seed", 42), 42)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,116 @@
+"""The brief's memory failure: under a hot target, a conveyor stays within its bound (P9).
+
+All is measured from outside: private and shared pages from /proc, socket buffers from `ss -m`.
+"""
+
+import os
+import pathlib
+import re
+import subprocess
+import tempfile
+import time
+import unittest
+
+import programs
+
+SAMPLES_A_STAGE = 8
+
+
+def page_bytes(pid):
+    """Private memory, and the process's share of shared memory."""
+    rollup = pathlib.Path(f"/proc/{pid}/smaps_rollup").read_text()
+    sizes = re.findall(r"^(?:Pss_Anon|Pss_Shmem|SwapPss): +(\d+) kB", rollup, re.MULTILINE)
+    assert len(sizes) == 3, f"this kernel's smaps_rollup lacks a field:\n{rollup}"
+    return 1024 * sum(map(int, sizes))
+
+
+def socket_inodes(pid):
+    inodes = set()
+    for descriptor in pathlib.Path(f"/proc/{pid}/fd").iterdir():
+        try:
+            inodes.update(re.findall(r"^socket:\[(\d+)\]", os.readlink(descriptor)))
+        except FileNotFoundError:
+            continue  # It was closed just now.
+    return inodes
+
+
+def queued_bytes_by_inode():
+    """What the kernel holds for each TCP socket: received, and waiting to be sent."""
+    listing = subprocess.run(["ss", "-tmenHO"], check=True, capture_output=True, text=True).stdout
+    sockets = re.findall(r"ino:(\d+).*skmem:\(r(\d+),.*?,w(\d+),", listing)
+    return {inode: int(received) + int(unsent) for inode, received, unsent in sockets}
+
+
+class Watched:
+    """One process, from just before it makes its conveyor."""
+
+    def __init__(self, pid):
+        self.pid = pid
+        self.pages_before = page_bytes(pid)
+        self.peak_bytes = 0
+        self.peak_socket_bytes = 0
+
+    def sample(self, queued):
+        socket_bytes = sum(queued.get(inode, 0) for inode in socket_inodes(self.pid))
+        used = page_bytes(self.pid) - self.pages_before + socket_bytes
+        self.peak_bytes = max(self.peak_bytes, used)
+        self.peak_socket_bytes = max(self.peak_socket_bytes, socket_bytes)
+
+
+class Memory(unittest.TestCase):
+    def hear(self, job, meeting, fact, processes):
+        """Waits until every process has told this fact, and returns the values by rank."""
+        paths = [meeting / f"{rank}.{fact}" for rank in range(processes)]
+        while not all(path.exists() and path.read_text().endswith("\n") for path in paths):
+            if job.poll() is not None:
+                self.fail(programs.finish(job).stderr)
+            time.sleep(0.02)
+        return [int(path.read_text()) for path in paths]
+
+    def measure(self, job, meeting, processes):
+        watched = [Watched(pid) for pid in self.hear(job, meeting, "pid", processes)]
+        (meeting / "start").touch()
+        bounds = self.hear(job, meeting, "bound", processes)
+        for next_stage in ("jam", "stop"):
+            for _ in range(SAMPLES_A_STAGE):
+                time.sleep(0.15)
+                queued = queued_bytes_by_inode()
+                for process in watched:
+                    process.sample(queued)
+            (meeting / next_stage).touch()
+        return watched, bounds
+
+    def check(self, processes, nodes, limit_bytes, **environment):
+        command = programs.launcher(processes, nodes)
+        command += [programs.program("cluster-client"), "Memory.HotTargetFallsBehind"]
+        with tempfile.TemporaryDirectory() as meeting:
+            with programs.started(command, MEETING_DIR=meeting, **environment) as job:
+                watched, bounds = self.measure(job, pathlib.Path(meeting), processes)
+                result = programs.finish(job)
+        self.assertEqual(result.returncode, 0, result.stderr)
+
+        fullest = max(process.peak_bytes / bound for process, bound in zip(watched, bounds))
+        print(f"the fullest process used {fullest:.0%} of its bound; the largest is {max(bounds)}")
+        for rank, (process, bound) in enumerate(zip(watched, bounds)):
+            self.assertLessEqual(process.peak_bytes, bound, f"rank {rank}")
+            self.assertLessEqual(bound, limit_bytes, f"rank {rank}")
+        self.assertGreater(fullest, 0.3, "the measurement missed the conveyor's memory")
+        if nodes > 1:
+            self.assertTrue(any(process.peak_socket_bytes for process in watched),
+                            "the measurement missed the sockets")
+
+    def test_one_node(self):
+        self.check(16, 1, 8 << 20)
+
+    def test_three_hops(self):
+        self.check(32, 8, 8 << 20, RELAY_HOPS="3")
+
+    def test_sockets_only(self):
+        self.check(12, 12, 8 << 20)
+
+    def test_tight_bound(self):
+        self.check(32, 8, 1 << 20, RELAY_MEMORY_BYTES=str(1 << 20))
+
+
+if __name__ == "__main__":
+    unittest.main()
