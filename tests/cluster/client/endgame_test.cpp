@@ -17,8 +17,9 @@ constexpr std::int64_t items_to_hold = 10'000'000;
 constexpr int hops = 3;
 
 /// Sized for 4 nodes of 2, where each process has one ring on the way to the hot target.
-const relay::ConveyorOptions roomy{
-    .memory_bytes = 512 << 20, .hops = hops, .buffers = {.ring_bytes = 32 << 20}};
+const relay::ConveyorOptions roomy{.memory_bytes = 512 << 20,
+                                   .hops = hops,
+                                   .buffers = {.ring_bytes = 32 << 20, .socket_bytes = 256 << 10}};
 
 class Endgame : public testing::Test {
  protected:
