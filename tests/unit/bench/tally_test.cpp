@@ -63,12 +63,14 @@ class Verification : public testing::Test {
     return got;
   }
 
-  std::vector<int> wrong_targets() const {
+  std::vector<int> wrong_targets(bool check_order = false) const {
     std::vector<int> wrong;
     for (int target = 0; target < size; ++target) {
       Tally expected;
       for (const std::vector<Tally>& by_target : sent) expected += by_target[target];
-      if (find_mismatch(tally_inbox(target), expected)) wrong.push_back(target);
+      Tally got = tally_inbox(target);
+      if (!check_order) got.order = expected.order = 0;
+      if (find_mismatch(got, expected)) wrong.push_back(target);
     }
     return wrong;
   }
@@ -83,10 +85,10 @@ using Workloads = testing::Types<Workload<Update<16>, TableWork>, Workload<Updat
 TYPED_TEST_SUITE(Verification, Workloads);
 
 TYPED_TEST(Verification, AcceptsAnyInterleavingOfSenders) {
-  EXPECT_THAT(this->wrong_targets(), IsEmpty());
+  EXPECT_THAT(this->wrong_targets(/*check_order=*/true), IsEmpty());
   auto& inbox = this->inboxes[1];
   std::stable_partition(inbox.begin(), inbox.end(), [](auto& one) { return one.sender == 2; });
-  EXPECT_THAT(this->wrong_targets(), IsEmpty());
+  EXPECT_THAT(this->wrong_targets(/*check_order=*/true), IsEmpty());
 }
 
 TYPED_TEST(Verification, CatchesADroppedItem) {
@@ -96,6 +98,11 @@ TYPED_TEST(Verification, CatchesADroppedItem) {
 
 TYPED_TEST(Verification, CatchesARepeatedItem) {
   this->inboxes[1].push_back(this->inboxes[1].back());
+  EXPECT_THAT(this->wrong_targets(), ElementsAre(1));
+}
+
+TYPED_TEST(Verification, CatchesAnItemOfZeros) {
+  this->inboxes[1].push_back({});
   EXPECT_THAT(this->wrong_targets(), ElementsAre(1));
 }
 
@@ -115,8 +122,10 @@ TYPED_TEST(Verification, CatchesAFlippedBitInAnyWord) {
 }
 
 TYPED_TEST(Verification, CatchesTwoItemsThatSwappedTheirLastWords) {
+  // Swapping items that are only a key changes nothing but their order.
+  const bool check_order = TypeParam::Item::word_count == 1;
   std::swap(this->inboxes[0][3].item.words.back(), this->inboxes[0][4].item.words.back());
-  EXPECT_THAT(this->wrong_targets(), ElementsAre(0));
+  EXPECT_THAT(this->wrong_targets(check_order), ElementsAre(0));
 }
 
 TYPED_TEST(Verification, CatchesTwoItemsThatSwappedTargets) {
@@ -126,12 +135,12 @@ TYPED_TEST(Verification, CatchesTwoItemsThatSwappedTargets) {
 
 TYPED_TEST(Verification, CatchesTwoItemsOfOnePairOutOfOrder) {
   std::swap(this->inboxes[1][10], this->inboxes[1][11]);
-  EXPECT_THAT(this->wrong_targets(), ElementsAre(1));
+  EXPECT_THAT(this->wrong_targets(/*check_order=*/true), ElementsAre(1));
 }
 
 TYPED_TEST(Verification, CatchesTwoSendersMistakenForEachOther) {
   for (auto& delivery : this->inboxes[1]) delivery.sender = this->size - 1 - delivery.sender;
-  EXPECT_THAT(this->wrong_targets(), ElementsAre(1));
+  EXPECT_THAT(this->wrong_targets(/*check_order=*/true), ElementsAre(1));
 }
 
 TYPED_TEST(Verification, CatchesAMissingTally) {
