@@ -63,12 +63,7 @@ add_scenarios(light SHAPES 1:1:1 6:3:3 SCENARIOS
   Misuse.ItemOfTheWrongSize
   Misuse.MemoryBoundTooSmall)
 
-add_scenarios(light SHAPES 4:2:1 8:4:3 SCENARIOS
-  Misuse.ItemSizesDifferAtBegin
-  Misuse.ItemSizesDifferWithNothingPushed
-  Misuse.ItemTypesDiffer
-  Misuse.HopsDiffer
-  Misuse.BufferSizesDiffer)
+add_drivers(light disagreement Disagreement)
 
 add_scenarios(heavy SHAPES 4:1:1 9:9:2 16:4:3 SCENARIOS
   Progress.StalledConveyorDoesNotStallAnother
