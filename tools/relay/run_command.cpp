@@ -20,7 +20,7 @@ using rendezvous::max_processes;
 constexpr const char* examples = R"(Examples:
   relay run -n 32 PROGRAM ARGS                      a job on this host
   relay run -n 32 --emulate-nodes 8 PROGRAM ARGS    the same, as 8 nodes that talk over TCP
-  relay run -n 16 --nodes 256 --node-rank I --rendezvous node0:7000 PROGRAM ARGS
+  relay run -n 16 --nodes 256 --node-rank I --rendezvous alpha:7000 PROGRAM ARGS
                                                     on each of 256 hosts, in any order
 
 Each process gets RELAY_RANK and RELAY_SIZE, and rank 0 gets standard input. Signals are passed on.
