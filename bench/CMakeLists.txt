@@ -2,3 +2,5 @@ file(GLOB relay_bench_sources CONFIGURE_DEPENDS relay_bench/*.cpp)
 add_executable(relay-bench ${relay_bench_sources})
 target_include_directories(relay-bench PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(relay-bench PRIVATE relay_program)
+
+add_subdirectory(yardsticks)

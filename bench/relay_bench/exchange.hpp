@@ -39,6 +39,14 @@ class Exchange {
                             [&](std::size_t step) { return push(0, messages[step]); });
   }
 
+  /// Sends each message to the rank in its member `target`, and returns those that came here.
+  template <typename Message>
+  std::vector<Message> deliver(const std::vector<Message>& messages) {
+    return collect<Message>(messages.size(), [&](std::size_t step) {
+      return push(messages[step].target, messages[step]);
+    });
+  }
+
   /// Returns rank 0's messages everywhere.
   template <typename Message>
   std::vector<Message> broadcast(const std::vector<Message>& messages) {

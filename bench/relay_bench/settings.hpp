@@ -1,26 +1,15 @@
 // relay-bench's command line.
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
 #include <filesystem>
-#include <optional>
-#include <string_view>
 #include <variant>
 
 #include "relay/base/options.hpp"
-#include "workload/patterns.hpp"
-#include "workload/works.hpp"
+#include "workload/workload.hpp"
 
 namespace bench {
 
-struct Settings {
-  std::uint64_t items = 1'000'000;  ///< For each sender and epoch.
-  std::uint64_t epochs = 1;
-  PatternKind pattern = PatternKind::uniform;
-  WorkKind work = WorkKind::table;
-  std::size_t item_bytes = 16;
-  std::optional<std::uint64_t> seed;
+struct Settings : Workload {
   relay::ConveyorOptions conveyor;
 
   bool spans = false;
@@ -42,8 +31,5 @@ struct EarlyExit {
 };
 
 std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv);
-
-std::string_view name_of(PatternKind pattern);
-std::string_view name_of(WorkKind work);
 
 }  // namespace bench

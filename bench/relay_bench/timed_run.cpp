@@ -109,22 +109,9 @@ class Runner {
 
 TimedRun run_timed_epochs(const relay::Job& job, const Settings& settings,
                           std::optional<std::uint64_t>& seed) {
-  if (settings.work == WorkKind::count) {
-    return Runner<Update<16>, CountWork>{job, settings}.run(seed);
-  }
-  if (settings.work == WorkKind::append) {
-    return Runner<Update<16>, AppendWork>{job, settings}.run(seed);
-  }
-  switch (settings.item_bytes) {
-    case 8:
-      return Runner<Update<8>, TableWork>{job, settings}.run(seed);
-    case 32:
-      return Runner<Update<32>, TableWork>{job, settings}.run(seed);
-    case 128:
-      return Runner<Update<128>, TableWork>{job, settings}.run(seed);
-    default:
-      return Runner<Update<16>, TableWork>{job, settings}.run(seed);
-  }
+  return visit_item_and_work(settings, [&]<typename Item, typename Work>() {
+    return Runner<Item, Work>{job, settings}.run(seed);
+  });
 }
 
 }  // namespace bench

@@ -1,0 +1,17 @@
+option(RELAY_BUILD_MPI_YARDSTICKS "Build the yardsticks that need MPI" OFF)
+
+add_executable(yardstick-tcp tcp/connections.cpp tcp/flows.cpp tcp/main.cpp tcp/pump.cpp)
+target_include_directories(yardstick-tcp PRIVATE ..)
+# Of the internals it uses the socket wrappers, and the address that the launcher suggests.
+target_link_libraries(yardstick-tcp PRIVATE relay_program relay_internals)
+
+if(RELAY_BUILD_MPI_YARDSTICKS)
+  set(MPI_CXX_SKIP_MPICXX ON)
+  find_package(MPI REQUIRED COMPONENTS CXX)
+  foreach(method alltoallv messages local)
+    add_executable(yardstick-${method} mpi/${method}.cpp)
+    target_include_directories(yardstick-${method} PRIVATE ..)
+    # relay_program also gives them the compiler options that relay-bench gets.
+    target_link_libraries(yardstick-${method} PRIVATE relay_program MPI::MPI_CXX)
+  endforeach()
+endif()
