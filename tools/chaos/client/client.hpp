@@ -1,0 +1,23 @@
+// One process of a job under test: it runs epochs, regroups after every failure, and records it
+// all.
+#pragma once
+
+#include <filesystem>
+
+#include "client/traffic.hpp"
+
+namespace chaos {
+
+struct ClientSettings {
+  std::filesystem::path directory;
+  Workload workload;
+  /// The job ends with the first epoch that is done after this long, unless ordered to earlier.
+  Seconds duration = 60;
+  /// Forks a child that does nothing but outlive this process, as a careless helper would.
+  bool forks_child = false;
+};
+
+/// Returns the exit status: 0 unless the job did not start or this process was left out of it.
+int run_client(const ClientSettings& settings);
+
+}  // namespace chaos

@@ -1,0 +1,59 @@
+// Faults that only a process can bring on itself, and the end of the run. They are ordered through
+// files in the record's directory, so that a shell on any machine can order them:
+//
+//   finish        if it exists, the whole job ends after this epoch
+//   order.RANK    read and removed by that launch rank. It holds one of
+//                   leave                   in good order, after this epoch
+//                   compute SECONDS         without calling Relay
+//                   crash MOMENT [SECONDS]  that long after it next comes to that moment
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "record/recorder.hpp"
+
+namespace chaos {
+
+enum class Moment {
+  starting,    ///< Before Job::join().
+  joined,      ///< Before it makes its conveyor, in any generation.
+  closing,     ///< It has pushed its last item, and the endgame begins.
+  done,        ///< Between epochs, perhaps before others have heard.
+  regrouping,  ///< As it calls Job::regroup().
+};
+
+std::string_view name_of(Moment moment);
+std::filesystem::path finish_file(const std::filesystem::path& directory);
+std::filesystem::path order_file(const std::filesystem::path& directory, Rank launch_rank);
+
+class Orders {
+ public:
+  Orders(std::filesystem::path directory, Rank launch_rank, Recorder& recorder);
+
+  /// Looks for orders now and then, and may compute for a long time.
+  void attend(Seconds time);
+  void pass(Moment moment);
+
+  bool is_to_finish() const { return is_to_finish_; }
+  bool is_to_leave() const { return is_to_leave_; }
+
+ private:
+  void obey(std::istream& order);
+  void compute(Seconds duration);
+  void note_fault(std::string_view what, Seconds time);
+
+  std::filesystem::path directory_;
+  Rank launch_rank_;
+  Recorder& recorder_;
+  Seconds next_look_ = 0;
+
+  bool is_to_finish_ = false;
+  bool is_to_leave_ = false;
+  std::optional<Moment> crash_moment_;
+  Seconds crash_delay_ = 0;
+};
+
+}  // namespace chaos

@@ -1,0 +1,54 @@
+// What one process pushes in one epoch: how much, and to whom.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "basics.hpp"
+#include "record/item.hpp"
+
+namespace chaos {
+
+enum class EpochMix {
+  mixed,       ///< A long one among every few dozen short ones.
+  long_only,   ///< Faults strike mid-push, with buffers full.
+  short_only,  ///< Faults strike in the endgame.
+};
+
+std::string_view name_of(EpochMix epoch_mix);
+
+struct Workload {
+  EpochMix mix = EpochMix::mixed;
+  /// How long each process pushes in a long epoch.
+  Seconds push_time = 0.25;
+};
+
+class Traffic {
+ public:
+  /// The last rank takes 30% of the items, and some processes push nothing.
+  Traffic(const Workload& workload, int epoch, Rank self, int job_size, Seconds start);
+
+  /// Where the next item goes. It stays the same until it is accepted.
+  std::optional<Rank> target() const { return target_; }
+  /// Whether that item says that this is the job's last epoch.
+  bool is_final() const { return final_targets_left_.has_value(); }
+  void note_accepted();
+
+  /// Stops the ordinary items if their time is up.
+  void watch_clock(Seconds time);
+  /// Replaces what is left by one final item to every rank. Too late once target() is empty.
+  void announce_the_end();
+
+ private:
+  void choose_target();
+
+  int job_size_;
+  std::uint64_t random_;
+  std::uint64_t items_left_ = 0;
+  Seconds stop_at_ = never;
+  std::optional<int> final_targets_left_;
+  std::optional<Rank> target_;
+};
+
+}  // namespace chaos

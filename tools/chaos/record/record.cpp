@@ -1,0 +1,140 @@
+#include "record/record.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+namespace chaos {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+
+Notice notice_in(const Json& event) {
+  return {event.at("at"), event.at("epoch"), event.at("reason"), event.at("lost"),
+          event.at("message")};
+}
+
+Stint stint_in(const Json& event) {
+  Stint stint{.lineup = {event.at("generation"), event.at("launch_ranks"),
+                         event.at("previous_ranks"), event.at("hosts")},
+              .rank = event.at("rank"),
+              .joined_at = event.at("at")};
+  const std::size_t size = stint.lineup.launch_ranks.size();
+  if (stint.lineup.previous_ranks.size() != size || stint.lineup.hosts.size() != size) {
+    throw std::runtime_error("the lists of members differ in length");
+  }
+  return stint;
+}
+
+Stint& latest_stint(Record& record) {
+  if (record.stints.empty()) throw std::runtime_error("an event comes before the process joined");
+  return record.stints.back();
+}
+
+void add_event(const Json& event, Record& record) {
+  const std::string kind = event.at("event");
+  if (kind == "started") {
+    record.launch_rank = event.at("launch_rank");
+    record.pid = event.at("pid");
+    record.timeout = event.at("timeout");
+    if (!event.at("pause_limit").is_null()) record.pause_limit = event.at("pause_limit");
+    record.started_at = event.at("at");
+  } else if (kind == "not_started") {
+    record.failure_to_start = notice_in(event);
+  } else if (kind == "joined") {
+    const Stint& stint = record.stints.emplace_back(stint_in(event));
+    record.launch_rank = stint.lineup.launch_ranks.at(stint.rank);
+  } else if (kind == "first_done") {
+    latest_stint(record).has_finished_an_epoch = true;
+  } else if (kind == "stray") {
+    const Json& item = event.at("item");
+    latest_stint(record).strays.push_back(
+        {event.at("epoch"), event.at("from"), event.at("expected"),
+         Item{item.at(0), item.at(1), item.at(2), item.at(3), item.at(4)}});
+  } else if (kind == "failed") {
+    latest_stint(record).failure = notice_in(event);
+  } else if (kind == "refused") {
+    latest_stint(record).refusal = notice_in(event);
+  } else if (kind == "fault") {
+    record.own_faults.push_back(event.at("line"));
+  } else if (kind == "left") {
+    record.left_at = event.at("at");
+  } else {
+    throw std::runtime_error("unknown event " + kind);
+  }
+}
+
+template <typename Value>
+bool read_values(std::ifstream& file, Value* values, std::size_t count) {
+  const auto bytes = static_cast<std::streamsize>(count * sizeof(Value));
+  return static_cast<bool>(file.read(reinterpret_cast<char*>(values), bytes));
+}
+
+void read_epochs(const fs::path& path, Record& record) {
+  std::ifstream file{path, std::ios::binary};
+  if (!file) throw_system_error("read " + path.string());
+  for (EpochHead head; read_values(file, &head, 1) && head.job_size != 0;) {
+    const auto stint = std::ranges::find_if(record.stints, [&](const Stint& candidate) {
+      return candidate.lineup.generation == head.generation &&
+             candidate.lineup.launch_ranks.size() == head.job_size;
+    });
+    if (stint == record.stints.end()) {
+      throw std::runtime_error(path.string() + " does not match its .events file");
+    }
+    Epoch epoch{head, std::vector<Count>(head.job_size), std::vector<Count>(head.job_size)};
+    if (!read_values(file, epoch.pushed.data(), head.job_size) ||
+        !read_values(file, epoch.pulled.data(), head.job_size)) {
+      throw std::runtime_error(path.string() + " is cut short. Copy it again");
+    }
+    stint->epochs.push_back(std::move(epoch));
+  }
+}
+
+}  // namespace
+
+std::vector<fs::path> find_records(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  for (const auto& entry : fs::recursive_directory_iterator{directory}) {
+    if (entry.path().extension() == ".events") paths.push_back(entry.path());
+  }
+  return paths;
+}
+
+std::optional<Record> read_events(const fs::path& events_file) {
+  std::ifstream file{events_file};
+  if (!file) throw_system_error("read " + events_file.string());
+  Record record;
+  int line_count = 0;
+  // A line without its end is still being written.
+  for (std::string line; std::getline(file, line) && !file.eof();) {
+    ++line_count;
+    try {
+      add_event(Json::parse(line), record);
+    } catch (const std::exception& error) {
+      throw std::runtime_error(
+          fmt::format("{}:{}: {}", events_file.string(), line_count, error.what()));
+    }
+  }
+  if (line_count == 0) return std::nullopt;
+  return record;
+}
+
+std::vector<Record> read_records(const std::vector<fs::path>& directories) {
+  std::vector<Record> records;
+  for (const fs::path& directory : directories) {
+    for (fs::path& path : find_records(directory)) {
+      std::optional<Record> record = read_events(path);
+      if (!record) continue;
+      read_epochs(path.replace_extension(".epochs"), *record);
+      records.push_back(std::move(*record));
+    }
+  }
+  std::ranges::stable_sort(records, {}, &Record::started_at);
+  return records;
+}
+
+}  // namespace chaos

@@ -1,0 +1,34 @@
+// Runs scenarios on this machine, several at once, and has the checker judge each.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "run/scenario.hpp"
+
+namespace chaos {
+
+struct CampaignSettings {
+  /// Named scenarios. If there are none, `runs` random ones from `first_seed` on.
+  std::vector<std::string> names;
+  int runs = 10;
+  std::uint64_t first_seed = 1;
+  /// Zero for one in every two cores.
+  int parallel = 0;
+  bool has_time_limits = false;
+  /// Empty for a new temporary one. What failed stays in it, and with `keeps_all` the rest too.
+  std::filesystem::path directory;
+  bool keeps_all = false;
+};
+
+/// Nothing failed, but not all that was asked for could be run.
+inline constexpr int exit_skipped = 77;
+
+std::vector<Scenario> named_scenarios();
+
+/// Returns the exit status.
+int run_campaign(const CampaignSettings& settings);
+
+}  // namespace chaos

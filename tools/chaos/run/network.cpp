@@ -1,0 +1,137 @@
+#include "run/network.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <sched.h>
+#include <sys/mman.h>
+
+#include <cstdlib>
+#include <fstream>
+#include <stdexcept>
+
+#include "run/processes.hpp"
+
+namespace chaos {
+namespace {
+
+/// The first packet of bulk data. No control message of a healthy job is as long.
+constexpr const char* first_full_packet =
+    "meta l4proto tcp meta length > 1000 limit rate 1/day burst 1 packets";
+
+Descriptor enter_new_namespace() {
+  if (::unshare(CLONE_NEWNET) != 0) throw_system_error("make a network namespace");
+  return {::open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "hold a network namespace"};
+}
+
+void join_namespace(const Descriptor& space) {
+  if (::setns(space.number(), CLONE_NEWNET) != 0) throw_system_error("enter a network namespace");
+}
+
+void run_script(const std::vector<std::string>& command, const std::string& script) {
+  const Descriptor input{::memfd_create("script", MFD_CLOEXEC), "hold a script"};
+  if (::pwrite(input.number(), script.data(), script.size(), 0) != std::ssize(script)) {
+    throw_system_error("write a script");
+  }
+  Child child{[&]() -> int {
+    const char* const path = std::getenv("PATH");
+    ::setenv("PATH", fmt::format("{}:/usr/sbin:/sbin", path ? path : "/usr/bin").c_str(), 1);
+    ::dup2(input.number(), STDIN_FILENO);
+    execute(command);
+  }};
+  if (child.wait() != 0) throw std::runtime_error(command.front() + " failed on:\n" + script);
+}
+
+void run_ip(const std::string& script) {
+  run_script({"ip", "-batch", "-"}, script);
+}
+
+void run_nft(const std::string& script) {
+  run_script({"nft", "-f", "/dev/stdin"}, script + '\n');
+}
+
+std::string rule(const std::string& text) {
+  return "add rule ip chaos faults " + text + '\n';
+}
+
+std::string drop_rule(const Nodes& senders, const Nodes& receivers) {
+  const auto addresses = [](const Nodes& nodes) {
+    std::vector<std::string> list;
+    for (const int node : nodes) list.push_back(Network::address_of(node));
+    return fmt::format("{{ {} }}", fmt::join(list, ", "));
+  };
+  return rule(
+      fmt::format("ip saddr {} ip daddr {} drop", addresses(senders), addresses(receivers)));
+}
+
+std::string router_address_for(int node) {
+  return fmt::format("10.{}.{}.1", node / 256, node % 256);
+}
+
+}  // namespace
+
+std::optional<std::string> Network::obstacle() {
+  Child trial{[] {
+    Network{1}.heal();
+    return EXIT_SUCCESS;
+  }};
+  if (trial.wait() == EXIT_SUCCESS) return std::nullopt;
+  return "network faults need the right to make network namespaces (root), and the programs ip "
+         "and nft";
+}
+
+Network::Network(int node_count) {
+  for (int node = 0; node < node_count; ++node) namespaces_.push_back(enter_new_namespace());
+  const Descriptor router = enter_new_namespace();
+
+  std::string cables;
+  for (int node = 0; node < node_count; ++node) {
+    cables += fmt::format(
+        "link add node{0} up type veth peer name eth0 netns /proc/{1}/fd/{2}\n"
+        "address add {3}/24 dev node{0}\n",
+        node, ::getpid(), namespaces_[node].number(), router_address_for(node));
+  }
+  run_ip(cables);
+  for (int node = 0; node < node_count; ++node) {
+    enter(node);
+    run_ip(fmt::format(
+        "link set lo up\nlink set eth0 up\naddress add {}/24 dev eth0\nroute add default via {}\n",
+        address_of(node), router_address_for(node)));
+  }
+
+  join_namespace(router);
+  if (!(std::ofstream{"/proc/sys/net/ipv4/ip_forward"} << 1 << std::flush)) {
+    throw_system_error("turn on forwarding in the router's namespace");
+  }
+  run_nft("table ip chaos { chain faults { type filter hook forward priority 0; }; }");
+}
+
+std::string Network::address_of(int node) {
+  return fmt::format("10.{}.{}.2", node / 256, node % 256);
+}
+
+void Network::enter(int node) const {
+  join_namespace(namespaces_[node]);
+}
+
+void Network::drop(const Nodes& senders, const Nodes& receivers, bool both_ways) {
+  run_nft(drop_rule(senders, receivers) + (both_ways ? drop_rule(receivers, senders) : ""));
+}
+
+void Network::drop_at_random(int percent) {
+  run_nft(rule(fmt::format("numgen random mod 100 < {} drop", percent)));
+}
+
+void Network::reset_one_connection() {
+  run_nft(rule(fmt::format("{} reject with tcp reset", first_full_packet)));
+}
+
+void Network::damage_one_packet() {
+  run_nft(rule(fmt::format("{} @th,1600,32 set 0xdeadbeef", first_full_packet)));
+}
+
+void Network::heal() {
+  run_nft("flush chain ip chaos faults");
+}
+
+}  // namespace chaos

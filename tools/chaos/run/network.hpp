@@ -1,0 +1,42 @@
+// A private network for one job: a namespace for each node, and a router between them whose
+// nftables rules make the faults. This process moves into the router's namespace. The namespaces
+// have no names, so they vanish with their processes, however those end.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "descriptor.hpp"
+
+namespace chaos {
+
+using Nodes = std::set<int>;
+
+class Network {
+ public:
+  /// Why this process can't make one, or nothing if it can.
+  static std::optional<std::string> obstacle();
+
+  explicit Network(int node_count);
+
+  static std::string address_of(int node);
+  /// Moves the calling process, which should be a new child, to that node.
+  void enter(int node) const;
+
+  // Each of these takes effect at one instant, and lasts until heal().
+
+  void drop(const Nodes& senders, const Nodes& receivers, bool both_ways);
+  void drop_at_random(int percent);
+  /// Answers the next full packet with a forged reset.
+  void reset_one_connection();
+  /// Overwrites four bytes of the next full packet, where TCP's checksum does not see it.
+  void damage_one_packet();
+  void heal();
+
+ private:
+  std::vector<Descriptor> namespaces_;
+};
+
+}  // namespace chaos

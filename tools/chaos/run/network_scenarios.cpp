@@ -1,0 +1,196 @@
+// The network fails. The usual job is 4 nodes of 3, each in a namespace of its own.
+#include <algorithm>
+
+#include "run/scenario.hpp"
+
+namespace chaos {
+namespace {
+
+/// For buffers to fill.
+constexpr Seconds run_up = 0.3;
+
+Nodes all_but(const Nodes& nodes, Trial& trial) {
+  Nodes others;
+  for (int node = 0; node < trial.cluster().node_count(); ++node) others.insert(node);
+  return others - nodes;
+}
+
+void start_under_load(Trial& trial) {
+  trial.start();
+  sleep_for(run_up);
+}
+
+void expect_refused(const std::vector<const ClientView*>& clients) {
+  const auto is_refused = [](const ClientView* client) {
+    return client->record.stints.back().refusal.has_value();
+  };
+  Trial::expect(std::ranges::all_of(clients, is_refused), "the minority to be refused a regroup");
+}
+
+/// `losers` are the side that may not go on.
+auto partition(Nodes losers, bool both_ways = true) {
+  return [=](Trial& trial) {
+    start_under_load(trial);
+    const Nodes winners = all_but(losers, trial);
+    const auto minority = trial.clients(trial.cluster().ranks_on(losers));
+    if (both_ways) {
+      trial.cut(losers, winners);
+    } else {
+      trial.mute(losers, winners);
+    }
+    trial.await_told(trial.members());
+    trial.expect_job_of(trial.cluster().ranks_on(winners));
+    expect_refused(minority);
+  };
+}
+
+void split_in_three(Trial& trial) {
+  start_under_load(trial);
+  const auto everyone = trial.clients(trial.members());
+  trial.cut({0}, {1, 2});
+  trial.cut({1}, {2});
+  trial.await_told(trial.members());
+  trial.expect_job_of({});
+  expect_refused(everyone);
+}
+
+auto kill_one_link(bool both_ways) {
+  return [=](Trial& trial) {
+    start_under_load(trial);
+    if (both_ways) {
+      trial.cut({1}, {3});
+    } else {
+      trial.mute({1}, {3});
+    }
+    trial.await_told(trial.members());
+    const Ranks members = trial.await_steady();
+    Trial::expect(members == trial.cluster().ranks_on({0, 1, 2}) ||
+                      members == trial.cluster().ranks_on({0, 2, 3}),
+                  "the job to go on without one end of the link, not as " + to_text(members));
+  };
+}
+
+void cut_briefly(Trial& trial, Seconds duration) {
+  trial.cut({3}, {0, 1, 2});
+  sleep_for(duration);
+  trial.heal();
+}
+
+void heal_well_within_timeout(Trial& trial) {
+  start_under_load(trial);
+  cut_briefly(trial, trial.timeout() / 4);
+  sleep_for(1.5 * trial.timeout());
+  trial.expect_no_failure();
+}
+
+void flap_briefly(Trial& trial) {
+  start_under_load(trial);
+  for (int flap = 0; flap < 6; ++flap) {
+    cut_briefly(trial, trial.timeout() / 5);
+    sleep_for(trial.timeout() / 3);
+  }
+  sleep_for(trial.timeout());
+  trial.expect_no_failure();
+}
+
+/// Either outcome will do, as long as the checker finds it consistent.
+void flap_around_timeout(Trial& trial) {
+  start_under_load(trial);
+  for (const double timeouts : {0.6, 0.8, 0.95, 1.1, 1.3}) {
+    cut_briefly(trial, timeouts * trial.timeout());
+    sleep_for(trial.timeout() / 10);
+  }
+  sleep_for(2 * trial.timeout());
+  const Ranks majority = trial.cluster().ranks_on({0, 1, 2});
+  Trial::expect((majority - trial.await_steady()).empty(), "the majority to go on");
+}
+
+void heal_after_timeout(Trial& trial) {
+  start_under_load(trial);
+  const Ranks majority = trial.cluster().ranks_on({0, 1, 2});
+  // Stopped, so that it is still there to come back once the others have gone on.
+  const Ranks minority = trial.cluster().ranks_on({3});
+  const auto returning = trial.clients(minority);
+  trial.stop(minority);
+  trial.cut({3}, {0, 1, 2});
+  trial.await_told(majority);
+  trial.heal();
+  trial.resume(minority);
+  trial.expect_job_of(majority);
+  expect_refused(returning);
+  sleep_for(trial.timeout());
+  trial.await_steady();
+  Trial::expect(trial.generation() == 1, "those that came back not to disturb the survivors");
+}
+
+void heal_as_it_is_settled(Trial& trial) {
+  start_under_load(trial);
+  cut_briefly(trial, trial.timeout() + 0.1);
+  trial.await_told(trial.members());
+  trial.expect_job_of(trial.cluster().ranks_on({0, 1, 2}));
+}
+
+void cut_beside_paused_node(Trial& trial) {
+  start_under_load(trial);
+  const Ranks paused = trial.cluster().ranks_on({1});
+  trial.stop(paused);
+  trial.cut({3}, {0, 1, 2});
+  trial.await_told(trial.members() - paused);
+  trial.resume(paused);
+  trial.expect_job_of(trial.cluster().ranks_on({0, 1, 2}));
+}
+
+auto break_connection(void (Trial::*fault)()) {
+  return [=](Trial& trial) {
+    start_under_load(trial);
+    const Ranks everyone = trial.members();
+    (trial.*fault)();
+    trial.await_told(everyone);
+    trial.heal();
+    trial.expect_job_of(everyone);
+  };
+}
+
+void lose_packets(Trial& trial) {
+  trial.start();
+  trial.cluster().network().drop_at_random(5);
+  sleep_for(10 * trial.timeout());
+  trial.expect_no_failure();
+}
+
+}  // namespace
+
+std::vector<Scenario> network_scenarios() {
+  const Setup loaded{.needs_network = true, .workload = endless_push};
+  const Setup patient{.needs_network = true, .workload = endless_push, .timeout = 4};
+  const auto with_nodes = [&](std::vector<int> nodes) {
+    Setup setup = loaded;
+    setup.nodes = std::move(nodes);
+    return setup;
+  };
+  return {
+      {"partition-uneven", loaded, partition({0})},
+      {"partition-even", loaded, partition({1, 2})},
+      {"partition-by-processes-not-nodes", with_nodes({1, 1, 1, 5}), partition({0, 1, 2})},
+      {"partition-many-nodes", with_nodes(std::vector(24, 1)), partition({1, 2, 3, 5, 8, 13, 21})},
+      {"partition-among-256", with_nodes(std::vector(16, 16)), partition({0, 5, 6})},
+      {"partition-in-three", with_nodes({3, 3, 3}), split_in_three},
+      {"partition-one-way", loaded, partition({2}, /*both_ways=*/false)},
+      {"partition-between-short-epochs",
+       {.needs_network = true, .workload = short_epochs},
+       partition({3})},
+      {"partition-beside-pause", loaded, cut_beside_paused_node},
+      {"dead-link", loaded, kill_one_link(/*both_ways=*/true)},
+      {"dead-link-one-way", loaded, kill_one_link(/*both_ways=*/false)},
+      {"cut-heals-in-time", patient, heal_well_within_timeout},
+      {"cut-heals-just-too-late", loaded, heal_as_it_is_settled},
+      {"cut-heals-after-verdict", loaded, heal_after_timeout},
+      {"flapping-briefly", patient, flap_briefly},
+      {"flapping-around-timeout", loaded, flap_around_timeout},
+      {"reset-connection", loaded, break_connection(&Trial::reset_one_connection)},
+      {"damaged-frame", loaded, break_connection(&Trial::damage_one_packet)},
+      {"packet-loss", {.needs_network = true}, lose_packets},
+  };
+}
+
+}  // namespace chaos

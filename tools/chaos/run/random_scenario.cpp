@@ -1,0 +1,244 @@
+// A job of random shape, and one to three faults drawn at random. Only the checker and the limit
+// on hangs judge it.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "run/scenario.hpp"
+
+namespace chaos {
+namespace {
+
+class Dice {
+ public:
+  explicit Dice(std::uint64_t seed) : state_(mix(seed + 1)) {}
+
+  /// Both ends are included.
+  int between(int low, int high) { return low + static_cast<int>(next() % (high - low + 1)); }
+  bool one_in(int count) { return between(1, count) == 1; }
+  Seconds up_to(Seconds most) { return most * between(0, 1000) / 1000; }
+  int one_of(const std::set<int>& choices) {
+    return *std::next(choices.begin(), between(0, static_cast<int>(choices.size()) - 1));
+  }
+  /// At least one, and not all unless there is only one.
+  std::set<int> some_of(std::set<int> choices) {
+    std::set<int> chosen;
+    const int most = std::max(1, static_cast<int>(choices.size()) - 1);
+    for (int count = std::min(between(1, most), between(1, most)); count > 0; --count) {
+      chosen.insert(choices.extract(one_of(choices)));
+    }
+    return chosen;
+  }
+
+ private:
+  std::uint64_t next() { return mix(++state_); }
+
+  std::uint64_t state_;
+};
+
+Setup draw_setup(Dice& dice, bool may_use_network) {
+  Setup setup{.needs_network = dice.one_in(2) && may_use_network};
+  const bool is_wide = dice.one_in(6);
+  setup.nodes.resize(is_wide ? dice.between(8, 16) : dice.between(setup.needs_network ? 2 : 1, 6));
+  for (int& processes : setup.nodes) processes = dice.between(1, is_wide ? 2 : 4);
+  if (setup.nodes.size() == 1) setup.nodes.front() += 2;
+  setup.workload.mix = static_cast<EpochMix>(dice.between(0, 2));
+  if (dice.one_in(2)) setup.hops = dice.between(1, 3);
+  setup.restarts = dice.one_in(4);
+  setup.spares = dice.one_in(5) ? dice.between(1, 2) : 0;
+  setup.forks_children = dice.one_in(10);
+  return setup;
+}
+
+/// One fault and its aftermath, in a steady job of at least two.
+class Round {
+ public:
+  Round(Trial& trial, Dice& dice, Ranks members)
+      : trial_(trial), dice_(dice), members_(std::move(members)) {
+    for (const Rank rank : members_) nodes_.insert(trial.cluster().node_of(rank));
+  }
+
+  void play() {
+    constexpr std::array process_faults{&Round::kill_some,
+                                        &Round::kill_node,
+                                        &Round::kill_launcher,
+                                        &Round::kill_in_turn,
+                                        &Round::crash_in_endgame,
+                                        &Round::crash_in_regroup,
+                                        &Round::leave,
+                                        &Round::pause,
+                                        &Round::kill_beside_pause};
+    constexpr std::array network_faults{
+        &Round::partition,        &Round::partition,        &Round::kill_link,
+        &Round::cut_for_a_while,  &Round::cut_for_a_while,  &Round::kill_during_cut,
+        &Round::cut_beside_pause, &Round::break_connection, &Round::kill_amid_packet_loss};
+    const bool can_cut = trial_.cluster().setup().needs_network && nodes_.size() > 1;
+    const auto& faults = can_cut && !dice_.one_in(4) ? network_faults : process_faults;
+    sleep_for(dice_.up_to(0.3));
+    (this->*faults[dice_.between(0, faults.size() - 1)])();
+  }
+
+ private:
+  void kill_some() { trial_.kill(dice_.some_of(members_)); }
+
+  void kill_node() {
+    if (nodes_.size() == 1) return kill_some();
+    trial_.kill(members_ - trial_.cluster().ranks_on(nodes_ - Nodes{dice_.one_of(nodes_)}));
+  }
+
+  void kill_launcher() {
+    // A launcher's death also takes the replacements, and the survivors would wait for them in
+    // vain.
+    if (trial_.cluster().setup().restarts) return kill_node();
+    trial_.kill_launcher(dice_.one_of(nodes_));
+  }
+
+  void kill_in_turn() {
+    const Rank first = dice_.one_of(members_);
+    trial_.kill({first});
+    sleep_for(dice_.up_to(0.7));
+    trial_.kill({dice_.one_of(members_ - Ranks{first})});
+  }
+
+  void crash_in_endgame() {
+    const Rank victim = dice_.one_in(2) ? *members_.begin() : dice_.one_of(members_);
+    const Moment moment = dice_.one_in(2) ? Moment::closing : Moment::done;
+    trial_.order_crash(victim, moment, dice_.one_in(3) ? 0 : dice_.up_to(0.002));
+    trial_.await_gone({victim});
+  }
+
+  void crash_in_regroup() {
+    const Rank first = dice_.one_of(members_);
+    const Rank second = dice_.one_of(members_ - Ranks{first});
+    const Moment moment = dice_.one_in(3) ? Moment::joined : Moment::regrouping;
+    trial_.order_crash(second, moment, dice_.up_to(dice_.one_in(2) ? 0.02 : 0.4));
+    trial_.kill({first});
+    trial_.await_gone({second});
+  }
+
+  void leave() {
+    // The survivors would wait for a replacement, and the launcher starts none after a clean exit.
+    if (trial_.cluster().setup().restarts) return kill_some();
+    const Rank leaver = dice_.one_of(members_);
+    trial_.order_to_leave(leaver);
+    trial_.await_gone({leaver});
+  }
+
+  void pause() {
+    const Ranks paused = dice_.some_of(members_);
+    trial_.stop(paused);
+    sleep_for(dice_.up_to(1.5 * trial_.timeout()));
+    trial_.resume(paused);
+  }
+
+  void kill_beside_pause() {
+    const Ranks paused = dice_.some_of(members_);
+    const Rank victim = dice_.one_of(members_);
+    trial_.stop(paused);
+    sleep_for(dice_.up_to(0.1));
+    trial_.kill({victim});
+    sleep_for(dice_.up_to(1.5));
+    trial_.resume(paused - Ranks{victim});
+  }
+
+  void split() {
+    const Nodes side = dice_.some_of(nodes_);
+    Nodes others;
+    for (int node = 0; node < trial_.cluster().node_count(); ++node) others.insert(node);
+    if (dice_.one_in(4)) {
+      trial_.mute(side, others - side);
+    } else {
+      trial_.cut(side, others - side);
+    }
+  }
+
+  void heal_when_told() {
+    trial_.await_told(members_);
+    if (dice_.one_in(2)) trial_.await_steady();
+    trial_.heal();
+  }
+
+  void partition() {
+    split();
+    heal_when_told();
+  }
+
+  void kill_link() {
+    const int one = dice_.one_of(nodes_);
+    trial_.mute({one}, {dice_.one_of(nodes_ - Nodes{one})});
+    // Two hosts that share no link do not notice, so there may be nothing to wait for.
+    sleep_for(trial_.timeout() + 1.5);
+    trial_.heal();
+  }
+
+  void cut_for_a_while() {
+    for (int flap = dice_.between(1, 2); flap > 0; --flap) {
+      split();
+      sleep_for(dice_.up_to(trial_.timeout() + 0.6));
+      trial_.heal();
+      sleep_for(dice_.up_to(0.5));
+    }
+    outlast_verdicts();
+  }
+
+  void kill_during_cut() {
+    split();
+    sleep_for(dice_.up_to(trial_.timeout()));
+    trial_.kill({dice_.one_of(members_)});
+    heal_when_told();
+  }
+
+  void cut_beside_pause() {
+    const Ranks paused = dice_.some_of(members_);
+    trial_.stop(paused);
+    split();
+    sleep_for(dice_.up_to(trial_.timeout() + 2));
+    trial_.resume(paused);
+    heal_when_told();
+  }
+
+  void break_connection() {
+    if (dice_.one_in(2)) {
+      trial_.reset_one_connection();
+    } else {
+      trial_.damage_one_packet();
+    }
+    sleep_for(0.5);
+    trial_.heal();
+    outlast_verdicts();
+  }
+
+  void kill_amid_packet_loss() {
+    trial_.cluster().network().drop_at_random(5);
+    sleep_for(dice_.up_to(1));
+    kill_some();
+    trial_.await_steady();
+    trial_.heal();
+  }
+
+  /// A job that looks steady may have a failure on its way, which should not meet the job's end.
+  void outlast_verdicts() { sleep_for(1); }
+
+  Trial& trial_;
+  Dice& dice_;
+  Ranks members_;
+  Nodes nodes_;
+};
+
+}  // namespace
+
+Scenario random_scenario(std::uint64_t seed, bool may_use_network) {
+  Dice dice{seed};
+  Setup setup = draw_setup(dice, may_use_network);
+  return {fmt::format("seed-{}", seed), std::move(setup), [dice](Trial& trial) mutable {
+            trial.start();
+            for (int rounds = dice.between(1, 3); rounds > 0; --rounds) {
+              Ranks members = trial.await_steady();
+              if (members.size() < 2) return;
+              Round{trial, dice, std::move(members)}.play();
+            }
+          }};
+}
+
+}  // namespace chaos

@@ -1,0 +1,28 @@
+// The job that a run starts, before any fault.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "client/traffic.hpp"
+
+namespace chaos {
+
+struct Setup {
+  /// How many processes each node has. Every node has a launcher of its own.
+  std::vector<int> nodes = {3, 3, 3, 3};
+  /// Each node gets a network namespace, which takes privilege. Otherwise they share loopback.
+  bool needs_network = false;
+  Workload workload;
+  Seconds timeout = 2;
+  std::optional<Seconds> pause_limit;
+  std::optional<int> hops;
+  bool restarts = false;
+  /// All on the first node.
+  int spares = 0;
+  bool forks_children = false;
+  /// All the processes share this many cores.
+  std::optional<int> cores;
+};
+
+}  // namespace chaos

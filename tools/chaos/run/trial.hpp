@@ -1,0 +1,94 @@
+// What a scenario is written in: faults, each of which is logged for the checker, and waits, each
+// of which has a limit. Ranks are launch ranks throughout.
+#pragma once
+
+#include <fstream>
+#include <functional>
+#include <stdexcept>
+
+#include "check/fault_log.hpp"
+#include "client/orders.hpp"
+#include "run/cluster.hpp"
+
+namespace chaos {
+
+/// The job hung, or did something that the scenario rules out.
+class Disappointment : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+class Trial {
+ public:
+  static constexpr const char* fault_log_name = "faults.txt";
+
+  Trial(const Setup& setup, const std::filesystem::path& directory);
+
+  Cluster& cluster() { return cluster_; }
+  Seconds timeout() const { return cluster_.setup().timeout; }
+  /// Those that have joined, and have neither left nor died.
+  Ranks members();
+
+  void launch();
+  /// Launches, and waits until the job works.
+  void start();
+  /// Orders the end, and waits for every launcher. Those with a process still in the job must
+  /// exit with 0.
+  void finish();
+
+  void kill(const Ranks& ranks);
+  void kill_launcher(int node);
+  void stop(const Ranks& ranks);
+  void resume(const Ranks& ranks);
+  void cut(const Nodes& some, const Nodes& others);
+  /// Drops only what `senders` send.
+  void mute(const Nodes& senders, const Nodes& receivers);
+  void reset_one_connection();
+  void damage_one_packet();
+  /// Ends every fault of the network.
+  void heal();
+
+  // Orders. These return once the process has read them, or at once before the launch.
+
+  void order_crash(Rank rank, Moment moment, Seconds delay = 0);
+  void order_to_leave(Rank rank);
+  void order_to_compute(Rank rank, Seconds duration);
+  /// Tells the job to end after this epoch, and does not wait.
+  void order_finish();
+
+  void await(const std::string& what, const std::function<bool()>& has_happened);
+  /// Until each has been told of a failure since the job was last steady, or has gone.
+  void await_told(const Ranks& ranks);
+  /// Until the processes that had those ranks when the job was last steady have exited.
+  void await_gone(const Ranks& ranks);
+  /// Until all members are in one generation, which lacks nobody and has finished an epoch. Returns
+  /// those members: none if the job is over.
+  Ranks await_steady();
+  /// As of the last await_steady().
+  int generation() const { return generation_; }
+
+  static void expect(bool holds, const std::string& what);
+  /// Waits until the job is steady. It must then have just these members.
+  void expect_job_of(const Ranks& ranks);
+  /// Waits until the job is steady. It must never have failed.
+  void expect_no_failure();
+
+  /// The live processes with those ranks.
+  std::vector<const ClientView*> clients(const Ranks& ranks);
+
+ private:
+  void inflict(Fault fault, const std::function<void()>& action);
+  void signal(Fault::Kind kind, const Ranks& ranks, int number);
+  void await_exit_of(const std::vector<const ClientView*>& clients);
+  void order(Rank rank, const std::string& text);
+  bool is_steady();
+  std::string describe_members();
+
+  Cluster cluster_;
+  std::ofstream fault_log_;
+  bool is_launched_ = false;
+  int generation_ = 0;
+  std::vector<const ClientView*> steady_members_;
+};
+
+}  // namespace chaos
