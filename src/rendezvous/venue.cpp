@@ -27,7 +27,7 @@ Venue Venue::parse(const std::string& text) {
                         std::from_chars(text.data() + colon + 1, end, venue.port_).ptr == end;
   if (!has_port || venue.port_ == 0) {
     throw MisuseError(
-        concat("the rendezvous is \"", text, "\", but must be HOST:PORT, such as node0:7000"));
+        concat("the rendezvous is \"", text, "\", but must be HOST:PORT, such as alpha:7000"));
   }
   venue.host_ = text.substr(0, colon);
   if (venue.host_.starts_with('[') && venue.host_.ends_with(']')) {
