@@ -8,7 +8,7 @@
 namespace relay {
 namespace {
 
-constexpr std::chrono::microseconds default_max_nap = 16ms;
+constexpr std::chrono::microseconds default_max_nap = 250ms;
 constexpr Duration examination_interval = 1s;
 
 }  // namespace

@@ -42,6 +42,7 @@ void Mesh::step(Time now) {
 void Mesh::close(const Message& last_words, Time now) {
   const wire::Bytes encoded = wire::encode(last_words);
   for (auto& [rank, peer] : lookout_.peers()) {
+    if (peer.watch) switchboard_.hang_up(peer.watch->line().release(), now);
     if (!peer.control || (peer.watch && peer.watch->is_silent())) continue;
     if (auto channel = peer.control->release()) {
       channel->send(encoded);

@@ -30,7 +30,11 @@ os::Socket listen_on_network(const JobOptions& options, const std::string& sugge
   const auto range =
       options.port_range ? options.port_range : os::ports_from_environment("RELAY_PORT_RANGE");
   const os::Address address = os::Address::resolve(host.value_or(suggested_ip), 0);
-  const PortRange ports = range.value_or(PortRange{});
+  if (!range) {
+    if (auto listener = os::Socket::listen(address)) return std::move(*listener);
+  }
+  // The kernel runs out of ports to choose from just after a large job on this host has crashed.
+  const PortRange ports = range.value_or(PortRange{10000, 32767});
 
   // From a random port on, so that the processes of one host seldom try the same one.
   const int count = ports.last - ports.first + 1;

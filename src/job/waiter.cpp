@@ -10,13 +10,13 @@ struct Manner {
   Duration absence;
   /// With a core to itself, a process looks for work for this long before it sleeps.
   Duration spin;
+  /// Naps start this short and grow with the wait. The doorbell ends them when Relay has something
+  /// to do, so this matters only to a caller that waits for something else.
+  Duration shortest_nap;
 };
 
-constexpr Manner when_blocked{.absence = 100us, .spin = 200us};
-constexpr Manner when_free_to_push{.absence = 10us, .spin = 1ms};
-
-/// Naps start this short and grow with the wait, in case the caller waits for something unseen.
-constexpr Duration shortest_nap = 1ms;
+constexpr Manner when_blocked{.absence = 100us, .spin = 200us, .shortest_nap = 100ms};
+constexpr Manner when_free_to_push{.absence = 10us, .spin = 1ms, .shortest_nap = 1ms};
 
 }  // namespace
 
@@ -47,10 +47,10 @@ bool Waiter::rest(Client& client, const Turn& turn) {
       is_armed_ = true;
       ++arming_;
       armed_at_ = turn.now;
-    } else if (client.arming_seen_ == arming_) {
-      has_napped = nap(turn);
+      shortest_nap_ = Duration::max();
     }
-    client.arming_seen_ = arming_;
+    shortest_nap_ = std::min(shortest_nap_, manner.shortest_nap);
+    if (std::exchange(client.arming_seen_, arming_) == arming_) has_napped = nap(turn);
   }
   last_return_ = Clock::now();
   return has_napped;
@@ -71,7 +71,7 @@ void Waiter::disarm() {
 }
 
 bool Waiter::nap(const Turn& turn) {
-  Time until = turn.now + std::min(std::max(turn.now - idle_since_, shortest_nap), turn.max_nap);
+  Time until = turn.now + std::min(std::max(turn.now - idle_since_, shortest_nap_), turn.max_nap);
   for (Client* const client : clients_) {
     if (has_moved(*client)) {
       stay_awake(turn.now);
@@ -84,7 +84,10 @@ bool Waiter::nap(const Turn& turn) {
     disarm();
     return false;
   }
+  // A nap is not an absence, however long the user allows it to be.
+  attendance_.last_call.store(until, std::memory_order_relaxed);
   poller_.wait(until - turn.now);
+  attendance_.last_call.store(Clock::now(), std::memory_order_relaxed);
   disarm();
   return true;
 }

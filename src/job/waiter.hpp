@@ -72,6 +72,8 @@ class Waiter {
   bool is_armed_ = false;
   std::uint64_t arming_ = 0;
   Time armed_at_{};
+  /// The least that any conveyor has asked for since the arming.
+  Duration shortest_nap_{};
 };
 
 }  // namespace relay

@@ -47,7 +47,7 @@ struct ConveyorOptions {
   /// RELAY_HOPS. 1, 2 or 3. Default: chosen to suit the job's shape and the memory bound.
   std::optional<int> hops;
   /// RELAY_MAX_NAP_S. The longest that one call of advance() sleeps when its caller is stuck.
-  /// Zero turns naps off. Default: 16 ms.
+  /// Zero turns naps off. Default: 250 ms.
   std::optional<std::chrono::microseconds> max_nap;
   /// RELAY_RING_BYTES, RELAY_BLOCK_BYTES, RELAY_FRAME_BYTES and RELAY_SOCKET_BYTES.
   BufferSizes buffers;
