@@ -27,6 +27,20 @@ WIRE = Score("bytes an item", wire_bytes_per_leaving_item)
 
 
 @dataclasses.dataclass(frozen=True)
+class Tuning:
+    """The yardsticks' best settings for a case. bench/yardsticks/README.md has the sweeps."""
+    pair_bytes: str = "32K"
+    algorithm: str = "linear"
+    single_copy: str = "cma"
+    connections: int = 1
+
+
+SKEWED = Tuning("64K", single_copy="none")
+FEW_NODES = Tuning("60K", algorithm="pairwise", connections=4)
+MANY_NODES = Tuning("60K", algorithm="pairwise")
+
+
+@dataclasses.dataclass(frozen=True)
 class Case:
     name: str
     nodes: int
@@ -37,7 +51,7 @@ class Case:
     score: Score = RATE
     epochs: int = 1
     hops: int = 0  # Zero leaves it to Relay.
-    pair_bytes: str = "32K"  # The best for MPI_Alltoallv in this case: see bench/README.md.
+    tuning: Tuning = Tuning()
     by_default: bool = True
 
     @property
@@ -54,15 +68,15 @@ OVER_TCP = ("alltoallv", "tcp")
 
 CASES = {case.name: case for case in [
     Case("uniform", 1, 32, 40 * MILLION, yardsticks=("alltoallv", "messages", "local")),
-    Case("hot", 1, 32, 10 * MILLION, "--pattern hot"),
-    Case("8x4", 8, 4, 20 * MILLION, yardsticks=OVER_TCP, pair_bytes="256K"),
-    Case("8x4-3hops", 8, 4, 20 * MILLION, hops=3, pair_bytes="256K"),
-    Case("16x16", 16, 16, 2 * MILLION, yardsticks=OVER_TCP, pair_bytes="64K"),
+    Case("hot", 1, 32, 10 * MILLION, "--pattern hot", tuning=SKEWED),
+    Case("8x4", 8, 4, 20 * MILLION, yardsticks=OVER_TCP, tuning=FEW_NODES),
+    Case("8x4-3hops", 8, 4, 20 * MILLION, hops=3, tuning=FEW_NODES),
+    Case("16x16", 16, 16, 2 * MILLION, yardsticks=OVER_TCP, tuning=MANY_NODES),
     Case("empty-32", 1, 32, 0, yardsticks=(), score=EPOCH, epochs=5000),
     Case("empty-256", 1, 256, 0, yardsticks=(), score=EPOCH, epochs=200),
     Case("lone", 8, 4, 500, "--latency --lone", yardsticks=(), score=WAIT, hops=3),
     Case("wait", 8, 4, 10 * MILLION, "--latency", yardsticks=(), score=WAIT),
-    Case("zipf", 1, 32, 10 * MILLION, "--pattern zipf"),
+    Case("zipf", 1, 32, 10 * MILLION, "--pattern zipf", tuning=SKEWED),
     Case("count", 1, 32, 10 * MILLION, "--work count"),
     Case("append", 1, 32, 10 * MILLION, "--work append"),
     Case("8-bytes", 1, 32, 40 * MILLION, "--item-bytes 8"),

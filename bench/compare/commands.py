@@ -6,12 +6,22 @@ import shlex
 # The rate of one message an update settles long before the others' does.
 MESSAGES_SHARE = 0.005
 
+ALGORITHMS = {"linear": "1", "pairwise": "2"}
+
+# Open MPI binds a port for every connection, and 256 processes need more than Linux offers by
+# default. A network namespace of the job's own has its own range, and leaves the host's alone.
+WITH_MORE_PORTS = [
+    "unshare", "--net", *(["--map-root-user"] if os.geteuid() != 0 else []), "sh", "-c",
+    'ip link set lo up && echo 1500 65535 >/proc/sys/net/ipv4/ip_local_port_range && exec "$@"', "sh"]
+
 
 def mpirun(case):
     """MPI sees one host, so a case of several nodes puts all of its pairs on TCP."""
     settings = {"pml": "ob1", "btl": "self,vader" if case.nodes == 1 else "self,tcp",
                 "btl_tcp_if_include": "lo",
-                "coll_tuned_use_dynamic_rules": "1", "coll_tuned_alltoallv_algorithm": "1"}
+                "btl_vader_single_copy_mechanism": case.tuning.single_copy,
+                "coll_tuned_use_dynamic_rules": "1",
+                "coll_tuned_alltoallv_algorithm": ALGORITHMS[case.tuning.algorithm]}
     placement = ["--bind-to", "core", "--use-hwthread-cpus"]
     if case.processes > len(os.sched_getaffinity(0)):
         placement = ["--bind-to", "none", "--oversubscribe"]
@@ -19,7 +29,7 @@ def mpirun(case):
     command = ["mpirun", "--allow-run-as-root", "-n", str(case.processes), *placement]
     for name, value in settings.items():
         command += ["--mca", name, value]
-    return command
+    return WITH_MORE_PORTS + command if case.nodes > 1 and case.processes > 128 else command
 
 
 def expand(template, case):
@@ -37,9 +47,10 @@ def can_run(template, case):
 def yardstick_command(name, case, options):
     program = str(options.bin / f"yardstick-{name}")
     if name == "tcp":
-        return [*expand(options.launcher, case), program]
+        return [*expand(options.launcher, case), program,
+                "--connections", str(case.tuning.connections)]
     if name == "alltoallv":
-        return [*mpirun(case), program, "--pair-bytes", case.pair_bytes]
+        return [*mpirun(case), program, "--pair-bytes", case.tuning.pair_bytes]
     return [*mpirun(case), program]
 
 

@@ -135,7 +135,7 @@ class Alltoallv {
 
 int main(int argc, char** argv) {
   CLI::App app{"Runs relay-bench's job on MPI_Alltoallv with bounded buffers. Start it by mpirun."};
-  std::size_t pair_bytes = 64 << 10;
+  std::size_t pair_bytes = 32 << 10;
   app.add_option("--pair-bytes", pair_bytes, "The buffer for each target, such as 64K")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
       ->check(CLI::Range(128, 1 << 30))
