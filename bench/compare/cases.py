@@ -37,7 +37,7 @@ class Tuning:
 
 SKEWED = Tuning("64K", single_copy="none")
 FEW_NODES = Tuning("60K", algorithm="pairwise", connections=4)
-MANY_NODES = Tuning("60K", algorithm="pairwise")
+MANY_NODES = Tuning("16K")
 
 
 @dataclasses.dataclass(frozen=True)
