@@ -13,6 +13,4 @@ if(RELAY_SANITIZE)
   add_compile_options(-fsanitize=${RELAY_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${RELAY_SANITIZE})
-  # This check opens a pipe, so it reports sound objects in tests that run out of descriptors.
-  add_compile_options(-fno-sanitize=vptr)
 endif()

@@ -3,6 +3,8 @@
 
 #include <sys/resource.h>
 
+#include <cerrno>
+
 #include "link/handshake.hpp"
 #include "os/poller.hpp"
 #include "os/socket.hpp"
@@ -40,6 +42,7 @@ inline os::Socket connect_to(const os::Address& address) {
 class LoweredLimit {
  public:
   LoweredLimit(int resource, rlim_t value) : resource_(resource) {
+    rehearse_running_out();
     ::getrlimit(resource_, &original_);
     const rlimit lowered{value, original_.rlim_max};
     ::setrlimit(resource_, &lowered);
@@ -49,6 +52,17 @@ class LoweredLimit {
   ~LoweredLimit() { ::setrlimit(resource_, &original_); }
 
  private:
+  /// UBSan opens a pipe the first time that it checks an object of each class, and without one it
+  /// reports an "invalid vptr". So it is shown the classes of such an error beforehand.
+  static void rehearse_running_out() {
+    try {
+      errno = EMFILE;
+      os::throw_system_error("rehearse");
+    } catch (const os::Exhausted& error) {
+      static_cast<void>(concat(error.what()));
+    }
+  }
+
   int resource_;
   rlimit original_{};
 };
