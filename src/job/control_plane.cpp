@@ -62,26 +62,34 @@ void ControlPlane::leave(Time now) {
 void ControlPlane::step(Time now) {
   // The listeners stay open until the farewells are out, or a refusal could get there first.
   if (!has_left_) {
-    answer_callers(now);
+    const std::optional<std::string> shortage_for_callers = answer_callers(now);
     if (auto roster = application_ ? application_->step(now) : std::nullopt) {
       application_.reset();
       enter(std::move(*roster), now);
     }
     if (mesh_) step_generation(now);
+
+    // Whoever is left waiting may be a stranger, which is no reason to fail a running epoch. It
+    // matters only to an errand, or once there is a failure to settle.
+    const bool is_own_shortage = switchboard_.shortage.has_value();
+    if (!is_own_shortage) switchboard_.shortage = shortage_for_callers;
+    if (mesh_ && (is_own_shortage || generation_->ledger.is_halted())) report_shortage(now);
   }
   switchboard_.continue_hanging_up(now);
 }
 
-void ControlPlane::answer_callers(Time now) {
+std::optional<std::string> ControlPlane::answer_callers(Time now) {
+  std::optional<std::string> shortage;
   for (Reception& reception : receptions_) {
     try {
       for (Caller& caller : reception.step(now)) answer(std::move(caller), now);
       switchboard_.wake_by(reception.deadline());
     } catch (const os::Exhausted& error) {
-      switchboard_.shortage = error.what();
+      shortage = error.what();
       switchboard_.wake_by(now + retry_after_shortage);
     }
   }
+  return shortage;
 }
 
 void ControlPlane::answer(Caller caller, Time now) {
@@ -139,14 +147,15 @@ void ControlPlane::look_after_applicants(Time now) {
 }
 
 void ControlPlane::step_generation(Time now) {
-  look_after_applicants(now);
   try {
+    look_after_applicants(now);
     link_broker_->step(now);
+    mesh_->step(now);
   } catch (const os::Exhausted& error) {
+    // The channel that threw is now broken, so the next step gets further.
     switchboard_.shortage = error.what();
+    switchboard_.wake_by(now);
   }
-  report_shortage(now);
-  mesh_->step(now);
   if (generation_->ledger.has_news()) doorbell_.ring();
   if (const auto& successor = mesh_->membership().successor()) enter(*successor, now);
 }
@@ -155,11 +164,15 @@ void ControlPlane::report_shortage(Time now) {
   if (!switchboard_.shortage) return;
   const Cause cause{Reason::aborted, concat(name_ranks(generation_->roster, {generation_->self}),
                                             ' ', *switchboard_.shortage)};
-  generation_->ledger.raise_alarm(cause);
+  // Only once: each alarm wakes this thread, which would meet the shortage again.
+  if (!first_shortage_) {
+    first_shortage_ = now;
+    generation_->ledger.raise_alarm(cause);
+  }
   // Without descriptors it may never hear from the others, and must not wait for them for ever.
-  if (!first_shortage_) first_shortage_ = now;
   if (now >= *first_shortage_ + switchboard_.timeouts.timeout) {
     mesh_->membership().resign(cause, now);
+    switchboard_.wake_by(now + retry_after_shortage);
   }
 }
 

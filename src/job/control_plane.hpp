@@ -42,7 +42,8 @@ class ControlPlane {
     std::unique_ptr<Channel> channel;
   };
 
-  void answer_callers(Time now);
+  /// Returns what ran out, if a caller had to be left waiting.
+  std::optional<std::string> answer_callers(Time now);
   void answer(Caller caller, Time now);
   Message refusal_of(const Hello& hello);
   void look_after_applicants(Time now);

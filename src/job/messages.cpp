@@ -11,8 +11,9 @@ os::Address local_address_of(std::uint64_t incarnation) {
 os::Address address_of(const Member& member, const Member& caller) {
   if (member.node_key == caller.node_key) return local_address_of(member.incarnation);
   const auto address = os::Address::parse(member.ip, member.port);
-  if (address) return *address;
-  throw Error(concat("rank ", member.launch_rank, " gave \"", member.ip, "\" as its address"));
+  // No connection can be made to the broadcast address, so such a member is lost like any other
+  // that can't be reached.
+  return address ? *address : *os::Address::parse("255.255.255.255", member.port);
 }
 
 }  // namespace relay

@@ -28,7 +28,10 @@ void Switchboard::continue_hanging_up(Time now) {
   sweep(closing_, [&](Closing& closing) {
     Channel& channel = *closing.channel;
     // Closing with bytes unread would reset the connection, and the peer could not tell why.
-    while (channel.receive()) {
+    try {
+      while (channel.receive()) continue;
+    } catch (const os::Exhausted&) {
+      // Nothing that it sent was wanted, and the channel is now closed.
     }
     const bool is_delivered = channel.is_flushed() && channel.socket().is_acknowledged();
     // An orderly close would hold the port for a minute, and a large job leaves too few for the

@@ -152,9 +152,7 @@ bool Channel::fill(std::size_t bytes) {
   while (received_bytes_ < bytes) {
     if (!readiness_->readable) return false;
     const auto room = std::span{incoming_}.subspan(received_bytes_);
-    // A stranger's descriptors are left for the kernel to discard.
-    const os::Transfer transfer =
-        state_ == State::open ? socket_.receive(room, descriptors_) : socket_.receive(room);
+    const os::Transfer transfer = read_into(room);
     if (transfer.result == Result::moved) {
       received_bytes_ += transfer.bytes;
     } else if (transfer.result == Result::would_block) {
@@ -168,6 +166,18 @@ bool Channel::fill(std::size_t bytes) {
   }
   received_bytes_ = 0;
   return true;
+}
+
+os::Transfer Channel::read_into(std::span<std::byte> room) {
+  // A stranger's descriptors are left for the kernel to discard.
+  if (state_ != State::open) return socket_.receive(room);
+  try {
+    return socket_.receive(room, descriptors_);
+  } catch (const os::Exhausted&) {
+    // The bytes have gone with the descriptors, so nothing that follows could be understood.
+    state_ = State::broken;
+    throw;
+  }
 }
 
 }  // namespace relay

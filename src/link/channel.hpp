@@ -7,6 +7,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "link/frame.hpp"
@@ -51,9 +52,10 @@ class Channel {
   void send(std::span<const std::byte> message, std::vector<int> descriptors = {});
   /// Makes what progress it can in both directions, and returns the next message if there is one.
   /// Messages that arrived before the peer closed are all returned before the channel closes.
+  /// Descriptors that this process has no room for break the channel, and throw os::Exhausted.
   std::optional<wire::Bytes> receive();
   /// Those that came with the messages received so far.
-  std::vector<os::Descriptor> take_descriptors() { return std::move(descriptors_); }
+  std::vector<os::Descriptor> take_descriptors() { return std::exchange(descriptors_, {}); }
 
   /// The same for a type of link/wire.hpp. A message that is not a T breaks the channel.
   template <typename T>
@@ -93,6 +95,7 @@ class Channel {
   std::optional<wire::Bytes> read_message();
   /// Reads until incoming_ holds `bytes`, and returns whether it does.
   bool fill(std::size_t bytes);
+  os::Transfer read_into(std::span<std::byte> room);
 
   os::Socket socket_;
   std::optional<os::Readiness> readiness_;

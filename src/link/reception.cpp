@@ -40,7 +40,9 @@ std::vector<Caller> Reception::step(Time now) {
     }
     return stranger.channel->is_closed() || now >= stranger.arrival + patience;
   });
-  if (now >= next_admission_) admit(now);
+  next_admission_ = {};
+  // Admitting may throw, and must not take these callers with it. The deadline is then at once.
+  if (callers.empty()) admit(now);
   return callers;
 }
 
@@ -50,8 +52,9 @@ Time Reception::deadline() const {
 }
 
 void Reception::admit(Time now) {
+  std::size_t room = max_strangers_;
   while (readiness_.readable) {
-    if (strangers_.size() >= max_strangers_) {
+    if (strangers_.size() >= room) {
       next_admission_ = strangers_.front().arrival + patience_in_a_crowd;
       if (now < next_admission_) return;
       strangers_.pop_front();
@@ -61,7 +64,7 @@ void Reception::admit(Time now) {
       socket = listener_.accept();
     } catch (const os::Exhausted&) {
       if (strangers_.empty()) throw;
-      max_strangers_ = strangers_.size();
+      room = strangers_.size();
       continue;
     }
     readiness_.readable = socket.has_value();

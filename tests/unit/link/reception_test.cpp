@@ -75,6 +75,19 @@ TEST_F(ReceptionTest, ASilentCrowdHoldsFewDescriptorsAndKeepsNobodyOut) {
   EXPECT_GE(std::ranges::count_if(crowd, is_dropped), 100 - 16);
 }
 
+TEST_F(ReceptionTest, AShortageThatHasPassedLeavesTheRoomAsLargeAsBefore) {
+  std::vector<os::Socket> crowd;
+  crowd.push_back(test::connect_to(reception.address()));
+  step();
+  while (crowd.size() < 10) crowd.push_back(test::connect_to(reception.address()));
+  {
+    const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
+    step();
+  }
+  for (int round = 0; round < 10; ++round, now += 300ms) step();
+  EXPECT_EQ(std::ranges::count_if(crowd, is_dropped), 0);
+}
+
 TEST_F(ReceptionTest, HavingNoDescriptorsAtAllIsAnError) {
   const os::Socket caller = test::connect_to(reception.address());
   const test::LoweredLimit limit{RLIMIT_NOFILE, 0};

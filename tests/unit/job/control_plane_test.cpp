@@ -1,0 +1,114 @@
+// A control plane that runs out of descriptors, or is given nonsense. Nothing may escape step(),
+// since the control thread could only abort.
+#include "job/control_plane.hpp"
+
+#include <gmock/gmock.h>
+
+#include "../sockets.hpp"
+
+namespace relay {
+namespace {
+
+constexpr Duration timeout = 5s;
+
+/// Rank 0 of two on one node. Rank 1 listens, and says only what a test makes it say.
+class ControlPlaneTest : public testing::Test {
+ protected:
+  static Member member(Rank rank) { return {.incarnation = random_number(), .launch_rank = rank}; }
+
+  static os::Socket listener_of(const Member& owner) {
+    return os::Socket::listen(local_address_of(owner.incarnation)).value();
+  }
+
+  std::vector<os::Socket> own_listeners() const {
+    std::vector<os::Socket> listeners;
+    listeners.push_back(listener_of(roster.members[0]));
+    return listeners;
+  }
+
+  /// Local sockets deliver at once, so a few rounds bring any exchange to rest.
+  void run(Channel* caller = nullptr) {
+    for (int round = 0; round < 10; ++round, now += 100ms) {
+      switchboard.poller.wait(0s);
+      plane.step(now);
+      shortage = std::exchange(switchboard.shortage, std::nullopt);
+      if (caller != nullptr) caller->receive();
+    }
+  }
+
+  void expect_abort_for_lack_of_descriptors() {
+    const Gossip& gossip = plane.mesh().membership().gossip();
+    EXPECT_EQ(gossip.cause.reason, Reason::aborted);
+    EXPECT_THAT(gossip.cause.detail, testing::ContainsRegex("rank 0 .*ulimit -n"));
+  }
+
+  Roster roster = Roster::first(1, {member(0), member(1)});
+  const os::Address address = local_address_of(roster.members[0].incarnation);
+  os::Socket neighbour = listener_of(roster.members[1]);
+  Switchboard switchboard{Secret{"sesame"}, {.timeout = timeout}};
+  Doorbell doorbell;
+  Attendance attendance;
+  ControlPlane plane{switchboard, roster.members[0], own_listeners(), doorbell, attendance, [] {}};
+  Time now = Clock::now();
+  /// What the last step left for an errand to be thrown.
+  std::optional<std::string> shortage;
+};
+
+TEST_F(ControlPlaneTest, HavingNoDescriptorToCallANeighbourFailsTheJob) {
+  plane.enter(roster, now);
+  {
+    const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
+    run();
+  }
+  expect_abort_for_lack_of_descriptors();
+}
+
+TEST_F(ControlPlaneTest, AShortageThatLastsEndsInAVerdictWithoutTheOthers) {
+  plane.enter(roster, now);
+  {
+    const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
+    for (const Time end = now + 2 * timeout; now < end;) run();
+  }
+  ASSERT_TRUE(plane.generation()->ledger.verdict());
+  EXPECT_EQ(plane.generation()->ledger.verdict()->lost.ranks(), std::vector{0});
+}
+
+TEST_F(ControlPlaneTest, DescriptorsWithNoRoomOnAControlConnectionFailTheJob) {
+  plane.enter(roster, now);
+  const auto caller = Channel::dial(switchboard.poller, address, switchboard.secret);
+  tell(*caller, Hello{.from = roster.members[1].incarnation,
+                      .to = roster.members[0].incarnation,
+                      .roster_id = roster.id});
+  run(caller.get());
+  tell(*caller, Ping{}, doorbell.descriptors());
+  {
+    const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
+    run(caller.get());
+  }
+  expect_abort_for_lack_of_descriptors();
+  EXPECT_TRUE(caller->is_closed());
+}
+
+TEST_F(ControlPlaneTest, ACallerThatThereIsNoRoomForWaitsAndHarmsNoEpoch) {
+  plane.enter(roster, now);
+  run();
+  const os::Socket stranger = test::connect_to(address);
+  {
+    const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
+    run();
+  }
+  EXPECT_FALSE(plane.generation()->ledger.is_halted());
+  EXPECT_TRUE(shortage);
+}
+
+TEST_F(ControlPlaneTest, AMemberWithNoUsableAddressIsLost) {
+  roster.members[1].node_key = 1;
+  roster.members[1].ip = "375.0.2.1";
+  plane.enter(roster, now);
+  for (const Time end = now + 2 * timeout; now < end;) run();
+  ASSERT_TRUE(plane.generation()->ledger.verdict());
+  EXPECT_EQ(plane.generation()->ledger.verdict()->lost.ranks(), std::vector{1});
+}
+
+}  // namespace
+}  // namespace relay
