@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <utility>
 
 #include "link/frame.hpp"
 #include "link/wire.hpp"
@@ -48,7 +49,7 @@ class Handshake {
 
   State state() const { return state_; }
   /// What to send now. Each call returns only what earlier ones have not.
-  wire::Bytes take_output() { return std::move(output_); }
+  wire::Bytes take_output() { return std::exchange(output_, {}); }
   /// How many bytes the next call of receive() must be given.
   std::size_t expected_bytes() const;
   void receive(std::span<const std::byte> bytes);

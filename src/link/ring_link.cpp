@@ -84,7 +84,7 @@ void RingLink::send(std::size_t bytes) {
 
 std::span<const std::byte> RingLink::peek() {
   if (in_.peers_count == in_.own_count) look_for_records();
-  const std::size_t records = std::min<std::uint64_t>(
+  const auto records = std::min<std::uint64_t>(
       {in_.peers_count - in_.own_count, block_records_, ring_records_ - in_.slot});
   return {in_.records + in_.slot * cargo_.record_bytes, records * cargo_.record_bytes};
 }

@@ -20,7 +20,7 @@ class Withheld {
  public:
   /// Never destroyed: a Job with static lifetime closes its descriptors during exit.
   static Withheld& instance() {
-    static Withheld* const withheld = new Withheld;
+    static auto* const withheld = new Withheld;
     return *withheld;
   }
 
@@ -98,7 +98,7 @@ void Descriptor::close() {
   ::close(std::exchange(number_, -1));
 }
 
-void Descriptor::withhold_from_children() {
+void Descriptor::withhold_from_children() const {
   Withheld::instance().add(number_);
 }
 

@@ -37,7 +37,7 @@ class Descriptor {
 
   /// Peers learn of a crash when this process's sockets close. A forked child that kept one open
   /// would hide the crash, so the child loses every descriptor marked with this.
-  void withhold_from_children();
+  void withhold_from_children() const;
 
  private:
   int number_ = -1;

@@ -14,7 +14,7 @@ namespace relay {
 
 class TwoHopGrid final : public Grid {
  public:
-  explicit TwoHopGrid(Groups groups);
+  explicit TwoHopGrid(Groups partition);
 
   int hops() const override { return 2; }
   Step step(int hop, Journey journey) const override;
