@@ -1,0 +1,27 @@
+# Strangers and shortages, against real processes (P10).
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
+add_executable(hostile-victim victim.cpp)
+target_link_libraries(hostile-victim PRIVATE Relay::relay)
+
+# Runs each of the named classes or methods of a Python file as a test of its own.
+function(add_hostile_tests labels file)
+  foreach(case IN LISTS ARGN)
+    add_test(NAME hostile.${case}
+             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${file}_test.py ${case})
+    set_tests_properties(hostile.${case} PROPERTIES LABELS "${labels}" TIMEOUT 900 PROCESSORS 2
+                         ENVIRONMENT PROGRAM_FOLDER=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+  endforeach()
+endfunction()
+
+add_hostile_tests("cluster;sanitize" strangers
+  DuringEpochs WhileConveyorsAreMade DuringRegroups Crash.test_undisturbed Crash.test_under_siege)
+add_hostile_tests("cluster;sanitize" listening Listening)
+
+# A sanitizer needs descriptors and files of its own.
+add_hostile_tests(cluster strangers FewDescriptors)
+add_hostile_tests(cluster shortage
+  Descriptors.test_first_rank Descriptors.test_middle_rank Descriptors.test_last_rank
+  Descriptors.test_every_rank Descriptors.test_launcher Descriptors.test_during_regroups
+  Descriptors.test_a_stranger_when_there_are_none Descriptors.test_a_loss_when_there_are_none
+  SharedMemory)

@@ -1,0 +1,106 @@
+"""What a stranger can do to a listening socket. Each attack checks that it was not let in."""
+
+import contextlib
+import os
+import random
+import select
+import socket
+import struct
+import subprocess
+import uuid
+
+from victims import PATIENCE_S, environment_with
+
+# The three messages of src/link/handshake.hpp.
+CHALLENGE_BYTES = 24
+ANSWER_BYTES = 48
+REFUSAL = bytes(32)
+
+
+def is_local(address):
+    return isinstance(address, str)
+
+
+def call(address):
+    caller = socket.socket(socket.AF_UNIX if is_local(address) else socket.AF_INET)
+    # A reset leaves no port waiting to be used again, and these tests use many.
+    caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    caller.connect(address)
+    caller.settimeout(PATIENCE_S)
+    return caller
+
+
+def send_and_be_dropped(address, message, descriptors=()):
+    heard = b""
+    with call(address) as caller, contextlib.suppress(ConnectionError):
+        socket.send_fds(caller, [message], descriptors)
+        while part := caller.recv(4096):
+            heard += part
+    assert REFUSAL.startswith(heard[CHALLENGE_BYTES:]), f"{address!r} answered {heard!r}"
+
+
+def scan(address):
+    for _ in range(20):
+        call(address).close()
+
+
+def send_garbage(address):
+    noise = random.Random(1)
+    for message in (noise.randbytes(ANSWER_BYTES), noise.randbytes(30_000), bytes(1000),
+                    b"\xff" * 1000, b"GET / HTTP/1.1\r\nHost: example.org\r\n\r\n" * 2):
+        send_and_be_dropped(address, message)
+    if is_local(address):
+        with open(os.devnull) as null:
+            send_and_be_dropped(address, bytes(ANSWER_BYTES), [null.fileno()] * 200)
+
+
+def start_handshakes(address):
+    """Returns connections that have stopped at each point of the handshake."""
+    callers = [call(address) for _ in range(1, ANSWER_BYTES)]
+    for length, caller in enumerate(callers, 1):
+        with contextlib.suppress(ConnectionError):
+            caller.send(b"h" * length)
+    return callers
+
+
+def crowd(address):
+    return [call(address) for _ in range(1000)]
+
+
+def record(address, through_local_socket, start_caller):
+    """Carries a real program's call to `address`. Returns what it sent, and whether it got in.
+
+    start_caller takes the address that the program is to call, and returns the process."""
+    with socket.socket(socket.AF_UNIX if through_local_socket else socket.AF_INET) as tap:
+        tap.bind(f"\0relay-tap-{uuid.uuid4()}" if through_local_socket else ("127.0.0.1", 0))
+        tap.listen()
+        tap.settimeout(PATIENCE_S)
+        with start_caller(tap.getsockname()) as process:
+            try:
+                sent, heard = b"", b""
+                # In a crowd, a listener drops a slow caller without an answer, and it calls again.
+                while len(heard) <= CHALLENGE_BYTES:
+                    with tap.accept()[0] as near, call(address) as far:
+                        sent, heard = carry(near, far)
+            finally:
+                process.kill()
+    return sent, heard[CHALLENGE_BYTES:][:len(REFUSAL)] != REFUSAL
+
+
+def carry(near, far):
+    said = {near: b"", far: b""}
+    with contextlib.suppress(ConnectionError):
+        while True:
+            ready = select.select([near, far], [], [], PATIENCE_S)[0]
+            assert ready, "a call that should have been turned away is still open"
+            part = ready[0].recv(4096)
+            if not part:
+                break
+            said[ready[0]] += part
+            (far if ready[0] is near else near).sendall(part)
+    return said[near], said[far]
+
+
+def start_quietly(command, **environment):
+    return subprocess.Popen(command, env=environment_with(**environment), stdin=subprocess.DEVNULL,
+                            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)

@@ -1,0 +1,163 @@
+"""Strangers at every listening socket of a job leave it unharmed, whatever it is doing."""
+
+import concurrent.futures
+import os
+import signal
+import unittest
+from pathlib import Path
+
+import attacks
+from victims import SECRET, VictimTest, as_node, limited, listeners_of, reserve_port
+
+RANKS = 4
+# The positions in RELAY_TICKET of the launcher's socket, and of the number of the run.
+TICKET_SOCKET = 2
+TICKET_RUN = 4
+
+
+class Siege(VictimTest):
+    """A job of two launchers with two processes each, and ways to attack all its listeners."""
+
+    def start_job(self, mode, prefix=()):
+        reservation = reserve_port()
+        self.addCleanup(reservation.close)
+        self.meeting_point = ("127.0.0.1", reservation.getsockname()[1])
+        self.job = self.start(
+            *([*prefix, *as_node(node, self.meeting_point[1]), *self.victim(mode)]
+              for node in (0, 1)), RELAY_SECRET=SECRET)
+        self.pids = self.job.pids(RANKS)
+        owners = [*self.pids.values(), *(launcher.pid for launcher in self.job.launchers)]
+        self.listeners = [address for pid in owners for address in listeners_of(pid)]
+        # Two for each process, one for each launcher's own processes, and the meeting point.
+        self.assertEqual(len(self.listeners), 2 * RANKS + 3, self.listeners)
+
+    def everywhere(self, attack):
+        with concurrent.futures.ThreadPoolExecutor(len(self.listeners)) as pool:
+            return list(pool.map(attack, self.listeners))
+
+    def hold(self, attack):
+        """Keeps the attack's connections open until the test ends."""
+        for callers in self.everywhere(attack):
+            for caller in callers:
+                self.addCleanup(caller.close)
+
+    def call_as_process(self, address, is_of_this_run=False, secret=None):
+        variables = Path(f"/proc/{self.pids[0]}/environ").read_text().split("\0")
+        genuine = dict(variable.split("=", 1) for variable in variables if "=" in variable)
+        ticket = genuine["RELAY_TICKET"].split()
+        if not is_of_this_run:
+            ticket[TICKET_RUN] = str(int(ticket[TICKET_RUN]) ^ 1)
+
+        def start_process(tap):
+            ticket[TICKET_SOCKET] = tap[1:].decode()
+            return attacks.start_quietly(
+                self.victim("epochs"), RELAY_TICKET=" ".join(ticket),
+                RELAY_TICKET_SECRET=secret or genuine["RELAY_TICKET_SECRET"])
+
+        return attacks.record(address, True, start_process)
+
+    def call_as_launcher(self, address, secret):
+        return attacks.record(address, False, lambda tap: attacks.start_quietly(
+            [*as_node(1, tap[1]), *self.victim("epochs")], RELAY_SECRET=secret))
+
+    def call_from_other_jobs(self, address):
+        self.assertFalse(self.call_as_process(address)[1])
+        self.assertFalse(self.call_as_process(address, is_of_this_run=True, secret="barley")[1])
+        self.assertFalse(self.call_as_launcher(address, "barley")[1])
+        # The meeting point hears out a launcher with the secret, and tells it its place is taken.
+        self.assertEqual(self.call_as_launcher(address, SECRET)[1], address == self.meeting_point)
+
+    def replay_a_genuine_call(self, address):
+        if address == self.meeting_point:
+            recording, got_in = self.call_as_launcher(address, SECRET)
+        else:
+            recording, got_in = self.call_as_process(address, is_of_this_run=True)
+        self.assertTrue(got_in)
+        attacks.send_and_be_dropped(address, recording)
+
+    def assert_makes_progress(self, ranks=RANKS):
+        # Three epochs, so that one is sure to have been set up from start to finish meanwhile.
+        for _ in range(3):
+            self.job.wait_for("verified", ranks, since=len(self.job.events))
+
+    def assert_unharmed(self):
+        self.assert_makes_progress()
+        self.assert_ends_well(self.job, RANKS)
+        self.assertEqual(self.job.details("failed"), {})
+
+
+class DuringEpochs(Siege):
+    mode = "epochs"
+
+    def setUp(self):
+        super().setUp()
+        self.start_job(self.mode)
+
+    def test_port_scan_and_garbage(self):
+        self.everywhere(attacks.scan)
+        self.everywhere(attacks.send_garbage)
+        self.assert_unharmed()
+
+    def test_half_finished_handshakes(self):
+        self.hold(attacks.start_handshakes)
+        self.assert_unharmed()
+
+    def test_a_thousand_silent_connections(self):
+        self.hold(attacks.crowd)
+        self.assert_unharmed()
+
+    def test_other_jobs_with_the_same_secret_or_another(self):
+        self.everywhere(self.call_from_other_jobs)
+        self.assert_unharmed()
+
+    def test_replay(self):
+        self.everywhere(self.replay_a_genuine_call)
+        self.assert_unharmed()
+
+
+class WhileConveyorsAreMade(DuringEpochs):
+    mode = "conveyors"
+
+
+class DuringRegroups(DuringEpochs):
+    mode = "regroups"
+
+
+class FewDescriptors(Siege):
+    def survive_a_crowd(self, mode):
+        self.start_job(mode, prefix=limited("-n", 128))
+        self.hold(attacks.crowd)
+        self.assert_unharmed()
+
+    def test_during_epochs(self):
+        self.survive_a_crowd("epochs")
+
+    def test_while_conveyors_are_made(self):
+        self.survive_a_crowd("conveyors")
+
+    def test_during_regroups(self):
+        self.survive_a_crowd("regroups")
+
+
+class Crash(Siege):
+    def crash_and_recover(self):
+        self.assert_makes_progress()
+        os.kill(self.pids[1], signal.SIGKILL)
+        for failure in self.job.wait_for("failed", RANKS - 1).values():
+            self.assertTrue(failure.startswith("[1,] "), failure)
+        self.assert_makes_progress(RANKS - 1)
+        self.assert_ends_well(self.job, RANKS - 1)
+
+    def test_undisturbed(self):
+        self.start_job("epochs")
+        self.crash_and_recover()
+
+    def test_under_siege(self):
+        self.start_job("epochs")
+        self.hold(attacks.crowd)
+        self.hold(attacks.start_handshakes)
+        self.crash_and_recover()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,153 @@
+"""Runs jobs of victim.cpp, follows what they say, and finds their listening sockets."""
+
+import collections
+import os
+import resource
+import socket
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+from pathlib import Path
+
+RELAY = str(Path(os.environ["PROGRAM_FOLDER"], "relay"))
+VICTIM = str(Path(os.environ["PROGRAM_FOLDER"], "hostile-victim"))
+SECRET = "sesame"
+# Only a hang takes this long.
+PATIENCE_S = 120
+
+Event = collections.namedtuple("Event", "rank kind detail")
+
+
+def environment_with(**additions):
+    kept = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
+    return kept | additions
+
+
+def limited(option, value, rank=None):
+    """Goes before a command, to run it under `ulimit`: always, or only in that rank."""
+    condition = "true" if rank is None else f"[ $RELAY_RANK = {rank} ]"
+    return ["bash", "-c", f'if {condition}; then ulimit {option} {value}; fi; exec "$@"', "bash"]
+
+
+def reserve_port():
+    """Bound but not listening: a job can have the port, and no other test is given it."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("0.0.0.0", 0))
+    return reservation
+
+
+def listeners_of(pid):
+    """Addresses for socket.connect(): (ip, port), or a name in the abstract namespace."""
+    held = set()
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        try:
+            held.add(os.readlink(descriptor))
+        except FileNotFoundError:
+            continue
+    found = set()
+    for options in ("-Hlent", "-Hlenx"):
+        table = subprocess.run(["ss", options], check=True, capture_output=True, text=True).stdout
+        for row in map(str.split, table.splitlines()):
+            if row[0] == "u_str" and f"socket:[{row[5]}]" in held:
+                found.add(row[4].replace("@", "\0", 1))
+            elif any(f"socket:[{word[4:]}]" in held for word in row if word.startswith("ino:")):
+                ip, _, port = row[3].rpartition(":")
+                found.add((ip, int(port)))
+    return sorted(found, key=str)
+
+
+class Job:
+    """One or more launchers, with their output collected as it comes."""
+
+    def __init__(self, commands, environment):
+        self.events = []
+        self.log = []
+        self._news = threading.Condition()
+        self.launchers = [
+            subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, text=True,
+                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+            for command in commands]
+        self._readers = [threading.Thread(target=self._read, args=(launcher,), daemon=True)
+                         for launcher in self.launchers]
+        for reader in self._readers:
+            reader.start()
+
+    def _read(self, launcher):
+        with launcher.stdout as output:
+            for line in output:
+                words = line.rstrip("\n").split(" ", 2)
+                with self._news:
+                    if len(words) == 3 and words[0].isdigit():
+                        self.events.append(Event(int(words[0]), *words[1:]))
+                    if words[1:2] != ["verified"]:
+                        self.log.append(line)
+                    self._news.notify_all()
+
+    def story(self):
+        return "".join(self.log)
+
+    def details(self, kind, since=0):
+        """The last of each rank that has had such an event."""
+        return {event.rank: event.detail for event in self.events[since:] if event.kind == kind}
+
+    def wait_until(self, condition):
+        deadline = time.monotonic() + PATIENCE_S
+        with self._news:
+            while not condition():
+                is_running = any(reader.is_alive() for reader in self._readers)
+                assert is_running and time.monotonic() < deadline, f"waited in vain:\n{self.story()}"
+                self._news.wait(0.1)
+
+    def wait_for(self, kind, ranks, since=0):
+        self.wait_until(lambda: len(self.details(kind, since)) >= ranks)
+        return self.details(kind, since)
+
+    def pids(self, ranks):
+        return {rank: int(pid) for rank, pid in self.wait_for("joined", ranks).items()}
+
+    def finish(self):
+        """Returns the launchers' exit codes."""
+        for reader in self._readers:
+            reader.join(PATIENCE_S)
+            assert not reader.is_alive(), f"the job hangs:\n{self.story()}"
+        return [launcher.wait() for launcher in self.launchers]
+
+    def close(self):
+        for launcher in self.launchers:
+            launcher.kill()
+            launcher.wait()
+
+
+class VictimTest(unittest.TestCase):
+    def setUp(self):
+        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.stop_file = Path(folder.name, "stop")
+
+    def victim(self, mode):
+        return [VICTIM, mode, str(self.stop_file)]
+
+    def start(self, *commands, **environment):
+        job = Job(commands, environment_with(**environment))
+        self.addCleanup(job.close)
+        return job
+
+    def assert_ends_well(self, job, ranks):
+        self.stop_file.touch()
+        self.assertEqual(set(job.finish()), {0}, job.story())
+        self.assertEqual(len(job.details("finished")), ranks, job.story())
+
+
+def on_one_host(processes, nodes):
+    return [RELAY, "run", "-n", str(processes), "--emulate-nodes", str(nodes)]
+
+
+def as_node(node_rank, port):
+    """One of two launchers, with two processes each."""
+    return [RELAY, "run", "-n", "2", "--nodes", "2", "--node-rank", str(node_rank),
+            "--rendezvous", f"127.0.0.1:{port}"]
