@@ -6,6 +6,7 @@ string(COMPARE EQUAL "${CMAKE_SOURCE_DIR}" "${PROJECT_SOURCE_DIR}" relay_is_top_
 option(RELAY_BUILD_PROGRAMS "Build the launcher, the benchmark and the other programs"
        ${relay_is_top_level})
 option(RELAY_BUILD_TESTS "Build the tests" OFF)
+option(RELAY_BUILD_FUZZERS "Build the fuzzers; see tests/fuzz/README.md" OFF)
 option(RELAY_WARNINGS_AS_ERRORS "Stop the build at a compiler warning" OFF)
 set(RELAY_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
@@ -33,4 +34,9 @@ endif()
 if(RELAY_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)
+endif()
+
+if(RELAY_BUILD_FUZZERS)
+  enable_testing()
+  add_subdirectory(tests/fuzz)
 endif()

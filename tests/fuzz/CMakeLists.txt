@@ -1,0 +1,22 @@
+# Each *_fuzz.cpp is one fuzzer, and to CTest one short run of it.
+if(NOT RELAY_SANITIZE MATCHES "fuzzer-no-link")
+  message(FATAL_ERROR "The fuzzers need Clang, and fuzzer-no-link among RELAY_SANITIZE")
+endif()
+
+add_library(fuzz_harness OBJECT harness.cpp peers.cpp)
+target_link_libraries(fuzz_harness PUBLIC relay_internals)
+target_link_options(fuzz_harness PUBLIC -fsanitize=fuzzer)
+
+file(GLOB fuzz_sources CONFIGURE_DEPENDS *_fuzz.cpp)
+foreach(source IN LISTS fuzz_sources)
+  get_filename_component(name ${source} NAME_WE)
+  string(REGEX REPLACE "_fuzz$" "" name ${name})
+  add_executable(fuzz-${name} ${source})
+  target_link_libraries(fuzz-${name} PRIVATE fuzz_harness)
+
+  set(corpus ${PROJECT_BINARY_DIR}/corpus/${name})
+  file(MAKE_DIRECTORY ${corpus})
+  add_test(NAME fuzz.${name} COMMAND fuzz-${name} -max_total_time=20 -timeout=120 -verbosity=0
+                                     -artifact_prefix=${PROJECT_BINARY_DIR}/${name}- ${corpus})
+  set_tests_properties(fuzz.${name} PROPERTIES LABELS fuzz TIMEOUT 600 SKIP_RETURN_CODE 99)
+endforeach()

@@ -1,0 +1,118 @@
+// Callers that hold the secret say anything to a real ControlPlane, and so does a neighbour that it
+// has called. A step must never throw: on the control thread, that would end the process.
+#include <array>
+
+#include "control_samples.hpp"
+#include "job/control_plane.hpp"
+#include "peers.hpp"
+
+namespace relay::fuzz {
+namespace {
+
+enum Action { say, call_and_say, answer, wait, regroup, order_link, action_count };
+
+constexpr int caller_count = 3;
+
+/// The control plane dials whatever a roster names. This runs before libFuzzer starts its threads.
+[[maybe_unused]] const bool has_left_the_network = (leave_the_network(), true);
+
+class Surroundings {
+ public:
+  Surroundings() {
+    plane_.enter(roster_, now_);
+    run();
+  }
+
+  void take(Step& step) {
+    const int action = step.choose(action_count);
+    std::unique_ptr<Channel>& caller = callers_[step.choose(caller_count)];
+    const std::vector descriptors =
+        step.choose(2) == 1 ? doorbell_.descriptors() : std::vector<int>{};
+    if (action == call_and_say) caller = Channel::dial(poller(), local_address_of(1), secret_);
+    if (action <= call_and_say && caller) caller->send(step.bytes, descriptors);
+    if (action == answer && called_) called_->send(step.bytes, descriptors);
+    if (action == wait) now_ += 700ms;
+    if (action == regroup) plane_.mesh().membership().ask_to_regroup({}, now_);
+    if (action == order_link && plane_.generation()->roster.id == roster_.id &&
+        plane_.generation()->roster.members == roster_.members) {
+      plane_.link_broker().order(0, 0, {{.id = {0, 1}, .shared_bytes = 4096}}, now_);
+    }
+    run();
+  }
+
+  void leave() {
+    plane_.leave(now_);
+    plane_.step(now_ + 1h);
+    require(!switchboard_.is_hanging_up(), "nobody can keep a process from leaving");
+  }
+
+ private:
+  static std::vector<os::Socket> own_listeners() {
+    std::vector<os::Socket> listeners;
+    listeners.push_back(os::Socket::listen(local_address_of(1)).value());
+    return listeners;
+  }
+
+  static void check_answers_on(Channel* channel) {
+    while (const auto answer = channel != nullptr ? channel->receive() : std::nullopt) {
+      require(wire::decode<Message>(*answer).has_value(), "it says only what can be understood");
+    }
+  }
+
+  os::Poller& poller() { return switchboard_.poller; }
+
+  void run() {
+    for (int round = 0; round < rounds_to_rest; ++round, now_ += 1ms) {
+      poller().wait(0s);
+      plane_.step(now_);
+      for (Caller& call : neighbour_.step(now_)) called_ = std::move(call.channel);
+      check_answers_on(called_.get());
+      for (const auto& caller : callers_) check_answers_on(caller.get());
+    }
+    const Generation& generation = *plane_.generation();
+    require(generation.own_entry().incarnation == 1, "a process stays itself");
+    if (const auto verdict = generation.ledger.verdict()) explain(*verdict, generation.roster);
+  }
+
+  const Secret secret_{secret_text};
+  const Roster roster_ = sample_roster(job_size, node_width);
+  Time now_ = Clock::now();
+  Switchboard switchboard_{secret_, {.timeout = 2s}};
+  Doorbell doorbell_;
+  Attendance attendance_;
+  ControlPlane plane_{
+      switchboard_, roster_.members.front(), own_listeners(), doorbell_, attendance_, [] {}};
+  Reception neighbour_{poller(), os::Socket::listen(local_address_of(2)).value(), secret_};
+  std::unique_ptr<Channel> called_;
+  std::array<std::unique_ptr<Channel>, caller_count> callers_;
+};
+
+Step hello(Purpose purpose) {
+  Hello hello{.purpose = purpose, .from = 2, .to = 1, .roster_id = 1};
+  if (purpose == Purpose::link) hello.link = LinkRequest{};
+  if (purpose == Purpose::apply) hello.applicant = sample_member(job_size, node_width);
+  return step_of(call_and_say, Message{hello});
+}
+
+}  // namespace
+
+std::vector<Script> seeds() {
+  const Step accepted = step_of(answer, Message{Accepted{}});
+  std::vector<Script> scripts{
+      {hello(Purpose::link), {order_link}, accepted},
+      {hello(Purpose::watch), {wait}, {wait}, {wait}, {wait}},
+      {hello(Purpose::apply), accepted, step_of(answer, Message{gossip_of_a_crash()}), {regroup}}};
+  for (const Message& message : sample_messages()) {
+    scripts.push_back({hello(Purpose::control), {regroup}, step_of(say, message), {wait}});
+    scripts.push_back({accepted, step_of(answer, message), {wait}});
+  }
+  return scripts;
+}
+
+void play(Script script) {
+  Surroundings surroundings;
+  for (Step& step : script) surroundings.take(step);
+  surroundings.leave();
+}
+
+}  // namespace relay::fuzz
