@@ -72,7 +72,9 @@ void Membership::hear(Rank from, const Farewell& farewell, Time now) {
 void Membership::hear(Rank from, const Roster& roster, Time now) {
   if (is_lost(from) || is_excluded() || successor_ || !roster.is_well_formed()) return;
   const bool is_member = roster.rank_of(roster_.members[self_].incarnation) != Roster::newcomer;
-  if (is_member && roster.previous_id == roster_.id && regroup_terms_) {
+  const bool is_next =
+      roster.previous_id == roster_.id && roster.generation - 1 == roster_.generation;
+  if (is_member && is_next && regroup_terms_) {
     successor_ = roster;
   } else if (!is_member && roster.generation > roster_.generation) {
     RankSet lost;
