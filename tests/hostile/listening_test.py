@@ -24,7 +24,7 @@ class Listening(VictimTest):
     def test_range_that_just_fits(self):
         job = self.start_job(RELAY_PORT_RANGE="21100-21103")
         owners = [*job.pids(4).values(), job.launchers[0].pid]
-        on_network = [address for pid in owners for address in listeners_of(pid)
+        on_network = [address for address in listeners_of(owners, 2 * 4 + 2)
                       if isinstance(address, tuple)]
         self.assertCountEqual(on_network, [(self.ip, port) for port in range(21100, 21104)])
         self.assert_ends_well(job, 4)

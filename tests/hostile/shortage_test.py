@@ -100,7 +100,7 @@ class Descriptors(Shortage):
 
     def test_a_stranger_when_there_are_none(self):
         job = self.start_hoarding()
-        for address in listeners_of(job.pids(RANKS)[0]):
+        for address in listeners_of([job.pids(RANKS)[0]], 2):
             self.addCleanup(attacks.call(address).close)
         for _ in range(100):
             job.wait_for("verified", RANKS, since=len(job.events))

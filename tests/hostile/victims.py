@@ -1,6 +1,7 @@
 """Runs jobs of victim.cpp, follows what they say, and finds their listening sockets."""
 
 import collections
+import contextlib
 import os
 import resource
 import socket
@@ -39,23 +40,36 @@ def reserve_port():
     return reservation
 
 
-def listeners_of(pid):
-    """Addresses for socket.connect(): (ip, port), or a name in the abstract namespace."""
+def sockets_of(pid):
     held = set()
     for descriptor in Path(f"/proc/{pid}/fd").iterdir():
-        try:
+        with contextlib.suppress(FileNotFoundError):
             held.add(os.readlink(descriptor))
-        except FileNotFoundError:
-            continue
-    found = set()
+    return held
+
+
+def listed_among(held):
     for options in ("-Hlent", "-Hlenx"):
         table = subprocess.run(["ss", options], check=True, capture_output=True, text=True).stdout
         for row in map(str.split, table.splitlines()):
             if row[0] == "u_str" and f"socket:[{row[5]}]" in held:
-                found.add(row[4].replace("@", "\0", 1))
+                yield row[4].replace("@", "\0", 1)
             elif any(f"socket:[{word[4:]}]" in held for word in row if word.startswith("ino:")):
                 ip, _, port = row[3].rpartition(":")
-                found.add((ip, int(port)))
+                yield ip, int(port)
+
+
+def listeners_of(pids, count):
+    """Addresses for socket.connect(): (ip, port), or a name in the abstract namespace.
+
+    There must be exactly `count`. The kernel's list skips rows while other sockets come and go,
+    so it is read until they have all appeared."""
+    held = set().union(*map(sockets_of, pids))
+    found = set()
+    deadline = time.monotonic() + PATIENCE_S
+    while len(found) < count and time.monotonic() < deadline:
+        found.update(listed_among(held))
+    assert len(found) == count, found
     return sorted(found, key=str)
 
 
