@@ -62,14 +62,20 @@ void Reception::admit(Time now) {
     std::optional<os::Socket> socket;
     try {
       socket = listener_.accept();
-    } catch (const os::Exhausted&) {
-      if (strangers_.empty()) throw;
+    } catch (const os::Exhausted& shortage) {
+      if (strangers_.empty() && !tolerates_shortage_) throw;
+      if (strangers_.empty()) return wait_for_room(shortage, now);
       room = strangers_.size();
       continue;
     }
     readiness_.readable = socket.has_value();
     if (socket) strangers_.push_back({Channel::accept(poller_, std::move(*socket), secret_), now});
   }
+}
+
+void Reception::wait_for_room(const os::Exhausted& shortage, Time now) {
+  next_admission_ = now + patience_in_a_crowd;
+  if (!std::exchange(has_warned_, true)) os::log(os::LogLevel::warn, shortage.what());
 }
 
 }  // namespace relay

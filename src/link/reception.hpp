@@ -25,6 +25,9 @@ class Reception {
   std::vector<Caller> step(Time now);
   /// When step() is due even if the poller stays quiet.
   Time deadline() const;
+  /// From now on, a caller that there is no descriptor for just waits. Until then, step() throws
+  /// os::Exhausted.
+  void tolerate_shortage() { tolerates_shortage_ = true; }
 
   os::Address address() const { return listener_.own_address(); }
 
@@ -35,6 +38,7 @@ class Reception {
   };
 
   void admit(Time now);
+  void wait_for_room(const os::Exhausted& shortage, Time now);
 
   os::Poller& poller_;
   os::Socket listener_;
@@ -44,6 +48,8 @@ class Reception {
   /// Oldest first.
   std::list<Stranger> strangers_;
   Time next_admission_{};
+  bool tolerates_shortage_ = false;
+  bool has_warned_ = false;
 };
 
 }  // namespace relay

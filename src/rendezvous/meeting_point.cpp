@@ -196,6 +196,8 @@ void MeetingPoint::place_nodes() {
 void MeetingPoint::form_job() {
   roster_ = Roster::first(random_number(), std::move(members_));
   phase_ = Phase::formed;
+  // A stranger's call must not end a running job.
+  reception_.tolerate_shortage();
   broadcast(roster_);
 }
 

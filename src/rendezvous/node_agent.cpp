@@ -150,6 +150,8 @@ void NodeAgent::adopt(Roster roster) {
   }
   roster_ = std::move(roster);
   shared_roster_.reset();
+  // A stranger's call must not end a running job.
+  reception_->tolerate_shortage();
 }
 
 }  // namespace relay::rendezvous

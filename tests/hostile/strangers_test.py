@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import os
+import resource
 import signal
 import unittest
 from pathlib import Path
@@ -27,9 +28,8 @@ class Siege(VictimTest):
               for node in (0, 1)), RELAY_SECRET=SECRET)
         self.pids = self.job.pids(RANKS)
         owners = [*self.pids.values(), *(launcher.pid for launcher in self.job.launchers)]
-        self.listeners = [address for pid in owners for address in listeners_of(pid)]
         # Two for each process, one for each launcher's own processes, and the meeting point.
-        self.assertEqual(len(self.listeners), 2 * RANKS + 3, self.listeners)
+        self.listeners = listeners_of(owners, 2 * RANKS + 3)
 
     def everywhere(self, attack):
         with concurrent.futures.ThreadPoolExecutor(len(self.listeners)) as pool:
@@ -137,6 +137,15 @@ class FewDescriptors(Siege):
 
     def test_during_regroups(self):
         self.survive_a_crowd("regroups")
+
+    def test_launchers_with_none_to_spare(self):
+        self.start_job("epochs")
+        for launcher in self.job.launchers:
+            _, most = resource.prlimit(launcher.pid, resource.RLIMIT_NOFILE)
+            resource.prlimit(launcher.pid, resource.RLIMIT_NOFILE, (0, most))
+        self.hold(attacks.start_handshakes)
+        self.job.wait_until(lambda: self.job.story().count("ulimit -n") == 3)
+        self.assert_unharmed()
 
 
 class Crash(Siege):
