@@ -71,8 +71,12 @@ std::optional<Failure> Job::failure() const {
   return explain(*verdict, generation_->roster);
 }
 
-void Job::abort(const std::string& message) {
-  generation_->ledger.raise_alarm({Reason::aborted, message});
+void Job::abort(const std::string& message, Reason reason) {
+  if (reason != Reason::aborted && reason != Reason::overflow) {
+    throw MisuseError(
+        concat("abort: give aborted or overflow as the reason, not ", to_string(reason)));
+  }
+  generation_->ledger.raise_alarm({reason, message});
   process_->note_failure(*generation_);
 }
 

@@ -18,6 +18,8 @@ std::string_view to_string(Reason reason) {
       return "lost";
     case Reason::broken_link:
       return "broken_link";
+    case Reason::overflow:
+      return "overflow";
     case Reason::regrouping:
       return "regrouping";
   }

@@ -33,6 +33,7 @@ enum class Reason : std::uint8_t {
   aborted,      ///< A process called Job::abort().
   lost,         ///< Processes crashed, left, became unreachable or passed the pause limit.
   broken_link,  ///< A connection between two live processes was reset or carried damaged bytes.
+  overflow,     ///< Handlers filled their overflow memory; see UpdateOptions::overflow_bytes.
   regrouping,   ///< A process called Job::regroup() on a healthy job.
 };
 

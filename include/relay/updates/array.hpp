@@ -1,0 +1,82 @@
+// An array that is spread over the job, and remote lists, which are an array of vectors.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "relay/updates/container.hpp"
+
+namespace relay {
+
+/// One process's elements. They are dealt out like cards: rank r of n has r, r + n, r + 2n...
+template <typename T>
+class ArrayPart {
+ public:
+  using Key = std::uint64_t;
+  using Value = T;
+
+  static_assert(!std::same_as<T, bool>, "use std::uint8_t: a vector of bool has no references");
+
+  ArrayPart(const Job& job, std::uint64_t array_size)
+      : array_size_(array_size),
+        ranks_(job.size()),
+        rank_(job.rank()),
+        values_(array_size / ranks_ + (rank_ < array_size % ranks_ ? 1 : 0)) {}
+
+  std::span<Value> values() { return values_; }
+  std::span<const Value> values() const { return values_; }
+  std::size_t size() const { return values_.size(); }
+
+  /// Calls visit(index, value) for each element, with its index in the whole array.
+  void for_each(std::invocable<Key, const Value&> auto visit) const {
+    for (std::size_t local = 0; local < values_.size(); ++local) {
+      visit(local * ranks_ + rank_, values_[local]);
+    }
+  }
+
+  /// Sets each element to make(index).
+  void fill(std::invocable<Key> auto make) {
+    for (std::size_t local = 0; local < values_.size(); ++local) {
+      values_[local] = make(local * ranks_ + rank_);
+    }
+  }
+
+  // For Container and Gather.
+  detail::Place<Key> place_of(Key index) const {
+    if (index >= array_size_) [[unlikely]] {
+      reject(index);
+    }
+    return {static_cast<Rank>(index % ranks_), index / ranks_};
+  }
+  Value& value_at(Key local) { return values_.at(local); }
+  const Value& answer_at(Key local) const { return values_.at(local); }
+
+ private:
+  [[noreturn, gnu::noinline]] void reject(Key index) const {
+    throw MisuseError("rank " + std::to_string(rank_) + " used index " + std::to_string(index) +
+                      " of an array of " + std::to_string(array_size_));
+  }
+
+  std::uint64_t array_size_;
+  std::uint64_t ranks_;
+  std::uint64_t rank_;
+  std::vector<Value> values_;
+};
+
+template <typename Value, typename Operation = Add, Item Argument = Value>
+class Array : public Container<ArrayPart<Value>, Operation, Argument> {
+ public:
+  /// `size` counts the elements of the whole job.
+  Array(Updates& updates, std::uint64_t size, const UpdateOptions& options = {},
+        Operation operation = {})
+      : Array::Container(updates, {updates.job(), size}, std::move(operation), options) {}
+};
+
+/// append(index, element) adds to the end of a list, in each sender's order.
+template <Item Element>
+using Lists = Array<std::vector<Element>, Append, Element>;
+
+}  // namespace relay

@@ -1,0 +1,117 @@
+// What Array and HashMap have in common: updates that travel to the process that owns a key, and
+// are applied to its part there.
+#pragma once
+
+#include <concepts>
+#include <cstddef>
+#include <optional>
+#include <type_traits>
+#include <utility>
+#include <variant>
+
+#include "relay/updates/combiner.hpp"
+#include "relay/updates/detail/typed_channel.hpp"
+#include "relay/updates/operations.hpp"
+
+namespace relay {
+
+namespace detail {
+
+/// Where a key lives: in which process, and under which name in that one's part.
+template <typename Key>
+struct Place {
+  Rank owner;
+  Key local_key;
+};
+
+template <typename Operation, typename Key, typename Value>
+struct CombinerFor {
+  using Type = std::monostate;
+};
+
+template <typename Operation, typename Key, typename Value>
+struct CombinerFor<Combining<Operation>, Key, Value> {
+  using Type = std::optional<Combiner<Key, Value, Combining<Operation>>>;
+};
+
+}  // namespace detail
+
+template <typename Part, typename Operation, Item Argument>
+class Container {
+ public:
+  using Key = typename Part::Key;
+  using Value = typename Part::Value;
+
+  static_assert(OperationOn<Operation, Value, Argument>,
+                "an operation has the form void(Value&, const Argument&)");
+  static_assert(!detail::is_combining<Operation> || std::same_as<Value, Argument>,
+                "only an operation whose argument is a value can be combined");
+
+  /// Has the key's owner call operation(value, argument). A value starts as Value{}. Unless the
+  /// operation is Combining, one process's updates of one key are applied in the order made.
+  [[gnu::always_inline]] void update(const Key& key, const Argument& argument) {
+    // First, so that a bad key is rejected here and not when the combiner lets go of it.
+    const detail::Place<Key> place = part_.place_of(key);
+    if constexpr (detail::is_combining<Operation>) {
+      if (combiner_->absorb(key, argument)) return;
+    }
+    send(place, argument);
+  }
+
+  [[gnu::always_inline]] void add(
+      const Key& key, const Argument& amount) requires std::derived_from<Operation, Add> {
+    update(key, amount);
+  }
+
+  [[gnu::always_inline]] void append(
+      const Key& key, const Argument& element) requires std::same_as<Operation, Append> {
+    update(key, element);
+  }
+
+  Rank owner(const Key& key) const { return part_.place_of(key).owner; }
+
+  /// This process's part. It changes only inside this process's own calls during a phase.
+  Part& local() { return part_; }
+  const Part& local() const { return part_; }
+
+  /// The conveyor's bound, the overflow cap and the combiner. The contents come on top.
+  std::size_t memory_bound_bytes() const {
+    std::size_t bytes = channel_.memory_bound_bytes();
+    if constexpr (detail::is_combining<Operation>) bytes += combiner_->memory_bound_bytes();
+    return bytes;
+  }
+
+  /// Of the conveyor underneath.
+  Statistics statistics() const { return channel_.statistics(); }
+
+ protected:
+  Container(Updates& updates, Part part, Operation operation, const UpdateOptions& options)
+      : part_(std::move(part)),
+        channel_(updates, detail::Reach::nowhere, options,
+                 [this, operation](const Update& arrived, Rank /*from*/) mutable {
+                   operation(part_.value_at(arrived.local_key), arrived.argument);
+                 }) {
+    if constexpr (detail::is_combining<Operation>) {
+      const auto send_merged = [this](const Key& key, const Value& merged) {
+        send(part_.place_of(key), merged);
+      };
+      combiner_.emplace(updates, send_merged, operation);
+    }
+  }
+
+ private:
+  struct Update {
+    Key local_key;
+    Argument argument;
+  };
+
+  [[gnu::always_inline]] void send(const detail::Place<Key>& place, const Argument& argument) {
+    channel_.send(place.owner, {place.local_key, argument});
+  }
+
+  Part part_;
+  detail::TypedChannel<Update> channel_;
+  typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
+};
+
+}  // namespace relay

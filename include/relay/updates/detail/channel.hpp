@@ -1,0 +1,92 @@
+// What Updates drives: one stream of items with its handler, and its overflow memory. The rules for
+// waiting, overflowing and closing are here; how items travel is left to the derived class.
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "relay/updates/detail/backlog.hpp"
+#include "relay/updates/options.hpp"
+#include "relay/updates/updates.hpp"
+
+namespace relay::detail {
+
+/// Where a channel's handler may send. Never to a channel made later, so that channels can close
+/// from the last to the first, and waits between them point one way.
+enum class Reach { nowhere, earlier, own_and_earlier };
+
+class Channel {
+ public:
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+
+  std::size_t memory_bound_bytes() const { return transport_bytes() + backlog_.capacity_bytes(); }
+
+ protected:
+  enum class Offer {
+    taken,
+    refused,
+    started,  ///< The same item must be offered again, before any other, until it is taken.
+  };
+
+  Channel(Updates& updates, Reach reach, const UpdateOptions& options);
+  ~Channel();
+
+  /// Whether a send may go straight to the conveyor.
+  bool is_clear() const { return is_clear_; }
+  /// Ask between two deliveries, and stop delivering if so.
+  bool should_yield() const { return updates_.should_handler_yield_; }
+  /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.
+  void send_bytes(Rank target, std::span<const std::byte> item);
+
+ private:
+  friend class relay::Updates;
+
+  virtual void begin(Ending ending) = 0;
+  virtual Offer offer(Rank target, std::span<const std::byte> item) = 0;
+  virtual Status advance(bool no_more_pushes) = 0;
+  /// Hands what has arrived to the handler.
+  virtual void deliver() = 0;
+  virtual std::size_t transport_bytes() const = 0;
+
+  void send_from_program(Rank target, std::span<const std::byte> item);
+  void send_from_handler(Rank target, std::span<const std::byte> item);
+  void drain_backlog();
+  void update_clearance();
+
+  Updates& updates_;
+  bool is_clear_ = false;
+  Reach reach_;
+  Backlog backlog_;
+  /// Grows with the order in which channels were made.
+  std::size_t number_ = 0;
+  Status status_ = Status::done;
+  /// An item of the program's is Offer::started, so the backlog has to wait.
+  bool is_program_midway_ = false;
+};
+
+/// Something that holds updates back, and must let go of them before a phase can end.
+class Holder {
+ public:
+  Holder(const Holder&) = delete;
+  Holder& operator=(const Holder&) = delete;
+
+  virtual std::size_t memory_bound_bytes() const = 0;
+
+ protected:
+  explicit Holder(Updates& updates);
+  ~Holder();
+
+  Updates& updates() const { return updates_; }
+  /// Not in a handler, since those still run after the release, nor before the phase has begun.
+  bool may_hold() const { return updates_.state_ == Updates::State::in_phase; }
+
+ private:
+  friend class relay::Updates;
+
+  virtual void release() = 0;
+
+  Updates& updates_;
+};
+
+}  // namespace relay::detail

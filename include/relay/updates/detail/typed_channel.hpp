@@ -1,0 +1,62 @@
+// A channel for items of one type, on a conveyor of its own.
+#pragma once
+
+#include <cstring>
+#include <functional>
+#include <span>
+#include <utility>
+
+#include "relay/conveyor.hpp"
+#include "relay/updates/detail/channel.hpp"
+
+namespace relay::detail {
+
+template <Item T>
+class TypedChannel final : public Channel {
+ public:
+  /// The handler's type is erased around the whole loop, so that it is inlined into it.
+  template <typename Handler>
+  TypedChannel(Updates& updates, Reach reach, const UpdateOptions& options, Handler handler)
+      : Channel(updates, reach, options),
+        conveyor_(updates.job(), options.conveyor),
+        deliver_([this, handle = std::move(handler)]() mutable {
+          while (const auto arrival = conveyor_.pull()) {
+            handle(arrival->item, arrival->from);
+            if (should_yield()) [[unlikely]] {
+              break;
+            }
+          }
+        }) {}
+
+  [[gnu::always_inline]] void send(Rank target, const T& item) {
+    if (is_clear() && conveyor_.push(target, item)) [[likely]] {
+      return;
+    }
+    send_copy(target, item);
+  }
+
+  Statistics statistics() const { return conveyor_.statistics(); }
+
+ private:
+  /// By value, so that the item need not be in memory on the fast path.
+  [[gnu::noinline]] void send_copy(Rank target, T item) {
+    send_bytes(target, std::as_bytes(std::span{&item, 1}));
+  }
+
+  void begin(Ending ending) override { conveyor_.begin(ending); }
+
+  Offer offer(Rank target, std::span<const std::byte> bytes) override {
+    T item;
+    std::memcpy(&item, bytes.data(), sizeof item);
+    return conveyor_.push(target, item) ? Offer::taken : Offer::refused;
+  }
+
+  Status advance(bool no_more_pushes) override { return conveyor_.advance(no_more_pushes); }
+  void deliver() override { deliver_(); }
+  std::size_t transport_bytes() const override { return statistics().memory_bound_bytes; }
+
+  Conveyor<T> conveyor_;
+  std::function<void()> deliver_;
+};
+
+}  // namespace relay::detail

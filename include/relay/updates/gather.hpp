@@ -1,0 +1,90 @@
+// Reads values of an Array or a HashMap from their owners, and returns them in the order asked.
+//
+//   relay::Gather gather{updates, table};
+//   gather.ask(indices);
+//   if (updates.finish() == relay::Status::done) use(gather.take_answers());
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "relay/updates/container.hpp"
+
+namespace relay {
+
+template <typename Part>
+requires Item<typename Part::Value>
+class Gather {
+ public:
+  using Key = typename Part::Key;
+  using Value = typename Part::Value;
+
+  /// The source must outlive this. The options apply to each of two conveyors.
+  template <typename Operation, typename Argument>
+  Gather(Updates& updates, const Container<Part, Operation, Argument>& source,
+         const UpdateOptions& options = {})
+      : updates_(updates),
+        part_(source.local()),
+        replies_(updates, detail::Reach::nowhere, options,
+                 [this](const Reply& reply, Rank /*from*/) {
+                   answers_[reply.number] = reply.value;
+                   ++answered_;
+                 }),
+        questions_(updates, detail::Reach::earlier, options,
+                   [this](const Question& question, Rank from) {
+                     replies_.send(from, {question.number, part_.answer_at(question.local_key)});
+                   }) {}
+
+  /// A key that a hash map lacks is answered with Value{}. An answer may or may not reflect updates
+  /// of the same phase.
+  void ask(const Key& key) { ask(std::span{&key, 1}); }
+
+  void ask(std::span<const Key> keys) {
+    std::uint64_t number = answers_.size();
+    answers_.resize(number + keys.size());
+    for (const Key& key : keys) {
+      const detail::Place<Key> place = part_.place_of(key);
+      questions_.send(place.owner, {number++, place.local_key});
+    }
+  }
+
+  /// After Updates::finish() has returned `done`: one answer for each key that was asked since the
+  /// last call of this.
+  [[nodiscard]] std::vector<Value> take_answers() {
+    if (answered_ != answers_.size()) {
+      throw MisuseError(updates_.failure() ? "take_answers: the phase failed, so some are missing"
+                                           : "take_answers: some are missing. Call finish() first");
+    }
+    answered_ = 0;
+    return std::exchange(answers_, {});
+  }
+
+  /// The answers themselves come on top.
+  std::size_t memory_bound_bytes() const {
+    return replies_.memory_bound_bytes() + questions_.memory_bound_bytes();
+  }
+
+ private:
+  struct Question {
+    std::uint64_t number;
+    Key local_key;
+  };
+
+  struct Reply {
+    std::uint64_t number;
+    Value value;
+  };
+
+  const Updates& updates_;
+  const Part& part_;
+  std::vector<Value> answers_;
+  std::size_t answered_ = 0;
+  // In this order, because a handler may send only to what was made before it.
+  detail::TypedChannel<Reply> replies_;
+  detail::TypedChannel<Question> questions_;
+};
+
+}  // namespace relay

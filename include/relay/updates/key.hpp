@@ -1,0 +1,47 @@
+// What can be a key, and how keys are hashed and compared: by their bytes, alike in every process.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <type_traits>
+
+#include "relay/conveyor.hpp"
+
+namespace relay {
+
+/// Equal keys must have equal bytes, which rules out padding and floating-point numbers.
+template <typename T>
+concept KeyType = Item<T> && std::has_unique_object_representations_v<T>;
+
+namespace detail {
+
+template <KeyType Key>
+bool is_same_key(const Key& one, const Key& other) {
+  return std::memcmp(&one, &other, sizeof(Key)) == 0;
+}
+
+/// Folds a key into one word. With an odd multiplier, the upper bits depend on all of the key.
+template <KeyType Key>
+std::uint64_t fold_key(const Key& key, std::uint64_t multiplier) {
+  const auto* const bytes = reinterpret_cast<const std::byte*>(&key);
+  std::uint64_t folded = 0;
+  for (std::size_t offset = 0; offset < sizeof(Key); offset += sizeof folded) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, bytes + offset, std::min(sizeof word, sizeof(Key) - offset));
+    folded = (folded ^ (folded >> 32) ^ word) * multiplier;
+  }
+  return folded;
+}
+
+/// Every bit depends on all of the key.
+template <KeyType Key>
+std::uint64_t hash_key(const Key& key) {
+  std::uint64_t hash = fold_key(key, 0x9e3779b97f4a7c15);
+  hash = (hash ^ (hash >> 32)) * 0xd6e8feb86659fd93;
+  return hash ^ (hash >> 32);
+}
+
+}  // namespace detail
+}  // namespace relay

@@ -1,0 +1,37 @@
+// A mailbox runs a handler on every item sent to this process. The handler may send more:
+//
+//   relay::Mailbox<Step> walk{updates, [&](const Step& step, relay::Rank /*from*/) {
+//     if (auto next = follow(step)) walk.send(owner(*next), *next);
+//   }};
+#pragma once
+
+#include <concepts>
+#include <cstddef>
+#include <utility>
+
+#include "relay/updates/detail/typed_channel.hpp"
+
+namespace relay {
+
+template <Item T>
+class Mailbox {
+ public:
+  /// The handler may use this mailbox and any container made before it. It runs inside this
+  /// process's own updates, progress() and finish(), and never inside another handler.
+  template <std::invocable<const T&, Rank> Handler>
+  Mailbox(Updates& updates, Handler handler, const UpdateOptions& options = {})
+      : channel_(updates, detail::Reach::own_and_earlier, options, std::move(handler)) {}
+
+  /// Items from one process to one target are handled in the order sent.
+  [[gnu::always_inline]] void send(Rank target, const T& item) { channel_.send(target, item); }
+
+  /// The conveyor's bound and the overflow cap.
+  std::size_t memory_bound_bytes() const { return channel_.memory_bound_bytes(); }
+  /// Of the conveyor underneath.
+  Statistics statistics() const { return channel_.statistics(); }
+
+ private:
+  detail::TypedChannel<T> channel_;
+};
+
+}  // namespace relay

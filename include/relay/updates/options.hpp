@@ -1,0 +1,23 @@
+// What can be set when a container is made. It must be the same in every process.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "relay/base/options.hpp"
+
+namespace relay {
+
+struct UpdateOptions {
+  /// For the conveyor that carries the container's updates.
+  ConveyorOptions conveyor;
+  /// The cap on overflow memory, where updates from handlers wait while the conveyor is busy. Each
+  /// takes its size and 8 bytes. At the cap the phase fails everywhere with Reason::overflow.
+  /// Default: 4 MiB for a mailbox and 64 KiB otherwise.
+  std::optional<std::size_t> overflow_bytes;
+  /// For a ByteMailbox: the memory in which arriving items are put together. One item of the
+  /// largest size always has room, even if that takes more.
+  std::size_t assembly_bytes = std::size_t{4} << 20;
+};
+
+}  // namespace relay

@@ -1,0 +1,85 @@
+// One-sided updates: make containers, update them from any process, and finish the phase.
+//
+//   relay::Updates updates{job};
+//   relay::Array<std::uint64_t> counts{updates, bins};
+//   for (const std::uint64_t bin : samples) counts.add(bin, 1);
+//   if (updates.finish() == relay::Status::failed) report(updates.failure()->lost);
+//
+// A call that has to wait serves every container meanwhile, and one finish() ends the phase for all
+// of them, so no order of calls can deadlock. docs/updates.md has the rest.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "relay/job.hpp"
+
+namespace relay {
+
+namespace detail {
+class Channel;
+class Holder;
+}  // namespace detail
+
+/// Runs the phases of the containers that are made with it, and must outlive them. Every process
+/// makes the same containers in the same order, between phases.
+class Updates {
+ public:
+  explicit Updates(const Job& job) : job_(job) {}
+  Updates(const Updates&) = delete;
+  Updates& operator=(const Updates&) = delete;
+  ~Updates();
+
+  /// Every process calls this to end a phase. `done` means that every update of the phase, from
+  /// every process and handler, has been applied. The next update starts the next phase.
+  [[nodiscard]] Status finish();
+
+  /// Passes on and applies what has arrived. Updates do that themselves when they have to wait, so
+  /// this is only for a process that computes for long between them while others are sending.
+  void progress();
+
+  /// Set once a phase is known to have failed, which may be before finish(). From then on updates
+  /// are dropped at once, and finish() returns `failed`.
+  const std::optional<Failure>& failure() const { return failure_; }
+
+  /// The most memory that all the containers use to move updates. Their contents come on top.
+  std::size_t memory_bound_bytes() const;
+
+  const Job& job() const { return job_; }
+
+ private:
+  friend class detail::Channel;
+  friend class detail::Holder;
+
+  enum class State { between_phases, in_phase, in_handler };
+
+  void add(detail::Channel& channel);
+  void begin_phase_if_needed();
+  void end_phase();
+  void reject_if_in_handler(const char* call) const;
+
+  /// Serves every channel once, and returns whether any is still working.
+  bool take_turn(bool is_finishing);
+  void run_handler_of(detail::Channel& channel);
+  void set_handling(const detail::Channel* channel);
+  bool may_send_on(const detail::Channel& channel) const;
+  void give_up(Reason reason, const std::string& what);
+
+  Job job_;
+  /// In the order in which they were made.
+  std::vector<detail::Channel*> channels_;
+  std::vector<detail::Holder*> holders_;
+
+  State state_ = State::between_phases;
+  /// The channel whose handler is running, if any.
+  const detail::Channel* handling_ = nullptr;
+  /// The running handler has had to leave items in overflow memory, and should get no more for now.
+  bool should_handler_yield_ = false;
+  /// Nothing more is sent or delivered. The verdict in failure_ may take a little longer.
+  bool has_given_up_ = false;
+  std::optional<Failure> failure_;
+};
+
+}  // namespace relay

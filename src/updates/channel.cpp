@@ -1,0 +1,102 @@
+#include "relay/updates/detail/channel.hpp"
+
+#include <string>
+
+namespace relay::detail {
+namespace {
+
+/// A handler that feeds its own channel has to keep taking items. Any other channel holds what one
+/// call of a handler sends, since that handler then waits.
+std::size_t default_overflow_bytes(Reach reach) {
+  return reach == Reach::own_and_earlier ? std::size_t{4} << 20 : std::size_t{64} << 10;
+}
+
+}  // namespace
+
+Channel::Channel(Updates& updates, Reach reach, const UpdateOptions& options)
+    : updates_(updates),
+      reach_(reach),
+      backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach))) {
+  updates_.add(*this);
+}
+
+Channel::~Channel() {
+  std::erase(updates_.channels_, this);
+  // Its conveyor has failed the job by now. A handler that is left might still refer to it.
+  if (status_ == Status::working) updates_.has_given_up_ = true;
+}
+
+void Channel::send_bytes(Rank target, std::span<const std::byte> item) {
+  const Job& job = updates_.job();
+  if (target < 0 || target >= job.size()) {
+    throw MisuseError("send: rank " + std::to_string(job.rank()) + " sent to rank " +
+                      std::to_string(target) + ", but the job's ranks are 0 to " +
+                      std::to_string(job.size() - 1));
+  }
+  if (updates_.state_ == Updates::State::in_handler) {
+    send_from_handler(target, item);
+  } else {
+    send_from_program(target, item);
+  }
+}
+
+/// The backlog goes first. That keeps the order, and admits new work only as old work leaves.
+void Channel::send_from_program(Rank target, std::span<const std::byte> item) {
+  updates_.begin_phase_if_needed();
+  while (!updates_.failure()) {
+    if (!updates_.has_given_up_ && (is_program_midway_ || backlog_.empty())) {
+      const Offer outcome = offer(target, item);
+      is_program_midway_ = outcome == Offer::started;
+      if (outcome == Offer::taken) break;
+    }
+    updates_.take_turn(/*is_finishing=*/false);
+  }
+  update_clearance();
+}
+
+void Channel::send_from_handler(Rank target, std::span<const std::byte> item) {
+  if (!updates_.may_send_on(*this)) {
+    throw MisuseError(
+        "a handler may update only its own mailbox and containers made before that, and an "
+        "operation none. Make the containers in another order");
+  }
+  if (updates_.has_given_up_) return;
+  if (is_clear_ && offer(target, item) == Offer::taken) return;
+
+  is_clear_ = false;
+  if (!backlog_.push(target, item)) {
+    updates_.give_up(Reason::overflow, "has handlers that sent more than fits in " +
+                                           std::to_string(backlog_.capacity_bytes()) +
+                                           " bytes of overflow memory. Raise overflow_bytes");
+    return;
+  }
+  // A handler that feeds its own channel can't stop: all might then wait for each other. Past half
+  // of the cap it slows to an item a turn, which holds back those who send to it.
+  const bool is_own = updates_.handling_ == this;
+  if (!is_own || backlog_.used_bytes() > backlog_.capacity_bytes() / 2) {
+    updates_.should_handler_yield_ = true;
+  }
+}
+
+void Channel::drain_backlog() {
+  if (is_program_midway_) return;
+  for (; !backlog_.empty(); backlog_.pop()) {
+    const Backlog::Entry entry = backlog_.front();
+    if (offer(entry.target, entry.item) != Offer::taken) return;
+  }
+}
+
+void Channel::update_clearance() {
+  is_clear_ = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
+              !is_program_midway_ && updates_.may_send_on(*this);
+}
+
+Holder::Holder(Updates& updates) : updates_(updates) {
+  updates_.holders_.push_back(this);
+}
+
+Holder::~Holder() {
+  std::erase(updates_.holders_, this);
+}
+
+}  // namespace relay::detail

@@ -1,0 +1,53 @@
+#include "updates/hall_desk.hpp"
+
+#include <utility>
+
+namespace relay {
+namespace {
+
+/// Each process has one request out at most, so small buffers do.
+ConveyorOptions with_small_buffers(ConveyorOptions options) {
+  options.buffers = {
+      .ring_bytes = 2048, .block_bytes = 512, .frame_bytes = 1024, .socket_bytes = 16384};
+  return options;
+}
+
+}  // namespace
+
+HallDesk::HallDesk(const Job& job, ConveyorOptions options, Assembly& assembly)
+    : notes_(job, with_small_buffers(options)), assembly_(assembly) {}
+
+Status HallDesk::advance(bool closes) {
+  const Status status = notes_.advance(closes);
+  while (const auto note = notes_.pull()) {
+    if (note->item == no_hall) {
+      waiting_.push(note->from);
+    } else {
+      granted_ = note->item;
+    }
+  }
+  for (; !waiting_.empty(); waiting_.pop()) {
+    const std::optional<Hall> hall = assembly_.free_hall();
+    if (!hall || !notes_.push(waiting_.front(), *hall)) break;
+    assembly_.lend_hall();
+  }
+  return status;
+}
+
+std::optional<Hall> HallDesk::borrow_from(Rank target) {
+  if (!granted_) {
+    has_asked_ = has_asked_ || notes_.push(target, no_hall);
+    return std::nullopt;
+  }
+  has_asked_ = false;
+  return std::exchange(granted_, std::nullopt);
+}
+
+std::size_t HallDesk::memory_bytes() const {
+  // Twice the ranks and a page cover the queue's own blocks and their index.
+  constexpr std::size_t page_bytes = 4096;
+  const std::size_t queue_bytes = 2 * sizeof(Rank) * notes_.job().size() + page_bytes;
+  return notes_.statistics().memory_bound_bytes + queue_bytes;
+}
+
+}  // namespace relay

@@ -1,0 +1,39 @@
+// Where a process asks others for a hall, and lends out its own, first come first served.
+//
+// It can't deadlock. A process asks for one hall at a time and holds none meanwhile; a hall is lent
+// only for an item that is ready to go; and asking has a conveyor of its own that is always pulled.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <queue>
+
+#include "relay/conveyor.hpp"
+#include "updates/assembly.hpp"
+
+namespace relay {
+
+class HallDesk {
+ public:
+  HallDesk(const Job& job, ConveyorOptions options, Assembly& assembly);
+
+  void begin() { notes_.begin(); }
+  /// Close only once nobody in the job can have an item left to send.
+  Status advance(bool closes);
+
+  /// Call again, with the same target, until it returns the hall.
+  std::optional<Hall> borrow_from(Rank target);
+
+  std::size_t memory_bytes() const;
+
+ private:
+  /// A note names the hall that is lent, or asks for one with no_hall.
+  Conveyor<Hall> notes_;
+  Assembly& assembly_;
+  /// Holds each rank at most once.
+  std::queue<Rank> waiting_;
+  bool has_asked_ = false;
+  std::optional<Hall> granted_;
+};
+
+}  // namespace relay

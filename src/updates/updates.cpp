@@ -1,0 +1,160 @@
+#include "relay/updates/updates.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <exception>
+
+#include "relay/updates/detail/channel.hpp"
+
+namespace relay {
+
+using detail::Channel;
+using detail::Reach;
+
+namespace {
+
+/// A waiting call serves only its own Updates, so two phases at once could wait for each other.
+std::atomic<const Updates*> owner_of_open_phase = nullptr;
+
+}  // namespace
+
+Updates::~Updates() {
+  end_phase();
+}
+
+Status Updates::finish() {
+  reject_if_in_handler("finish");
+  begin_phase_if_needed();
+  for (detail::Holder* const holder : holders_) holder->release();
+  while (take_turn(/*is_finishing=*/true)) {
+  }
+  end_phase();
+  // Without a container there is no epoch to bring the news.
+  if (!failure_ && channels_.empty()) failure_ = job_.failure();
+  return failure_ ? Status::failed : Status::done;
+}
+
+void Updates::progress() {
+  reject_if_in_handler("progress");
+  begin_phase_if_needed();
+  take_turn(/*is_finishing=*/false);
+}
+
+std::size_t Updates::memory_bound_bytes() const {
+  std::size_t bytes = 0;
+  for (const Channel* const channel : channels_) bytes += channel->memory_bound_bytes();
+  for (const detail::Holder* const holder : holders_) bytes += holder->memory_bound_bytes();
+  return bytes;
+}
+
+void Updates::add(Channel& channel) {
+  if (owner_of_open_phase != nullptr) {
+    throw MisuseError("a container can't be made during a phase. Call finish() first");
+  }
+  channel.number_ = channels_.empty() ? 0 : channels_.back()->number_ + 1;
+  channels_.push_back(&channel);
+}
+
+void Updates::begin_phase_if_needed() {
+  if (state_ != State::between_phases || failure_) return;
+  if (owner_of_open_phase != nullptr) {
+    throw MisuseError(
+        "the phase of another Updates is still open. Finish that first, or make all containers "
+        "with one Updates");
+  }
+  owner_of_open_phase = this;
+  for (Channel* const channel : channels_) {
+    channel->begin(channel->reach_ == Reach::own_and_earlier ? Ending::when_quiet
+                                                             : Ending::when_closed);
+    channel->status_ = Status::working;
+  }
+  set_handling(nullptr);
+}
+
+void Updates::end_phase() {
+  if (owner_of_open_phase == this) owner_of_open_phase = nullptr;
+  state_ = State::between_phases;
+  for (Channel* const channel : channels_) channel->update_clearance();
+}
+
+void Updates::reject_if_in_handler(const char* call) const {
+  if (state_ == State::in_handler) {
+    throw MisuseError(std::string{call} + ": a handler or an operation can't call this");
+  }
+}
+
+bool Updates::take_turn(bool is_finishing) {
+  if (failure_) return false;
+  // From the last to the first: a channel may close once no handler of a later one can send to it.
+  bool may_close = is_finishing;
+  bool is_any_working = false;
+  for (auto place = channels_.rbegin(); place != channels_.rend(); ++place) {
+    Channel& channel = **place;
+    if (channel.status_ != Status::working) continue;
+    channel.status_ = channel.advance(may_close && channel.backlog_.empty());
+    if (channel.status_ == Status::failed) {
+      failure_ = job_.failure().value();
+      has_given_up_ = true;
+      end_phase();
+      return false;
+    }
+    if (channel.status_ == Status::done) continue;
+
+    is_any_working = true;
+    may_close = may_close && channel.reach_ == Reach::nowhere;
+    if (has_given_up_) continue;
+    channel.drain_backlog();
+    run_handler_of(channel);
+  }
+  set_handling(nullptr);
+  // With all its channels gone, a phase that was given up has only the job to ask.
+  if (has_given_up_ && !is_any_working) failure_ = job_.failure();
+  return is_any_working || (has_given_up_ && !failure_);
+}
+
+void Updates::run_handler_of(Channel& channel) {
+  // An earlier channel drains without this one's help, so waiting for it is safe.
+  const auto is_in_the_way = [&](const Channel* other) {
+    return other->number_ < channel.number_ && !other->backlog_.empty();
+  };
+  if (channel.reach_ != Reach::nowhere && std::ranges::any_of(channels_, is_in_the_way)) return;
+
+  set_handling(&channel);
+  should_handler_yield_ = false;
+  // The item that a handler throws on is lost, so the phase must not be done, even if the program
+  // catches the exception.
+  const auto fail = [&](const std::string& what) {
+    give_up(Reason::aborted, "has a handler that threw " + what);
+    set_handling(nullptr);
+  };
+  try {
+    channel.deliver();
+  } catch (const std::exception& error) {
+    fail(std::string{"an exception: "} + error.what());
+    throw;
+  } catch (...) {
+    fail("an exception");
+    throw;
+  }
+}
+
+void Updates::set_handling(const Channel* channel) {
+  handling_ = channel;
+  state_ = channel == nullptr ? State::in_phase : State::in_handler;
+  for (Channel* const each : channels_) each->update_clearance();
+}
+
+bool Updates::may_send_on(const Channel& channel) const {
+  if (handling_ == nullptr) return true;
+  if (handling_ == &channel) return channel.reach_ == Reach::own_and_earlier;
+  return handling_->reach_ != Reach::nowhere && channel.number_ < handling_->number_;
+}
+
+void Updates::give_up(Reason reason, const std::string& what) {
+  has_given_up_ = true;
+  should_handler_yield_ = true;
+  const Rank rank = job_.rank();
+  job_.abort("rank " + std::to_string(rank) + " (on " + job_.host_of(rank) + ") " + what, reason);
+}
+
+}  // namespace relay
