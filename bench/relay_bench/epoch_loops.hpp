@@ -102,7 +102,7 @@ class EpochLoops {
     relay::Conveyor<Item>& conveyor = conveyor_;
     const Pattern pattern = pattern_;
     for (; !keys.empty(); keys.pop()) {
-      Item item = Item::from_key(keys.front());
+      Item item = Item::from_key(key_under(pattern, keys.front()));
       probe_.before_push(item);
       if (!conveyor.push(pattern.owner(item.key()), item)) break;
     }
@@ -126,7 +126,7 @@ class EpochLoops {
 
       std::size_t made = 0;
       for (; made < span_items && !keys.empty(); ++made, keys.pop()) {
-        const std::uint64_t key = keys.front();
+        const std::uint64_t key = key_under(pattern, keys.front());
         batch.items[made] = Item::from_key(key);
         batch.targets[made] = pattern.owner(key);
       }

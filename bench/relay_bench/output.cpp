@@ -119,7 +119,8 @@ void print_json(const Settings& settings, const Outcome& outcome) {
                    {"epochs", settings.epochs},
                    {"item_bytes", settings.item_bytes},
                    {"pattern", name_of(settings.pattern)},
-                   {"work", name_of(settings.work)}});
+                   {"work", name_of(settings.work)},
+                   {"combine", settings.combine}});
   fmt::print("{}", as_line(json));
 }
 

@@ -24,8 +24,8 @@ void add_run_options(CLI::App& app, Settings& settings) {
       ->check(CLI::Range(1, 3));
   CLI::Option* const spans =
       app.add_flag("--spans", settings.spans, "Push and pull whole spans, not one item a call");
-  app.add_flag("--check-order", settings.check_order,
-               "Also verify each pair's order and the sender's rank");
+  CLI::Option* const order = app.add_flag("--check-order", settings.check_order,
+                                          "Also verify each pair's order and the sender's rank");
   CLI::Option* const latency =
       app.add_flag("--latency", settings.latency,
                    "Time one item in 1,024 from push to pull. The job must be on one host")
@@ -33,6 +33,8 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_flag("--lone", settings.lone,
                "Only rank 0 pushes, one item at a time on an idle job, and all are timed")
       ->needs(latency);
+  app.add_flag("--combine", settings.combine, "Merge the updates of hot keys before they travel")
+      ->excludes(spans, latency, order);
   app.add_flag("--recover", settings.recover,
                "After a loss, regroup and redo the phase from the start, as often as needed");
   app.add_flag("--json", settings.json, "Print the job's figures as one line of JSON");
@@ -43,6 +45,9 @@ void add_run_options(CLI::App& app, Settings& settings) {
 
 void check_combination(const Settings& settings) {
   check_workload(settings);
+  if (settings.combine && (settings.item_bytes != 16 || settings.work == WorkKind::append)) {
+    throw CLI::ValidationError("--combine", "it takes 16-byte updates, and table or count work");
+  }
   if (settings.latency && settings.item_bytes < 16) {
     throw CLI::ValidationError("--latency", "an item needs 16 bytes or more to carry a time");
   }

@@ -16,6 +16,7 @@ struct Settings : Workload {
   bool check_order = false;
   bool latency = false;
   bool lone = false;
+  bool combine = false;
   bool recover = false;
 
   bool json = false;

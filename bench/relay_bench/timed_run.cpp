@@ -1,9 +1,11 @@
 #include "relay_bench/timed_run.hpp"
 
+#include <concepts>
 #include <random>
 #include <variant>
 
 #include "relay/conveyor.hpp"
+#include "relay_bench/combined_epochs.hpp"
 #include "relay_bench/epoch_loops.hpp"
 #include "relay_bench/output.hpp"
 #include "workload/patterns.hpp"
@@ -45,10 +47,11 @@ class Runner {
     seed = share_seed(conveyor, seed.value_or(0));
     const KeyStream keys{*seed, job_.rank(), items_per_epoch_ * settings_.epochs};
 
-    const std::uint64_t wire_bytes_before = conveyor.statistics().wire_bytes;
-    std::visit([&](const auto& pattern) { time_epochs(conveyor, pattern, keys); }, pattern_);
-    result_.statistics = conveyor.statistics();
-    result_.statistics.wire_bytes -= wire_bytes_before;
+    if constexpr (std::same_as<Item, CountedUpdate>) {
+      std::visit([&](const auto& pattern) { time_combined(pattern, keys); }, pattern_);
+    } else {
+      std::visit([&](const auto& pattern) { time_plain(conveyor, pattern, keys); }, pattern_);
+    }
 
     // Where processes share cores, an early start on verification would delay the others' `done`.
     conveyor.begin();
@@ -65,7 +68,7 @@ class Runner {
 
  private:
   template <typename Pattern>
-  void time_epochs(relay::Conveyor<Item>& conveyor, const Pattern& pattern, KeyStream keys) {
+  void time_plain(relay::Conveyor<Item>& conveyor, const Pattern& pattern, KeyStream keys) {
     Progress progress{job_.rank() == 0, items_per_epoch_, settings_.epochs};
     NoProbes no_probes;
     EpochLoops plain{conveyor, pattern, work_, no_probes, progress};
@@ -75,13 +78,29 @@ class Runner {
       if (probes_.is_idle()) return settings_.spans ? plain.by_span(part) : plain.by_item(part);
       return settings_.spans ? probed.by_span(part) : probed.by_item(part);
     };
+    time_epochs(conveyor, progress, keys, run_epoch);
+  }
 
+  template <typename Pattern>
+  void time_combined(const Pattern& pattern, KeyStream keys) {
+    Progress progress{job_.rank() == 0, items_per_epoch_, settings_.epochs};
+    CombinedEpochs combined{job_, settings_.conveyor, pattern, work_};
+    combined.barrier();
+    time_epochs(combined, progress, keys,
+                [&](KeyStream part) { return combined.run(part, progress); });
+    combined.barrier();
+  }
+
+  void time_epochs(const auto& carrier, Progress& progress, KeyStream keys, auto run_epoch) {
+    const std::uint64_t wire_bytes_before = carrier.statistics().wire_bytes;
     result_.first_push = Clock::now();
     for (std::uint64_t epoch = 0; epoch < settings_.epochs; ++epoch) {
       progress.begin_epoch();
       result_.got += run_epoch(keys.take(items_per_epoch_));
     }
     result_.last_done = Clock::now();
+    result_.statistics = carrier.statistics();
+    result_.statistics.wire_bytes -= wire_bytes_before;
   }
 
   /// In parts, so that a loss meanwhile is noticed as soon as it would be by advance().
@@ -109,6 +128,10 @@ class Runner {
 
 TimedRun run_timed_epochs(const relay::Job& job, const Settings& settings,
                           std::optional<std::uint64_t>& seed) {
+  if (settings.combine && settings.work == WorkKind::count) {
+    return Runner<CountedUpdate, CountWork>{job, settings}.run(seed);
+  }
+  if (settings.combine) return Runner<CountedUpdate, TableWork>{job, settings}.run(seed);
   return visit_item_and_work(settings, [&]<typename Item, typename Work>() {
     return Runner<Item, Work>{job, settings}.run(seed);
   });

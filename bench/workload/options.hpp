@@ -30,7 +30,8 @@ inline void add_workload_options(CLI::App& app, Workload& workload) {
       ->capture_default_str();
   add_choice(app, "--pattern", workload.pattern, pattern_names,
              "Who gets the updates. hot: 30% go to rank 0 and the rest evenly to all.\n"
-             "zipf: rank r gets a share in proportion to 1 / (r + 1)");
+             "zipf: rank r gets a share in proportion to 1 / (r + 1).\n"
+             "hot-keys: as hot, but that 30% falls on 16 keys");
   add_choice(app, "--work", workload.work, work_names,
              "What a target does. table: table[key % 65536] += value.\n"
              "count: the same in a growing hash table. append: adds the value to a list");

@@ -50,6 +50,21 @@ class HotPattern {
   std::uint64_t targets_;
 };
 
+/// As HotPattern, but that 30% falls on only 16 keys.
+struct HotKeysPattern : HotPattern {
+  explicit HotKeysPattern(int targets) : HotPattern(targets), targets_(targets) {}
+
+  std::uint64_t key_for(std::uint64_t drawn) const {
+    // A key whose upper half is zero belongs to rank 0.
+    const std::uint64_t hot_key = drawn % 16 + (1 << 20);
+    const bool is_hot = Draw::from_key(drawn, targets_).fraction < Draw::fraction_of(0.3);
+    return drawn ^ ((drawn ^ hot_key) & -std::uint64_t{is_hot});
+  }
+
+ private:
+  std::uint64_t targets_;
+};
+
 /// Rank r gets a share in proportion to 1 / (r + 1), by Walker's alias method.
 class ZipfPattern {
  public:
@@ -99,13 +114,21 @@ class ZipfPattern {
   std::shared_ptr<const Column[]> columns_;
 };
 
-enum class PatternKind : std::uint8_t { uniform, hot, zipf };
+/// The key to send in place of one drawn from the stream. Both have the same owner.
+template <typename Pattern>
+std::uint64_t key_under(const Pattern& pattern, std::uint64_t drawn) {
+  if constexpr (requires { pattern.key_for(drawn); }) return pattern.key_for(drawn);
+  return drawn;
+}
 
-using AnyPattern = std::variant<UniformPattern, HotPattern, ZipfPattern>;
+enum class PatternKind : std::uint8_t { uniform, hot, zipf, hot_keys };
+
+using AnyPattern = std::variant<UniformPattern, HotPattern, ZipfPattern, HotKeysPattern>;
 
 inline AnyPattern make_pattern(PatternKind kind, int targets) {
   if (kind == PatternKind::hot) return HotPattern{targets};
   if (kind == PatternKind::zipf) return ZipfPattern{targets};
+  if (kind == PatternKind::hot_keys) return HotKeysPattern{targets};
   return UniformPattern{targets};
 }
 

@@ -14,6 +14,7 @@
 #include <utility>
 #include <vector>
 
+#include "workload/patterns.hpp"
 #include "workload/stream.hpp"
 #include "workload/works.hpp"
 
@@ -82,7 +83,7 @@ class Expectations {
   template <typename Item, typename Work, typename Pattern>
   void replay(KeyStream keys, const Pattern& pattern) {
     for (; !keys.empty(); keys.pop()) {
-      const Item item = Item::from_key(keys.front());
+      const Item item = Item::from_key(key_under(pattern, keys.front()));
       Tally& tally = by_target_[pattern.owner(item.key())];
       tally.note(item.key());
       tally.checksum += weigh(Work::position_of(item.key()), item.value());

@@ -24,7 +24,7 @@ struct Workload {
 };
 
 // In the order of the enumerators.
-inline const std::vector<std::string> pattern_names{"uniform", "hot", "zipf"};
+inline const std::vector<std::string> pattern_names{"uniform", "hot", "zipf", "hot-keys"};
 inline const std::vector<std::string> work_names{"table", "count", "append"};
 
 inline std::string_view name_of(PatternKind pattern) {

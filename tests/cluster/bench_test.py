@@ -83,6 +83,16 @@ class Workloads(BenchCase):
             with self.subTest(pattern=pattern, work=work):
                 self.run_bench(6, 3, "--items", 50000, "--pattern", pattern, "--work", work)
 
+    def test_hot_keys_and_combining(self):
+        def wire_bytes(pattern, *options):
+            figures = self.run_bench(6, 3, "--items", 300000, "--epochs", 2, "--pattern", pattern,
+                                     *options)
+            self.assertEqual(figures["updates"], 6 * 600000)
+            return figures["wire_bytes"]
+
+        self.assertLess(wire_bytes("hot-keys", "--combine"), 0.75 * wire_bytes("hot-keys"))
+        wire_bytes("uniform", "--combine", "--work", "count")
+
     def test_item_sizes_and_spans(self):
         manners = ([], ["--spans"], ["--spans", "--check-order"])
         for size, manner in itertools.product((8, 16, 32, 128), manners):

@@ -77,7 +77,7 @@ class Alltoallv {
       Item* const place = cursor.next;
       if (place == cursor.end) break;
       __builtin_prefetch(place + prefetch_items, /*for writing*/ 1);
-      *place = Item::from_key(key);
+      *place = Item::from_key(key_under(pattern, key));
       cursor.next = place + 1;
     }
     return keys;

@@ -24,7 +24,7 @@ class Messages {
       for (KeyStream part = keys.take(window); !part.empty(); part.pop(), ++started) {
         const int target = pattern.owner(part.front());
         ++sent[target];
-        in_flight_[started] = Item::from_key(part.front());
+        in_flight_[started] = Item::from_key(key_under(pattern, part.front()));
         MPI_Isend(&in_flight_[started], sizeof(Item), MPI_BYTE, target, tag_, MPI_COMM_WORLD,
                   &requests_[started]);
       }
