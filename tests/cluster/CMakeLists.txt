@@ -89,3 +89,38 @@ add_drivers(light bench
 add_drivers(heavy bench Shapes.test_many_processes)
 
 add_cluster_test(example.histogram light ${bin}/relay run -n 6 --emulate-nodes 3 ${bin}/histogram)
+
+# The updates layer.
+set(container_scenarios
+  Containers.ArrayIsExactAfterEachPhase
+  Containers.HashMapAppliesTheUsersOperationOnceAtTheOwner
+  Containers.ListsKeepEachSendersOrder
+  Containers.GatherAnswersInTheOrderAsked
+  Containers.ProcessesThatFloodDifferentContainersDoNotDeadlock
+  Combining.CountsWhatHandlersAddDuringTheFinish
+  Handlers.NobodyIsDoneBeforeEveryWalkHasEnded
+  Handlers.OrderHoldsThroughOverflowMemory
+  Handlers.FeedingAnEarlierContainerWaitsInsteadOfOverflowing
+  Handlers.AtTheCapThePhaseFailsEverywhereWithinTheBound
+  SizedItems.ArriveWholeAndInOrderFromNoBytesToMoreThanABuffer
+  SizedItems.HandlersPassLargeItemsRoundARing)
+add_scenarios(light SHAPES 1:1:1 5:2:2 7:3:3 SCENARIOS ${container_scenarios})
+add_scenarios(heavy SHAPES 16:1:1 24:8:3 SCENARIOS ${container_scenarios}
+  SizedItems.AllSendTheLargestToOneTargetWithinTheBound)
+
+add_scenarios(light SHAPES 4:2:2 SCENARIOS
+  Containers.ProgressAloneDeliversBeforeTheFinish
+  Containers.MisuseIsRejectedAndThePhaseGoesOn
+  Combining.IsExactWhileHotKeysComeAndGo
+  Combining.HotKeysHardlyTravel
+  Handlers.SendingToALaterContainerFailsThePhase)
+
+set(loss_scenarios Array HashMap Lists CombinerThatAbsorbsEverything Gather LargeItems
+  EndlessWalkDuringTheFinish)
+list(TRANSFORM loss_scenarios PREPEND UpdatesLoss.)
+add_scenarios(light SHAPES 3:1:1 SCENARIOS ${loss_scenarios})
+add_scenarios(heavy SHAPES 6:6:2 12:4:3 SCENARIOS ${loss_scenarios})
+
+foreach(example updates-histogram updates-gather)
+  add_cluster_test(example.${example} light ${bin}/relay run -n 6 --emulate-nodes 3 ${bin}/${example})
+endforeach()

@@ -1,0 +1,191 @@
+// Handlers that send more, overflow memory and its cap, and items of variable size.
+#include <gmock/gmock.h>
+#include <malloc.h>
+
+#include <algorithm>
+#include <array>
+#include <optional>
+#include <thread>
+
+#include "board.hpp"
+#include "updates_fixture.hpp"
+
+namespace cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using relay::Rank;
+using relay::Status;
+using testing::HasSubstr;
+using Handlers = UpdatesScenario;
+using SizedItems = UpdatesScenario;
+using Word = std::uint64_t;
+using Bytes = std::span<const std::byte>;
+
+std::size_t heap_bytes() {
+  const auto heap = ::mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
+
+TEST_F(Handlers, NobodyIsDoneBeforeEveryWalkHasEnded) {
+  constexpr Word walks = 500;
+  constexpr Word steps = 30;
+  const Board board{job, 1};
+  Counter& visits_by_all = board.counters()[0];
+  Targets targets{job, /*hot_share=*/0.3};
+  relay::Array<Word> visits{updates, ranks, tight};
+  relay::Mailbox<Word> walk{updates,
+                            [&](Word steps_left, Rank /*from*/) {
+                              ++visits_by_all;
+                              visits.add(steps_left % ranks, 1);
+                              targets.pop();
+                              if (steps_left > 1) walk.send(targets.front(), steps_left - 1);
+                            },
+                            tight};
+  for (Word start = 0; start < walks; ++start) walk.send(next_rank(), steps);
+  finish();
+
+  EXPECT_EQ(visits_by_all, ranks * walks * steps);
+  Word own_steps = 0;
+  for (Word step = 1; step <= steps; ++step) own_steps += step % ranks == self;
+  EXPECT_EQ(visits.local().values()[0], own_steps * walks * ranks);
+}
+
+TEST_F(Handlers, OrderHoldsThroughOverflowMemory) {
+  struct Numbered {
+    Word number;
+    Word children;
+  };
+  std::vector<Word> handled(ranks);
+  Word sent = 0;
+  relay::Mailbox<Numbered> mailbox{updates,
+                                   [&](const Numbered& item, Rank from) {
+                                     ASSERT_EQ(item.number, handled[from]++);
+                                     for (Word child = 0; child < item.children; ++child) {
+                                       mailbox.send(next_rank(), {sent++, item.children / 10});
+                                     }
+                                   },
+                                   tight};
+  mailbox.send(next_rank(), {sent++, 300});
+  finish();
+  EXPECT_EQ(std::ranges::max(handled), 1 + 300 + 300 * 30 + 300 * 30 * 3);
+}
+
+TEST_F(Handlers, FeedingAnEarlierContainerWaitsInsteadOfOverflowing) {
+  constexpr Word count = 20'000;
+  const relay::UpdateOptions room_for_two{.conveyor = tiny_buffers, .overflow_bytes = 48};
+  relay::Array<Word> total{updates, 1, room_for_two};
+  const auto add_twice = [&](Word amount, Rank /*from*/) {
+    total.add(0, amount);
+    total.add(0, amount);
+  };
+  relay::Mailbox<Word> adder{updates, add_twice};
+  if (self == 0) std::this_thread::sleep_for(200ms);
+  for (Word step = 0; step < count; ++step) adder.send(next_rank(), 1);
+  finish();
+  for (const Word sum : total.local().values()) EXPECT_EQ(sum, 2 * count * ranks);
+}
+
+TEST_F(Handlers, AtTheCapThePhaseFailsEverywhereWithinTheBound) {
+  const std::size_t heap_before = heap_bytes();
+  // Only the last rank multiplies its items, so the others must hear of the overflow from it.
+  relay::Mailbox<Word> bomb{updates,
+                            [&](Word item, Rank /*from*/) {
+                              bomb.send(job.size() - 1, item);
+                              bomb.send(job.size() - 1, item);
+                            },
+                            {.conveyor = tiny_buffers, .overflow_bytes = 300'000}};
+  EXPECT_EQ(bomb.memory_bound_bytes(), bomb.statistics().memory_bound_bytes + 300'000);
+  EXPECT_EQ(updates.memory_bound_bytes(), bomb.memory_bound_bytes());
+  bomb.send(job.size() - 1, 0);
+
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_EQ(updates.failure()->reason, relay::Reason::overflow);
+  EXPECT_THAT(updates.failure()->message, HasSubstr("300000 bytes of overflow memory"));
+  EXPECT_THAT(updates.failure()->lost, testing::IsEmpty());
+  EXPECT_LE(heap_bytes(), heap_before + updates.memory_bound_bytes());
+  expect_recovery(ranks);
+}
+
+TEST_F(Handlers, SendingToALaterContainerFailsThePhase) {
+  std::optional<relay::Array<Word>> later;
+  relay::Mailbox<Word> mailbox{updates, [&](Word index, Rank /*from*/) { later->add(index, 1); }};
+  later.emplace(updates, 1);
+  if (self == 0) {
+    mailbox.send(0, 0);
+    EXPECT_THROW((void)updates.finish(), relay::MisuseError);
+  }
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_THAT(updates.failure()->message, HasSubstr("containers made before"));
+  expect_recovery(ranks);
+}
+
+TEST_F(SizedItems, ArriveWholeAndInOrderFromNoBytesToMoreThanABuffer) {
+  constexpr std::size_t max_bytes = 20'000;
+  std::vector<std::size_t> sizes;
+  std::vector<std::size_t> handled(ranks);
+  const auto check = [&](Bytes item, Rank from) {
+    const std::size_t number = handled[from]++;
+    const auto expected = labelled_bytes(sizes.at(number % sizes.size()), number + from);
+    ASSERT_TRUE(std::ranges::equal(item, expected)) << "item " << number << " of rank " << from;
+  };
+  relay::ByteMailbox mailbox{
+      updates, max_bytes, check, {.conveyor = tiny_buffers, .assembly_bytes = 2000 * ranks}};
+  const std::size_t limit = mailbox.max_unasked_bytes();
+  ASSERT_LT(limit, max_bytes);
+  sizes = {0, 1, max_bytes, 0, 25, 26, 27, limit + 1, limit + 2, 58, 59, limit, 0};
+
+  for (std::size_t phase = 0; phase < 2; ++phase) {
+    for (std::size_t place = 0; place < sizes.size(); ++place) {
+      const auto item = labelled_bytes(sizes[place], phase * sizes.size() + place + self);
+      for (Rank target = 0; target < job.size(); ++target) mailbox.send(target, item);
+    }
+    finish();
+    EXPECT_THAT(handled, testing::Each((phase + 1) * sizes.size()));
+  }
+}
+
+TEST_F(SizedItems, AllSendTheLargestToOneTargetWithinTheBound) {
+  constexpr std::size_t max_bytes = 1 << 20;
+  const auto item = labelled_bytes(max_bytes, 7);
+  const std::size_t heap_before = heap_bytes();
+  std::size_t heap_peak = 0;
+  Word whole = 0;
+  const auto check = [&](Bytes arrived, Rank /*from*/) {
+    whole += std::ranges::equal(arrived, item);
+    heap_peak = std::max(heap_peak, heap_bytes());
+  };
+  const relay::UpdateOptions options{
+      .conveyor = {.memory_bytes = 1 << 20}, .overflow_bytes = 0, .assembly_bytes = 1 << 20};
+  relay::ByteMailbox mailbox{updates, max_bytes, check, options};
+  for (int round = 0; round < 2; ++round) mailbox.send(0, item);
+  finish();
+
+  EXPECT_EQ(whole, self == 0 ? 2 * ranks : 0);
+  EXPECT_LE(heap_peak, heap_before + mailbox.memory_bound_bytes());
+  EXPECT_LT(mailbox.memory_bound_bytes(), 4 * max_bytes);
+}
+
+// Every process has one hall, and all want their neighbour's while they send from handlers too.
+TEST_F(SizedItems, HandlersPassLargeItemsRoundARing) {
+  constexpr std::size_t max_bytes = 3000;
+  constexpr std::size_t shrink_bytes = 500;
+  constexpr Word items = 20;
+  Word handled = 0;
+  const relay::UpdateOptions one_hall{.conveyor = tiny_buffers, .assembly_bytes = 0};
+  relay::ByteMailbox ring{
+      updates, max_bytes,
+      [&](Bytes item, Rank from) {
+        ASSERT_TRUE(std::ranges::equal(item, labelled_bytes(item.size(), from)));
+        ++handled;
+        if (item.empty()) return;
+        ring.send(next_rank(), labelled_bytes(item.size() - shrink_bytes, self));
+      },
+      one_hall};
+  for (Word item = 0; item < items; ++item) ring.send(next_rank(), labelled_bytes(max_bytes, self));
+  finish();
+  EXPECT_EQ(handled, items * (max_bytes / shrink_bytes + 1));
+}
+
+}  // namespace
+}  // namespace cluster
