@@ -39,6 +39,11 @@ void Lookout::watch(Rank rank, Time now) {
   add_watch(rank, Watch::Pace::lazy, now);
 }
 
+void Lookout::note_orderly_close(Rank rank) {
+  if (generation_.shape.share_node(rank, generation_.self)) return;
+  nodes_that_closed_.insert(generation_.shape.node_of(rank));
+}
+
 void Lookout::step(Time now) {
   for (auto& [rank, peer] : peers_) {
     weigh_refusal(rank, peer, now);
@@ -46,6 +51,7 @@ void Lookout::step(Time now) {
     peer.watch->look(now);
     if (peer.watch->has_timed_out()) membership_.complain_of(generation_.shape.node_of(rank), now);
   }
+  reconsider_refusals(now);
   if (const auto since = membership_.attestation_since(now)) attest(*since, now);
   seek(now);
   if (overlay_.is_scout()) scout(now);
@@ -91,20 +97,47 @@ void Lookout::weigh_refusal(Rank rank, Peer& peer, Time now) {
   const std::vector<Line*> lines = peer.lines();
   if (std::ranges::none_of(lines, &Line::is_refused)) return;
 
-  const View& view = membership_.gossip().view;
-  const auto node_mates = generation_.shape.ranks_on(generation_.shape.node_of(rank));
-  const bool has_node_seen_exits =
-      std::ranges::any_of(node_mates, [&](Rank mate) { return view.exited.contains(mate); });
-  if (!peer.watch || has_node_seen_exits || std::ranges::any_of(lines, &Line::saw_orderly_close)) {
+  const bool has_closed = std::ranges::any_of(lines, &Line::saw_orderly_close);
+  if (has_closed) note_orderly_close(rank);
+  if (!peer.watch || has_closed || has_node_seen_exits(rank)) {
     membership_.witness_exit(rank, now);
     return;
   }
+  const View& view = membership_.gossip().view;
   const bool are_processes_dying = !view.exited.empty() || !view.gone.empty();
   const bool never_started =
       !membership_.is_alarmed() && !peer.is_scouted && !peer.watch->last_answer();
   if (are_processes_dying || never_started) {
     membership_.give_up_on(rank, "no longer accepts connections", now);
   }
+  if (are_processes_dying) refusers_.insert(rank);
+}
+
+/// Only a witnessed exit lowers the majority that a regroup needs, and the proof that no firewall
+/// stands in the way may come after the refusal, or on another connection.
+void Lookout::reconsider_refusals(Time now) {
+  if (refusers_.empty()) return;
+  const bool is_path_open_to_all = has_every_watch_closed();
+  std::erase_if(refusers_, [&](Rank rank) {
+    const bool has_exited = is_path_open_to_all || has_node_seen_exits(rank) ||
+                            nodes_that_closed_.contains(generation_.shape.node_of(rank));
+    if (has_exited) membership_.witness_exit(rank, now);
+    return has_exited;
+  });
+}
+
+bool Lookout::has_node_seen_exits(Rank rank) const {
+  const RankSet& exited = membership_.gossip().view.exited;
+  const auto node_mates = generation_.shape.ranks_on(generation_.shape.node_of(rank));
+  return std::ranges::any_of(node_mates, [&](Rank mate) { return exited.contains(mate); });
+}
+
+/// So it is for the last few survivors. A firewall would have reset or silenced a watch instead.
+bool Lookout::has_every_watch_closed() const {
+  return !nodes_that_closed_.empty() && std::ranges::all_of(peers_, [](const auto& entry) {
+    const std::optional<Watch>& watch = entry.second.watch;
+    return !watch || !watch->line().was_ever_accepted() || watch->line().saw_orderly_close();
+  });
 }
 
 void Lookout::attest(Time since, Time now) {

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "job/generation.hpp"
 #include "job/watch.hpp"
@@ -33,6 +34,9 @@ class Lookout {
   /// Keeps an eye on the host at the other end of one of a conveyor's links.
   void watch(Rank rank, Time now);
 
+  /// That rank's kernel has closed a connection in good order, whichever end had made it.
+  void note_orderly_close(Rank rank);
+
   /// Call at every step, after reading all the peers' lines.
   void step(Time now);
 
@@ -44,6 +48,9 @@ class Lookout {
   void add_watch(Rank rank, Watch::Pace pace, Time now);
   void add_control(Rank rank, Time now);
   void weigh_refusal(Rank rank, Peer& peer, Time now);
+  void reconsider_refusals(Time now);
+  bool has_node_seen_exits(Rank rank) const;
+  bool has_every_watch_closed() const;
   void attest(Time since, Time now);
   void seek(Time now);
   void scout(Time now);
@@ -53,6 +60,9 @@ class Lookout {
   Membership& membership_;
   Overlay overlay_;
   std::map<Rank, Peer> peers_;
+  /// Given up on for refusing connections, with nothing yet to show that they exited.
+  std::set<Rank> refusers_;
+  std::set<int> nodes_that_closed_;
 };
 
 }  // namespace relay

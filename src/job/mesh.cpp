@@ -72,6 +72,7 @@ void Mesh::listen(Time now) {
     while (const auto message = guest.channel->receive_as<Message>()) {
       handle(who.first, *message, guest.channel.get(), guest.conversation, now);
     }
+    if (guest.channel->state() == Channel::State::finished) lookout_.note_orderly_close(who.first);
   }
   sweep(guests_, [](const auto& entry) { return entry.second.channel->is_closed(); });
 }
