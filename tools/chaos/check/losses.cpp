@@ -144,7 +144,7 @@ std::optional<Losses::Onset> Losses::sole_onset(Seconds time) const {
     const bool has_healed = blow->cut != nullptr && blow->cut->end.earliest < time;
     if (blow->kind == Blow::Kind::other || blow->alarm != first->alarm || has_healed) return {};
   }
-  if (first == nullptr || first->when.earliest < generation_.formed_at) return {};
+  if (first == nullptr || first->when.latest < generation_.formed_at) return {};
 
   const auto is_in_the_way = [&](const Spell& spell) {
     return &spell != first->cut && spell.start.earliest <= time &&
@@ -160,7 +160,8 @@ std::optional<Losses::Onset> Losses::sole_onset(Seconds time) const {
   const bool is_silent = first->kind == Blow::Kind::silence;
   // A crash is timed from the first blow struck, and a cut from when its rules were in place.
   const Seconds skew = history_.clock_skew();
-  return Onset{is_silent, is_silent ? first->when.latest - skew : first->when.earliest + skew};
+  const Seconds struck_at = is_silent ? first->when.latest - skew : first->when.earliest + skew;
+  return Onset{is_silent, std::max(struck_at, generation_.formed_at)};
 }
 
 Ranks Losses::ranks_touched_by(const Cut& cut) const {

@@ -1,0 +1,241 @@
+// Each broken promise is planted in a record, and the checker must catch it.
+#include <gmock/gmock.h>
+
+#include "pretend_job.hpp"
+
+namespace chaos {
+namespace {
+
+using relay::Reason;
+
+const Ranks everyone{0, 1, 2, 3};
+
+MATCHER(IsClean, "has no findings") {
+  *result_listener << arg.describe_findings();
+  return arg.findings.empty();
+}
+
+MATCHER_P2(Finds, promise, words, "") {
+  *result_listener << arg.describe_findings();
+  return std::ranges::any_of(arg.findings, [&](const Finding& finding) {
+    return finding.promise == promise && finding.text.find(words) != std::string::npos;
+  });
+}
+
+/// Rank 0 has pushed three items to rank 1.
+class PlantedInDelivery : public testing::Test {
+ protected:
+  void pull(std::initializer_list<int> sequence) {
+    for (const int index : sequence) job[1].note_pulled(items[index], 0);
+  }
+
+  Report end_well() {
+    job.advance(everyone);
+    job.tell_done(everyone);
+    return job.check_after_leaving(everyone);
+  }
+
+  PretendJob job;
+  std::vector<Item> items{job.push(0, 1), job.push(0, 1), job.push(0, 1)};
+};
+
+TEST_F(PlantedInDelivery, NothingIsClean) {
+  pull({0, 1, 2});
+  const Report report = end_well();
+  EXPECT_THAT(report, IsClean());
+  EXPECT_EQ(report.items_delivered, 3);
+}
+
+TEST_F(PlantedInDelivery, DroppedItem) {
+  pull({0, 2});
+  EXPECT_THAT(end_well(), Finds("P1", "never item 1"));
+}
+
+TEST_F(PlantedInDelivery, DroppedLastItem) {
+  pull({0, 1});
+  EXPECT_THAT(end_well(), Finds("P1", "only 2 items of 3"));
+}
+
+TEST_F(PlantedInDelivery, RepeatedItem) {
+  pull({0, 1, 1, 2});
+  EXPECT_THAT(end_well(), Finds("P1", "item 1 again"));
+}
+
+TEST_F(PlantedInDelivery, ReorderedItemsEvenInAFailedEpoch) {
+  pull({0, 2, 1});
+  job.log_fault("kill 3");
+  job.tell_failed({0, 1, 2}, {3});
+  EXPECT_THAT(job.check_after_leaving({0, 1, 2}), Finds("P2", "item 2 before item 1"));
+}
+
+TEST_F(PlantedInDelivery, AlteredItem) {
+  items[1].is_final ^= 1;
+  pull({0, 1, 2});
+  EXPECT_THAT(end_well(), Finds("P1", "altered"));
+}
+
+TEST_F(PlantedInDelivery, ItemAtTheWrongTarget) {
+  pull({0, 1, 2});
+  job[2].note_pulled(items[0], 0);
+  EXPECT_THAT(end_well(), Finds("P1", "not for it"));
+}
+
+TEST_F(PlantedInDelivery, ItemThatWasNeverAccepted) {
+  pull({0, 1, 2});
+  job[1].note_pulled(job[0].next_item(1, /*is_final=*/false), 0);
+  EXPECT_THAT(end_well(), Finds("P1", "pulled 4 items of 3"));
+}
+
+TEST_F(PlantedInDelivery, ItemOfAnEarlierEpoch) {
+  pull({0, 1, 2});
+  job.advance(everyone);
+  job.tell_done(everyone);
+  for (const Rank rank : everyone) job[rank].begin_epoch();
+  pull({0});
+  EXPECT_THAT(end_well(), Finds("P1", "an item of epoch 1"));
+}
+
+TEST_F(PlantedInDelivery, DoneBeforeTheLastPull) {
+  pull({0, 1});
+  job.advance(everyone);
+  job.tell_done({3});
+  pull({2});
+  job.advance({1});
+  job.tell_done({0, 1, 2});
+  EXPECT_THAT(job.check_after_leaving(everyone), Finds("P3", "after the first done"));
+}
+
+TEST_F(PlantedInDelivery, DoneAlthoughTheTargetDiedBeforeItsNextAdvance) {
+  job.advance(everyone);
+  pull({0, 1, 2});
+  job.log_fault("kill 1");
+  job.tell_done({0, 2, 3});
+  EXPECT_THAT(job.check_after_leaving({0, 2, 3}), Finds("P3", "did not call advance()"));
+}
+
+TEST_F(PlantedInDelivery, DoneAlthoughOneNeverClosed) {
+  pull({0, 1, 2});
+  job.advance({0, 1, 2});
+  job.log_fault("kill 3");
+  job.tell_done({0, 1, 2});
+  EXPECT_THAT(job.check_after_leaving({0, 1, 2}), Finds("P3", "never closed"));
+}
+
+class PlantedInFailure : public testing::Test {
+ protected:
+  PretendJob job;
+};
+
+TEST_F(PlantedInFailure, NothingIsCleanAndTimed) {
+  job.log_fault("kill host3  # by name");
+  job.tell_failed({0, 1, 2}, {3});
+  job.regroup({0, 1, 2});
+  const Report report = job.check_after_leaving({0, 1, 2});
+  EXPECT_THAT(report, IsClean());
+  EXPECT_EQ(report.crash_delays.size(), 3);
+}
+
+TEST_F(PlantedInFailure, ListThatNamesTheHealthy) {
+  job.log_fault("kill 3");
+  job.tell_failed({0, 1}, {2, 3});
+  EXPECT_THAT(job.check_after_leaving({0, 1, 2}), Finds("P4", "2 was not lost"));
+}
+
+TEST_F(PlantedInFailure, ListThatOmitsTheLost) {
+  job.log_fault("kill 2-3");
+  job.tell_failed({0, 1}, {3});
+  EXPECT_THAT(job.check_after_leaving({0, 1}), Finds("P4", "omits 2"));
+}
+
+TEST_F(PlantedInFailure, ListsMayDifferByALaterLoss) {
+  job.log_fault("kill 3");
+  job.log_fault("kill 2");
+  job.tell_failed({0}, {3});
+  job.tell_failed({1}, {2, 3});
+  EXPECT_THAT(job.check_after_leaving({0, 1}), IsClean());
+}
+
+TEST_F(PlantedInFailure, TwoListsOnOneSide) {
+  job.log_fault("cut 2 3", PretendJob::timeout);
+  job.tell_failed({0}, {2});
+  job.tell_failed({1}, {3});
+  EXPECT_THAT(job.check_after_leaving(everyone), Finds("P4", "rank 1 was told of 3"));
+}
+
+TEST_F(PlantedInFailure, ListThatNamesOwnSide) {
+  job.log_fault("cut 3", PretendJob::timeout);
+  job.tell_failed({0, 1}, {2, 3});
+  EXPECT_THAT(job.check_after_leaving(everyone), Finds("P4", "2 was not lost"));
+}
+
+TEST_F(PlantedInFailure, SurvivorThatIsNeverTold) {
+  job.log_fault("kill 3");
+  job.tell_failed({0, 1}, {3});
+  EXPECT_THAT(job.check_after_leaving({0, 1}), Finds("hang", "rank 2"));
+}
+
+TEST_F(PlantedInFailure, PauseTakenForALoss) {
+  job.log_fault("stop 3");
+  job.tell_failed({0, 1, 2}, {3});
+  EXPECT_THAT(job.check_after_leaving(everyone), Finds("P5", "3 was not lost"));
+}
+
+TEST_F(PlantedInFailure, BriefCutTakenForALoss) {
+  job.log_fault("cut 3", PretendJob::timeout / 4);
+  job.log_fault("heal");
+  job.tell_failed({0, 1, 2}, {3});
+  EXPECT_THAT(job.check_after_leaving(everyone), Finds("P4", "3 was not lost"));
+}
+
+TEST_F(PlantedInFailure, FailureWithoutAFault) {
+  job.tell_failed(everyone, {}, Reason::broken_link);
+  EXPECT_THAT(job.check_after_leaving(everyone), Finds("P5", "no connection was reset"));
+}
+
+TEST_F(PlantedInFailure, SideThatDisagreesOnTheOutcome) {
+  job.advance(everyone);
+  job.log_fault("kill 3");
+  job.tell_done({0});
+  job.tell_failed({1, 2}, {3});
+  EXPECT_THAT(job.check_after_leaving({0, 1, 2}), Finds("P6", "rank 0 had that epoch done"));
+}
+
+TEST_F(PlantedInFailure, RegroupWithoutAHealthyProcess) {
+  job.log_fault("kill 3");
+  job.tell_failed({0, 1, 2}, {3});
+  job.regroup({0, 1});
+  EXPECT_THAT(job.check_after_leaving({0, 1, 2}), Finds("regroup", "without the healthy 2"));
+}
+
+TEST_F(PlantedInFailure, BothHalvesGoOn) {
+  job.log_fault("cut 0-1", PretendJob::timeout);
+  job.tell_failed({0, 1}, {2, 3});
+  job.tell_failed({2, 3}, {0, 1});
+  job.regroup({0, 1});
+  job.regroup({2, 3});
+  const Report report = job.check_after_leaving(everyone);
+  EXPECT_THAT(report, Finds("regroup", "the minority 2-3"));
+  EXPECT_THAT(report, Finds("regroup", "two sides"));
+}
+
+TEST_F(PlantedInFailure, MajorityThatIsRefused) {
+  job.log_fault("cut 3", PretendJob::timeout);
+  job.tell_failed({0, 1, 2}, {3});
+  job[0].note_refusal("too few");
+  EXPECT_THAT(job.check_after_leaving(everyone), Finds("regroup", "had the right to go on"));
+}
+
+TEST_F(PlantedInFailure, FaultNotedLateIsExcusedOnlyByClockSkew) {
+  job.tell_failed({0, 1, 2}, {3});
+  job.log_fault("kill 3");
+  EXPECT_THAT(job.check_after_leaving({0, 1, 2}), Finds("P4", "3 was not lost"));
+  EXPECT_THAT(job.check_after_leaving({}, /*clock_skew=*/10), IsClean());
+}
+
+TEST_F(PlantedInFailure, FaultLogThatMakesNoSense) {
+  job.log_fault("kill nosuchhost");
+  EXPECT_THROW(job.check_after_leaving(everyone), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace chaos

@@ -1,0 +1,90 @@
+#include "pretend_job.hpp"
+
+#include <fmt/format.h>
+
+#include <cstdlib>
+#include <sstream>
+#include <thread>
+
+#include "check/check.hpp"
+
+namespace chaos {
+namespace {
+
+/// So that steps that follow each other have different times, to the fault log's precision too.
+void let_time_pass() {
+  std::this_thread::sleep_for(std::chrono::microseconds{100});
+}
+
+Lineup lineup_of(int generation, const Ranks& launch_ranks) {
+  Lineup lineup{.generation = generation};
+  for (const Rank rank : launch_ranks) {
+    lineup.launch_ranks.push_back(rank);
+    lineup.previous_ranks.push_back(generation == 0 ? Lineup::newcomer : rank);
+    lineup.hosts.push_back(fmt::format("host{}", rank));
+  }
+  return lineup;
+}
+
+}  // namespace
+
+PretendJob::PretendJob() {
+  std::string pattern = std::filesystem::temp_directory_path() / "relay-pretend-XXXXXX";
+  if (::mkdtemp(pattern.data()) == nullptr) throw_system_error("create " + pattern);
+  directory_ = pattern;
+  for (Rank rank = 0; rank < size; ++rank) {
+    recorders_.emplace_back(directory_, Identity{.launch_rank = rank, .timeout = timeout});
+    recorders_.back().note_joined(lineup_of(0, {0, 1, 2, 3}), rank);
+    recorders_.back().begin_epoch();
+  }
+}
+
+PretendJob::~PretendJob() {
+  std::filesystem::remove_all(directory_);
+}
+
+Item PretendJob::push(Rank sender, Rank target) {
+  const Item item = recorders_[sender].next_item(target, /*is_final=*/false);
+  recorders_[sender].note_pushed(target);
+  return item;
+}
+
+void PretendJob::advance(const Ranks& ranks) {
+  let_time_pass();
+  for (const Rank rank : ranks) recorders_[rank].note_advancing(/*is_closed=*/true, now());
+}
+
+void PretendJob::tell_done(const Ranks& ranks) {
+  let_time_pass();
+  for (const Rank rank : ranks) recorders_[rank].note_done();
+}
+
+void PretendJob::tell_failed(const Ranks& ranks, const Ranks& lost, relay::Reason reason) {
+  let_time_pass();
+  for (const Rank rank : ranks) recorders_[rank].note_failure({reason, {lost.begin(), lost.end()}});
+}
+
+void PretendJob::regroup(const Ranks& survivors) {
+  let_time_pass();
+  Rank new_rank = 0;
+  for (const Rank rank : survivors) {
+    recorders_[rank].note_joined(lineup_of(1, survivors), new_rank++);
+    recorders_[rank].begin_epoch();
+  }
+  advance(survivors);
+  tell_done(survivors);
+}
+
+void PretendJob::log_fault(const std::string& text, Seconds age) {
+  let_time_pass();
+  fault_log_ += fmt::format("{:.6f} {}\n", now() - age, text);
+}
+
+Report PretendJob::check_after_leaving(const Ranks& ranks, Seconds clock_skew) {
+  let_time_pass();
+  for (const Rank rank : ranks) recorders_[rank].note_leaving();
+  std::istringstream fault_log{fault_log_};
+  return check(History{read_records({directory_}), fault_log, clock_skew});
+}
+
+}  // namespace chaos

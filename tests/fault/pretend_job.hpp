@@ -1,0 +1,46 @@
+// A job of four that exists only in its records, which a test writes as honestly as it likes.
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <string>
+
+#include "check/report.hpp"
+#include "record/recorder.hpp"
+
+namespace chaos {
+
+class PretendJob {
+ public:
+  static constexpr int size = 4;
+  static constexpr Seconds timeout = 30;
+
+  /// All have joined, each on a host of its own, and begun the first epoch.
+  PretendJob();
+  ~PretendJob();
+
+  Recorder& operator[](Rank launch_rank) { return recorders_[launch_rank]; }
+
+  /// Records a push, and returns the item for the test to deliver.
+  Item push(Rank sender, Rank target);
+  /// Each closes, and calls advance().
+  void advance(const Ranks& ranks);
+  void tell_done(const Ranks& ranks);
+  void tell_failed(const Ranks& ranks, const Ranks& lost,
+                   relay::Reason reason = relay::Reason::lost);
+  /// `survivors` form generation 1, and finish an epoch in it.
+  void regroup(const Ranks& survivors);
+
+  /// Adds a line to the fault log, as of that long ago.
+  void log_fault(const std::string& text, Seconds age = 0);
+
+  /// Those ranks leave, and the records are read back and checked.
+  Report check_after_leaving(const Ranks& ranks, Seconds clock_skew = 0);
+
+ private:
+  std::filesystem::path directory_;
+  std::deque<Recorder> recorders_;
+  std::string fault_log_;
+};
+
+}  // namespace chaos

@@ -1,0 +1,130 @@
+"""relay-bench --recover, and relay-chaos as a user meets it."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+BIN = Path(os.environ["RELAY_BIN"])
+CHAOS = BIN / "relay-chaos"
+HANG_LIMIT_S = 240
+
+
+def wait_until(has_happened, what):
+    limit = time.monotonic() + HANG_LIMIT_S
+    while not has_happened():
+        assert time.monotonic() < limit, f"waited in vain until {what}"
+        time.sleep(0.01)
+
+
+def is_alive(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class ProgramTest(unittest.TestCase):
+    def setUp(self):
+        self.directory = Path(tempfile.mkdtemp(prefix="relay-fault-"))
+        self.addCleanup(shutil.rmtree, self.directory)
+
+    def start(self, *command, **options):
+        process = subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE,
+                                   text=True, **options)
+        self.addCleanup(process.communicate)
+        self.addCleanup(process.kill)
+        return process
+
+    def finish(self, process):
+        output = process.communicate(timeout=HANG_LIMIT_S)[0]
+        return process.returncode, output
+
+    def events(self, kind):
+        lines = [line for path in self.directory.rglob("*.events")
+                 for line in path.read_text().splitlines(keepends=True) if line.endswith("\n")]
+        return [event for event in map(json.loads, lines) if event["event"] == kind]
+
+
+class Recover(ProgramTest):
+    def bench_that_loses(self, rank, *flags):
+        log, pid_file = self.directory / "log", self.directory / "pid"
+        note_pid = f'[ $RELAY_RANK = {rank} ] && echo $$ >{pid_file}; exec "$@"'
+        with log.open("w") as errors:
+            launcher = self.start(
+                BIN / "relay", "run", "-n", 6, "--emulate-nodes", 3, *flags, "sh", "-c", note_pid,
+                "sh", BIN / "relay-bench", "--items", 60_000_000, "--recover", "--json",
+                stderr=errors, env={**os.environ, "RELAY_LOG": "debug"})
+        wait_until(lambda: len(re.findall("in generation 0", log.read_text())) == 6, "all joined")
+        os.kill(int(pid_file.read_text()), signal.SIGKILL)
+        code, output = self.finish(launcher)
+        self.assertEqual(code, 0, log.read_text())
+        figures = json.loads(output)
+        self.assertTrue(figures["verified"])
+        self.assertEqual(figures["lost"], [rank])
+        return figures
+
+    def test_the_survivors_redo_the_phase_without_rank_0(self):
+        self.assertEqual(self.bench_that_loses(0)["processes"], 5)
+
+    def test_a_replacement_takes_part_in_the_redone_phase(self):
+        self.assertEqual(self.bench_that_loses(3, "--restart")["processes"], 6)
+
+
+class Outside(ProgramTest):
+    def test_a_fault_from_outside_passes_only_once_it_is_in_the_log(self):
+        launcher = self.start(BIN / "relay", "run", "-n", 4, "--emulate-nodes", 2, CHAOS, "client",
+                              self.directory, "--seconds", HANG_LIMIT_S)
+        wait_until(lambda: len(self.events("first_done")) == 4, "the job works")
+        [victim] = [event for event in self.events("started") if event["launch_rank"] == 2]
+        before = time.time()
+        os.kill(victim["pid"], signal.SIGKILL)
+        faults = self.directory / "faults.txt"
+        faults.write_text(f"# by hand\n{before:.1f}..{time.time():.1f} kill 2\n")
+        wait_until(lambda: len(self.events("first_done")) == 7, "the job works again")
+        (self.directory / "finish").touch()
+        self.assertEqual(self.finish(launcher)[0], 0)
+
+        code, output = self.finish(self.start(CHAOS, "check", self.directory))
+        self.assertEqual(code, 1)
+        self.assertIn("BROKEN P4", output)
+        code, output = self.finish(self.start(CHAOS, "check", self.directory, "--faults", faults))
+        self.assertEqual(code, 0, output)
+        self.assertIn("Told after a crash: median", output)
+
+
+class Interrupted(ProgramTest):
+    def interrupt_with(self, number):
+        driver = self.start(CHAOS, "run", "pause-process",
+                            env={**os.environ, "TMPDIR": str(self.directory)})
+        wait_until(lambda: any(" stop " in path.read_text()
+                               for path in self.directory.rglob("faults.txt")), "one is stopped")
+        clients = [event["pid"] for event in self.events("started")]
+        driver.send_signal(number)
+        self.assertNotEqual(self.finish(driver)[0], 0)
+        wait_until(lambda: not any(map(is_alive, clients)), "the clients have gone")
+
+    def test_sigint_leaves_no_process_and_no_file(self):
+        self.interrupt_with(signal.SIGINT)
+        self.assertEqual(list(self.directory.iterdir()), [])
+
+    def test_sigkill_leaves_no_process(self):
+        self.interrupt_with(signal.SIGKILL)
+
+
+class Unprivileged(ProgramTest):
+    def test_a_fault_that_can_not_be_made_is_skipped_loudly(self):
+        without_privilege = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
+        code, output = self.finish(self.start(*without_privilege, CHAOS, "run", "partition-even"))
+        self.assertEqual(code, 77)
+        self.assertIn("SKIPPED", output)
+
+
+if __name__ == "__main__":
+    unittest.main()
