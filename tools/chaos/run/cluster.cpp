@@ -92,6 +92,12 @@ std::vector<const ClientView*> Cluster::clients() {
   return views;
 }
 
+Nodes Cluster::nodes() const {
+  Nodes all;
+  for (int node = 0; node < node_count(); ++node) all.insert(node);
+  return all;
+}
+
 Ranks Cluster::ranks_on(const Nodes& nodes) const {
   const int count = std::reduce(setup_.nodes.begin(), setup_.nodes.end(), setup_.spares);
   Ranks ranks;

@@ -38,6 +38,7 @@ class Cluster {
 
   const Setup& setup() const { return setup_; }
   int node_count() const { return static_cast<int>(setup_.nodes.size()); }
+  Nodes nodes() const;
   /// Launch ranks, with spares.
   Ranks ranks_on(const Nodes& nodes) const;
   int node_of(Rank launch_rank) const;

@@ -84,6 +84,7 @@ void leave_in_good_order(Trial& trial) {
     trial.order_to_leave(leaver);
     trial.await_gone({leaver});
     trial.expect_job_of(others);
+    trial.expect_message(1, "left the job");
   }
 }
 

@@ -54,14 +54,14 @@ std::string rule(const std::string& text) {
   return "add rule ip chaos faults " + text + '\n';
 }
 
-std::string drop_rule(const Nodes& senders, const Nodes& receivers) {
+std::string rule_between(const Nodes& senders, const Nodes& receivers, const char* action) {
   const auto addresses = [](const Nodes& nodes) {
     std::vector<std::string> list;
     for (const int node : nodes) list.push_back(Network::address_of(node));
     return fmt::format("{{ {} }}", fmt::join(list, ", "));
   };
   return rule(
-      fmt::format("ip saddr {} ip daddr {} drop", addresses(senders), addresses(receivers)));
+      fmt::format("ip saddr {} ip daddr {} {}", addresses(senders), addresses(receivers), action));
 }
 
 std::string router_address_for(int node) {
@@ -115,7 +115,13 @@ void Network::enter(int node) const {
 }
 
 void Network::drop(const Nodes& senders, const Nodes& receivers, bool both_ways) {
-  run_nft(drop_rule(senders, receivers) + (both_ways ? drop_rule(receivers, senders) : ""));
+  run_nft(rule_between(senders, receivers, "drop") +
+          (both_ways ? rule_between(receivers, senders, "drop") : ""));
+}
+
+void Network::reject(const Nodes& some, const Nodes& others, bool with_resets) {
+  const char* const action = with_resets ? "meta l4proto tcp reject with tcp reset" : "reject";
+  run_nft(rule_between(some, others, action) + rule_between(others, some, action));
 }
 
 void Network::drop_at_random(int percent) {

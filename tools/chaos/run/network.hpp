@@ -28,6 +28,8 @@ class Network {
   // Each of these takes effect at one instant, and lasts until heal().
 
   void drop(const Nodes& senders, const Nodes& receivers, bool both_ways);
+  /// As a firewall does: with forged resets, or else by saying that the port is closed.
+  void reject(const Nodes& some, const Nodes& others, bool with_resets);
   void drop_at_random(int percent);
   /// Answers the next full packet with a forged reset.
   void reset_one_connection();

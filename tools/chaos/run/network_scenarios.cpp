@@ -9,12 +9,6 @@ namespace {
 /// For buffers to fill.
 constexpr Seconds run_up = 0.3;
 
-Nodes all_but(const Nodes& nodes, Trial& trial) {
-  Nodes others;
-  for (int node = 0; node < trial.cluster().node_count(); ++node) others.insert(node);
-  return others - nodes;
-}
-
 void start_under_load(Trial& trial) {
   trial.start();
   sleep_for(run_up);
@@ -31,7 +25,7 @@ void expect_refused(const std::vector<const ClientView*>& clients) {
 auto partition(Nodes losers, bool both_ways = true) {
   return [=](Trial& trial) {
     start_under_load(trial);
-    const Nodes winners = all_but(losers, trial);
+    const Nodes winners = trial.cluster().nodes() - losers;
     const auto minority = trial.clients(trial.cluster().ranks_on(losers));
     if (both_ways) {
       trial.cut(losers, winners);
@@ -42,6 +36,37 @@ auto partition(Nodes losers, bool both_ways = true) {
     trial.expect_job_of(trial.cluster().ranks_on(winners));
     expect_refused(minority);
   };
+}
+
+auto partition_by_firewall(bool with_resets) {
+  return [=](Trial& trial) {
+    start_under_load(trial);
+    const auto minority = trial.clients(trial.cluster().ranks_on({0}));
+    trial.reject({0}, {1, 2, 3}, with_resets);
+    trial.await_told(trial.members());
+    trial.expect_job_of(trial.cluster().ranks_on({1, 2, 3}));
+    expect_refused(minority);
+  };
+}
+
+void partition_during_regroup(Trial& trial) {
+  start_under_load(trial);
+  const Ranks survivors = trial.cluster().ranks_on({0, 1, 2}) - Ranks{4};
+  // A paused process holds the others in the regroup until the cut is in place.
+  trial.stop({1});
+  trial.kill({4});
+  trial.await_told(trial.members() - Ranks{1});
+  trial.cut({3}, {0, 1, 2});
+  trial.resume({1});
+  trial.expect_job_of(survivors);
+}
+
+/// A host that loses power closes no connection.
+void lose_a_machine(Trial& trial) {
+  start_under_load(trial);
+  trial.cut({0}, {1, 2, 3});
+  trial.kill_launcher(0);
+  trial.expect_job_of(trial.cluster().ranks_on({1, 2, 3}));
 }
 
 void split_in_three(Trial& trial) {
@@ -180,6 +205,10 @@ std::vector<Scenario> network_scenarios() {
        {.needs_network = true, .workload = short_epochs},
        partition({3})},
       {"partition-beside-pause", loaded, cut_beside_paused_node},
+      {"partition-during-regroup", loaded, partition_during_regroup},
+      {"partition-by-resets", loaded, partition_by_firewall(/*with_resets=*/true)},
+      {"partition-by-refusals", loaded, partition_by_firewall(/*with_resets=*/false)},
+      {"dead-machine", loaded, lose_a_machine},
       {"dead-link", loaded, kill_one_link(/*both_ways=*/true)},
       {"dead-link-one-way", loaded, kill_one_link(/*both_ways=*/false)},
       {"cut-heals-in-time", patient, heal_well_within_timeout},

@@ -134,6 +134,7 @@ void pass_the_pause_limit(Trial& trial) {
   trial.resume({4});
   trial.await_gone({4});
   trial.expect_job_of(survivors);
+  trial.expect_message(0, "pause limit");
   Trial::expect(sleeper->record.stints.back().refusal.has_value(), "the sleeper to be refused");
 }
 

@@ -60,7 +60,9 @@ class Round {
   }
 
   void play() {
-    constexpr std::array process_faults{&Round::kill_some,
+    constexpr std::array process_faults{&Round::pause_in_regroup,
+                                        &Round::pause_and_kill_often,
+                                        &Round::kill_some,
                                         &Round::kill_node,
                                         &Round::kill_launcher,
                                         &Round::kill_in_turn,
@@ -69,10 +71,17 @@ class Round {
                                         &Round::leave,
                                         &Round::pause,
                                         &Round::kill_beside_pause};
-    constexpr std::array network_faults{
-        &Round::partition,        &Round::partition,        &Round::kill_link,
-        &Round::cut_for_a_while,  &Round::cut_for_a_while,  &Round::kill_during_cut,
-        &Round::cut_beside_pause, &Round::break_connection, &Round::kill_amid_packet_loss};
+    constexpr std::array network_faults{&Round::cut_in_regroup,
+                                        &Round::reject_for_a_while,
+                                        &Round::partition,
+                                        &Round::partition,
+                                        &Round::kill_link,
+                                        &Round::cut_for_a_while,
+                                        &Round::cut_for_a_while,
+                                        &Round::kill_during_cut,
+                                        &Round::cut_beside_pause,
+                                        &Round::break_connection,
+                                        &Round::kill_amid_packet_loss};
     const bool can_cut = trial_.cluster().setup().needs_network && nodes_.size() > 1;
     const auto& faults = can_cut && !dice_.one_in(4) ? network_faults : process_faults;
     sleep_for(dice_.up_to(0.3));
@@ -142,14 +151,55 @@ class Round {
     trial_.resume(paused - Ranks{victim});
   }
 
+  /// A loss takes about 0.3 s to settle, and the regroup follows at once.
+  void kill_and_await_regroup() {
+    trial_.kill({dice_.one_of(members_)});
+    sleep_for(0.25 + dice_.up_to(0.08));
+  }
+
+  void pause_in_regroup() {
+    kill_and_await_regroup();
+    members_ = trial_.members();
+    if (members_.size() > 1) kill_beside_pause();
+  }
+
+  /// Some are always stopped, in a different part of the protocol each time.
+  void pause_and_kill_often() {
+    for (int turn = 0; turn < 12; ++turn) {
+      members_ = trial_.members();
+      if (members_.size() < 2) return;
+      const Ranks paused = dice_.some_of(members_);
+      trial_.stop(paused);
+      if (dice_.one_in(5)) trial_.kill({dice_.one_of(members_ - paused)});
+      sleep_for(dice_.up_to(0.4));
+      trial_.resume(paused);
+      sleep_for(dice_.up_to(0.003));
+    }
+  }
+
+  void cut_in_regroup() {
+    kill_and_await_regroup();
+    split();
+    sleep_for(dice_.up_to(trial_.timeout() + 2));
+    trial_.heal();
+    outlast_verdicts();
+  }
+
+  void reject_for_a_while() {
+    const Nodes side = dice_.some_of(nodes_);
+    trial_.reject(side, trial_.cluster().nodes() - side, dice_.one_in(2));
+    sleep_for(dice_.up_to(trial_.timeout() + 2));
+    trial_.heal();
+    outlast_verdicts();
+  }
+
   void split() {
     const Nodes side = dice_.some_of(nodes_);
-    Nodes others;
-    for (int node = 0; node < trial_.cluster().node_count(); ++node) others.insert(node);
+    const Nodes others = trial_.cluster().nodes() - side;
     if (dice_.one_in(4)) {
-      trial_.mute(side, others - side);
+      trial_.mute(side, others);
     } else {
-      trial_.cut(side, others - side);
+      trial_.cut(side, others);
     }
   }
 

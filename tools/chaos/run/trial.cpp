@@ -104,6 +104,14 @@ void Trial::mute(const Nodes& senders, const Nodes& receivers) {
           [&] { cluster_.network().drop(senders, receivers, /*both_ways=*/false); });
 }
 
+void Trial::reject(const Nodes& some, const Nodes& others, bool with_resets) {
+  inflict({.kind = Kind::breakage}, [&] {
+    inflict(
+        {.kind = Kind::cut, .who = cluster_.ranks_on(some), .others = cluster_.ranks_on(others)},
+        [&] { cluster_.network().reject(some, others, with_resets); });
+  });
+}
+
 void Trial::reset_one_connection() {
   inflict({.kind = Kind::breakage}, [&] { cluster_.network().reset_one_connection(); });
 }
@@ -182,6 +190,17 @@ void Trial::expect_job_of(const Ranks& ranks) {
 
 void Trial::expect_no_failure() {
   expect(!await_steady().empty() && generation_ == 0, "the job to go on without a failure");
+}
+
+void Trial::expect_message(Rank rank, const std::string& words) {
+  std::string message;
+  for (const ClientView* const client : clients({rank})) {
+    for (const Stint& stint : client->record.stints) {
+      if (stint.failure) message = stint.failure->message;
+    }
+  }
+  expect(message.find(words) != std::string::npos,
+         fmt::format("a message with \"{}\", not \"{}\"", words, message));
 }
 
 void Trial::inflict(Fault fault, const std::function<void()>& action) {

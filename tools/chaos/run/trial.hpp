@@ -43,6 +43,8 @@ class Trial {
   void cut(const Nodes& some, const Nodes& others);
   /// Drops only what `senders` send.
   void mute(const Nodes& senders, const Nodes& receivers);
+  /// A cut made by a firewall that answers. See Network::reject().
+  void reject(const Nodes& some, const Nodes& others, bool with_resets);
   void reset_one_connection();
   void damage_one_packet();
   /// Ends every fault of the network.
@@ -72,6 +74,9 @@ class Trial {
   void expect_job_of(const Ranks& ranks);
   /// Waits until the job is steady. It must never have failed.
   void expect_no_failure();
+
+  /// The latest failure that this rank was told of must have these words in its message.
+  void expect_message(Rank rank, const std::string& words);
 
   /// The live processes with those ranks.
   std::vector<const ClientView*> clients(const Ranks& ranks);
