@@ -135,7 +135,7 @@ void Ledger::record_cause(Cause cause) {
 void Ledger::check_against_leavers(ConveyorId conveyor) {
   if (!done_by_all_leavers_ || is_halted()) return;
   if (awaited_[conveyor] > epoch_of(*done_by_all_leavers_, conveyor)) {
-    record_cause({Reason::lost, "left the job while others still needed it"});
+    record_cause(leaving_cause());
   }
 }
 

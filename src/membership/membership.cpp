@@ -113,7 +113,10 @@ void Membership::tick(Time now) {
 
   note(raise_to(gossip_.done, ledger_.done()));
   if (!is_excluded()) {
-    note_view(gossip_.view.exited.merge(leavers_), now);
+    const bool has_new_leavers = gossip_.view.exited.merge(leavers_);
+    // One that leaves lets go of its links too, and that may be noticed first.
+    if (has_new_leavers && gossip_.cause.reason > Reason::lost) alarm(leaving_cause(), now);
+    note_view(has_new_leavers, now);
     answer_roll_call();
     judge(now);
   }
@@ -231,7 +234,7 @@ void Membership::judge(Time now) {
     note_view(view.lost.merge(name_the_lost(view, shape_, roll_call.present)), now);
     if (!gossip_.verdict) {
       // A process that dies breaks its links too, and some may notice that first.
-      if (!view.lost.empty()) alarm(exit_cause, now);
+      if (!view.lost.empty() && gossip_.cause.reason > Reason::lost) alarm(exit_cause, now);
       gossip_.verdict = {gossip_.cause, view.lost};
       ++version_;
     }

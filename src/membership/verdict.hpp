@@ -20,6 +20,10 @@ struct Cause {
   static auto fields(auto& self) { return std::tie(self.reason, self.detail); }
 };
 
+inline Cause leaving_cause() {
+  return {Reason::lost, "left the job while others still needed it"};
+}
+
 struct Verdict {
   Cause cause;
   RankSet lost;
