@@ -1,5 +1,6 @@
 // Callers that hold the secret say anything to a real ControlPlane, and so does a neighbour that it
-// has called. A step must never throw: on the control thread, that would end the process.
+// has called, as a member or as an applicant. A step must never throw: on the control thread, that
+// would end the process.
 #include <array>
 
 #include "control_samples.hpp"
@@ -9,7 +10,16 @@
 namespace relay::fuzz {
 namespace {
 
-enum Action { say, call_and_say, answer, wait, regroup, order_link, action_count };
+enum Action {
+  say,
+  call_and_say,
+  answer,
+  wait,
+  regroup,
+  order_link,
+  start_as_applicant,
+  action_count
+};
 
 constexpr int caller_count = 3;
 
@@ -18,8 +28,12 @@ constexpr int caller_count = 3;
 
 class Surroundings {
  public:
-  Surroundings() {
-    plane_.enter(roster_, now_);
+  explicit Surroundings(bool is_applicant) {
+    if (is_applicant) {
+      plane_.apply_to(Roster::first(1, {roster_.members[1]}));
+    } else {
+      plane_.enter(roster_, now_);
+    }
     run();
   }
 
@@ -32,9 +46,9 @@ class Surroundings {
     if (action <= call_and_say && caller) caller->send(step.bytes, descriptors);
     if (action == answer && called_) called_->send(step.bytes, descriptors);
     if (action == wait) now_ += 700ms;
-    if (action == regroup) plane_.mesh().membership().ask_to_regroup({}, now_);
-    if (action == order_link && plane_.generation()->roster.id == roster_.id &&
-        plane_.generation()->roster.members == roster_.members) {
+    const auto& generation = plane_.generation();
+    if (action == regroup && generation) plane_.mesh().membership().ask_to_regroup({}, now_);
+    if (action == order_link && generation && generation->roster.members == roster_.members) {
       plane_.link_broker().order(0, 0, {{.id = {0, 1}, .shared_bytes = 4096}}, now_);
     }
     run();
@@ -69,6 +83,7 @@ class Surroundings {
       check_answers_on(called_.get());
       for (const auto& caller : callers_) check_answers_on(caller.get());
     }
+    if (!plane_.generation()) return;
     const Generation& generation = *plane_.generation();
     require(generation.own_entry().incarnation == 1, "a process stays itself");
     if (const auto verdict = generation.ledger.verdict()) explain(*verdict, generation.roster);
@@ -105,12 +120,13 @@ std::vector<Script> seeds() {
   for (const Message& message : sample_messages()) {
     scripts.push_back({hello(Purpose::control), {regroup}, step_of(say, message), {wait}});
     scripts.push_back({accepted, step_of(answer, message), {wait}});
+    scripts.push_back({{start_as_applicant}, accepted, step_of(answer, message), {wait}});
   }
   return scripts;
 }
 
 void play(Script script) {
-  Surroundings surroundings;
+  Surroundings surroundings{script.front().action == start_as_applicant};
   for (Step& step : script) surroundings.take(step);
   surroundings.leave();
 }
