@@ -38,6 +38,10 @@ std::optional<Time> Line::last_answer(Time now) const {
   return address_.is_local() ? now : now - channel_->socket().peer_signs().silence;
 }
 
+bool Line::has_heard_since(Time since, Time now) const {
+  return last_answer(now) >= since && channel_->socket().is_acknowledged();
+}
+
 void Line::dial(Time now) {
   dialled_at_ = now;
   try {
@@ -71,6 +75,8 @@ std::optional<Message> Line::read(Time now) {
     is_accepted_ = was_ever_accepted_ = true;
     saw_orderly_close_ = false;
     back_off_ = {};
+    // If a one-way cut came first, the peer's retransmissions would pass for answers to keepalive.
+    if (extras_.keepalive) channel_->socket().acknowledge_now();
   } else if (is_refused_ || std::holds_alternative<Later>(*message)) {
     drop(now);
     return std::nullopt;

@@ -38,6 +38,8 @@ class Line {
   bool saw_orderly_close() const { return saw_orderly_close_; }
   /// When the peer's kernel last showed that the connection stands.
   std::optional<Time> last_answer(Time now) const;
+  /// It has answered since then, and has all that was sent: so the path works in both directions.
+  bool has_heard_since(Time since, Time now) const;
 
  private:
   void dial(Time now);

@@ -144,7 +144,7 @@ void Lookout::attest(Time since, Time now) {
   const RankSet& present = membership_.gossip().roll_call.present;
   for (auto& [rank, peer] : peers_) {
     if (present.contains(rank) || membership_.is_absent(rank)) continue;
-    const auto has_answered = [&](const Line* line) { return line->last_answer(now) >= since; };
+    const auto has_answered = [&](const Line* line) { return line->has_heard_since(since, now); };
     if (std::ranges::any_of(peer.lines(), has_answered)) membership_.attest(rank);
   }
 }

@@ -158,6 +158,10 @@ void Socket::reset_on_close() {
   ::setsockopt(descriptor_.number(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
 }
 
+void Socket::acknowledge_now() {
+  if (!is_local_) set_option(IPPROTO_TCP, TCP_QUICKACK, 1);
+}
+
 PeerSigns Socket::peer_signs() const {
   tcp_info info{};
   socklen_t length = sizeof info;

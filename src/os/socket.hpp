@@ -67,6 +67,8 @@ class Socket {
   void keep_alive(std::chrono::seconds interval);
   /// Makes closing reset the connection, which leaves no state behind on either host.
   void reset_on_close();
+  /// Sends the acknowledgement that the kernel may be holding back for a reply to carry.
+  void acknowledge_now();
   PeerSigns peer_signs() const;
   /// Whether a TCP peer's kernel has acknowledged all that was sent.
   bool is_acknowledged() const;
