@@ -9,6 +9,8 @@
 namespace relay {
 namespace {
 
+constexpr Duration look_interval = 250ms;
+
 /// Within a node, each end sends its doorbell's two descriptors, and the dialler adds the memory.
 LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
   descriptors.resize(3);
@@ -98,17 +100,15 @@ bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
   }
 
   // A host that is lost is the lookout's business. This is for one connection that can't be made.
-  const Duration patience = switchboard_.timeouts.for_one_connection();
-  if (now >= call.last_answer + patience) {
-    if (call.line.last_answer(now)) {
-      call.last_answer = now;
-    } else {
-      generation_.ledger.raise_alarm(
-          {Reason::broken_link, concat("rank ", generation_.self, " could not connect to ",
-                                       name_ranks(generation_.roster, {id.peer}))});
-    }
+  // A longer gap between two looks was this process's own pause, in which it tried nothing.
+  const Duration waited = std::min(now - std::exchange(call.last_look, now), 2 * look_interval);
+  call.unanswered = call.line.last_answer(now) ? 0s : call.unanswered + waited;
+  if (call.unanswered >= switchboard_.timeouts.for_one_connection()) {
+    generation_.ledger.raise_alarm(
+        {Reason::broken_link, concat("rank ", generation_.self, " could not connect to ",
+                                     name_ranks(generation_.roster, {id.peer}))});
   }
-  switchboard_.wake_by(call.last_answer + patience);
+  switchboard_.wake_by(now + look_interval);
   return false;
 }
 

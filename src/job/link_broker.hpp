@@ -47,7 +47,9 @@ class LinkBroker {
   struct Call {
     Line line;
     os::Descriptor shared_memory;
-    Time last_answer;
+    Time last_look;
+    /// For how long this process has been running and has seen no connection stand.
+    Duration unanswered{};
   };
 
   struct Visit {
