@@ -9,6 +9,7 @@
 #include <ctime>
 #include <fstream>
 #include <stdexcept>
+#include <utility>
 
 namespace chaos {
 namespace {
@@ -19,12 +20,21 @@ constexpr Seconds look_interval = 0.05;
 constexpr std::array<std::string_view, 5> moment_names{"starting", "joined", "closing", "done",
                                                        "regrouping"};
 
+std::optional<Moment> parse_moment(std::string_view name) {
+  const auto found = std::ranges::find(moment_names, name);
+  if (found == moment_names.end()) return std::nullopt;
+  return static_cast<Moment>(found - moment_names.begin());
+}
+
 /// The kernel's timer strikes wherever the process then is, deep inside Relay too.
-void kill_self_after(Seconds delay) {
-  if (delay <= 0) ::raise(SIGKILL);
+void signal_self_after(int signal, Seconds delay) {
+  if (delay <= 0) {
+    ::raise(signal);
+    return;
+  }
   sigevent event{};
   event.sigev_notify = SIGEV_SIGNAL;
-  event.sigev_signo = SIGKILL;
+  event.sigev_signo = signal;
   const itimerspec setting{.it_value = {static_cast<std::time_t>(delay),
                                         static_cast<long>(std::fmod(delay, 1) * 1e9) | 1}};
   timer_t timer{};
@@ -65,10 +75,10 @@ void Orders::attend(Seconds time) {
 }
 
 void Orders::pass(Moment moment) {
-  if (moment != crash_moment_) return;
-  crash_moment_.reset();
-  note_fault("kill", now() + crash_delay_);
-  kill_self_after(crash_delay_);
+  if (!ambush_ || ambush_->moment != moment) return;
+  const Ambush ambush = *std::exchange(ambush_, std::nullopt);
+  note_fault(ambush.signal == SIGKILL ? "kill" : "stop", now() + ambush.delay);
+  signal_self_after(ambush.signal, ambush.delay);
 }
 
 void Orders::obey(std::istream& order) {
@@ -80,14 +90,14 @@ void Orders::obey(std::istream& order) {
     is_to_leave_ = true;
   } else if (verb == "compute" && order >> duration) {
     compute(duration);
-  } else if (verb == "crash" && order >> moment && std::ranges::count(moment_names, moment) > 0) {
-    crash_moment_ =
-        static_cast<Moment>(std::ranges::find(moment_names, moment) - moment_names.begin());
-    if (!(order >> crash_delay_)) crash_delay_ = 0;
+  } else if ((verb == "crash" || verb == "stop") && order >> moment && parse_moment(moment)) {
+    order >> duration;
+    ambush_ = {*parse_moment(moment), verb == "crash" ? SIGKILL : SIGSTOP, duration};
   } else {
-    throw std::runtime_error(fmt::format(
-        "rank {} can't follow its order. Write leave, compute SECONDS or crash MOMENT [SECONDS]",
-        launch_rank_));
+    throw std::runtime_error(
+        fmt::format("rank {} can't follow its order. Write leave, compute SECONDS or crash or stop "
+                    "MOMENT [SECONDS]",
+                    launch_rank_));
   }
 }
 

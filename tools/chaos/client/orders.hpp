@@ -6,6 +6,7 @@
 //                   leave                   in good order, after this epoch
 //                   compute SECONDS         without calling Relay
 //                   crash MOMENT [SECONDS]  that long after it next comes to that moment
+//                   stop MOMENT [SECONDS]   the same with SIGSTOP. Waking it is up to the caller
 #pragma once
 
 #include <filesystem>
@@ -41,6 +42,12 @@ class Orders {
   bool is_to_leave() const { return is_to_leave_; }
 
  private:
+  struct Ambush {
+    Moment moment;
+    int signal;
+    Seconds delay = 0;
+  };
+
   void obey(std::istream& order);
   void compute(Seconds duration);
   void note_fault(std::string_view what, Seconds time);
@@ -52,8 +59,7 @@ class Orders {
 
   bool is_to_finish_ = false;
   bool is_to_leave_ = false;
-  std::optional<Moment> crash_moment_;
-  Seconds crash_delay_ = 0;
+  std::optional<Ambush> ambush_;
 };
 
 }  // namespace chaos

@@ -69,6 +69,14 @@ void lose_a_machine(Trial& trial) {
   trial.expect_job_of(trial.cluster().ranks_on({1, 2, 3}));
 }
 
+/// The connections are so new that some acknowledgements may still be on their way.
+void mute_at_once(Trial& trial) {
+  trial.start();
+  trial.mute({1, 2, 3}, {0});
+  trial.await_told(trial.members());
+  trial.expect_job_of(trial.cluster().ranks_on({1, 2, 3}));
+}
+
 void split_in_three(Trial& trial) {
   start_under_load(trial);
   const auto everyone = trial.clients(trial.members());
@@ -205,6 +213,7 @@ std::vector<Scenario> network_scenarios() {
        {.needs_network = true, .workload = short_epochs},
        partition({3})},
       {"partition-beside-pause", loaded, cut_beside_paused_node},
+      {"partition-one-way-at-once", loaded, mute_at_once},
       {"partition-during-regroup", loaded, partition_during_regroup},
       {"partition-by-resets", loaded, partition_by_firewall(/*with_resets=*/true)},
       {"partition-by-refusals", loaded, partition_by_firewall(/*with_resets=*/false)},

@@ -109,6 +109,41 @@ auto wake_after_all_have_left(Rank paused) {
   };
 }
 
+/// Each stops at another point of making its connections, in the generation after a crash.
+void stop_while_connecting(Trial& trial) {
+  constexpr Rank victim = 11;
+  trial.start();
+  const Ranks survivors = trial.members() - Ranks{victim};
+  for (const Rank rank : survivors) trial.order_stop(rank, Moment::joined, (1 + rank) * 200e-6);
+  trial.kill({victim});
+  trial.await_stopped({0});
+  sleep_for(timeouts_paused * trial.timeout());
+  for (Ranks asleep = survivors; !asleep.empty(); sleep_for(0.1)) {
+    for (const ClientView* const client : trial.clients(asleep)) {
+      if (!client->handle.is_stopped()) continue;
+      trial.resume({client->record.launch_rank});
+      asleep.erase(client->record.launch_rank);
+    }
+  }
+  trial.expect_job_of(survivors);
+  Trial::expect(trial.generation() == 1, "the pause to cause no failure");
+}
+
+/// Rank 0 announces `done`, so when it stops just then it may be the only one that knows.
+void stop_in_endgame_beside_crash(Trial& trial) {
+  trial.start();
+  for (int round = 0; round < 6; ++round) {
+    const Ranks members = trial.members();
+    const Rank victim = *members.rbegin();
+    trial.order_stop(0, Moment::closing, round * 100e-6);
+    trial.await_stopped({0});
+    trial.kill({victim});
+    sleep_for(1);
+    trial.resume({0});
+    trial.expect_job_of(members - Ranks{victim});
+  }
+}
+
 void stop_then_kill(Trial& trial) {
   trial.start();
   const Ranks survivors = trial.members() - Ranks{3, 4, 5};
@@ -157,6 +192,8 @@ std::vector<Scenario> pause_scenarios() {
       {"pause-node-beside-crash", loaded, crash_beside({9, 10, 11})},
       {"pause-until-all-have-left", loaded, wake_after_all_have_left(4)},
       {"pause-rank-0-until-all-have-left", loaded, wake_after_all_have_left(0)},
+      {"pause-while-connecting", {}, stop_while_connecting},
+      {"pause-in-endgame-beside-crash", {.workload = short_epochs}, stop_in_endgame_beside_crash},
       {"pause-then-kill", loaded, stop_then_kill},
       {"pause-limit", {.pause_limit = 4}, pass_the_pause_limit},
       {"overload",

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstdio>
 #include <ctime>
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -88,6 +89,12 @@ bool ProcessHandle::is_alive() const {
   if (!descriptor_) return false;
   pollfd exit{.fd = descriptor_->number(), .events = POLLIN};
   return ::poll(&exit, 1, 0) <= 0;
+}
+
+bool ProcessHandle::is_stopped() const {
+  std::string status;
+  std::getline(std::ifstream{fmt::format("/proc/{}/stat", pid_)}, status);
+  return status.find(") T ") != std::string::npos;
 }
 
 void ProcessHandle::signal(int number) const {

@@ -41,6 +41,7 @@ class ProcessHandle {
   explicit ProcessHandle(pid_t pid);
 
   bool is_alive() const;
+  bool is_stopped() const;
   void signal(int number) const;
   /// Of all its threads.
   Seconds cpu_time() const;

@@ -60,18 +60,15 @@ class Round {
   }
 
   void play() {
-    constexpr std::array process_faults{&Round::pause_in_regroup,
-                                        &Round::pause_and_kill_often,
-                                        &Round::kill_some,
-                                        &Round::kill_node,
-                                        &Round::kill_launcher,
-                                        &Round::kill_in_turn,
-                                        &Round::crash_in_endgame,
-                                        &Round::crash_in_regroup,
-                                        &Round::leave,
-                                        &Round::pause,
-                                        &Round::kill_beside_pause};
-    constexpr std::array network_faults{&Round::cut_in_regroup,
+    constexpr std::array process_faults{
+        &Round::pause_in_endgame,     &Round::end_amid_faults, &Round::pause_in_regroup,
+        &Round::pause_and_kill_often, &Round::kill_some,       &Round::kill_node,
+        &Round::kill_launcher,        &Round::kill_in_turn,    &Round::crash_in_endgame,
+        &Round::crash_in_regroup,     &Round::leave,           &Round::pause,
+        &Round::kill_beside_pause};
+    constexpr std::array network_faults{&Round::end_amid_cut,
+                                        &Round::lose_machine,
+                                        &Round::cut_in_regroup,
                                         &Round::reject_for_a_while,
                                         &Round::partition,
                                         &Round::partition,
@@ -175,6 +172,45 @@ class Round {
       trial_.resume(paused);
       sleep_for(dice_.up_to(0.003));
     }
+  }
+
+  /// It may alone know that an epoch is done, or alone not know, and the others may all leave.
+  void pause_in_endgame() {
+    const Rank sleeper = dice_.one_in(2) ? *members_.begin() : dice_.one_of(members_);
+    trial_.order_stop(sleeper, Moment::closing, dice_.up_to(0.001));
+    trial_.await_stopped({sleeper});
+    if (dice_.one_in(2) && !trial_.cluster().setup().restarts) {
+      for (const Rank rank : members_ - Ranks{sleeper}) trial_.order_to_leave(rank);
+    }
+    trial_.kill({dice_.one_of(members_)});
+    sleep_for(dice_.up_to(1));
+    trial_.resume({sleeper});
+  }
+
+  /// Clients notice the order within 50 ms, so the fault meets the last epoch or the farewells.
+  void begin_to_end() {
+    trial_.order_finish();
+    sleep_for(dice_.up_to(0.03));
+  }
+
+  void end_amid_faults() {
+    begin_to_end();
+    kill_beside_pause();
+    trial_.await_gone(members_);
+  }
+
+  void end_amid_cut() {
+    begin_to_end();
+    split();
+    trial_.await_gone(members_);
+    trial_.heal();
+  }
+
+  void lose_machine() {
+    const Nodes dead{dice_.one_of(nodes_)};
+    trial_.cut(dead, trial_.cluster().nodes() - dead);
+    trial_.kill_launcher(*dead.begin());
+    heal_when_told();
   }
 
   void cut_in_regroup() {

@@ -128,6 +128,10 @@ void Trial::order_crash(Rank rank, Moment moment, Seconds delay) {
   order(rank, fmt::format("crash {} {}", name_of(moment), delay));
 }
 
+void Trial::order_stop(Rank rank, Moment moment, Seconds delay) {
+  order(rank, fmt::format("stop {} {}", name_of(moment), delay));
+}
+
 void Trial::order_to_leave(Rank rank) {
   order(rank, "leave");
 }
@@ -167,6 +171,12 @@ void Trial::await_gone(const Ranks& ranks) {
     return !ranks.contains(client->record.launch_rank);
   });
   await_exit_of(leavers);
+}
+
+void Trial::await_stopped(const Ranks& ranks) {
+  const auto is_stopped = [](const ClientView* client) { return client->handle.is_stopped(); };
+  await(fmt::format("{} to stop", to_text(ranks)),
+        [&] { return std::ranges::all_of(clients(ranks), is_stopped); });
 }
 
 Ranks Trial::await_steady() {

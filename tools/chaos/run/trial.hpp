@@ -53,6 +53,7 @@ class Trial {
   // Orders. These return once the process has read them, or at once before the launch.
 
   void order_crash(Rank rank, Moment moment, Seconds delay = 0);
+  void order_stop(Rank rank, Moment moment, Seconds delay = 0);
   void order_to_leave(Rank rank);
   void order_to_compute(Rank rank, Seconds duration);
   /// Tells the job to end after this epoch, and does not wait.
@@ -63,6 +64,7 @@ class Trial {
   void await_told(const Ranks& ranks);
   /// Until the processes that had those ranks when the job was last steady have exited.
   void await_gone(const Ranks& ranks);
+  void await_stopped(const Ranks& ranks);
   /// Until all members are in one generation, which lacks nobody and has finished an epoch. Returns
   /// those members: none if the job is over.
   Ranks await_steady();
