@@ -1,0 +1,31 @@
+// Tells each segment where it lies in its chain, by pointer jumping: a chain of n segments takes
+// about log2(n) epochs, wherever they are.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "graph/segments.hpp"
+#include "team/team.hpp"
+
+namespace kmer {
+
+/// For each end of a segment, the end that it is to be joined to. That one names it in turn.
+using Partners = std::array<std::optional<Port>, 2>;
+
+struct Place {
+  /// The outer end of the chain's first segment.
+  Port head;
+  std::uint64_t position = 0;
+  /// Whether the segment's back is towards the head.
+  bool is_flipped = false;
+  /// Whether the chain is a cycle that was cut at the head.
+  bool is_on_cycle = false;
+};
+
+/// Collective.
+std::vector<Place> place_in_chains(Team& team, const std::vector<Partners>& partners);
+
+}  // namespace kmer

@@ -1,0 +1,106 @@
+#include "graph/cleaning.hpp"
+
+#include <array>
+
+#include "graph/compaction.hpp"
+#include "graph/meeting.hpp"
+#include "team/collectives.hpp"
+
+namespace kmer {
+namespace {
+
+/// What a junction needs to know of a unitig.
+struct Profile {
+  Dock<Wide> other_dock;
+  /// No two unitigs share it, so it orders them as their texts do.
+  Wide first_kmer = 0;
+  std::uint64_t kmers = 0;
+  std::uint64_t occurrences = 0;
+};
+
+/// What a junction has seen of one end of a short unitig.
+struct Findings {
+  bool has_edge = false;
+  bool has_stronger_sibling = false;
+  bool has_stronger_parallel = false;
+};
+
+using BothEnds = std::array<Findings, 2>;
+
+bool is_short(const Profile& unitig, int k) {
+  return unitig.kmers <= 2 * static_cast<std::uint64_t>(k);
+}
+
+bool is_stronger(const Profile& one, const Profile& other) {
+  // The means, compared without rounding.
+  const Wide one_weight = Wide{one.occurrences} * other.kmers;
+  const Wide other_weight = Wide{other.occurrences} * one.kmers;
+  if (one_weight != other_weight) return one_weight > other_weight;
+  if (one.kmers != other.kmers) return one.kmers > other.kmers;
+  return one.first_kmer < other.first_kmer;
+}
+
+Findings examine(const Visit<Profile>& end, std::span<const Visit<Profile>> junction, int k) {
+  Findings findings;
+  for (const Visit<Profile>& other : junction) {
+    findings.has_edge |= end.dock.has_edge_to(other.dock);
+    if (other.dock != end.dock || !is_stronger(other.details, end.details)) continue;
+    findings.has_stronger_sibling = true;
+    findings.has_stronger_parallel |=
+        is_short(other.details, k) && other.details.other_dock == end.details.other_dock;
+  }
+  return findings;
+}
+
+/// Long unitigs get no findings, and so are never removed.
+std::vector<BothEnds> examine_all(Team& team, const Segments& unitigs) {
+  const int k = unitigs.k();
+  const auto visits = visit_junctions<Profile>(team, unitigs, [&](std::size_t index, int end) {
+    const auto [bases, occurrences] = unitigs[index];
+    return Profile{dock_of(bases, 1 - end, k), encode(bases.substr(0, k)), unitigs.kmers_in(index),
+                   occurrences};
+  });
+  const auto judge = [&](std::span<const Visit<Profile>> junction, const auto& reply) {
+    for (const Visit<Profile>& end : junction) {
+      if (is_short(end.details, k)) reply(end.port, examine(end, junction, k));
+    }
+  };
+  std::vector<BothEnds> findings(unitigs.size());
+  answer_visits<Findings>(team, visits, judge, [&](Port port, const Findings& found) {
+    findings[port.index()][port.end()] = found;
+  });
+  return findings;
+}
+
+bool is_tip(const BothEnds& ends) {
+  if (ends[front].has_edge == ends[back].has_edge) return false;
+  return ends[ends[front].has_edge ? front : back].has_stronger_sibling;
+}
+
+}  // namespace
+
+Cleaning clean(Team& team, Segments& unitigs) {
+  Cleaning cleaning;
+  while (true) {
+    const std::vector<BothEnds> findings = examine_all(team, unitigs);
+    Segments kept{unitigs.k()};
+    std::uint64_t tips = 0;
+    std::uint64_t bubbles = 0;
+    for (std::size_t index = 0; index < unitigs.size(); ++index) {
+      if (is_tip(findings[index])) {
+        ++tips;
+      } else if (findings[index][front].has_stronger_parallel) {
+        ++bubbles;
+      } else {
+        kept.add(unitigs[index]);
+      }
+    }
+    tips = add_up(team, tips).total;
+    bubbles = add_up(team, bubbles).total;
+    if (tips + bubbles == 0) return cleaning;
+    cleaning = {cleaning.tips + tips, cleaning.bubbles + bubbles, cleaning.rounds + 1};
+    unitigs = compact(team, kept);
+  }
+}
+
+}  // namespace kmer

@@ -1,0 +1,29 @@
+// Removes the traces of sequencing errors from the graph.
+//
+// A unitig is *short* if it has at most 2k k-mers. One is *stronger* than another if its mean count
+// is higher; in a tie, if it is longer; and then if its text sorts first. A round removes, at once:
+// - every *tip*: a short unitig with no edge at one end, whose other end has edges and shares its
+//   side of the junction with a stronger unitig;
+// - every other short unitig that is the weak arm of a *bubble*: a stronger short one runs between
+//   the same sides of the same two junctions.
+// What remains is compacted again. Rounds repeat until one removes nothing.
+#pragma once
+
+#include <cstdint>
+
+#include "graph/segments.hpp"
+#include "team/team.hpp"
+
+namespace kmer {
+
+/// For the whole job.
+struct Cleaning {
+  std::uint64_t tips = 0;
+  std::uint64_t bubbles = 0;
+  std::uint64_t rounds = 0;
+};
+
+/// Collective. Takes and leaves unitigs as compact() spells them.
+Cleaning clean(Team& team, Segments& unitigs);
+
+}  // namespace kmer

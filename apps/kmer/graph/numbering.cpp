@@ -1,0 +1,53 @@
+#include "graph/numbering.hpp"
+
+#include <utility>
+
+#include "graph/meeting.hpp"
+#include "graph/shipping.hpp"
+#include "team/collectives.hpp"
+
+namespace kmer {
+namespace {
+
+/// Sorts the whole job's unitigs by a hash of their first k-mers, which loads the ranks evenly.
+Segments sort_across_ranks(Team& team, const Segments& unitigs) {
+  const int k = unitigs.k();
+  const Shipment<Wide> arrived = ship<Wide>(team, unitigs, [&](std::size_t index) {
+    const Wide first_kmer = encode(unitigs[index].bases.substr(0, k));
+    return Address<Wide>{spread(first_kmer, team.size()), first_kmer};
+  });
+  const auto key_of = [](Wide first_kmer) {
+    return std::pair{spreading_hash(first_kmer), first_kmer};
+  };
+  Segments sorted{k};
+  for (const std::size_t index : order_by(arrived, key_of)) sorted.add(arrived.segments[index]);
+  return sorted;
+}
+
+std::vector<Edge> find_edges(Team& team, const Segments& unitigs, std::uint64_t first_number) {
+  const auto visits = visit_junctions<NumberedEnd>(team, unitigs, [&](std::size_t index, int end) {
+    return NumberedEnd{first_number + index, end};
+  });
+  const auto judge = [](std::span<const Visit<NumberedEnd>> junction, const auto& reply) {
+    for (const Visit<NumberedEnd>& from : junction) {
+      for (const Visit<NumberedEnd>& to : junction) {
+        if (from.dock.has_edge_to(to.dock)) reply(from.port, {from.details, to.details});
+      }
+    }
+  };
+  std::vector<Edge> edges;
+  answer_visits<Edge>(team, visits, judge, [&](Port, const Edge& edge) { edges.push_back(edge); });
+  std::ranges::sort(edges);
+  return edges;
+}
+
+}  // namespace
+
+NumberedGraph number_unitigs(Team& team, const Segments& unitigs) {
+  NumberedGraph graph{.unitigs = sort_across_ranks(team, unitigs)};
+  graph.first_number = add_up(team, graph.unitigs.size()).below;
+  graph.edges = find_edges(team, graph.unitigs, graph.first_number);
+  return graph;
+}
+
+}  // namespace kmer

@@ -1,0 +1,40 @@
+// Gives the unitigs numbers and an order that depend on their texts alone, and finds their edges.
+// That makes the output the same, byte for byte, on any number of processes.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <vector>
+
+#include "graph/segments.hpp"
+#include "team/team.hpp"
+
+namespace kmer {
+
+/// One end of a unitig, by the unitig's number.
+struct NumberedEnd {
+  std::uint64_t unitig = 0;
+  int end = front;
+
+  auto operator<=>(const NumberedEnd&) const = default;
+};
+
+struct Edge {
+  NumberedEnd from;
+  NumberedEnd to;
+
+  auto operator<=>(const Edge&) const = default;
+};
+
+/// This process's unitigs have the numbers from `first_number` on. Lower ranks have lower numbers.
+struct NumberedGraph {
+  Segments unitigs;
+  std::uint64_t first_number = 0;
+  /// All that leave these unitigs, sorted.
+  std::vector<Edge> edges;
+};
+
+/// Collective.
+NumberedGraph number_unitigs(Team& team, const Segments& unitigs);
+
+}  // namespace kmer

@@ -1,0 +1,30 @@
+// What a file of reads is, going by its content and never by its name.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "input/record_parser.hpp"
+
+namespace kmer {
+
+struct InputFile {
+  std::string path;
+  std::uint64_t bytes = 0;
+  bool is_gzipped = false;
+  Format format = Format::fasta;
+  /// Of the size and the first and last few kilobytes: enough to notice a stale or partial copy.
+  std::uint64_t fingerprint = 0;
+};
+
+/// Throws if the file is neither FASTA nor FASTQ. An empty file has no records.
+InputFile examine_input(const std::string& path);
+
+/// `begin` must be zero in a gzipped file.
+LineReader read_lines(const InputFile& input, const File& file, std::uint64_t begin);
+
+/// The first place at or after `offset` in a plain file where a parser can start: any line of
+/// FASTA, or a record of FASTQ. The file's size if there is none.
+std::uint64_t find_seam(const InputFile& input, const File& file, std::uint64_t offset);
+
+}  // namespace kmer

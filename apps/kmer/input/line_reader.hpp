@@ -1,0 +1,42 @@
+// Cuts text into lines. A line may be a whole chromosome, so a long one comes in several pieces.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "input/byte_source.hpp"
+
+namespace kmer {
+
+struct LinePiece {
+  std::string_view text;  ///< Without LF or CRLF. Valid until the next piece is read.
+  bool starts_line = true;
+  bool ends_line = true;
+};
+
+class LineReader {
+ public:
+  explicit LineReader(std::unique_ptr<ByteSource> source);
+
+  std::optional<LinePiece> next();
+
+  /// The bytes of text before the next piece.
+  std::uint64_t consumed() const { return consumed_; }
+  bool is_at_line_start() const { return is_at_line_start_; }
+  const ByteSource& source() const { return *source_; }
+
+ private:
+  LinePiece take(std::size_t bytes, bool ends_line);
+  bool refill();
+
+  std::unique_ptr<ByteSource> source_;
+  std::vector<char> buffer_;
+  std::string_view unread_;
+  std::uint64_t consumed_ = 0;
+  bool is_at_line_start_ = true;
+};
+
+}  // namespace kmer

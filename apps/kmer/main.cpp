@@ -1,0 +1,60 @@
+// relay-kmer counts k-mers and builds de Bruijn graphs. docs/kmer.md says how.
+//
+// recovery.hpp makes attempts until one succeeds, and pipeline.hpp is one attempt. The folders,
+// each of which uses only those after it: output/, graph/, count/, input/, team/, dna/, system/.
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <exception>
+#include <optional>
+#include <string_view>
+
+#include "recovery.hpp"
+#include "relay/job.hpp"
+#include "self_launch.hpp"
+#include "settings.hpp"
+#include "summary.hpp"
+
+namespace kmer {
+namespace {
+
+/// Every process of a job finds the same mistake, and one message is enough.
+int exit_early(const EarlyExit& exit) {
+  const char* const launch_rank = std::getenv("RELAY_RANK");
+  if (launch_rank != nullptr && std::string_view{launch_rank} != "0") return exit.status;
+  if (exit.status == EXIT_SUCCESS) {
+    std::fputs(exit.message.c_str(), stdout);
+  } else {
+    print_notice(exit.message);
+  }
+  return exit.status;
+}
+
+int run(const Settings& settings, std::span<char* const> arguments) {
+  // A limit on the size of files then fails a write, like a full disk, and kills nobody.
+  std::signal(SIGXFSZ, SIG_IGN);
+  // Only joining tells whether some other launcher has started more processes.
+  std::optional<relay::Job> job = relay::Job::join();
+  if (job->size() == 1 && std::getenv("RELAY_RANK") == nullptr) {
+    job.reset();
+    launch_on_this_host(settings.processes, arguments);
+    job = relay::Job::join();
+  }
+  return run_with_recovery(*job, settings) ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace kmer
+
+int main(int argc, char** argv) {
+  try {
+    const auto parsed = kmer::parse_settings(argc, argv);
+    if (const auto* exit = std::get_if<kmer::EarlyExit>(&parsed)) return kmer::exit_early(*exit);
+    return kmer::run(std::get<kmer::Settings>(parsed), {argv, argv + argc});
+  } catch (const relay::NotAdmitted&) {
+    return EXIT_SUCCESS;
+  } catch (const std::exception& error) {
+    kmer::print_notice(error.what());
+    return EXIT_FAILURE;
+  }
+}

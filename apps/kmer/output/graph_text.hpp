@@ -1,0 +1,13 @@
+// Unitigs and their edges as text: FASTA with bcalm's headers, or GFA 1.
+#pragma once
+
+#include <string>
+
+#include "graph/numbering.hpp"
+#include "settings.hpp"
+
+namespace kmer {
+
+std::string format_graph(const NumberedGraph& graph, GraphFormat format, bool starts_file);
+
+}  // namespace kmer

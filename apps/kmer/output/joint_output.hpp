@@ -1,0 +1,36 @@
+// A large result to which every process contributes: one file, or one part for each process.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "team/team.hpp"
+
+namespace kmer {
+
+/// Write it with one call of write_in_rank_order(), or with any number of append_lines(). Then all
+/// processes call finish() and publish().
+class JointOutput {
+ public:
+  virtual ~JointOutput() = default;
+
+  /// Collective. The result is the texts of all ranks, in order.
+  virtual void write_in_rank_order(std::string_view text) = 0;
+  /// Whole, short lines, which mix with those of other processes. No other epoch may begin between
+  /// the first call and finish().
+  virtual void append_lines(std::string_view lines) = 0;
+
+  /// Collective. This process's writes are on the disk when it returns, but under no name yet.
+  virtual void finish() = 0;
+  /// Collective, once all processes have finished. At the lead, returns the name to look for.
+  virtual std::string publish() = 0;
+};
+
+/// The text travels to the lead, which writes it. So the hosts need not share a file system.
+std::unique_ptr<JointOutput> single_file_output(Team& team, const std::string& path);
+
+/// Every process writes PATH.gGENERATION.partRANK, and the lead then lists them in PATH.manifest.
+std::unique_ptr<JointOutput> parts_output(Team& team, const std::string& path);
+
+}  // namespace kmer

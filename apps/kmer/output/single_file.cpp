@@ -1,0 +1,87 @@
+// A joint output that the lead writes for everyone.
+#include <array>
+#include <functional>
+#include <limits>
+#include <optional>
+
+#include "output/joint_output.hpp"
+#include "output/staged_file.hpp"
+#include "team/collectives.hpp"
+
+namespace kmer {
+namespace {
+
+struct Chunk {
+  static constexpr std::size_t capacity = 8000;
+  static constexpr std::uint64_t at_the_end = std::numeric_limits<std::uint64_t>::max();
+
+  std::uint64_t offset = at_the_end;
+  std::size_t size = 0;
+  std::array<char, capacity> bytes{};
+};
+
+class SingleFile : public JointOutput {
+ public:
+  SingleFile(Team& team, const std::string& path) : team_(team), path_(path) {
+    if (team.is_lead()) file_.emplace(path);
+  }
+
+  void write_in_rank_order(std::string_view text) override {
+    const std::uint64_t own_offset = add_up(team_, text.size()).below;
+    for (std::size_t sent = 0; sent < text.size(); sent += Chunk::capacity) {
+      send(own_offset + sent, text.substr(sent, Chunk::capacity));
+      team_.report(sent, text.size());
+    }
+  }
+
+  void append_lines(std::string_view lines) override {
+    while (!lines.empty()) {
+      const std::size_t size = lines.rfind('\n', Chunk::capacity - 1) + 1;
+      send(Chunk::at_the_end, lines.substr(0, size));
+      lines.remove_prefix(size);
+    }
+    epoch().poll();
+  }
+
+  void finish() override {
+    epoch().finish();
+    if (file_) file_->sync();
+  }
+
+  std::string publish() override {
+    if (file_) file_->publish();
+    return path_;
+  }
+
+ private:
+  using ChunkEpoch = Epoch<Chunk, std::function<void(const Chunk&, relay::Rank)>>;
+
+  ChunkEpoch& epoch() {
+    const auto write = [this](const Chunk& chunk, relay::Rank) {
+      const std::uint64_t offset = chunk.offset == Chunk::at_the_end ? file_->size() : chunk.offset;
+      file_->write_at(offset, {chunk.bytes.data(), chunk.size});
+    };
+    if (!epoch_) epoch_.emplace(team_, team_.conveyor(), write);
+    return *epoch_;
+  }
+
+  void send(std::uint64_t offset, std::string_view bytes) {
+    chunk_.offset = offset;
+    chunk_.size = bytes.copy(chunk_.bytes.data(), Chunk::capacity);
+    epoch().send(lead, chunk_);
+  }
+
+  Team& team_;
+  std::string path_;
+  std::optional<StagedFile> file_;
+  std::optional<ChunkEpoch> epoch_;
+  Chunk chunk_;
+};
+
+}  // namespace
+
+std::unique_ptr<JointOutput> single_file_output(Team& team, const std::string& path) {
+  return std::make_unique<SingleFile>(team, path);
+}
+
+}  // namespace kmer

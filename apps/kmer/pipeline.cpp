@@ -1,0 +1,177 @@
+#include "pipeline.hpp"
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+
+#include "count/counting.hpp"
+#include "graph/cleaning.hpp"
+#include "graph/compaction.hpp"
+#include "graph/fragments.hpp"
+#include "graph/lengths.hpp"
+#include "output/dump.hpp"
+#include "output/graph_text.hpp"
+#include "output/outputs.hpp"
+#include "output/wording.hpp"
+#include "team/collectives.hpp"
+
+namespace kmer {
+namespace {
+
+void require_same_settings(Team& team, const Settings& settings) {
+  const std::vector<std::uint64_t> fingerprints = gather(team, settings.fingerprint());
+  for (relay::Rank rank = 0; rank < std::ssize(fingerprints); ++rank) {
+    if (fingerprints[rank] == fingerprints[lead]) continue;
+    throw std::runtime_error(fmt::format(
+        "rank {} on {} has other options than rank {}. Give every host the same command", rank,
+        team.job().host_of(rank), lead));
+  }
+}
+
+template <KmerWord Word>
+class Pipeline {
+ public:
+  Pipeline(Team& team, const Settings& settings)
+      : team_(team),
+        settings_(settings),
+        reads_(team, settings.reads, settings.k),
+        outputs_(team, settings),
+        partition_(partition_for(reads_, team.size())) {}
+
+  Summary run() && {
+    team_.move_to(Step::reading);
+    if (settings_.command == Command::count) {
+      count_and_dump();
+    } else {
+      write_unitigs(build_graph());
+    }
+    add_memory();
+    team_.move_to(Step::publishing);
+    const std::vector<std::string> names = outputs_.publish(spectrum_);
+    team_.move_to(std::nullopt);
+    add_timings();
+    if (!names.empty()) {
+      summary_.add("wrote", fmt::format("{} on {}", fmt::join(names, ", "), host_name()));
+    }
+    return summary_;
+  }
+
+ private:
+  using Counts = std::span<const CountedKmer<Word>>;
+
+  void count(const CountsHandler<Word>& take) {
+    const CountsHandler<Word> tally_and_take = [&](Counts counts) {
+      for (const CountedKmer<Word>& entry : counts) spectrum_.add(entry.count);
+      take(counts);
+    };
+    if (settings_.sends_updates) {
+      count_updates(team_, reads_, tally_and_take);
+    } else {
+      count_super_kmers(team_, reads_, partition_, tally_and_take);
+    }
+  }
+
+  void count_and_dump() {
+    JointOutput* const dump = outputs_.result();
+    DumpFormatter formatter{settings_.k, settings_.min_count};
+    count([&](Counts counts) {
+      if (dump != nullptr) dump->append_lines(formatter.format(counts));
+    });
+    if (dump != nullptr) {
+      team_.move_to(Step::writing);
+      dump->finish();
+    }
+    merge_counts();
+  }
+
+  Segments build_graph() {
+    KmerBuckets<Word> solid;
+    std::vector<CountedKmer<Word>> kept;
+    count([&](Counts counts) {
+      kept.clear();
+      std::ranges::copy_if(counts, std::back_inserter(kept),
+                           [&](const auto& entry) { return entry.count >= settings_.min_count; });
+      solid.push_back(kept);
+    });
+    merge_counts();
+
+    team_.move_to(Step::compacting);
+    Segments unitigs =
+        compact(team_, glue_fragments(team_, std::move(solid), partition_, settings_.k));
+    add_graph("graph", unitigs);
+    if (!settings_.cleans) return unitigs;
+
+    team_.move_to(Step::cleaning);
+    const Cleaning cleaning = clean(team_, unitigs);
+    summary_.add("removed", fmt::format("{} and {} in {}", counted(cleaning.tips, "tip"),
+                                        counted(cleaning.bubbles, "bubble"),
+                                        counted(cleaning.rounds, "round")));
+    add_graph("cleaned", unitigs);
+    return unitigs;
+  }
+
+  void write_unitigs(const Segments& unitigs) {
+    team_.move_to(Step::writing);
+    const NumberedGraph graph = number_unitigs(team_, unitigs);
+    outputs_.result()->write_in_rank_order(
+        format_graph(graph, settings_.graph_format, team_.is_lead()));
+    outputs_.result()->finish();
+  }
+
+  void merge_counts() {
+    spectrum_ = spectrum_.merged(team_);
+    ReadTotals all;
+    for (const ReadTotals& totals : gather(team_, reads_.totals())) all += totals;
+    summary_.add("input",
+                 fmt::format("{}, {}", counted(all.records, "record"), counted(all.bases, "base")));
+    summary_.add(
+        fmt::format("{}-mers", settings_.k),
+        fmt::format("{} in all, {} distinct, {} seen once", with_commas(spectrum_.occurrences()),
+                    with_commas(spectrum_.distinct()), with_commas(spectrum_.kmers_seen(1))));
+  }
+
+  void add_graph(std::string_view label, const Segments& unitigs) {
+    const Lengths lengths = measure(team_, unitigs);
+    summary_.add(label,
+                 fmt::format("{}, {}, N50 {}, longest {}", counted(lengths.unitigs, "unitig"),
+                             counted(lengths.bases, "base"), with_commas(lengths.n50),
+                             with_commas(lengths.longest)));
+  }
+
+  void add_memory() {
+    std::uint64_t total = 0;
+    std::uint64_t largest = 0;
+    for (const std::uint64_t bytes : gather(team_, peak_resident_bytes())) {
+      total += bytes;
+      largest = std::max(largest, bytes);
+    }
+    summary_.add("memory", fmt::format("{} in all, at most {} in one process",
+                                       describe_bytes(total), describe_bytes(largest)));
+  }
+
+  void add_timings() {
+    std::vector<std::string> steps;
+    for (const auto& [step, time] : team_.timings()) {
+      steps.push_back(fmt::format("{} {:.2f} s", name_of(step), time.count()));
+    }
+    summary_.add("steps", fmt::format("{}", fmt::join(steps, ", ")));
+  }
+
+  Team& team_;
+  const Settings& settings_;
+  Reads reads_;
+  Outputs outputs_;
+  Partition partition_;
+  Spectrum spectrum_;
+  Summary summary_;
+};
+
+}  // namespace
+
+Summary run_pipeline(Team& team, const Settings& settings) {
+  require_same_settings(team, settings);
+  if (settings.k <= max_narrow_k) return Pipeline<Narrow>{team, settings}.run();
+  return Pipeline<Wide>{team, settings}.run();
+}
+
+}  // namespace kmer

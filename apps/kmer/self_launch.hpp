@@ -1,0 +1,13 @@
+// Turns a process that was started alone into a job on all cores of its host.
+#pragma once
+
+#include <optional>
+#include <span>
+
+namespace kmer {
+
+/// Replaces this process with `relay run` of the same command line. The launcher is the one beside
+/// this program, or else on the PATH. Returns if one process is enough, or there is no launcher.
+void launch_on_this_host(std::optional<int> processes, std::span<char* const> arguments);
+
+}  // namespace kmer

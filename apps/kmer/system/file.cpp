@@ -1,0 +1,88 @@
+#include "system/file.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <cstring>
+#include <stdexcept>
+#include <utility>
+
+namespace kmer {
+namespace {
+
+struct stat status_of(const File& file) {
+  struct stat status {};
+  if (::fstat(file.descriptor(), &status) != 0) throw_file_error("examine", file.name());
+  return status;
+}
+
+}  // namespace
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ::gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+void throw_file_error(std::string_view action, std::string_view name) {
+  const int error = errno;
+  const bool is_full = error == ENOSPC || error == EDQUOT || error == EFBIG;
+  throw std::runtime_error(fmt::format("cannot {} {} on {}: {}{}", action, name, host_name(),
+                                       std::strerror(error),
+                                       is_full ? ". Make room, or write to another disk" : ""));
+}
+
+File File::open_to_read(const std::string& path) {
+  // Without O_NONBLOCK, opening a pipe would wait for a writer.
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (descriptor < 0) throw_file_error("open", path);
+  File file{descriptor, path};
+  if (!S_ISREG(status_of(file).st_mode)) {
+    throw std::runtime_error(fmt::format(
+        "{} is not a regular file. Reads must be in files, which the processes can share and read "
+        "again after a loss",
+        path));
+  }
+  return file;
+}
+
+File::File(File&& other) noexcept
+    : descriptor_(std::exchange(other.descriptor_, -1)), name_(std::move(other.name_)) {}
+
+File::~File() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+std::uint64_t File::size() const {
+  return status_of(*this).st_size;
+}
+
+std::size_t File::read_at(std::uint64_t offset, std::span<char> room) const {
+  std::size_t filled = 0;
+  while (filled < room.size()) {
+    const ssize_t got = ::pread(descriptor_, room.data() + filled, room.size() - filled,
+                                static_cast<off_t>(offset + filled));
+    if (got == 0) break;
+    if (got < 0 && errno != EINTR) throw_file_error("read", name_);
+    if (got > 0) filled += got;
+  }
+  return filled;
+}
+
+void File::write_at(std::uint64_t offset, std::string_view bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t put =
+        ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (put < 0 && errno == EINTR) continue;
+    if (put < 0) throw_file_error("write", name_);
+    bytes.remove_prefix(put);
+    offset += put;
+  }
+}
+
+}  // namespace kmer

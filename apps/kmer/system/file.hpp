@@ -1,0 +1,40 @@
+// An open file, whose errors are exceptions that name it.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace kmer {
+
+std::string host_name();
+
+/// Throws "cannot ACTION NAME on HOST: the text of errno", with advice where there is some.
+[[noreturn]] void throw_file_error(std::string_view action, std::string_view name);
+
+class File {
+ public:
+  /// Refuses pipes and the like, which could not be read again after a loss.
+  static File open_to_read(const std::string& path);
+
+  /// Takes over the descriptor. `name` is for messages.
+  File(int descriptor, std::string name) : descriptor_(descriptor), name_(std::move(name)) {}
+  File(File&& other) noexcept;
+  File& operator=(File&&) = delete;
+  ~File();
+
+  int descriptor() const { return descriptor_; }
+  const std::string& name() const { return name_; }
+  std::uint64_t size() const;
+
+  /// Returns fewer bytes than there is room for only at the end of the file.
+  std::size_t read_at(std::uint64_t offset, std::span<char> room) const;
+  void write_at(std::uint64_t offset, std::string_view bytes) const;
+
+ private:
+  int descriptor_;
+  std::string name_;
+};
+
+}  // namespace kmer

@@ -1,0 +1,112 @@
+#include "system/memory.hpp"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <fstream>
+#include <limits>
+#include <new>
+#include <stdexcept>
+
+#include "system/file.hpp"
+
+namespace kmer {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t kib = 1024;
+constexpr std::uint64_t mib = 1024 * kib;
+constexpr std::uint64_t gib = 1024 * mib;
+
+/// From a file with lines of "KEY NUMBER".
+std::optional<std::uint64_t> read_figure(const fs::path& path, std::string_view key) {
+  std::ifstream file{path};
+  std::string word;
+  while (file >> word) {
+    std::uint64_t figure = 0;
+    if (word == key && file >> figure) return figure;
+    file.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+  }
+  return std::nullopt;
+}
+
+/// This process's version 2 control group, relative to the root of all groups.
+fs::path own_group() {
+  constexpr std::string_view prefix = "0::/";
+  std::ifstream file{"/proc/self/cgroup"};
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(prefix)) return line.substr(prefix.size());
+  }
+  return {};
+}
+
+/// The reserve covers what the processes of a host may take between two checks.
+void require_reserve(std::uint64_t used_bytes, std::uint64_t total_bytes, std::string_view holder) {
+  const std::uint64_t reserve_bytes = std::min(total_bytes / 16, 2 * gib);
+  if (used_bytes + reserve_bytes <= total_bytes) return;
+  throw std::runtime_error(out_of_memory(fmt::format(
+      "{} has used {} of {}", holder, describe_bytes(used_bytes), describe_bytes(total_bytes))));
+}
+
+}  // namespace
+
+std::string describe_bytes(std::uint64_t bytes) {
+  const auto amount = static_cast<double>(bytes);
+  if (bytes >= gib) return fmt::format("{:.1f} GiB", amount / gib);
+  if (bytes >= mib) return fmt::format("{:.1f} MiB", amount / mib);
+  if (bytes >= kib) return fmt::format("{:.1f} KiB", amount / kib);
+  return fmt::format("{} bytes", bytes);
+}
+
+std::uint64_t peak_resident_bytes() {
+  return read_figure("/proc/self/status", "VmHWM:").value_or(0) * kib;
+}
+
+std::string out_of_memory(const std::string& cause) {
+  return fmt::format("too little memory on {}: {}. Allow more, or spread the job over more hosts",
+                     host_name(), cause);
+}
+
+MemoryGuard::MemoryGuard(std::optional<std::uint64_t> limit_bytes)
+    : limit_bytes_(limit_bytes),
+      host_bytes_(read_figure("/proc/meminfo", "MemTotal:").value_or(0) * kib) {
+  for (fs::path group = own_group();; group = group.parent_path()) {
+    LimitedGroup limited{.directory = "/sys/fs/cgroup" / group};
+    if (std::ifstream{limited.directory / "memory.max"} >> limited.limit_bytes) {
+      groups_.push_back(limited);
+    }
+    if (group.empty()) break;
+  }
+}
+
+void MemoryGuard::check() const {
+  if (limit_bytes_ && peak_resident_bytes() > *limit_bytes_) {
+    throw std::runtime_error(out_of_memory(fmt::format(
+        "a process needs more than the {} of --max-memory", describe_bytes(*limit_bytes_))));
+  }
+  if (const auto available_kib = read_figure("/proc/meminfo", "MemAvailable:")) {
+    require_reserve(host_bytes_ - *available_kib * kib, host_bytes_, "the host");
+  }
+  for (const LimitedGroup& group : groups_) {
+    const fs::path figures = group.directory / "memory.stat";
+    const std::uint64_t used_bytes =
+        read_figure(figures, "anon").value_or(0) + read_figure(figures, "shmem").value_or(0);
+    require_reserve(used_bytes, group.limit_bytes, "the job's control group");
+  }
+}
+
+Pages::Pages(std::size_t bytes) : memory_(nullptr, Unmap{bytes}) {
+  void* const memory =
+      ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc{};
+  memory_.reset(memory);
+  ::madvise(memory, bytes, MADV_HUGEPAGE);
+}
+
+void Pages::Unmap::operator()(void* memory) const {
+  ::munmap(memory, bytes);
+}
+
+}  // namespace kmer

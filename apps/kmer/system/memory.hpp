@@ -1,0 +1,63 @@
+// How much memory this process uses and how much is left, and large allocations.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace kmer {
+
+/// "1.5 GiB"
+std::string describe_bytes(std::uint64_t bytes);
+
+std::uint64_t peak_resident_bytes();
+
+/// The message for a process that has run out, with `cause` as the middle of the sentence.
+std::string out_of_memory(const std::string& cause);
+
+/// Linux grants memory that it does not have, and then kills a process. The survivors would redo
+/// the work with less memory still, so it is better to stop while there is some left.
+class MemoryGuard {
+ public:
+  /// `limit_bytes` is for this process alone.
+  explicit MemoryGuard(std::optional<std::uint64_t> limit_bytes);
+
+  /// Throws if this process is over its limit, or its host or control group is nearly full.
+  void check() const;
+
+ private:
+  struct LimitedGroup {
+    std::filesystem::path directory;
+    std::uint64_t limit_bytes = 0;
+  };
+
+  std::optional<std::uint64_t> limit_bytes_;
+  std::uint64_t host_bytes_;
+  std::vector<LimitedGroup> groups_;
+};
+
+/// Zeroed memory, on huge pages where the kernel has them: first touches then cost far less.
+class Pages {
+ public:
+  /// Throws std::bad_alloc.
+  explicit Pages(std::size_t bytes);
+
+  template <typename T>
+  T* as() const {
+    return static_cast<T*>(memory_.get());
+  }
+
+ private:
+  struct Unmap {
+    std::size_t bytes;
+    void operator()(void* memory) const;
+  };
+
+  std::unique_ptr<void, Unmap> memory_;
+};
+
+}  // namespace kmer

@@ -1,0 +1,69 @@
+// One epoch of a conveyor, written as straight-line code:
+//
+//   auto epoch = begin_epoch<Item>(team, [&](const Item& item, relay::Rank from) { ... });
+//   for (...) epoch.send(target, item);
+//   epoch.finish();
+//
+// The receiver runs inside send(), poll() and finish(). If the job fails, they throw JobFailed.
+#pragma once
+
+#include <cstring>
+#include <span>
+#include <utility>
+
+#include "team/team.hpp"
+
+namespace kmer {
+
+template <relay::Item T, typename Receiver>
+class Epoch {
+ public:
+  Epoch(Team& team, relay::ByteConveyor& conveyor, Receiver receiver)
+      : team_(team), conveyor_(conveyor), receiver_(std::move(receiver)) {
+    conveyor_.begin(sizeof(T));
+  }
+
+  [[nodiscard]] bool try_send(relay::Rank target, const T& item) {
+    return conveyor_.push(target, std::as_bytes(std::span{&item, 1}));
+  }
+
+  void send(relay::Rank target, const T& item) {
+    while (!try_send(target, item)) poll();
+  }
+
+  /// For a process that is busy between sends, so that others don't wait for it.
+  void poll() { turn(/*no_more_sends=*/false); }
+
+  /// Says that this process has sent everything. True once everyone's items have been received.
+  [[nodiscard]] bool try_finish() { return turn(/*no_more_sends=*/true) == relay::Status::done; }
+
+  void finish() {
+    while (!try_finish()) {
+    }
+  }
+
+ private:
+  relay::Status turn(bool no_more_sends) {
+    const relay::Status status = conveyor_.advance(no_more_sends);
+    if (status == relay::Status::failed) throw JobFailed{*conveyor_.failure()};
+    if (status == relay::Status::done) return status;
+    while (const auto arrival = conveyor_.pull()) {
+      T item;
+      std::memcpy(&item, arrival->item.data(), sizeof item);
+      receiver_(item, arrival->from);
+    }
+    team_.attend();
+    return status;
+  }
+
+  Team& team_;
+  relay::ByteConveyor& conveyor_;
+  Receiver receiver_;
+};
+
+template <relay::Item T, typename Receiver>
+Epoch<T, Receiver> begin_epoch(Team& team, Receiver receiver) {
+  return {team, team.conveyor(), std::move(receiver)};
+}
+
+}  // namespace kmer
