@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "output/wording.hpp"
 
@@ -40,16 +39,22 @@ std::uint64_t tick_step(std::uint64_t range) {
   }
 }
 
+/// Errors make so many k-mers that are seen once or twice that their bars would flatten the rest.
+std::uint64_t highest_shown(const Spectrum& spectrum, std::uint64_t last_count) {
+  constexpr std::uint64_t least = 5;
+  std::uint64_t tallest = 0;
+  for (std::uint64_t times = last_count; times > 2 || (times > 0 && tallest == 0); --times) {
+    tallest = std::max(tallest, spectrum.kmers_seen(times));
+  }
+  return std::max(tallest + tallest / 5, least);
+}
+
 class Plot {
  public:
   explicit Plot(const Spectrum& spectrum)
-      : spectrum_(spectrum), last_count_(last_count_shown(spectrum)) {
-    std::uint64_t tallest = 1;
-    for (std::uint64_t times = 1; times <= last_count_; ++times) {
-      tallest = std::max(tallest, spectrum.kmers_seen(times));
-    }
-    while (ceiling_ < tallest) ceiling_ *= 10;
-  }
+      : spectrum_(spectrum),
+        last_count_(last_count_shown(spectrum)),
+        ceiling_(highest_shown(spectrum, last_count_)) {}
 
   std::string draw(int k, std::uint64_t min_count) && {
     svg_ = fmt::format(
@@ -61,6 +66,7 @@ class Plot {
     draw_axes();
     draw_bars(1, std::min(min_count - 1, last_count_), dropped_colour);
     draw_bars(min_count, last_count_, kept_colour);
+    label_cut_bar();
     return svg_ + "</svg>\n";
   }
 
@@ -69,12 +75,9 @@ class Plot {
     return left + (right - left) * (times - 0.5) / static_cast<double>(last_count_);
   }
 
-  /// The axis starts a little below one, so that a single k-mer still has a bar.
   double y_of(std::uint64_t kmers) const {
-    constexpr double floor = -0.3;
-    if (kmers == 0) return bottom;
-    const double share = (std::log10(kmers) - floor) / (std::log10(ceiling_) - floor);
-    return bottom - (bottom - top) * share;
+    const double share = static_cast<double>(kmers) / static_cast<double>(ceiling_);
+    return bottom - (bottom - top) * std::min(share, 1.0);
   }
 
   void add_text(double x, double y, std::string_view attributes, std::string_view text) {
@@ -99,7 +102,7 @@ class Plot {
   }
 
   void draw_axes() {
-    for (std::uint64_t kmers = 1; kmers <= ceiling_; kmers *= 10) {
+    for (std::uint64_t kmers = 0; kmers <= ceiling_; kmers += tick_step(ceiling_)) {
       add_line(left, y_of(kmers), right, y_of(kmers), "#e4e6ea");
       add_text(left - 8, y_of(kmers) + 4, "text-anchor='end' font-size='11'", with_commas(kmers));
     }
@@ -124,9 +127,15 @@ class Plot {
     svg_ += fmt::format("V{}Z'/>\n", bottom);
   }
 
+  void label_cut_bar() {
+    if (spectrum_.kmers_seen(1) <= ceiling_) return;
+    add_text(x_of(2.5) + 6, top + 10, "font-size='11' fill='#6a7078'",
+             fmt::format("off the scale: {} seen once", with_commas(spectrum_.kmers_seen(1))));
+  }
+
   const Spectrum& spectrum_;
   std::uint64_t last_count_;
-  std::uint64_t ceiling_ = 10;
+  std::uint64_t ceiling_;
   std::string svg_;
 };
 

@@ -7,7 +7,7 @@
 
 namespace kmer {
 
-/// An SVG bar chart on a logarithmic scale. Counts below `min_count` are set apart in grey.
+/// An SVG bar chart. Counts below `min_count` are set apart in grey.
 std::string plot_spectrum(const Spectrum& spectrum, int k, std::uint64_t min_count);
 
 }  // namespace kmer

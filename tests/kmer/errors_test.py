@@ -1,0 +1,118 @@
+"""Every mistake gives one clear error, stops all processes, and leaves no output."""
+
+import gzip
+import os
+import random
+import resource
+import unittest
+
+from harness import KMER, REAL_READS, KmerTest, fasta, fastq, launcher, random_bases
+
+
+class ErrorTest(KmerTest):
+    def refuses(self, pattern, *arguments, shape=(5, 2), **options):
+        before = self.files()
+        self.assert_one_error(self.attempt([*launcher(*shape), KMER, *arguments], **options), pattern)
+        self.assertEqual(self.files(), before)
+
+
+class BadInput(ErrorTest):
+    def setUp(self):
+        super().setUp()
+        rng = random.Random(3)
+        self.reads = [random_bases(rng, 100) for _ in range(2000)]
+        self.lines = fastq(self.reads).splitlines(keepends=True)
+
+    def refuses_content(self, content, pattern):
+        self.refuses(pattern, "count", self.write("bad", content), "--histo", "h", "--dump", "d")
+
+    def with_line(self, record, line, text):
+        lines = self.lines.copy()
+        lines[4 * (record - 1) + line] = text
+        return "".join(lines)
+
+    def test_fastq_cut_in_each_line_of_a_record(self):
+        for line in range(4):
+            text = "".join(self.lines[:4 * 1500 + line + 1])[:-2]
+            self.refuses_content(text, "bad, record 1501: .*truncated")
+
+    def test_malformed_fastq_names_the_record_in_any_share(self):
+        for record in (2, 401, 1000, 2000):
+            self.refuses_content(self.with_line(record, 0, "read\n"),
+                                 f"bad, record {record}: it starts with 'r', not '@'")
+        self.refuses_content(self.with_line(900, 3, "I" * 101 + "\n"), "record 900: .*qualities")
+        self.refuses_content(self.with_line(901, 3, "I" * 99 + "\n"), "record 901: .*qualities")
+        self.refuses_content(self.with_line(902, 2, ""), r"record 902: it has no '\+' line")
+
+    def test_the_first_of_several_faults_is_reported(self):
+        self.reads[700] = self.reads[1300] = self.reads[1900] = "ACGT\0\0ACGT"
+        self.refuses_content(fasta(self.reads, 60), "bad, record 701: .*byte 0x00")
+
+    def test_truncated_and_damaged_gzip(self):
+        packed = gzip.compress("".join(self.lines).encode())
+        self.refuses_content(packed[:len(packed) // 2], r"bad, record \d+: .*truncated")
+        self.refuses_content(packed[:-4], r"bad, record \d+: .*truncated")
+        self.refuses_content(packed[:-8] + b"1234" + packed[-4:], r"bad, record \d+: .*damaged")
+        self.refuses_content(packed + b"rubbish", r"bad, record \d+: .*damaged")
+
+    def test_other_formats(self):
+        self.refuses_content("ACGT\n", "bad, record 1: .*Give FASTA or FASTQ")
+
+    def test_missing_files_and_pipes(self):
+        self.refuses("cannot open absent on .*No such file", "count", "absent")
+        os.mkfifo(self.directory / "pipe")
+        self.refuses("pipe is not a regular file", "count", "pipe")
+
+
+class BadArguments(ErrorTest):
+    def test_bad_k(self):
+        for k in (0, 64, -1, "x"):
+            self.refuses("-k: must be a whole number from 1 to 63", "count", "-k", k, REAL_READS)
+        self.refuses("from 2 to 63", "unitigs", "-k", 1, REAL_READS, "-o", "out.fa")
+
+    def test_bad_outputs(self):
+        self.refuses("must end in .fa", "unitigs", REAL_READS, "-o", "out.txt")
+        self.refuses("cannot create absent/h", "count", REAL_READS, "--histo", "absent/h")
+        os.mkfifo(self.directory / "pipe")
+        self.refuses("pipe is not a regular file", "count", REAL_READS, "--dump", "pipe")
+        self.refuses("would overwrite", "count", self.write("in.fa", ">a\nA\n"), "--dump", "./in.fa")
+
+    def test_processes_with_different_options(self):
+        script = f'exec "{KMER}" count -k $((21 + RELAY_RANK / 2)) {REAL_READS}'
+        self.assert_one_error(self.attempt([*launcher(3), "sh", "-c", script]),
+                              "rank 2 .* has other options")
+
+
+class Exhaustion(ErrorTest):
+    def on_a_small_disk(self, *arguments):
+        """Runs in a mount namespace of its own, and lists what is on the disk afterwards."""
+        if self.attempt(["unshare", "-rm", "true"]).returncode != 0:
+            self.skipTest("mount namespaces are not allowed here")
+        (self.directory / "disk").mkdir(exist_ok=True)
+        script = ('mount -t tmpfs -o size=256k none disk && cd disk && echo old >out.fa && "$@"; '
+                  "status=$?; ls -A; cat out.fa; exit $status")
+        return self.attempt(["unshare", "-rm", "sh", "-c", script, "sh", *launcher(4, 2), KMER,
+                             *arguments])
+
+    def test_a_full_disk_leaves_the_older_file(self):
+        for arguments in (("count", "--dump"), ("count", "--parts", "--dump"), ("unitigs", "-o")):
+            with self.subTest(arguments):
+                result = self.on_a_small_disk(*arguments, "out.fa", REAL_READS, "--histo", "histo")
+                self.assert_one_error(result, "cannot write out.fa.*No space left.*Make room")
+                self.assertEqual(result.stdout, "out.fa\nold\n")
+
+    def test_max_memory(self):
+        self.refuses("too little memory.*12.0 MiB of --max-memory", "unitigs", "--min-count", 1,
+                     REAL_READS, "-o", "out.fa", "--max-memory", "12M", shape=(2, 1))
+
+    def test_a_refused_allocation(self):
+        def limit_data():
+            resource.setrlimit(resource.RLIMIT_DATA, (64 << 20, 64 << 20))
+
+        self.write("big.fa", fasta([random_bases(random.Random(4), 6_000_000)]))
+        self.refuses("too little memory.*refused an allocation", "count", "big.fa", "--updates",
+                     "--histo", "histo", shape=(2, 1), preexec_fn=limit_data)
+
+
+if __name__ == "__main__":
+    unittest.main()

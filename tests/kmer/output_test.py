@@ -1,0 +1,106 @@
+"""Parts and manifests, hosts that share no disk, and what a user sees."""
+
+import contextlib
+import json
+import os
+import pty
+import shutil
+import unittest
+from xml.etree import ElementTree
+
+from harness import KMER, REAL_READS, KmerTest, launcher
+
+
+class Parts(KmerTest):
+    def test_parts_of_a_graph_join_to_the_single_file(self):
+        self.kmer("unitigs", REAL_READS, "-o", "whole.gfa")
+        self.kmer("unitigs", REAL_READS, "-o", "out.gfa", "--parts", shape=(5, 2))
+        self.assertTrue(self.read_parts("out.gfa") == self.read("whole.gfa"))
+        self.assertEqual(len(self.files()), 1 + 5 + 1)
+
+    def test_a_second_run_replaces_the_manifest(self):
+        self.kmer("count", "-k", 9, REAL_READS, "--dump", "whole")
+        self.kmer("count", "-k", 7, REAL_READS, "--dump", "dump", "--parts", shape=(6, 1))
+        self.kmer("count", "-k", 9, REAL_READS, "--dump", "dump", "--parts", shape=(4, 1))
+        self.assert_same_lines(self.read_parts("dump"), self.read("whole"))
+
+    def test_listed_parts_stay_even_if_the_job_then_fails(self):
+        self.kmer("count", "-k", 9, REAL_READS, "--dump", "whole")
+        # The lead dies after writing the manifest, and the survivor can't create its next part.
+        (self.directory / "dump.g1.part00000").mkdir()
+        result = self.attempt([*launcher(2), KMER, "count", "-k", 9, REAL_READS, "--dump", "dump",
+                               "--parts", "--kill", "0@publishing"])
+        self.assertIn("dump.g1.part00000 is not a regular file", result.stderr)
+        self.assert_same_lines(self.read_parts("dump"), self.read("whole"))
+
+
+class SeparateDisks(KmerTest):
+    """Each pair of processes works in a directory of its own, as if on its own host."""
+
+    def setUp(self):
+        super().setUp()
+        for node in range(3):
+            (self.directory / f"node{node}").mkdir()
+            shutil.copy(REAL_READS, self.directory / f"node{node}/reads.gz")
+        self.command = [*launcher(6, 3), "sh", "-c", 'cd node$((RELAY_RANK / 2)) && exec "$@"', "sh",
+                        KMER, "unitigs", "reads.gz", "-o", "out.fa"]
+
+    def test_parts_after_a_whole_node_is_lost(self):
+        self.kmer("unitigs", REAL_READS, "-o", "whole.fa")
+        self.succeed([*self.command, "--parts", "--kill", "0@writing", "--kill", "1@writing"])
+        self.assertEqual(os.listdir(self.directory / "node0"), ["reads.gz"])
+        parts = json.loads(self.read("node1/out.fa.manifest"))["parts"]
+        texts = [self.read(f"node{1 + rank // 2}/{part['file']}") for rank, part in enumerate(parts)]
+        self.assertTrue("".join(texts) == self.read("whole.fa"))
+
+    def test_a_single_file_lands_on_the_first_node(self):
+        self.kmer("unitigs", REAL_READS, "-o", "whole.fa")
+        self.succeed(self.command)
+        self.assertTrue(self.read("node0/out.fa") == self.read("whole.fa"))
+
+    def test_a_partial_copy_is_noticed(self):
+        os.truncate(self.directory / "node2/reads.gz", 1_000_000)
+        self.assert_one_error(self.attempt(self.command), "reads.gz is not the same file")
+
+
+class Presentation(KmerTest):
+    def test_alone_it_starts_a_process_on_each_allowed_core(self):
+        cores = sorted(os.sched_getaffinity(0))[:3]
+        result = self.succeed([KMER, "count", REAL_READS],
+                              preexec_fn=lambda: os.sched_setaffinity(0, cores))
+        self.assertRegex(result.stderr, f"{len(cores)} process(es)? on 1 node")
+
+    def test_without_a_launcher_it_says_so_and_runs(self):
+        shutil.copy(KMER, self.directory)
+        result = self.succeed(["./relay-kmer", "count", "-n", 2, REAL_READS], env={"PATH": "/absent"})
+        self.assertIn("runs on one core", result.stderr)
+        self.assertIn("1 process on", result.stderr)
+
+    def test_summary_without_a_terminal_is_plain_text(self):
+        result = self.kmer("count", REAL_READS)
+        self.assertIn("4,135,159 in all, 983,141 distinct, 811,942 seen once", result.stderr)
+        self.assertNotIn("\033", result.stderr)
+        self.assertEqual(self.kmer("count", REAL_READS, "--quiet").stderr, "")
+
+    def test_progress_on_a_terminal_shows_the_time_left(self):
+        screen, terminal = pty.openpty()
+        self.addCleanup(os.close, screen)
+        shown = b""
+        with self.started([KMER, "count", "-n", 2, REAL_READS], stderr=terminal) as process:
+            os.close(terminal)
+            with contextlib.suppress(OSError):
+                while chunk := os.read(screen, 4096):
+                    shown += chunk
+            self.assertEqual(self.finish(process).returncode, 0)
+        self.assertRegex(shown.decode(), r"counting +\[[= ]+\] +\d+% +\d+ s left")
+
+    def test_the_plot_is_svg_with_the_figures(self):
+        self.kmer("count", REAL_READS, "--plot", "spectrum.svg")
+        svg = ElementTree.fromstring(self.read("spectrum.svg"))
+        self.assertEqual(svg.tag, "{http://www.w3.org/2000/svg}svg")
+        self.assertIn("983,141 distinct", "".join(svg.itertext()))
+        self.assertNotRegex(self.read("spectrum.svg"), "nan|inf")
+
+
+if __name__ == "__main__":
+    unittest.main()

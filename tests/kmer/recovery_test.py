@@ -1,0 +1,99 @@
+"""When processes die, the survivors give the identical result, and output is whole or absent."""
+
+import contextlib
+import os
+import pathlib
+import random
+import signal
+import time
+import unittest
+
+from harness import KMER, REAL_READS, KmerTest, launcher
+
+UNITIGS = ["unitigs", "--min-count", 3, "--clean", REAL_READS, "-o", "out.gfa", "--histo", "histo"]
+
+
+class RecoveryTest(KmerTest):
+    def take_output(self):
+        """Also checks that no temporary file is left."""
+        self.assertEqual(self.files(), {"out.gfa", "histo"})
+        output = self.read("out.gfa") + self.read("histo")
+        for path in self.directory.iterdir():
+            path.unlink()
+        return output.splitlines()
+
+    def setUp(self):
+        super().setUp()
+        self.kmer(*UNITIGS)
+        self.expected = self.take_output()
+
+
+class Drills(RecoveryTest):
+    def test_a_death_in_every_step(self):
+        for step in ("reading", "counting", "compacting", "cleaning", "writing", "publishing"):
+            for rank in (0, 3):
+                with self.subTest(step=step, rank=rank):
+                    result = self.kmer(*UNITIGS, "--kill", f"{rank}@{step}", shape=(6, 3))
+                    self.assertIn(f"lost rank {rank}", result.stderr)
+                    self.assertIn("5 processes on 3 nodes, after 1 regroup", result.stderr)
+                    self.assert_same(self.take_output(), self.expected)
+
+    def test_one_death_after_another_down_to_one_process(self):
+        result = self.kmer(*UNITIGS, "--kill", "0@reading", "--kill", "1@compacting",
+                           "--kill", "3@writing", shape=(4, 2))
+        self.assertIn("1 process on 1 node, after 3 regroups", result.stderr)
+        self.assert_same(self.take_output(), self.expected)
+
+    def test_a_replacement_takes_part(self):
+        result = self.succeed([*launcher(4), "--restart", KMER, *UNITIGS, "--kill", "0@cleaning"])
+        self.assertIn("4 processes on 1 node, after 1 regroup", result.stderr)
+        self.assert_same(self.take_output(), self.expected)
+
+    def test_a_dump_in_parts_has_every_kmer_once(self):
+        count = ["count", "-k", 11, REAL_READS]
+        self.kmer(*count, "--dump", "whole")
+        for step in ("counting", "publishing"):
+            self.kmer(*count, "--updates", "--dump", step, "--parts", "--kill", f"1@{step}")
+            self.assert_same_lines(self.read_parts(step), self.read("whole"))
+
+    def test_nothing_appears_if_all_die_while_writing(self):
+        for flags in ((), ("--parts",)):
+            result = self.attempt([*launcher(2), KMER, *UNITIGS, *flags, "--kill", "0@writing",
+                                   "--kill", "1@writing"])
+            self.assertNotEqual(result.returncode, 0)
+            self.assertEqual(self.files(), set())
+
+
+class Outside(RecoveryTest):
+    """Signals that come from outside, at moments that the program does not choose."""
+
+    def wait_for_writer(self, job):
+        """Returns the process that has opened the outputs, or None if the job has ended."""
+        while job.poll() is None:
+            with contextlib.suppress(OSError):
+                for pid in pathlib.Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split():
+                    for descriptor in pathlib.Path(f"/proc/{pid}/fd").iterdir():
+                        if os.readlink(descriptor).startswith(str(self.directory.resolve())):
+                            return int(pid)
+            time.sleep(0.001)
+        return None
+
+    def test_the_writer_is_killed_at_random_moments(self):
+        """A second is more than the job needs on a fast machine, so some kills come too late."""
+        rng = random.Random(5)
+        regroups = 0
+        for delay_s in [0] + [rng.random()**3 for _ in range(11)]:
+            with self.started([*launcher(6, 2), KMER, *UNITIGS]) as job:
+                writer = self.wait_for_writer(job)
+                with contextlib.suppress(ProcessLookupError, TypeError):
+                    handle = os.pidfd_open(writer)
+                    self.addCleanup(os.close, handle)
+                    time.sleep(delay_s)
+                    signal.pidfd_send_signal(handle, signal.SIGKILL)
+                regroups += "after 1 regroup" in self.finish(job).stderr
+            self.assert_same(self.take_output(), self.expected)
+        self.assertGreater(regroups, 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
