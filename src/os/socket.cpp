@@ -141,6 +141,15 @@ void Socket::limit_buffers(std::size_t bytes) {
   set_option(SOL_SOCKET, SO_RCVBUF, half);
   // An accepted socket would keep the window that suited its listener's buffer.
   set_option(IPPROTO_TCP, TCP_WINDOW_CLAMP, 2 * half);
+  // The connecting end would size its segments by the listener's window too. One that is larger
+  // than the window leaves only with a probe, and traffic the other way puts that off for ever.
+  constexpr int largest_packet_bytes = 65536;
+  constexpr int least_segment_bytes = 536;
+  constexpr int largest_settable_bytes = 32767;
+  if (const int quarter = half / 2; quarter < largest_packet_bytes) {
+    set_option(IPPROTO_TCP, TCP_MAXSEG,
+               std::clamp(quarter, least_segment_bytes, largest_settable_bytes));
+  }
 }
 
 void Socket::keep_alive(std::chrono::seconds interval) {

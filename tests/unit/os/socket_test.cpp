@@ -1,6 +1,8 @@
 #include "os/socket.hpp"
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <array>
 
@@ -46,6 +48,25 @@ TEST(Socket, AnAddressInUseIsNotAnErrorButAForeignOneIs) {
   const Socket listener = test::listen_on_loopback();
   EXPECT_FALSE(Socket::listen(listener.own_address()));
   EXPECT_THROW(Socket::listen(*Address::parse("198.51.100.77", 0)), Error);
+}
+
+// A segment that does not fit the window can stall for as long as traffic flows the other way.
+TEST(Socket, SegmentsFitASmallBufferThatIsSetOnlyAfterAccepting) {
+  constexpr int buffer_bytes = 24 * 1024;
+  Socket listener = test::listen_on_loopback();
+  Socket caller = Socket::open(listener.own_address());
+  caller.limit_buffers(buffer_bytes);
+  while (caller.connect(listener.own_address()) == Connecting::in_progress) continue;
+  std::optional<Socket> accepted;
+  while (!accepted) accepted = listener.accept();
+  accepted->limit_buffers(buffer_bytes);
+
+  for (const Socket* const end : {&caller, &*accepted}) {
+    tcp_info facts{};
+    socklen_t size = sizeof facts;
+    ASSERT_EQ(::getsockopt(end->descriptor().number(), IPPROTO_TCP, TCP_INFO, &facts, &size), 0);
+    EXPECT_LE(facts.tcpi_snd_mss, buffer_bytes / 4);
+  }
 }
 
 TEST(Socket, ReportsARefusal) {
