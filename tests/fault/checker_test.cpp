@@ -232,6 +232,15 @@ TEST_F(PlantedInFailure, FaultNotedLateIsExcusedOnlyByClockSkew) {
   EXPECT_THAT(job.check_after_leaving({}, /*clock_skew=*/10), IsClean());
 }
 
+TEST_F(PlantedInFailure, RecordThatIsMissingIsExcusedOnlyIfItsHostWasDestroyed) {
+  job.lose_record(3);
+  job.log_fault("kill host3");
+  job.tell_failed({0, 1, 2}, {3});
+  EXPECT_THAT(job.check_after_leaving({0, 1, 2}), Finds("record", "ranks 3 left no record"));
+  job.log_fault("destroy host3", PretendJob::timeout);
+  EXPECT_THAT(job.check_after_leaving({}), IsClean());
+}
+
 TEST_F(PlantedInFailure, FaultLogThatMakesNoSense) {
   job.log_fault("kill nosuchhost");
   EXPECT_THROW(job.check_after_leaving(everyone), std::runtime_error);

@@ -75,6 +75,12 @@ void PretendJob::regroup(const Ranks& survivors) {
   tell_done(survivors);
 }
 
+void PretendJob::lose_record(Rank launch_rank) {
+  for (const std::filesystem::path& path : find_records(directory_)) {
+    if (read_events(path).value().launch_rank == launch_rank) std::filesystem::remove(path);
+  }
+}
+
 void PretendJob::log_fault(const std::string& text, Seconds age) {
   let_time_pass();
   fault_log_ += fmt::format("{:.6f} {}\n", now() - age, text);

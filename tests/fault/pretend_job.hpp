@@ -31,6 +31,7 @@ class PretendJob {
   /// `survivors` form generation 1, and finish an epoch in it.
   void regroup(const Ranks& survivors);
 
+  void lose_record(Rank launch_rank);
   /// Adds a line to the fault log, as of that long ago.
   void log_fault(const std::string& text, Seconds age = 0);
 

@@ -96,6 +96,8 @@ void add_run(CLI::App& app, int& status) {
       ->excludes(names)
       ->capture_default_str();
   command.add_option("--parallel", settings->parallel, "Runs at once (one for every two cores)");
+  command.add_option("--timeout", settings->timeout, "Relay's timeout in seconds (mostly 2)")
+      ->check(CLI::Range(2.0, 30.0));
   command.add_option("--directory", settings->directory, "For the records (a temporary one)");
   command.add_flag("--keep", settings->keeps_all, "Keep the records of runs that pass too");
   add_time_limits_flag(command, settings->has_time_limits);

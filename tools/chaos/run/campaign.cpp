@@ -179,6 +179,9 @@ int run_campaign(const CampaignSettings& settings) {
   for (int run = 0; is_random && run < settings.runs; ++run) {
     scenarios.push_back(random_scenario(settings.first_seed + run, !obstacle));
   }
+  for (Scenario& scenario : scenarios) {
+    scenario.setup.timeout = settings.timeout.value_or(scenario.setup.timeout);
+  }
 
   handle_ending_signals([](int number) { ending_signal = number; });
   const bool have_all_passed = Campaign{settings}.run(scenarios);

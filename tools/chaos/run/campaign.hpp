@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,8 @@ struct CampaignSettings {
   std::uint64_t first_seed = 1;
   /// Zero for one in every two cores.
   int parallel = 0;
+  /// In place of the few seconds that scenarios choose.
+  std::optional<Seconds> timeout;
   bool has_time_limits = false;
   /// Empty for a new temporary one. What failed stays in it, and with `keeps_all` the rest too.
   std::filesystem::path directory;

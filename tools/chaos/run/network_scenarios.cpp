@@ -9,6 +9,12 @@ namespace {
 /// For buffers to fill.
 constexpr Seconds run_up = 0.3;
 
+Nodes nodes_from(int first, int last) {
+  Nodes nodes;
+  for (int node = first; node <= last; ++node) nodes.insert(node);
+  return nodes;
+}
+
 void start_under_load(Trial& trial) {
   trial.start();
   sleep_for(run_up);
@@ -206,6 +212,8 @@ std::vector<Scenario> network_scenarios() {
       {"partition-even", loaded, partition({1, 2})},
       {"partition-by-processes-not-nodes", with_nodes({1, 1, 1, 5}), partition({0, 1, 2})},
       {"partition-many-nodes", with_nodes(std::vector(24, 1)), partition({1, 2, 3, 5, 8, 13, 21})},
+      {"partition-among-128-nodes", with_nodes(std::vector(128, 1)),
+       partition(nodes_from(70, 127))},
       {"partition-among-256", with_nodes(std::vector(16, 16)), partition({0, 5, 6})},
       {"partition-in-three", with_nodes({3, 3, 3}), split_in_three},
       {"partition-one-way", loaded, partition({2}, /*both_ways=*/false)},

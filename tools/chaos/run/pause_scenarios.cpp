@@ -179,10 +179,21 @@ void run_overloaded(Trial& trial) {
   trial.expect_no_failure();
 }
 
+void crash_overloaded(Trial& trial) {
+  trial.start();
+  for (const Ranks& victims : {Ranks{0, 37, 90}, trial.cluster().ranks_on({3}) | Ranks{127}}) {
+    const Ranks survivors = trial.members() - victims;
+    sleep_for(trial.timeout());
+    trial.kill(victims);
+    trial.expect_job_of(survivors);
+  }
+}
+
 }  // namespace
 
 std::vector<Scenario> pause_scenarios() {
   const Setup loaded{.workload = endless_push};
+  const Setup overloaded{.nodes = std::vector(8, 16), .workload = endless_push, .cores = 2};
   return {
       {"pause-process", loaded, stop_for_long({11})},
       {"pause-node", {.workload = endless_push, .hops = 3}, stop_for_long({0, 1, 2})},
@@ -196,9 +207,8 @@ std::vector<Scenario> pause_scenarios() {
       {"pause-in-endgame-beside-crash", {.workload = short_epochs}, stop_in_endgame_beside_crash},
       {"pause-then-kill", loaded, stop_then_kill},
       {"pause-limit", {.pause_limit = 4}, pass_the_pause_limit},
-      {"overload",
-       {.nodes = std::vector(8, 16), .workload = endless_push, .cores = 2},
-       run_overloaded},
+      {"overload-and-crash", overloaded, crash_overloaded},
+      {"overload", overloaded, run_overloaded},
   };
 }
 

@@ -42,11 +42,13 @@ Setup draw_setup(Dice& dice, bool may_use_network) {
   const bool is_wide = dice.one_in(6);
   setup.nodes.resize(is_wide ? dice.between(8, 16) : dice.between(setup.needs_network ? 2 : 1, 6));
   for (int& processes : setup.nodes) processes = dice.between(1, is_wide ? 2 : 4);
+  if (dice.one_in(20)) setup.nodes.resize(dice.between(16, 32), dice.between(1, 4));
   if (setup.nodes.size() == 1) setup.nodes.front() += 2;
   setup.workload.mix = static_cast<EpochMix>(dice.between(0, 2));
   if (dice.one_in(2)) setup.hops = dice.between(1, 3);
   setup.restarts = dice.one_in(4);
   setup.spares = dice.one_in(5) ? dice.between(1, 2) : 0;
+  if (dice.one_in(8)) setup.pause_limit = 1.5;
   setup.forks_children = dice.one_in(10);
   return setup;
 }
