@@ -7,6 +7,7 @@ namespace relay {
 namespace {
 
 constexpr Duration retry_after_shortage = 100ms;
+constexpr Duration patience_for_a_verdict = 1s;
 
 }  // namespace
 
@@ -48,6 +49,14 @@ bool ControlPlane::is_application_hopeless() const {
 }
 
 void ControlPlane::leave(Time now) {
+  if (!leave_by_) leave_by_ = now + patience_for_a_verdict;
+  // A paused neighbour can be told only over the connections that it already has.
+  const bool is_verdict_due =
+      mesh_ && mesh_->membership().is_alarmed() && !mesh_->membership().gossip().verdict;
+  if (is_verdict_due && now < *leave_by_) {
+    switchboard_.wake_by(*leave_by_);
+    return;
+  }
   has_left_ = true;
   application_.reset();
   applicants_.clear();

@@ -24,7 +24,8 @@ class ControlPlane {
   /// Asks that generation's members for admission, and enters the one that grants it.
   void apply_to(Roster roster);
   bool is_application_hopeless() const;
-  /// Says farewell. From then on, steps only finish hanging up.
+  /// Call after each step until has_left(). It says farewell, if need be after waiting a moment
+  /// for a verdict to hand on. From then on, steps only finish hanging up.
   void leave(Time now);
 
   void step(Time now);
@@ -63,6 +64,7 @@ class ControlPlane {
   std::optional<LinkBroker> link_broker_;
   std::list<Applicant> applicants_;
   std::optional<Time> first_shortage_;
+  std::optional<Time> leave_by_;
   bool has_left_ = false;
 };
 

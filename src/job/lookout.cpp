@@ -134,9 +134,10 @@ bool Lookout::has_node_seen_exits(Rank rank) const {
 
 /// So it is for the last few survivors. A firewall would have reset or silenced a watch instead.
 bool Lookout::has_every_watch_closed() const {
-  return !nodes_that_closed_.empty() && std::ranges::all_of(peers_, [](const auto& entry) {
+  return !nodes_that_closed_.empty() && std::ranges::all_of(peers_, [&](const auto& entry) {
     const std::optional<Watch>& watch = entry.second.watch;
-    return !watch || !watch->line().was_ever_accepted() || watch->line().saw_orderly_close();
+    return !watch || !watch->line().was_ever_accepted() || watch->line().saw_orderly_close() ||
+           membership_.gossip().view.exited.contains(entry.first);
   });
 }
 

@@ -34,7 +34,7 @@ class Lookout {
   /// Keeps an eye on the host at the other end of one of a conveyor's links.
   void watch(Rank rank, Time now);
 
-  /// That rank's kernel has closed a connection in good order, whichever end had made it.
+  /// That rank has said farewell, or its kernel has closed any connection in good order.
   void note_orderly_close(Rank rank);
 
   /// Call at every step, after reading all the peers' lines.

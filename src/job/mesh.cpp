@@ -21,7 +21,8 @@ Mesh::Mesh(Switchboard& switchboard, Generation& generation, const Attendance& a
       attendance_(attendance),
       membership_(generation.roster, generation.shape, generation.self, generation.ledger),
       lookout_(switchboard, generation, membership_, now),
-      vigil_(switchboard.timeouts, attendance) {}
+      vigil_(switchboard.timeouts, attendance),
+      started_at_(now) {}
 
 void Mesh::welcome(Rank rank, Purpose purpose, std::unique_ptr<Channel> channel) {
   tell(*channel, Accepted{});
@@ -84,6 +85,7 @@ void Mesh::handle(Rank rank, const Message& message, Channel* channel, Conversat
     if (channel && ++conversation.heard % gossips_per_receipt == 0) tell(*channel, Receipt{});
   } else if (const auto* const farewell = std::get_if<Farewell>(&message)) {
     membership_.hear(rank, *farewell, now);
+    lookout_.note_orderly_close(rank);
   } else if (const auto* const elsewhere = std::get_if<Elsewhere>(&message)) {
     membership_.hear(rank, elsewhere->roster, now);
   } else if (const auto* const pong = std::get_if<Pong>(&message)) {
@@ -162,11 +164,21 @@ void Mesh::spread_gossip(Time now) {
   if (!encoded.empty()) next_gossip_ = now + gossip_interval;
 }
 
+/// Trouble on the network gets the timeout, and not the pause limit.
+bool Mesh::is_path_in_doubt(const Lookout::Peer& peer, Time now) const {
+  if (!peer.watch || !switchboard_.timeouts.pause_limit) return false;
+  if (peer.watch->is_silent() || !peer.control->has_heard_since(Time{}, now)) return true;
+  // Lost packets hold up a handshake just as a pause does, and leave no trace at this end.
+  return !peer.control->was_ever_accepted() && now < started_at_ + switchboard_.timeouts.timeout;
+}
+
 void Mesh::keep_vigil(Time now) {
   if (now >= vigil_.next_review()) {
     std::vector<Rank> neighbours;
     for (const auto& [rank, peer] : lookout_.peers()) {
-      if (peer.control && !membership_.is_absent(rank)) neighbours.push_back(rank);
+      if (!peer.control || membership_.is_absent(rank)) continue;
+      neighbours.push_back(rank);
+      if (is_path_in_doubt(peer, now)) vigil_.doubt_path(rank, now);
     }
     const Vigil::Findings findings = vigil_.review(neighbours, now);
     for (const Rank rank : findings.to_ping) {
@@ -179,9 +191,6 @@ void Mesh::keep_vigil(Time now) {
           ": stopped, cut off or busy outside Relay for ", findings.reported_absence / 1s, " s");
     }
     for (const Rank rank : findings.past_pause_limit) {
-      // A host that does not answer gets the timeout, and not the pause limit.
-      const std::optional<Watch>& watch = lookout_.peers()[rank].watch;
-      if (watch && watch->is_silent()) continue;
       membership_.give_up_on(rank, "was paused for longer than the pause limit", now);
     }
   }

@@ -43,6 +43,7 @@ class Mesh {
               Time now);
   void part_from_the_absent(Time now);
   void spread_gossip(Time now);
+  bool is_path_in_doubt(const Lookout::Peer& peer, Time now) const;
   void keep_vigil(Time now);
 
   Switchboard& switchboard_;
@@ -51,6 +52,7 @@ class Mesh {
   Membership membership_;
   Lookout lookout_;
   Vigil vigil_;
+  Time started_at_;
 
   /// On the lookout's control lines.
   std::map<Rank, Conversation> conversations_;

@@ -35,11 +35,18 @@ Vigil::Findings Vigil::review(const std::vector<Rank>& neighbours, Time now) {
       neighbour.next_report = 2 * absence;
     }
     // What is known of a neighbour is one interval old, even when it answers at once.
-    if (timeouts_.pause_limit && absence >= *timeouts_.pause_limit + interval_) {
+    const Duration pause = std::min(absence, now - neighbour.path_doubted_at);
+    if (timeouts_.pause_limit && pause >= *timeouts_.pause_limit + interval_) {
       findings.past_pause_limit.push_back(rank);
     }
   }
   return findings;
+}
+
+void Vigil::doubt_path(Rank rank, Time now) {
+  if (const auto found = neighbours_.find(rank); found != neighbours_.end()) {
+    found->second.path_doubted_at = now;
+  }
 }
 
 void Vigil::hear_pong(Rank rank, Duration away, Time now) {

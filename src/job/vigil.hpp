@@ -36,6 +36,8 @@ class Vigil {
   Findings review(const std::vector<Rank>& neighbours, Time now);
   Time next_review() const { return last_review_ + interval_; }
 
+  /// The network may be why that neighbour has not answered, so its pause limit starts afresh.
+  void doubt_path(Rank rank, Time now);
   void hear_pong(Rank rank, Duration away, Time now);
   /// The connection is new, so a ping that was on the old one will never be answered.
   void forget_ping(Rank rank);
@@ -46,6 +48,7 @@ class Vigil {
     Time seen_running;
     bool is_pinged = false;
     Duration next_report;
+    Time path_doubted_at{};
   };
 
   Timeouts timeouts_;

@@ -214,7 +214,9 @@ void Membership::merge(const Gossip& gossip, Time now) {
 }
 
 void Membership::be_excluded(const RankSet& lost, Time now) {
-  alarm({Reason::lost, "was cut off from the rest"}, now);
+  if (!is_alarmed_ || gossip_.cause.reason > Reason::lost) {
+    alarm({Reason::lost, "was cut off from the rest"}, now);
+  }
   // Only what the others concluded is kept: this process's own evidence counts for nothing now.
   gossip_.view = {.lost = lost};
   note_view(true, now);
