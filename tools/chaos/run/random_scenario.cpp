@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "run/scenario.hpp"
 
@@ -46,6 +47,8 @@ Setup draw_setup(Dice& dice, bool may_use_network) {
   if (setup.nodes.size() == 1) setup.nodes.front() += 2;
   setup.workload.mix = static_cast<EpochMix>(dice.between(0, 2));
   if (dice.one_in(2)) setup.hops = dice.between(1, 3);
+  // Too few hops for so many processes do not fit the memory bound.
+  if (std::reduce(setup.nodes.begin(), setup.nodes.end()) > 64) setup.hops.reset();
   setup.restarts = dice.one_in(4);
   setup.spares = dice.one_in(5) ? dice.between(1, 2) : 0;
   if (dice.one_in(8)) setup.pause_limit = 1.5;
