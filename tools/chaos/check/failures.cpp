@@ -42,13 +42,27 @@ class FailureCheck {
   void check_names_only_the_lost(const Stint& told) {
     const Notice& failure = *told.failure;
     const Ranks healthy = failure.lost - losses_.nameable(told.rank, failure.at) -
-                          losses_.left_before(failure.epoch, failure.at);
+                          losses_.left_before(failure.epoch, failure.at) -
+                          those_who_gave_up_on(told);
     if (healthy.empty()) return;
     const bool was_only_paused = std::ranges::any_of(healthy, [&](Rank rank) {
       const Process* const process = generation_.members.at(rank).process;
       return process != nullptr && !process->pauses.empty();
     });
     add(was_only_paused ? "P5" : "P4", told, fmt::format("{} was not lost", to_text(healthy)));
+  }
+
+  /// The pause limit makes a sleeper a side of its own, and each side may name the other.
+  Ranks those_who_gave_up_on(const Stint& sleeper) const {
+    Ranks ranks;
+    if (!losses_.has_passed_pause_limit(sleeper.rank, sleeper.failure->at)) return ranks;
+    for (const Member& member : generation_.members) {
+      const Stint* const other = member.stint;
+      if (other != nullptr && other->failure && other->failure->lost.contains(sleeper.rank)) {
+        ranks.insert(other->rank);
+      }
+    }
+    return ranks;
   }
 
   void check_names_all_the_lost(const Stint& told) {

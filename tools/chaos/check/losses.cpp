@@ -119,6 +119,12 @@ Ranks Losses::struck_later() const {
   return ranks;
 }
 
+bool Losses::has_passed_pause_limit(Rank rank, Seconds time) const {
+  return std::ranges::any_of(blows_, [&](const Blow& blow) {
+    return blow.kind == Blow::Kind::other && blow.victims.contains(rank) && blow.alarm <= time;
+  });
+}
+
 bool Losses::may_link_have_broken(Seconds time) const {
   const Seconds formed_at = generation_.formed_at - history_.clock_skew();
   return std::ranges::any_of(history_.breakages(), [&](const Spell& breakage) {

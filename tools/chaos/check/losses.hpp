@@ -28,6 +28,7 @@ class Losses {
   /// Those who were struck after the first loss, over whom two lists of one side may differ.
   Ranks struck_later() const;
 
+  bool has_passed_pause_limit(Rank rank, Seconds time) const;
   bool may_link_have_broken(Seconds time) const;
   bool were_cut_apart(Rank one, Rank other, Seconds time) const;
   bool is_any_cut_long(Seconds time) const;
