@@ -51,9 +51,8 @@ bool ControlPlane::is_application_hopeless() const {
 void ControlPlane::leave(Time now) {
   if (!leave_by_) leave_by_ = now + patience_for_a_verdict;
   // A paused neighbour can be told only over the connections that it already has.
-  const bool is_verdict_due =
-      mesh_ && mesh_->membership().is_alarmed() && !mesh_->membership().gossip().verdict;
-  if (is_verdict_due && now < *leave_by_) {
+  // Any other alarm may be over this very departure, and its list must not be settled without it.
+  if (mesh_ && mesh_->membership().is_settling_a_crash() && now < *leave_by_) {
     switchboard_.wake_by(*leave_by_);
     return;
   }

@@ -136,6 +136,10 @@ Time Membership::deadline(Time now) const {
   return deadline;
 }
 
+bool Membership::is_settling_a_crash() const {
+  return is_alarmed_ && !gossip_.verdict && gossip_.cause == exit_cause;
+}
+
 Farewell Membership::farewell() const {
   if (!is_alarmed_) return {ledger_.done(), std::nullopt};
   return {ledger_.done(), gossip_};

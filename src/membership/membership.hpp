@@ -64,6 +64,7 @@ class Membership {
   Time deadline(Time now) const;
 
   bool is_alarmed() const { return is_alarmed_; }
+  bool is_settling_a_crash() const;
   /// Once alarmed: send it to every neighbour whenever version() has changed, and one last time to
   /// each that is lost.
   const Gossip& gossip() const { return gossip_; }
