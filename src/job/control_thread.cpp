@@ -59,6 +59,9 @@ void ControlThread::serve() {
   while (!plane_.has_left() || switchboard_.is_hanging_up()) {
     switchboard_.wait();
     const Time now = Clock::now();
+    // A pause may have cut the wait short or followed it. A step must see all that happened before
+    // `now`, or it would vouch for a peer that has long since died.
+    switchboard_.poller.wait(0s);
     const std::scoped_lock lock{mutex_};
     try {
       if (errand_ != nullptr) attendance_.last_call.store(now, std::memory_order_relaxed);

@@ -14,6 +14,10 @@ constexpr std::ptrdiff_t enough_accusers = 3;
 constexpr std::size_t first_reach = 4;
 constexpr Duration search_step = 50ms;
 
+/// Nobody waits for an accused node, but whether it is present decides who is named. If it is
+/// paused, the word of its kernel needs this long to reach everyone.
+constexpr Duration time_to_vouch = 150ms;
+
 const Cause exit_cause{Reason::lost, "exited without leaving the job"};
 const Cause silence_cause{Reason::lost, "did not answer the network for the timeout"};
 const Cause exclusion_cause{Reason::excluded, "the others have gone on without this process"};
@@ -236,7 +240,9 @@ void Membership::answer_roll_call() {
 void Membership::judge(Time now) {
   View& view = gossip_.view;
   const RollCall& roll_call = gossip_.roll_call;
-  if (has_settled(now) && covers_everyone(roll_call.present | written_off(view, shape_))) {
+  const bool is_any_accused = !open_complaints(view, shape_).empty();
+  if (has_settled(now - (is_any_accused ? time_to_vouch : 0ms)) &&
+      covers_everyone(roll_call.present | written_off(view, shape_))) {
     note_view(view.lost.merge(name_the_lost(view, shape_, roll_call.present)), now);
     if (!gossip_.verdict) {
       // A process that dies breaks its links too, and some may notice that first.
