@@ -62,6 +62,8 @@ class Client {
       recorder_.note_leaving();
       return has_ended_well ? EXIT_SUCCESS : EXIT_FAILURE;
     } catch (const relay::NotAdmitted&) {
+      // The others may be admitting it just now, and will then rightly name it.
+      recorder_.note_leaving();
       return EXIT_SUCCESS;
     } catch (const relay::StartupError& error) {
       recorder_.note_failure_to_start({error.missing().begin(), error.missing().end()},

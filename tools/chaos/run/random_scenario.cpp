@@ -88,6 +88,7 @@ class Round {
     const auto& faults = can_cut && !dice_.one_in(4) ? network_faults : process_faults;
     sleep_for(dice_.up_to(0.3));
     (this->*faults[dice_.between(0, faults.size() - 1)])();
+    if (trial_.cluster().setup().pause_limit) outlast_verdicts();
   }
 
  private:
