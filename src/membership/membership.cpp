@@ -29,6 +29,8 @@ Membership::Membership(const Roster& roster, const Shape& shape, Rank self, Ledg
 
 void Membership::witness_exit(Rank rank, Time now) {
   if (leavers_.contains(rank) || gossip_.view.exited.contains(rank)) return;
+  // It may have helped the other side to regroup first, so its exit must not shrink the quorum.
+  if (is_lost(rank)) return;
   alarm(exit_cause, now);
   note_view(gossip_.view.exited.insert(rank), now);
 }

@@ -125,7 +125,8 @@ bool has_quorum(const View& view, const Roster& roster, bool has_finished_epoch)
     counted.push_back(rank);
     if (roster.previous_ranks[rank] != Roster::newcomer) veterans.push_back(rank);
   }
-  return is_quorum_among(has_finished_epoch || veterans.empty() ? counted : veterans, view.lost);
+  if (!is_quorum_among(counted, view.lost)) return false;
+  return has_finished_epoch || veterans.empty() || is_quorum_among(veterans, view.lost);
 }
 
 Roster successor_of(const Roster& roster, const View& view) {

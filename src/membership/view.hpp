@@ -60,7 +60,8 @@ RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& prese
 
 /// Whether those not lost may carry on as the job. No two sides of one generation can both.
 /// Until a generation has finished an epoch, some of its members may have regrouped without it, so
-/// its newcomers could tip the scale twice and are not counted.
+/// its newcomers could tip the scale twice: a side then needs a quorum without them as well. It
+/// needs one with them in any case, because the other side may know of a finished epoch.
 bool has_quorum(const View& view, const Roster& roster, bool has_finished_epoch);
 
 /// The next generation: the survivors, and the applicants that there is room for.

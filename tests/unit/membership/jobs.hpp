@@ -1,0 +1,27 @@
+// Small rosters and sets for the tests of membership.
+#pragma once
+
+#include <initializer_list>
+
+#include "membership/rank_set.hpp"
+#include "membership/roster.hpp"
+
+namespace relay::test {
+
+inline RankSet set_of(std::initializer_list<Rank> ranks) {
+  RankSet set;
+  for (const Rank rank : ranks) set.insert(rank);
+  return set;
+}
+
+/// Generation 0, with one process on each node.
+inline Roster spread_roster(int size) {
+  std::vector<Member> members;
+  for (Rank rank = 0; rank < size; ++rank) {
+    const auto key = static_cast<std::uint64_t>(rank + 1);
+    members.push_back({.incarnation = key, .launch_rank = rank, .node_key = key});
+  }
+  return Roster::first(1, members);
+}
+
+}  // namespace relay::test
