@@ -48,6 +48,13 @@ bool ControlPlane::is_application_hopeless() const {
   return application_ && application_->is_hopeless();
 }
 
+bool ControlPlane::may_leave() {
+  if (!mesh_ || first_shortage_) return true;
+  const Membership& membership = mesh_->membership();
+  return !membership.is_alarmed() || membership.is_lost(generation_->self) ||
+         mesh_->lookout().has_reached_successors();
+}
+
 void ControlPlane::leave(Time now) {
   if (!leave_by_) leave_by_ = now + patience_for_a_verdict;
   // A paused neighbour can be told only over the connections that it already has.

@@ -24,6 +24,9 @@ class ControlPlane {
   /// Asks that generation's members for admission, and enters the one that grants it.
   void apply_to(Roster roster);
   bool is_application_hopeless() const;
+  /// False while a failure has yet to be handed to a neighbour that has never been connected. Were
+  /// this process gone when that one woke, it would be named lost.
+  bool may_leave();
   /// Call after each step until has_left(). It says farewell, if need be after waiting a moment
   /// for a verdict to hand on. From then on, steps only finish hanging up.
   void leave(Time now);

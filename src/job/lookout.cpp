@@ -65,6 +65,12 @@ bool Lookout::is_established() {
   });
 }
 
+bool Lookout::has_reached_successors() const {
+  return std::ranges::all_of(overlay_.successors(), [&](Rank rank) {
+    return membership_.is_absent(rank) || peers_.at(rank).control->was_ever_accepted();
+  });
+}
+
 void Lookout::add_watch(Rank rank, Watch::Pace pace, Time now) {
   if (generation_.shape.share_node(rank, generation_.self) || membership_.is_absent(rank)) return;
   Peer& peer = peers_[rank];
@@ -106,7 +112,7 @@ void Lookout::weigh_refusal(Rank rank, Peer& peer, Time now) {
   const View& view = membership_.gossip().view;
   const bool are_processes_dying = !view.exited.empty() || !view.gone.empty();
   const bool never_started =
-      !membership_.is_alarmed() && !peer.is_scouted && !peer.watch->last_answer();
+      !membership_.is_alarmed() && !peer.is_scouted && !peer.watch->line().was_ever_accepted();
   if (are_processes_dying || never_started) {
     membership_.give_up_on(rank, "no longer accepts connections", now);
   }

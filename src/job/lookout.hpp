@@ -43,6 +43,8 @@ class Lookout {
   std::map<Rank, Peer>& peers() { return peers_; }
   /// Whether every peer that is still there has accepted its lines at some time.
   bool is_established();
+  /// Whether those that this process calls from the start have all answered, or are absent.
+  bool has_reached_successors() const;
 
  private:
   void add_watch(Rank rank, Watch::Pace pace, Time now);

@@ -110,5 +110,28 @@ TEST_F(ControlPlaneTest, AMemberWithNoUsableAddressIsLost) {
   EXPECT_EQ(plane.generation()->ledger.verdict()->lost.ranks(), std::vector{1});
 }
 
+TEST_F(ControlPlaneTest, APeerThatDiesBeforeItAnswersIsLostWithoutItsHostBeingAccused) {
+  neighbour = test::listen_on_loopback();
+  roster.members[1].node_key = 1;
+  roster.members[1].ip = "127.0.0.1";
+  roster.members[1].port = neighbour.own_address().port();
+  plane.enter(roster, now);
+  run();
+  neighbour = {};
+  for (const Time end = now + 2 * timeout; now < end;) run();
+  EXPECT_TRUE(plane.mesh().membership().is_lost(1));
+  EXPECT_TRUE(plane.mesh().membership().gossip().view.complaints.empty());
+}
+
+TEST_F(ControlPlaneTest, DoesNotLeaveWithAFailureThatANeighbourHasHadNoChanceToHear) {
+  plane.enter(roster, now);
+  plane.generation()->ledger.raise_alarm({Reason::aborted, "gave up"});
+  run();
+  EXPECT_FALSE(plane.may_leave());
+  neighbour = {};
+  run();
+  EXPECT_TRUE(plane.may_leave());
+}
+
 }  // namespace
 }  // namespace relay
