@@ -1,0 +1,86 @@
+#include "endgame/endgame.hpp"
+
+#include <gtest/gtest.h>
+
+namespace relay {
+namespace {
+
+using Kind = WaveMessage::Kind;
+
+constexpr EpochTerms terms{.item_bytes = 16};
+constexpr Epoch epoch = 2;
+
+WaveMessage message(Kind kind, Tally tally = {}, Epoch of_epoch = epoch) {
+  return {.epoch = of_epoch, .tally = tally, .item_bytes = terms.item_bytes, .kind = kind};
+}
+
+template <bool IsRoot>
+struct InAnEpoch : testing::Test {
+  InAnEpoch() { endgame.begin(epoch, terms); }
+
+  /// At the root: one wave, and what it then tells its child.
+  Kind wave(Tally child, Tally own) {
+    endgame.hear_child(message(Kind::answer, child));
+    return endgame.answer(own, now += 1s).to_children.value().kind;
+  }
+
+  Ledger ledger;
+  Endgame endgame{ledger, ledger.add_conveyor(), IsRoot, IsRoot ? 1 : 0};
+  Time now = Time{} + 1h;
+};
+
+using EndgameRoot = InAnEpoch<true>;
+using EndgameLeaf = InAnEpoch<false>;
+
+TEST_F(EndgameRoot, AnnouncesDoneAfterTwoEqualBalancedWaves) {
+  EXPECT_EQ(wave({5, 0}, {0, 4}), Kind::count);
+  EXPECT_EQ(wave({5, 0}, {0, 5}), Kind::count_and_vote);
+  EXPECT_EQ(wave({5, 0}, {0, 5}), Kind::done);
+}
+
+TEST_F(EndgameRoot, SumsThatBalanceButHaveMovedAreNotEnough) {
+  wave({5, 0}, {0, 5});
+  EXPECT_EQ(wave({6, 0}, {0, 6}), Kind::count_and_vote);
+}
+
+TEST_F(EndgameRoot, EqualWavesWithAnItemOnItsWayAreNotEnough) {
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(wave({5, 0}, {0, 4}), Kind::count);
+}
+
+TEST_F(EndgameRoot, DoesNotCountAnAnswerFromAnotherEpoch) {
+  endgame.hear_child(message(Kind::answer, {}, epoch - 1));
+  endgame.hear_child(message(Kind::answer, {}, epoch + 1));
+  EXPECT_FALSE(endgame.wants_tally(now));
+}
+
+TEST_F(EndgameRoot, RaisesTheAlarmAtAChildWithAnotherItemSize) {
+  WaveMessage answer = message(Kind::answer);
+  answer.item_bytes = 8;
+  endgame.hear_child(answer);
+  EXPECT_EQ(ledger.take_cause().value().reason, Reason::misuse);
+}
+
+TEST_F(EndgameLeaf, IgnoresDoneFromAnotherEpoch) {
+  endgame.hear_parent(message(Kind::done, {}, epoch - 1));
+  endgame.hear_parent(message(Kind::done, {}, epoch + 1));
+  EXPECT_FALSE(endgame.is_done());
+}
+
+TEST_F(EndgameLeaf, NeitherVotesNorAcceptsDoneOnceHalted) {
+  endgame.hear_parent(message(Kind::count_and_vote));
+  ledger.halt();
+  EXPECT_FALSE(endgame.answer({}, now).to_parent);
+  endgame.hear_parent(message(Kind::done));
+  EXPECT_FALSE(endgame.is_done());
+}
+
+TEST_F(EndgameLeaf, ANewWaveWithdrawsTheVote) {
+  endgame.hear_parent(message(Kind::count_and_vote));
+  endgame.answer({}, now);
+  EXPECT_EQ(ledger.possible(), EpochByConveyor{epoch});
+  endgame.hear_parent(message(Kind::count));
+  EXPECT_EQ(ledger.possible(), EpochByConveyor{0});
+}
+
+}  // namespace
+}  // namespace relay

@@ -1,0 +1,102 @@
+#include "porter/porter.hpp"
+
+#include <gtest/gtest.h>
+
+#include "link/ring_link.hpp"
+
+namespace relay {
+namespace {
+
+constexpr Time start = Time{} + 1h;
+
+/// Two links that both lead back to the porter itself. Link 0 forwards onto link 1, and back.
+Porter make_porter() {
+  std::vector<std::unique_ptr<Link>> links;
+  for (int link = 0; link < 2; ++link) {
+    links.push_back(std::make_unique<RingLink>(BufferSizes{.ring_bytes = 64, .block_bytes = 16}));
+  }
+  Porter porter{{.peers = {0, 1}, .turns = {{{.link = 1}}, {{.link = 0}}}, .senders = {{0}, {1}}},
+                std::move(links)};
+  porter.begin(1, sizeof(int));
+  return porter;
+}
+
+bool push(Porter& porter, std::size_t link, int item) {
+  detail::WriteWindow& window = porter.windows()[link];
+  if (window.next == window.end && !porter.renew_window(link)) return false;
+  detail::write_record(window, &item, sizeof item, 0, porter.record_bytes());
+  return true;
+}
+
+/// Pushes `next`, `next` + 1 and so on until one is refused, and returns that one.
+int fill(Porter& porter, std::size_t link, int next = 0) {
+  while (push(porter, link, next)) ++next;
+  return next;
+}
+
+std::optional<int> pull(Porter& porter, detail::PullState& state) {
+  if (state.next == state.end && !porter.next_arrivals(state)) return std::nullopt;
+  int item = 0;
+  std::memcpy(&item, state.next, sizeof item);
+  state.next += state.record_bytes;
+  return item;
+}
+
+TEST(Porter, AFullLinkRefusesAndLeavesTheOthersOpen) {
+  Porter porter = make_porter();
+  const int accepted = fill(porter, 0);
+  EXPECT_EQ(porter.taken(), static_cast<std::uint64_t>(accepted));
+  EXPECT_TRUE(push(porter, 1, 0));
+}
+
+TEST(Porter, ALoneItemHasLeftByTheTimeThatFlushAskedFor) {
+  Porter porter = make_porter();
+  ASSERT_TRUE(push(porter, 0, 7));
+  if (const Time due = porter.flush(start, Haste::none); due != never)
+    porter.flush(due, Haste::none);
+  detail::PullState state;
+  EXPECT_EQ(pull(porter, state), 7);
+}
+
+TEST(Porter, HoldsAnItemUntilItHasBeenPulledAndGivenUp) {
+  Porter porter = make_porter();
+  ASSERT_TRUE(push(porter, 0, 7));
+  EXPECT_TRUE(porter.holds_items());
+  porter.flush(start, Haste::finished);
+  detail::PullState state;
+  ASSERT_TRUE(pull(porter, state));
+  EXPECT_TRUE(porter.holds_items());
+  porter.release_arrivals(state);
+  EXPECT_FALSE(porter.holds_items());
+}
+
+TEST(Porter, AnItemPutBackComesNextAlthoughAnotherLinkHasItems) {
+  Porter porter = make_porter();
+  fill(porter, 0, 100);
+  fill(porter, 1, 200);
+  detail::PullState state;
+  const std::optional<int> first = pull(porter, state);
+  state.next -= state.record_bytes;
+  porter.release_arrivals(state);
+  EXPECT_EQ(pull(porter, state), first);
+}
+
+TEST(Porter, ForwardsInOrderAndLosesNothingWhileTheNextHopIsFull) {
+  Porter first = make_porter();
+  Porter second = make_porter();
+  detail::PullState state;
+  int pushed = 0;
+  for (int expected = 0; expected < 200; ++expected) {
+    pushed = fill(first, 0, pushed);
+    first.forward_to(second);
+    second.flush(start, Haste::finished);
+    std::optional<int> item = pull(second, state);
+    // It may come back empty once, to give the caller its turn.
+    if (!item) item = pull(second, state);
+    ASSERT_EQ(item, expected);
+  }
+  EXPECT_EQ(first.passed_on(), second.taken());
+}
+
+}  // namespace
+}  // namespace relay
