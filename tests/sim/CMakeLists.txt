@@ -1,0 +1,26 @@
+# The simulator. README.md says how it is built up, and how to replay a seed.
+file(GLOB sim_sources CONFIGURE_DEPENDS *.cpp)
+add_executable(relay-sim ${sim_sources})
+target_link_libraries(relay-sim PRIVATE relay_internals relay_program)
+
+function(add_sim_test name labels)
+  add_test(NAME sim.${name} COMMAND relay-sim --threads 2 ${ARGN})
+  set_tests_properties(sim.${name} PROPERTIES LABELS "${labels}" PROCESSORS 2 TIMEOUT 900)
+endfunction()
+
+add_sim_test(fixed_seeds sim --seed 1 --runs 4000)
+add_sim_test(fresh_seeds sim --runs 2000)
+add_sim_test(crash_at_every_step sim --seed 1 --runs 60 --scale small --exhaustive)
+add_sim_test(few_seeds "sim;sanitize" --seed 1 --runs 150)
+
+# Each planted bug must be caught, and by the checker whose business it is.
+function(add_planted_bug plant finding)
+  add_sim_test(catches_${plant} sim --seed 1 --runs 150 --plant ${plant})
+  set_tests_properties(sim.catches_${plant} PROPERTIES PASS_REGULAR_EXPRESSION "${finding}")
+endfunction()
+
+add_planted_bug(dropped-item "P1: item [^\n]* was dropped")
+add_planted_bug(repeated-item "P1: item [^\n]* came twice")
+add_planted_bug(reordered-item "P2: item [^\n]* was overtaken")
+add_planted_bug(early-done "P3: rank [0-9]+ got done with [1-9]")
+add_planted_bug(wrong-list "P4: rank [^\n]* which is healthy")

@@ -1,0 +1,77 @@
+#include "delivery_checker.hpp"
+
+#include <algorithm>
+
+namespace relay::sim {
+
+DeliveryChecker::DeliveryChecker(Stage& stage, std::uint64_t key, int job_size)
+    : stage_(stage),
+      key_(scramble(key)),
+      item_bytes_(stage.random.pick<std::size_t>({1, 3, 8, 16, 21, max_item_bytes})),
+      ranks_(job_size) {}
+
+std::vector<std::byte> DeliveryChecker::next_item(Rank from, Rank to) {
+  return item_of(from, to, pairs_[{from, to}].was_pulled.size());
+}
+
+void DeliveryChecker::note_push(Rank from, Rank to) {
+  if (is_done_) stage_.report("P3", "rank {} pushed in an epoch that was done elsewhere", from);
+  pairs_[{from, to}].was_pulled.push_back(false);
+  ++ranks_[from].on_their_way;
+  ++undelivered_;
+}
+
+void DeliveryChecker::note_pull(Rank from, Rank to, std::span<const std::byte> item) {
+  Pair& pair = pairs_[{from, to}];
+  const std::size_t pushed = pair.was_pulled.size();
+  for (std::size_t offset = 0; offset < pushed; ++offset) {
+    const std::size_t number = (pair.expected + offset) % pushed;
+    if (!std::ranges::equal(item, item_of(from, to, number))) continue;
+    if (pair.was_pulled[number]) {
+      stage_.report("P1", "item {} from rank {} to rank {} came twice", number, from, to);
+      return;
+    }
+    if (number < pair.expected) {
+      stage_.report("P2", "item {} from rank {} to rank {} was overtaken", number, from, to);
+    }
+    pair.was_pulled[number] = true;
+    pair.expected = std::max(pair.expected, number + 1);
+    --ranks_[from].on_their_way;
+    ++ranks_[to].pulled_since_advance;
+    return;
+  }
+  stage_.report("P1", "rank {} pulled what rank {} did not push to it in this epoch", to, from);
+}
+
+void DeliveryChecker::note_advance(Rank rank, bool no_more_pushes) {
+  Participant& participant = ranks_[rank];
+  undelivered_ -= std::exchange(participant.pulled_since_advance, 0);
+  closed_ += int{no_more_pushes} - int{participant.is_closed};
+  participant.is_closed = no_more_pushes;
+}
+
+void DeliveryChecker::note_done(Rank rank) {
+  is_done_ = true;
+  if (undelivered_ == 0 && closed_ == std::ssize(ranks_)) return;
+  stage_.report("P3", "rank {} got done with {} items undelivered and {} of {} ranks closed", rank,
+                undelivered_, closed_, ranks_.size());
+}
+
+void DeliveryChecker::check_for_gaps() {
+  for (const auto& [ends, pair] : pairs_) {
+    for (std::size_t number = 0; number < pair.expected; ++number) {
+      if (pair.was_pulled[number]) continue;
+      stage_.report("P1", "item {} from rank {} to rank {} was dropped", number, ends.first,
+                    ends.second);
+    }
+  }
+}
+
+std::vector<std::byte> DeliveryChecker::item_of(Rank from, Rank to, std::size_t number) const {
+  Random bits{scramble(scramble(key_ + from) + to) + number};
+  std::vector<std::byte> item(item_bytes_);
+  for (std::byte& byte : item) byte = static_cast<std::byte>(bits.next());
+  return item;
+}
+
+}  // namespace relay::sim

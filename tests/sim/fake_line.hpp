@@ -1,0 +1,126 @@
+// Control connections, and the line that keeps dialling one as job/line.hpp does. One line stands
+// for both the control and the watch connection to a peer.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "cohort.hpp"
+#include "membership/gossip.hpp"
+
+namespace relay::sim {
+
+struct Accepted {};
+struct Later {};
+struct Elsewhere {
+  const Cohort* cohort;
+};
+/// From the peer's kernel.
+struct Closed {};
+
+using Message = std::variant<Accepted, Later, Elsewhere, Closed, std::shared_ptr<const Gossip>,
+                             std::shared_ptr<const Farewell>>;
+
+/// One end of a connection. Destroying it closes the connection, behind what it has sent.
+class Socket {
+ public:
+  /// Two ends, the caller's first.
+  static std::pair<Socket, Socket> connect(Stage& stage, Body& caller, Body& callee);
+  Socket(Socket&&) = default;
+  Socket& operator=(Socket&&) = delete;
+  ~Socket();
+
+  void send(Message message);
+  std::optional<Message> receive();
+
+  /// Whether gossip flows on it, or only last words.
+  bool carries_gossip() const { return connection_->carries_gossip; }
+  void carry_gossip();
+  /// Whether that version of the gossip has yet to be told on it.
+  bool lacks(std::uint64_t version) const { return carries_gossip() && version != version_told_; }
+  void tell(std::shared_ptr<const Gossip> gossip, std::uint64_t version);
+
+  /// When the peer's kernel last acknowledged data or a keepalive probe.
+  Time last_answer() const;
+
+ private:
+  struct Letter {
+    Time departure;
+    Time arrival;
+    Message message;
+  };
+
+  struct Inbox {
+    Body* owner;
+    std::list<Letter> letters;
+  };
+
+  struct Connection {
+    Stage& stage;
+    std::array<Inbox, 2> inboxes;
+    Time made_at;
+    bool carries_gossip = false;
+  };
+
+  Socket(std::shared_ptr<Connection> connection, int end)
+      : connection_(std::move(connection)), end_(end) {}
+  Body& self() const { return *connection_->inboxes[end_].owner; }
+  Body& peer() const { return *connection_->inboxes[1 - end_].owner; }
+  void post(Message message, Time departure);
+
+  std::shared_ptr<Connection> connection_;
+  int end_;
+  std::uint64_t version_told_ = 0;
+  Time last_sent_at_{};
+};
+
+/// A call that a process's kernel has taken, and the process has yet to answer.
+struct Call {
+  Socket socket;
+  const Cohort* cohort;
+  Rank from;
+};
+
+/// By process.
+using Backlogs = std::map<int, std::list<Call>>;
+
+class FakeLine {
+ public:
+  FakeLine(Stage& stage, Backlogs& backlogs, const Cohort& cohort, Rank self, Rank peer);
+
+  /// Call at every step until it returns nothing.
+  std::optional<Message> receive();
+  void carry_gossip();
+
+  /// Null unless the line is up.
+  Socket* socket() { return is_accepted_ ? &*socket_ : nullptr; }
+  bool carries_gossip() const { return carries_gossip_; }
+  bool was_ever_accepted() const { return was_ever_accepted_; }
+  bool is_refused() const { return is_refused_; }
+  bool saw_orderly_close() const { return saw_orderly_close_; }
+  std::optional<Time> last_answer() const;
+
+ private:
+  void dial();
+  void drop();
+
+  Stage& stage_;
+  Backlogs& backlogs_;
+  const Cohort& cohort_;
+  Rank self_;
+  Rank peer_;
+
+  std::optional<Socket> socket_;
+  Time next_dial_{};
+  Duration back_off_{};
+  bool carries_gossip_ = false;
+  bool is_accepted_ = false;
+  bool was_ever_accepted_ = false;
+  bool is_refused_ = false;
+  bool saw_orderly_close_ = false;
+};
+
+}  // namespace relay::sim

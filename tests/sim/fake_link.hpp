@@ -1,0 +1,63 @@
+// A link with a few small buffers and arbitrary delays. It ends as the real ones do: a ring shows
+// nothing when its peer dies, and a connection between hosts is closed or reset.
+#pragma once
+
+#include <array>
+#include <list>
+#include <vector>
+
+#include "body.hpp"
+#include "link/link.hpp"
+
+namespace relay::sim {
+
+/// One direction of a link.
+struct Pipe {
+  struct Buffer {
+    Cargo cargo;
+    Time arrival;
+    /// The records, and then the slack.
+    std::vector<std::byte> bytes;
+    std::size_t released = 0;
+  };
+
+  std::list<Buffer> buffers;
+  Time last_arrival{};
+  bool has_writer = false;
+  /// How and when the reader finds it ended.
+  LinkFault ending = LinkFault::none;
+  Time ends_at = never;
+};
+
+class FakeLink final : public Link {
+ public:
+  FakeLink(Stage& stage, Body& self, Body& peer, Pipe& out, Pipe& in, bool is_in_tree);
+  ~FakeLink() override;
+
+  void begin(const Cargo& cargo) override { cargo_ = cargo; }
+  std::span<std::byte> reserve() override;
+  void send(std::size_t bytes) override;
+  bool drain() override { return stage_.now() >= drained_at_; }
+  std::span<const std::byte> peek() override;
+  void release(std::size_t bytes) override;
+
+  bool is_connected() const { return in_.has_writer; }
+
+ private:
+  bool is_remote() const { return self_.host != peer_.host; }
+  void end(LinkFault ending, Time departure);
+  void wake_peer_at(Time time);
+  void apply_plant(std::vector<std::byte>& records);
+
+  Stage& stage_;
+  Body& self_;
+  Body& peer_;
+  Pipe& out_;
+  Pipe& in_;
+  bool is_in_tree_;
+  Cargo cargo_;
+  std::vector<std::byte> room_;
+  Time drained_at_{};
+};
+
+}  // namespace relay::sim

@@ -1,0 +1,175 @@
+#include "fake_lookout.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace relay::sim {
+namespace {
+
+constexpr Duration keepalive_overdue = 1250ms;
+constexpr Duration look_in_silence = 100ms;
+constexpr int fewest_looks_in_silence = 6;
+constexpr Duration scouts_head_start = 750ms;
+constexpr int scouting_growth = 8;
+
+}  // namespace
+
+FakeLookout::FakeLookout(const Post& post, Backlogs& backlogs, Membership& membership)
+    : post_(post),
+      shape_(post.cohort.shape),
+      backlogs_(backlogs),
+      membership_(membership),
+      overlay_(shape_, post.rank) {
+  for (const Rank rank : overlay_.successors()) add_control(rank);
+}
+
+void FakeLookout::step() {
+  const Time now = post_.stage.now();
+  for (auto& [rank, peer] : peers_) {
+    weigh_refusal(rank, peer);
+    if (!peer.watch || membership_.is_absent(rank)) continue;
+    look(rank, peer);
+    if (peer.watch->has_timed_out) membership_.complain_of(shape_.node_of(rank), now);
+  }
+  if (const auto since = membership_.attestation_since(now)) attest(*since);
+  seek();
+  if (overlay_.is_scout()) scout();
+}
+
+bool FakeLookout::is_established() const {
+  return std::ranges::all_of(peers_, [&](const auto& entry) {
+    const auto& [rank, peer] = entry;
+    return peer.is_scouted || membership_.is_absent(rank) || peer.line.was_ever_accepted();
+  });
+}
+
+bool FakeLookout::has_reached_successors() const {
+  return std::ranges::all_of(overlay_.successors(), [&](Rank rank) {
+    return membership_.is_absent(rank) || peers_.at(rank).line.was_ever_accepted();
+  });
+}
+
+FakeLookout::Peer& FakeLookout::add_peer(Rank rank) {
+  if (const auto found = peers_.find(rank); found != peers_.end()) return found->second;
+  post_.body.control.wake();
+  FakeLine line{post_.stage, backlogs_, post_.cohort, post_.rank, rank};
+  return peers_.emplace(rank, Peer{std::move(line)}).first->second;
+}
+
+void FakeLookout::add_watch(Rank rank, bool is_scouting) {
+  if (shape_.share_node(rank, post_.rank) || membership_.is_absent(rank)) return;
+  Peer& peer = add_peer(rank);
+  if (peer.watch) {
+    peer.is_scouted &= is_scouting;
+    return;
+  }
+  const Time now = post_.stage.now();
+  peer.is_scouted = is_scouting;
+  peer.watch = is_scouting ? Watch{now - scouts_head_start, now + look_in_silence, {}, 1}
+                           : Watch{now, now + timeout / 4};
+}
+
+void FakeLookout::add_control(Rank rank) {
+  add_watch(rank, /*is_scouting=*/false);
+  FakeLine& line = add_peer(rank).line;
+  if (line.carries_gossip()) return;
+  line.carry_gossip();
+  post_.body.control.wake();
+}
+
+/// A watch on a healthy path asks for no wake-up. The start of a cut wakes every process.
+void FakeLookout::look(Rank rank, Peer& peer) {
+  Watch& watch = *peer.watch;
+  const Time now = post_.stage.now();
+  const Body& watched = post_.cohort.body_of(rank);
+  const bool would_answer =
+      watched.is_alive() && post_.stage.network.is_open(post_.body.host, watched.host, now);
+  if (!watch.last_answer) watch.last_answer = peer.line.last_answer();
+  if (now >= watch.next_look) {
+    watch.last_answer = std::max(watch.last_answer, peer.line.last_answer());
+    if (would_answer && watch.looks_in_silence > 0) watch.last_answer = now;
+    if (watch.last_answer && now < *watch.last_answer + keepalive_overdue) {
+      watch.next_look = *watch.last_answer + keepalive_overdue;
+      watch.looks_in_silence = 0;
+    } else {
+      watch.next_look = now + look_in_silence;
+      ++watch.looks_in_silence;
+    }
+    watch.has_timed_out = watch.looks_in_silence >= fewest_looks_in_silence &&
+                          now >= watch.last_answer.value_or(watch.start) + timeout;
+  }
+  if (!would_answer || watch.looks_in_silence > 0) post_.body.control.wake_by(watch.next_look);
+}
+
+void FakeLookout::weigh_refusal(Rank rank, const Peer& peer) {
+  if (!peer.line.is_refused()) return;
+  const Time now = post_.stage.now();
+  const View& view = membership_.gossip().view;
+  const bool has_node_seen_exits = std::ranges::any_of(
+      shape_.ranks_on(shape_.node_of(rank)), [&](Rank mate) { return view.exited.contains(mate); });
+  if (!peer.watch || has_node_seen_exits || peer.line.saw_orderly_close()) {
+    const bool is_mistaken = post_.stage.springs(Plant::wrong_list);
+    membership_.witness_exit(is_mistaken ? (rank + 1) % shape_.size() : rank, now);
+    return;
+  }
+  const bool are_processes_dying = !view.exited.empty() || !view.gone.empty();
+  const bool never_started =
+      !membership_.is_alarmed() && !peer.is_scouted && !peer.line.was_ever_accepted();
+  if (are_processes_dying || never_started) {
+    membership_.give_up_on(rank, "no longer accepts connections", now);
+  }
+}
+
+void FakeLookout::attest(Time since) {
+  const RankSet& present = membership_.gossip().roll_call.present;
+  for (const auto& [rank, peer] : peers_) {
+    if (present.contains(rank) || membership_.is_absent(rank)) continue;
+    if (peer.line.last_answer() >= since) membership_.attest(rank);
+  }
+}
+
+void FakeLookout::seek() {
+  const std::vector<Rank> sought = membership_.ranks_to_seek(post_.stage.now());
+  if (sought.empty()) return;
+  std::set<int> unanswering_nodes;
+  for (const auto& [rank, peer] : peers_) {
+    const bool is_unanswered = peer.watch && (!peer.watch->last_answer || peer.watch->is_silent());
+    if (is_unanswered && !membership_.is_absent(rank)) {
+      unanswering_nodes.insert(shape_.node_of(rank));
+    }
+  }
+  for (const Rank rank : sought) {
+    if (unanswering_nodes.contains(shape_.node_of(rank))) continue;
+    const bool is_new = !peers_.contains(rank);
+    add_control(rank);
+    if (is_new && peers_.at(rank).watch) unanswering_nodes.insert(shape_.node_of(rank));
+  }
+}
+
+void FakeLookout::scout() {
+  std::set<Rank> wanted;
+  for (int ring = 0; ring < overlay_.ring_count(); ++ring) {
+    int reach = 1;
+    for (int steps = 1; steps <= std::min(reach, shape_.node_count() - 1); ++steps) {
+      const Rank rank = overlay_.along_ring(ring, steps);
+      if (membership_.is_absent(rank)) {
+        if (membership_.is_alarmed()) ++reach;
+        continue;
+      }
+      add_watch(rank, /*is_scouting=*/true);
+      wanted.insert(rank);
+      const Watch& watch = *peers_.at(rank).watch;
+      if (watch.is_silent()) {
+        reach = std::max(reach, steps * scouting_growth);
+      } else if (watch.last_answer) {
+        break;
+      }
+    }
+  }
+  if (membership_.is_alarmed()) return;
+  std::erase_if(peers_, [&](const auto& entry) {
+    return entry.second.is_scouted && !wanted.contains(entry.first);
+  });
+}
+
+}  // namespace relay::sim

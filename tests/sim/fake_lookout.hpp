@@ -1,0 +1,62 @@
+// Plays the part of job/lookout.hpp and job/watch.hpp: it follows their rules for what counts as
+// evidence, and takes the kernels' answers from the simulated network.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "fake_line.hpp"
+#include "lane.hpp"
+#include "membership/membership.hpp"
+#include "membership/overlay.hpp"
+
+namespace relay::sim {
+
+class FakeLookout {
+ public:
+  struct Watch {
+    Time start;
+    Time next_look;
+    std::optional<Time> last_answer;
+    int looks_in_silence = 0;
+    bool has_timed_out = false;
+
+    bool is_silent() const { return looks_in_silence >= 2; }
+  };
+
+  struct Peer {
+    FakeLine line;
+    /// For those on other hosts.
+    std::optional<Watch> watch;
+    bool is_scouted = false;
+  };
+
+  FakeLookout(const Post& post, Backlogs& backlogs, Membership& membership);
+
+  void watch(Rank rank) { add_watch(rank, /*is_scouting=*/false); }
+  /// Call at every step, after reading all the peers' lines.
+  void step();
+
+  std::map<Rank, Peer>& peers() { return peers_; }
+  bool is_established() const;
+  bool has_reached_successors() const;
+
+ private:
+  Peer& add_peer(Rank rank);
+  void add_watch(Rank rank, bool is_scouting);
+  void add_control(Rank rank);
+  void look(Rank rank, Peer& peer);
+  void weigh_refusal(Rank rank, const Peer& peer);
+  void attest(Time since);
+  void seek();
+  void scout();
+
+  Post post_;
+  const Shape& shape_;
+  Backlogs& backlogs_;
+  Membership& membership_;
+  Overlay overlay_;
+  std::map<Rank, Peer> peers_;
+};
+
+}  // namespace relay::sim

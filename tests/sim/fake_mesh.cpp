@@ -1,0 +1,132 @@
+#include "fake_mesh.hpp"
+
+#include <fmt/ranges.h>
+
+namespace relay::sim {
+namespace {
+
+constexpr Duration gossip_interval = 10ms;
+
+}  // namespace
+
+FakeMesh::FakeMesh(const Post& post, Backlogs& backlogs)
+    : post_(post),
+      membership_(post.cohort.roster, post.cohort.shape, post.rank, post.ledger),
+      lookout_(post, backlogs, membership_) {}
+
+void FakeMesh::answer(Call call) {
+  if (call.cohort == &post_.cohort) {
+    call.socket.send(Accepted{});
+    guests_.push_back(std::move(call));
+    return;
+  }
+  const Roster& roster = post_.cohort.roster;
+  const Rank rank = roster.rank_of(call.cohort->roster.members[call.from].incarnation);
+  const bool will_never_follow = membership_.refusal() || membership_.is_lost(post_.rank) ||
+                                 (rank != Roster::newcomer && membership_.is_lost(rank));
+  const bool may_follow = call.cohort->roster.generation > roster.generation && !will_never_follow;
+  call.socket.send(may_follow ? Message{Later{}} : Elsewhere{&post_.cohort});
+}
+
+void FakeMesh::step() {
+  const Time now = post_.stage.now();
+  const std::uint64_t version_at_start = membership_.version();
+  listen();
+  lookout_.step();
+  part_from_the_absent();
+  const std::uint64_t version_before_tick = membership_.version();
+  membership_.tick(now);
+  if (post_.stage.is_traced && membership_.version() != version_at_start) trace_gossip();
+  spread_gossip();
+  const bool has_news = membership_.version() != version_before_tick;
+  post_.body.control.wake_by(has_news ? now : membership_.deadline(now));
+}
+
+void FakeMesh::close(const Message& last_words) {
+  for (auto& [rank, peer] : lookout_.peers()) {
+    if (!peer.line.carries_gossip() || (peer.watch && peer.watch->is_silent())) continue;
+    if (Socket* const socket = peer.line.socket()) socket->send(last_words);
+  }
+  for (Call& guest : guests_) guest.socket.send(last_words);
+}
+
+void FakeMesh::listen() {
+  for (auto& [rank, peer] : lookout_.peers()) {
+    while (const auto message = peer.line.receive()) handle(rank, *message);
+  }
+  guests_.remove_if([&](Call& guest) {
+    while (const auto message = guest.socket.receive()) {
+      if (std::holds_alternative<Closed>(*message)) return true;
+      handle(guest.from, *message);
+    }
+    return false;
+  });
+}
+
+void FakeMesh::handle(Rank rank, const Message& message) {
+  const Time now = post_.stage.now();
+  if (const auto* const gossip = std::get_if<std::shared_ptr<const Gossip>>(&message)) {
+    membership_.hear(rank, **gossip, now);
+  } else if (const auto* const farewell = std::get_if<std::shared_ptr<const Farewell>>(&message)) {
+    post_.stage.trace("process {} hears the farewell of rank {}", post_.body.id, rank);
+    membership_.hear(rank, **farewell, now);
+  } else if (const auto* const elsewhere = std::get_if<Elsewhere>(&message)) {
+    post_.stage.trace("process {} hears that rank {} is in generation {:x}", post_.body.id, rank,
+                      elsewhere->cohort->roster.id);
+    membership_.hear(rank, elsewhere->cohort->roster, now);
+  }
+}
+
+void FakeMesh::part_from_the_absent() {
+  const auto part = [&](Socket& socket) {
+    socket.send(std::make_shared<const Gossip>(membership_.gossip()));
+  };
+  auto& peers = lookout_.peers();
+  for (auto entry = peers.begin(); entry != peers.end();) {
+    const Rank rank = entry->first;
+    Socket* const socket = entry->second.line.socket();
+    if (membership_.is_lost(rank) && socket && socket->carries_gossip()) part(*socket);
+    const bool is_over = membership_.is_lost(rank) || (!socket && membership_.is_absent(rank));
+    entry = is_over ? peers.erase(entry) : std::next(entry);
+  }
+  guests_.remove_if([&](Call& guest) {
+    if (membership_.is_lost(guest.from)) part(guest.socket);
+    return membership_.is_lost(guest.from);
+  });
+}
+
+void FakeMesh::spread_gossip() {
+  if (!membership_.is_alarmed()) return;
+  const Time now = post_.stage.now();
+  std::shared_ptr<const Gossip> gossip;
+  const auto offer = [&](Socket* socket) {
+    if (socket == nullptr || !socket->lacks(membership_.version())) return;
+    if (now < next_gossip_) {
+      post_.body.control.wake_by(next_gossip_);
+      return;
+    }
+    if (!gossip) gossip = std::make_shared<const Gossip>(membership_.gossip());
+    socket->tell(gossip, membership_.version());
+  };
+  for (auto& [rank, peer] : lookout_.peers()) offer(peer.line.socket());
+  for (Call& guest : guests_) offer(&guest.socket);
+  if (gossip) next_gossip_ = now + gossip_interval;
+}
+
+void FakeMesh::trace_gossip() const {
+  const Gossip& gossip = membership_.gossip();
+  std::vector<std::pair<int, int>> complaints;
+  for (const auto& [accuser, accused] : gossip.view.complaints) {
+    complaints.emplace_back(accuser, accused);
+  }
+  post_.stage.trace(
+      "process {} (rank {} of {:x}): exited {} gone {} complaints {} lost {} applicants {} | "
+      "answered {} present {} ready {} | done {} possible {}{}",
+      post_.body.id, post_.rank, post_.cohort.roster.id, gossip.view.exited.ranks(),
+      gossip.view.gone.ranks(), complaints, gossip.view.lost.ranks(), gossip.view.applicants.size(),
+      gossip.roll_call.answered.ranks(), gossip.roll_call.present.ranks(),
+      gossip.roll_call.ready.ranks(), gossip.done, gossip.possible,
+      gossip.verdict ? fmt::format(" | verdict {}", gossip.verdict->lost.ranks()) : "");
+}
+
+}  // namespace relay::sim

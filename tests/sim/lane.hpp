@@ -1,0 +1,64 @@
+// One process's end of a conveyor: the real engine on fake links. It does what the public
+// ConveyorBase does, and tells the checkers of every push, pull and outcome.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cohort.hpp"
+#include "conveyor/engine.hpp"
+
+namespace relay::sim {
+
+/// A process's place in one generation.
+struct Post {
+  Stage& stage;
+  Body& body;
+  Cohort& cohort;
+  Rank rank;
+  Ledger& ledger;
+
+  MemberRecord& record() const { return cohort.records[rank]; }
+};
+
+class Lane {
+ public:
+  explicit Lane(const Post& post);
+
+  const std::vector<Rank>& peers() const { return peers_; }
+  /// Whether every peer has made its end too.
+  bool is_connected() const;
+
+  void begin(Ending ending);
+  void advance(bool no_more_pushes);
+  bool push(Rank target);
+  /// Returns the sender. Follow it with keep() or unpull().
+  std::optional<Rank> pull();
+  void keep();
+  void unpull() { engine_.unpull(); }
+
+  Status status() const { return status_; }
+  bool is_working() const { return status_ == Status::working; }
+  bool have_own_items_arrived() const { return checker_->have_all_arrived_from(post_.rank); }
+  const Engine& engine() const { return engine_; }
+
+ private:
+  std::unique_ptr<Link> make_link(LinkId id);
+  Rank sender_of(const std::byte* record) const;
+  bool has_voted() const;
+  void record_outcome();
+
+  Post post_;
+  EpochId epoch_;
+  std::vector<Rank> peers_;
+  std::vector<const FakeLink*> links_;
+  detail::PushState push_;
+  detail::PullState pull_;
+  Engine engine_;
+
+  DeliveryChecker* checker_ = nullptr;
+  Status status_ = Status::done;
+  Time begun_at_;
+};
+
+}  // namespace relay::sim

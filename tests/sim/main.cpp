@@ -1,0 +1,128 @@
+// relay-sim: runs many seeds on several threads, and says how to replay any that breaks a promise.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include "world.hpp"
+
+namespace relay::sim {
+namespace {
+
+constexpr int most_runs_shown = 200;
+constexpr std::size_t most_violations_shown = 2;
+
+struct Settings {
+  std::uint64_t first_seed = std::random_device{}();
+  std::uint64_t runs = 1;
+  unsigned threads = std::max(1u, std::thread::hardware_concurrency());
+  Scale scale = Scale::mixed;
+  Plant plant = Plant::none;
+  bool is_exhaustive = false;
+  bool is_traced = false;
+  /// A rank, and one of its steps.
+  std::vector<int> crash;
+};
+
+class Sweep {
+ public:
+  explicit Sweep(const Settings& settings) : settings_(settings) {}
+
+  /// Returns whether every promise held.
+  bool run() {
+    fmt::print("seeds {} to {}\n", settings_.first_seed, settings_.first_seed + settings_.runs - 1);
+    std::vector<std::thread> workers;
+    for (unsigned worker = 0; worker < settings_.threads; ++worker) {
+      workers.emplace_back([this] {
+        for (auto index = next_++; index < settings_.runs; index = next_++) {
+          run_seed(settings_.first_seed + index);
+        }
+      });
+    }
+    for (std::thread& worker : workers) worker.join();
+    fmt::print(
+        "{} runs, {} broke a promise. {} events, {} faults, {} epochs done ({} in a race with a "
+        "loss), {} failed, {} regroups, {} refused\n",
+        total_.runs, broken_runs_, total_.events, total_.faults, total_.epochs_done, total_.races,
+        total_.epochs_failed, total_.regroups, total_.refusals);
+    return broken_runs_ == 0;
+  }
+
+ private:
+  void run_seed(std::uint64_t seed) {
+    const Result result = run_one(seed, settings_.crash);
+    if (!settings_.is_exhaustive) return;
+    for (Rank rank = 0; rank < std::ssize(result.steps); ++rank) {
+      for (int step = 1; step <= result.steps[rank]; ++step) run_one(seed, {rank, step});
+    }
+  }
+
+  Result run_one(std::uint64_t seed, const std::vector<int>& crash) {
+    Scenario scenario = draw_scenario(seed, settings_.scale);
+    scenario.plant = settings_.plant;
+    if (!crash.empty()) {
+      scenario.faults.push_back({.moment = Moment::step, .count = crash[1], .victim = crash[0]});
+    }
+    const Result result = sim::run(scenario, settings_.is_traced);
+
+    const std::scoped_lock lock{mutex_};
+    total_.add(result.coverage);
+    if (result.violations.empty() || ++broken_runs_ > most_runs_shown) return result;
+    fmt::print("Replay with --trace --seed {}{} and the same --scale: {}\n", seed,
+               crash.empty() ? "" : fmt::format(" --crash {} {}", crash[0], crash[1]),
+               describe(scenario));
+    const std::size_t shown = std::min(most_violations_shown, result.violations.size());
+    for (const Violation& violation : std::span{result.violations}.first(shown)) {
+      fmt::print("  {}: {}\n", violation.promise, violation.detail);
+    }
+    return result;
+  }
+
+  const Settings& settings_;
+  std::atomic<std::uint64_t> next_ = 0;
+  std::mutex mutex_;
+  Coverage total_;
+  int broken_runs_ = 0;
+};
+
+template <typename Choice>
+void add_choice(CLI::App& app, const char* flag, Choice& choice, const char* help,
+                const std::map<std::string, Choice>& names) {
+  const auto choose = [&choice, names](const std::string& name) { choice = names.at(name); };
+  app.add_option_function<std::string>(flag, choose, help)->check(CLI::IsMember(names));
+}
+
+void add_options(CLI::App& app, Settings& settings) {
+  app.add_option("--seed", settings.first_seed, "The first seed. Default: a fresh one");
+  app.add_option("--runs", settings.runs, "How many seeds in a row")->check(CLI::PositiveNumber);
+  app.add_option("--threads", settings.threads, "Default: one a core")->check(CLI::PositiveNumber);
+  app.add_flag("--trace", settings.is_traced, "Print what happens. Best with one run");
+  app.add_flag("--exhaustive", settings.is_exhaustive,
+               "Repeat each seed with a crash of each rank before each thing that it sends");
+  app.add_option("--crash", settings.crash, "RANK STEP: replay one run of --exhaustive")
+      ->expected(2);
+  add_choice(app, "--scale", settings.scale, "Up to 6 processes, up to 84 (the default), or 16,384",
+             {{"small", Scale::small}, {"mixed", Scale::mixed}, {"huge", Scale::huge}});
+  add_choice(app, "--plant", settings.plant, "Put a bug into the fakes, which must be caught",
+             {{"dropped-item", Plant::dropped_item},
+              {"repeated-item", Plant::repeated_item},
+              {"reordered-item", Plant::reordered_item},
+              {"early-done", Plant::early_done},
+              {"wrong-list", Plant::wrong_list}});
+}
+
+}  // namespace
+}  // namespace relay::sim
+
+int main(int argc, char** argv) {
+  CLI::App app{"Runs Relay's protocols on a virtual clock, with faults, and checks each promise."};
+  relay::sim::Settings settings;
+  relay::sim::add_options(app, settings);
+  CLI11_PARSE(app, argc, argv);
+  return relay::sim::Sweep{settings}.run() ? 0 : 1;
+}

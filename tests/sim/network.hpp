@@ -1,0 +1,56 @@
+// The paths between hosts: how long they take, and when they are cut. Connections are reliable, so
+// a cut only holds bytes back, and one that is open in one direction alone is as good as closed.
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "os/clock.hpp"
+#include "random.hpp"
+
+namespace relay::sim {
+
+struct Cut {
+  Time start;
+  Time end = never;
+  /// By host. Those with 1 can't reach those with -1, and those with 0 reach all.
+  std::vector<int> side_of_host;
+
+  bool separates(int host, int other) const { return side_of_host[host] * side_of_host[other] < 0; }
+};
+
+class Network {
+ public:
+  Network(Random& random, Duration longest_transit)
+      : random_(random), longest_transit_(longest_transit) {}
+
+  void add(Cut cut) { cuts_.push_back(std::move(cut)); }
+  std::span<const Cut> cuts() const { return cuts_; }
+
+  /// The first time, from `time` on, at which the path is open. It may be `never`.
+  Time opens_at(int host, int other, Time time) const {
+    for (const Cut& cut : cuts_) {
+      if (cut.separates(host, other) && cut.start <= time) time = std::max(time, cut.end);
+    }
+    return time;
+  }
+
+  bool is_open(int host, int other, Time time) const { return opens_at(host, other, time) == time; }
+
+  Time arrival(int from_host, int to_host, Time departure) {
+    constexpr Duration longest_retransmission = 200ms;
+    const Time opening = opens_at(from_host, to_host, departure);
+    if (opening == never) return never;
+    if (opening > departure) return opening + random_.up_to(longest_retransmission);
+    return departure + random_.skewed_up_to(longest_transit_);
+  }
+
+ private:
+  Random& random_;
+  Duration longest_transit_;
+  /// In the order of their starts.
+  std::vector<Cut> cuts_;
+};
+
+}  // namespace relay::sim

@@ -1,0 +1,137 @@
+#include "scenario.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <utility>
+
+#include "random.hpp"
+
+namespace relay::sim {
+namespace {
+
+using Kind = Fault::Kind;
+
+void draw_shape(Scenario& scenario, Random& random, Scale scale) {
+  const bool is_large = scale == Scale::mixed && random.one_in(16);
+  const int most_hosts = scale == Scale::small ? 3 : is_large ? 14 : 6;
+  const int widest = random.between(1, scale == Scale::small ? 2 : is_large ? 6 : 4);
+  const bool is_ragged = random.one_in(2);
+  scenario.host_count = random.between(1, most_hosts);
+  for (int host = 0; host < scenario.host_count; ++host) {
+    const int width = is_ragged ? random.between(1, widest) : widest;
+    scenario.host_of_rank.insert(scenario.host_of_rank.end(), width, host);
+  }
+  if (random.one_in(4)) {
+    for (Rank rank = 1; rank < scenario.size(); ++rank) {
+      std::swap(scenario.host_of_rank[rank], scenario.host_of_rank[random.below(rank + 1)]);
+    }
+  }
+  scenario.hops = random.between(1, 3);
+}
+
+void draw_program(Scenario& scenario, Random& random, Scale scale) {
+  scenario.workload = random.pick({Workload::scatter, Workload::cascade, Workload::request_reply,
+                                   Workload::one_stalled, Workload::stay_open});
+  scenario.epochs = random.between(1, scale == Scale::small ? 2 : 4);
+  scenario.most_items = scale == Scale::small ? 2 : random.pick({0, 2, 8, 30});
+  scenario.has_hot_target = random.one_in(3);
+  scenario.unpulls = random.one_in(2);
+  scenario.regrouping_percent = random.pick({0, 70, 100, 100});
+  scenario.spares = random.pick({0, 0, 0, 1, 2});
+  scenario.restarts_the_crashed = random.one_in(4);
+}
+
+void draw_speeds(Scenario& scenario, Random& random) {
+  scenario.records_per_buffer = random.pick({1, 1, 2, 7});
+  scenario.buffers_per_link = random.between(1, 3);
+  scenario.longest_transit = random.pick<Duration>({20us, 1ms, 20ms});
+  scenario.longest_wake_up = random.pick<Duration>({5us, 200us, 5ms});
+  scenario.longest_exit = random.pick<Duration>({100us, 10ms, 100ms});
+}
+
+void draw_timing(Fault& fault, Random& random, int size, bool follows_another) {
+  const bool is_in_the_aftermath = follows_another && !random.one_in(3);
+  fault.moment =
+      is_in_the_aftermath
+          ? random.pick({Moment::alarm, Moment::failed, Moment::regroup, Moment::new_generation})
+          : random.pick({Moment::start, Moment::step, Moment::step, Moment::vote, Moment::done});
+  if (random.one_in(3)) fault.victim = random.one_in(3) ? 0 : random.below(size);
+  const int chances = (fault.victim ? 1 : size) * (fault.moment == Moment::step ? 20 : 1);
+  fault.count = random.one_in(3) ? 1 : random.between(1, chances);
+  if (random.one_in(2)) fault.delay = random.skewed_up_to(is_in_the_aftermath ? 700ms : 20ms);
+}
+
+Fault draw_fault(Random& random, int size, bool follows_another) {
+  Fault fault;
+  fault.kind = random.pick({Kind::crash, Kind::crash, Kind::crash, Kind::crash_node, Kind::freeze,
+                            Kind::freeze, Kind::freeze_node, Kind::stall, Kind::partition,
+                            Kind::partition, Kind::dead_link, Kind::reset_link, Kind::leave});
+  draw_timing(fault, random, size, follows_another);
+  if (fault.kind == Kind::partition || fault.kind == Kind::dead_link) {
+    const Duration about_the_timeout = timeout - 1s + random.up_to(2500ms);
+    fault.length = random.pick<std::optional<Duration>>(
+        {random.up_to(harmless_cut), about_the_timeout, random.up_to(3 * timeout), std::nullopt});
+  } else if (fault.kind >= Kind::freeze && fault.kind <= Kind::stall) {
+    fault.length = random.pick<Duration>({random.up_to(1s), random.up_to(timeout), 10 * timeout});
+  }
+  return fault;
+}
+
+Scenario huge_scenario(std::uint64_t seed, Random& random) {
+  constexpr int hosts = 1024;
+  constexpr int width = 16;
+  Scenario scenario{.seed = seed,
+                    .host_count = hosts,
+                    .hops = 3,
+                    .epochs = 2,
+                    .most_items = 4,
+                    .records_per_buffer = 2,
+                    .longest_transit = 200us,
+                    .longest_wake_up = 5ms,
+                    .longest_exit = 10ms};
+  for (Rank rank = 0; rank < hosts * width; ++rank) scenario.host_of_rank.push_back(rank / width);
+  scenario.faults.push_back({.moment = Moment::done, .victim = random.below(hosts * width)});
+  return scenario;
+}
+
+}  // namespace
+
+Scenario draw_scenario(std::uint64_t seed, Scale scale) {
+  Random random{seed};
+  if (scale == Scale::huge) return huge_scenario(seed, random);
+  Scenario scenario{.seed = seed};
+  draw_shape(scenario, random, scale);
+  draw_program(scenario, random, scale);
+  draw_speeds(scenario, random);
+  const int faults = scale == Scale::small ? random.below(2) : random.pick({0, 1, 1, 2, 2, 3, 4});
+  for (int number = 0; number < faults; ++number) {
+    scenario.faults.push_back(draw_fault(random, scenario.size(), number > 0));
+  }
+  return scenario;
+}
+
+std::string describe(const Fault& fault) {
+  constexpr std::array kinds{"crash",     "crash_node", "freeze",     "freeze_node", "stall",
+                             "partition", "dead_link",  "reset_link", "leave"};
+  constexpr std::array moments{"start", "step",   "vote",    "done",
+                               "alarm", "failed", "regroup", "new_generation"};
+  std::string text =
+      fmt::format("{} {:.6f} s after {} {}", kinds[static_cast<int>(fault.kind)],
+                  to_seconds(fault.delay), moments[static_cast<int>(fault.moment)], fault.count);
+  if (fault.victim) text += fmt::format(" of process {}", *fault.victim);
+  if (fault.length) text += fmt::format(", for {:.3f} s", to_seconds(*fault.length));
+  return text;
+}
+
+std::string describe(const Scenario& scenario) {
+  constexpr std::array workloads{"scatter", "cascade", "request_reply", "one_stalled", "stay_open"};
+  std::string text = fmt::format(
+      "{} processes on {} hosts, {} hops, {} epochs of {}, {}% regroup, {} spares", scenario.size(),
+      scenario.host_count, scenario.hops, scenario.epochs,
+      workloads[static_cast<int>(scenario.workload)], scenario.regrouping_percent, scenario.spares);
+  for (const Fault& fault : scenario.faults) text += "; " + describe(fault);
+  return text;
+}
+
+}  // namespace relay::sim

@@ -1,0 +1,62 @@
+// What all the parts of one run share.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <functional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "network.hpp"
+#include "random.hpp"
+#include "scenario.hpp"
+#include "timeline.hpp"
+
+namespace relay::sim {
+
+struct Violation {
+  /// "P1" to "P8", or "regroup".
+  std::string promise;
+  std::string detail;
+};
+
+struct Stage {
+  Stage(const Scenario& planned, bool traced)
+      : scenario(planned),
+        is_traced(traced),
+        random(~planned.seed),
+        network(random, planned.longest_transit) {}
+
+  Time now() const { return timeline.now(); }
+
+  template <typename... Values>
+  void trace(fmt::format_string<Values...> format, Values&&... values) const {
+    if (!is_traced) return;
+    fmt::print("{:11.6f} {}\n", to_seconds(now() - dawn),
+               fmt::format(format, std::forward<Values>(values)...));
+  }
+
+  template <typename... Values>
+  void report(const char* promise, fmt::format_string<Values...> format, Values&&... values) {
+    violations.push_back({promise, fmt::format(format, std::forward<Values>(values)...)});
+    trace("{} BROKEN: {}", promise, violations.back().detail);
+  }
+
+  /// True the first time that the scenario's planted bug has its chance.
+  bool springs(Plant plant) {
+    return scenario.plant == plant && !std::exchange(has_plant_sprung, true);
+  }
+
+  const Scenario& scenario;
+  const bool is_traced;
+  Random random;
+  Timeline timeline;
+  Network network;
+  /// Told of each moment and the process that brought it about. It may strike there and then.
+  std::function<void(Moment, int process)> on_moment;
+  std::vector<Violation> violations;
+  bool has_plant_sprung = false;
+};
+
+}  // namespace relay::sim

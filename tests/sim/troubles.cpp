@@ -1,0 +1,72 @@
+#include "troubles.hpp"
+
+#include <algorithm>
+
+#include "membership/overlay.hpp"
+
+namespace relay::sim {
+namespace {
+
+/// Two short cuts can hide every answer between them, and then count as one.
+bool is_long(const Cut& cut, std::span<const Cut> cuts) {
+  constexpr Duration keepalive_gap = 1s;
+  if (cut.end == never) return true;
+  Time start = cut.start;
+  Time end = cut.end;
+  for (const Cut& other : cuts) {
+    if (other.start > cut.end + keepalive_gap || other.end < cut.start - keepalive_gap) continue;
+    start = std::min(start, other.start);
+    end = std::max(end, other.end);
+  }
+  return end - start > harmless_cut;
+}
+
+bool is_anyone_stranded(const Cohort& cohort, const Troubles& troubles) {
+  RankSet reached;
+  for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
+    const MemberRecord& caller = cohort.records[rank];
+    if (caller.was_connected || caller.body->has_crashed) reached.insert(rank);
+    if (caller.body->has_crashed || caller.entered_at == never) continue;
+    for (const Rank callee : Overlay{cohort.shape, rank}.successors()) {
+      const bool is_cut_off =
+          troubles.is_at_a_long_cut(caller.body->host) && caller.lost.contains(callee);
+      if (!is_cut_off && !caller.lost.contains(rank)) reached.insert(callee);
+    }
+  }
+  return reached.count() < cohort.roster.size();
+}
+
+}  // namespace
+
+Troubles::Troubles(const Stage& stage, const Cohort& cohort) {
+  const std::span<const Cut> cuts = stage.network.cuts();
+  has_cuts = !cuts.empty();
+  for (const Cut& cut : cuts) {
+    if (is_long(cut, cuts)) long_cuts.push_back(&cut);
+  }
+  for (const MemberRecord& record : cohort.records) {
+    const Body& body = *record.body;
+    has_freezes |= body.was_frozen;
+
+    has_frozen_leaver |= body.was_frozen && body.must_leave;
+    first_alarm = std::min(first_alarm, record.alarmed_at);
+    // One that never came has left, or gone on with another roster.
+    const bool is_loss = body.has_crashed || body.must_leave || record.entered_at == never;
+    if (!is_loss || body.is_alive()) continue;
+    first_loss = std::min(first_loss, body.gone_at);
+    last_loss = std::max(last_loss, body.ended_at);
+  }
+  if (has_freezes || has_cuts) has_stranded_process = is_anyone_stranded(cohort, *this);
+}
+
+bool Troubles::is_at_a_long_cut(int host) const {
+  return std::ranges::any_of(long_cuts,
+                             [&](const Cut* cut) { return cut->side_of_host[host] != 0; });
+}
+
+const Cut* Troubles::sole_cut() const {
+  const bool is_sole = long_cuts.size() == 1 && first_loss == never;
+  return is_sole && long_cuts.front()->end == never ? long_cuts.front() : nullptr;
+}
+
+}  // namespace relay::sim
