@@ -1,6 +1,7 @@
 #include "membership/membership.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "os/text.hpp"
 
@@ -13,6 +14,9 @@ constexpr std::ptrdiff_t enough_accusers = 3;
 /// The search for unanswered ranks starts with this many, and then doubles at every step.
 constexpr std::size_t first_reach = 4;
 constexpr Duration search_step = 50ms;
+/// After this many steps, those this near to a rank that is still missing join the search for it.
+constexpr std::int64_t steps_before_helping = 4;
+constexpr int nearest_helpers = 64;
 
 /// Nobody waits for an accused node, but whether it is present decides who is named. If it is
 /// paused, the word of its kernel needs this long to reach everyone.
@@ -172,7 +176,26 @@ std::vector<Rank> Membership::ranks_to_seek(Time now) const {
     if (gossip_.roll_call.answered.contains(rank)) break;
     sought.push_back(rank);
   }
+  if (steps >= steps_before_helping) help_to_seek(skipped, sought);
   return sought;
+}
+
+/// A process that is paused after it has answered looks after nobody, so others take up the next
+/// ranks that are missing. Of those further off only a few do, or a slow rank would be swamped.
+void Membership::help_to_seek(const RankSet& skipped, std::vector<Rank>& sought) const {
+  const RankSet accounted_for = gossip_.roll_call.present | skipped;
+  if (covers_everyone(accounted_for)) return;
+  const auto rank_at = [&](int offset) { return (self_ + offset) % shape_.size(); };
+  int distance = 1;
+  while (accounted_for.contains(rank_at(distance))) ++distance;
+  if (distance > nearest_helpers && !std::has_single_bit(static_cast<unsigned>(distance))) return;
+
+  const int end = std::min(distance + static_cast<int>(first_reach), shape_.size());
+  for (int offset = distance; offset < end; ++offset) {
+    const Rank rank = rank_at(offset);
+    if (!accounted_for.contains(rank) && std::ranges::count(sought, rank) == 0)
+      sought.push_back(rank);
+  }
 }
 
 std::optional<Time> Membership::attestation_since(Time now) const {

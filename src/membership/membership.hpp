@@ -92,6 +92,8 @@ class Membership {
   /// Whether `lost` says all that the evidence does.
   bool is_judged() const { return written_off(gossip_.view, shape_) == gossip_.view.lost; }
 
+  void help_to_seek(const RankSet& skipped, std::vector<Rank>& sought) const;
+
   void alarm(const Cause& cause, Time now);
   void note(bool has_changed) { version_ += has_changed ? 1 : 0; }
   void note_view(bool has_grown, Time now);

@@ -48,9 +48,10 @@ TEST_F(EndgameRoot, EqualWavesWithAnItemOnItsWayAreNotEnough) {
 }
 
 TEST_F(EndgameRoot, DoesNotCountAnAnswerFromAnotherEpoch) {
-  endgame.hear_child(message(Kind::answer, {}, epoch - 1));
-  endgame.hear_child(message(Kind::answer, {}, epoch + 1));
-  EXPECT_FALSE(endgame.wants_tally(now));
+  for (const Epoch other : {epoch - 1, epoch + 1}) {
+    endgame.hear_child(message(Kind::answer, {}, other));
+    EXPECT_FALSE(endgame.wants_tally(now));
+  }
 }
 
 TEST_F(EndgameRoot, RaisesTheAlarmAtAChildWithAnotherItemSize) {

@@ -42,6 +42,14 @@ TEST_F(LastOfThree, AnEpochThatWasVotedForWaitsForAPausedProcessThatMayKnowItIsD
   EXPECT_EQ(ledger.status(conveyor, 1), Status::done);
 }
 
+TEST_F(LastOfThree, SeeksAMissingRankItselfIfTheOneBeforeItAnswersAndIsThenPaused) {
+  membership.hear(0, Gossip{.roll_call = {set_of({0}), set_of({0})}}, now);
+  membership.tick(now);
+  EXPECT_TRUE(membership.ranks_to_seek(now).empty());
+  settle();
+  EXPECT_EQ(membership.ranks_to_seek(now), std::vector{1});
+}
+
 TEST_F(LastOfThree, TheExitOfProcessesAlreadyLostGivesAMinorityNoQuorum) {
   membership.complain_of(0, now);
   membership.complain_of(1, now);
