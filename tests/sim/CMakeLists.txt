@@ -8,9 +8,9 @@ function(add_sim_test name labels)
   set_tests_properties(sim.${name} PROPERTIES LABELS "${labels}" PROCESSORS 2 TIMEOUT 900)
 endfunction()
 
-add_sim_test(fixed_seeds sim --seed 1 --runs 4000)
-add_sim_test(fresh_seeds sim --runs 2000)
-add_sim_test(crash_at_every_step sim --seed 1 --runs 60 --scale small --exhaustive)
+add_sim_test(fixed_seeds sim --seed 1 --runs 12000)
+add_sim_test(fresh_seeds sim --runs 3000)
+add_sim_test(crash_at_every_step sim --seed 1 --runs 300  --scale small --exhaustive)
 add_sim_test(few_seeds "sim;sanitize" --seed 1 --runs 150)
 
 # Each planted bug must be caught, and by the checker whose business it is.

@@ -53,7 +53,7 @@ class EpochChecker {
  private:
   /// P5: pauses and short cuts fail nothing.
   void check_cause(const Told& told, bool was_link_reset) {
-    if (troubles_.has_frozen_leaver && told.outcome.verdict.cause.reason == Reason::broken_link)
+    if (troubles_.has_delayed_leaver && told.outcome.verdict.cause.reason == Reason::broken_link)
       return;
     const bool has_loss = troubles_.first_loss <= told.outcome.ended_at;
     if (has_loss || !troubles_.long_cuts.empty() || was_link_reset) {
@@ -75,7 +75,7 @@ class EpochChecker {
       if (named.body->gone_at > told.outcome.ended_at) {
         stage_.report("P4", "rank {} names rank {}, which is healthy", told.rank, rank);
       } else if (!named.body->has_crashed && named.outcomes.contains(epoch_) &&
-                 !troubles_.has_stranded_process && !told.named().contains(told.rank)) {
+                 could_hear_farewell(told, rank)) {
         stage_.report("P4", "rank {} names rank {}, which left in good order", told.rank, rank);
       }
     }
@@ -135,6 +135,7 @@ class EpochChecker {
   /// P6.
   void check_same_outcome(const Told& done, const Told& failed) {
     if (done.record.body->has_crashed) return;
+    if (failed.named().contains(done.rank) && troubles_.unheard_leavers.contains(done.rank)) return;
     if (!troubles_.long_cuts.empty() && !share_a_side(done, failed)) return;
     stage_.report("P6", "rank {} got done and rank {} failed, in epoch {} of conveyor {}",
                   done.rank, failed.rank, epoch_.epoch, epoch_.conveyor);
@@ -170,6 +171,12 @@ class EpochChecker {
                              record.possible[epoch_.conveyor] >= epoch_.epoch;
       have_all_witnesses_voted_ &= has_voted || record.alarmed_at == never;
     }
+  }
+
+  /// One that was itself named lost is told the others' last list, not their first.
+  bool could_hear_farewell(const Told& told, Rank leaver) const {
+    return !troubles_.has_stranded_process && !troubles_.unheard_leavers.contains(leaver) &&
+           !told.named().contains(told.rank);
   }
 
   static bool is_partition(const Cut& cut) { return std::ranges::count(cut.side_of_host, 0) == 0; }

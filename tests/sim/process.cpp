@@ -150,7 +150,7 @@ void Process::try_to_leave() {
 
 void Process::keep_record() {
   const Membership& membership = generation_->mesh.membership();
-  if (!membership.is_alarmed() || !body_.is_alive()) return;
+  if (!membership.is_alarmed()) return;
   MemberRecord& record = generation_->post.record();
   record.lost = membership.gossip().view.lost;
   if (record.alarmed_at != never) return;

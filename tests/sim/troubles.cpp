@@ -21,12 +21,23 @@ bool is_long(const Cut& cut, std::span<const Cut> cuts) {
   return end - start > harmless_cut;
 }
 
+RankSet find_unheard_leavers(const Cohort& cohort) {
+  const auto has_crashed = [&](Rank rank) { return cohort.body_of(rank).has_crashed; };
+  RankSet leavers;
+  for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
+    const std::vector<Rank> successors = Overlay{cohort.shape, rank}.successors();
+    if (successors.size() > 1 && std::ranges::all_of(successors, has_crashed)) leavers.insert(rank);
+  }
+  return leavers;
+}
+
 bool is_anyone_stranded(const Cohort& cohort, const Troubles& troubles) {
   RankSet reached;
   for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
     const MemberRecord& caller = cohort.records[rank];
     if (caller.was_connected || caller.body->has_crashed) reached.insert(rank);
-    if (caller.body->has_crashed || caller.entered_at == never) continue;
+    const bool is_asleep = caller.body->was_frozen && !caller.was_connected;
+    if (caller.body->has_crashed || caller.entered_at == never || is_asleep) continue;
     for (const Rank callee : Overlay{cohort.shape, rank}.successors()) {
       const bool is_cut_off =
           troubles.is_at_a_long_cut(caller.body->host) && caller.lost.contains(callee);
@@ -48,7 +59,7 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) {
     const Body& body = *record.body;
     has_freezes |= body.was_frozen;
 
-    has_frozen_leaver |= body.was_frozen && body.must_leave;
+    has_delayed_leaver |= body.must_leave && (body.was_frozen || has_cuts);
     first_alarm = std::min(first_alarm, record.alarmed_at);
     // One that never came has left, or gone on with another roster.
     const bool is_loss = body.has_crashed || body.must_leave || record.entered_at == never;
@@ -56,6 +67,7 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) {
     first_loss = std::min(first_loss, body.gone_at);
     last_loss = std::max(last_loss, body.ended_at);
   }
+  if (first_loss != never) unheard_leavers = find_unheard_leavers(cohort);
   if (has_freezes || has_cuts) has_stranded_process = is_anyone_stranded(cohort, *this);
 }
 

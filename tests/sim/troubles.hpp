@@ -20,11 +20,12 @@ struct Troubles {
   bool has_cuts = false;
   bool has_freezes = false;
   /// A process was frozen or cut off before it had any connection, and all who were to call it were
-  /// lost or cut off for long. Nobody could leave the outcome for it.
+  /// lost, cut off for long or in the same plight. Nobody could leave the outcome for it.
   bool has_stranded_process = false;
-  /// A process froze between letting go of its conveyors and leaving, so it broke links while
-  /// alive.
-  bool has_frozen_leaver = false;
+  /// A freeze or a cut may have held back a leaver's farewell, so its links broke while it lived.
+  bool has_delayed_leaver = false;
+  /// Those that left, and whose successors in the overlay all crashed with the farewell.
+  RankSet unheard_leavers;
   Time first_alarm = never;
   /// Crashes, and departures before the program's end.
   Time first_loss = never;
