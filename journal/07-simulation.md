@@ -32,6 +32,7 @@ The last has a price: such a pause now delays a few neighbours' exits.
 | Run | Runs | Faults | Epochs done (racing a loss) | Failed | Regroups | Broken |
 |---|---|---|---|---|---|---|
 | Seeds 1 to 200,000, up to 84 processes | 200,000 | 264,159 | 635,033 (14,375) | 130,722 | 70,405 | 0 |
+| 150,000 seeds from 5,000,001, first run after the last fix | 150,000 | 198,503 | 477,881 (10,985) | 98,181 | 52,972 | 0 |
 | A crash before every send, small seeds 1 to 2,000 | 123,470 | 182,833 | 287,409 (10,528) | 170,212 | 95,927 | 0 |
 | 1,024 x 16 with a crash (55 s, 5.5 GB) | 1 | 1 | 1 (1) | 1 | 0 | 0 |
 
@@ -69,7 +70,9 @@ hangs in the first 20,000 seeds were the simulated program's: it slept after one
 ## Blind spots
 
 - `Mesh`, `Lookout`, `Watch`, `Line`, `ControlPlane` and `Application` are imitated, not run. A bug in
-  their code, or a change that the fakes do not follow, shows only on real processes.
+  their code, or a change that the fakes do not follow, shows only on real processes. The fakes lack
+  `Lookout::reconsider_refusals` and a leaver's wait for a verdict. Those, and membership's
+  `time_to_vouch`, came after the runs above.
 - No threads: the ledger's lock, the rings' memory orders and the doorbell are left to ThreadSanitizer.
   A process dies only before a send or between steps.
 - Cuts hold bytes back but lose none, are the same in both directions, and forge no resets. Gossip has
