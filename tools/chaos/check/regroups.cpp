@@ -113,9 +113,11 @@ class RegroupCheck {
 
   void check_refusal(const Stint& refused) {
     const Seconds time = refused.refusal->at;
-    const Ranks side = everyone_ - losses_.nameable(refused.rank, time);
-    // A crash behind a cut has no witness on this side.
-    const Ranks witnessed = losses_.is_any_cut_long(time) ? Ranks{} : losses_.killed_by(time);
+    const Ranks left = losses_.left_before(any_epoch, time) - Ranks{refused.rank};
+    const Ranks side = everyone_ - losses_.nameable(refused.rank, time) - left;
+    // An exit behind a cut has no witness on this side.
+    const Ranks witnessed =
+        losses_.is_any_cut_long(time) ? Ranks{} : losses_.killed_by(time) | left;
     if (side.contains(refused.rank) && is_quorum(side, everyone_ - witnessed)) {
       add(refused, fmt::format("was refused (\"{}\"), but its side {} had the right to go on",
                                refused.refusal->message, to_text(side)));
