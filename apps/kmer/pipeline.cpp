@@ -120,10 +120,9 @@ class Pipeline {
 
   void merge_counts() {
     spectrum_ = spectrum_.merged(team_);
-    ReadTotals all;
-    for (const ReadTotals& totals : gather(team_, reads_.totals())) all += totals;
-    summary_.add("input",
-                 fmt::format("{}, {}", counted(all.records, "record"), counted(all.bases, "base")));
+    const auto [all, readers] = reads_.conclude();
+    summary_.add("input", fmt::format("{}, {}, read by {}", counted(all.records, "record"),
+                                      counted(all.bases, "base"), counted(readers, "process")));
     summary_.add(
         fmt::format("{}-mers", settings_.k),
         fmt::format("{} in all, {} distinct, {} seen once", with_commas(spectrum_.occurrences()),

@@ -2,9 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <new>
-#include <thread>
-
 #include "output/wording.hpp"
 #include "pipeline.hpp"
 
@@ -20,13 +17,6 @@ std::optional<Step> fatal_step_of(const relay::Job& job, const Settings& setting
     if (drill.launch_rank == job.launch_rank(job.rank()) && !is_replacement) return drill.step;
   }
   return std::nullopt;
-}
-
-/// Several processes may abort at once. Waiting tells each which message the job has settled on.
-relay::Failure abort_job(relay::Job& job, const std::string& message) {
-  job.abort(message);
-  while (!job.failure()) std::this_thread::sleep_for(std::chrono::milliseconds{1});
-  return *job.failure();
 }
 
 bool is_worth_redoing(const relay::Failure& failure) {
@@ -69,22 +59,18 @@ class Recovery {
 
  private:
   std::optional<relay::Failure> attempt() {
-    // The team outlives the handlers: dropping its conveyor in the middle of an epoch would fail
-    // the job with a message of its own.
     std::optional<Team> team;
     try {
-      team.emplace(job_, memory_, fatal_step_, settings_.is_quiet);
-      Summary summary = run_pipeline(*team, settings_);
-      add_job(summary);
-      if (team->is_lead() && !settings_.is_quiet) summary.print();
-      return std::nullopt;
+      abort_job_on_error(job_, [&] {
+        team.emplace(job_, memory_, fatal_step_, settings_.is_quiet);
+        Summary summary = run_pipeline(*team, settings_);
+        add_job(summary);
+        if (team->is_lead() && !settings_.is_quiet) summary.print();
+      });
     } catch (const JobFailed& failed) {
       return failed.failure;
-    } catch (const std::bad_alloc&) {
-      return abort_job(job_, out_of_memory("the system refused an allocation"));
-    } catch (const std::exception& error) {
-      return abort_job(job_, error.what());
     }
+    return std::nullopt;
   }
 
   void add_job(Summary& summary) const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <exception>
+#include <new>
 
 #include "relay/updates/detail/channel.hpp"
 
@@ -129,6 +130,11 @@ void Updates::run_handler_of(Channel& channel) {
   };
   try {
     channel.deliver();
+  } catch (const std::bad_alloc&) {
+    give_up(Reason::aborted,
+            "has too little memory: the system refused an allocation for an update");
+    set_handling(nullptr);
+    throw;
   } catch (const std::exception& error) {
     fail(std::string{"an exception: "} + error.what());
     throw;

@@ -3,7 +3,9 @@
 import gzip
 import pathlib
 import random
+import re
 import unittest
+import zlib
 
 import reference
 from harness import REAL_READS, KmerTest, fasta, fastq, random_bases
@@ -118,6 +120,56 @@ class Sharing(CountTest):
                     gzip.compress(fastq(batches[4]).encode())]
         for shape in ((2, 1), (7, 2)):
             self.check(sum(batches, []), contents, shape=shape)
+
+
+class SplitGzip(CountTest):
+    """A gzipped file of a megabyte or more is read in ranges, by four processes or more."""
+
+    def setUp(self):
+        super().setUp()
+        self.text = gzip.decompress(pathlib.Path(REAL_READS).read_bytes())[:6_000_000]
+        self.text = self.text[:self.text.rindex(b"\n@SRR") + 1]
+
+    def check_split(self, *files, shape=(7, 2)):
+        """Each file is (text, gzipped text). Returns how many processes had reads."""
+        plain = [self.write(f"{n}.plain", text) for n, (text, _) in enumerate(files)]
+        packed = [self.write(f"{n}.gz", data) for n, (_, data) in enumerate(files)]
+        self.kmer("count", "-k", 9, *plain, "--dump", "expected", shape=(1, 1))
+        result = self.kmer("count", "-k", 9, *packed, "--dump", "dump", shape=shape)
+        self.assert_same_lines(self.read("dump"), self.read("expected"))
+        return int(re.search(r"read by (\d+) process", result.stderr)[1])
+
+    def in_members(self, size):
+        return b"".join(gzip.compress(self.text[at:at + size], 4)
+                        for at in range(0, len(self.text), size))
+
+    def test_one_member_at_several_levels(self):
+        for level in (1, 6):
+            self.assertGreaterEqual(self.check_split((self.text, gzip.compress(self.text, level))), 4)
+
+    def test_members_smaller_and_larger_than_a_range(self):
+        for size in (20_000, 65_280, 2_500_000):
+            self.assertGreaterEqual(self.check_split((self.text, self.in_members(size))), 4)
+
+    def test_two_files_and_fasta_with_long_lines(self):
+        genome = fasta([random_bases(self.rng, 2_200_000) for _ in range(2)]).encode()
+        files = [(text, gzip.compress(text, 1)) for text in (self.text, genome)]
+        self.assertGreaterEqual(self.check_split(*files, shape=(14, 1)), 6)
+
+    def test_a_file_without_blocks_to_enter_is_read_whole(self):
+        self.assertEqual(self.check_split((self.text, gzip.compress(self.text, 0))), 1)
+
+    def test_blocks_that_only_look_real_are_not_trusted(self):
+        """The extra fields of the members' headers hold deflated reads, which must not be counted."""
+        packer = zlib.compressobj(memLevel=4)
+        decoy = packer.compress(fastq(self.reads(3000, 200)).encode())
+        members = []
+        for at in range(0, len(self.text), 30_000):
+            member = gzip.compress(self.text[at:at + 30_000], 1)
+            extra_field = (50_000).to_bytes(2, "little") + decoy[:50_000]
+            members.append(member[:3] + b"\x04" + member[4:10] + extra_field + member[10:])
+        for processes in (5, 6, 7, 8):
+            self.check_split((self.text, b"".join(members)), shape=(processes, 1))
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import pathlib
 import random
 import resource
 import unittest
@@ -23,8 +24,9 @@ class BadInput(ErrorTest):
         self.reads = [random_bases(rng, 100) for _ in range(2000)]
         self.lines = fastq(self.reads).splitlines(keepends=True)
 
-    def refuses_content(self, content, pattern):
-        self.refuses(pattern, "count", self.write("bad", content), "--histo", "h", "--dump", "d")
+    def refuses_content(self, content, pattern, *flags):
+        self.refuses(pattern, "count", self.write("bad", content), "--histo", "h", "--dump", "d",
+                     *flags)
 
     def with_line(self, record, line, text):
         lines = self.lines.copy()
@@ -44,6 +46,9 @@ class BadInput(ErrorTest):
         self.refuses_content(self.with_line(901, 3, "I" * 99 + "\n"), "record 901: .*qualities")
         self.refuses_content(self.with_line(902, 2, ""), r"record 902: it has no '\+' line")
 
+    def test_an_error_in_the_middle_of_a_phase_of_updates(self):
+        self.refuses_content(self.with_line(1500, 0, "read\n"), "bad, record 1500", "--updates")
+
     def test_the_first_of_several_faults_is_reported(self):
         self.reads[700] = self.reads[1300] = self.reads[1900] = "ACGT\0\0ACGT"
         self.refuses_content(fasta(self.reads, 60), "bad, record 701: .*byte 0x00")
@@ -54,6 +59,12 @@ class BadInput(ErrorTest):
         self.refuses_content(packed[:-4], r"bad, record \d+: .*truncated")
         self.refuses_content(packed[:-8] + b"1234" + packed[-4:], r"bad, record \d+: .*damaged")
         self.refuses_content(packed + b"rubbish", r"bad, record \d+: .*damaged")
+
+    def test_faults_in_a_gzipped_file_that_is_split(self):
+        packed = pathlib.Path(REAL_READS).read_bytes()
+        self.refuses_content(packed[:3_000_000], r"bad, record \d{5}: .*truncated")
+        self.refuses_content(packed[:-8] + b"1234" + packed[-4:], "bad, record .*damaged")
+        self.refuses_content(packed[:2_000_000] + bytes(99) + packed[2_000_099:], "bad, record")
 
     def test_other_formats(self):
         self.refuses_content("ACGT\n", "bad, record 1: .*Give FASTA or FASTQ")

@@ -30,7 +30,8 @@ class RecoveryTest(KmerTest):
 
 class Drills(RecoveryTest):
     def test_a_death_in_every_step(self):
-        for step in ("reading", "counting", "compacting", "cleaning", "writing", "publishing"):
+        for step in ("indexing", "reading", "counting", "compacting", "cleaning", "writing",
+                     "publishing"):
             for rank in (0, 3):
                 with self.subTest(step=step, rank=rank):
                     result = self.kmer(*UNITIGS, "--kill", f"{rank}@{step}", shape=(6, 3))

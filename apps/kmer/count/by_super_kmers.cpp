@@ -1,7 +1,6 @@
 // Counting in two steps: file super-k-mers in buckets as they arrive, then count bucket by bucket.
 #include <algorithm>
 #include <array>
-#include <cstdlib>
 #include <memory>
 
 #include "count/bucket_store.hpp"
@@ -26,7 +25,7 @@ Buckets<Word> distribute(Team& team, Reads& reads, const Partition& partition) {
 
   const int k = reads.k();
   const auto scanner = std::make_unique<Scanner>(k);
-  const auto send_runs = [&](const TextBlock& block) {
+  reads.scan([&](const TextBlock& block) {
     for (const Run& run : scanner->scan(block)) {
       const Home home = partition.home_of(run.minimizer);
       const int end = run.start + run.kmers;
@@ -36,8 +35,8 @@ Buckets<Word> distribute(Team& team, Reads& reads, const Partition& partition) {
                                std::min(end - start, Item::max_kmers), home.bucket});
       }
     }
-  };
-  reads.scan(send_runs, [&] { epoch.poll(); });
+    epoch.poll();
+  });
   epoch.finish();
   return buckets;
 }
@@ -59,39 +58,6 @@ void count_bucket(const Buckets<Word>& buckets, int bucket, int k, CountTable<Wo
   table.add({batch.data(), end});
 }
 
-template <KmerWord Word>
-void sort_bucket(const Buckets<Word>& buckets, int bucket, int k,
-                 std::vector<CountedKmer<Word>>& counts) {
-  static std::vector<Word> kmers;
-  static std::vector<Word> spare;
-  std::size_t total = 0;
-  buckets.for_each_span(bucket, [&](std::span<const SuperKmer<Word>> items) {
-    for (const SuperKmer<Word>& item : items) total += item.kmers();
-  });
-  kmers.resize(total);
-  spare.resize(total);
-  Word* end = kmers.data();
-  buckets.for_each_span(bucket, [&](std::span<const SuperKmer<Word>> items) {
-    for (const SuperKmer<Word>& item : items) end = item.expand(k, end);
-  });
-  // A radix sort, lowest digit first.
-  constexpr int digit_bits = 11;
-  for (int shift = 0; shift < 2 * k; shift += digit_bits) {
-    std::array<std::uint32_t, 1 << digit_bits> starts{};
-    const auto digit = [&](Word kmer) { return std::size_t(kmer >> shift) % starts.size(); };
-    for (const Word kmer : kmers) ++starts[digit(kmer)];
-    std::uint32_t sum = 0;
-    for (std::uint32_t& start : starts) sum += std::exchange(start, sum);
-    for (const Word kmer : kmers) spare[starts[digit(kmer)]++] = kmer;
-    kmers.swap(spare);
-  }
-  counts.clear();
-  for (const Word kmer : kmers) {
-    if (counts.empty() || counts.back().kmer != kmer) counts.push_back({kmer, 0});
-    ++counts.back().count;
-  }
-}
-
 }  // namespace
 
 Partition partition_for(const Reads& reads, int ranks) {
@@ -109,14 +75,9 @@ void count_super_kmers(Team& team, Reads& reads, const Partition& partition,
   team.move_to(Step::counting);
   CountTable<Word> table;
   std::vector<CountedKmer<Word>> counts;
-  const bool is_sorting = std::getenv("RELAY_KMER_SORT") != nullptr;
   for (int bucket = 0; bucket < partition.buckets_per_rank; ++bucket) {
-    if (is_sorting) {
-      sort_bucket(buckets, bucket, reads.k(), counts);
-    } else {
-      count_bucket(buckets, bucket, reads.k(), table);
-      table.take(table.size(), counts);
-    }
+    count_bucket(buckets, bucket, reads.k(), table);
+    table.take_all(counts);
     take(counts);
     team.report(bucket + 1, partition.buckets_per_rank);
   }

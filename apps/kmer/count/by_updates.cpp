@@ -1,62 +1,65 @@
-// Counting as Relay's main job: one 16-byte update for each k-mer, applied as it arrives.
+// Counting as Relay's main job: one update for each k-mer, "add one to that counter".
+#include <array>
+#include <bit>
 #include <vector>
 
-#include "count/count_table.hpp"
 #include "count/counting.hpp"
-#include "team/epoch.hpp"
+#include "relay/updates/hash_map.hpp"
 
 namespace kmer {
 namespace {
 
-/// "Add one to this k-mer's counter", in 16 bytes whatever k is.
-using Update = Wide;
+/// In place of the word itself, whose alignment would pad a wide update from 24 bytes to 32.
+template <KmerWord Word>
+using Key = std::array<Narrow, sizeof(Word) / sizeof(Narrow)>;
 
-template <KmerWord Word, typename Visitor>
-void for_each_kmer(std::string_view text, int k, Visitor visit) {
+template <KmerWord Word>
+using Counters = relay::HashMap<Key<Word>, std::uint64_t>;
+
+template <KmerWord Word>
+void add_kmers(std::string_view text, int k, Counters<Word>& counters) {
   RollingKmer<Word> window{k};
   int bases_in_a_row = 0;
   for (const char letter : text) {
     window.slide(code_of(letter));
     bases_in_a_row = is_base(letter) ? bases_in_a_row + 1 : 0;
-    if (bases_in_a_row >= k) visit(window.canonical());
+    if (bases_in_a_row >= k) counters.add(std::bit_cast<Key<Word>>(window.canonical()), 1);
   }
 }
 
 template <KmerWord Word>
-void apply_updates(Team& team, Reads& reads, CountTable<Word>& table) {
-  // The table is far larger than the cache. Given a batch, it can fetch many slots at once.
-  constexpr std::size_t batch_size = 1024;
-  std::vector<Word> batch;
-  auto epoch = begin_epoch<Update>(team, [&](Update update, relay::Rank) {
-    batch.push_back(static_cast<Word>(update));
-    if (batch.size() < batch_size) return;
-    table.add(batch);
+void hand_over(Team& team, const Counters<Word>& counters, const CountsHandler<Word>& take) {
+  constexpr std::size_t batch_size = 8192;
+  std::vector<CountedKmer<Word>> batch;
+  std::size_t handed_over = 0;
+  const auto flush = [&] {
+    take(batch);
+    handed_over += batch.size();
     batch.clear();
-  });
-  const auto send_updates = [&](const TextBlock& block) {
-    for_each_kmer<Word>(block.text(), reads.k(),
-                        [&](Word kmer) { epoch.send(spread(kmer, team.size()), kmer); });
+    team.report(handed_over, counters.local().size());
   };
-  reads.scan(send_updates, [&] { epoch.poll(); });
-  epoch.finish();
-  table.add(batch);
+  counters.local().for_each([&](const Key<Word>& key, std::uint64_t count) {
+    batch.push_back({std::bit_cast<Word>(key), count});
+    if (batch.size() == batch_size) flush();
+  });
+  flush();
 }
 
 }  // namespace
 
 template <KmerWord Word>
 void count_updates(Team& team, Reads& reads, const CountsHandler<Word>& take) {
-  constexpr std::size_t batch_size = 8192;
-  CountTable<Word> table;
-  apply_updates(team, reads, table);
+  relay::Updates updates{team.job()};
+  Counters<Word> counters{updates};
+  abort_job_on_error(team.job(), [&] {
+    reads.scan([&](const TextBlock& block) {
+      add_kmers<Word>(block.text(), reads.k(), counters);
+      updates.progress();
+    });
+    if (updates.finish() == relay::Status::failed) throw JobFailed{*updates.failure()};
+  });
   team.move_to(Step::counting);
-  const std::size_t distinct = table.size();
-  std::vector<CountedKmer<Word>> counts;
-  while (table.size() > 0) {
-    table.take(batch_size, counts);
-    take(counts);
-    team.report(distinct - table.size(), distinct);
-  }
+  hand_over(team, counters, take);
 }
 
 template void count_updates(Team&, Reads&, const CountsHandler<Narrow>&);

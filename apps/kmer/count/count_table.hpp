@@ -27,15 +27,11 @@ class CountTable {
     }
   }
 
-  std::size_t size() const { return used_.size(); }
-
-  /// Moves up to `limit` of the counts to `counts`. Add nothing more until the table is empty.
-  void take(std::size_t limit, std::vector<CountedKmer<Word>>& counts) {
-    counts.resize(std::min(limit, used_.size()));
-    for (CountedKmer<Word>& counted : counts) {
-      counted = std::exchange(*used_.back(), {});
-      used_.pop_back();
-    }
+  /// Replaces `counts` with the table's, and leaves it empty.
+  void take_all(std::vector<CountedKmer<Word>>& counts) {
+    counts.clear();
+    for (Slot* const slot : used_) counts.push_back(std::exchange(*slot, {}));
+    used_.clear();
   }
 
  private:

@@ -21,7 +21,7 @@ template <KmerWord Word>
 void count_super_kmers(Team& team, Reads& reads, const Partition& partition,
                        const CountsHandler<Word>& take);
 
-/// Sends every k-mer as a 16-byte update to a counter at the owner of its hash.
+/// Sends every k-mer as an update to a distributed hash map: 16 bytes, or 24 if k is above 32.
 template <KmerWord Word>
 void count_updates(Team& team, Reads& reads, const CountsHandler<Word>& take);
 

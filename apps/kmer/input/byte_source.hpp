@@ -1,10 +1,10 @@
-// The text in a file, as it stands or inflated.
+// The text in a file, as it stands or inflated, from some entry on.
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <stdexcept>
+#include <string>
 
 #include "system/file.hpp"
 
@@ -16,6 +16,16 @@ class Malformed : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// A place where reading can start: any byte of a plain file, or a block of a gzipped one.
+struct Entry {
+  std::uint64_t bit = 0;
+  /// In a gzipped file: the text before it, from which later blocks may copy.
+  std::string window;
+
+  std::uint64_t byte() const { return bit / 8; }
+};
+
+/// The file must outlive its source.
 class ByteSource {
  public:
   virtual ~ByteSource() = default;
@@ -26,9 +36,21 @@ class ByteSource {
   virtual std::uint64_t file_offset() const = 0;
 };
 
-/// The file must outlive these sources.
-std::unique_ptr<ByteSource> plain_source(const File& file, std::uint64_t begin);
-/// Takes any number of gzip members in a row, as bgzip and `cat a.gz b.gz` write them.
-std::unique_ptr<ByteSource> gzip_source(const File& file);
+class PlainSource : public ByteSource {
+ public:
+  PlainSource(const File& file, std::uint64_t begin) : file_(file), offset_(begin) {}
+
+  std::size_t read(std::span<char> room) override {
+    const std::size_t bytes = file_.read_at(offset_, room);
+    offset_ += bytes;
+    return bytes;
+  }
+
+  std::uint64_t file_offset() const override { return offset_; }
+
+ private:
+  const File& file_;
+  std::uint64_t offset_;
+};
 
 }  // namespace kmer

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "input/record_parser.hpp"
@@ -20,11 +21,7 @@ struct InputFile {
 /// Throws if the file is neither FASTA nor FASTQ. An empty file has no records.
 InputFile examine_input(const std::string& path);
 
-/// `begin` must be zero in a gzipped file.
-LineReader read_lines(const InputFile& input, const File& file, std::uint64_t begin);
-
-/// The first place at or after `offset` in a plain file where a parser can start: any line of
-/// FASTA, or a record of FASTQ. The file's size if there is none.
-std::uint64_t find_seam(const InputFile& input, const File& file, std::uint64_t offset);
+std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file,
+                                        const Entry& entry);
 
 }  // namespace kmer

@@ -10,8 +10,8 @@ constexpr std::size_t buffer_bytes = 128 * 1024;
 
 }  // namespace
 
-LineReader::LineReader(std::unique_ptr<ByteSource> source)
-    : source_(std::move(source)), buffer_(buffer_bytes), unread_(buffer_.data(), 0) {}
+LineReader::LineReader(ByteSource& source)
+    : source_(source), buffer_(buffer_bytes), unread_(buffer_.data(), 0) {}
 
 std::optional<LinePiece> LineReader::next() {
   do {
@@ -35,7 +35,7 @@ LinePiece LineReader::take(std::size_t bytes, bool ends_line) {
 
 bool LineReader::refill() {
   std::memmove(buffer_.data(), unread_.data(), unread_.size());
-  const std::size_t added = source_->read(std::span{buffer_}.subspan(unread_.size()));
+  const std::size_t added = source_.read(std::span{buffer_}.subspan(unread_.size()));
   unread_ = {buffer_.data(), unread_.size() + added};
   return added > 0;
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -19,20 +18,18 @@ struct LinePiece {
 
 class LineReader {
  public:
-  explicit LineReader(std::unique_ptr<ByteSource> source);
+  explicit LineReader(ByteSource& source);
 
   std::optional<LinePiece> next();
 
   /// The bytes of text before the next piece.
   std::uint64_t consumed() const { return consumed_; }
-  bool is_at_line_start() const { return is_at_line_start_; }
-  const ByteSource& source() const { return *source_; }
 
  private:
   LinePiece take(std::size_t bytes, bool ends_line);
   bool refill();
 
-  std::unique_ptr<ByteSource> source_;
+  ByteSource& source_;
   std::vector<char> buffer_;
   std::string_view unread_;
   std::uint64_t consumed_ = 0;

@@ -3,15 +3,19 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <stdexcept>
 
-#include "team/epoch.hpp"
+#include "input/gzip_split.hpp"
+#include "team/collectives.hpp"
 
 namespace kmer {
 
 Reads::Reads(Team& team, const std::vector<std::string>& paths, int k) : team_(team), k_(k) {
   for (const std::string& path : paths) inputs_.push_back(examine_input(path));
   require_same_everywhere();
+  shares_ = plain_shares(inputs_, team.rank(), team.size());
+  add_gzip_shares();
 }
 
 std::uint64_t Reads::estimate_bases() const {
@@ -24,27 +28,33 @@ std::uint64_t Reads::estimate_bases() const {
   return bases;
 }
 
-void Reads::scan(const std::function<void(const TextBlock&)>& scan_block,
-                 const std::function<void()>& keep_up) {
-  const auto scan_here = [&](const TextBlock& block) {
-    scan_block(block);
-    keep_up();
-  };
-  if (std::ranges::none_of(inputs_, &InputFile::is_gzipped)) return read_own_shares(scan_here);
+void Reads::scan(const std::function<void(const TextBlock&)>& scan_block) {
+  std::uint64_t total_bytes = 0;
+  for (const Share& share : shares_) total_bytes += share.file_bytes();
 
-  // Inflating is the bottleneck, so a process that inflates deals its blocks out for scanning.
-  const auto receive = [&](const TextBlock& block, relay::Rank) { scan_here(block); };
-  Epoch<TextBlock, decltype(receive)> dealing{team_, team_.second_conveyor(), receive};
-  const std::vector<relay::Rank> assistants = assistants_of(inputs_, team_.rank(), team_.size());
-  std::size_t dealt = 0;
-  read_own_shares([&](const TextBlock& block) {
-    const bool is_dealt =
-        !assistants.empty() && dealing.try_send(assistants[dealt++ % assistants.size()], block);
-    if (!is_dealt) scan_block(block);
-    keep_up();
-    dealing.poll();
-  });
-  while (!dealing.try_finish()) keep_up();
+  std::uint64_t finished_bytes = 0;
+  const BlockHandler scan_and_report = [&](const TextBlock& block, std::uint64_t bytes_read) {
+    scan_block(block);
+    team_.report(finished_bytes + bytes_read, total_bytes);
+  };
+  for (const Share& share : shares_) {
+    const ShareResult result = read_share(team_, share, k_, scan_and_report);
+    totals_ += result.totals;
+    if (result.checksums) checksums_ = *result.checksums;
+    finished_bytes += share.file_bytes();
+  }
+}
+
+Intake Reads::conclude() const {
+  if (const std::optional<relay::Rank> rank = find_bad_checksum(team_, checksums_)) {
+    report_first_fault(team_, GzipPlan{inputs_, team_.size()}.range_of(*rank)->input);
+  }
+  Intake intake;
+  for (const ReadTotals& totals : gather(team_, totals_)) {
+    intake.totals += totals;
+    intake.readers += totals.bases > 0 ? 1 : 0;
+  }
+  return intake;
 }
 
 /// Each process checks its predecessor's files against its own.
@@ -67,20 +77,17 @@ void Reads::require_same_everywhere() const {
   epoch.finish();
 }
 
-void Reads::read_own_shares(const std::function<void(const TextBlock&)>& handle) {
-  const std::vector<Share> shares = shares_of(inputs_, team_.rank(), team_.size());
-  std::uint64_t total_bytes = 0;
-  for (const Share& share : shares) total_bytes += share.end - share.begin;
-
-  std::uint64_t finished_bytes = 0;
-  const BlockHandler handle_and_report = [&](const TextBlock& block, std::uint64_t bytes_read) {
-    handle(block);
-    team_.report(finished_bytes + bytes_read, total_bytes);
-  };
-  for (const Share& share : shares) {
-    totals_ += read_share(share, k_, handle_and_report);
-    finished_bytes += share.end - share.begin;
+void Reads::add_gzip_shares() {
+  const GzipPlan plan{inputs_, team_.size()};
+  std::vector<InputFile> whole_files = plan.whole_files();
+  if (!plan.split_files().empty()) {
+    team_.move_to(Step::indexing);
+    if (!enter_gzip_ranges(team_, plan.range_of(team_.rank()), shares_)) {
+      std::ranges::copy(plan.split_files(), std::back_inserter(whole_files));
+    }
   }
+  std::ranges::copy(whole_gzip_shares(whole_files, team_.rank(), team_.size()),
+                    std::back_inserter(shares_));
 }
 
 }  // namespace kmer

@@ -10,6 +10,12 @@
 
 namespace kmer {
 
+struct Intake {
+  ReadTotals totals;
+  /// How many processes had something to read.
+  std::uint64_t readers = 0;
+};
+
 class Reads {
  public:
   /// Collective. Throws unless all processes see the same files.
@@ -19,22 +25,23 @@ class Reads {
   /// A rough guess, and the same in every process.
   std::uint64_t estimate_bases() const;
 
-  /// Collective. Every k-mer of the input is in one block, which is scanned by one process.
-  /// `keep_up` is called between blocks and while waiting, for the caller's own epoch.
-  void scan(const std::function<void(const TextBlock&)>& scan_block,
-            const std::function<void()>& keep_up);
+  /// Reads this process's shares. Every k-mer of the input is in one block of one process.
+  void scan(const std::function<void(const TextBlock&)>& scan_block);
 
-  /// What this process has read.
-  const ReadTotals& totals() const { return totals_; }
+  /// Collective, after scan(). Throws if a split gzipped file was damaged. The lead gets the
+  /// result.
+  Intake conclude() const;
 
  private:
   void require_same_everywhere() const;
-  void read_own_shares(const std::function<void(const TextBlock&)>& handle);
+  void add_gzip_shares();
 
   Team& team_;
   int k_;
   std::vector<InputFile> inputs_;
+  std::vector<Share> shares_;
   ReadTotals totals_;
+  Checksums checksums_;
 };
 
 }  // namespace kmer

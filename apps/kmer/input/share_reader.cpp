@@ -3,28 +3,50 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <stdexcept>
+
+#include "input/seam.hpp"
 
 namespace kmer {
 namespace {
 
+constexpr std::uint64_t end_of_file = std::numeric_limits<std::uint64_t>::max();
+
 class ShareReader {
  public:
-  ShareReader(const Share& share, int k, const BlockHandler& handle)
-      : input_(share.input),
-        file_(File::open_to_read(input_.path)),
-        begin_(find_seam(input_, file_, share.begin)),
-        end_(find_seam(input_, file_, share.end)),
-        overlap_(k - 1),
-        handle_(handle),
-        lines_(read_lines(input_, file_, begin_)),
-        parser_(input_.format) {}
+  ShareReader(Team& team, const Share& share, int k, const BlockHandler& handle)
+      : team_(team), share_(share), overlap_(k - 1), handle_(handle), parser_(share.input.format) {}
 
   /// Throws Malformed.
-  ReadTotals run() {
+  ShareResult run() {
+    const File file = File::open_to_read(share_.input.path);
+    if (!share_.input.is_gzipped) {
+      PlainSource source{file, share_.begin.byte()};
+      return {read(file, source)};
+    }
+    Inflater source{file, share_.begin, share_.end ? std::optional{share_.end->bit} : std::nullopt};
+    ShareResult result{read(file, source)};
+    if (!share_.is_whole_file()) result.checksums = source.checksums();
+    return result;
+  }
+
+  std::uint64_t current_record() const { return parser_.current_record(); }
+
+ private:
+  ReadTotals read(const File& file, ByteSource& source) {
+    const std::uint64_t begin =
+        find_seam(team_, share_.input, file, share_.begin).value_or(end_of_file);
+    const auto last_seam =
+        share_.end ? find_seam(team_, share_.input, file, *share_.end) : std::nullopt;
+    const std::uint64_t end = last_seam ? share_.text_bytes + *last_seam : end_of_file;
+
+    source_ = &source;
+    LineReader lines{source};
+    while (lines.consumed() < begin && lines.next()) team_.attend();
     ReadTotals totals;
-    while (input_.is_gzipped || begin_ + lines_.consumed() < end_) {
-      const auto piece = lines_.next();
+    while (lines.consumed() < end) {
+      const auto piece = lines.next();
       if (!piece) break;
       const std::string_view letters = parser_.take(*piece);
       if (parser_.records() > totals.records) append("\n");
@@ -32,20 +54,17 @@ class ShareReader {
       totals.records = parser_.records();
       totals.bases += letters.size();
     }
-    if (lines_.source().file_offset() < end_) throw Malformed("the file shrank while being read");
+    if (file.size() != share_.input.bytes) throw Malformed("the file changed while being read");
     parser_.finish();
-    if (input_.format == Format::fasta) append_overhang();
+    if (share_.input.format == Format::fasta) append_overhang(lines);
     hand_over();
     return totals;
   }
 
-  std::uint64_t current_record() const { return parser_.current_record(); }
-
- private:
   /// A FASTA share may end within a record. Its last k-mers then reach into the next share.
-  void append_overhang() {
+  void append_overhang(LineReader& lines) {
     for (std::size_t wanted = overlap_; wanted > 0;) {
-      const auto piece = lines_.next();
+      const auto piece = lines.next();
       if (!piece || piece->text.starts_with('>')) return;
       const std::string_view letters = piece->text.substr(0, wanted);
       append(letters);
@@ -67,45 +86,38 @@ class ShareReader {
     }
   }
 
-  void hand_over() { handle_(block_, std::min(lines_.source().file_offset(), end_) - begin_); }
+  void hand_over() {
+    handle_(block_, std::min(source_->file_offset() - share_.begin.byte(), share_.file_bytes()));
+  }
 
-  const InputFile& input_;
-  File file_;
-  std::uint64_t begin_;
-  std::uint64_t end_;
+  Team& team_;
+  const Share& share_;
   std::uint32_t overlap_;
   const BlockHandler& handle_;
-  LineReader lines_;
+  const ByteSource* source_ = nullptr;
   RecordParser parser_;
   TextBlock block_;
 };
 
-bool is_whole_file(const Share& share) {
-  return share.begin == 0 && share.end == share.input.bytes;
-}
-
-/// Only a reader that starts at the top can number the records, and only one that goes on to the
-/// end can tell a truncated file from a bad seam.
-[[noreturn]] void report_first_fault(const Share& share, int k) {
-  const BlockHandler ignore = [](const TextBlock&, std::uint64_t) {};
-  read_share({share.input, 0, share.input.bytes}, k, ignore);
-  throw std::runtime_error(
-      fmt::format("{} cannot be split near byte {}, where wrapped qualities look like records. "
-                  "Unwrap it or gzip it",
-                  share.input.path, share.end));
-}
-
 }  // namespace
 
-ReadTotals read_share(const Share& share, int k, const BlockHandler& handle) {
-  ShareReader reader{share, k, handle};
+ShareResult read_share(Team& team, const Share& share, int k, const BlockHandler& handle) {
+  ShareReader reader{team, share, k, handle};
   try {
     return reader.run();
   } catch (const Malformed& malformed) {
-    if (!is_whole_file(share)) report_first_fault(share, k);
+    if (!share.is_whole_file()) report_first_fault(team, share.input);
     throw std::runtime_error(fmt::format("{}, record {}: {}", share.input.path,
                                          reader.current_record(), malformed.what()));
   }
+}
+
+void report_first_fault(Team& team, const InputFile& input) {
+  read_share(team, {input}, /*k=*/1, [&](const TextBlock&, std::uint64_t) { team.attend(); });
+  throw std::runtime_error(fmt::format(
+      "{} is sound as a whole, but not in parts. Either the hosts' copies differ, or its qualities "
+      "are wrapped so that they look like records; then unwrap them",
+      input.path));
 }
 
 }  // namespace kmer

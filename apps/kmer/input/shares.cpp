@@ -2,60 +2,84 @@
 
 #include <algorithm>
 #include <functional>
-#include <iterator>
 
 namespace kmer {
 namespace {
 
-void add_plain_shares(std::span<const InputFile> inputs, relay::Rank rank, int ranks,
-                      std::vector<Share>& shares) {
-  std::uint64_t total_bytes = 0;
-  for (const InputFile& input : inputs) total_bytes += input.is_gzipped ? 0 : input.bytes;
-  const std::uint64_t own_begin = total_bytes * rank / ranks;
-  const std::uint64_t own_end = total_bytes * (rank + 1) / ranks;
+/// A range must hold several blocks.
+constexpr std::uint64_t min_range_bytes = 256 * 1024;
+constexpr std::uint64_t min_ranges = 4;
 
-  std::uint64_t file_begin = 0;
-  for (const InputFile& input : inputs) {
-    if (input.is_gzipped) continue;
-    const std::uint64_t begin = std::max(own_begin, file_begin);
-    const std::uint64_t end = std::min(own_end, file_begin + input.bytes);
-    if (begin < end) shares.push_back({input, begin - file_begin, end - file_begin});
-    file_begin += input.bytes;
-  }
+std::uint64_t total_bytes(std::span<const InputFile> inputs, bool is_gzipped) {
+  std::uint64_t bytes = 0;
+  for (const InputFile& input : inputs) bytes += input.is_gzipped == is_gzipped ? input.bytes : 0;
+  return bytes;
 }
 
-void add_gzipped_shares(std::span<const InputFile> inputs, relay::Rank rank, int ranks,
-                        std::vector<Share>& shares) {
-  std::vector<InputFile> gzipped;
-  std::ranges::copy_if(inputs, std::back_inserter(gzipped), &InputFile::is_gzipped);
-  std::ranges::stable_sort(gzipped, std::greater{}, &InputFile::bytes);
-
-  std::vector<std::uint64_t> loads(ranks);
-  for (const InputFile& input : gzipped) {
-    const auto lightest = std::ranges::min_element(loads);
-    *lightest += input.bytes;
-    if (lightest - loads.begin() == rank) shares.push_back({input, 0, input.bytes});
-  }
+/// The file's fair part of the ranks, among files of `all_bytes`.
+std::uint64_t range_count(const InputFile& input, std::uint64_t all_bytes, int ranks) {
+  return std::min(input.bytes * ranks / all_bytes, input.bytes / min_range_bytes);
 }
 
 }  // namespace
 
-std::vector<Share> shares_of(std::span<const InputFile> inputs, relay::Rank rank, int ranks) {
+std::vector<Share> plain_shares(std::span<const InputFile> inputs, relay::Rank rank, int ranks) {
+  const std::uint64_t all_bytes = total_bytes(inputs, /*is_gzipped=*/false);
+  const std::uint64_t own_begin = all_bytes * rank / ranks;
+  const std::uint64_t own_end = all_bytes * (rank + 1) / ranks;
+
   std::vector<Share> shares;
-  add_plain_shares(inputs, rank, ranks, shares);
-  add_gzipped_shares(inputs, rank, ranks, shares);
+  std::uint64_t file_begin = 0;
+  for (const InputFile& input : inputs) {
+    if (input.is_gzipped) continue;
+    const std::uint64_t file_end = file_begin + input.bytes;
+    const std::uint64_t begin = std::max(own_begin, file_begin);
+    const std::uint64_t end = std::min(own_end, file_end);
+    if (begin < end) {
+      shares.push_back(
+          {.input = input, .begin = {8 * (begin - file_begin)}, .text_bytes = end - begin});
+      if (end < file_end) shares.back().end = {8 * (end - file_begin)};
+    }
+    file_begin = file_end;
+  }
   return shares;
 }
 
-std::vector<relay::Rank> assistants_of(std::span<const InputFile> inputs, relay::Rank rank,
-                                       int ranks) {
-  const auto inflaters = static_cast<int>(std::ranges::count_if(inputs, &InputFile::is_gzipped));
-  std::vector<relay::Rank> assistants;
-  if (rank >= inflaters) return assistants;
-  for (relay::Rank other = rank + inflaters; other < ranks; other += inflaters) {
-    assistants.push_back(other);
+std::vector<Share> whole_gzip_shares(std::span<const InputFile> gzipped, relay::Rank rank,
+                                     int ranks) {
+  std::vector<InputFile> largest_first{gzipped.begin(), gzipped.end()};
+  std::ranges::stable_sort(largest_first, std::greater{}, &InputFile::bytes);
+
+  std::vector<Share> shares;
+  std::vector<std::uint64_t> loads(ranks);
+  for (const InputFile& input : largest_first) {
+    const auto lightest = std::ranges::min_element(loads);
+    *lightest += input.bytes;
+    if (lightest - loads.begin() == rank) shares.push_back({input});
   }
-  return assistants;
+  return shares;
+}
+
+GzipPlan::GzipPlan(std::span<const InputFile> inputs, int ranks) : ranks_(ranks) {
+  const std::uint64_t all_bytes = total_bytes(inputs, /*is_gzipped=*/true);
+  for (const InputFile& input : inputs) {
+    if (!input.is_gzipped) continue;
+    const bool is_worth_splitting = range_count(input, all_bytes, ranks) >= min_ranges;
+    (is_worth_splitting ? split_files_ : whole_files_).push_back(input);
+  }
+}
+
+std::optional<Range> GzipPlan::range_of(relay::Rank rank) const {
+  const std::uint64_t all_bytes = total_bytes(split_files_, /*is_gzipped=*/true);
+  std::uint64_t index = rank;
+  for (const InputFile& input : split_files_) {
+    const std::uint64_t count = range_count(input, all_bytes, ranks_);
+    if (index < count) {
+      return Range{input, input.bytes * index / count, input.bytes * (index + 1) / count};
+    }
+    index -= count;
+  }
+  return std::nullopt;
 }
 
 }  // namespace kmer

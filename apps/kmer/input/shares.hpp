@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -10,19 +11,47 @@
 
 namespace kmer {
 
-/// The part of a file between the seams that follow these two offsets.
+/// The text between the seams that follow two entries. By default, a whole file.
 struct Share {
+  InputFile input;
+  Entry begin;
+  std::optional<Entry> end;
+  /// From `begin` to `end`.
+  std::uint64_t text_bytes = 0;
+
+  bool is_whole_file() const { return begin.bit == 0 && !end; }
+  std::uint64_t file_bytes() const { return (end ? end->byte() : input.bytes) - begin.byte(); }
+};
+
+/// Bytes of a gzipped file, in which entries have yet to be found.
+struct Range {
   InputFile input;
   std::uint64_t begin = 0;
   std::uint64_t end = 0;
 };
 
-/// Plain files are cut into equal ranges of bytes, as if they were one. A gzipped file can only be
-/// read from its start, so each goes whole to one process, the largest to rank 0.
-std::vector<Share> shares_of(std::span<const InputFile> inputs, relay::Rank rank, int ranks);
+/// Plain files are cut into equal shares, as if they were one.
+std::vector<Share> plain_shares(std::span<const InputFile> inputs, relay::Rank rank, int ranks);
 
-/// The processes that have no gzipped file to inflate, and take blocks of text from `rank`.
-std::vector<relay::Rank> assistants_of(std::span<const InputFile> inputs, relay::Rank rank,
-                                       int ranks);
+/// Each gzipped file goes whole to one process, the largest to rank 0.
+std::vector<Share> whole_gzip_shares(std::span<const InputFile> gzipped, relay::Rank rank,
+                                     int ranks);
+
+/// A split file is inflated three times, so splitting pays only for a file that would otherwise
+/// keep one process busy for far longer than the rest.
+class GzipPlan {
+ public:
+  GzipPlan(std::span<const InputFile> inputs, int ranks);
+
+  const std::vector<InputFile>& whole_files() const { return whole_files_; }
+  const std::vector<InputFile>& split_files() const { return split_files_; }
+  /// The ranges of one file go to consecutive ranks, and no rank gets two.
+  std::optional<Range> range_of(relay::Rank rank) const;
+
+ private:
+  int ranks_;
+  std::vector<InputFile> whole_files_;
+  std::vector<InputFile> split_files_;
+};
 
 }  // namespace kmer

@@ -61,7 +61,7 @@ class SingleFile : public JointOutput {
       const std::uint64_t offset = chunk.offset == Chunk::at_the_end ? file_->size() : chunk.offset;
       file_->write_at(offset, {chunk.bytes.data(), chunk.size});
     };
-    if (!epoch_) epoch_.emplace(team_, team_.conveyor(), write);
+    if (!epoch_) epoch_.emplace(team_, write);
     return *epoch_;
   }
 

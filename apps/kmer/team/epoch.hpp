@@ -18,27 +18,21 @@ namespace kmer {
 template <relay::Item T, typename Receiver>
 class Epoch {
  public:
-  Epoch(Team& team, relay::ByteConveyor& conveyor, Receiver receiver)
-      : team_(team), conveyor_(conveyor), receiver_(std::move(receiver)) {
+  Epoch(Team& team, Receiver receiver)
+      : team_(team), conveyor_(team.conveyor()), receiver_(std::move(receiver)) {
     conveyor_.begin(sizeof(T));
   }
 
-  [[nodiscard]] bool try_send(relay::Rank target, const T& item) {
-    return conveyor_.push(target, std::as_bytes(std::span{&item, 1}));
-  }
-
   void send(relay::Rank target, const T& item) {
-    while (!try_send(target, item)) poll();
+    while (!conveyor_.push(target, std::as_bytes(std::span{&item, 1}))) poll();
   }
 
   /// For a process that is busy between sends, so that others don't wait for it.
   void poll() { turn(/*no_more_sends=*/false); }
 
-  /// Says that this process has sent everything. True once everyone's items have been received.
-  [[nodiscard]] bool try_finish() { return turn(/*no_more_sends=*/true) == relay::Status::done; }
-
+  /// Returns once everyone's items have been received.
   void finish() {
-    while (!try_finish()) {
+    while (turn(/*no_more_sends=*/true) == relay::Status::working) {
     }
   }
 
@@ -63,7 +57,7 @@ class Epoch {
 
 template <relay::Item T, typename Receiver>
 Epoch<T, Receiver> begin_epoch(Team& team, Receiver receiver) {
-  return {team, team.conveyor(), std::move(receiver)};
+  return {team, std::move(receiver)};
 }
 
 }  // namespace kmer

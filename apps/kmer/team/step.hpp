@@ -9,10 +9,18 @@
 
 namespace kmer {
 
-enum class Step : std::uint8_t { reading, counting, compacting, cleaning, writing, publishing };
+enum class Step : std::uint8_t {
+  indexing,
+  reading,
+  counting,
+  compacting,
+  cleaning,
+  writing,
+  publishing
+};
 
-inline constexpr std::array<std::string_view, 6> step_names = {
-    "reading", "counting", "compacting", "cleaning", "writing", "publishing"};
+inline constexpr std::array<std::string_view, 7> step_names = {
+    "indexing", "reading", "counting", "compacting", "cleaning", "writing", "publishing"};
 
 constexpr std::string_view name_of(Step step) {
   return step_names[static_cast<std::size_t>(step)];

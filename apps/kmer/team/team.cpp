@@ -19,11 +19,6 @@ Team::Team(const relay::Job& job, const MemoryGuard& memory, std::optional<Step>
       fatal_step_(fatal_step),
       progress_(is_lead() && !is_quiet) {}
 
-relay::ByteConveyor& Team::second_conveyor() {
-  if (!second_conveyor_) second_conveyor_.emplace(job_);
-  return *second_conveyor_;
-}
-
 void Team::move_to(std::optional<Step> next) {
   die_if_drilled();
   progress_.move_to(next);

@@ -7,14 +7,10 @@
 
 #include "relay/relay.hpp"
 #include "system/memory.hpp"
+#include "team/job_failed.hpp"
 #include "team/progress.hpp"
 
 namespace kmer {
-
-/// Unwinds an attempt whose job has failed. Not an error of this process, so not a std::exception.
-struct JobFailed {
-  relay::Failure failure;
-};
 
 /// The rank that collects results and speaks for the job. After a regroup it may be another
 /// process.
@@ -30,10 +26,8 @@ class Team {
   int size() const { return size_; }
   bool is_lead() const { return rank_ == lead; }
 
-  /// Carries nearly all epochs, one after the other.
+  /// Carries one epoch after another.
   relay::ByteConveyor& conveyor() { return conveyor_; }
-  /// For an epoch that runs at the same time as one of conveyor(). Its first use is collective.
-  relay::ByteConveyor& second_conveyor();
 
   /// Ends the current step, and begins the next if there is one.
   void move_to(std::optional<Step> next);
@@ -51,7 +45,6 @@ class Team {
   relay::Rank rank_;
   int size_;
   relay::ByteConveyor conveyor_;
-  std::optional<relay::ByteConveyor> second_conveyor_;
   const MemoryGuard& memory_;
   std::optional<Step> fatal_step_;
   Progress progress_;

@@ -1,0 +1,120 @@
+#include "input/gzip_split.hpp"
+
+#include <array>
+#include <string>
+
+#include "input/block_finder.hpp"
+#include "team/collectives.hpp"
+
+namespace kmer {
+namespace {
+
+constexpr int probe_count = 2;
+
+/// The first holds the low byte of each position. The second differs from it by the high byte plus
+/// one, and so never by zero.
+std::string probe_window(int probe) {
+  std::string window(Inflater::window_bytes, '\0');
+  for (std::size_t at = 0; at < window.size(); ++at) {
+    window[at] = static_cast<char>(probe == 0 ? at : at + at / 256 + 1);
+  }
+  return window;
+}
+
+struct Survey {
+  /// Its entries still lack their windows.
+  Share share;
+  /// The window at its end, for each made-up window at its start.
+  std::array<std::string, probe_count> probed_windows;
+
+  std::string window_at_end(const std::string& window_at_start) const {
+    std::string window = probed_windows[0];
+    for (std::size_t at = 0; at < window.size(); ++at) {
+      const auto low = static_cast<std::uint8_t>(window[at]);
+      const auto difference = static_cast<std::uint8_t>(probed_windows[1][at] - low);
+      if (difference != 0) window[at] = window_at_start[256 * (difference - 1) + low];
+    }
+    return window;
+  }
+};
+
+/// False unless a block ends just where the next range was guessed to start. Since the first range
+/// starts at the top of the file, that proves all the guesses.
+bool run_probe(Team& team, const File& file, int probe, Survey& survey) {
+  Share& share = survey.share;
+  Inflater inflater{file, {share.begin.bit, probe_window(probe)}, share.end->bit};
+  inflater.stop_at_mark();
+  std::vector<char> text(128 * 1024);
+  share.text_bytes = 0;
+  while (const std::size_t bytes = inflater.read(text)) {
+    share.text_bytes += bytes;
+    const std::uint64_t done = inflater.file_offset() - share.begin.byte();
+    if (done > share.file_bytes() + 1) return false;
+    team.report(probe * share.file_bytes() + done, probe_count * share.file_bytes());
+  }
+  survey.probed_windows[probe] = inflater.window();
+  return inflater.has_reached_mark();
+}
+
+std::optional<Survey> survey_range(Team& team, const Range& range) {
+  const File file = File::open_to_read(range.input.path);
+  const auto begin_bit = range.begin == 0 ? 0 : guess_block_start(file, range.begin);
+  if (!begin_bit) return std::nullopt;
+  Survey survey{.share = {.input = range.input, .begin = {*begin_bit}}};
+  if (range.end == range.input.bytes) return survey;
+
+  const auto end_bit = guess_block_start(file, range.end);
+  if (!end_bit) return std::nullopt;
+  survey.share.end = {*end_bit};
+  try {
+    for (int probe = 0; probe < probe_count; ++probe) {
+      if (!run_probe(team, file, probe, survey)) return std::nullopt;
+    }
+  } catch (const Malformed&) {
+    return std::nullopt;
+  }
+  return survey;
+}
+
+/// The ranges of a file belong to consecutive ranks, so the windows pass from each to the next.
+void pass_windows_on(Team& team, std::optional<Survey>& survey) {
+  using Slice = std::array<char, 4096>;
+  auto epoch = begin_epoch<Slice>(team, [&](const Slice& slice, relay::Rank) {
+    survey->share.begin.window.append(slice.data(), slice.size());
+  });
+  if (survey && survey->share.end) {
+    Share& share = survey->share;
+    while (share.begin.bit > 0 && share.begin.window.size() < Inflater::window_bytes) epoch.poll();
+    share.end->window = survey->window_at_end(share.begin.window);
+    Slice slice;
+    for (std::size_t sent = 0; sent < Inflater::window_bytes; sent += slice.size()) {
+      share.end->window.copy(slice.data(), slice.size(), sent);
+      epoch.send(team.rank() + 1, slice);
+    }
+  }
+  epoch.finish();
+}
+
+}  // namespace
+
+bool enter_gzip_ranges(Team& team, const std::optional<Range>& range, std::vector<Share>& shares) {
+  std::optional<Survey> survey = range ? survey_range(team, *range) : std::nullopt;
+  if (add_up(team, range && !survey ? 1 : 0).total > 0) return false;
+  pass_windows_on(team, survey);
+  if (survey) shares.push_back(survey->share);
+  return true;
+}
+
+std::optional<relay::Rank> find_bad_checksum(Team& team, const Checksums& own) {
+  const std::vector<Checksums> ranges = gather(team, own);
+  uLong member_crc = 0;
+  for (relay::Rank rank = 0; rank < std::ssize(ranges); ++rank) {
+    const Checksums& range = ranges[rank];
+    member_crc = crc32_combine(member_crc, range.head_crc, static_cast<z_off_t>(range.head_bytes));
+    if (range.stated_crc && range.stated_crc != member_crc) return rank;
+    if (range.tail_crc) member_crc = *range.tail_crc;
+  }
+  return std::nullopt;
+}
+
+}  // namespace kmer

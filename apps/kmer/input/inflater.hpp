@@ -1,0 +1,68 @@
+// Inflates a gzipped file from its start or from any of its blocks. It takes any number of members
+// in a row, as bgzip and `cat a.gz b.gz` write them.
+#pragma once
+
+#include <zlib.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "input/byte_source.hpp"
+
+namespace kmer {
+
+/// zlib checks the members that an inflater sees whole. This is what it takes to check the others.
+struct Checksums {
+  /// From the entry to the end of the member that it lies in, or to the mark if that comes first.
+  std::uint32_t head_crc = 0;
+  std::uint64_t head_bytes = 0;
+  /// From that member's trailer, if it ended before the mark.
+  std::optional<std::uint32_t> stated_crc;
+  /// Of the member that the mark lies in, so far, if it began after the entry.
+  std::optional<std::uint32_t> tail_crc;
+};
+
+class Inflater : public ByteSource {
+ public:
+  static constexpr std::size_t window_bytes = 32 * 1024;
+
+  /// `mark_bit` is the block at which the next share begins, if there is one.
+  Inflater(const File& file, const Entry& entry, std::optional<std::uint64_t> mark_bit = {});
+  Inflater(const Inflater&) = delete;
+  Inflater& operator=(const Inflater&) = delete;
+  ~Inflater() override { inflateEnd(&stream_); }
+
+  /// Throws Malformed.
+  std::size_t read(std::span<char> room) override;
+  std::uint64_t file_offset() const override {
+    return compressed_.file_offset() - stream_.avail_in;
+  }
+
+  /// Makes the mark the end of the text, and skips the checksums.
+  void stop_at_mark() { stops_at_mark_ = true; }
+  bool has_reached_mark() const { return has_reached_mark_; }
+  /// The last window_bytes of text, padded at the front.
+  std::string window();
+  const Checksums& checksums() const { return checksums_; }
+
+ private:
+  bool refill();
+  std::uint8_t take_byte();
+  void inflate_some();
+  void end_member();
+
+  PlainSource compressed_;
+  std::vector<char> buffer_;
+  z_stream stream_{};
+  std::optional<std::uint64_t> mark_bit_;
+  bool stops_at_mark_ = false;
+  bool has_reached_mark_ = false;
+  /// Within the member that the entry lies in the middle of.
+  bool is_in_head_;
+  bool is_within_member_ = true;
+  Checksums checksums_;
+};
+
+}  // namespace kmer

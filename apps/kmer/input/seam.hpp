@@ -1,0 +1,17 @@
+// An entry lies anywhere in the text. The seam after it is the first place where a parser can
+// start: any line of FASTA, or a record of FASTQ. Both shares that meet there work it out.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "input/input_file.hpp"
+#include "team/team.hpp"
+
+namespace kmer {
+
+/// In bytes of text from the entry. Nothing if the file ends first. Throws Malformed.
+std::optional<std::uint64_t> find_seam(Team& team, const InputFile& input, const File& file,
+                                       const Entry& entry);
+
+}  // namespace kmer

@@ -1,0 +1,24 @@
+#include "team/job_failed.hpp"
+
+#include <chrono>
+#include <new>
+#include <thread>
+
+#include "system/memory.hpp"
+
+namespace kmer {
+
+void abort_job_on_error(relay::Job job, const std::function<void()>& work) {
+  try {
+    return work();
+  } catch (const std::bad_alloc&) {
+    job.abort(out_of_memory("the system refused an allocation"));
+  } catch (const std::exception& error) {
+    job.abort(error.what());
+  }
+  // Several processes may abort at once. Waiting tells each which message the job has settled on.
+  while (!job.failure()) std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  throw JobFailed{*job.failure()};
+}
+
+}  // namespace kmer
