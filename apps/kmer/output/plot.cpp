@@ -13,7 +13,7 @@ constexpr double width = 860;
 constexpr double height = 480;
 constexpr double left = 110;
 constexpr double right = width - 30;
-constexpr double top = 80;
+constexpr double top = 90;
 constexpr double bottom = height - 60;
 
 constexpr const char* kept_colour = "#2a6fb0";
@@ -129,8 +129,8 @@ class Plot {
 
   void label_cut_bar() {
     if (spectrum_.kmers_seen(1) <= ceiling_) return;
-    add_text(x_of(2.5) + 6, top + 10, "font-size='11' fill='#6a7078'",
-             fmt::format("off the scale: {} seen once", with_commas(spectrum_.kmers_seen(1))));
+    add_text(left, top - 5, "font-size='11' fill='#6a7078'",
+             fmt::format("{} seen once (off the scale)", with_commas(spectrum_.kmers_seen(1))));
   }
 
   const Spectrum& spectrum_;
