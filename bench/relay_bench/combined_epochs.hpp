@@ -66,7 +66,7 @@ class CombinedEpochs {
   }
 
  private:
-  [[gnu::noinline]] void send(KeyStream keys) {
+  [[gnu::noinline, gnu::flatten]] void send(KeyStream keys) {
     const Pattern pattern = pattern_;
     for (; !keys.empty(); keys.pop()) {
       const auto update = CountedUpdate::from_key(key_under(pattern, keys.front()));

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <numeric>
 #include <string>
 
 #include "relay/base/error.hpp"
@@ -12,15 +11,12 @@ namespace {
 
 constexpr std::size_t header_bytes = sizeof(std::uint32_t) + sizeof(Hall);
 constexpr std::size_t first_payload_bytes = sizeof(Cell) - header_bytes;
+constexpr std::size_t unit_count = 1024;
 
 std::size_t choose_room_bytes(std::size_t senders, std::size_t max_item_bytes,
                               std::size_t budget_bytes) {
   if (max_item_bytes <= budget_bytes / senders) return max_item_bytes;
   return std::min(max_item_bytes, std::max(budget_bytes / 2 / senders, first_payload_bytes));
-}
-
-std::size_t choose_hall_count(std::size_t max_item_bytes, std::size_t budget_bytes) {
-  return std::clamp<std::size_t>(budget_bytes / 2 / max_item_bytes, 1, no_hall);
 }
 
 /// Nearly every piece is a whole cell, which is worth a copy of fixed size.
@@ -34,6 +30,11 @@ void copy_piece(std::span<const std::byte> piece, std::byte* destination) {
 
 std::span<const std::byte> at_most(std::span<const std::byte> bytes, std::size_t count) {
   return bytes.first(std::min(bytes.size(), count));
+}
+
+[[noreturn]] void reject_item(const std::string& sender, std::size_t item_bytes) {
+  throw MisuseError(sender + " sent an item of " + std::to_string(item_bytes) +
+                    " bytes that has no room. Make the ByteMailbox alike in every process");
 }
 
 }  // namespace
@@ -58,24 +59,23 @@ bool Cutter::pop(std::size_t item_bytes) {
 }
 
 Assembly::Assembly(int senders, std::size_t max_item_bytes, std::size_t budget_bytes)
-    : hall_bytes_(max_item_bytes),
-      room_bytes_(choose_room_bytes(senders, max_item_bytes, budget_bytes)),
-      hall_count_(room_bytes_ < hall_bytes_ ? choose_hall_count(hall_bytes_, budget_bytes) : 0),
+    : room_bytes_(choose_room_bytes(senders, max_item_bytes, budget_bytes)),
+      unit_bytes_((std::max(budget_bytes / 2, max_item_bytes) + unit_count - 1) / unit_count),
+      is_lent_(room_bytes_ < max_item_bytes ? unit_count : 0),
       by_sender_(senders),
       rooms_(std::make_unique_for_overwrite<std::byte[]>(senders * room_bytes_)),
-      halls_(std::make_unique_for_overwrite<std::byte[]>(hall_count_ * hall_bytes_)),
-      free_halls_(hall_count_) {
-  std::iota(free_halls_.begin(), free_halls_.end(), Hall{0});
-}
+      halls_(std::make_unique_for_overwrite<std::byte[]>(is_lent_.size() * unit_bytes_)) {}
 
 std::size_t Assembly::memory_bytes() const {
-  return by_sender_.size() * (sizeof(Progress) + room_bytes_) +
-         hall_count_ * (sizeof(Hall) + hall_bytes_);
+  return by_sender_.size() * (sizeof(Progress) + room_bytes_) + is_lent_.size() * (1 + unit_bytes_);
 }
 
-std::optional<Hall> Assembly::free_hall() const {
-  if (free_halls_.empty()) return std::nullopt;
-  return free_halls_.back();
+std::optional<Hall> Assembly::find_hall(std::size_t item_bytes) const {
+  const std::size_t units = units_for(item_bytes);
+  if (units > is_lent_.size()) reject_item("another process", item_bytes);
+  const auto run = std::search_n(is_lent_.begin(), is_lent_.end(), units, false);
+  if (run == is_lent_.end()) return std::nullopt;
+  return static_cast<Hall>(run - is_lent_.begin());
 }
 
 std::optional<std::span<const std::byte>> Assembly::add(Rank sender, const Cell& cell) {
@@ -92,7 +92,7 @@ std::optional<std::span<const std::byte>> Assembly::add(Rank sender, const Cell&
   progress.filled_bytes += payload.size();
   if (progress.filled_bytes < progress.item_bytes) return std::nullopt;
 
-  if (progress.hall != no_hall) free_halls_.push_back(progress.hall);
+  if (progress.hall != no_hall) mark(progress.hall, progress.item_bytes, false);
   return std::span{place, progress.item_bytes};
 }
 
@@ -100,17 +100,24 @@ Assembly::Progress Assembly::read_header(Rank sender, const Cell& cell) const {
   Progress progress;
   std::memcpy(&progress.item_bytes, cell.data(), sizeof progress.item_bytes);
   std::memcpy(&progress.hall, cell.data() + sizeof progress.item_bytes, sizeof progress.hall);
-  const bool fits = progress.hall == no_hall
-                        ? progress.item_bytes <= room_bytes_
-                        : progress.hall < hall_count_ && progress.item_bytes <= hall_bytes_;
-  if (fits) return progress;
-  throw MisuseError("rank " + std::to_string(sender) + " sent an item of " +
-                    std::to_string(progress.item_bytes) +
-                    " bytes that has no room. Make the ByteMailbox alike in every process");
+  const bool fits =
+      progress.hall == no_hall
+          ? progress.item_bytes <= room_bytes_
+          : has_halls() && progress.hall + units_for(progress.item_bytes) <= unit_count;
+  if (!fits) reject_item("rank " + std::to_string(sender), progress.item_bytes);
+  return progress;
+}
+
+std::size_t Assembly::units_for(std::size_t item_bytes) const {
+  return (item_bytes + unit_bytes_ - 1) / unit_bytes_;
+}
+
+void Assembly::mark(Hall hall, std::size_t item_bytes, bool is_lent) {
+  std::fill_n(is_lent_.begin() + hall, units_for(item_bytes), is_lent);
 }
 
 std::byte* Assembly::place_of(Rank sender, Hall hall) const {
-  return hall == no_hall ? rooms_.get() + sender * room_bytes_ : halls_.get() + hall * hall_bytes_;
+  return hall == no_hall ? rooms_.get() + sender * room_bytes_ : halls_.get() + hall * unit_bytes_;
 }
 
 }  // namespace relay

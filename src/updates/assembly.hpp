@@ -2,7 +2,7 @@
 //
 // Cells of different senders arrive mixed, so every item on its way needs room of its own. A room
 // of the largest size for each sender would be 4 GiB for 4,096 senders of 1 MiB. Instead each
-// sender has a small room, and a larger item is sent only once it has been lent one of a few halls.
+// sender has a small room, and a larger item is sent only once it has been lent a hall of its size.
 #pragma once
 
 #include <array>
@@ -20,6 +20,7 @@ namespace relay {
 
 using Cell = std::array<std::byte, 32>;
 
+/// Hall memory is lent in runs of equal units. This is the first unit of a run.
 using Hall = std::uint16_t;
 inline constexpr Hall no_hall = std::numeric_limits<Hall>::max();
 
@@ -42,12 +43,13 @@ class Assembly {
   Assembly(int senders, std::size_t max_item_bytes, std::size_t budget_bytes);
 
   std::size_t room_bytes() const { return room_bytes_; }
-  bool has_halls() const { return hall_count_ > 0; }
+  bool has_halls() const { return !is_lent_.empty(); }
   std::size_t memory_bytes() const;
 
-  /// The hall that lend_hall() takes next, if any is free. It comes back when its item is whole.
-  std::optional<Hall> free_hall() const;
-  void lend_hall() { free_halls_.pop_back(); }
+  /// A free hall for an item of this size, if there is one now. There is once all have come back.
+  std::optional<Hall> find_hall(std::size_t item_bytes) const;
+  /// It comes back when its item is whole.
+  void lend_hall(Hall hall, std::size_t item_bytes) { mark(hall, item_bytes, true); }
 
   /// Returns the item if this cell completes one. It is valid until the next call.
   std::optional<std::span<const std::byte>> add(Rank sender, const Cell& cell);
@@ -62,14 +64,16 @@ class Assembly {
 
   Progress read_header(Rank sender, const Cell& cell) const;
   std::byte* place_of(Rank sender, Hall hall) const;
+  std::size_t units_for(std::size_t item_bytes) const;
+  void mark(Hall hall, std::size_t item_bytes, bool is_lent);
 
-  std::size_t hall_bytes_;
   std::size_t room_bytes_;
-  std::size_t hall_count_;
+  std::size_t unit_bytes_;
+  /// By unit. Empty if every item fits a room.
+  std::vector<std::uint8_t> is_lent_;
   std::vector<Progress> by_sender_;
   std::unique_ptr<std::byte[]> rooms_;
   std::unique_ptr<std::byte[]> halls_;
-  std::vector<Hall> free_halls_;
 };
 
 }  // namespace relay

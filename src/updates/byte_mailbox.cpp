@@ -52,7 +52,7 @@ class SizedChannel final : public detail::Channel {
 
   Offer offer(Rank target, std::span<const std::byte> item) override {
     if (item.size() > room_bytes() && hall_ == no_hall) {
-      hall_ = desk_->borrow_from(target).value_or(no_hall);
+      hall_ = desk_->borrow_from(target, item.size()).value_or(no_hall);
       if (hall_ == no_hall) return Offer::started;
     }
     while (cells_.push(target, cutter_.front(item, hall_))) {
@@ -70,6 +70,7 @@ class SizedChannel final : public detail::Channel {
   }
 
   void deliver() override {
+    if (desk_) desk_->serve();
     while (const auto cell = cells_.pull()) {
       const auto item = assembly_.add(cell->from, cell->item);
       if (!item) continue;

@@ -17,26 +17,26 @@ ConveyorOptions with_small_buffers(ConveyorOptions options) {
 HallDesk::HallDesk(const Job& job, ConveyorOptions options, Assembly& assembly)
     : notes_(job, with_small_buffers(options)), assembly_(assembly) {}
 
-Status HallDesk::advance(bool closes) {
-  const Status status = notes_.advance(closes);
+void HallDesk::serve() {
   while (const auto note = notes_.pull()) {
-    if (note->item == no_hall) {
-      waiting_.push(note->from);
+    if (note->item.hall == no_hall) {
+      waiting_.push(*note);
     } else {
-      granted_ = note->item;
+      granted_ = static_cast<Hall>(note->item.hall);
     }
   }
   for (; !waiting_.empty(); waiting_.pop()) {
-    const std::optional<Hall> hall = assembly_.free_hall();
-    if (!hall || !notes_.push(waiting_.front(), *hall)) break;
-    assembly_.lend_hall();
+    const auto& [request, asker] = waiting_.front();
+    const std::optional<Hall> hall = assembly_.find_hall(request.item_bytes);
+    if (!hall || !notes_.push(asker, {request.item_bytes, *hall})) break;
+    assembly_.lend_hall(*hall, request.item_bytes);
   }
-  return status;
 }
 
-std::optional<Hall> HallDesk::borrow_from(Rank target) {
+std::optional<Hall> HallDesk::borrow_from(Rank target, std::size_t item_bytes) {
   if (!granted_) {
-    has_asked_ = has_asked_ || notes_.push(target, no_hall);
+    has_asked_ =
+        has_asked_ || notes_.push(target, {static_cast<std::uint32_t>(item_bytes), no_hall});
     return std::nullopt;
   }
   has_asked_ = false;
@@ -44,9 +44,9 @@ std::optional<Hall> HallDesk::borrow_from(Rank target) {
 }
 
 std::size_t HallDesk::memory_bytes() const {
-  // Twice the ranks and a page cover the queue's own blocks and their index.
+  // Twice the requests and a page cover the queue's own blocks and their index.
   constexpr std::size_t page_bytes = 4096;
-  const std::size_t queue_bytes = 2 * sizeof(Rank) * notes_.job().size() + page_bytes;
+  const std::size_t queue_bytes = 2 * sizeof(Arrival<Note>) * notes_.job().size() + page_bytes;
   return notes_.statistics().memory_bound_bytes + queue_bytes;
 }
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <queue>
 
@@ -19,19 +20,26 @@ class HallDesk {
 
   void begin() { notes_.begin(); }
   /// Close only once nobody in the job can have an item left to send.
-  Status advance(bool closes);
+  Status advance(bool closes) { return notes_.advance(closes); }
+  /// Takes requests and grants, and lends what is free.
+  void serve();
 
-  /// Call again, with the same target, until it returns the hall.
-  std::optional<Hall> borrow_from(Rank target);
+  /// Call again, for the same item, until it returns the hall.
+  std::optional<Hall> borrow_from(Rank target, std::size_t item_bytes);
 
   std::size_t memory_bytes() const;
 
  private:
-  /// A note names the hall that is lent, or asks for one with no_hall.
-  Conveyor<Hall> notes_;
+  struct Note {
+    std::uint32_t item_bytes;
+    /// The hall that is lent, or no_hall to ask for one.
+    std::uint32_t hall;
+  };
+
+  Conveyor<Note> notes_;
   Assembly& assembly_;
   /// Holds each rank at most once.
-  std::queue<Rank> waiting_;
+  std::queue<Arrival<Note>> waiting_;
   bool has_asked_ = false;
   std::optional<Hall> granted_;
 };

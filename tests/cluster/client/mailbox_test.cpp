@@ -166,7 +166,8 @@ TEST_F(SizedItems, AllSendTheLargestToOneTargetWithinTheBound) {
   EXPECT_LT(mailbox.memory_bound_bytes(), 4 * max_bytes);
 }
 
-// Every process has one hall, and all want their neighbour's while they send from handlers too.
+// Every process has room for one largest item, and all want their neighbour's while they send from
+// handlers too.
 TEST_F(SizedItems, HandlersPassLargeItemsRoundARing) {
   constexpr std::size_t max_bytes = 3000;
   constexpr std::size_t shrink_bytes = 500;

@@ -31,9 +31,9 @@ TEST(Assembly, CellsOf4096SendersAtOnceStayApartWithinTheBudget) {
       Sender& sender = all[rank];
       if (sender.is_finished) continue;
       if (sender.item.size() > assembly.room_bytes() && sender.hall == no_hall) {
-        if (!assembly.free_hall()) continue;
-        sender.hall = *assembly.free_hall();
-        assembly.lend_hall();
+        sender.hall = assembly.find_hall(sender.item.size()).value_or(no_hall);
+        if (sender.hall == no_hall) continue;
+        assembly.lend_hall(sender.hall, sender.item.size());
       }
       const auto whole = assembly.add(rank, sender.cutter.front(sender.item, sender.hall));
       sender.is_finished = sender.cutter.pop(sender.item.size());
@@ -45,6 +45,13 @@ TEST(Assembly, CellsOf4096SendersAtOnceStayApartWithinTheBudget) {
   }
 }
 
+TEST(Assembly, LendsOnlyAsMuchAsAnItemNeeds) {
+  Assembly assembly{4096, mib, 4 * mib};
+  int lent = 0;
+  for (; const auto hall = assembly.find_hall(4096); ++lent) assembly.lend_hall(*hall, 4096);
+  EXPECT_EQ(lent, 2 * mib / 4096);
+}
+
 TEST(Assembly, NeedsNoHallsWhenTheLargestItemFitsEveryRoom) {
   EXPECT_FALSE((Assembly{32, 1024, 32 * 1024}.has_halls()));
   EXPECT_TRUE((Assembly{33, 1024, 32 * 1024}.has_halls()));
@@ -53,10 +60,11 @@ TEST(Assembly, NeedsNoHallsWhenTheLargestItemFitsEveryRoom) {
 
 TEST(Assembly, RejectsAnItemThatHasNoRoom) {
   Assembly assembly{2, 1000, 400};
-  const std::vector<std::byte> item(1001);
+  const std::vector<std::byte> item(1025);
   EXPECT_THROW(assembly.add(0, Cutter{}.front(item, 0)), MisuseError);
   EXPECT_THROW(assembly.add(0, Cutter{}.front(std::span{item}.first(101), no_hall)), MisuseError);
-  EXPECT_THROW(assembly.add(0, Cutter{}.front(std::span{item}.first(101), 1)), MisuseError);
+  EXPECT_THROW(assembly.add(0, Cutter{}.front(std::span{item}.first(101), 1000)), MisuseError);
+  EXPECT_THROW(assembly.find_hall(item.size()), MisuseError);
 }
 
 }  // namespace

@@ -19,17 +19,10 @@ class TypedChannel final : public Channel {
   TypedChannel(Updates& updates, Reach reach, const UpdateOptions& options, Handler handler)
       : Channel(updates, reach, options),
         conveyor_(updates.job(), options.conveyor),
-        deliver_([this, handle = std::move(handler)]() mutable {
-          while (const auto arrival = conveyor_.pull()) {
-            handle(arrival->item, arrival->from);
-            if (should_yield()) [[unlikely]] {
-              break;
-            }
-          }
-        }) {}
+        deliver_([this, handle = std::move(handler)]() mutable { deliver_to(handle); }) {}
 
   [[gnu::always_inline]] void send(Rank target, const T& item) {
-    if (is_clear() && conveyor_.push(target, item)) [[likely]] {
+    if (is_clear() && push(target, item)) [[likely]] {
       return;
     }
     send_copy(target, item);
@@ -38,6 +31,19 @@ class TypedChannel final : public Channel {
   Statistics statistics() const { return conveyor_.statistics(); }
 
  private:
+  // In a large source file the compiler stops inlining, and push() then copies an item of unknown
+  // size. Flattening these two keeps that from happening.
+  [[gnu::flatten]] bool push(Rank target, const T& item) { return conveyor_.push(target, item); }
+
+  [[gnu::flatten]] void deliver_to(auto& handle) {
+    while (const auto arrival = conveyor_.pull()) {
+      handle(arrival->item, arrival->from);
+      if (should_yield()) [[unlikely]] {
+        break;
+      }
+    }
+  }
+
   /// By value, so that the item need not be in memory on the fast path.
   [[gnu::noinline]] void send_copy(Rank target, T item) {
     send_bytes(target, std::as_bytes(std::span{&item, 1}));
