@@ -1,0 +1,182 @@
+// The audit's client. It runs rounds of one epoch on each conveyor until the driver stops it,
+// regroups after each failure, and records what it is told.
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <csignal>
+#include <iterator>
+
+#include "epoch.hpp"
+
+namespace audit {
+namespace {
+
+struct Settings {
+  std::string folder;
+  Word seed = 0;
+  int host = 0;
+  int conveyors = 1;
+  std::size_t max_item_bytes = 16;
+};
+
+std::string read_memory_use() {
+  std::ifstream file{"/proc/self/smaps_rollup"};
+  return {std::istreambuf_iterator<char>{file}, {}};
+}
+
+void note_membership(const relay::Job& job, Record& record) {
+  std::vector<int> launch_ranks;
+  std::vector<int> previous_ranks;
+  for (relay::Rank rank = 0; rank < job.size(); ++rank) {
+    const auto previous = job.previous_rank(rank);
+    launch_ranks.push_back(job.launch_rank(rank));
+    previous_ranks.push_back(previous.value_or(-1));
+    if (previous && job.rank_of_previous(*previous) != rank) {
+      record.complain("regroup", "rank_of_previous() is not the inverse of previous_rank()");
+    }
+  }
+  record.note("member", {{"generation", job.generation()},
+                         {"rank", job.rank()},
+                         {"launch_ranks", launch_ranks},
+                         {"previous_ranks", previous_ranks},
+                         {"memory", read_memory_use()}});
+}
+
+/// One process's life in one generation.
+class Member {
+ public:
+  Member(relay::Job& job, const Settings& settings, Control& control, Record& record)
+      : job_(job), settings_(settings), control_(control), record_(record) {
+    note_membership(job, record);
+    for (int index = 0; index < settings.conveyors; ++index) {
+      conveyors_.emplace_back(job, relay::ConveyorOptions{}, settings.max_item_bytes);
+    }
+  }
+
+  /// Returns whether to regroup.
+  bool run() {
+    for (Word round = 1;; ++round) {
+      const Order order = round > 1 ? control_.take_order() : Order::none;
+      if (order != Order::none) record_.note("obeyed", {{"generation", job_.generation()}});
+      if (order == Order::leave) return false;
+      if (order == Order::regroup) return true;
+      if (order == Order::exit) std::exit(0);
+      const Mode mode = control_.mode_of_round(job_.generation(), round);
+      if (mode == Mode::stop) return false;
+      if (!run_round(round, mode, order)) return true;
+      if (round == 1) note_progress("running");
+    }
+  }
+
+ private:
+  bool run_round(Word round, Mode mode, Order order) {
+    const Word key = mix(mix(settings_.seed, job_.generation()), round);
+    std::vector<Epoch> epochs = begin_epochs(key, round, mode, order);
+    if (mode == Mode::flood) note_progress("flooding");
+    if (order == Order::abandon) return false;
+    if (order == Order::abort) job_.abort("the audit's own message");
+    if (order == Order::drop_an_item) epochs.front().drop_an_item();
+
+    // P7: the first conveyor must finish even while this process neglects the second.
+    const bool neglects = mode != Mode::flood && mix(key, job_.rank()) % 4 == 0;
+    const auto has = [&](relay::Status status) {
+      return std::ranges::find(epochs, status, &Epoch::status) != epochs.end();
+    };
+    while (has(relay::Status::working)) {
+      for (Epoch& epoch : epochs) {
+        epoch.turn(control_.wanted_mode() == Mode::flood);
+        if (epoch.status() == relay::Status::done) race_the_announcement(order);
+        if (neglects && epoch.status() == relay::Status::working) break;
+      }
+    }
+    if (!has(relay::Status::failed)) return true;
+    note_failures();
+    return false;
+  }
+
+  std::vector<Epoch> begin_epochs(Word key, Word round, Mode mode, Order order) {
+    std::vector<Epoch> epochs;
+    for (Word index = 0; index < conveyors_.size(); ++index) {
+      auto plan = EpochPlan::draw(mix(key, ~index), mode, job_.size(), settings_.max_item_bytes);
+      if (order == Order::wrong_size) plan.item_bytes += plan.item_bytes > 1 ? -1 : 1;
+      const LedgerHead head{Word(job_.size()), Word(job_.generation()), round, index};
+      epochs.emplace_back(conveyors_[index], plan, record_.open_ledger(head), record_);
+    }
+    return epochs;
+  }
+
+  /// The first to hear `done` may be the only one who knows (P6).
+  static void race_the_announcement(Order& order) {
+    if (order == Order::die_when_done) std::raise(SIGKILL);
+    if (order == Order::pause_when_done) std::raise(SIGSTOP);
+    order = Order::none;
+  }
+
+  void note_progress(const std::string& kind) {
+    const relay::Statistics statistics = conveyors_.front().statistics();
+    record_.note(kind, {{"generation", job_.generation()},
+                        {"bound", statistics.memory_bound_bytes},
+                        {"naps", statistics.naps}});
+  }
+
+  void note_failures() {
+    for (relay::ByteConveyor& conveyor : conveyors_) {
+      if (const auto failure = conveyor.failure()) {
+        record_.note("failed", {{"generation", job_.generation()},
+                                {"reason", relay::to_string(failure->reason)},
+                                {"lost", failure->lost},
+                                {"message", failure->message}});
+      }
+    }
+    if (!job_.failure()) record_.complain("states", "an epoch failed, but the job has not");
+    relay::ByteConveyor& conveyor = conveyors_.front();
+    conveyor.begin(1);
+    relay::Status status = relay::Status::working;
+    while (status == relay::Status::working) status = conveyor.advance(true);
+    if (status == relay::Status::done) record_.complain("states", "done after a failure");
+  }
+
+  relay::Job& job_;
+  const Settings& settings_;
+  Control& control_;
+  Record& record_;
+  std::vector<relay::ByteConveyor> conveyors_;
+};
+
+int run(const Settings& settings) {
+  Record record{settings.folder};
+  Control control{settings.folder};
+  record.note("started", {{"host", settings.host}});
+  try {
+    auto job = relay::Job::join();
+    for (;;) {
+      const bool regroups = Member{job, settings, control, record}.run();
+      if (!regroups) break;
+      job = job.regroup();
+    }
+  } catch (const relay::NotAdmitted&) {
+    return 0;
+  } catch (const relay::RegroupRefused& error) {
+    record.note("refused", {{"message", error.what()}});
+    return 3;
+  } catch (const std::exception& error) {
+    record.complain("states", std::string{"unexpected exception: "} + error.what());
+    return 4;
+  }
+  record.note("left");
+  return 0;
+}
+
+}  // namespace
+}  // namespace audit
+
+int main(int argc, char** argv) {
+  audit::Settings settings;
+  CLI::App app{"The client of tests/independent/audit.py"};
+  app.add_option("--folder", settings.folder, "Where the record goes")->required();
+  app.add_option("--seed", settings.seed, "The same in every process");
+  app.add_option("--host", settings.host, "The number of this launcher");
+  app.add_option("--conveyors", settings.conveyors, "How many run at once");
+  app.add_option("--max-item-bytes", settings.max_item_bytes, "At least 16");
+  CLI11_PARSE(app, argc, argv);
+  return audit::run(settings);
+}

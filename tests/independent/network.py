@@ -1,0 +1,78 @@
+"""Hosts as network namespaces on a bridge of their own, and the faults between them."""
+
+import os
+import re
+import subprocess
+
+PORT_RANGE = range(7100, 7132)
+
+
+def shell(*command, feed=None):
+    return subprocess.run(command, input=feed, text=True, check=True, stdout=subprocess.PIPE).stdout
+
+
+def address(host):
+    return f"10.77.0.{host + 1}"
+
+
+class Network:
+    def __init__(self, host_count):
+        prefix = f"relay-audit-{os.getpid()}"
+        self.hub = f"{prefix}-hub"
+        self.names = [f"{prefix}-{host}" for host in range(host_count)]
+
+    def __enter__(self):
+        shell("ip", "-batch", "-", feed="".join(f"netns add {name}\n"
+                                                for name in (self.hub, *self.names)))
+        commands = ["link add switch up type bridge"]
+        for host, name in enumerate(self.names):
+            commands += [f"link add port{host} type veth peer name eth0 netns {name}",
+                         f"link set port{host} master switch up"]
+        shell("ip", "-n", self.hub, "-batch", "-", feed="\n".join(commands))
+        for host, name in enumerate(self.names):
+            shell("ip", "-n", name, "-batch", "-",
+                  feed=f"addr add {address(host)}/24 dev eth0\nlink set eth0 up\nlink set lo up")
+        return self
+
+    def __exit__(self, *_):
+        shell("ip", "-force", "-batch", "-", feed="".join(f"netns del {name}\n"
+                                                          for name in (self.hub, *self.names)))
+
+    def on(self, host):
+        """What to put before a command to run it on a host."""
+        return ["ip", "netns", "exec", self.names[host]]
+
+    def filter(self, rules):
+        """Replaces the rules for packets that cross the bridge, all in one instant."""
+        shell("ip", "netns", "exec", self.hub, "nft", "-f", "-",
+              feed=ruleset("bridge", "forward", rules))
+
+    def filter_input(self, host, rules):
+        shell(*self.on(host), "nft", "-f", "-", feed=ruleset("ip", "input", rules))
+
+    def cut(self, directions):
+        """Drops everything, ARP included, for each (sending host, receiving host)."""
+        self.filter([f"iifname port{source} oifname port{sink} drop"
+                     for source, sink in directions])
+
+    def split(self, hosts):
+        others = set(range(len(self.names))) - set(hosts)
+        self.cut([pair for host in hosts for other in others
+                  for pair in ((host, other), (other, host))])
+
+    def heal(self):
+        self.filter([])
+
+    def plug(self, host, state):
+        shell("ip", "-n", self.names[host], "link", "set", "eth0", state)
+
+    def socket_bytes(self, host):
+        listing = shell(*self.on(host), "ss", "-tmnH")
+        queues = re.findall(r"skmem:\(r(\d+),.*?,w(\d+),", listing)
+        return sum(int(received) + int(unsent) for received, unsent in queues)
+
+
+def ruleset(family, hook, rules):
+    lines = ["flush ruleset", f"table {family} audit {{", "chain faults {",
+             f"type filter hook {hook} priority 0;", *rules, "}", "}", ""]
+    return "\n".join(lines)

@@ -1,0 +1,224 @@
+"""Scenarios in which the network is cut, loses or damages packets, or brings strangers."""
+
+import pathlib
+import sys
+import time
+from signal import SIGCONT, SIGSTOP
+
+import network
+from job import Mode
+
+
+def all_hosts(trial):
+    return list(range(len(trial.job.shape.per_host)))
+
+
+def some_hosts(trial):
+    hosts = all_hosts(trial)
+    return trial.pick(hosts, len(hosts) // 2)
+
+
+def has_majority(ranks, view):
+    return (2 * len(ranks), 0 in ranks) >= (len(view.pids), True)
+
+
+def expect_two_sides(trial, view, hosts, since):
+    """Each side names the other, and only the majority carries on, even if the cut then heals."""
+    inside = trial.job.ranks_on(view, hosts)
+    minority, majority = sorted((inside, view.without(inside)),
+                                key=lambda ranks: has_majority(ranks, view))
+    failures = trial.told(view, majority, minority) + trial.told(view, minority, majority)
+    trial.in_time("cut time", failures, since, trial.job.shape.timeout_s + 2)
+    next_view = trial.regrouped(view, majority)
+    trial.refused(view, minority)
+    return next_view
+
+
+def partition(trial):
+    view = trial.start()
+    trial.load(view)
+    hosts = some_hosts(trial)
+    trial.job.network.split(hosts)
+    expect_two_sides(trial, view, hosts, trial.step(f"split off hosts {hosts}"))
+    trial.job.network.heal()
+    time.sleep(1)
+
+
+def unplugged(trial):
+    """The host's interface goes down, so its own kernel reports errors at once."""
+    view = trial.start()
+    trial.load(view)
+    host = trial.random.choice(all_hosts(trial))
+    trial.job.network.plug(host, "down")
+    expect_two_sides(trial, view, [host], trial.step(f"unplugged host {host}"))
+    trial.job.network.plug(host, "up")
+
+
+def partition_during_pause(trial):
+    """A paused process of the majority must not be named along with those that are cut off."""
+    view = trial.start()
+    trial.load(view)
+    hosts = some_hosts(trial)
+    paused = trial.pick(view.ranks, 2)
+    trial.send(SIGSTOP, view, paused)
+    trial.job.network.split(hosts)
+    trial.step(f"split off hosts {hosts}")
+    time.sleep(trial.job.shape.timeout_s + 3)
+    expect_two_sides(trial, view, hosts, trial.send(SIGCONT, view, paused))
+
+
+def heal_at_the_timeout(trial):
+    """The cut ends just as it is being judged. Any outcome will do, if it is a safe one."""
+    job = trial.job
+    view = trial.start()
+    trial.load(view)
+    hosts = some_hosts(trial)
+    job.network.split(hosts)
+    trial.step(f"split off hosts {hosts}")
+    time.sleep(job.shape.timeout_s + trial.random.uniform(-1.5, 1))
+    job.network.heal()
+    trial.step("healed")
+    job.set_mode(Mode.mixed)
+    time.sleep(job.shape.timeout_s + 3)
+    if job.events("failed"):
+        settle_any_way(trial, view)
+
+
+def settle_any_way(trial, view):
+    """All must hear of the failure, and either carry on together or be refused."""
+    for rank in view.ranks:
+        trial.told(view, [rank], view.ranks, ("lost", "excluded", "broken_link"), exact=False)
+    trial.job.set_mode(Mode.mixed)
+
+    def refused_ranks():
+        refused = {event["pid"] for event in trial.job.events("refused")}
+        admitted = {event["pid"] for event in trial.job.events("member", generation=1)}
+        return refused | admitted >= set(view.pids) and [{view.pids.index(pid) for pid in refused}]
+
+    survivors = view.without(trial.job.wait("all to regroup or be refused", refused_ranks)[0])
+    trial.last_view = None
+    if survivors:
+        trial.require("regroup", has_majority(survivors, view), f"only {survivors} carried on")
+        trial.regrouped(view, survivors)
+
+
+def dead_link(trial):
+    """Between two hosts only, in one direction or both. The ranks of one end are named."""
+    job = trial.job
+    view = trial.start()
+    trial.load(view, [Mode.flood])
+    ends = trial.random.sample(all_hosts(trial), 2)
+    directions = [ends, ends[::-1]][:trial.random.randint(1, 2)]
+    job.network.cut(directions)
+    since = trial.step(f"cut {directions}")
+    if len(job.launchers) == 2:
+        expect_two_sides(trial, view, ends[:1], since)
+        return
+    named = job.hear("failed", view.pids, generation=0)[0]["lost"]
+    trial.require("P4", named in [job.ranks_on(view, [end]) for end in ends],
+                  f"{named} is not one end of the link between hosts {ends}")
+    failures = trial.told(view, view.without(named), named)
+    trial.in_time("cut time", failures, since, job.shape.timeout_s + 2)
+    if named:
+        trial.told(view, named, named, ("excluded",))
+    settle_any_way(trial, view)
+
+
+def short_cuts(trial):
+    trial.job.shape.timeout_s = 10
+    trial.expect_only_delay("P5")
+    view = trial.start()
+    trial.load(view)
+    for _ in range(2):
+        cut_for(trial, trial.random.uniform(0.2, 3))
+        time.sleep(3)
+
+
+def cut_of_24_s(trial):
+    """docs/guarantees.md: "With the default timeout, a cut of up to 25 s is survived"."""
+    trial.job.shape.timeout_s = 30
+    trial.expect_only_delay("P5")
+    view = trial.start()
+    trial.load(view)
+    cut_for(trial, 24)
+    trial.job.set_mode(Mode.mixed)
+
+
+def cut_for(trial, seconds):
+    hosts = some_hosts(trial)
+    trial.job.network.split(hosts)
+    began = trial.step(f"split off hosts {hosts}")
+    time.sleep(seconds)
+    trial.job.network.heal()
+    trial.steps[-1] += f" for {time.monotonic() - began:.1f} s"
+
+
+def crash_during_cut(trial):
+    """The cut heals in time, so only the crash may be named."""
+    trial.job.shape.timeout_s = 10
+    view = trial.start()
+    trial.load(view)
+    hosts = some_hosts(trial)
+    trial.job.network.split(hosts)
+    trial.step(f"split off hosts {hosts}")
+    time.sleep(trial.random.uniform(0, 1))
+    lost = trial.pick(view.ranks, 1)
+    trial.crash(view, lost)
+    time.sleep(trial.random.uniform(0, 2))
+    trial.job.network.heal()
+    trial.told(view, view.without(lost), lost)
+    trial.regrouped(view, view.without(lost))
+
+
+def packet_loss(trial):
+    trial.job.shape.timeout_s = 30
+    trial.expect_only_delay("P5")
+    view = trial.start()
+    trial.load(view)
+    trial.job.network.filter(["meta protocol ip numgen random mod 100 < 5 drop"])
+    trial.step("5% of packets are lost")
+    time.sleep(3)
+    trial.job.network.heal()
+
+
+def spoil_one_packet(trial, action, promise):
+    view = trial.start()
+    trial.load(view, [Mode.flood])
+    host = trial.random.choice(all_hosts(trial))
+    first_full_packet = "iifname eth0 ip protocol tcp meta length > 400 numgen inc mod 2000000000 0"
+    trial.job.network.filter_input(host, [f"{first_full_packet} {action}"])
+    trial.step(f"one packet to host {host}: {action}")
+    trial.told(view, view.ranks, [], ("broken_link",), promise=promise)
+    trial.regrouped(view, view.ranks)
+
+
+def reset_connection(trial):
+    spoil_one_packet(trial, "reject with tcp reset", "P4")
+
+
+def damaged_frame(trial):
+    """A virtual cable does not verify TCP's checksum, so the damage reaches Relay."""
+    offset_bits = 8 * trial.random.choice((32, 36, 40, 48, trial.random.randrange(52, 360, 4)))
+    spoil_one_packet(trial, f"@th,{offset_bits},32 set 0x5eedbeef", "P10")
+
+
+def strangers(trial):
+    """Noise at every port must harm neither the epoch nor a later regroup."""
+    job = trial.job
+    trial.expect_only_delay("P10")
+    view = trial.start()
+    trial.load(view)
+    script = pathlib.Path(__file__).with_name("stranger.py")
+    for host in trial.pick(all_hosts(trial), 2):
+        trial.step(f"strangers call host {host}")
+        network.shell(*job.network.on(0), sys.executable, "-B", script, str(host), str(job.seed))
+    lost = trial.pick(view.ranks, 1)
+    trial.require("P10", not job.events("failed"), "strangers failed an epoch")
+    trial.crash(view, lost)
+    trial.told(view, view.without(lost), lost)
+    trial.regrouped(view, view.without(lost))
+
+
+SCENARIOS = (cut_of_24_s, partition, unplugged, partition_during_pause, heal_at_the_timeout,
+             dead_link, short_cuts, crash_during_cut, packet_loss, reset_connection, damaged_frame,
+             strangers)
