@@ -18,7 +18,7 @@ HANG_S = 45
 # As in client/control.hpp.
 Mode = enum.IntEnum("Mode", "mixed brief flood stop", start=0)
 Order = enum.IntEnum("Order", "leave exit abort abandon regroup wrong_size die_when_done "
-                              "pause_when_done drop_an_item")
+                              "pause_when_done drop_an_item crawl_to_the_end")
 MODE_WORD, ORDER_WORD, ADDRESSEE_WORD = range(3)
 
 
@@ -64,13 +64,15 @@ class Job:
             launcher.wait()
         self.cleanup.close()
 
-    def start(self):
+    def start(self, before_last_host=lambda: None):
         hosts = len(self.shape.per_host)
         if self.shape.emulated:
             self.launch([], ["-n", sum(self.shape.per_host), "--emulate-nodes", hosts])
             return
         self.network = self.cleanup.enter_context(network.Network(hosts))
         for host in range(hosts):
+            if host == hosts - 1:
+                before_last_host()
             self.launch(self.network.on(host), self.placement(host))
 
     def placement(self, host):

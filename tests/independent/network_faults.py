@@ -1,6 +1,7 @@
 """Scenarios in which the network is cut, loses or damages packets, or brings strangers."""
 
 import pathlib
+import subprocess
 import sys
 import time
 from signal import SIGCONT, SIGSTOP
@@ -52,6 +53,68 @@ def unplugged(trial):
     trial.job.network.plug(host, "down")
     expect_two_sides(trial, view, [host], trial.step(f"unplugged host {host}"))
     trial.job.network.plug(host, "up")
+
+
+def rejecting_host(trial):
+    """A firewall answers everything with a reset, which must look like a cut."""
+    view = trial.start()
+    trial.load(view)
+    host = trial.random.choice(all_hosts(trial))
+    trial.job.network.filter_input(host, ["iifname eth0 ip protocol tcp reject with tcp reset"])
+    expect_two_sides(trial, view, [host], trial.step(f"host {host} rejects everything"))
+
+
+def shatter(trial):
+    """Up to four sides, of which often none may carry on."""
+    job = trial.job
+    view = trial.start()
+    trial.load(view)
+    hosts = trial.random.sample(all_hosts(trial), len(job.launchers))
+    sides = [hosts[first::4] for first in range(min(4, len(hosts)))]
+    job.network.cut([(source, sink) for side in sides for source in side
+                     for sink in hosts if sink not in side])
+    since = trial.step(f"split into {sides}")
+    trial.last_view = None
+    for ranks in (job.ranks_on(view, side) for side in sides):
+        failures = trial.told(view, ranks, view.without(ranks))
+        trial.in_time("cut time", failures, since, job.shape.timeout_s + 2)
+        if has_majority(ranks, view):
+            trial.regrouped(view, ranks)
+        else:
+            trial.refused(view, ranks)
+
+
+def cut_during_regroup(trial):
+    """The network splits just as a crash is settled. At most one side may carry on."""
+    job = trial.job
+    view = trial.start()
+    trial.load(view, [Mode.brief])
+    hosts = some_hosts(trial)
+    lost = trial.pick(view.ranks, 1)
+    trial.crash(view, lost)
+    time.sleep(trial.random.uniform(0.22, 0.33))
+    job.network.split(hosts)
+    trial.step(f"split off hosts {hosts}")
+    inside = {view.pids[rank] for rank in job.ranks_on(view, hosts)}
+    alive = set(view.pids) - {view.pids[lost[0]]}
+    sides = (alive & inside, alive - inside)
+
+    def carries_on(side):
+        members = [member for member in job.events("member") if member["pid"] in side]
+        return any(len(member["launch_ranks"]) == len(side) for member in members)
+
+    def is_refused(side):
+        return side <= {event["pid"] for event in job.events("refused")}
+
+    job.wait("both sides to regroup or be refused",
+             lambda: all(carries_on(side) or is_refused(side) for side in sides))
+    winners = [side for side in sides if carries_on(side)]
+    trial.require("regroup", len(winners) < 2, "both sides carried on")
+    trial.last_view = None
+    if len(winners) == 1:
+        trial.running_without(set(view.pids) - winners[0])
+    for side in sides:
+        trial.allow_losses(side, range(2))
 
 
 def partition_during_pause(trial):
@@ -219,6 +282,23 @@ def strangers(trial):
     trial.regrouped(view, view.without(lost))
 
 
+def impostor(trial):
+    """A launcher with the wrong secret asks for the last host's place before that host does."""
+    job = trial.job
+
+    def intrude():
+        host = all_hosts(trial)[-1]
+        command = [*job.network.on(host), "env", "RELAY_SECRET=a secret that is not this job's",
+                   job.programs / "relay", "run", *job.placement(host), "--startup-timeout", 2,
+                   "echo", "admitted"]
+        trial.step("a launcher with the wrong secret calls")
+        result = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=60)
+        trial.require("P10", result.returncode != 0 and not result.stdout, "an impostor got in")
+
+    job.start(before_last_host=intrude)
+    trial.last_view = job.running()
+
+
 SCENARIOS = (cut_of_24_s, partition, unplugged, partition_during_pause, heal_at_the_timeout,
              dead_link, short_cuts, crash_during_cut, packet_loss, reset_connection, damaged_frame,
-             strangers)
+             strangers, impostor, rejecting_host, shatter, cut_during_regroup)

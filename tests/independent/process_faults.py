@@ -2,7 +2,7 @@
 
 import re
 import time
-from signal import SIGCONT, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from job import Mode, Order
 from trial import ONE_LIST_S, SLACK_S
@@ -91,9 +91,46 @@ def cascade(trial):
     trial.told(view, view.without(lost), lost, exact=False)
     trial.job.set_mode(Mode.mixed)
     dead = {view.pids[rank] for rank in lost}
-    trial.job.wait("a generation without the dead",
-                   lambda: not dead & set(trial.job.running(after=view).pids))
-    trial.allow_losses_until(trial.regrouped(view, view.without(lost)), dead)
+    trial.running_without(dead)
+    last = trial.regrouped(view, view.without(lost))
+    trial.allow_losses(last.pids, range(1, last.generation))
+
+
+def storm(trial):
+    """Crashes and pauses at any moment, of members, spares and replacements alike."""
+    job = trial.job
+    job.shape.flags = ("--restart", "--spares", 1)
+    view = trial.start()
+    trial.load(view, UNDER_WAY)
+    keeper = trial.random.choice(view.pids)
+    dead = set()
+    for _ in range(10):
+        alive = sorted({event["pid"] for event in job.events("started")} - dead)
+        victim = trial.random.choice([pid for pid in alive if pid != keeper])
+        paused = trial.random.choice(alive)
+        job.send(SIGSTOP, [paused])
+        job.send(SIGKILL, [victim])
+        trial.step(f"SIGKILL to pid {victim}, SIGSTOP to pid {paused}")
+        dead.add(victim)
+        time.sleep(trial.random.choice((0, 0.1, 0.3)) + trial.random.uniform(0, 0.05))
+        job.send(SIGCONT, [paused])
+        time.sleep(trial.random.uniform(0, 0.1))
+    last = trial.running_without(dead)
+    unharmed = {event["pid"] for event in job.events("member")} - dead
+    trial.require("newcomers", unharmed == set(last.pids), f"{unharmed - set(last.pids)} fell out")
+    trial.allow_losses(unharmed, range(last.generation))
+
+
+def slow_goodbye(trial):
+    """The others finish and leave while one process is busy outside Relay. It must get `done`."""
+    trial.expect_only_delay("leaving")
+    view = trial.start()
+    trial.load(view, [Mode.brief])
+    time.sleep(0.5)
+    slow = trial.pick(view.ranks, 1)
+    trial.job.order(view, slow[0], Order.crawl_to_the_end)
+    trial.step(f"rank {slow} crawls through the last round")
+    trial.await_end()
 
 
 def launcher_crash(trial):
@@ -138,12 +175,22 @@ def spares(trial):
 
 
 def long_pause(trial):
-    """Far past the timeout, with every buffer full; sometimes a whole host with its launcher."""
+    """Every buffer fills, while the others go on sending to each other."""
+    pause_past_the_timeout(trial, Mode.flood)
+
+
+def long_wait(trial):
+    """The others run out of work."""
+    pause_past_the_timeout(trial, Mode.mixed)
+
+
+def pause_past_the_timeout(trial, mode):
+    """Of a few processes, or of a whole host with its launcher."""
     job = trial.job
     job.shape.timeout_s = 3
     trial.expect_only_delay("P5")
     view = trial.start()
-    trial.load(view, [Mode.flood])
+    trial.load(view, [mode])
     whole_host = trial.random.random() < 0.5
     paused = job.ranks_on(view, [0]) if whole_host else trial.pick(view.ranks, 2)
     if whole_host:
@@ -208,4 +255,5 @@ def own_accord(trial):
 
 
 SCENARIOS = (calm, crashes, crash_at_done, pause_at_done_then_crash, crash_during_pause, cascade,
-             launcher_crash, replacements, spares, long_pause, stutter, pause_limit, own_accord)
+             launcher_crash, replacements, spares, long_pause, stutter, pause_limit, own_accord,
+             long_wait, storm, slow_goodbye)

@@ -94,16 +94,24 @@ class Trial:
         self.require("regroup", kept == expected, f"{kept} carried on, not {expected}")
         return self.last_view
 
-    def allow_losses_until(self, view, dead):
-        """The dead may still be in the generations before this view, which then fail."""
-        for generation in range(1, view.generation):
-            members = self.job.events("member", generation=generation)
-            alive = [member for member in members if member["pid"] not in dead]
-            suspects = set(range(len(alive[0]["launch_ranks"])))
-            suspects -= {member["rank"] for member in alive}
+    def allow_losses(self, side, generations, reasons=("lost",)):
+        """These generations may fail, but the pids of `side` may name only others."""
+        self.tested.add("P4")
+        for generation in generations:
+            members = [member for member in self.job.events("member", generation=generation)
+                       if member["pid"] in side]
+            size = max((len(member["launch_ranks"]) for member in members), default=0)
+            suspects = set(range(size)) - {member["rank"] for member in members}
             self.verdicts.append(checker.Verdict(
-                "P4", generation, [member["pid"] for member in alive], ("lost",), set(), suspects,
+                "P4", generation, [member["pid"] for member in members], reasons, set(), suspects,
                 one_list=False))
+
+    def running_without(self, pids):
+        def attempt():
+            view = self.job.running()
+            return not set(pids) & set(view.pids) and view
+        self.last_view = self.job.wait(f"a generation without {sorted(pids)}", attempt)
+        return self.last_view
 
     def refused(self, view, ranks):
         self.tested.add("regroup")
@@ -134,10 +142,13 @@ class Trial:
 
     def finish(self):
         """Runs on a little without faults, then ends the job in good order."""
-        job = self.job
-        job.set_mode(Mode.mixed)
+        self.job.set_mode(Mode.mixed)
         time.sleep(0.3)
-        job.set_mode(Mode.stop)
+        self.job.set_mode(Mode.stop)
+        self.await_end()
+
+    def await_end(self):
+        job = self.job
         job.wait("the launchers to exit",
                  lambda: all(launcher.poll() is not None for launcher in job.launchers))
         carried_on = self.last_view.pids if self.last_view else []

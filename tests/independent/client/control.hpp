@@ -21,6 +21,7 @@ enum class Order : Word {
   die_when_done,
   pause_when_done,
   drop_an_item,
+  crawl_to_the_end,
 };
 
 class Control {
@@ -28,6 +29,8 @@ class Control {
   explicit Control(const std::string& folder) : file_(folder + "/control", word_count) {}
 
   Mode wanted_mode() const { return Mode{word(mode_word).load()}; }
+
+  void want(Mode mode) { word(mode_word).store(static_cast<Word>(mode)); }
 
   /// The first process to reach a round fixes its mode for all. Rounds count from 1.
   Mode mode_of_round(int generation, Word round) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <csignal>
 #include <iterator>
+#include <thread>
 
 #include "epoch.hpp"
 
@@ -74,6 +75,7 @@ class Member {
     if (mode == Mode::flood) note_progress("flooding");
     if (order == Order::abandon) return false;
     if (order == Order::abort) job_.abort("the audit's own message");
+    if (order == Order::crawl_to_the_end) control_.want(Mode::stop);
     if (order == Order::drop_an_item) epochs.front().drop_an_item();
 
     // P7: the first conveyor must finish even while this process neglects the second.
@@ -81,7 +83,9 @@ class Member {
     const auto has = [&](relay::Status status) {
       return std::ranges::find(epochs, status, &Epoch::status) != epochs.end();
     };
+    const bool crawls = order == Order::crawl_to_the_end;
     while (has(relay::Status::working)) {
+      if (crawls) std::this_thread::sleep_for(std::chrono::milliseconds{400});
       for (Epoch& epoch : epochs) {
         epoch.turn(control_.wanted_mode() == Mode::flood);
         if (epoch.status() == relay::Status::done) race_the_announcement(order);
