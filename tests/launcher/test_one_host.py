@@ -38,6 +38,11 @@ class Starting(LauncherTest):
         self.assertEqual(launcher.finish(), 1)
         self.assertIn("ulimit -n", launcher.errors)
 
+    def test_processes_that_fail_one_after_another_get_one_line(self):
+        launcher = self.start("-n", 4, "sh", "-c", "sleep 0.0$((2 * RELAY_RANK)); exit 3")
+        self.assertEqual(launcher.finish(), 3)
+        self.assertRegex(launcher.errors, "ranks 0-3 on .* exited with code 3")
+
     def test_arguments_arrive_untouched(self):
         words = ["-n", "--", "[a,b]", "", "plan", "--help", "a b", "++"]
         for separator in ([], ["--"]):

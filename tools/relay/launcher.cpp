@@ -13,6 +13,8 @@ namespace {
 constexpr Duration time_to_leave = 3s;
 /// From SIGTERM to SIGKILL, and for what the children leave running.
 constexpr Duration time_to_clean_up = 2s;
+/// Processes that stop on one error end within this, and get one line that won't bury the error.
+constexpr Duration time_to_gather_exits = 1s;
 
 std::optional<rendezvous::MeetingPoint> open_meeting(os::Poller& poller,
                                                      const RunOptions& options) {
@@ -35,7 +37,8 @@ int Launcher::run() {
   while (!agent_.placement() && !agent_.failure() && !ending_signal_) wait_and_step(never);
   if (!agent_.failure() && !ending_signal_) start_children();
   while (!children_.is_empty()) {
-    wait_and_step(dismissal_);
+    wait_and_step(std::min(dismissal_, report_due_));
+    if (children_.is_empty() || Clock::now() >= report_due_) report_exits();
     replace_the_dead();
     dismiss_stragglers(Clock::now());
   }
@@ -116,11 +119,15 @@ void Launcher::spawn(const Post& post, bool is_applicant) {
 }
 
 void Launcher::reap_children() {
-  const std::size_t earlier = exits_.size();
   while (const auto exit = children_.reap()) {
     agent_.note_exit(exit->serial, exit->describe());
     is_running_[exit->serial] = false;
     exits_.push_back(*exit);
+    if (!is_dismissing_) {
+      unreported_.push_back(*exit);
+      report_due_ =
+          std::min(report_due_, Clock::now() + (exit->signal == 0 ? time_to_gather_exits : 0s));
+    }
     const bool is_job_ending = ending_signal_ || is_dismissing_;
     if (exit->signal != 0 && !is_job_ending &&
         posts_[exit->serial].restarts < options_.max_restarts) {
@@ -129,12 +136,12 @@ void Launcher::reap_children() {
       to_replace_.push_back(exit->serial);
     }
   }
-  if (!is_dismissing_) report_exits(std::span{exits_}.subspan(earlier));
 }
 
-void Launcher::report_exits(std::span<const Exit> exits) const {
+void Launcher::report_exits() {
+  report_due_ = never;
   std::map<std::string, std::vector<Rank>> ranks_by_cause;
-  for (const Exit& exit : exits) {
+  for (const Exit& exit : std::exchange(unreported_, {})) {
     const bool was_asked_for = exit.signal == ending_signal_;
     const bool was_not_needed = exit.signal == 0 && agent_.standing(exit.serial).is_applicant;
     if (exit.code == 0 || was_asked_for || was_not_needed) continue;

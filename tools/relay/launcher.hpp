@@ -36,7 +36,7 @@ class Launcher {
   void start_children();
   void spawn(const Post& post, bool is_applicant);
   void reap_children();
-  void report_exits(std::span<const Exit> exits) const;
+  void report_exits();
   void replace_the_dead();
   bool has_running_member() const;
 
@@ -61,6 +61,9 @@ class Launcher {
   std::vector<bool> is_running_;
   /// In the order that they happened.
   std::vector<Exit> exits_;
+  /// The last of them, which have not been reported, and when that is due.
+  std::vector<Exit> unreported_;
+  Time report_due_ = never;
   /// Serials of the killed, until it is known whether the job formed.
   std::vector<int> to_replace_;
 
