@@ -95,15 +95,19 @@ class BadArguments(ErrorTest):
 
 
 class Exhaustion(ErrorTest):
-    def on_a_small_disk(self, *arguments):
-        """Runs in a mount namespace of its own, and lists what is on the disk afterwards."""
+    def with_own_mounts(self, script, *arguments):
+        """Runs a script in a mount namespace of its own, with the job's command as "$@"."""
         if self.attempt(["unshare", "-rm", "true"]).returncode != 0:
             self.skipTest("mount namespaces are not allowed here")
-        (self.directory / "disk").mkdir(exist_ok=True)
-        script = ('mount -t tmpfs -o size=256k none disk && cd disk && echo old >out.fa && "$@"; '
-                  "status=$?; ls -A; cat out.fa; exit $status")
         return self.attempt(["unshare", "-rm", "sh", "-c", script, "sh", *launcher(4, 2), KMER,
                              *arguments])
+
+    def on_a_small_disk(self, *arguments):
+        """Prints what is on the disk afterwards."""
+        (self.directory / "disk").mkdir(exist_ok=True)
+        return self.with_own_mounts(
+            'mount -t tmpfs -o size=256k none disk && cd disk && echo old >out.fa && "$@"; '
+            "status=$?; ls -A; cat out.fa; exit $status", *arguments)
 
     def test_a_full_disk_leaves_the_older_file(self):
         for arguments in (("count", "--dump"), ("count", "--parts", "--dump"), ("unitigs", "-o")):
@@ -111,6 +115,24 @@ class Exhaustion(ErrorTest):
                 result = self.on_a_small_disk(*arguments, "out.fa", REAL_READS, "--histo", "histo")
                 self.assert_one_error(result, "cannot write out.fa.*No space left.*Make room")
                 self.assertEqual(result.stdout, "out.fa\nold\n")
+
+    def test_a_host_that_reports_itself_nearly_full(self):
+        self.write("meminfo", "MemTotal: 8388608 kB\nMemAvailable: 104858 kB\n")
+        script = 'mount --bind meminfo /proc/meminfo && exec "$@"'
+        self.assert_one_error(self.with_own_mounts(script, "count", REAL_READS),
+                              "too little memory.*the host has used 7.9 GiB of 8.0 GiB")
+        overruled = self.with_own_mounts(script, "count", REAL_READS, "--max-memory", "1G")
+        self.assertEqual(overruled.returncode, 0, overruled.stderr)
+
+    def test_a_control_group_that_reports_itself_nearly_full(self):
+        for folder, limit_file, key in (("v2", "memory.max", "anon"),
+                                        ("v1/memory", "memory.limit_in_bytes", "total_rss")):
+            (self.directory / folder).mkdir(parents=True)
+            self.write(f"{folder}/{limit_file}", f"{100 << 20}\n")
+            self.write(f"{folder}/memory.stat", f"file 1\n{key} {99 << 20}\n")
+            script = f'mount --bind {folder[:2]} /sys/fs/cgroup && exec "$@"'
+            self.assert_one_error(self.with_own_mounts(script, "count", REAL_READS),
+                                  "too little memory.*control group has used 99.0 MiB of 100.0 MiB")
 
     def test_max_memory(self):
         self.refuses("too little memory.*12.0 MiB of --max-memory", "unitigs", "--min-count", 1,

@@ -110,7 +110,7 @@ class KmerTest(unittest.TestCase):
         self.assert_same(sorted(actual.splitlines()), sorted(expected.splitlines()))
 
     def assert_one_error(self, result, pattern):
-        """The launcher adds lines of its own, on how the processes ended."""
+        """The launcher adds a line of its own, on how the processes ended."""
         lines = [line for line in result.stderr.splitlines() if not line.startswith("relay: ")]
         self.assertEqual(len(lines), 1, result.stderr)
         self.assertRegex(lines[0], "^relay-kmer: .*" + pattern)

@@ -8,7 +8,7 @@ import signal
 import time
 import unittest
 
-from harness import KMER, REAL_READS, KmerTest, launcher
+from harness import KMER, REAL_READS, TIMEOUT_S, KmerTest, launcher
 
 UNITIGS = ["unitigs", "--min-count", 3, "--clean", REAL_READS, "-o", "out.gfa", "--histo", "histo"]
 
@@ -94,6 +94,19 @@ class Outside(RecoveryTest):
                 regroups += "after 1 regroup" in self.finish(job).stderr
             self.assert_same(self.take_output(), self.expected)
         self.assertGreater(regroups, 0)
+
+    def test_a_writer_that_was_named_lost_comes_back_and_disturbs_nothing(self):
+        with self.started([*launcher(4, 2), "--pause-limit", 5, KMER, *UNITIGS]) as job:
+            writer = self.wait_for_writer(job)
+            os.kill(writer, signal.SIGSTOP)
+            deadline = time.monotonic() + TIMEOUT_S
+            while "histo" not in self.files() and time.monotonic() < deadline:
+                time.sleep(0.05)
+            os.kill(writer, signal.SIGCONT)
+            result = self.finish(job)
+        self.assertIn("3 processes on 2 nodes, after 1 regroup", result.stderr)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assert_same(self.take_output(), self.expected)
 
 
 if __name__ == "__main__":

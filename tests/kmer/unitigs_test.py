@@ -184,5 +184,17 @@ class AgainstReference(GraphTest):
         self.check_output(reference.clean(counts, 31), 31)
 
 
+class Distribution(KmerTest):
+    def test_no_process_holds_the_whole_graph(self):
+        def largest_process_mib(processes):
+            result = self.kmer("unitigs", "--min-count", 1, "--clean", "genome.fa", "-o", "out.fa",
+                               shape=(processes, 1))
+            return float(re.search(r"at most ([\d.]+) MiB in one process", result.stderr)[1])
+
+        rng = random.Random(6)
+        self.write("genome.fa", fasta(random_bases(rng, 1000) for _ in range(4000)))
+        self.assertLess(largest_process_mib(12), largest_process_mib(1) / 3)
+
+
 if __name__ == "__main__":
     unittest.main()

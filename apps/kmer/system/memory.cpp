@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <limits>
 #include <new>
@@ -12,6 +13,17 @@
 #include "system/file.hpp"
 
 namespace kmer {
+
+/// Where one version of control groups keeps its figures on memory.
+struct GroupLayout {
+  /// What precedes the group's path in /proc/self/cgroup.
+  std::string_view marker;
+  const char* root;
+  const char* limit_file;
+  /// In memory.stat: what the kernel can't take back without killing.
+  std::array<const char*, 2> used_keys;
+};
+
 namespace {
 
 namespace fs = std::filesystem;
@@ -32,12 +44,17 @@ std::optional<std::uint64_t> read_figure(const fs::path& path, std::string_view 
   return std::nullopt;
 }
 
-/// This process's version 2 control group, relative to the root of all groups.
-fs::path own_group() {
-  constexpr std::string_view prefix = "0::/";
+constexpr std::array<GroupLayout, 2> group_layouts{{
+    {":memory:/", "/sys/fs/cgroup/memory", "memory.limit_in_bytes", {"total_rss", "total_shmem"}},
+    {"0::/", "/sys/fs/cgroup", "memory.max", {"anon", "shmem"}},
+}};
+
+/// Relative to the root of all groups.
+fs::path own_group(std::string_view marker) {
   std::ifstream file{"/proc/self/cgroup"};
   for (std::string line; std::getline(file, line);) {
-    if (line.starts_with(prefix)) return line.substr(prefix.size());
+    const std::size_t at = line.find(marker);
+    if (at != std::string::npos) return line.substr(at + marker.size());
   }
   return {};
 }
@@ -72,17 +89,24 @@ std::string out_of_memory(const std::string& cause) {
 MemoryGuard::MemoryGuard(std::optional<std::uint64_t> limit_bytes)
     : limit_bytes_(limit_bytes),
       host_bytes_(read_figure("/proc/meminfo", "MemTotal:").value_or(0) * kib) {
-  for (fs::path group = own_group();; group = group.parent_path()) {
-    LimitedGroup limited{.directory = "/sys/fs/cgroup" / group};
-    if (std::ifstream{limited.directory / "memory.max"} >> limited.limit_bytes) {
-      groups_.push_back(limited);
+  for (const GroupLayout& layout : group_layouts) find_limited_groups(layout);
+}
+
+/// Batch systems set the limit on a group some way above the process's own.
+void MemoryGuard::find_limited_groups(const GroupLayout& layout) {
+  for (fs::path group = own_group(layout.marker);; group = group.parent_path()) {
+    const fs::path directory = layout.root / group;
+    std::uint64_t limit_bytes = 0;
+    if (std::ifstream{directory / layout.limit_file} >> limit_bytes && limit_bytes < host_bytes_) {
+      groups_.push_back({directory / "memory.stat", limit_bytes, &layout});
     }
-    if (group.empty()) break;
+    if (group.empty()) return;
   }
 }
 
 void MemoryGuard::check() const {
-  if (limit_bytes_ && peak_resident_bytes() > *limit_bytes_) {
+  if (limit_bytes_) {
+    if (peak_resident_bytes() <= *limit_bytes_) return;
     throw std::runtime_error(out_of_memory(fmt::format(
         "a process needs more than the {} of --max-memory", describe_bytes(*limit_bytes_))));
   }
@@ -90,9 +114,9 @@ void MemoryGuard::check() const {
     require_reserve(host_bytes_ - *available_kib * kib, host_bytes_, "the host");
   }
   for (const LimitedGroup& group : groups_) {
-    const fs::path figures = group.directory / "memory.stat";
-    const std::uint64_t used_bytes =
-        read_figure(figures, "anon").value_or(0) + read_figure(figures, "shmem").value_or(0);
+    std::uint64_t used_bytes = 0;
+    for (const char* const key : group.layout->used_keys)
+      used_bytes += read_figure(group.figures, key).value_or(0);
     require_reserve(used_bytes, group.limit_bytes, "the job's control group");
   }
 }

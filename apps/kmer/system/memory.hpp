@@ -19,21 +19,26 @@ std::uint64_t peak_resident_bytes();
 /// The message for a process that has run out, with `cause` as the middle of the sentence.
 std::string out_of_memory(const std::string& cause);
 
+struct GroupLayout;
+
 /// Linux grants memory that it does not have, and then kills a process. The survivors would redo
 /// the work with less memory still, so it is better to stop while there is some left.
 class MemoryGuard {
  public:
-  /// `limit_bytes` is for this process alone.
+  /// `limit_bytes` is for this process alone. Without one, the host and the control groups set it.
   explicit MemoryGuard(std::optional<std::uint64_t> limit_bytes);
 
-  /// Throws if this process is over its limit, or its host or control group is nearly full.
+  /// Throws if memory is short.
   void check() const;
 
  private:
   struct LimitedGroup {
-    std::filesystem::path directory;
+    std::filesystem::path figures;
     std::uint64_t limit_bytes = 0;
+    const GroupLayout* layout = nullptr;
   };
+
+  void find_limited_groups(const GroupLayout& layout);
 
   std::optional<std::uint64_t> limit_bytes_;
   std::uint64_t host_bytes_;
