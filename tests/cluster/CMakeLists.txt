@@ -113,6 +113,7 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.MisuseIsRejectedAndThePhaseGoesOn
   Combining.IsExactWhileHotKeysComeAndGo
   Combining.HotKeysHardlyTravel
+  Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
   Handlers.SendingToALaterContainerFailsThePhase)
 
 set(loss_scenarios Array HashMap Lists CombinerThatAbsorbsEverything Gather LargeItems

@@ -71,6 +71,24 @@ TEST_F(Handlers, OrderHoldsThroughOverflowMemory) {
   EXPECT_EQ(std::ranges::max(handled), 1 + 300 + 300 * 30 + 300 * 30 * 3);
 }
 
+TEST_F(Handlers, NoSendOvertakesOverflowMemoryWhenRoomAppears) {
+  constexpr Word count = 2000;
+  Word handled = 0;
+  relay::Mailbox<Word> numbers{
+      updates, [&](Word number, Rank /*from*/) { ASSERT_EQ(number, handled++); }, tight};
+  const auto send_with_a_rest = [&](Word /*item*/, Rank /*from*/) {
+    for (Word number = 0; number < count; ++number) {
+      // The target empties the full link meanwhile.
+      if (number == count / 2) std::this_thread::sleep_for(200ms);
+      numbers.send(1, number);
+    }
+  };
+  relay::Mailbox<Word> trigger{updates, send_with_a_rest};
+  if (self == 0) trigger.send(0, 0);
+  finish();
+  EXPECT_EQ(handled, self == 1 ? count : 0);
+}
+
 TEST_F(Handlers, FeedingAnEarlierContainerWaitsInsteadOfOverflowing) {
   constexpr Word count = 20'000;
   const relay::UpdateOptions room_for_two{.conveyor = tiny_buffers, .overflow_bytes = 48};
