@@ -116,6 +116,9 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
   Handlers.SendingToALaterContainerFailsThePhase)
 
+# On one hop, room appears while the sender rests. On more, it may have to forward to itself first.
+add_scenarios(light SHAPES 2:1:1 SCENARIOS Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears)
+
 set(loss_scenarios Array HashMap Lists CombinerThatAbsorbsEverything Gather LargeItems
   EndlessWalkDuringTheFinish)
 list(TRANSFORM loss_scenarios PREPEND UpdatesLoss.)
