@@ -14,6 +14,7 @@ import pathlib
 import random
 import secrets
 import shutil
+import subprocess
 import sys
 import tempfile
 import time
@@ -25,12 +26,14 @@ import network_faults
 import process_faults
 import promises
 import record
+import regroup_faults
 import self_check
 from job import Job, Stuck
 from shape import draw_shape
 from trial import Trial
 
-SCENARIOS = {scenario.__name__: scenario for module in (network_faults, process_faults, self_check)
+SCENARIOS = {scenario.__name__: scenario
+             for module in (network_faults, regroup_faults, process_faults, self_check)
              for scenario in module.SCENARIOS}
 SMOKE = ("dropped_item", "doctored_records", "crash_at_done")
 SHOWN_FINDINGS = 4
@@ -60,6 +63,8 @@ def run(name, seed, options):
                 trial.finish()
         except Stuck as error:
             trial.findings.append(("P7", str(error)))
+        except (OSError, subprocess.SubprocessError) as error:
+            trial.findings.append(("checker", f"the scenario could not be played: {error}"))
         events = job.events()
     epochs = record.read_epochs(folder)
     if not judges_itself:

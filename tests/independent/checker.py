@@ -29,9 +29,12 @@ def check(events, epochs, verdicts, calm_promise):
 
     for generation in members:
         yield from check_views(generation, members)
+        yield from check_rivals(generation, members[generation], events, verdicts)
     for epoch, ledgers in epochs.items():
         ranks = members[epoch[0]]
-        yield from check_items(epoch, {ranks[pid]["rank"]: ledgers[pid] for pid in ledgers})
+        for pids in group_by_view(ranks):
+            if by_rank := {ranks[pid]["rank"]: ledgers[pid] for pid in pids if pid in ledgers}:
+                yield from check_items(epoch, by_rank)
         sides = [verdict.pids for verdict in verdicts if verdict.generation == epoch[0]]
         for side in (*sides, members.get(epoch[0] + 1, ranks if not sides else ())):
             yield from check_agreement(epoch, ledgers, side)
@@ -90,13 +93,33 @@ def check_verdict(verdict, failures):
 
 def check_views(generation, members):
     current, before = members[generation], members.get(generation - 1, {})
-    views = {(tuple(member["launch_ranks"]), tuple(member["previous_ranks"]))
-             for member in current.values()}
-    if len(views) > 1 or len({member["rank"] for member in current.values()}) < len(current):
-        yield "regroup", f"generation {generation} has clashing views or ranks: {views}"
+    for pids in group_by_view(current):
+        if len({current[pid]["rank"] for pid in pids}) < len(pids):
+            yield "regroup", f"generation {generation} has a rank twice"
     for pid, member in current.items():
         previous = before[pid]["rank"] if pid in before else -1
         if member["previous_ranks"][member["rank"]] != previous:
             yield "regroup", f"generation {generation}: pid {pid} was really rank {previous}"
         if member["launch_ranks"] != sorted(set(member["launch_ranks"])):
             yield "regroup", f"generation {generation} is not in the order of launch ranks"
+
+
+def group_by_view(members):
+    groups = {}
+    for pid, member in members.items():
+        view = (tuple(member["launch_ranks"]), tuple(member["previous_ranks"]))
+        groups.setdefault(view, set()).add(pid)
+    return list(groups.values())
+
+
+def check_rivals(generation, members, events, verdicts):
+    """Only the two sides of a cut may see a generation differently, and only one may run it."""
+    rivals = group_by_view(members)
+    sides = [set(verdict.pids) for verdict in verdicts if verdict.generation == generation]
+    for side in sides or [set(members)]:
+        if sum(bool(side & pids) for pids in rivals) > 1:
+            yield "regroup", f"one side has clashing views of generation {generation}: {rivals}"
+    ran = {event["pid"] for event in events
+           if event["kind"] == "running" and event["generation"] == generation}
+    if sum(bool(ran & pids) for pids in rivals) > 1:
+        yield "regroup", f"two jobs ran as generation {generation}: {rivals}"

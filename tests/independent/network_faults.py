@@ -84,39 +84,6 @@ def shatter(trial):
             trial.refused(view, ranks)
 
 
-def cut_during_regroup(trial):
-    """The network splits just as a crash is settled. At most one side may carry on."""
-    job = trial.job
-    view = trial.start()
-    trial.load(view, [Mode.brief])
-    hosts = some_hosts(trial)
-    lost = trial.pick(view.ranks, 1)
-    trial.crash(view, lost)
-    time.sleep(trial.random.uniform(0.22, 0.33))
-    job.network.split(hosts)
-    trial.step(f"split off hosts {hosts}")
-    inside = {view.pids[rank] for rank in job.ranks_on(view, hosts)}
-    alive = set(view.pids) - {view.pids[lost[0]]}
-    sides = (alive & inside, alive - inside)
-
-    def carries_on(side):
-        members = [member for member in job.events("member") if member["pid"] in side]
-        return any(len(member["launch_ranks"]) == len(side) for member in members)
-
-    def is_refused(side):
-        return side <= {event["pid"] for event in job.events("refused")}
-
-    job.wait("both sides to regroup or be refused",
-             lambda: all(carries_on(side) or is_refused(side) for side in sides))
-    winners = [side for side in sides if carries_on(side)]
-    trial.require("regroup", len(winners) < 2, "both sides carried on")
-    trial.last_view = None
-    if len(winners) == 1:
-        trial.running_without(set(view.pids) - winners[0])
-    for side in sides:
-        trial.allow_losses(side, range(2))
-
-
 def partition_during_pause(trial):
     """A paused process of the majority must not be named along with those that are cut off."""
     view = trial.start()
@@ -301,4 +268,4 @@ def impostor(trial):
 
 SCENARIOS = (cut_of_24_s, partition, unplugged, partition_during_pause, heal_at_the_timeout,
              dead_link, short_cuts, crash_during_cut, packet_loss, reset_connection, damaged_frame,
-             strangers, impostor, rejecting_host, shatter, cut_during_regroup)
+             strangers, impostor, rejecting_host, shatter)
