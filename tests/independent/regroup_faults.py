@@ -1,10 +1,10 @@
-"""Scenarios in which the network splits during a regroup. At most one side may carry on."""
+"""Scenarios in which the network splits around a regroup. At most one side may carry on."""
 
 import time
 from signal import SIGCONT, SIGSTOP
 
 from job import Mode
-from network_faults import some_hosts
+from network_faults import all_hosts, some_hosts
 
 
 def cut_during_regroup(trial):
@@ -21,9 +21,9 @@ def cut_during_regroup(trial):
 
 
 def half_formed_generation(trial):
-    """The last process joins the regroup behind a cut, so only its side sees the new generation.
+    """The last process joins the regroup behind a cut, which may be one-way at first.
 
-    The two sides then count their majorities in different generations, perhaps with newcomers.
+    The two sides may then count their majorities in different generations, perhaps with newcomers.
     """
     job = trial.job
     job.shape.flags = trial.random.choice(((), ("--restart",), ("--spares", 2)))
@@ -36,10 +36,33 @@ def half_formed_generation(trial):
     trial.crash(view, lost)
     time.sleep(1.5)
     job.set_mode(Mode.mixed)
+    if trial.random.random() < 0.5:
+        job.network.split(hosts)
+    else:
+        job.network.cut([(host, other) for host in hosts for other in all_hosts(trial)
+                         if other not in hosts])
+    trial.send(SIGCONT, view, paused)
+    time.sleep(0.5)
     job.network.split(hosts)
     trial.step(f"split off hosts {hosts}")
-    trial.send(SIGCONT, view, paused)
     expect_one_winner_at_most(trial, view, hosts, lost)
+
+
+def spares_behind_a_cut(trial):
+    """A spare on a host that has just been named lost is lost too, so it must not be admitted."""
+    job = trial.job
+    job.shape.flags = ("--spares", 2)
+    trial.calm_promise = "newcomers"
+    trial.tested.add("newcomers")
+    view = trial.start()
+    trial.load(view)
+    host = min(reversed(all_hosts(trial)), key=lambda host: job.shape.per_host[host])
+    lost = job.ranks_on(view, [host])
+    job.network.split([host])
+    trial.step(f"split off host {host}")
+    trial.told(view, view.without(lost), lost)
+    trial.told(view, lost, view.without(lost))
+    trial.regrouped(view, view.without(lost), newcomers=True)
 
 
 def expect_one_winner_at_most(trial, view, hosts, lost):
@@ -71,4 +94,4 @@ def expect_one_winner_at_most(trial, view, hosts, lost):
         trial.allow_losses(side, range(2))
 
 
-SCENARIOS = (cut_during_regroup, half_formed_generation)
+SCENARIOS = (cut_during_regroup, half_formed_generation, spares_behind_a_cut)
