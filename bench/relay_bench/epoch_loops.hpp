@@ -126,9 +126,9 @@ class EpochLoops {
 
       std::size_t made = 0;
       for (; made < span_items && !keys.empty(); ++made, keys.pop()) {
-        const std::uint64_t key = key_under(pattern, keys.front());
-        batch.items[made] = Item::from_key(key);
-        batch.targets[made] = pattern.owner(key);
+        const Item item = Item::from_key(key_under(pattern, keys.front()));
+        batch.items[made] = item;
+        batch.targets[made] = pattern.owner(item.key());
       }
       batch.next = 0;
       batch.end = made;

@@ -120,6 +120,7 @@ void print_json(const Settings& settings, const Outcome& outcome) {
                    {"item_bytes", settings.item_bytes},
                    {"pattern", name_of(settings.pattern)},
                    {"work", name_of(settings.work)},
+                   {"values", name_of(settings.values)},
                    {"combine", settings.combine}});
   fmt::print("{}", as_line(json));
 }

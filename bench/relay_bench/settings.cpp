@@ -20,6 +20,8 @@ constexpr const char* footer =
     "  relay run -n 32 --emulate-nodes 8 relay-bench --items 500 --hops 3 --latency --lone";
 
 void add_run_options(CLI::App& app, Settings& settings) {
+  add_choice(app, "--values", settings.values, values_names,
+             "one: every update is {a 62-bit k-mer, 1}, which packs to about half between nodes");
   app.add_option("--hops", settings.conveyor.hops, "Hops on a route. Default: Relay chooses")
       ->check(CLI::Range(1, 3));
   CLI::Option* const spans =
@@ -47,6 +49,12 @@ void check_combination(const Settings& settings) {
   check_workload(settings);
   if (settings.combine && (settings.item_bytes != 16 || settings.work == WorkKind::append)) {
     throw CLI::ValidationError("--combine", "it takes 16-byte updates, and table or count work");
+  }
+  const bool is_plain_table = settings.item_bytes == 16 && settings.work == WorkKind::table &&
+                              settings.pattern != PatternKind::hot_keys && !settings.combine;
+  if (settings.values == Values::one && !is_plain_table) {
+    throw CLI::ValidationError(
+        "--values", "one takes 16-byte updates and table work, without hot-keys or --combine");
   }
   if (settings.latency && settings.item_bytes < 16) {
     throw CLI::ValidationError("--latency", "an item needs 16 bytes or more to carry a time");

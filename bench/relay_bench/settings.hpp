@@ -1,17 +1,31 @@
 // relay-bench's command line.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
+#include <string>
+#include <string_view>
 #include <variant>
+#include <vector>
 
 #include "relay/base/options.hpp"
 #include "workload/workload.hpp"
 
 namespace bench {
 
+enum class Values : std::uint8_t { random, one };
+
+// In the order of the enumerators.
+inline const std::vector<std::string> values_names{"random", "one"};
+
+inline std::string_view name_of(Values values) {
+  return values_names[static_cast<std::size_t>(values)];
+}
+
 struct Settings : Workload {
   relay::ConveyorOptions conveyor;
 
+  Values values = Values::random;
   bool spans = false;
   bool check_order = false;
   bool latency = false;

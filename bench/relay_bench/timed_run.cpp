@@ -20,10 +20,12 @@ std::uint64_t share_seed(relay::Conveyor<Item>& conveyor, std::uint64_t proposal
   const relay::Job& job = conveyor.job();
   relay::Rank uninformed = job.rank() == 0 ? job.size() : 0;
   std::uint64_t seed = proposal;
+  Item message{};
+  message.words[0] = proposal;
   conveyor.begin();
   while (still_working(conveyor, uninformed == 0)) {
-    while (uninformed > 0 && conveyor.push(uninformed - 1, Item::from_key(proposal))) --uninformed;
-    while (auto arrival = conveyor.pull()) seed = arrival->item.key();
+    while (uninformed > 0 && conveyor.push(uninformed - 1, message)) --uninformed;
+    while (auto arrival = conveyor.pull()) seed = arrival->item.words[0];
   }
   return seed;
 }
@@ -132,6 +134,7 @@ TimedRun run_timed_epochs(const relay::Job& job, const Settings& settings,
     return Runner<CountedUpdate, CountWork>{job, settings}.run(seed);
   }
   if (settings.combine) return Runner<CountedUpdate, TableWork>{job, settings}.run(seed);
+  if (settings.values == Values::one) return Runner<KmerUpdate, TableWork>{job, settings}.run(seed);
   return visit_item_and_work(settings, [&]<typename Item, typename Work>() {
     return Runner<Item, Work>{job, settings}.run(seed);
   });

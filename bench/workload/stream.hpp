@@ -83,4 +83,12 @@ struct Update {
   }
 };
 
+/// {a 62-bit k-mer, a count of 1}, as in real counting. The key is a hash of the k-mer, so that
+/// none of the k-mer's bytes follows from its target.
+struct KmerUpdate : Update<16> {
+  static KmerUpdate from_key(std::uint64_t drawn) { return {{drawn >> 2, 1}}; }
+
+  std::uint64_t key() const { return words[0] * 0xd1342543de82ef95; }
+};
+
 }  // namespace bench

@@ -21,6 +21,7 @@ ConveyorOptions with_environment(ConveyorOptions options) {
   }
   if (!options.hops) options.hops = os::count_from_environment("RELAY_HOPS");
   if (!options.max_nap) options.max_nap = os::seconds_from_environment("RELAY_MAX_NAP_S");
+  if (!options.packing) options.packing = os::switch_from_environment("RELAY_PACKING");
   fill_size(options.buffers.ring_bytes, "RELAY_RING_BYTES");
   fill_size(options.buffers.block_bytes, "RELAY_BLOCK_BYTES");
   fill_size(options.buffers.frame_bytes, "RELAY_FRAME_BYTES");
@@ -30,7 +31,8 @@ ConveyorOptions with_environment(ConveyorOptions options) {
 
 Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options)
     : tree_bytes_(tree_bytes_by_rank(shape)),
-      choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options)) {}
+      choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options)),
+      may_pack_(options.packing.value_or(true)) {}
 
 std::uint64_t Plan::fingerprint() const {
   const BufferSizes& sizes = buffers();

@@ -26,6 +26,7 @@ class Plan {
   int hops() const { return choice_.grid->hops(); }
   /// None is zero. A block and a frame hold at least one record of the largest item.
   const BufferSizes& buffers() const { return choice_.buffers; }
+  bool may_pack() const { return may_pack_; }
   /// Differs between two plans that could not work together.
   std::uint64_t fingerprint() const;
 
@@ -46,6 +47,7 @@ class Plan {
  private:
   std::vector<std::size_t> tree_bytes_;
   Choice choice_;
+  bool may_pack_;
 };
 
 }  // namespace relay

@@ -55,7 +55,7 @@ std::unique_ptr<Link> Wiring::make_link(LinkId id) {
   // A link of the tree may close with `done` still on its way. No other has anything left to say.
   if (id.hop != LinkId::tree) socket.reset_on_close();
   return std::make_unique<TcpLink>(std::move(*parts.connection), process_.waiter().poller(),
-                                   buffers);
+                                   buffers, plan_.may_pack());
 }
 
 const BufferSizes& Wiring::buffers_of(LinkId id) const {

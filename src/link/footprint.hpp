@@ -34,7 +34,8 @@ constexpr std::size_t ring_link_footprint(const BufferSizes& sizes) {
   return ring_mapping_bytes(sizes) + peer_doorbell_bytes + object_bytes;
 }
 
-/// One direction of a TCP link in user space: a frame, its header, the next header, and slack.
+/// One direction of a TCP link in user space: a frame, its header, the next header, and the
+/// slack in which it is packed or unpacked.
 constexpr std::size_t frame_buffer_bytes(const BufferSizes& sizes) {
   return sizes.frame_bytes + 128;
 }
@@ -46,9 +47,10 @@ constexpr std::size_t socket_queue_bytes(const BufferSizes& sizes) {
   return sizes.socket_bytes + std::min(max_segment_bytes, sizes.socket_bytes / 2) + page_bytes;
 }
 
+inline constexpr std::size_t tcp_link_object_bytes = 1024;
+
 constexpr std::size_t tcp_link_footprint(const BufferSizes& sizes) {
-  constexpr std::size_t object_bytes = 1024;
-  return 2 * frame_buffer_bytes(sizes) + 2 * socket_queue_bytes(sizes) + object_bytes;
+  return 2 * frame_buffer_bytes(sizes) + 2 * socket_queue_bytes(sizes) + tcp_link_object_bytes;
 }
 
 }  // namespace relay

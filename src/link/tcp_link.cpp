@@ -7,14 +7,25 @@
 #include "relay/base/window.hpp"
 
 namespace relay {
+namespace {
 
 using Result = os::Transfer::Result;
 
-TcpLink::TcpLink(Channel::Remains connection, os::Poller& poller, const BufferSizes& sizes)
+constexpr std::size_t outgoing_records_offset = frame_header_bytes + packing_headroom_bytes;
+
+static_assert(frame_buffer_bytes({}) >= outgoing_records_offset + packing_slack_bytes);
+static_assert(frame_buffer_bytes({}) >= lane_bytes + 2 * frame_header_bytes + packing_slack_bytes);
+static_assert(sizeof(TcpLink) <= tcp_link_object_bytes);
+
+}  // namespace
+
+TcpLink::TcpLink(Channel::Remains connection, os::Poller& poller, const BufferSizes& sizes,
+                 bool may_pack)
     : socket_(std::move(connection.socket)),
       readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing),
       sequences_(connection.sequences),
       max_payload_bytes_(sizes.frame_bytes),
+      may_pack_(may_pack),
       outgoing_(frame_buffer_bytes(sizes)),
       incoming_(frame_buffer_bytes(sizes)) {
   readiness_.readable = true;
@@ -28,13 +39,21 @@ void TcpLink::begin(const Cargo& cargo) {
 
 std::span<std::byte> TcpLink::reserve() {
   if (!drain() || fault_ != LinkFault::none) return {};
-  return std::span{outgoing_}.subspan(frame_header_bytes, full_payload_bytes_);
+  return std::span{outgoing_}.subspan(outgoing_records_offset, full_payload_bytes_);
 }
 
 void TcpLink::send(std::size_t bytes) {
-  const auto frame = std::span{outgoing_}.first(frame_header_bytes + bytes);
+  const std::span buffer{outgoing_};
+  std::optional<std::size_t> packed_bytes;
+  if (may_pack_) {
+    packed_bytes = pack(buffer.subspan(frame_header_bytes, packing_headroom_bytes + bytes),
+                        cargo_.record_bytes);
+  }
+  const auto frame = packed_bytes
+                         ? buffer.first(frame_header_bytes + *packed_bytes)
+                         : buffer.subspan(packing_headroom_bytes, frame_header_bytes + bytes);
   sequences_.sending.seal(frame, static_cast<std::uint32_t>(cargo_.epoch),
-                          static_cast<std::uint32_t>(cargo_.item_bytes));
+                          static_cast<std::uint32_t>(cargo_.item_bytes), packed_bytes.has_value());
   unsent_ = frame;
   ++traffic_.frames_sent;
   drain();
@@ -53,7 +72,9 @@ bool TcpLink::drain() {
 }
 
 std::span<const std::byte> TcpLink::peek() {
-  if (checked_.empty() && fault_ == LinkFault::none) open_next_frame();
+  if (!checked_.empty() || fault_ != LinkFault::none) return checked_;
+  if (!is_unpacking()) open_next_frame();
+  if (is_unpacking()) checked_ = unpacker_->unpack(incoming_.data());
   return checked_;
 }
 
@@ -82,7 +103,7 @@ void TcpLink::open_next_frame() {
   }
   const std::size_t bytes = header_->payload_bytes;
   if (header_->epoch != epoch || bytes == 0 || bytes > max_payload_bytes_ ||
-      bytes % cargo_.record_bytes != 0) {
+      (!header_->is_packed && bytes % cargo_.record_bytes != 0)) {
     fault_ = LinkFault::damaged;
     return;
   }
@@ -94,13 +115,33 @@ void TcpLink::open_next_frame() {
     fault_ = LinkFault::damaged;
     return;
   }
-  checked_ = payload;
+  if (header_->is_packed) {
+    open_packed_payload(bytes);
+  } else {
+    checked_ = payload;
+    unpacker_.reset();
+  }
   unchecked_start_ += bytes;
   header_.reset();
 }
 
+void TcpLink::open_packed_payload(std::size_t bytes) {
+  // With all that is waiting at the back of the buffer, the front is free for the records.
+  const std::size_t waiting = unchecked_end_ - unchecked_start_;
+  const std::size_t new_start = incoming_.size() - packing_slack_bytes - waiting;
+  std::memmove(incoming_.data() + new_start, incoming_.data() + unchecked_start_, waiting);
+  unchecked_start_ = new_start;
+  unchecked_end_ = new_start + waiting;
+
+  unpacker_ = Unpacker::open(std::span{incoming_}.subspan(new_start, bytes), cargo_.record_bytes,
+                             max_payload_bytes_ / cargo_.record_bytes);
+  if (!unpacker_) fault_ = LinkFault::damaged;
+}
+
 bool TcpLink::read_header() {
-  if (!receive_until(frame_header_bytes, max_payload_bytes_ + 2 * frame_header_bytes)) return false;
+  // A buffer full of packed frames would leave room to unpack only a few records at a time.
+  const std::size_t ahead_bytes = unpacker_ ? max_payload_bytes_ / 4 * 3 : max_payload_bytes_;
+  if (!receive_until(frame_header_bytes, ahead_bytes + 2 * frame_header_bytes)) return false;
   header_ = sequences_.receiving.check_header(std::span{incoming_}.subspan(unchecked_start_));
   if (!header_) {
     fault_ = LinkFault::damaged;

@@ -32,6 +32,13 @@ std::optional<std::string> text_from_environment(const char* name) {
   return value;
 }
 
+std::optional<bool> switch_from_environment(const char* name) {
+  const auto value = text_from_environment(name);
+  if (!value) return std::nullopt;
+  if (*value != "on" && *value != "off") reject(name, *value, "on or off");
+  return *value == "on";
+}
+
 std::optional<int> count_from_environment(const char* name) {
   const auto value = text_from_environment(name);
   if (!value) return std::nullopt;

@@ -12,6 +12,8 @@
 namespace relay::os {
 
 std::optional<std::string> text_from_environment(const char* name);
+/// "on" or "off".
+std::optional<bool> switch_from_environment(const char* name);
 /// Not negative.
 std::optional<int> count_from_environment(const char* name);
 /// A whole number, which K, M or G may follow, for powers of 1,024.

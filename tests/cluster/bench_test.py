@@ -114,6 +114,26 @@ class Workloads(BenchCase):
             self.assertEqual(waits + [figures["seconds"]], sorted(waits + [figures["seconds"]]))
 
 
+class Packing(BenchCase):
+    def bytes_an_item(self, packing, *options):
+        """For each item that leaves its node, which two thirds do."""
+        command = programs.launcher(6, 3) + bench("--items", 300000, "--check-order", *options)
+        figures = self.verified(programs.run(command, RELAY_PACKING=packing))
+        return figures["wire_bytes"] / (figures["updates"] * 2 / 3)
+
+    def test_counts_of_one_cross_the_network_at_about_half_size(self):
+        for hops, manner in itertools.product((1, 2, 3), ([], ["--spans"])):
+            with self.subTest(hops=hops, manner=manner):
+                options = ("--values", "one", "--hops", hops, *manner)
+                self.assertLess(self.bytes_an_item("on", *options), 10)
+                self.assertGreater(self.bytes_an_item("off", *options), 15.9)
+
+    def test_the_main_job_is_not_packed(self):
+        for hops in (1, 2, 3):
+            with self.subTest(hops=hops):
+                self.assertGreater(self.bytes_an_item("on", "--hops", hops), 15.9)
+
+
 class Output(BenchCase):
     def run_with_reports(self, **environment):
         with tempfile.TemporaryDirectory() as directory:

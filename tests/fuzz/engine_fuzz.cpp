@@ -1,8 +1,9 @@
 // Frames arrive over TcpLinks at one process's real porters and endgame, most of them with good
-// checksums over arbitrary records, tags and waves. Whatever is pulled came in a sound frame of
-// this epoch, and comes out once.
+// checksums over arbitrary records, tags and waves, plain or packed. Whatever is pulled came in a
+// sound frame of this epoch, and comes out once.
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <set>
 
 #include "conveyor/engine.hpp"
@@ -17,6 +18,8 @@ namespace {
 enum Action {
   whole_records,
   any_length,
+  packed_records,
+  said_to_be_packed,
   next_epoch,
   other_size,
   damaged,
@@ -36,6 +39,43 @@ struct Sender {
   bool carries_items = false;
   bool is_sound = true;
 };
+
+/// Packs the records if their sender would, and returns whether.
+bool try_to_pack(wire::Bytes& records, std::size_t record_bytes) {
+  wire::Bytes buffer(packing_headroom_bytes + records.size() + packing_slack_bytes);
+  std::ranges::copy(records, buffer.begin() + packing_headroom_bytes);
+  const auto bytes =
+      pack(std::span{buffer}.first(packing_headroom_bytes + records.size()), record_bytes);
+  if (bytes) records.assign(buffer.data(), buffer.data() + *bytes);
+  return bytes.has_value();
+}
+
+/// A second reading of the packed form, a byte at a time. A malformed payload has no records.
+wire::Bytes records_in(std::span<const std::byte> payload, std::size_t record_bytes) {
+  std::uint32_t count = 0;
+  const std::size_t first_constant = sizeof count + (record_bytes + 7) / 8;
+  if (payload.size() < first_constant) return {};
+  std::memcpy(&count, payload.data(), sizeof count);
+  if (count > buffers.frame_bytes / record_bytes) return {};
+
+  const auto varies = [&](std::size_t column) {
+    return (std::to_integer<int>(payload[sizeof count + column / 8]) >> column % 8 & 1) != 0;
+  };
+  std::size_t next_varying = first_constant;
+  for (std::size_t column = 0; column < record_bytes; ++column) {
+    if (!varies(column)) ++next_varying;
+  }
+  wire::Bytes records;
+  for (std::size_t record = 0; record < count; ++record) {
+    std::size_t next_constant = first_constant;
+    for (std::size_t column = 0; column < record_bytes; ++column) {
+      const std::size_t place = varies(column) ? next_varying++ : next_constant++;
+      if (place >= payload.size()) return {};
+      records.push_back(payload[place]);
+    }
+  }
+  return next_varying == payload.size() ? records : wire::Bytes{};
+}
 
 class Receiver {
  public:
@@ -59,15 +99,19 @@ class Receiver {
     Sender& sender = senders_[step.action % senders_.size()];
     const Cargo& cargo = sender.cargo;
     wire::Bytes& payload = step.bytes;
-    if (action == whole_records)
+    if (action == whole_records || action == packed_records)
       payload.resize(payload.size() - payload.size() % cargo.record_bytes);
-    sender.is_sound &= action <= any_length || (action == loose_bytes && payload.empty());
-    if (sender.is_sound && sender.carries_items) expect(payload, cargo.record_bytes);
+    sender.is_sound &= action <= said_to_be_packed || (action == loose_bytes && payload.empty());
+    bool is_packed = action == said_to_be_packed;
+    if (sender.is_sound && sender.carries_items) {
+      expect(is_packed ? records_in(payload, cargo.record_bytes) : payload, cargo.record_bytes);
+    }
+    if (action == packed_records) is_packed = try_to_pack(payload, cargo.record_bytes);
 
     wire::Bytes bytes = payload;
     if (action != loose_bytes) {
       bytes = sealed(sender.sequence, payload, cargo.epoch + (action == next_epoch ? 1 : 0),
-                     cargo.item_bytes + (action == other_size ? 1 : 0));
+                     cargo.item_bytes + (action == other_size ? 1 : 0), is_packed);
     }
     if (action == damaged) damage(bytes);
     send_raw(sender.socket, bytes);
@@ -80,7 +124,7 @@ class Receiver {
     const FrameSequence sequence{random_number()};
     senders_.push_back({std::move(near), sequence, cargo, carries_items});
     return std::make_unique<TcpLink>(Channel::Remains{std::move(far), {.receiving = sequence}},
-                                     poller_, buffers);
+                                     poller_, buffers, /*may_pack=*/true);
   }
 
   void expect(std::span<const std::byte> records, std::size_t record_bytes) {
@@ -124,6 +168,20 @@ Step wave(int link, WaveMessage::Kind kind) {
   return {static_cast<std::uint8_t>(link * action_count), {bytes.begin(), bytes.end()}};
 }
 
+Step packable(int link) {
+  Step step{static_cast<std::uint8_t>(link * action_count + packed_records), wire::Bytes(250)};
+  step.bytes[100] = std::byte{1};
+  return step;
+}
+
+Step packed(int link, std::size_t record_bytes) {
+  Step step{static_cast<std::uint8_t>(link * action_count + said_to_be_packed),
+            wire::Bytes(10 * record_bytes)};
+  step.bytes.front() = std::byte{1};
+  require(try_to_pack(step.bytes, record_bytes), "records that are nearly all zero get packed");
+  return step;
+}
+
 }  // namespace
 
 std::vector<Script> seeds() {
@@ -132,6 +190,7 @@ std::vector<Script> seeds() {
     for (int link = 0; link < 10; ++link) {
       const Step items = step_of(link * action_count, std::string(100, 'x'));
       scripts.push_back({{setting}, items, items});
+      scripts.push_back({{setting}, packable(link), packed(link, 16), packed(link, 17)});
       using enum WaveMessage::Kind;
       scripts.push_back({{setting}, wave(link, count_and_vote), wave(link, done)});
     }

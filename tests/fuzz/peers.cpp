@@ -29,10 +29,10 @@ void send_raw(os::Socket& socket, std::span<const std::byte> bytes) {
 }
 
 wire::Bytes sealed(FrameSequence& sequence, std::span<const std::byte> payload, std::uint32_t epoch,
-                   std::uint32_t item_bytes) {
+                   std::uint32_t item_bytes, bool is_packed) {
   wire::Bytes frame(frame_header_bytes);
   frame.insert(frame.end(), payload.begin(), payload.end());
-  sequence.seal(frame, epoch, item_bytes);
+  sequence.seal(frame, epoch, item_bytes, is_packed);
   return frame;
 }
 

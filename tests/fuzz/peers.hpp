@@ -23,7 +23,7 @@ void send_raw(os::Socket& socket, std::span<const std::byte> bytes);
 
 /// A frame as its sender would seal it.
 wire::Bytes sealed(FrameSequence& sequence, std::span<const std::byte> payload,
-                   std::uint32_t epoch = 0, std::uint32_t item_bytes = 0);
+                   std::uint32_t epoch = 0, std::uint32_t item_bytes = 0, bool is_packed = false);
 /// Flips one bit, which the frame's own content picks.
 void damage(wire::Bytes& frame);
 

@@ -39,7 +39,7 @@ struct BufferSizes {
   std::size_t socket_bytes = 0;
 };
 
-/// All but max_nap must be the same in every process.
+/// All but max_nap and packing must be the same in every process.
 struct ConveyorOptions {
   /// RELAY_MEMORY_BYTES. The most that this conveyor may use in one process: private memory, its
   /// share of shared memory, and kernel socket buffers. Default: 8 MiB.
@@ -51,6 +51,9 @@ struct ConveyorOptions {
   std::optional<std::chrono::microseconds> max_nap;
   /// RELAY_RING_BYTES, RELAY_BLOCK_BYTES, RELAY_FRAME_BYTES and RELAY_SOCKET_BYTES.
   BufferSizes buffers;
+  /// RELAY_PACKING, on or off. Bytes that are the same in all the items of a frame cross the
+  /// network only once, where that saves an eighth or more. Default: on.
+  std::optional<bool> packing;
 };
 
 struct RegroupOptions {

@@ -178,6 +178,17 @@ TEST(Plan, FingerprintsDifferExactlyWhenPlansDo) {
             plan_for(shape).fingerprint());
 }
 
+TEST(Plan, PackingIsOnUnlessTurnedOffAndAMisspeltSettingIsAnError) {
+  EXPECT_TRUE(plan_for(Shape::even(4, 2)).may_pack());
+  {
+    const ScopedVariable packing{"RELAY_PACKING", "off"};
+    EXPECT_FALSE(plan_for(Shape::even(4, 2), with_environment({})).may_pack());
+    EXPECT_EQ(with_environment({.packing = true}).packing, true);
+  }
+  const ScopedVariable packing{"RELAY_PACKING", "of"};
+  EXPECT_THROW(with_environment({}), MisuseError);
+}
+
 TEST(Plan, TheEnvironmentFillsOnlyWhatTheCodeLeftEmpty) {
   const ScopedVariable memory{"RELAY_MEMORY_BYTES", "2M"};
   const ScopedVariable hops{"RELAY_HOPS", "2"};

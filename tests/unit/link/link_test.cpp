@@ -28,7 +28,8 @@ std::pair<os::Socket, os::Socket> socket_pair(os::Poller& poller) {
 
 std::unique_ptr<Link> tcp_link_on(os::Socket socket, os::Poller& poller) {
   const FrameSequences sequences{FrameSequence{frame_key}, FrameSequence{frame_key}};
-  return std::make_unique<TcpLink>(Channel::Remains{std::move(socket), sequences}, poller, sizes);
+  return std::make_unique<TcpLink>(Channel::Remains{std::move(socket), sequences}, poller, sizes,
+                                   /*may_pack=*/true);
 }
 
 bool faults(Link& link, os::Poller& poller) {
