@@ -61,7 +61,7 @@ bool ConveyorBase::admit_push(Rank target) {
 }
 
 bool ConveyorBase::renew_window(std::size_t link) {
-  return station_->renew_window(link);
+  return station_->engine().renew_window(link);
 }
 
 bool ConveyorBase::next_arrivals() {

@@ -1,6 +1,7 @@
 #include "conveyor/engine.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
@@ -65,6 +66,10 @@ void Engine::attach(detail::PushState& push, detail::PullState& pull) {
   pull_ = &pull;
 }
 
+void Engine::set_crowding(int crowding) {
+  for (Porter& porter : porters_) porter.set_crowding(crowding);
+}
+
 void Engine::begin(std::size_t item_bytes, Ending ending) {
   if (is_running()) {
     throw MisuseError("begin: the last epoch has not ended. Call advance() until it does");
@@ -85,6 +90,7 @@ Status Engine::advance(bool no_more_pushes, Time now) {
   porters_.back().release_arrivals(*pull_);
   pulled_after_unpull_.reset();
   note_closing(no_more_pushes);
+  is_congested_ = std::exchange(refused_by_last_advance_, refused_) != refused_;
   deadline_ = never;
 
   if (ledger_.has_news()) {
@@ -93,7 +99,8 @@ Status Engine::advance(bool no_more_pushes, Time now) {
     if (ruling != Status::working) return end_epoch(ruling);
     if (ledger_.is_halted()) return Status::working;
   }
-  move_items(now);
+  // Where deliveries can't push, a vote means that there is nothing left to move.
+  if (!endgame_.has_voted() || ending_ == Ending::when_quiet) move_items(now);
   run_endgame(now);
   report_faults();
   return endgame_.is_done() ? end_epoch(Status::done) : Status::working;
@@ -192,13 +199,15 @@ void Engine::reopen() {
   set_phase(Phase::open);
 }
 
+Haste Engine::haste_on(std::size_t hop) const {
+  if (phase_ != Phase::closed) return is_congested_ ? Haste::congested : Haste::none;
+  return hop == 0 && ending_ == Ending::when_closed ? Haste::finished : Haste::ending;
+}
+
 void Engine::move_items(Time now) {
-  const bool is_closed = phase_ == Phase::closed;
   for (std::size_t hop = 0; hop < porters_.size(); ++hop) {
     if (hop > 0) porters_[hop - 1].forward_to(porters_[hop]);
-    const bool is_finished = hop == 0 && is_closed && ending_ == Ending::when_closed;
-    const Haste haste = is_finished ? Haste::finished : is_closed ? Haste::ending : Haste::none;
-    deadline_ = std::min(deadline_, porters_[hop].flush(now, haste));
+    deadline_ = std::min(deadline_, porters_[hop].flush(now, haste_on(hop)));
   }
 }
 

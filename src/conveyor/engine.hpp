@@ -30,6 +30,9 @@ class Engine {
   /// Where the inline push and pull keep their state. Call again if that moves.
   void attach(detail::PushState& push, detail::PullState& pull);
 
+  /// How many processes share this one's core. The more, the longer a jam holds buffers back.
+  void set_crowding(int crowding);
+
   // The operations of relay/conveyor_base.hpp. Misuse throws MisuseError.
   void begin(std::size_t item_bytes, Ending ending);
   Status advance(bool no_more_pushes, Time now);
@@ -39,6 +42,8 @@ class Engine {
   void unpull();
 
   bool has_failed() const { return phase_ == Phase::failed; }
+  /// Whether a push was refused between the last two calls of advance().
+  bool is_congested() const { return is_congested_; }
   /// Changes whenever anything is pushed, forwarded or pulled, or a wave moves.
   std::uint64_t activity() const;
   /// When advance() has something to do even if no link stirs.
@@ -55,6 +60,7 @@ class Engine {
   void set_phase(Phase phase);
   void note_closing(bool no_more_pushes);
   void reopen();
+  Haste haste_on(std::size_t hop) const;
   void move_items(Time now);
   void run_endgame(Time now);
   void report_faults();
@@ -79,6 +85,8 @@ class Engine {
   /// As of the last unpull(), to catch a second in a row.
   std::optional<std::uint64_t> pulled_after_unpull_;
   std::uint64_t refused_ = 0;
+  std::uint64_t refused_by_last_advance_ = 0;
+  bool is_congested_ = false;
   std::uint64_t epochs_done_ = 0;
 };
 

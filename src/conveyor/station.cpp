@@ -43,6 +43,7 @@ void Station::connect(const ConveyorOptions& options) {
     Wiring wiring{*process_, generation, conveyor, plan, routes, tree};
     engine_.emplace(generation.ledger, conveyor, generation.self, std::move(routes), tree,
                     [&](LinkId id) { return wiring.make_link(id); });
+    engine_->set_crowding(process_->waiter().crowding());
     has_sockets_ = wiring.has_sockets();
   } catch (const std::exception& error) {
     generation.ledger.raise_alarm(
@@ -76,15 +77,9 @@ Status Station::advance(bool no_more_pushes) {
   if (status == Status::failed) process_->note_failure(*generation_);
   if (status != Status::working) return status;
 
-  const bool is_blocked = std::exchange(was_push_refused_, false) || no_more_pushes;
-  if (waiter.rest(*this, {now, is_blocked, max_nap_})) ++own_statistics_.naps;
+  const Waiter::Turn turn{now, no_more_pushes, engine_->is_congested(), max_nap_};
+  if (waiter.rest(*this, turn)) ++own_statistics_.naps;
   return Status::working;
-}
-
-bool Station::renew_window(std::size_t link) {
-  const bool has_room = engine_->renew_window(link);
-  was_push_refused_ |= !has_room;
-  return has_room;
 }
 
 std::optional<Failure> Station::failure() const {

@@ -21,7 +21,6 @@ class Station final : private Waiter::Client {
 
   void begin(std::size_t item_bytes, Ending ending);
   Status advance(bool no_more_pushes);
-  bool renew_window(std::size_t link);
 
   std::optional<Failure> failure() const;
   Statistics statistics() const;
@@ -39,7 +38,6 @@ class Station final : private Waiter::Client {
   std::optional<Engine> engine_;
   bool has_sockets_ = false;
 
-  bool was_push_refused_ = false;
   Time next_examination_{};
   /// Those that the engine does not keep.
   Statistics own_statistics_;

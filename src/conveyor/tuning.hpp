@@ -26,13 +26,13 @@ inline int neighbour_limit(int job_size) {
 
 // All buffers grow with one number, the *unit*: a ring and a frame hold one unit, and a socket
 // holds several, each between its own minimum and cap.
-inline constexpr std::size_t units_per_socket = 8;
+inline constexpr std::size_t units_per_socket = 3;
 inline constexpr std::size_t blocks_per_ring = 4;
 inline constexpr std::size_t min_blocks_per_ring = 2;
-inline constexpr std::size_t min_frames_per_socket = 4;
+inline constexpr std::size_t min_frames_per_socket = 3;
 
 /// From here on, larger buffers are not worth another hop.
-inline constexpr std::size_t comfortable_unit_bytes = 16 * kib;
+inline constexpr std::size_t comfortable_unit_bytes = 32 * kib;
 
 // Smaller buffers than these are not worth saving a network crossing. With sockets of 32 KiB,
 // 1,000 nodes of 16 would miss the default bound.
@@ -40,11 +40,11 @@ inline constexpr std::size_t min_socket_bytes = 24 * kib;
 inline constexpr std::size_t min_frame_bytes = 4 * kib;
 inline constexpr std::size_t min_ring_bytes = 4 * kib;
 
-// Staying in the cache matters more than room. The caps on rings and sockets are for the default
-// bound, and grow in proportion to a larger one, up to the last.
-inline constexpr std::size_t max_block_bytes = 16 * kib;
-inline constexpr std::size_t max_frame_bytes = 64 * kib;
-inline constexpr std::size_t max_ring_bytes = 64 * kib;
+// A frame fits one packet even of the largest size, 60,000 bytes or so. The caps on rings and
+// sockets are for the default bound, and grow in proportion to a larger one, up to the last.
+inline constexpr std::size_t max_block_bytes = 32 * kib;
+inline constexpr std::size_t max_frame_bytes = 56 * kib;
+inline constexpr std::size_t max_ring_bytes = 256 * kib;
 inline constexpr std::size_t max_socket_bytes = 1 * mib;
 inline constexpr std::size_t max_buffer_bytes = 1024 * mib;
 

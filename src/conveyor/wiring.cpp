@@ -50,6 +50,8 @@ std::unique_ptr<Link> Wiring::make_link(LinkId id) {
 
   has_sockets_ = true;
   os::Socket& socket = parts.connection->socket;
+  // Links send in bursts, within a window that is already small. Pacing those only costs timers.
+  socket.avoid_pacing();
   // An end that only waits would never find out that the other end has been reset.
   socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout));
   // A link of the tree may close with `done` still on its way. No other has anything left to say.

@@ -22,10 +22,10 @@ Secret secret_of(const std::optional<Ticket>& ticket) {
   return ticket ? Secret{ticket->secret}.narrowed(ticket->run_id) : Secret{random_secret()};
 }
 
-bool is_crowded(const Ticket& ticket) {
+int crowding_of(const Ticket& ticket) {
   const auto cores =
       ticket.pinned_cores > 0 ? ticket.pinned_cores : std::ssize(os::allowed_cores());
-  return ticket.core_sharers > cores;
+  return static_cast<int>(std::max<std::int64_t>(1, (ticket.core_sharers + cores - 1) / cores));
 }
 
 [[noreturn]] void throw_about_launcher(const Ticket& ticket, const char* trouble) {
@@ -44,7 +44,7 @@ LauncherLink::LauncherLink()
     : ticket_(Ticket::from_environment()),
       secret_(secret_of(ticket_)),
       suggested_ip_(ticket_ ? ticket_->suggested_ip : "127.0.0.1"),
-      is_host_crowded_(ticket_ && is_crowded(*ticket_)) {
+      crowding_(ticket_ ? crowding_of(*ticket_) : 1) {
   if (ticket_) os::Lifeline::tie_if_strayed();
 }
 
@@ -62,8 +62,8 @@ const std::string& LauncherLink::suggested_ip() const {
   return suggested_ip_;
 }
 
-bool LauncherLink::is_host_crowded() const {
-  return is_host_crowded_;
+int LauncherLink::crowding() const {
+  return crowding_;
 }
 
 const Member& LauncherLink::self() const {

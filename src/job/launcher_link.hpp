@@ -36,8 +36,8 @@ class LauncherLink {
   const Secret& secret() const;
   /// Where to listen, unless the user says otherwise. Numeric.
   const std::string& suggested_ip() const;
-  /// Whether there are more processes of the job on this host than cores for them.
-  bool is_host_crowded() const;
+  /// How many of the job's processes share a core on this host, rounded up.
+  int crowding() const;
 
   /// Waits until the job has formed. Throws StartupError if it does not. The launcher supplies the
   /// rest of this process's Member.
@@ -60,7 +60,7 @@ class LauncherLink {
   std::optional<rendezvous::Ticket> ticket_;
   Secret secret_;
   std::string suggested_ip_;
-  bool is_host_crowded_ = false;
+  int crowding_ = 1;
   Member self_;
 
   std::mutex reporting_;

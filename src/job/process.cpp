@@ -53,7 +53,7 @@ Process::Process(const JobOptions& options)
     : options_(options),
       timeouts_(timeouts_from(options)),
       process_id_(::getpid()),
-      waiter_(doorbell_, attendance_, launcher_.is_host_crowded()) {}
+      waiter_(doorbell_, attendance_, launcher_.crowding()) {}
 
 Process::~Process() {
   // A forked child has a copy of this object, but no control thread and no part in the job.

@@ -1,6 +1,8 @@
 #include "job/waiter.hpp"
 
 #include <algorithm>
+#include <thread>
+#include <utility>
 
 namespace relay {
 namespace {
@@ -8,22 +10,30 @@ namespace {
 struct Manner {
   /// A caller that stays away for longer than this between two calls has work of its own.
   Duration absence;
-  /// With a core to itself, a process looks for work for this long before it sleeps.
+  /// How long to keep looking for work before sleeping: with a core to itself, and on a shared one.
+  /// Waking a sleeper costs its waker microseconds, and the waker is the busy one.
   Duration spin;
+  Duration crowded_spin;
   /// Naps start this short and grow with the wait. The doorbell ends them when Relay has something
   /// to do, so this matters only to a caller that waits for something else.
   Duration shortest_nap;
 };
 
-constexpr Manner when_blocked{.absence = 100us, .spin = 200us, .shortest_nap = 100ms};
-constexpr Manner when_free_to_push{.absence = 10us, .spin = 1ms, .shortest_nap = 1ms};
+/// The next wave of the endgame is usually moments away.
+constexpr Manner when_closed{100us, 2ms, 1ms, 100ms};
+constexpr Manner when_refused{100us, 2ms, 0ms, 100ms};
+constexpr Manner when_free_to_push{10us, 1ms, 0ms, 1ms};
+
+/// After this, even a process that should have a core to itself offers it to others as it spins:
+/// the scheduler may have put the very process that it waits for on the same one.
+constexpr Duration selfish_spin = 20us;
 
 }  // namespace
 
-Waiter::Waiter(Doorbell& doorbell, Attendance& attendance, bool is_host_crowded)
+Waiter::Waiter(Doorbell& doorbell, Attendance& attendance, int crowding)
     : doorbell_(doorbell),
       attendance_(attendance),
-      is_host_crowded_(is_host_crowded),
+      crowding_(crowding),
       bell_readiness_(poller_, doorbell.bell(), os::Readiness::Interest::reading) {}
 
 void Waiter::poll() {
@@ -32,28 +42,37 @@ void Waiter::poll() {
 }
 
 bool Waiter::rest(Client& client, const Turn& turn) {
-  const Manner manner = turn.is_blocked ? when_blocked : when_free_to_push;
+  const Manner manner = turn.is_closed     ? when_closed
+                        : turn.was_refused ? when_refused
+                                           : when_free_to_push;
+  const bool is_crowded = crowding_ > 1;
   attendance_.last_call.store(turn.now, std::memory_order_relaxed);
 
   bool has_napped = false;
   if (has_moved(client)) {
     attendance_.last_progress.store(turn.now, std::memory_order_relaxed);
     stay_awake(turn.now);
-  } else if (turn.now > last_return_ + manner.absence) {
+  } else if (turn.now > last_return_ + manner.absence || turn.max_nap == 0s) {
     stay_awake(turn.now);
-  } else if (turn.max_nap > 0s && (is_host_crowded_ || turn.now >= idle_since_ + manner.spin)) {
-    if (!is_armed_ || !doorbell_.is_armed()) {
-      doorbell_.arm();
-      is_armed_ = true;
-      ++arming_;
-      armed_at_ = turn.now;
-      shortest_nap_ = Duration::max();
-    }
-    shortest_nap_ = std::min(shortest_nap_, manner.shortest_nap);
-    if (std::exchange(client.arming_seen_, arming_) == arming_) has_napped = nap(turn);
+  } else if (turn.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
+    has_napped = prepare_or_nap(client, turn, manner.shortest_nap);
+  } else if (is_crowded || turn.now >= idle_since_ + selfish_spin) {
+    std::this_thread::yield();
   }
   last_return_ = Clock::now();
   return has_napped;
+}
+
+bool Waiter::prepare_or_nap(Client& client, const Turn& turn, Duration shortest_nap) {
+  if (!is_armed_ || !doorbell_.is_armed()) {
+    doorbell_.arm();
+    is_armed_ = true;
+    ++arming_;
+    armed_at_ = turn.now;
+    shortest_nap_ = Duration::max();
+  }
+  shortest_nap_ = std::min(shortest_nap_, shortest_nap);
+  return std::exchange(client.arming_seen_, arming_) == arming_ && nap(turn);
 }
 
 bool Waiter::has_moved(Client& client) {

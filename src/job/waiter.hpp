@@ -38,16 +38,19 @@ class Waiter {
   struct Turn {
     /// When this call of advance() began.
     Time now;
-    /// The caller has closed, or has had a push refused, so it can only be waiting.
-    bool is_blocked = false;
+    bool is_closed = false;
+    /// A push has been refused since the last call.
+    bool was_refused = false;
     Duration max_nap{};
   };
 
-  Waiter(Doorbell& doorbell, Attendance& attendance, bool is_host_crowded);
+  Waiter(Doorbell& doorbell, Attendance& attendance, int crowding);
 
   void add(Client& client) { clients_.push_back(&client); }
   void remove(Client& client) { std::erase(clients_, &client); }
 
+  /// How many processes share this one's core.
+  int crowding() const { return crowding_; }
   os::Poller& poller() { return poller_; }
   /// Brings the sockets' readiness up to date, without sleeping.
   void poll();
@@ -58,11 +61,12 @@ class Waiter {
   bool has_moved(Client& client);
   void stay_awake(Time now);
   void disarm();
+  bool prepare_or_nap(Client& client, const Turn& turn, Duration shortest_nap);
   bool nap(const Turn& turn);
 
   Doorbell& doorbell_;
   Attendance& attendance_;
-  bool is_host_crowded_;
+  int crowding_;
   os::Poller poller_;
   os::Readiness bell_readiness_;
   std::vector<Client*> clients_;

@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
+#include <string_view>
 
 namespace relay::os {
 namespace {
@@ -150,6 +151,17 @@ void Socket::limit_buffers(std::size_t bytes) {
     set_option(IPPROTO_TCP, TCP_MAXSEG,
                std::clamp(quarter, least_segment_bytes, largest_settable_bytes));
   }
+}
+
+void Socket::avoid_pacing() {
+  const int number = descriptor_.number();
+  std::array<char, 16> current{};
+  socklen_t length = current.size() - 1;
+  ::getsockopt(number, IPPROTO_TCP, TCP_CONGESTION, current.data(), &length);
+  if (!std::string_view{current.data()}.starts_with("bbr")) return;
+  // Reno is the one that every user is allowed.
+  constexpr std::string_view reno = "reno";
+  ::setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
 }
 
 void Socket::keep_alive(std::chrono::seconds interval) {

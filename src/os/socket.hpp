@@ -63,6 +63,8 @@ class Socket {
 
   /// Fixes each direction's kernel buffer at this size, as `ss -m` shows it.
   void limit_buffers(std::size_t bytes);
+  /// Changes from BBR, if that is the host's default, to a plain loss-based congestion control.
+  void avoid_pacing();
   /// Has the kernel probe the peer whenever the connection is idle for this long.
   void keep_alive(std::chrono::seconds interval);
   /// Makes closing reset the connection, which leaves no state behind on either host.

@@ -10,6 +10,7 @@ namespace relay {
 
 /// What the porter's process knows about the items still to come.
 enum class Haste {
+  congested,  ///< Its own pushes are being refused, so more will come, but slowly.
   none,
   ending,    ///< This process has closed, so the stream through it is probably drying up.
   finished,  ///< No more items will come.
@@ -17,12 +18,16 @@ enum class Haste {
 
 class FlushTimer {
  public:
+  /// `crowding` processes share this one's core.
+  explicit FlushTimer(int crowding = 1);
+
   /// Call once in each advance, with the bytes that the porter has taken in this epoch.
   void observe(Time now, std::uint64_t taken_bytes);
   /// When a window that has held items since `waiting_since` should leave.
   Time due(Time waiting_since, Haste haste) const;
 
  private:
+  Duration patience_in_a_jam_;
   std::uint64_t taken_bytes_ = 0;
   Time last_intake_{};
   Time streaming_until_{};

@@ -21,7 +21,8 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   taken_in_earlier_epochs_ = taken();
   sent_bytes_ = 0;
   cargo_ = {epoch, item_bytes, item_bytes + routes_.tag_bytes};
-  flush_timer_ = {};
+  flush_timer_ = FlushTimer{crowding_};
+  open_windows_ = 0;
   std::ranges::fill(windows_, detail::WriteWindow{});
   std::ranges::fill(outgoing_, Outgoing{});
   for (const auto& link : links_) link->begin(cargo_);
@@ -30,9 +31,11 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
 bool Porter::renew_window(std::size_t link) {
   send_window(link);
   const std::span<std::byte> room = links_[link]->reserve();
+  if (room.empty()) return false;
   outgoing_[link].window_start = room.data();
   windows_[link] = {room.data(), room.data() + room.size()};
-  return !room.empty();
+  ++open_windows_;
+  return true;
 }
 
 Time Porter::flush(Time now, Haste haste) {
@@ -57,7 +60,9 @@ Time Porter::flush(Time now, Haste haste) {
 
 std::uint64_t Porter::taken() const {
   std::uint64_t bytes = sent_bytes_;
-  for (std::size_t link = 0; link < links_.size(); ++link) bytes += filled_bytes(link);
+  if (open_windows_ > 0) {
+    for (std::size_t link = 0; link < links_.size(); ++link) bytes += filled_bytes(link);
+  }
   return taken_in_earlier_epochs_ + bytes / cargo_.record_bytes;
 }
 
@@ -127,6 +132,8 @@ std::size_t Porter::filled_bytes(std::size_t link) const {
 }
 
 void Porter::send_window(std::size_t link) {
+  if (outgoing_[link].window_start == nullptr) return;
+  --open_windows_;
   if (const std::size_t bytes = filled_bytes(link); bytes > 0) {
     links_[link]->send(bytes);
     sent_bytes_ += bytes;

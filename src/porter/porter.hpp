@@ -26,6 +26,8 @@ class Porter {
   /// links[i] leads to routes.peers[i].
   Porter(HopRoutes routes, std::vector<std::unique_ptr<Link>> links);
 
+  /// See FlushTimer. It applies from the next epoch.
+  void set_crowding(int crowding) { crowding_ = crowding; }
   void begin(std::uint64_t epoch, std::size_t item_bytes);
 
   // Sending.
@@ -85,6 +87,9 @@ class Porter {
 
   std::vector<detail::WriteWindow> windows_;
   std::vector<Outgoing> outgoing_;
+  /// An idle process calls taken() constantly, and this spares it the search.
+  std::size_t open_windows_ = 0;
+  int crowding_ = 1;
   FlushTimer flush_timer_;
   std::uint64_t taken_in_earlier_epochs_ = 0;
   std::uint64_t sent_bytes_ = 0;

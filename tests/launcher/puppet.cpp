@@ -37,7 +37,7 @@ nlohmann::json describe(const LauncherLink& link, const Admission& admission) {
           {"generation", roster.generation},
           {"size", roster.size()},
           {"ip", link.suggested_ip()},
-          {"crowded", link.is_host_crowded()},
+          {"crowded", link.crowding() > 1},
           {"signature", link.secret().sign('T', {})}};
 }
 
