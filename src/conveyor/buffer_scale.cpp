@@ -67,7 +67,7 @@ std::optional<std::size_t> BufferScale::largest_unit_for(const PeakDemand& deman
   const std::size_t max_unit_bytes =
       std::max({max_socket_bytes_ / units_per_socket, max_ring_bytes_, max_frame_bytes});
   std::size_t fitting = 0;
-  std::size_t too_many = max_unit_bytes / unit_step_bytes + 1;
+  std::size_t too_many = round_up(max_unit_bytes, unit_step_bytes) / unit_step_bytes + 1;
   while (too_many - fitting > 1) {
     const std::size_t middle = (fitting + too_many) / 2;
     (fits(middle) ? fitting : too_many) = middle;
