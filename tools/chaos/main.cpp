@@ -79,7 +79,7 @@ void add_check(CLI::App& app, int& status) {
       "Each line of the fault log is a time (`date +%s.%N`, or FROM..TO) and one of\n"
       "  kill WHO    destroy WHO    stop WHO    continue WHO\n"
       "  cut WHO [WHO]    mute WHO [WHO]    break    heal\n"
-      "where WHO lists launch ranks and host names, as in 0,4-7,node3.");
+      "where WHO lists launch ranks and host names, as in 0,4-7,delta.");
   command.callback([=, &status] { status = run_check(*settings); });
 }
 

@@ -9,7 +9,7 @@
 //   TIME break               connections may be reset or damaged, until `heal`
 //
 // TIME is in seconds since 1970, or FROM..TO if it happened somewhere between the two. WHO lists
-// launch ranks, ranges of them and host names, with commas: 0,4-7,node3. A comment starts with #.
+// launch ranks, ranges of them and host names, with commas: 0,4-7,delta. A comment starts with #.
 #pragma once
 
 #include <istream>
