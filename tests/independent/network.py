@@ -12,7 +12,7 @@ def shell(*command, feed=None):
 
 
 def address(host):
-    return f"10.77.0.{host + 1}"
+    return f"10.99.0.{host + 1}"
 
 
 class Network:
