@@ -46,7 +46,7 @@ class Conveyor : public ConveyorBase {
   void begin(Ending ending = Ending::when_closed) { begin_epoch(sizeof(T), ending); }
 
   /// False means busy: the item was not taken. Pull and advance, then try again.
-  [[nodiscard]] bool push(Rank target, const T& item) {
+  [[nodiscard, gnu::always_inline]] bool push(Rank target, const T& item) {
     return push_item(target, &item, sizeof(T));
   }
 
@@ -66,7 +66,7 @@ class Conveyor : public ConveyorBase {
   }
 
   /// The next item that has arrived, or nothing for now.
-  [[nodiscard]] std::optional<Arrival<T>> pull() {
+  [[nodiscard, gnu::always_inline]] std::optional<Arrival<T>> pull() {
     const std::byte* const record = pull_record();
     if (record == nullptr) return std::nullopt;
     Arrival<T> arrival;

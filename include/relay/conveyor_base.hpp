@@ -43,7 +43,8 @@ class ConveyorBase {
 
   void begin_epoch(std::size_t item_bytes, Ending ending);
 
-  bool push_item(Rank target, const void* item, std::size_t item_bytes) {
+  // Compilers stop inlining in a large source file, and a call an item halves the speed.
+  [[gnu::always_inline]] bool push_item(Rank target, const void* item, std::size_t item_bytes) {
     if (static_cast<unsigned>(target) >= push_.targets) [[unlikely]] {
       if (!admit_push(target)) return false;
     }
@@ -57,7 +58,7 @@ class ConveyorBase {
   }
 
   /// The next record that has arrived, or null.
-  const std::byte* pull_record() {
+  [[gnu::always_inline]] const std::byte* pull_record() {
     if (pull_.next == pull_.end) [[unlikely]] {
       if (!next_arrivals()) return nullptr;
     }

@@ -134,7 +134,7 @@ bool Engine::next_arrivals() {
 }
 
 void Engine::unpull() {
-  if (porters_.back().pulled_from(*pull_) == 0 || pulled() == pulled_after_unpull_) {
+  if (porters_.back().pulled_from(*pull_) == 0 || has_unpulled()) {
     throw MisuseError("unpull: it must directly follow a pull that returned an item");
   }
   pull_->next -= pull_->record_bytes;

@@ -44,6 +44,8 @@ class Engine {
   bool has_failed() const { return phase_ == Phase::failed; }
   /// Whether a push was refused between the last two calls of advance().
   bool is_congested() const { return is_congested_; }
+  /// Whether the caller has just put an item back.
+  bool has_unpulled() const { return pulled() == pulled_after_unpull_; }
   /// Changes whenever anything is pushed, forwarded or pulled, or a wave moves.
   std::uint64_t activity() const;
   /// When advance() has something to do even if no link stirs.

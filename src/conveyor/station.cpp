@@ -73,11 +73,12 @@ Status Station::advance(bool no_more_pushes) {
     }
   }
 
+  const bool has_unpulled = engine_->has_unpulled();
   const Status status = engine_->advance(no_more_pushes, now);
   if (status == Status::failed) process_->note_failure(*generation_);
   if (status != Status::working) return status;
 
-  const Waiter::Turn turn{now, no_more_pushes, engine_->is_congested(), max_nap_};
+  const Waiter::Turn turn{now, no_more_pushes, engine_->is_congested(), has_unpulled, max_nap_};
   if (waiter.rest(*this, turn)) ++own_statistics_.naps;
   return Status::working;
 }

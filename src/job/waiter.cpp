@@ -55,7 +55,8 @@ bool Waiter::rest(Client& client, const Turn& turn) {
   } else if (turn.now > last_return_ + manner.absence || turn.max_nap == 0s) {
     stay_awake(turn.now);
   } else if (turn.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
-    has_napped = prepare_or_nap(client, turn, manner.shortest_nap);
+    const Manner& napping = turn.has_unpulled ? when_free_to_push : manner;
+    has_napped = prepare_or_nap(client, turn, napping.shortest_nap);
   } else if (is_crowded || turn.now >= idle_since_ + selfish_spin) {
     std::this_thread::yield();
   }

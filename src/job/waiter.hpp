@@ -41,6 +41,8 @@ class Waiter {
     bool is_closed = false;
     /// A push has been refused since the last call.
     bool was_refused = false;
+    /// The caller has put an item back, and may be waiting for something that Relay can't see.
+    bool has_unpulled = false;
     Duration max_nap{};
   };
 

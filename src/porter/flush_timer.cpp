@@ -9,29 +9,28 @@ namespace {
 constexpr std::uint64_t stream_batch_bytes = 2048;
 constexpr Duration stream_memory = 100ms;
 
-struct Patience {
-  /// The longest that an item waits in a window.
-  Duration age;
-  /// Windows leave once the porter has taken nothing for this long.
-  Duration lull;
-};
+/// The longest that an item waits in a window.
+constexpr Duration trickle_age = 200us;
+constexpr Duration stream_age = 100ms;
 
-/// Any lull at all: the first advance that finds nothing new.
-constexpr Patience for_a_trickle{.age = 200us, .lull = 1ns};
-constexpr Patience for_a_stream{.age = 100ms, .lull = 10ms};
-constexpr Patience for_an_ending_stream{.age = 100ms, .lull = 100us};
+// Windows also leave once the porter has taken nothing for a while: for a trickle, at the first
+// advance that finds nothing new. On a shared core a stream pauses while its source waits its turn.
+constexpr Duration trickle_lull = 1ns;
+constexpr Duration ending_stream_lull = 100us;
+constexpr Duration stream_lull_per_process = 500us;
+constexpr Duration longest_stream_lull = 10ms;
 
-/// In a jam items trickle, and sending each trickle on wakes a process for next to nothing. That
-/// costs little on a core of its own, but on a shared one it takes the time of whoever is the
-/// cause.
-constexpr Duration jam_patience_per_process = 16ms;
-constexpr Duration longest_jam_patience = 1s;
+// In a jam items trickle, and sending each trickle on wakes a process for next to nothing. That
+// costs little on a core of its own, but on a shared one it takes time from whoever could clear the
+// jam.
+constexpr Duration jam_age_per_process = 16ms;
+constexpr Duration longest_jam_age = 1s;
 
 }  // namespace
 
 FlushTimer::FlushTimer(int crowding)
-    : patience_in_a_jam_(std::clamp(crowding * jam_patience_per_process, for_a_stream.age,
-                                    longest_jam_patience)) {}
+    : stream_lull_(std::min(crowding * stream_lull_per_process, longest_stream_lull)),
+      jam_age_(std::clamp(crowding * jam_age_per_process, stream_age, longest_jam_age)) {}
 
 void FlushTimer::observe(Time now, std::uint64_t taken_bytes) {
   const std::uint64_t intake = taken_bytes - taken_bytes_;
@@ -43,10 +42,10 @@ void FlushTimer::observe(Time now, std::uint64_t taken_bytes) {
 
 Time FlushTimer::due(Time waiting_since, Haste haste) const {
   if (haste == Haste::finished) return waiting_since;
-  if (haste == Haste::congested) return waiting_since + patience_in_a_jam_;
-  const Patience streaming = haste == Haste::ending ? for_an_ending_stream : for_a_stream;
-  const Patience patience = is_streaming_ ? streaming : for_a_trickle;
-  return std::min(waiting_since + patience.age, last_intake_ + patience.lull);
+  if (haste == Haste::congested) return waiting_since + jam_age_;
+  if (!is_streaming_) return std::min(waiting_since + trickle_age, last_intake_ + trickle_lull);
+  const Duration lull = haste == Haste::ending ? ending_stream_lull : stream_lull_;
+  return std::min(waiting_since + stream_age, last_intake_ + lull);
 }
 
 }  // namespace relay

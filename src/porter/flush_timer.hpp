@@ -27,7 +27,8 @@ class FlushTimer {
   Time due(Time waiting_since, Haste haste) const;
 
  private:
-  Duration patience_in_a_jam_;
+  Duration stream_lull_;
+  Duration jam_age_;
   std::uint64_t taken_bytes_ = 0;
   Time last_intake_{};
   Time streaming_until_{};

@@ -26,15 +26,16 @@ enum class Ending : std::uint8_t {
   when_quiet,
 };
 
-/// Why an epoch failed. Where several apply, the one listed first is reported.
+/// Why an epoch failed. Where several apply, the one listed first is reported:
+/// a process that fails for any other reason lets go of its links, so a broken link comes last.
 enum class Reason : std::uint8_t {
   excluded,     ///< The others named this very process lost, and went on without it.
   misuse,       ///< The processes disagree on item size or options, or one gave up an epoch.
   aborted,      ///< A process called Job::abort().
-  lost,         ///< Processes crashed, left, became unreachable or passed the pause limit.
-  broken_link,  ///< A connection between two live processes was reset or carried damaged bytes.
   overflow,     ///< Handlers filled their overflow memory; see UpdateOptions::overflow_bytes.
+  lost,         ///< Processes crashed, left, became unreachable or passed the pause limit.
   regrouping,   ///< A process called Job::regroup() on a healthy job.
+  broken_link,  ///< A connection between two live processes was reset or carried damaged bytes.
 };
 
 std::string_view to_string(Reason reason);

@@ -51,8 +51,9 @@ struct PullState {
 };
 
 /// The window must have room.
-inline void write_record(WriteWindow& window, const void* item, std::size_t item_bytes, Tag tag,
-                         std::size_t record_bytes) {
+[[gnu::always_inline]] inline void write_record(WriteWindow& window, const void* item,
+                                                std::size_t item_bytes, Tag tag,
+                                                std::size_t record_bytes) {
   // The lines ahead were last read by another core. Asking for them early hides that transfer.
   constexpr std::size_t prefetch_bytes = 256;
   std::byte* const record = window.next;
