@@ -21,7 +21,7 @@ constexpr const char* examples = R"(Examples:
   relay-kmer unitigs -k 31 --min-count 3 a.fq b.fq --clean -o graph.gfa
   relay run -n 16 --nodes 256 ... relay-kmer count reads.fq --dump counts.txt --parts
 
-Started alone, it runs on all cores of this host. If processes are lost, the others redo the work.)";
+Alone, it runs on all cores of this host. If processes are lost, the others redo the work.)";
 
 /// CLI11's own message would not say what a good value is.
 CLI::Validator whole_number(std::int64_t least, std::int64_t most) {

@@ -1,6 +1,8 @@
 """`relay-kmer count` is exact, whatever the input looks like and however it is shared out."""
 
+import bisect
 import gzip
+import itertools
 import pathlib
 import random
 import re
@@ -139,17 +141,18 @@ class SplitGzip(CountTest):
         self.assert_same_lines(self.read("dump"), self.read("expected"))
         return int(re.search(r"read by (\d+) process", result.stderr)[1])
 
-    def in_members(self, size):
-        return b"".join(gzip.compress(self.text[at:at + size], 4)
-                        for at in range(0, len(self.text), size))
+    def members(self, size):
+        return [gzip.compress(self.text[at:at + size], 4) for at in range(0, len(self.text), size)]
 
     def test_one_member_at_several_levels(self):
         for level in (1, 6):
-            self.assertGreaterEqual(self.check_split((self.text, gzip.compress(self.text, level))), 4)
+            packed = gzip.compress(self.text, level)
+            self.assertGreaterEqual(self.check_split((self.text, packed)), 4)
 
     def test_members_smaller_and_larger_than_a_range(self):
         for size in (20_000, 65_280, 2_500_000):
-            self.assertGreaterEqual(self.check_split((self.text, self.in_members(size))), 4)
+            packed = b"".join(self.members(size))
+            self.assertGreaterEqual(self.check_split((self.text, packed)), 4)
 
     def test_two_files_and_fasta_with_long_lines(self):
         genome = fasta([random_bases(self.rng, 2_200_000) for _ in range(2)]).encode()
@@ -160,16 +163,16 @@ class SplitGzip(CountTest):
         self.assertEqual(self.check_split((self.text, gzip.compress(self.text, 0))), 1)
 
     def test_blocks_that_only_look_real_are_not_trusted(self):
-        """The extra fields of the members' headers hold deflated reads, which must not be counted."""
-        packer = zlib.compressobj(memLevel=4)
-        decoy = packer.compress(fastq(self.reads(3000, 200)).encode())
-        members = []
-        for at in range(0, len(self.text), 30_000):
-            member = gzip.compress(self.text[at:at + 30_000], 1)
-            extra_field = (50_000).to_bytes(2, "little") + decoy[:50_000]
-            members.append(member[:3] + b"\x04" + member[4:10] + extra_field + member[10:])
-        for processes in (5, 6, 7, 8):
-            self.check_split((self.text, b"".join(members)), shape=(processes, 1))
+        """A member's header holds deflated reads, which must not count, where a range starts."""
+        decoy = zlib.compressobj(memLevel=4).compress(fastq(self.reads(3000, 200)).encode())
+        extra_field = (60_000).to_bytes(2, "little") + decoy[:60_000]
+        for quarters in (1, 2, 3):
+            members = self.members(30_000)
+            range_start = (sum(map(len, members)) + len(extra_field)) * quarters // 4
+            index = bisect.bisect(list(itertools.accumulate(map(len, members))), range_start)
+            member = members[index]
+            members[index] = member[:3] + b"\x04" + member[4:10] + extra_field + member[10:]
+            self.assertEqual(self.check_split((self.text, b"".join(members)), shape=(4, 1)), 1)
 
 
 if __name__ == "__main__":

@@ -13,7 +13,8 @@ from harness import KMER, REAL_READS, KmerTest, fasta, fastq, launcher, random_b
 class ErrorTest(KmerTest):
     def refuses(self, pattern, *arguments, shape=(5, 2), **options):
         before = self.files()
-        self.assert_one_error(self.attempt([*launcher(*shape), KMER, *arguments], **options), pattern)
+        result = self.attempt([*launcher(*shape), KMER, *arguments], **options)
+        self.assert_one_error(result, pattern)
         self.assertEqual(self.files(), before)
 
 
@@ -86,7 +87,8 @@ class BadArguments(ErrorTest):
         self.refuses("cannot create absent/h", "count", REAL_READS, "--histo", "absent/h")
         os.mkfifo(self.directory / "pipe")
         self.refuses("pipe is not a regular file", "count", REAL_READS, "--dump", "pipe")
-        self.refuses("would overwrite", "count", self.write("in.fa", ">a\nA\n"), "--dump", "./in.fa")
+        self.write("in.fa", ">a\nA\n")
+        self.refuses("would overwrite", "count", "in.fa", "--dump", "./in.fa")
 
     def test_processes_with_different_options(self):
         script = f'exec "{KMER}" count -k $((21 + RELAY_RANK / 2)) {REAL_READS}'

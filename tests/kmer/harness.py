@@ -54,7 +54,8 @@ class KmerTest(unittest.TestCase):
         self.directory = pathlib.Path(directory.name)
 
     def write(self, name, content):
-        (self.directory / name).write_bytes(content.encode() if isinstance(content, str) else content)
+        data = content.encode() if isinstance(content, str) else content
+        (self.directory / name).write_bytes(data)
         return name
 
     def read(self, name):

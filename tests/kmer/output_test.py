@@ -42,15 +42,16 @@ class SeparateDisks(KmerTest):
         for node in range(3):
             (self.directory / f"node{node}").mkdir()
             shutil.copy(REAL_READS, self.directory / f"node{node}/reads.gz")
-        self.command = [*launcher(6, 3), "sh", "-c", 'cd node$((RELAY_RANK / 2)) && exec "$@"', "sh",
-                        KMER, "unitigs", "reads.gz", "-o", "out.fa"]
+        self.command = [*launcher(6, 3), "sh", "-c", 'cd node$((RELAY_RANK / 2)) && exec "$@"',
+                        "sh", KMER, "unitigs", "reads.gz", "-o", "out.fa"]
 
     def test_parts_after_a_whole_node_is_lost(self):
         self.kmer("unitigs", REAL_READS, "-o", "whole.fa")
         self.succeed([*self.command, "--parts", "--kill", "0@writing", "--kill", "1@writing"])
         self.assertEqual(os.listdir(self.directory / "node0"), ["reads.gz"])
         parts = json.loads(self.read("node1/out.fa.manifest"))["parts"]
-        texts = [self.read(f"node{1 + rank // 2}/{part['file']}") for rank, part in enumerate(parts)]
+        texts = [self.read(f"node{1 + rank // 2}/{part['file']}")
+                 for rank, part in enumerate(parts)]
         self.assertTrue("".join(texts) == self.read("whole.fa"))
 
     def test_a_single_file_lands_on_the_first_node(self):
@@ -72,7 +73,8 @@ class Presentation(KmerTest):
 
     def test_without_a_launcher_it_says_so_and_runs(self):
         shutil.copy(KMER, self.directory)
-        result = self.succeed(["./relay-kmer", "count", "-n", 2, REAL_READS], env={"PATH": "/absent"})
+        result = self.succeed(["./relay-kmer", "count", "-n", 2, REAL_READS],
+                              env={"PATH": "/absent"})
         self.assertIn("runs on one core", result.stderr)
         self.assertIn("1 process on", result.stderr)
 

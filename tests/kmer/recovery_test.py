@@ -70,9 +70,10 @@ class Outside(RecoveryTest):
 
     def wait_for_writer(self, job):
         """Returns the process that has opened the outputs, or None if the job has ended."""
+        children = pathlib.Path(f"/proc/{job.pid}/task/{job.pid}/children")
         while job.poll() is None:
             with contextlib.suppress(OSError):
-                for pid in pathlib.Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split():
+                for pid in children.read_text().split():
                     for descriptor in pathlib.Path(f"/proc/{pid}/fd").iterdir():
                         if os.readlink(descriptor).startswith(str(self.directory.resolve())):
                             return int(pid)

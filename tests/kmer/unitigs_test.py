@@ -67,7 +67,7 @@ class GraphTest(KmerTest):
         expected = reference.unitigs(counts, k)
         records = parse_fasta(self.read("out.fa"))
         self.assert_same(sorted((bases, occurrences_in(header)) for header, bases in records),
-                         [(unitig, reference.occurrences(unitig, counts, k)) for unitig in expected])
+                         [(bases, reference.occurrences(bases, counts, k)) for bases in expected])
         by_number = {header.split()[0][1:]: bases for header, bases in records}
         edges = [(bases, sign, by_number[other], other_sign) for header, bases in records
                  for sign, other, other_sign in re.findall(r"L:(.):(\d+):(.)", header)]
@@ -105,11 +105,11 @@ class Shapes(GraphTest):
         self.assertEqual(header, ["H", "VN:Z:1.0"])
         segments = {row[1]: row[2] for row in rows if row[0] == "S"}
         self.assertEqual(sorted(segments.values()), expected)
-        edges, other_sign = [], {"+": "-", "-": "+"}
+        edges, mirror = [], {"+": "-", "-": "+"}
         for _, start, start_sign, end, end_sign, overlap in (row for row in rows if row[0] == "L"):
             self.assertEqual(overlap, "6M")
             edges += {(segments[start], start_sign, segments[end], end_sign),
-                      (segments[end], other_sign[end_sign], segments[start], other_sign[start_sign])}
+                      (segments[end], mirror[end_sign], segments[start], mirror[start_sign])}
         self.assertEqual(sorted(edges), reference.edges(expected, 7))
 
 
@@ -175,10 +175,12 @@ class AgainstReference(GraphTest):
 
     def test_cleaning_real_reads_gives_the_same_bytes_on_any_shape(self):
         self.kmer("count", "--min-count", 3, REAL_READS, "--dump", "dump")
-        counts = {kmer: int(times) for kmer, times in map(str.split, self.read("dump").splitlines())}
+        lines = self.read("dump").splitlines()
+        counts = {kmer: int(times) for kmer, times in map(str.split, lines)}
         outputs = set()
         for shape in ((1, 1), (2, 1), (5, 5), (16, 4)):
-            self.kmer("unitigs", "--min-count", 3, REAL_READS, "--clean", "-o", "out.fa", shape=shape)
+            self.kmer("unitigs", "--min-count", 3, REAL_READS, "--clean", "-o", "out.fa",
+                      shape=shape)
             outputs.add(self.read("out.fa"))
         self.assertEqual(len(outputs), 1)
         self.check_output(reference.clean(counts, 31), 31)

@@ -1,5 +1,5 @@
 // The local half of compaction. Neighbouring k-mers mostly share a minimizer, and so a bucket,
-// where they are glued into fragments without any traffic. That leaves a tenth as many pieces to
+// where they are glued into fragments without any traffic. That leaves a ninth as many pieces to
 // join.
 #pragma once
 
