@@ -91,7 +91,8 @@ void AuditedConveyor::fill_every_buffer(Milestone& full) {
   std::uint64_t seen = 0;
   while (!full.is_reached_by_all()) {
     if (!working(false)) throw std::runtime_error("P3: done before this process had closed");
-    for (bool accepted = true; accepted;) {
+    // Once all have seen the standstill, some start to pull, and a push may never be refused again.
+    for (bool accepted = true; accepted && !full.is_reached_by_all();) {
       accepted = false;
       for (relay::Rank target = 0; target < size_; ++target) accepted |= push(target);
     }
