@@ -4,8 +4,6 @@
 #include <thread>
 #include <utility>
 
-#include "os/environment.hpp"
-
 namespace relay {
 namespace {
 
@@ -56,8 +54,6 @@ bool Waiter::rest(Client& client, const Turn& turn) {
     stay_awake(turn.now);
   } else if (turn.now > last_return_ + manner.absence || turn.max_nap == 0s) {
     stay_awake(turn.now);
-  } else if (is_crowded && turn.was_refused && !turn.is_closed && doze(client, turn)) {
-    has_napped = true;
   } else if (turn.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
     const Manner& napping = turn.has_unpulled ? when_free_to_push : manner;
     has_napped = prepare_or_nap(client, turn, napping.shortest_nap);
@@ -78,22 +74,6 @@ bool Waiter::prepare_or_nap(Client& client, const Turn& turn, Duration shortest_
   }
   shortest_nap_ = std::min(shortest_nap_, shortest_nap);
   return std::exchange(client.arming_seen_, arming_) == arming_ && nap(turn);
-}
-
-/// In a jam on a shared core, sleeps without the doorbell so that work piles up. The time adapts:
-/// it doubles after a turn that found little to do, and shrinks after one that found plenty.
-bool Waiter::doze(Client& client, const Turn& turn) {
-  static const auto plenty = os::count_from_environment("RELAY_DOZE_ITEMS").value_or(0);
-  const std::uint64_t moved =
-      client.activity_seen_ - std::exchange(client.activity_at_doze_, client.activity_seen_);
-  if (moved == 0 || plenty == 0) return false;
-  const Duration longest = std::min<Duration>(turn.max_nap, crowding_ * 2ms);
-  doze_ = moved >= static_cast<std::uint64_t>(plenty)
-              ? doze_ / 2
-              : std::clamp<Duration>(2 * doze_, 200us, longest);
-  if (doze_ < 200us) return false;
-  std::this_thread::sleep_for(doze_);
-  return true;
 }
 
 bool Waiter::has_moved(Client& client) {

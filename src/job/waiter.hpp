@@ -31,7 +31,6 @@ class Waiter {
     friend class Waiter;
 
     std::uint64_t activity_seen_ = 0;
-    std::uint64_t activity_at_doze_ = 0;
     /// Which arming of the doorbell it was last idle under.
     std::uint64_t arming_seen_ = 0;
   };
@@ -65,7 +64,6 @@ class Waiter {
   void stay_awake(Time now);
   void disarm();
   bool prepare_or_nap(Client& client, const Turn& turn, Duration shortest_nap);
-  bool doze(Client& client, const Turn& turn);
   bool nap(const Turn& turn);
 
   Doorbell& doorbell_;
@@ -80,7 +78,6 @@ class Waiter {
   bool is_armed_ = false;
   std::uint64_t arming_ = 0;
   Time armed_at_{};
-  Duration doze_{};
   /// The least that any conveyor has asked for since the arming.
   Duration shortest_nap_{};
 };
