@@ -16,7 +16,8 @@ class Disagreement(unittest.TestCase):
                 command = programs.launcher(processes, nodes) + client + [f"Misuse.{scenario}"]
                 result = programs.run(command, RELAY_HOPS=hops)
                 self.assertEqual(result.stdout.split(), ["passed"] * processes, result.stderr)
-                self.assertNotEqual(result.returncode, 0)
+                self.assertEqual(result.returncode, 1)
+                self.assertIn("the job failed", result.stderr)
 
     def test_item_sizes_at_begin(self):
         self.check("ItemSizesDifferAtBegin")

@@ -24,8 +24,8 @@ constexpr const char* examples = R"(Examples:
                                                     on each of 256 hosts, in any order
 
 Each process gets RELAY_RANK and RELAY_SIZE, and rank 0 gets standard input. Signals are passed on.
-When a process dies the others run on. The exit code is 0 if every process ended well, or if the
-job regrouped without those that did not.)";
+When a process dies the others run on. The exit code is 0 if every process exited with 0 and none
+was left with a failed job, or if the job regrouped without those that did not.)";
 
 /// The flags that RunOptions does not hold as they are.
 struct Flags {
