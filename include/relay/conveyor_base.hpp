@@ -53,7 +53,7 @@ class ConveyorBase {
     if (window.next == window.end) [[unlikely]] {
       if (!renew_window(turn.link)) return false;
     }
-    detail::write_record(window, item, item_bytes, turn.tag, push_.record_bytes);
+    detail::write_record(window, item, item_bytes, turn.tag, push_.format);
     return true;
   }
 

@@ -79,7 +79,7 @@ void Engine::begin(std::size_t item_bytes, Ending ending) {
   endgame_.begin(++epoch_, {static_cast<std::uint32_t>(item_bytes), ending});
   *push_ = {.turns = first_turns_.data(),
             .windows = porters_.front().windows(),
-            .record_bytes = porters_.front().record_bytes()};
+            .format = porters_.front().write_format()};
   set_phase(Phase::open);
 }
 

@@ -28,6 +28,14 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   for (const auto& link : links_) link->begin(cargo_);
 }
 
+detail::WriteFormat Porter::write_format() const {
+  // The fewer the windows, the faster each fills, and the further ahead a request must go to be in
+  // time.
+  constexpr std::size_t ahead_in_all_bytes = 8192;
+  return {cargo_.record_bytes,
+          std::clamp<std::size_t>(ahead_in_all_bytes / links_.size(), 256, 1024)};
+}
+
 bool Porter::renew_window(std::size_t link) {
   send_window(link);
   const std::span<std::byte> room = links_[link]->reserve();
@@ -148,7 +156,7 @@ std::size_t Porter::sort_onto(Porter& next, std::span<const std::byte> records,
   // In locals, because the compiler must assume that every byte written could change a member.
   const std::size_t item_bytes = ItemBytes != 0 ? ItemBytes : cargo_.item_bytes;
   const std::size_t in_bytes = cargo_.record_bytes;
-  const std::size_t out_bytes = next.record_bytes();
+  const detail::WriteFormat out_format = next.write_format();
   const auto tag_mask = static_cast<detail::Tag>(turns.size() - 1);
   detail::WriteWindow* const windows = next.windows();
 
@@ -159,7 +167,7 @@ std::size_t Porter::sort_onto(Porter& next, std::span<const std::byte> records,
     if (window.next == window.end && !next.renew_window(turn.link)) [[unlikely]] {
       break;
     }
-    detail::write_record(window, record, item_bytes, turn.tag, out_bytes);
+    detail::write_record(window, record, item_bytes, turn.tag, out_format);
   }
   return static_cast<std::size_t>(record - records.data());
 }

@@ -33,7 +33,7 @@ class Porter {
   // Sending.
 
   detail::WriteWindow* windows() { return windows_.data(); }
-  std::size_t record_bytes() const { return cargo_.record_bytes; }
+  detail::WriteFormat write_format() const;
   /// Sends what a window holds and opens a new one. Returns whether there is room now.
   bool renew_window(std::size_t link);
   /// Sends the windows that are full or have waited enough. Returns when to call again at the

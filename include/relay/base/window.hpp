@@ -33,11 +33,18 @@ struct WriteWindow {
   std::byte* end = nullptr;
 };
 
+/// How a porter's records are written.
+struct WriteFormat {
+  std::size_t record_bytes = 0;
+  /// The lines ahead were last read by another core. Asking for them early hides that transfer.
+  std::size_t prefetch_bytes = 0;
+};
+
 /// What push() needs.
 struct PushState {
   const Turn* turns = nullptr;     ///< By target rank.
   WriteWindow* windows = nullptr;  ///< By Turn::link.
-  std::size_t record_bytes = 0;
+  WriteFormat format;
   unsigned targets = 0;  ///< The job's size while pushes are allowed, and zero otherwise.
 };
 
@@ -53,14 +60,12 @@ struct PullState {
 /// The window must have room.
 [[gnu::always_inline]] inline void write_record(WriteWindow& window, const void* item,
                                                 std::size_t item_bytes, Tag tag,
-                                                std::size_t record_bytes) {
-  // The lines ahead were last read by another core. Asking for them early hides that transfer.
-  constexpr std::size_t prefetch_bytes = 256;
+                                                WriteFormat format) {
   std::byte* const record = window.next;
-  __builtin_prefetch(record + prefetch_bytes, /*for writing*/ 1);
+  __builtin_prefetch(record + format.prefetch_bytes, /*for writing*/ 1);
   std::memcpy(record, item, item_bytes);
   std::memcpy(record + item_bytes, &tag, sizeof tag);
-  window.next = record + record_bytes;
+  window.next = record + format.record_bytes;
 }
 
 inline Tag read_tag(const std::byte* record, std::size_t item_bytes, Tag mask) {
