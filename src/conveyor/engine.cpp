@@ -76,7 +76,6 @@ void Engine::begin(std::size_t item_bytes, Ending ending) {
   }
   ending_ = ending;
   for (Porter& porter : porters_) porter.begin(epoch_ + 1, item_bytes);
-  if (gateway_) gateway_->begin({epoch_ + 1, item_bytes, porters_.front().record_bytes()});
   endgame_.begin(++epoch_, {static_cast<std::uint32_t>(item_bytes), ending});
   *push_ = {.turns = first_turns_.data(),
             .windows = porters_.front().windows(),
@@ -147,7 +146,7 @@ std::uint64_t Engine::activity() const {
   for (const Porter& porter : std::span{porters_}.first(porters_.size() - 1)) {
     count += porter.passed_on();
   }
-  return count + (gateway_ ? gateway_->sent_bytes() : 0);
+  return count;
 }
 
 Statistics Engine::statistics() const {
@@ -209,14 +208,12 @@ void Engine::move_items(Time now) {
   for (std::size_t hop = 0; hop < porters_.size(); ++hop) {
     if (hop > 0) porters_[hop - 1].forward_to(porters_[hop]);
     deadline_ = std::min(deadline_, porters_[hop].flush(now, haste_on(hop)));
-    if (hop == 0 && gateway_) deadline_ = std::min(deadline_, gateway_->pump(now, haste_on(1)));
   }
 }
 
 void Engine::run_endgame(Time now) {
   waves_.feed(endgame_);
   const auto is_at_rest = [&] {
-    if (gateway_ && gateway_->holds_items()) return false;
     return phase_ == Phase::closed && std::ranges::none_of(porters_, &Porter::holds_items);
   };
   // Counts run on from epoch to epoch: each earlier one ended with its sums in balance.

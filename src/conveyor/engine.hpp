@@ -8,7 +8,6 @@
 
 #include "conveyor/wave_links.hpp"
 #include "endgame/endgame.hpp"
-#include "porter/gateway.hpp"
 #include "porter/porter.hpp"
 #include "relay/base/statistics.hpp"
 #include "route/routes.hpp"
@@ -33,8 +32,6 @@ class Engine {
 
   /// How many processes share this one's core. The more, the longer a jam holds buffers back.
   void set_crowding(int crowding);
-  /// See conveyor/handover.hpp.
-  void set_gateway(Gateway gateway) { gateway_.emplace(std::move(gateway)); }
 
   // The operations of relay/conveyor_base.hpp. Misuse throws MisuseError.
   void begin(std::size_t item_bytes, Ending ending);
@@ -76,7 +73,6 @@ class Engine {
   Rank self_;
   std::vector<detail::Turn> first_turns_;
   std::vector<Porter> porters_;
-  std::optional<Gateway> gateway_;
   WaveLinks waves_;
   Endgame endgame_;
   detail::PushState* push_ = nullptr;

@@ -41,12 +41,9 @@ void Station::connect(const ConveyorOptions& options) {
     Routes routes = plan.routes_of(generation.self);
     const TreePosition tree = tree_position(generation.shape, generation.self);
     Wiring wiring{*process_, generation, conveyor, plan, routes, tree};
-    const Handover* const handover = wiring.handover();
-    if (handover) routes = handover->shorten(std::move(routes));
     engine_.emplace(generation.ledger, conveyor, generation.self, std::move(routes), tree,
                     [&](LinkId id) { return wiring.make_link(id); });
     engine_->set_crowding(process_->waiter().crowding());
-    if (handover) engine_->set_gateway(handover->make_gateway(process_->waiter().crowding()));
     has_sockets_ = wiring.has_sockets();
   } catch (const std::exception& error) {
     generation.ledger.raise_alarm(

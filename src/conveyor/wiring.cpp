@@ -21,13 +21,11 @@ class DeadLink final : public Link {
 Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, const Plan& plan,
                const Routes& routes, const TreePosition& tree)
     : process_(process), generation_(generation), plan_(plan) {
-  if (Handover::is_wanted()) handover_.emplace(plan, generation.self);
   std::vector<LinkOrder> orders;
   const auto order = [&](LinkId id) {
     if (id.peer == generation.self) return;
     const BufferSizes& buffers = buffers_of(id);
     orders.push_back({id, buffers.socket_bytes, RingLink::shared_bytes(buffers)});
-    if (handover_ && id.hop == 0) orders.back().shared_bytes = handover_->shared_bytes();
   };
   if (tree.parent) order({LinkId::tree, *tree.parent});
   for (const Rank child : tree.children) order({LinkId::tree, child});
@@ -35,31 +33,9 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
     for (const Rank peer : routes.hops[hop].peers) order({hop, peer});
   }
   parts_ = process.connect_links(generation, conveyor, plan.fingerprint(), orders);
-  if (!parts_) handover_.reset();
-  if (handover_) prepare_handover(routes);
-}
-
-void Wiring::prepare_handover(const Routes& routes) {
-  handover_->add_own_lanes();
-  for (const Rank peer : routes.hops[0].peers) {
-    if (peer == generation_.self) continue;
-    LinkParts parts = std::move(parts_->at({0, peer}));
-    handover_->add_lanes(peer, parts.shared_memory,
-                         process_.doorbell_of(generation_.roster.members[peer], parts));
-  }
-  for (const Rank peer : routes.hops[1].peers) {
-    if (peer == generation_.self) continue;
-    const std::shared_ptr<Link> wire = make_grid_link({1, peer});
-    handover_->add_wire(peer, std::static_pointer_cast<TcpLink>(wire));
-  }
 }
 
 std::unique_ptr<Link> Wiring::make_link(LinkId id) {
-  if (!handover_ || id.hop == LinkId::tree) return make_grid_link(id);
-  return id.hop == 0 ? handover_->make_link(id.peer) : make_grid_link({2, id.peer});
-}
-
-std::unique_ptr<Link> Wiring::make_grid_link(LinkId id) {
   if (!parts_) return std::make_unique<DeadLink>();
   const BufferSizes& buffers = buffers_of(id);
   if (id.peer == generation_.self) return std::make_unique<RingLink>(buffers);

@@ -9,7 +9,4 @@ namespace relay {
 
 std::uint64_t checksum(std::span<const std::byte> bytes, std::uint64_t seed);
 
-std::uint64_t checksum_of_parts(std::span<const std::span<const std::byte>> parts,
-                                std::uint64_t seed);
-
 }  // namespace relay

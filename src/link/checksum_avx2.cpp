@@ -5,17 +5,13 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "link/checksum_of_parts.hpp"
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
 namespace relay {
 
 std::uint64_t checksum_with_avx2(const std::byte* bytes, std::size_t count, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes, count, seed);
-}
-
-std::uint64_t hash_parts_with_avx2(std::span<const std::span<const std::byte>> parts,
-                                   std::uint64_t seed) {
-  return hash_parts(parts, seed);
 }
 
 }  // namespace relay

@@ -19,17 +19,6 @@ void FrameSequence::seal(std::span<std::byte> frame, std::uint32_t epoch, std::u
   ++seed_;
 }
 
-FrameHeader FrameSequence::seal_parts(std::span<const std::span<const std::byte>> parts,
-                                      std::uint32_t epoch, std::uint32_t item_bytes) {
-  FrameHeader header{.payload_checksum = checksum_of_parts(parts, seed_),
-                     .epoch = epoch,
-                     .item_bytes = item_bytes};
-  for (const auto part : parts) header.payload_bytes += static_cast<std::uint32_t>(part.size());
-  header.header_checksum = checksum_of(header);
-  ++seed_;
-  return header;
-}
-
 std::optional<FrameHeader> FrameSequence::check_header(std::span<const std::byte> bytes) const {
   FrameHeader header;
   std::memcpy(&header, bytes.data(), sizeof header);

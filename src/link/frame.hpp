@@ -37,9 +37,6 @@ class FrameSequence {
   /// Fills in the header at the front of `frame`; the rest of it is the payload.
   void seal(std::span<std::byte> frame, std::uint32_t epoch = 0, std::uint32_t item_bytes = 0,
             bool is_packed = false);
-  /// The header for a payload that lies in several places.
-  FrameHeader seal_parts(std::span<const std::span<const std::byte>> parts, std::uint32_t epoch,
-                         std::uint32_t item_bytes);
 
   /// The next frame's header, from the front of `bytes`, or nothing if it is damaged.
   std::optional<FrameHeader> check_header(std::span<const std::byte> bytes) const;

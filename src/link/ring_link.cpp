@@ -89,14 +89,6 @@ std::span<const std::byte> RingLink::peek() {
   return {in_.records + in_.slot * cargo_.record_bytes, records * cargo_.record_bytes};
 }
 
-std::array<std::span<const std::byte>, 2> RingLink::peek_all() {
-  look_for_records();
-  const std::size_t records = in_.peers_count - in_.own_count;
-  const std::size_t older = std::min(records, ring_records_ - in_.slot);
-  return {{{in_.records + in_.slot * cargo_.record_bytes, older * cargo_.record_bytes},
-           {in_.records, (records - older) * cargo_.record_bytes}}};
-}
-
 void RingLink::release(std::size_t bytes) {
   move_on(in_, bytes);
   // Pairs with the loads in reserve(), and with the producer's store of wants_room.

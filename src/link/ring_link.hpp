@@ -2,7 +2,6 @@
 // place and the consumer reads in place.
 #pragma once
 
-#include <array>
 #include <memory>
 
 #include "link/doorbell.hpp"
@@ -31,9 +30,6 @@ class RingLink final : public Link {
   void send(std::size_t bytes) override;
   std::span<const std::byte> peek() override;
   void release(std::size_t bytes) override;
-
-  /// All that has arrived: up to the end of the ring, then from its start. Release each by itself.
-  std::array<std::span<const std::byte>, 2> peek_all();
 
  private:
   struct Counters;

@@ -71,30 +71,6 @@ bool TcpLink::drain() {
   return unsent_.empty();
 }
 
-void TcpLink::send_blocks(std::span<const std::span<const std::byte>> parts) {
-  blocks_header_ = sequences_.sending.seal_parts(parts, static_cast<std::uint32_t>(cargo_.epoch),
-                                                 static_cast<std::uint32_t>(cargo_.item_bytes));
-  unsent_blocks_.assign(1, std::as_bytes(std::span{&blocks_header_, 1}));
-  unsent_blocks_.insert(unsent_blocks_.end(), parts.begin(), parts.end());
-  ++traffic_.frames_sent;
-}
-
-bool TcpLink::drain_blocks() {
-  while (!unsent_blocks_.empty() && readiness_.writable && fault_ == LinkFault::none) {
-    const os::Transfer transfer = socket_.send_parts(unsent_blocks_);
-    if (transfer.result == Result::try_later) break;
-    if (transfer.result == Result::would_block) readiness_.writable = false;
-    if (transfer.result == Result::broken) fault_ = LinkFault::reset;
-    traffic_.wire_bytes += transfer.bytes;
-    std::size_t bytes = transfer.bytes;
-    auto block = unsent_blocks_.begin();
-    while (block != unsent_blocks_.end() && block->size() <= bytes) bytes -= block++->size();
-    if (bytes > 0) *block = block->subspan(bytes);
-    unsent_blocks_.erase(unsent_blocks_.begin(), block);
-  }
-  return unsent_blocks_.empty();
-}
-
 std::span<const std::byte> TcpLink::peek() {
   if (!checked_.empty() || fault_ != LinkFault::none) return checked_;
   if (!is_unpacking()) open_next_frame();

@@ -25,11 +25,6 @@ class TcpLink final : public Link {
   void release(std::size_t bytes) override;
   void examine(Duration patience) override;
 
-  /// Instead of reserve() and send(): a frame of records that stay where they are, unchanged,
-  /// until drain_blocks() returns true.
-  void send_blocks(std::span<const std::span<const std::byte>> parts);
-  bool drain_blocks();
-
  private:
   bool is_unpacking() const { return unpacker_ && !unpacker_->is_finished(); }
   void open_next_frame();
@@ -52,8 +47,6 @@ class TcpLink final : public Link {
   /// place, and it starts further forward if they are packed.
   std::vector<std::byte> outgoing_;
   std::span<const std::byte> unsent_;
-  FrameHeader blocks_header_;
-  std::vector<std::span<const std::byte>> unsent_blocks_;
 
   /// From the front: bytes that are finished with, checked records, and bytes not yet checked.
   std::vector<std::byte> incoming_;

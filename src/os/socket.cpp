@@ -104,16 +104,6 @@ Transfer Socket::send(std::span<const std::byte> bytes, std::span<const int> des
   return transfer_of(::sendmsg(descriptor_.number(), &message, MSG_NOSIGNAL));
 }
 
-Transfer Socket::send_parts(std::span<const std::span<const std::byte>> parts) {
-  std::array<iovec, 64> pieces;
-  std::size_t count = 0;
-  for (const auto part : parts.first(std::min(parts.size(), pieces.size()))) {
-    pieces[count++] = {const_cast<std::byte*>(part.data()), part.size()};
-  }
-  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = count};
-  return transfer_of(::sendmsg(descriptor_.number(), &message, MSG_NOSIGNAL));
-}
-
 Transfer Socket::receive(std::span<std::byte> room) {
   return transfer_of(::recv(descriptor_.number(), room.data(), room.size(), 0));
 }

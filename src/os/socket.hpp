@@ -58,7 +58,6 @@ class Socket {
 
   /// Descriptors travel only over local sockets, with the first byte.
   Transfer send(std::span<const std::byte> bytes, std::span<const int> descriptors = {});
-  Transfer send_parts(std::span<const std::span<const std::byte>> parts);
   Transfer receive(std::span<std::byte> room);
   Transfer receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors);
 
