@@ -75,7 +75,6 @@ Status Station::advance(bool no_more_pushes) {
 
   const bool has_unpulled = engine_->has_unpulled();
   const Status status = engine_->advance(no_more_pushes, now);
-  if (os::Uring* const uring = waiter.uring()) uring->submit();
   if (status == Status::failed) process_->note_failure(*generation_);
   if (status != Status::working) return status;
 

@@ -3,7 +3,6 @@
 #include "link/footprint.hpp"
 #include "link/ring_link.hpp"
 #include "link/tcp_link.hpp"
-#include "link/uring_link.hpp"
 
 namespace relay {
 namespace {
@@ -57,10 +56,6 @@ std::unique_ptr<Link> Wiring::make_link(LinkId id) {
   socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout));
   // A link of the tree may close with `done` still on its way. No other has anything left to say.
   if (id.hop != LinkId::tree) socket.reset_on_close();
-  if (os::Uring* const uring = process_.waiter().uring()) {
-    return std::make_unique<UringLink>(std::move(*parts.connection), *uring, buffers,
-                                       plan_.may_pack());
-  }
   return std::make_unique<TcpLink>(std::move(*parts.connection), process_.waiter().poller(),
                                    buffers, plan_.may_pack());
 }

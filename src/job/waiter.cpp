@@ -34,13 +34,11 @@ Waiter::Waiter(Doorbell& doorbell, Attendance& attendance, int crowding)
     : doorbell_(doorbell),
       attendance_(attendance),
       crowding_(crowding),
-      uring_(os::Uring::open(doorbell.bell())) {
-  if (!uring_) bell_readiness_.emplace(poller_, doorbell.bell(), os::Readiness::Interest::reading);
-}
+      bell_readiness_(poller_, doorbell.bell(), os::Readiness::Interest::reading) {}
 
 void Waiter::poll() {
   // The event may be for a conveyor that has already had its look in this turn.
-  if (wait(0s)) disarm();
+  if (poller_.wait(0s)) disarm();
 }
 
 bool Waiter::rest(Client& client, const Turn& turn) {
@@ -108,7 +106,7 @@ bool Waiter::nap(const Turn& turn) {
   }
   // A nap is not an absence, however long the user allows it to be.
   attendance_.last_call.store(until, std::memory_order_relaxed);
-  wait(until - turn.now);
+  poller_.wait(until - turn.now);
   attendance_.last_call.store(Clock::now(), std::memory_order_relaxed);
   disarm();
   return true;

@@ -11,7 +11,6 @@
 
 #include "job/vigil.hpp"
 #include "link/doorbell.hpp"
-#include "os/uring.hpp"
 
 namespace relay {
 
@@ -55,15 +54,12 @@ class Waiter {
   /// How many processes share this one's core.
   int crowding() const { return crowding_; }
   os::Poller& poller() { return poller_; }
-  /// Null unless it takes the place of the poller.
-  os::Uring* uring() { return uring_.get(); }
   /// Brings the sockets' readiness up to date, without sleeping.
   void poll();
   /// Call at the end of every advance() that returns `working`. Returns whether it napped.
   bool rest(Client& client, const Turn& turn);
 
  private:
-  bool wait(Duration limit) { return uring_ ? uring_->wait(limit) : poller_.wait(limit); }
   bool has_moved(Client& client);
   void stay_awake(Time now);
   void disarm();
@@ -74,8 +70,7 @@ class Waiter {
   Attendance& attendance_;
   int crowding_;
   os::Poller poller_;
-  std::unique_ptr<os::Uring> uring_;
-  std::optional<os::Readiness> bell_readiness_;
+  os::Readiness bell_readiness_;
   std::vector<Client*> clients_;
 
   Time idle_since_{};

@@ -19,20 +19,17 @@ static_assert(sizeof(TcpLink) <= tcp_link_object_bytes);
 
 }  // namespace
 
-TcpLink::TcpLink(Channel::Remains connection, const BufferSizes& sizes, bool may_pack)
+TcpLink::TcpLink(Channel::Remains connection, os::Poller& poller, const BufferSizes& sizes,
+                 bool may_pack)
     : socket_(std::move(connection.socket)),
+      readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing),
       sequences_(connection.sequences),
       max_payload_bytes_(sizes.frame_bytes),
       may_pack_(may_pack),
       outgoing_(frame_buffer_bytes(sizes)),
-      incoming_(frame_buffer_bytes(sizes)) {}
-
-TcpLink::TcpLink(Channel::Remains connection, os::Poller& poller, const BufferSizes& sizes,
-                 bool may_pack)
-    : TcpLink(std::move(connection), sizes, may_pack) {
-  readiness_.emplace(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing);
-  readiness_->readable = true;
-  readiness_->writable = true;
+      incoming_(frame_buffer_bytes(sizes)) {
+  readiness_.readable = true;
+  readiness_.writable = true;
 }
 
 void TcpLink::begin(const Cargo& cargo) {
@@ -63,10 +60,10 @@ void TcpLink::send(std::size_t bytes) {
 }
 
 bool TcpLink::drain() {
-  while (!unsent_.empty() && readiness_->writable && fault_ == LinkFault::none) {
+  while (!unsent_.empty() && readiness_.writable && fault_ == LinkFault::none) {
     const os::Transfer transfer = socket_.send(unsent_);
     if (transfer.result == Result::try_later) break;
-    if (transfer.result == Result::would_block) readiness_->writable = false;
+    if (transfer.result == Result::would_block) readiness_.writable = false;
     if (transfer.result == Result::broken) fault_ = LinkFault::reset;
     unsent_ = unsent_.subspan(transfer.bytes);
     traffic_.wire_bytes += transfer.bytes;
@@ -157,28 +154,23 @@ bool TcpLink::read_header() {
 bool TcpLink::receive_until(std::size_t needed, std::size_t wanted) {
   const std::size_t waiting = unchecked_end_ - unchecked_start_;
   if (waiting >= needed) return true;
-  if (!readiness_->readable) return false;
-
-  const auto room = room_for(wanted);
-  const os::Transfer transfer = socket_.receive(room);
-  if (transfer.result == Result::finished) fault_ = LinkFault::closed;
-  if (transfer.result == Result::broken) fault_ = LinkFault::reset;
-  // A short read has emptied the socket, and the poller will report whatever comes next.
-  if (transfer.bytes < room.size() && transfer.result != Result::try_later) {
-    readiness_->readable = readiness_->hung_up;
-  }
-  unchecked_end_ += transfer.bytes;
-  return waiting + transfer.bytes >= needed;
-}
-
-std::span<std::byte> TcpLink::room_for(std::size_t wanted) {
-  const std::size_t waiting = unchecked_end_ - unchecked_start_;
+  if (!readiness_.readable) return false;
   if (unchecked_start_ + wanted + detail::window_slack_bytes > incoming_.size()) {
     std::memmove(incoming_.data(), incoming_.data() + unchecked_start_, waiting);
     unchecked_start_ = 0;
     unchecked_end_ = waiting;
   }
-  return std::span{incoming_}.subspan(unchecked_end_, wanted - waiting);
+
+  const auto room = std::span{incoming_}.subspan(unchecked_end_, wanted - waiting);
+  const os::Transfer transfer = socket_.receive(room);
+  if (transfer.result == Result::finished) fault_ = LinkFault::closed;
+  if (transfer.result == Result::broken) fault_ = LinkFault::reset;
+  // A short read has emptied the socket, and the poller will report whatever comes next.
+  if (transfer.bytes < room.size() && transfer.result != Result::try_later) {
+    readiness_.readable = readiness_.hung_up;
+  }
+  unchecked_end_ += transfer.bytes;
+  return waiting + transfer.bytes >= needed;
 }
 
 }  // namespace relay

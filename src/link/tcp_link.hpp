@@ -12,7 +12,7 @@
 
 namespace relay {
 
-class TcpLink : public Link {
+class TcpLink final : public Link {
  public:
   /// `may_pack` is about what this end sends. It reads packed frames either way.
   TcpLink(Channel::Remains connection, os::Poller& poller, const BufferSizes& sizes, bool may_pack);
@@ -25,22 +25,17 @@ class TcpLink : public Link {
   void release(std::size_t bytes) override;
   void examine(Duration patience) override;
 
- protected:
-  /// For a link that does its own sending and receiving.
-  TcpLink(Channel::Remains connection, const BufferSizes& sizes, bool may_pack);
-
-  /// Room for what is missing of `wanted` waiting bytes.
-  std::span<std::byte> room_for(std::size_t wanted);
+ private:
   bool is_unpacking() const { return unpacker_ && !unpacker_->is_finished(); }
   void open_next_frame();
   bool read_header();
   /// Of the checked payload at unchecked_start_.
   void open_packed_payload(std::size_t bytes);
   /// Reads until `needed` bytes are waiting, taking at most `wanted`. Returns whether they are.
-  virtual bool receive_until(std::size_t needed, std::size_t wanted);
+  bool receive_until(std::size_t needed, std::size_t wanted);
 
   os::Socket socket_;
-  std::optional<os::Readiness> readiness_;
+  os::Readiness readiness_;
   FrameSequences sequences_;
   std::size_t max_payload_bytes_;
   bool may_pack_;

@@ -49,12 +49,6 @@ Mapping Mapping::shared(const Descriptor& memory, std::size_t bytes) {
   return {::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags, memory.number(), 0), bytes};
 }
 
-Mapping Mapping::shared_part(const Descriptor& memory, std::size_t offset, std::size_t bytes) {
-  return {::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, memory.number(),
-                 static_cast<off_t>(offset)),
-          bytes};
-}
-
 Mapping Mapping::anonymous(std::size_t bytes) {
   constexpr int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE;
   return {::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags, -1, 0), bytes};

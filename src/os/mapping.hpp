@@ -21,7 +21,6 @@ class Mapping {
 
   /// Throws if the memory is not of this size.
   static Mapping shared(const Descriptor& memory, std::size_t bytes);
-  static Mapping shared_part(const Descriptor& memory, std::size_t offset, std::size_t bytes);
   static Mapping anonymous(std::size_t bytes);
 
   std::span<std::byte> bytes() const { return bytes_; }
