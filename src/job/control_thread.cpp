@@ -46,7 +46,6 @@ ControlThread::~ControlThread() {
 }
 
 void ControlThread::run(const Errand& errand) {
-  attendance_.last_progress.store(Clock::now(), std::memory_order_relaxed);
   std::unique_lock lock{mutex_};
   errand_ = &errand;
   bell_->ring();

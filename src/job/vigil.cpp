@@ -15,21 +15,19 @@ Vigil::Findings Vigil::review(const std::vector<Rank>& neighbours, Time now) {
   const bool was_paused_too = now > last_review_ + lapse;
   last_review_ = now;
   const bool is_waiting = now < attendance_.last_call.load(std::memory_order_relaxed) + lapse;
-  const Duration stuck_for = now - attendance_.last_progress.load(std::memory_order_relaxed);
-  const bool is_asking = is_waiting && (timeouts_.pause_limit || stuck_for >= interval_);
 
   Findings findings{.reported_absence = Duration::max()};
   for (const Rank rank : neighbours) {
     Neighbour& neighbour =
         neighbours_.try_emplace(rank, Neighbour{now, false, long_wait_}).first->second;
     // Nobody is at fault for a time in which this process was not waiting.
-    if (!is_asking || was_paused_too) neighbour.seen_running = now;
+    if (!is_waiting || was_paused_too) neighbour.seen_running = now;
     const Duration absence = now - neighbour.seen_running;
 
-    if (is_asking && !neighbour.is_pinged) findings.to_ping.push_back(rank);
-    neighbour.is_pinged |= is_asking;
+    if (is_waiting && !neighbour.is_pinged) findings.to_ping.push_back(rank);
+    neighbour.is_pinged |= is_waiting;
     if (absence < long_wait_) neighbour.next_report = long_wait_;
-    if (absence >= neighbour.next_report && stuck_for >= long_wait_) {
+    if (absence >= neighbour.next_report) {
       findings.to_report.push_back(rank);
       findings.reported_absence = std::min(findings.reported_absence, absence);
       neighbour.next_report = 2 * absence;

@@ -1,7 +1,8 @@
 // Finds out which processes a long wait is for, logs them, and applies the pause limit. No I/O.
 //
-// A process that waits asks its neighbours whether their applications are running. Those that are
-// merely stuck behind a paused process say yes, so only the paused are named.
+// A process that is calling Relay asks its neighbours whether their applications are too. Those
+// that are merely stuck behind a paused process say yes, so only the paused are named. Other
+// traffic makes no difference, since no epoch can end without them.
 #pragma once
 
 #include <atomic>
@@ -17,7 +18,6 @@ namespace relay {
 struct Attendance {
   /// When it last called advance(), or waited in Relay.
   std::atomic<Time> last_call{Clock::now()};
-  std::atomic<Time> last_progress{Clock::now()};
 };
 
 class Vigil {

@@ -50,7 +50,6 @@ bool Waiter::rest(Client& client, const Turn& turn) {
 
   bool has_napped = false;
   if (has_moved(client)) {
-    attendance_.last_progress.store(turn.now, std::memory_order_relaxed);
     stay_awake(turn.now);
   } else if (turn.now > last_return_ + manner.absence || turn.max_nap == 0s) {
     stay_awake(turn.now);

@@ -12,9 +12,7 @@ using testing::IsEmpty;
 
 /// A process that waits. Its neighbour rank 1 answers at once, and rank 2 never does.
 struct Waiting {
-  explicit Waiting(std::optional<Duration> pause_limit) : vigil({4s, pause_limit}, attendance) {
-    attendance.last_progress = now;
-  }
+  explicit Waiting(std::optional<Duration> pause_limit) : vigil({4s, pause_limit}, attendance) {}
 
   void wait_for(Duration span, Duration rank_1_away = 0s) {
     for (const Time end = now + span; now < end; now = vigil.next_review()) {
