@@ -29,6 +29,14 @@ const Stint* next_stint(const Member& member) {
   return member.stint + 1;
 }
 
+bool has_taken_part(const Stint& stint) {
+  const auto is_any = [](Count count) { return count > 0; };
+  return stint.has_finished_an_epoch || std::ranges::any_of(stint.epochs, [&](const Epoch& epoch) {
+           return std::ranges::any_of(epoch.pushed, is_any) ||
+                  std::ranges::any_of(epoch.pulled, is_any);
+         });
+}
+
 class RegroupCheck {
  public:
   RegroupCheck(const History& history, const Generation& generation, Report& report)
@@ -38,6 +46,7 @@ class RegroupCheck {
 
   void run() {
     check_is_the_only_job();
+    for (const Rank rank : everyone_) check_applicant_that_gave_up(rank);
     for (const Member& member : generation_.members) {
       if (const Stint* const next = next_stint(member)) {
         if (!is_numbered_well(*member.stint, *next)) continue;
@@ -118,10 +127,45 @@ class RegroupCheck {
     // An exit behind a cut has no witness on this side.
     const Ranks witnessed =
         losses_.is_any_cut_long(time) ? Ranks{} : losses_.killed_by(time) | left;
-    if (side.contains(refused.rank) && is_quorum(side, everyone_ - witnessed)) {
+    if (side.contains(refused.rank) && is_quorum(side, everyone_ - witnessed) &&
+        (has_seen_all_enter(side) || is_quorum(side, veterans() - witnessed))) {
       add(refused, fmt::format("was refused (\"{}\"), but its side {} had the right to go on",
                                refused.refusal->message, to_text(side)));
     }
+  }
+
+  /// Nobody is given a healthy generation until it knows that every member has entered.
+  bool has_seen_all_enter(const Ranks& side) const {
+    return std::ranges::any_of(side, [&](Rank rank) {
+      const Stint* const stint = generation_.members[rank].stint;
+      return stint != nullptr && has_taken_part(*stint);
+    });
+  }
+
+  /// Their ranks in this generation.
+  Ranks veterans() const {
+    Ranks ranks = everyone_;
+    std::erase_if(ranks, [&](Rank rank) {
+      return generation_.lineup.previous_ranks[rank] == Lineup::newcomer;
+    });
+    return ranks;
+  }
+
+  /// An applicant may give up just as it is admitted, but only if it can reach no member.
+  void check_applicant_that_gave_up(Rank rank) {
+    const Member& member = generation_.members[rank];
+    if (member.stint != nullptr || member.process == nullptr || !member.process->stints.empty()) {
+      return;
+    }
+    const Seconds time = member.process->left_at;
+    if (time == never || generation_.lineup.generation == 0) return;
+    const auto has_begun = [&](const Cut& cut) { return cut.start.earliest <= time; };
+    if (std::ranges::any_of(history_.cuts(), has_begun)) return;
+    const Ranks within_reach =
+        veterans() - losses_.nameable(rank, time) - losses_.left_before(any_epoch, time);
+    if (within_reach.empty()) return;
+    report_.add("regroup", fmt::format("{} gave up on being admitted, although it could reach {}",
+                                       name_member(generation_, rank), to_text(within_reach)));
   }
 
   void add(const Stint& stint, const std::string& text) {

@@ -47,8 +47,8 @@ Setup draw_setup(Dice& dice, bool may_use_network) {
   if (setup.nodes.size() == 1) setup.nodes.front() += 2;
   setup.workload.mix = static_cast<EpochMix>(dice.between(0, 2));
   if (dice.one_in(2)) setup.hops = dice.between(1, 3);
-  // Too few hops for so many processes do not fit the memory bound.
-  if (std::reduce(setup.nodes.begin(), setup.nodes.end()) > 64) setup.hops.reset();
+  // Buffers for so many neighbours do not fit the memory bound.
+  if (setup.hops == 1 && std::reduce(setup.nodes.begin(), setup.nodes.end()) > 64) setup.hops = 2;
   setup.restarts = dice.one_in(4);
   setup.spares = dice.one_in(5) ? dice.between(1, 2) : 0;
   if (dice.one_in(8)) setup.pause_limit = 1.5;
@@ -88,7 +88,6 @@ class Round {
     const auto& faults = can_cut && !dice_.one_in(4) ? network_faults : process_faults;
     sleep_for(dice_.up_to(0.3));
     (this->*faults[dice_.between(0, faults.size() - 1)])();
-    if (trial_.cluster().setup().pause_limit) outlast_verdicts();
   }
 
  private:
