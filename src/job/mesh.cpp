@@ -139,7 +139,6 @@ void Mesh::part_from_the_absent(Time now) {
 }
 
 void Mesh::spread_gossip(Time now) {
-  if (!membership_.is_alarmed()) return;
   wire::Bytes encoded;
   const auto offer = [&](Channel* channel, Conversation& conversation) {
     if (channel == nullptr || conversation.version_told == membership_.version() ||

@@ -82,7 +82,7 @@ std::shared_ptr<Generation> Process::join() {
   std::shared_ptr<Generation> generation;
   control_->run([&](ControlPlane& plane, Time) {
     generation = plane.generation();
-    return generation != nullptr || plane.is_application_hopeless();
+    return generation ? !plane.mesh().membership().is_gathering() : plane.is_application_hopeless();
   });
   if (!generation) {
     throw NotAdmitted(concat("rank ", launcher_.self().launch_rank, " was not admitted: no member ",
@@ -110,8 +110,9 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
   std::optional<std::string> refusal;
   control_->run([&](ControlPlane& plane, Time) {
     next = plane.generation();
-    refusal = plane.mesh().membership().refusal();
-    return next.get() != &generation || refusal;
+    const Membership& membership = plane.mesh().membership();
+    refusal = membership.refusal();
+    return (next.get() != &generation && !membership.is_gathering()) || refusal;
   });
   if (refusal) {
     note_failure(generation);

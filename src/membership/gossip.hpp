@@ -1,5 +1,6 @@
-// What processes tell their neighbours once something has gone wrong. It is all that the teller
-// knows, so a message may be lost, repeated or overtaken without harm.
+// What processes tell their neighbours once something has gone wrong, and as they enter a
+// generation with newcomers. It is all that the teller knows, so a message may be lost, repeated or
+// overtaken without harm.
 #pragma once
 
 #include <optional>
@@ -33,15 +34,20 @@ struct Gossip {
   EpochByConveyor done;
   /// Nobody has or ever will have a later epoch done.
   EpochByConveyor possible;
+  /// They have entered this generation, and so can never enter a rival.
+  RankSet entered;
+  /// Nothing has gone wrong, and only `entered` has a meaning.
+  bool is_calm = false;
 
   bool is_well_formed(const Shape& shape) const {
     const auto fits = [&](const RankSet& set) { return set.fits(shape.size()); };
     return view.is_well_formed(shape) && fits(roll_call.answered) && fits(roll_call.present) &&
-           fits(roll_call.ready) && (!verdict || fits(verdict->lost));
+           fits(roll_call.ready) && fits(entered) && (!verdict || fits(verdict->lost));
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.view, self.roll_call, self.cause, self.verdict, self.done, self.possible);
+    return std::tie(self.view, self.roll_call, self.cause, self.verdict, self.done, self.possible,
+                    self.entered, self.is_calm);
   }
 };
 

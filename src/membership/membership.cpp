@@ -29,7 +29,9 @@ const Cause exclusion_cause{Reason::excluded, "the others have gone on without t
 }  // namespace
 
 Membership::Membership(const Roster& roster, const Shape& shape, Rank self, Ledger& ledger)
-    : roster_(roster), shape_(shape), self_(self), ledger_(ledger) {}
+    : roster_(roster), shape_(shape), self_(self), ledger_(ledger) {
+  if (roster.mixes_veterans_and_newcomers()) note(gossip_.entered.insert(self));
+}
 
 void Membership::witness_exit(Rank rank, Time now) {
   if (leavers_.contains(rank) || gossip_.view.exited.contains(rank)) return;
@@ -60,6 +62,8 @@ void Membership::attest(Rank rank) {
 
 void Membership::hear(Rank from, const Gossip& gossip, Time now) {
   if (is_lost(from) || is_excluded() || successor_ || !gossip.is_well_formed(shape_)) return;
+  note(gossip_.entered.merge(gossip.entered));
+  if (gossip.is_calm) return;
   if (!gossip.view.lost.contains(self_)) {
     merge(gossip, now);
   } else if (has_quorum_in(gossip)) {
@@ -105,7 +109,7 @@ void Membership::sponsor(const Member& applicant, Time now) {
 }
 
 void Membership::ask_to_regroup(const RegroupTerms& terms, Time now) {
-  if (!is_alarmed_) alarm({Reason::regrouping, "a process called regroup()"}, now);
+  if (!gossip_.verdict) alarm({Reason::regrouping, "a process called regroup()"}, now);
   regroup_terms_ = terms;
   replacements_due_ = now + terms.replacement_wait;
   refusal_.reset();
@@ -119,7 +123,7 @@ void Membership::resign(const Cause& cause, Time now) {
 
 void Membership::tick(Time now) {
   if (const auto cause = ledger_.take_cause()) alarm(*cause, now);
-  if (!is_alarmed_ || successor_) return;
+  if (!is_alarmed() || successor_) return;
 
   note(raise_to(gossip_.done, ledger_.done()));
   if (!is_excluded()) {
@@ -135,7 +139,7 @@ void Membership::tick(Time now) {
 }
 
 Time Membership::deadline(Time now) const {
-  if (!is_alarmed_ || is_excluded() || successor_) return never;
+  if (!is_alarmed() || is_excluded() || successor_) return never;
   if (!gossip_.roll_call.answered.contains(self_)) return now;
   Time deadline = regroup_terms_ && now < replacements_due_ ? replacements_due_ : never;
   if (!has_settled(now)) return std::min(deadline, view_changed_at_ + settling_time);
@@ -146,12 +150,16 @@ Time Membership::deadline(Time now) const {
   return deadline;
 }
 
+bool Membership::is_gathering() const {
+  return !is_alarmed() && !gossip_.entered.empty() && !covers_everyone(gossip_.entered);
+}
+
 bool Membership::is_settling_a_crash() const {
-  return is_alarmed_ && !gossip_.verdict && gossip_.cause == exit_cause;
+  return is_alarmed() && !gossip_.verdict && gossip_.cause == exit_cause;
 }
 
 Farewell Membership::farewell() const {
-  if (!is_alarmed_) return {ledger_.done(), std::nullopt};
+  if (version_ == 0) return {ledger_.done(), std::nullopt};
   return {ledger_.done(), gossip_};
 }
 
@@ -164,7 +172,7 @@ bool Membership::is_absent(Rank rank) const {
 /// Each process looks after the ranks that follow it, up to the next that has answered. Between
 /// them they cover everyone, and they join into a ring however many in between are lost or paused.
 std::vector<Rank> Membership::ranks_to_seek(Time now) const {
-  if (!is_alarmed_ || is_excluded()) return {};
+  if (!is_alarmed() || is_excluded()) return {};
   const auto steps = (now - view_changed_at_ - settling_time) / search_step;
   const std::size_t reach = first_reach << std::clamp<std::int64_t>(steps, 0, 20);
   const RankSet skipped = written_off(gossip_.view, shape_);
@@ -199,19 +207,17 @@ void Membership::help_to_seek(const RankSet& skipped, std::vector<Rank>& sought)
 }
 
 std::optional<Time> Membership::attestation_since(Time now) const {
-  if (!is_alarmed_ || !has_settled(now)) return std::nullopt;
+  if (!is_alarmed() || !has_settled(now)) return std::nullopt;
   return view_changed_at_;
 }
 
 bool Membership::has_quorum_in(const Gossip& gossip) const {
-  const bool has_finished_epoch =
-      std::ranges::any_of(gossip.done, [](Epoch epoch) { return epoch > 0; });
-  return has_quorum(gossip.view, roster_, has_finished_epoch);
+  return has_quorum(gossip.view, roster_, covers_everyone(gossip.entered));
 }
 
 void Membership::alarm(const Cause& cause, Time now) {
-  if (!is_alarmed_) {
-    is_alarmed_ = true;
+  if (!is_alarmed()) {
+    gossip_.is_calm = false;
     ledger_.halt();
     gossip_.done = ledger_.done();
     gossip_.possible = ledger_.possible();
@@ -227,6 +233,7 @@ void Membership::note_view(bool has_grown, Time now) {
   if (!has_grown) return;
   gossip_.roll_call = {};
   view_changed_at_ = now;
+  is_confirming_ = false;
   ++version_;
 }
 
@@ -247,7 +254,7 @@ void Membership::merge(const Gossip& gossip, Time now) {
 }
 
 void Membership::be_excluded(const RankSet& lost, Time now) {
-  if (!is_alarmed_ || gossip_.cause.reason > Reason::lost) {
+  if (!is_alarmed() || gossip_.cause.reason > Reason::lost) {
     alarm({Reason::lost, "was cut off from the rest"}, now);
   }
   // Only what the others concluded is kept: this process's own evidence counts for nothing now.
@@ -262,22 +269,29 @@ void Membership::answer_roll_call() {
   note(gossip_.roll_call.present.insert(self_));
 }
 
-void Membership::judge(Time now) {
+void Membership::draw_list(Time now) {
   View& view = gossip_.view;
-  const RollCall& roll_call = gossip_.roll_call;
+  const RankSet& present = gossip_.roll_call.present;
   const bool is_any_accused = !open_complaints(view, shape_).empty();
-  if (has_settled(now - (is_any_accused ? time_to_vouch : 0ms)) &&
-      covers_everyone(roll_call.present | written_off(view, shape_))) {
-    note_view(view.lost.merge(name_the_lost(view, shape_, roll_call.present)), now);
-    if (!gossip_.verdict) {
-      // A process that dies breaks its links too, and some may notice that first.
-      if (!view.lost.empty() && gossip_.cause.reason > Reason::lost) alarm(exit_cause, now);
-      gossip_.verdict = {gossip_.cause, view.lost};
-      ++version_;
-    }
-  }
+  if (!is_confirming_ && !has_settled(now - (is_any_accused ? time_to_vouch : 0ms))) return;
+  if (!covers_everyone(present | written_off(view, shape_))) return;
+
+  note_view(view.lost.merge(name_the_lost(view, shape_, present)), now);
+  // Whom an accusation condemns depends on who was present, which others may have seen otherwise.
+  // Their conclusions merge with this one, and a roll call completes only under the whole.
+  is_confirming_ = is_any_accused && !is_excluded();
+  if (is_confirming_ || gossip_.verdict) return;
+
+  // A process that dies breaks its links too, and some may notice that first.
+  if (!view.lost.empty() && gossip_.cause.reason > Reason::lost) alarm(exit_cause, now);
+  gossip_.verdict = {gossip_.cause, view.lost};
+  ++version_;
+}
+
+void Membership::judge(Time now) {
+  draw_list(now);
   // Everyone who answered has stopped listening to the lost, so `done` can never rise again.
-  if (gossip_.verdict && covers_everyone(roll_call.answered | view.lost)) {
+  if (gossip_.verdict && covers_everyone(gossip_.roll_call.answered | gossip_.view.lost)) {
     note(lower_to(gossip_.possible, gossip_.done));
   }
 }

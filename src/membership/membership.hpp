@@ -5,8 +5,8 @@
 // spreads it. Each process then concludes for itself, from the same facts:
 //
 //   the list     once the view has held still for a moment and every rank is present or written
-//   off.
-//                A paused process is present, on the word of its kernel, so it holds nothing back.
+//                off. A paused process is present, on the word of its kernel, so it holds nothing
+//                back. A list that rests on accusations must pass a second roll call.
 //   an outcome   `done` if anyone has it; `failed` if anyone never voted for it, or once everyone
 //                who is not lost has answered without it. Only that last case waits for the paused.
 //   a successor  once everyone who is not lost is ready under one and the same view.
@@ -63,10 +63,13 @@ class Membership {
   void tick(Time now);
   Time deadline(Time now) const;
 
-  bool is_alarmed() const { return is_alarmed_; }
+  bool is_alarmed() const { return !gossip_.is_calm; }
+  /// Newcomers count towards a quorum only once everyone is known to have entered. While this is
+  /// true the program must not be given the generation, or it could work without that protection.
+  bool is_gathering() const;
   bool is_settling_a_crash() const;
-  /// Once alarmed: send it to every neighbour whenever version() has changed, and one last time to
-  /// each that is lost.
+  /// Send it to every neighbour whenever version() has changed from 0, and one last time to each
+  /// that is lost.
   const Gossip& gossip() const { return gossip_; }
   std::uint64_t version() const { return version_; }
   Farewell farewell() const;
@@ -101,6 +104,7 @@ class Membership {
   void be_excluded(const RankSet& lost, Time now);
   void answer_roll_call();
   void judge(Time now);
+  void draw_list(Time now);
   void consider_regroup(Time now);
   void update_ledger();
 
@@ -109,10 +113,11 @@ class Membership {
   Rank self_;
   Ledger& ledger_;
 
-  bool is_alarmed_ = false;
-  Gossip gossip_;
+  Gossip gossip_{.is_calm = true};
   std::uint64_t version_ = 0;
   Time view_changed_at_{};
+  /// The view has not grown since this process settled its accusations.
+  bool is_confirming_ = false;
   /// The lost, as of this process's last answer. It has promised to learn nothing more from them.
   RankSet ignored_;
   /// Leaving is no cause for alarm, so these count as exited only once there is one.

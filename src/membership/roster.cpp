@@ -27,6 +27,11 @@ Rank Roster::rank_of(std::uint64_t incarnation) const {
   return found == members.end() ? newcomer : static_cast<Rank>(found - members.begin());
 }
 
+bool Roster::mixes_veterans_and_newcomers() const {
+  const auto newcomers = std::ranges::count(previous_ranks, newcomer);
+  return newcomers > 0 && newcomers < size();
+}
+
 bool Roster::is_well_formed() const {
   return !members.empty() && previous_ranks.size() == members.size() && generation >= 0 &&
          launch_size > 0;

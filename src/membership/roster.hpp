@@ -51,6 +51,7 @@ struct Roster {
   Shape shape() const;
   /// `newcomer` if that process is not a member.
   Rank rank_of(std::uint64_t incarnation) const;
+  bool mixes_veterans_and_newcomers() const;
   /// Check this of any roster that was received.
   bool is_well_formed() const;
 

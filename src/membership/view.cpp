@@ -117,7 +117,7 @@ RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& prese
   }
 }
 
-bool has_quorum(const View& view, const Roster& roster, bool has_finished_epoch) {
+bool has_quorum(const View& view, const Roster& roster, bool have_all_entered) {
   std::vector<Rank> counted;
   std::vector<Rank> veterans;
   for (Rank rank = 0; rank < roster.size(); ++rank) {
@@ -126,7 +126,7 @@ bool has_quorum(const View& view, const Roster& roster, bool has_finished_epoch)
     if (roster.previous_ranks[rank] != Roster::newcomer) veterans.push_back(rank);
   }
   if (!is_quorum_among(counted, view.lost)) return false;
-  return has_finished_epoch || veterans.empty() || is_quorum_among(veterans, view.lost);
+  return have_all_entered || veterans.empty() || is_quorum_among(veterans, view.lost);
 }
 
 Roster successor_of(const Roster& roster, const View& view) {

@@ -59,10 +59,10 @@ RankSet written_off(const View& view, const Shape& shape);
 RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& present);
 
 /// Whether those not lost may carry on as the job. No two sides of one generation can both.
-/// Until a generation has finished an epoch, some of its members may have regrouped without it, so
-/// its newcomers could tip the scale twice: a side then needs a quorum without them as well. It
-/// needs one with them in any case, because the other side may know of a finished epoch.
-bool has_quorum(const View& view, const Roster& roster, bool has_finished_epoch);
+/// Members that are not known to have entered it may have regrouped without it, so its newcomers
+/// could tip the scale twice: a side then needs a quorum without them as well. It needs one with
+/// them in any case, because the other side may know that all have entered.
+bool has_quorum(const View& view, const Roster& roster, bool have_all_entered);
 
 /// The next generation: the survivors, and the applicants that there is room for.
 Roster successor_of(const Roster& roster, const View& view);

@@ -23,6 +23,10 @@ FakeLookout::FakeLookout(const Post& post, Backlogs& backlogs, Membership& membe
   for (const Rank rank : overlay_.successors()) add_control(rank);
 }
 
+void FakeLookout::note_orderly_close(Rank rank) {
+  if (!shape_.share_node(rank, post_.rank)) nodes_that_closed_.insert(shape_.node_of(rank));
+}
+
 void FakeLookout::step() {
   const Time now = post_.stage.now();
   for (auto& [rank, peer] : peers_) {
@@ -31,6 +35,7 @@ void FakeLookout::step() {
     look(rank, peer);
     if (peer.watch->has_timed_out) membership_.complain_of(shape_.node_of(rank), now);
   }
+  reconsider_refusals();
   if (const auto since = membership_.attestation_since(now)) attest(*since);
   seek();
   if (overlay_.is_scout()) scout();
@@ -105,9 +110,8 @@ void FakeLookout::weigh_refusal(Rank rank, const Peer& peer) {
   if (!peer.line.is_refused()) return;
   const Time now = post_.stage.now();
   const View& view = membership_.gossip().view;
-  const bool has_node_seen_exits = std::ranges::any_of(
-      shape_.ranks_on(shape_.node_of(rank)), [&](Rank mate) { return view.exited.contains(mate); });
-  if (!peer.watch || has_node_seen_exits || peer.line.saw_orderly_close()) {
+  if (peer.line.saw_orderly_close()) note_orderly_close(rank);
+  if (!peer.watch || has_node_seen_exits(rank) || peer.line.saw_orderly_close()) {
     const bool is_mistaken = post_.stage.springs(Plant::wrong_list);
     membership_.witness_exit(is_mistaken ? (rank + 1) % shape_.size() : rank, now);
     return;
@@ -118,6 +122,32 @@ void FakeLookout::weigh_refusal(Rank rank, const Peer& peer) {
   if (are_processes_dying || never_started) {
     membership_.give_up_on(rank, "no longer accepts connections", now);
   }
+  if (are_processes_dying) refusers_.insert(rank);
+}
+
+void FakeLookout::reconsider_refusals() {
+  if (refusers_.empty()) return;
+  const bool is_path_open_to_all = has_every_watch_closed();
+  std::erase_if(refusers_, [&](Rank rank) {
+    const bool has_exited = is_path_open_to_all || has_node_seen_exits(rank) ||
+                            nodes_that_closed_.contains(shape_.node_of(rank));
+    if (has_exited) membership_.witness_exit(rank, post_.stage.now());
+    return has_exited;
+  });
+}
+
+bool FakeLookout::has_node_seen_exits(Rank rank) const {
+  const RankSet& exited = membership_.gossip().view.exited;
+  return std::ranges::any_of(shape_.ranks_on(shape_.node_of(rank)),
+                             [&](Rank mate) { return exited.contains(mate); });
+}
+
+bool FakeLookout::has_every_watch_closed() const {
+  return !nodes_that_closed_.empty() && std::ranges::all_of(peers_, [&](const auto& entry) {
+    const auto& [rank, peer] = entry;
+    return !peer.watch || !peer.line.was_ever_accepted() || peer.line.saw_orderly_close() ||
+           membership_.gossip().view.exited.contains(rank);
+  });
 }
 
 void FakeLookout::attest(Time since) {

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "fake_line.hpp"
 #include "lane.hpp"
@@ -34,6 +35,7 @@ class FakeLookout {
   FakeLookout(const Post& post, Backlogs& backlogs, Membership& membership);
 
   void watch(Rank rank) { add_watch(rank, /*is_scouting=*/false); }
+  void note_orderly_close(Rank rank);
   /// Call at every step, after reading all the peers' lines.
   void step();
 
@@ -47,6 +49,9 @@ class FakeLookout {
   void add_control(Rank rank);
   void look(Rank rank, Peer& peer);
   void weigh_refusal(Rank rank, const Peer& peer);
+  void reconsider_refusals();
+  bool has_node_seen_exits(Rank rank) const;
+  bool has_every_watch_closed() const;
   void attest(Time since);
   void seek();
   void scout();
@@ -57,6 +62,8 @@ class FakeLookout {
   Membership& membership_;
   Overlay overlay_;
   std::map<Rank, Peer> peers_;
+  std::set<Rank> refusers_;
+  std::set<int> nodes_that_closed_;
 };
 
 }  // namespace relay::sim

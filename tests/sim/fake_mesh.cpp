@@ -56,7 +56,10 @@ void FakeMesh::listen() {
   }
   guests_.remove_if([&](Call& guest) {
     while (const auto message = guest.socket.receive()) {
-      if (std::holds_alternative<Closed>(*message)) return true;
+      if (std::holds_alternative<Closed>(*message)) {
+        lookout_.note_orderly_close(guest.from);
+        return true;
+      }
       handle(guest.from, *message);
     }
     return false;
@@ -70,6 +73,7 @@ void FakeMesh::handle(Rank rank, const Message& message) {
   } else if (const auto* const farewell = std::get_if<std::shared_ptr<const Farewell>>(&message)) {
     post_.stage.trace("process {} hears the farewell of rank {}", post_.body.id, rank);
     membership_.hear(rank, **farewell, now);
+    lookout_.note_orderly_close(rank);
   } else if (const auto* const elsewhere = std::get_if<Elsewhere>(&message)) {
     post_.stage.trace("process {} hears that rank {} is in generation {:x}", post_.body.id, rank,
                       elsewhere->cohort->roster.id);
@@ -96,7 +100,6 @@ void FakeMesh::part_from_the_absent() {
 }
 
 void FakeMesh::spread_gossip() {
-  if (!membership_.is_alarmed()) return;
   const Time now = post_.stage.now();
   std::shared_ptr<const Gossip> gossip;
   const auto offer = [&](Socket* socket) {

@@ -9,6 +9,7 @@ namespace relay::sim {
 namespace {
 
 constexpr Duration approach_interval = 100ms;
+constexpr Duration patience_for_a_verdict = 1s;
 
 bool is_same(const Roster& one, const Roster& other) {
   return Roster::fields(one) == Roster::fields(other);
@@ -81,6 +82,7 @@ const char* Process::occupation() const {
 
 void Process::step_application() {
   if (phase_ != Phase::connecting && phase_ != Phase::running) return;
+  if (generation_->mesh.membership().is_gathering()) return;
   std::optional<Program>& program = generation_->program;
   FakeLookout& lookout = generation_->mesh.lookout();
   if (!program) {
@@ -142,6 +144,10 @@ void Process::try_to_leave() {
   generation_->post.record().was_refused = membership.refusal().has_value();
   const bool is_excluded = membership.is_lost(generation_->post.rank);
   if (membership.is_alarmed() && !is_excluded && !mesh.lookout().has_reached_successors()) return;
+  if (!leave_by_) leave_by_ = stage_.now() + patience_for_a_verdict;
+  if (membership.is_settling_a_crash() && stage_.now() < *leave_by_) {
+    return body_.control.wake_by(*leave_by_);
+  }
   stage_.trace("process {} leaves. {}", body_.id, membership.refusal().value_or(""));
   body_.gone_at = std::min(body_.gone_at, stage_.now());
   mesh.close(std::make_shared<const Farewell>(membership.farewell()));

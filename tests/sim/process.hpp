@@ -69,6 +69,7 @@ class Process {
   std::unique_ptr<Generation> generation_;
   /// The ids of those that have asked this process to sponsor them.
   std::set<int> applicants_;
+  std::optional<Time> leave_by_;
 };
 
 }  // namespace relay::sim

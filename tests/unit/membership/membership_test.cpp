@@ -62,5 +62,70 @@ TEST_F(LastOfThree, TheExitOfProcessesAlreadyLostGivesAMinorityNoQuorum) {
   EXPECT_TRUE(membership.refusal());
 }
 
+TEST_F(LastOfThree, TwoThatJudgeAnAccusationDifferentlyEndWithOneList) {
+  membership.complain_of(1, now);
+  membership.attest(0);
+  membership.tick(now += 1s);
+  ASSERT_TRUE(membership.is_lost(1));
+  EXPECT_FALSE(ledger.verdict());
+
+  Gossip harsher{.view = membership.gossip().view};
+  harsher.view.lost.insert(0);
+  membership.hear(0, harsher, now);
+  settle();
+  EXPECT_EQ(ledger.verdict().value().lost, set_of({0, 1}));
+}
+
+TEST_F(LastOfThree, ARegroupExplainsTheLinksThatItsCallerLetGoOf) {
+  ledger.raise_alarm({Reason::broken_link, "let go"});
+  membership.tick(now);
+  membership.ask_to_regroup({}, now);
+  membership.attest(0);
+  membership.attest(1);
+  settle();
+  EXPECT_EQ(ledger.verdict().value().cause.reason, Reason::regrouping);
+}
+
+/// Rank 2 of three, which was admitted together with rank 1.
+struct Newcomer : testing::Test {
+  static Roster roster_with_one_veteran() {
+    Roster roster = spread_roster(3);
+    roster.previous_ranks.front() = 0;
+    return roster;
+  }
+
+  void regroup_without_the_veteran() {
+    membership.give_up_on(0, "was cut off", now);
+    membership.ask_to_regroup({}, now);
+    const RankSet mate = set_of({1});
+    for (int round = 0; round < 4; ++round) {
+      membership.hear(1, Gossip{membership.gossip().view, {mate, mate, mate}}, now);
+      membership.tick(now += Membership::settling_time);
+    }
+  }
+
+  Roster roster = roster_with_one_veteran();
+  Shape shape = roster.shape();
+  Ledger ledger;
+  Membership membership{roster, shape, 2, ledger};
+  Time now = Time{} + 1h;
+};
+
+TEST_F(Newcomer, CountsTowardsAQuorumOnceAllHaveEntered) {
+  EXPECT_TRUE(membership.is_gathering());
+  membership.hear(1, Gossip{.entered = set_of({0, 1}), .is_calm = true}, now);
+  EXPECT_FALSE(membership.is_gathering());
+  EXPECT_FALSE(ledger.is_halted());
+  regroup_without_the_veteran();
+  EXPECT_TRUE(membership.successor());
+}
+
+TEST_F(Newcomer, DoesNotCountWhileAVeteranMayHaveEnteredARivalGeneration) {
+  membership.hear(1, Gossip{.entered = set_of({1}), .is_calm = true}, now);
+  regroup_without_the_veteran();
+  EXPECT_FALSE(membership.is_gathering());
+  EXPECT_TRUE(membership.refusal());
+}
+
 }  // namespace
 }  // namespace relay::test

@@ -43,11 +43,11 @@ TEST(View, WitnessedExitsAreNotCountedTowardsAQuorum) {
   EXPECT_TRUE(has_quorum({.exited = most, .lost = most}, spread_roster(4), true));
 }
 
-TEST(View, TwoSidesThatDisagreeOnWhetherAnEpochFinishedDoNotBothHaveAQuorum) {
+TEST(View, TwoSidesThatDisagreeOnWhetherAllHaveEnteredDoNotBothHaveAQuorum) {
   Roster roster = spread_roster(4);
   roster.previous_ranks = {Roster::newcomer, Roster::newcomer, 2, 3};
-  EXPECT_TRUE(has_quorum({.lost = set_of({2, 3})}, roster, /*has_finished_epoch=*/true));
-  EXPECT_FALSE(has_quorum({.lost = set_of({0, 1})}, roster, /*has_finished_epoch=*/false));
+  EXPECT_TRUE(has_quorum({.lost = set_of({2, 3})}, roster, /*have_all_entered=*/true));
+  EXPECT_FALSE(has_quorum({.lost = set_of({0, 1})}, roster, /*have_all_entered=*/false));
 }
 
 TEST(View, AReplacementTakesTheFreeSeatBeforeASpare) {
