@@ -15,6 +15,8 @@ FakeMesh::FakeMesh(const Post& post, Backlogs& backlogs)
       lookout_(post, backlogs, membership_) {}
 
 void FakeMesh::answer(Call call) {
+  // A caller that has hung up can't finish the handshake, so nothing is learnt from it.
+  if (call.socket.receive()) return;
   if (call.cohort == &post_.cohort) {
     call.socket.send(Accepted{});
     guests_.push_back(std::move(call));

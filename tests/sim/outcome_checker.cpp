@@ -47,14 +47,13 @@ class EpochChecker {
       for (const Told& other : done) check_same_outcome(other, told);
     }
     check_all_named(failed);
-    if (!was_link_reset && !troubles_.has_stranded_process) check_same_list(failed);
+    if (!was_link_reset) check_same_list(failed);
   }
 
  private:
   /// P5: pauses and short cuts fail nothing.
   void check_cause(const Told& told, bool was_link_reset) {
-    if (troubles_.has_delayed_leaver && told.outcome.verdict.cause.reason == Reason::broken_link)
-      return;
+    if (blames_a_delayed_leaver(told.outcome.verdict.cause)) return;
     const bool has_loss = troubles_.first_loss <= told.outcome.ended_at;
     if (has_loss || !troubles_.long_cuts.empty() || was_link_reset) {
       if (!told.named().empty() || was_link_reset) return;
@@ -97,7 +96,7 @@ class EpochChecker {
   void check_against_sole_cut(const Told& told) {
     const Cut* const cut = troubles_.sole_cut();
     if (cut == nullptr || cohort_.roster.generation > 0 || !is_partition(*cut)) return;
-    if (troubles_.has_stranded_process) return;
+    if (troubles_.stranded.contains(told.rank)) return;
     RankSet other_side;
     for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
       if (cut->separates(told.record.body->host, cohort_.body_of(rank).host))
@@ -116,7 +115,12 @@ class EpochChecker {
   void check_same_list(const std::vector<Told>& failed) {
     if (troubles_.last_loss >= troubles_.first_alarm || failed.empty()) return;
     if (troubles_.long_cuts.empty()) {
-      for (const Told& told : failed) compare_lists(failed.front(), told);
+      const auto is_reached = [&](const Told& told) {
+        return !troubles_.stranded.contains(told.rank);
+      };
+      const auto model = std::ranges::find_if(failed, is_reached);
+      if (model == failed.end()) return;
+      for (const Told& told : failed) compare_lists(*model, told);
     } else if (troubles_.sole_cut() != nullptr) {
       for (const Told& one : failed) {
         for (const Told& other : failed) {
@@ -128,6 +132,7 @@ class EpochChecker {
 
   void compare_lists(const Told& one, const Told& other) {
     if (one.named() == other.named()) return;
+    if (troubles_.stranded.contains(one.rank) || troubles_.stranded.contains(other.rank)) return;
     stage_.report("P4", "rank {} names {}, but rank {} names {}", one.rank, one.named().ranks(),
                   other.rank, other.named().ranks());
   }
@@ -173,9 +178,15 @@ class EpochChecker {
     }
   }
 
+  bool blames_a_delayed_leaver(const Cause& cause) const {
+    return std::ranges::any_of(troubles_.delayed_leavers.ranks(), [&](Rank rank) {
+      return cause.detail.starts_with(fmt::format("rank {} let go", rank));
+    });
+  }
+
   /// One that was itself named lost is told the others' last list, not their first.
   bool could_hear_farewell(const Told& told, Rank leaver) const {
-    return !troubles_.has_stranded_process && !troubles_.unheard_leavers.contains(leaver) &&
+    return !troubles_.stranded.contains(told.rank) && !troubles_.unheard_leavers.contains(leaver) &&
            !told.named().contains(told.rank);
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/overlay.hpp"
 #include "troubles.hpp"
 
 namespace relay::sim {
@@ -65,23 +66,46 @@ void check_survivors(Stage& stage, const Cohort& cohort, const Cohort& parent) {
   }
 }
 
-/// The larger side of a partition is never refused. Nor is anyone after one loss without a cut,
-/// once an epoch has been done: by then every process has a connection that shows its exit.
+/// Once an epoch has been done, every process has connections that show its exit to its callers.
+bool do_survivors_have_quorum(const Cohort& cohort) {
+  const auto has_stayed = [&](Rank rank) { return cohort.records[rank].was_refused; };
+  RankSet witnessed;
+  int survivors = 0;
+  for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
+    if (!has_stayed(rank)) continue;
+    ++survivors;
+    for (const Rank callee : Overlay{cohort.shape, rank}.successors()) {
+      if (!has_stayed(callee)) witnessed.insert(callee);
+    }
+  }
+  return 2 * survivors > cohort.roster.size() - witnessed.count();
+}
+
+/// Newcomers count if anyone on that side saw the whole generation enter.
+bool is_on_larger_side(int host, const Cut& cut, const Cohort& cohort) {
+  if (std::ranges::count(cut.side_of_host, 0) > 0) return false;
+  int beside = 0;
+  bool do_newcomers_count = !cohort.roster.mixes_veterans_and_newcomers();
+  for (const MemberRecord& record : cohort.records) {
+    if (cut.side_of_host[record.body->host] != cut.side_of_host[host]) continue;
+    ++beside;
+    do_newcomers_count |= record.was_connected;
+  }
+  return do_newcomers_count && 2 * beside > cohort.roster.size();
+}
+
+/// The larger side of a partition is never refused. Without a cut nobody is after one loss, and
+/// after several only for want of witnesses.
 void check_refusals(Stage& stage, const Cohort& cohort) {
+  if (stage.scenario.regrouping_percent < 100) return;
   const Troubles troubles{stage, cohort};
-  const Cut* const cut = cohort.roster.generation == 0 ? troubles.sole_cut() : nullptr;
-  const auto is_on_larger_side = [&](int host) {
-    const auto beside = std::ranges::count_if(cohort.records, [&](const MemberRecord& record) {
-      return cut->side_of_host[record.body->host] == cut->side_of_host[host];
-    });
-    return 2 * beside > cohort.roster.size() && std::ranges::count(cut->side_of_host, 0) == 0;
-  };
+  const Cut* const cut = troubles.sole_cut();
+  const bool are_exits_witnessed =
+      !troubles.has_cuts && has_finished_an_epoch(cohort) &&
+      (troubles.first_loss == troubles.last_loss || do_survivors_have_quorum(cohort));
   for (const MemberRecord& record : cohort.records) {
     if (!record.was_refused) continue;
-    const bool do_all_stay = stage.scenario.regrouping_percent == 100;
-    const bool are_exits_witnessed = !troubles.has_cuts && has_finished_an_epoch(cohort) &&
-                                     do_all_stay && troubles.first_loss == troubles.last_loss;
-    if (are_exits_witnessed || (cut && do_all_stay && is_on_larger_side(record.body->host))) {
+    if (are_exits_witnessed || (cut && is_on_larger_side(record.body->host, *cut, cohort))) {
       stage.report("regroup", "process {} was refused, but not in a minority", record.body->id);
     }
   }

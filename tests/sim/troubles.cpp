@@ -21,17 +21,26 @@ bool is_long(const Cut& cut, std::span<const Cut> cuts) {
   return end - start > harmless_cut;
 }
 
-RankSet find_unheard_leavers(const Cohort& cohort) {
-  const auto has_crashed = [&](Rank rank) { return cohort.body_of(rank).has_crashed; };
-  RankSet leavers;
+RankSet all_but(const RankSet& ranks, const Cohort& cohort) {
+  RankSet others;
   for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
-    const std::vector<Rank> successors = Overlay{cohort.shape, rank}.successors();
-    if (successors.size() > 1 && std::ranges::all_of(successors, has_crashed)) leavers.insert(rank);
+    if (!ranks.contains(rank)) others.insert(rank);
   }
-  return leavers;
+  return others;
 }
 
-bool is_anyone_stranded(const Cohort& cohort, const Troubles& troubles) {
+RankSet find_unheard_leavers(const Cohort& cohort) {
+  RankSet heard;
+  for (Rank caller = 0; caller < cohort.roster.size(); ++caller) {
+    for (const Rank callee : Overlay{cohort.shape, caller}.successors()) {
+      if (!cohort.body_of(caller).has_crashed) heard.insert(callee);
+      if (!cohort.body_of(callee).has_crashed) heard.insert(caller);
+    }
+  }
+  return all_but(heard, cohort);
+}
+
+RankSet find_stranded(const Cohort& cohort, const Troubles& troubles) {
   RankSet reached;
   for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
     const MemberRecord& caller = cohort.records[rank];
@@ -44,7 +53,7 @@ bool is_anyone_stranded(const Cohort& cohort, const Troubles& troubles) {
       if (!is_cut_off && !caller.lost.contains(rank)) reached.insert(callee);
     }
   }
-  return reached.count() < cohort.roster.size();
+  return all_but(reached, cohort);
 }
 
 }  // namespace
@@ -55,11 +64,11 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) {
   for (const Cut& cut : cuts) {
     if (is_long(cut, cuts)) long_cuts.push_back(&cut);
   }
-  for (const MemberRecord& record : cohort.records) {
+  for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
+    const MemberRecord& record = cohort.records[rank];
     const Body& body = *record.body;
     has_freezes |= body.was_frozen;
-
-    has_delayed_leaver |= body.must_leave && (body.was_frozen || has_cuts);
+    if (body.must_leave && (body.was_frozen || has_cuts)) delayed_leavers.insert(rank);
     first_alarm = std::min(first_alarm, record.alarmed_at);
     // One that never came has left, or gone on with another roster.
     const bool is_loss = body.has_crashed || body.must_leave || record.entered_at == never;
@@ -68,7 +77,7 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) {
     last_loss = std::max(last_loss, body.ended_at);
   }
   if (first_loss != never) unheard_leavers = find_unheard_leavers(cohort);
-  if (has_freezes || has_cuts) has_stranded_process = is_anyone_stranded(cohort, *this);
+  if (has_freezes || has_cuts) stranded = find_stranded(cohort, *this);
 }
 
 bool Troubles::is_at_a_long_cut(int host) const {

@@ -19,12 +19,12 @@ struct Troubles {
   std::vector<const Cut*> long_cuts;
   bool has_cuts = false;
   bool has_freezes = false;
-  /// A process was frozen or cut off before it had any connection, and all who were to call it were
-  /// lost, cut off for long or in the same plight. Nobody could leave the outcome for it.
-  bool has_stranded_process = false;
-  /// A freeze or a cut may have held back a leaver's farewell, so its links broke while it lived.
-  bool has_delayed_leaver = false;
-  /// Those that left, and whose successors in the overlay all crashed with the farewell.
+  /// Frozen or cut off before they had any connection, while all who were to call them were lost,
+  /// cut off for long or in the same plight. Nobody could leave the outcome for them.
+  RankSet stranded;
+  /// A freeze or a cut may have held back their farewells, so their links broke while they lived.
+  RankSet delayed_leavers;
+  /// Those that left, and whose neighbours in the overlay all crashed with the farewell.
   RankSet unheard_leavers;
   Time first_alarm = never;
   /// Crashes, and departures before the program's end.

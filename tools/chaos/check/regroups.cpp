@@ -124,9 +124,10 @@ class RegroupCheck {
     const Seconds time = refused.refusal->at;
     const Ranks left = losses_.left_before(any_epoch, time) - Ranks{refused.rank};
     const Ranks side = everyone_ - losses_.nameable(refused.rank, time) - left;
-    // An exit behind a cut has no witness on this side.
-    const Ranks witnessed =
-        losses_.is_any_cut_long(time) ? Ranks{} : losses_.killed_by(time) | left;
+    // An exit behind a cut has no witness on this side. Nor does that of a process which was lost
+    // before it left, since it may have served another side in between.
+    const Ranks exited = losses_.killed_by(time) | (left - losses_.nameable(refused.rank, time));
+    const Ranks witnessed = losses_.is_any_cut_long(time) ? Ranks{} : exited;
     if (side.contains(refused.rank) && is_quorum(side, everyone_ - witnessed) &&
         (has_seen_all_enter(side) || is_quorum(side, veterans() - witnessed))) {
       add(refused, fmt::format("was refused (\"{}\"), but its side {} had the right to go on",
