@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration retry_after_shortage = 100ms;
 constexpr Duration patience_for_a_verdict = 1s;
+constexpr std::chrono::seconds applicants_keepalive = 1s;
 
 }  // namespace
 
@@ -118,6 +119,7 @@ void ControlPlane::answer(Caller caller, Time now) {
     if (hello->roster_id != generation_->roster.id) {
       tell(*caller.channel, Elsewhere{generation_->roster});
     }
+    caller.channel->socket().keep_alive(applicants_keepalive);
     applicants_.push_back({*hello->applicant, std::move(caller.channel)});
     return;
   }
@@ -156,7 +158,10 @@ void ControlPlane::look_after_applicants(Time now) {
     }
     applicant.channel->receive();
     if (applicant.channel->is_closed()) return true;
-    mesh_->membership().sponsor(applicant.member, now);
+    // One whose host has gone silent would cost the next generation a whole timeout.
+    if (applicant.channel->socket().peer_signs().silence < 2 * applicants_keepalive) {
+      mesh_->membership().sponsor(applicant.member, now);
+    }
     return false;
   });
 }

@@ -40,8 +40,7 @@ void Lookout::watch(Rank rank, Time now) {
 }
 
 void Lookout::note_orderly_close(Rank rank) {
-  if (generation_.shape.share_node(rank, generation_.self)) return;
-  nodes_that_closed_.insert(generation_.shape.node_of(rank));
+  if (!generation_.shape.share_node(rank, generation_.self)) closers_.insert(rank);
 }
 
 void Lookout::step(Time now) {
@@ -105,11 +104,11 @@ void Lookout::weigh_refusal(Rank rank, Peer& peer, Time now) {
 
   const bool has_closed = std::ranges::any_of(lines, &Line::saw_orderly_close);
   if (has_closed) note_orderly_close(rank);
-  if (!peer.watch || has_closed || has_node_seen_exits(rank)) {
+  const View& view = membership_.gossip().view;
+  if (!peer.watch || has_closed || has_node_mate_in(view.exited, rank)) {
     membership_.witness_exit(rank, now);
     return;
   }
-  const View& view = membership_.gossip().view;
   const bool are_processes_dying = !view.exited.empty() || !view.gone.empty();
   const bool never_started =
       !membership_.is_alarmed() && !peer.is_scouted && !peer.watch->line().was_ever_accepted();
@@ -125,26 +124,32 @@ void Lookout::reconsider_refusals(Time now) {
   if (refusers_.empty()) return;
   const bool is_path_open_to_all = has_every_watch_closed();
   std::erase_if(refusers_, [&](Rank rank) {
-    const bool has_exited = is_path_open_to_all || has_node_seen_exits(rank) ||
-                            nodes_that_closed_.contains(generation_.shape.node_of(rank));
+    const bool has_exited = is_path_open_to_all || has_node_mate_in(closers_, rank) ||
+                            has_node_mate_in(membership_.gossip().view.exited, rank);
     if (has_exited) membership_.witness_exit(rank, now);
     return has_exited;
   });
 }
 
-bool Lookout::has_node_seen_exits(Rank rank) const {
-  const RankSet& exited = membership_.gossip().view.exited;
+bool Lookout::has_node_mate_in(const RankSet& ranks, Rank rank) const {
   const auto node_mates = generation_.shape.ranks_on(generation_.shape.node_of(rank));
-  return std::ranges::any_of(node_mates, [&](Rank mate) { return exited.contains(mate); });
+  return std::ranges::any_of(node_mates, [&](Rank mate) { return ranks.contains(mate); });
 }
 
 /// So it is for the last few survivors. A firewall would have reset or silenced a watch instead.
+/// The successors are asked for by name, because a watch that was reset or never made is no peer.
 bool Lookout::has_every_watch_closed() const {
-  return !nodes_that_closed_.empty() && std::ranges::all_of(peers_, [&](const auto& entry) {
+  const RankSet closed = closers_ | membership_.gossip().view.exited;
+  const auto has_closed_if_remote = [&](Rank rank) {
+    return closed.contains(rank) || generation_.shape.share_node(rank, generation_.self);
+  };
+  const auto is_open = [&](const auto& entry) {
     const std::optional<Watch>& watch = entry.second.watch;
-    return !watch || !watch->line().was_ever_accepted() || watch->line().saw_orderly_close() ||
-           membership_.gossip().view.exited.contains(entry.first);
-  });
+    return watch && watch->line().was_ever_accepted() && !watch->line().saw_orderly_close() &&
+           !closed.contains(entry.first);
+  };
+  return !closers_.empty() && std::ranges::all_of(overlay_.successors(), has_closed_if_remote) &&
+         std::ranges::none_of(peers_, is_open);
 }
 
 void Lookout::attest(Time since, Time now) {

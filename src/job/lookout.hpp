@@ -51,7 +51,7 @@ class Lookout {
   void add_control(Rank rank, Time now);
   void weigh_refusal(Rank rank, Peer& peer, Time now);
   void reconsider_refusals(Time now);
-  bool has_node_seen_exits(Rank rank) const;
+  bool has_node_mate_in(const RankSet& ranks, Rank rank) const;
   bool has_every_watch_closed() const;
   void attest(Time since, Time now);
   void seek(Time now);
@@ -64,7 +64,8 @@ class Lookout {
   std::map<Rank, Peer> peers_;
   /// Given up on for refusing connections, with nothing yet to show that they exited.
   std::set<Rank> refusers_;
-  std::set<int> nodes_that_closed_;
+  /// Those on other nodes that have closed a connection in good order.
+  RankSet closers_;
 };
 
 }  // namespace relay

@@ -24,7 +24,7 @@ FakeLookout::FakeLookout(const Post& post, Backlogs& backlogs, Membership& membe
 }
 
 void FakeLookout::note_orderly_close(Rank rank) {
-  if (!shape_.share_node(rank, post_.rank)) nodes_that_closed_.insert(shape_.node_of(rank));
+  if (!shape_.share_node(rank, post_.rank)) closers_.insert(rank);
 }
 
 void FakeLookout::step() {
@@ -111,7 +111,7 @@ void FakeLookout::weigh_refusal(Rank rank, const Peer& peer) {
   const Time now = post_.stage.now();
   const View& view = membership_.gossip().view;
   if (peer.line.saw_orderly_close()) note_orderly_close(rank);
-  if (!peer.watch || has_node_seen_exits(rank) || peer.line.saw_orderly_close()) {
+  if (!peer.watch || has_node_mate_in(view.exited, rank) || peer.line.saw_orderly_close()) {
     const bool is_mistaken = post_.stage.springs(Plant::wrong_list);
     membership_.witness_exit(is_mistaken ? (rank + 1) % shape_.size() : rank, now);
     return;
@@ -129,25 +129,30 @@ void FakeLookout::reconsider_refusals() {
   if (refusers_.empty()) return;
   const bool is_path_open_to_all = has_every_watch_closed();
   std::erase_if(refusers_, [&](Rank rank) {
-    const bool has_exited = is_path_open_to_all || has_node_seen_exits(rank) ||
-                            nodes_that_closed_.contains(shape_.node_of(rank));
+    const bool has_exited = is_path_open_to_all || has_node_mate_in(closers_, rank) ||
+                            has_node_mate_in(membership_.gossip().view.exited, rank);
     if (has_exited) membership_.witness_exit(rank, post_.stage.now());
     return has_exited;
   });
 }
 
-bool FakeLookout::has_node_seen_exits(Rank rank) const {
-  const RankSet& exited = membership_.gossip().view.exited;
+bool FakeLookout::has_node_mate_in(const RankSet& ranks, Rank rank) const {
   return std::ranges::any_of(shape_.ranks_on(shape_.node_of(rank)),
-                             [&](Rank mate) { return exited.contains(mate); });
+                             [&](Rank mate) { return ranks.contains(mate); });
 }
 
 bool FakeLookout::has_every_watch_closed() const {
-  return !nodes_that_closed_.empty() && std::ranges::all_of(peers_, [&](const auto& entry) {
+  const RankSet closed = closers_ | membership_.gossip().view.exited;
+  const auto has_closed_if_remote = [&](Rank rank) {
+    return closed.contains(rank) || shape_.share_node(rank, post_.rank);
+  };
+  const auto is_open = [&](const auto& entry) {
     const auto& [rank, peer] = entry;
-    return !peer.watch || !peer.line.was_ever_accepted() || peer.line.saw_orderly_close() ||
-           membership_.gossip().view.exited.contains(rank);
-  });
+    return peer.watch && peer.line.was_ever_accepted() && !peer.line.saw_orderly_close() &&
+           !closed.contains(rank);
+  };
+  return !closers_.empty() && std::ranges::all_of(overlay_.successors(), has_closed_if_remote) &&
+         std::ranges::none_of(peers_, is_open);
 }
 
 void FakeLookout::attest(Time since) {

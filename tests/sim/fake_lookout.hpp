@@ -50,7 +50,7 @@ class FakeLookout {
   void look(Rank rank, Peer& peer);
   void weigh_refusal(Rank rank, const Peer& peer);
   void reconsider_refusals();
-  bool has_node_seen_exits(Rank rank) const;
+  bool has_node_mate_in(const RankSet& ranks, Rank rank) const;
   bool has_every_watch_closed() const;
   void attest(Time since);
   void seek();
@@ -63,7 +63,7 @@ class FakeLookout {
   Overlay overlay_;
   std::map<Rank, Peer> peers_;
   std::set<Rank> refusers_;
-  std::set<int> nodes_that_closed_;
+  RankSet closers_;
 };
 
 }  // namespace relay::sim
