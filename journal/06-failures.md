@@ -62,6 +62,9 @@ through. So an accusation is only an edge between two nodes. An accused node tha
 Where both ends are present the link is at fault, and the node with the most such edges is named, until
 none is left. One dead link costs one node, not two.
 
+Whether an accused node is present is a matter of timing, so two processes may conclude differently.
+Their conclusions merge, and the list is drawn only after a second roll call under the merged view.
+
 ## Agreeing on the outcome
 
 A process votes for an epoch only after everything was delivered ([04-endgame.md](04-endgame.md)), and
@@ -79,7 +82,10 @@ are a pure function of that evidence, so there is nothing to propose.
 
 One hole showed up on paper. A side may commit a generation with newcomers just as it is cut off, while
 the other side never hears of it and commits one without them. With the newcomers counted, both could hold
-a majority. So newcomers count only once their generation has finished an epoch, which takes everyone.
+a majority. So newcomers count only once everyone is known to have entered their generation. Gossip
+spreads who has, and `regroup()` waits for that. At first the proof was a finished epoch, which left a
+clear majority open to refusal for the whole of the phase being redone.
 
 [07-simulation.md](07-simulation.md) and [08-fault-testing.md](08-fault-testing.md) tell what testing
-found, and give the detection times.
+found, and give the detection times. [10-review-of-fault-tests.md](10-review-of-fault-tests.md) tells what a
+review changed.

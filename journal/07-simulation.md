@@ -57,9 +57,6 @@ waited for every other process, paused ones included, would close them.
 - **Delayed.** A leaver lets go of its conveyor, and a pause or a cut holds its farewell back for over
   300 ms. The next epoch fails as `broken_link` with an empty list.
 
-Also, a generation that has not yet finished an epoch may refuse a side of seven out of nine, if half
-its veterans are on the other.
-
 ## Wrong guesses
 
 The first checkers were wrong in several ways. They took every refusal without a cut for a bug, but a
@@ -70,9 +67,8 @@ hangs in the first 20,000 seeds were the simulated program's: it slept after one
 ## Blind spots
 
 - `Mesh`, `Lookout`, `Watch`, `Line`, `ControlPlane` and `Application` are imitated, not run. A bug in
-  their code, or a change that the fakes do not follow, shows only on real processes. The fakes lack
-  `Lookout::reconsider_refusals` and a leaver's wait for a verdict. Those, and membership's
-  `time_to_vouch`, came after the runs above.
+  their code, or a change that the fakes do not follow, shows only on real processes. One did hide
+  there: see [10-review-of-fault-tests.md](10-review-of-fault-tests.md).
 - No threads: the ledger's lock, the rings' memory orders and the doorbell are left to ThreadSanitizer.
   A process dies only before a send or between steps.
 - Cuts hold bytes back but lose none, are the same in both directions, and forge no resets. Gossip has

@@ -63,13 +63,11 @@ before it has lasted that long. While others were paused, the busiest waiting pr
 a core.
 
 Those 1,000 runs took 158 s and delivered 29 billion items. 998 passed. One failure was the
-checker's mistake about leavers, and the other is the first point below.
+checker's mistake about leavers, and the other a majority that was refused because its newcomers did
+not count yet. [10-review-of-fault-tests.md](10-review-of-fault-tests.md) takes that up.
 
 ## Still open
 
-- Newcomers do not count towards a majority until their generation has finished an epoch. The
-  checker counts everyone, as the contract does. It objects when a partition strikes in those first
-  milliseconds and the two counts differ. Only one side goes on under either rule.
 - After four crashes within 1.2 s, among pauses, a lone survivor was once refused a regroup, for
   lack of a witness to some exit.
 - A sleeper whose neighbours have all crashed, or left a healthy job, can't be told the list.

@@ -7,6 +7,7 @@ namespace chaos {
 namespace {
 
 using relay::Reason;
+using testing::Not;
 
 const Ranks everyone{0, 1, 2, 3};
 
@@ -223,6 +224,15 @@ TEST_F(PlantedInFailure, MajorityThatIsRefused) {
   job.tell_failed({0, 1, 2}, {3});
   job[0].note_refusal("too few");
   EXPECT_THAT(job.check_after_leaving(everyone), Finds("regroup", "had the right to go on"));
+}
+
+TEST_F(PlantedInFailure, MajorityOfNewcomersMayBeRefusedOnlyUntilOneOfThemHasPushed) {
+  job.replace_all_but_rank_0();
+  job.log_fault("cut 0", PretendJob::timeout);
+  job[1].note_refusal("too few");
+  EXPECT_THAT(job.check_after_leaving({}), Not(Finds("regroup", "had the right to go on")));
+  job.push(2, 3);
+  EXPECT_THAT(job.check_after_leaving({}), Finds("regroup", "had the right to go on"));
 }
 
 TEST_F(PlantedInFailure, FaultNotedLateIsExcusedOnlyByClockSkew) {

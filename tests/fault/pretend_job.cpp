@@ -43,36 +43,55 @@ PretendJob::~PretendJob() {
   std::filesystem::remove_all(directory_);
 }
 
+Recorder& PretendJob::operator[](Rank launch_rank) {
+  const bool is_replaced = launch_rank > 0 && std::ssize(recorders_) >= size + launch_rank;
+  return recorders_[is_replaced ? size + launch_rank - 1 : launch_rank];
+}
+
 Item PretendJob::push(Rank sender, Rank target) {
-  const Item item = recorders_[sender].next_item(target, /*is_final=*/false);
-  recorders_[sender].note_pushed(target);
+  const Item item = (*this)[sender].next_item(target, /*is_final=*/false);
+  (*this)[sender].note_pushed(target);
   return item;
 }
 
 void PretendJob::advance(const Ranks& ranks) {
   let_time_pass();
-  for (const Rank rank : ranks) recorders_[rank].note_advancing(/*is_closed=*/true, now());
+  for (const Rank rank : ranks) (*this)[rank].note_advancing(/*is_closed=*/true, now());
 }
 
 void PretendJob::tell_done(const Ranks& ranks) {
   let_time_pass();
-  for (const Rank rank : ranks) recorders_[rank].note_done();
+  for (const Rank rank : ranks) (*this)[rank].note_done();
 }
 
 void PretendJob::tell_failed(const Ranks& ranks, const Ranks& lost, relay::Reason reason) {
   let_time_pass();
-  for (const Rank rank : ranks) recorders_[rank].note_failure({reason, {lost.begin(), lost.end()}});
+  for (const Rank rank : ranks) (*this)[rank].note_failure({reason, {lost.begin(), lost.end()}});
 }
 
 void PretendJob::regroup(const Ranks& survivors) {
   let_time_pass();
   Rank new_rank = 0;
   for (const Rank rank : survivors) {
-    recorders_[rank].note_joined(lineup_of(1, survivors), new_rank++);
-    recorders_[rank].begin_epoch();
+    (*this)[rank].note_joined(lineup_of(1, survivors), new_rank++);
+    (*this)[rank].begin_epoch();
   }
   advance(survivors);
   tell_done(survivors);
+}
+
+void PretendJob::replace_all_but_rank_0() {
+  log_fault("kill 1-3");
+  tell_failed({0}, {1, 2, 3});
+  Lineup lineup = lineup_of(1, {0, 1, 2, 3});
+  lineup.previous_ranks = {0, Lineup::newcomer, Lineup::newcomer, Lineup::newcomer};
+  for (Rank rank = 0; rank < size; ++rank) {
+    let_time_pass();
+    if (rank > 0)
+      recorders_.emplace_back(directory_, Identity{.launch_rank = rank, .timeout = timeout});
+    (*this)[rank].note_joined(lineup, rank);
+    (*this)[rank].begin_epoch();
+  }
 }
 
 void PretendJob::lose_record(Rank launch_rank) {
@@ -88,7 +107,7 @@ void PretendJob::log_fault(const std::string& text, Seconds age) {
 
 Report PretendJob::check_after_leaving(const Ranks& ranks, Seconds clock_skew) {
   let_time_pass();
-  for (const Rank rank : ranks) recorders_[rank].note_leaving();
+  for (const Rank rank : ranks) (*this)[rank].note_leaving();
   std::istringstream fault_log{fault_log_};
   return check(History{read_records({directory_}), fault_log, clock_skew});
 }

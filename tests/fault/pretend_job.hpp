@@ -19,7 +19,8 @@ class PretendJob {
   PretendJob();
   ~PretendJob();
 
-  Recorder& operator[](Rank launch_rank) { return recorders_[launch_rank]; }
+  /// The latest process with that launch rank.
+  Recorder& operator[](Rank launch_rank);
 
   /// Records a push, and returns the item for the test to deliver.
   Item push(Rank sender, Rank target);
@@ -30,6 +31,9 @@ class PretendJob {
                    relay::Reason reason = relay::Reason::lost);
   /// `survivors` form generation 1, and finish an epoch in it.
   void regroup(const Ranks& survivors);
+
+  /// Rank 0 forms generation 1 with replacements for the other three, and begins an epoch in it.
+  void replace_all_but_rank_0();
 
   void lose_record(Rank launch_rank);
   /// Adds a line to the fault log, as of that long ago.

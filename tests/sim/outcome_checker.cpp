@@ -179,9 +179,11 @@ class EpochChecker {
   }
 
   bool blames_a_delayed_leaver(const Cause& cause) const {
-    return std::ranges::any_of(troubles_.delayed_leavers.ranks(), [&](Rank rank) {
-      return cause.detail.starts_with(fmt::format("rank {} let go", rank));
-    });
+    const auto is_an_end = [&](Rank rank) {
+      return cause.detail.find(fmt::format("rank {} ", rank)) != std::string::npos;
+    };
+    return cause.reason == Reason::broken_link &&
+           std::ranges::any_of(troubles_.delayed_leavers.ranks(), is_an_end);
   }
 
   /// One that was itself named lost is told the others' last list, not their first.
