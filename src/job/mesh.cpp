@@ -167,8 +167,12 @@ void Mesh::spread_gossip(Time now) {
 bool Mesh::is_path_in_doubt(const Lookout::Peer& peer, Time now) const {
   if (!peer.watch || !switchboard_.timeouts.pause_limit) return false;
   if (peer.watch->is_silent() || !peer.control->has_heard_since(Time{}, now)) return true;
-  // Lost packets hold up a handshake just as a pause does, and leave no trace at this end.
-  return !peer.control->was_ever_accepted() && now < started_at_ + switchboard_.timeouts.timeout;
+  if (peer.control->was_ever_accepted()) return false;
+  // Lost packets hold up a handshake just as a pause does, and leave no trace at this end. They are
+  // by far the likelier if the peer has finished the watch's handshake.
+  const Timeouts& timeouts = switchboard_.timeouts;
+  const bool has_run = peer.watch->line().was_ever_accepted();
+  return now < started_at_ + (has_run ? timeouts.for_one_connection() : timeouts.timeout);
 }
 
 void Mesh::keep_vigil(Time now) {

@@ -60,6 +60,8 @@ void crash_behind_firewall(Trial& trial) {
   start_under_load(trial);
   const auto survivor = trial.clients({0});
   trial.reject({0, 1}, {2, 3, 4}, /*with_resets=*/true);
+  // A crash has those who refuse connections named at once, so the cut must be long by then.
+  sleep_for(trial.timeout() / 2);
   trial.kill({1});
   trial.await_told(trial.members());
   trial.expect_job_of({2, 3, 4});
