@@ -64,14 +64,15 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now) {
   if (is_lost(from) || is_excluded() || successor_ || !gossip.is_well_formed(shape_)) return;
   note(gossip_.entered.merge(gossip.entered));
   if (gossip.is_calm) return;
-  if (!gossip.view.lost.contains(self_)) {
-    merge(gossip, now);
-  } else if (has_quorum_in(gossip)) {
-    ledger_.learn_done(gossip.done);
-    be_excluded(gossip.view.lost, now);
-  } else {
+  const RankSet& lost = gossip.view.lost;
+  if ((lost.contains(self_) || lost.contains(from)) && !has_quorum_in(gossip)) {
     // A minority that has cut itself off must not take anyone with it.
     give_up_on(from, "was cut off, and has given up on the rest", now);
+  } else if (lost.contains(self_)) {
+    ledger_.learn_done(gossip.done);
+    be_excluded(lost, now);
+  } else {
+    merge(gossip, now);
   }
 }
 
@@ -102,8 +103,9 @@ void Membership::hear(Rank from, const Roster& roster, Time now) {
 }
 
 void Membership::sponsor(const Member& applicant, Time now) {
-  // Not before the verdict, which a growing view would put off.
-  if (gossip_.verdict && roster_.rank_of(applicant.incarnation) == Roster::newcomer) {
+  // Not while a loss is being settled, which a growing view would put off.
+  if (gossip_.verdict && is_judged() &&
+      roster_.rank_of(applicant.incarnation) == Roster::newcomer) {
     note_view(gossip_.view.add(applicant), now);
   }
 }

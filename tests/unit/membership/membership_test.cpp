@@ -76,6 +76,13 @@ TEST_F(LastOfThree, TwoThatJudgeAnAccusationDifferentlyEndWithOneList) {
   EXPECT_EQ(ledger.verdict().value().lost, set_of({0, 1}));
 }
 
+TEST_F(LastOfThree, AProcessThatComesBackHavingGivenUpOnItselfAndMostOthersIsNotBelieved) {
+  membership.hear(1, Gossip{.view = {.lost = set_of({0, 1})}}, now);
+  membership.attest(0);
+  settle();
+  EXPECT_EQ(ledger.verdict().value().lost, set_of({1}));
+}
+
 TEST_F(LastOfThree, ARegroupExplainsTheLinksThatItsCallerLetGoOf) {
   ledger.raise_alarm({Reason::broken_link, "let go"});
   membership.tick(now);
