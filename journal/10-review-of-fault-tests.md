@@ -21,6 +21,8 @@ system held each such change against the contract.
 | Hostile: `ss` is read until all listeners appear | Right, and it now asserts their number. |
 | The launcher refuses a backwards port range | Right: the same error, before anything starts. |
 | LeakSanitizer's "Unable to get registers" is ignored | Right. Only that line is; a leak report has others. |
+| Cluster: `fill_every_buffer` also stops once all have seen the standstill | Right. The old loop could push for ever into a target that had begun to pull. The standstill is still required. |
+| Two `Handlers` tests end with a regroup | Right, and stricter. Without it every assertion holds, and the launcher rightly reports a failure that nobody recovered from. |
 
 ## What the stricter tests found
 
@@ -51,4 +53,6 @@ end of a dead link is named. A cut is told a median 0.38 s after the timeout, an
 - A firewall that resets connections, together with a crash, has hosts named before the timeout. It
   can also make their processes count as exited. `crash-behind-firewall` first failed on the early
   naming, and now lets half the timeout pass before its crash.
+- When the pause limit strikes most of a job (relay-chaos seed 5), the rest are rightly refused. But
+  sleepers that wake give up on them, so some are told that they were named lost, and nobody goes on.
 - A node that comes back is still believed if its list spares both itself and the hearer.
