@@ -87,5 +87,5 @@ spreads who has, and `regroup()` waits for that. At first the proof was a finish
 clear majority open to refusal for the whole of the phase being redone.
 
 [07-simulation.md](07-simulation.md) and [08-fault-testing.md](08-fault-testing.md) tell what testing
-found, and give the detection times. [10-review-of-fault-tests.md](10-review-of-fault-tests.md) tells what a
+found, and give the detection times. [16-review-of-fault-tests.md](16-review-of-fault-tests.md) tells what a
 review changed.

@@ -68,7 +68,7 @@ hangs in the first 20,000 seeds were the simulated program's: it slept after one
 
 - `Mesh`, `Lookout`, `Watch`, `Line`, `ControlPlane` and `Application` are imitated, not run. A bug in
   their code, or a change that the fakes do not follow, shows only on real processes. One did hide
-  there: see [10-review-of-fault-tests.md](10-review-of-fault-tests.md).
+  there: see [16-review-of-fault-tests.md](16-review-of-fault-tests.md).
 - No threads: the ledger's lock, the rings' memory orders and the doorbell are left to ThreadSanitizer.
   A process dies only before a send or between steps.
 - Cuts hold bytes back but lose none, are the same in both directions, and forge no resets. Gossip has

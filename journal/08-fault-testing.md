@@ -64,7 +64,7 @@ a core.
 
 Those 1,000 runs took 158 s and delivered 29 billion items. 998 passed. One failure was the
 checker's mistake about leavers, and the other a majority that was refused because its newcomers did
-not count yet. [10-review-of-fault-tests.md](10-review-of-fault-tests.md) takes that up.
+not count yet. [16-review-of-fault-tests.md](16-review-of-fault-tests.md) takes that up.
 
 ## Still open
 

@@ -44,7 +44,7 @@ inline constexpr std::size_t min_ring_bytes = 4 * kib;
 // sockets are for the default bound, and grow in proportion to a larger one, up to the last.
 inline constexpr std::size_t max_block_bytes = 32 * kib;
 inline constexpr std::size_t max_frame_bytes = 56 * kib;
-inline constexpr std::size_t max_ring_bytes = 256 * kib;
+inline constexpr std::size_t max_ring_bytes = 128 * kib;
 inline constexpr std::size_t max_socket_bytes = 1 * mib;
 inline constexpr std::size_t max_buffer_bytes = 1024 * mib;
 

@@ -85,6 +85,13 @@ class Cores(LauncherTest):
                 crowded = values(launcher.events("joined", count), "crowded")
                 self.assertEqual(crowded, [count > 2] * count)
 
+    def test_processes_are_pinned_by_default_only_when_they_fill_the_cores(self):
+        for count, flags, cores_each in ((2, [], 1), (2, ["--no-pin"], 2), (1, [], 2), (3, [], 2)):
+            with self.subTest(count=count, flags=flags):
+                launcher = self.start("-n", count, *flags, PUPPET, prefix=self.taskset)
+                allowed = values(launcher.events("joined", count), "cores")
+                self.assertEqual([len(cores) for cores in allowed], [cores_each] * count)
+
     def test_launchers_on_one_host_share_its_cores_round_robin(self):
         launchers = [
             self.start_node(node, 3, "-n", 1, "--pin", *self.obedient_puppet, prefix=self.taskset)

@@ -97,6 +97,10 @@ void Launcher::start_children() {
   const Shape shape = Shape::even(options_.process_count, options_.emulated_nodes);
   std::vector<std::uint64_t> node_keys(options_.emulated_nodes);
   std::ranges::generate(node_keys, random_number);
+  // With a core for each and none to spare, moving a process can only put it beside another.
+  const bool fills_the_cores = options_.process_count == std::ssize(cores_) &&
+                               placement.core_sharers == options_.process_count;
+  const bool pins = options_.pin.value_or(fills_the_cores);
 
   for (int index = 0; index < options_.process_count + options_.spare_count; ++index) {
     const int spare = index - options_.process_count;
@@ -104,7 +108,7 @@ void Launcher::start_children() {
     Post post{
         .launch_rank = is_spare ? placement.first_spare_rank + spare : placement.first_rank + index,
         .node_key = node_keys[is_spare ? spare % shape.node_count() : shape.node_of(index)]};
-    if (options_.pin) post.core = cores_[(placement.earlier_core_sharers + index) % cores_.size()];
+    if (pins) post.core = cores_[(placement.earlier_core_sharers + index) % cores_.size()];
     spawn(post, is_spare || placement.is_late);
   }
 }

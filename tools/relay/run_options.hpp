@@ -15,7 +15,8 @@ struct RunOptions {
   int process_count = 1;
   int spare_count = 0;
   int emulated_nodes = 1;
-  bool pin = false;
+  /// Left empty, it is true if there is exactly one process for each core.
+  std::optional<bool> pin;
   /// For each launch rank. Zero without --restart.
   int max_restarts = 0;
 
