@@ -88,9 +88,9 @@ class Cores(LauncherTest):
     def test_processes_are_pinned_by_default_only_when_they_fill_the_cores(self):
         for count, flags, cores_each in ((2, [], 1), (2, ["--no-pin"], 2), (1, [], 2), (3, [], 2)):
             with self.subTest(count=count, flags=flags):
-                launcher = self.start("-n", count, *flags, PUPPET, prefix=self.taskset)
-                allowed = values(launcher.events("joined", count), "cores")
-                self.assertEqual([len(cores) for cores in allowed], [cores_each] * count)
+                launcher = self.start("-n", count, *flags, *self.obedient_puppet, prefix=self.taskset)
+                for pid in values(launcher.events("joined", count), "pid"):
+                    self.assertEqual(len(os.sched_getaffinity(pid)), cores_each)
 
     def test_launchers_on_one_host_share_its_cores_round_robin(self):
         launchers = [
