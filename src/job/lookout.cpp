@@ -64,6 +64,19 @@ bool Lookout::is_established() {
   });
 }
 
+RankSet Lookout::answering_peers(Time now) const {
+  // One round of keepalive, which is less than any silence that gets a host named.
+  const Time since = now - 1100ms;
+  RankSet answering;
+  for (const auto& [rank, peer] : peers_) {
+    if (!peer.watch) continue;
+    if (peer.watch->last_answer() >= since || peer.watch->line().has_heard_since(since, now)) {
+      answering.insert(rank);
+    }
+  }
+  return answering;
+}
+
 bool Lookout::has_reached_successors() const {
   return std::ranges::all_of(overlay_.successors(), [&](Rank rank) {
     return membership_.is_absent(rank) || peers_.at(rank).control->was_ever_accepted();
@@ -112,10 +125,26 @@ void Lookout::weigh_refusal(Rank rank, Peer& peer, Time now) {
   const bool are_processes_dying = !view.exited.empty() || !view.gone.empty();
   const bool never_started =
       !membership_.is_alarmed() && !peer.is_scouted && !peer.watch->line().was_ever_accepted();
+  if (is_firewall_suspected()) return;
   if (are_processes_dying || never_started) {
     membership_.give_up_on(rank, "no longer accepts connections", now);
   }
   if (are_processes_dying) refusers_.insert(rank);
+}
+
+/// An exit closes a watch in good order, so a peer whose connections fail without that is alive
+/// behind something that resets them. Then no refusal from any host can be taken at its word.
+bool Lookout::is_firewall_suspected() {
+  return std::ranges::any_of(peers_, [&](auto& entry) {
+    auto& [rank, peer] = entry;
+    if (!peer.watch || membership_.is_absent(rank)) return false;
+    const Line& watch = peer.watch->line();
+    const auto has_failed = [](Line* line) {
+      return line->was_ever_accepted() && !line->channel();
+    };
+    return watch.was_ever_accepted() && !watch.saw_orderly_close() &&
+           std::ranges::any_of(peer.lines(), has_failed);
+  });
 }
 
 /// Only a witnessed exit lowers the majority that a regroup needs, and the proof that no firewall

@@ -43,6 +43,8 @@ class Lookout {
   std::map<Rank, Peer>& peers() { return peers_; }
   /// Whether every peer that is still there has accepted its lines at some time.
   bool is_established();
+  /// Those on other nodes whose kernels are answering this process.
+  RankSet answering_peers(Time now) const;
   /// Whether those that this process calls from the start have all answered, or are absent.
   bool has_reached_successors() const;
 
@@ -53,6 +55,7 @@ class Lookout {
   void reconsider_refusals(Time now);
   bool has_node_mate_in(const RankSet& ranks, Rank rank) const;
   bool has_every_watch_closed() const;
+  bool is_firewall_suspected();
   void attest(Time since, Time now);
   void seek(Time now);
   void scout(Time now);

@@ -81,7 +81,8 @@ void Mesh::listen(Time now) {
 void Mesh::handle(Rank rank, const Message& message, Channel* channel, Conversation& conversation,
                   Time now) {
   if (const auto* const gossip = std::get_if<Gossip>(&message)) {
-    membership_.hear(rank, *gossip, now);
+    const bool names_anyone = !gossip->view.lost.empty();
+    membership_.hear(rank, *gossip, now, names_anyone ? lookout_.answering_peers(now) : RankSet{});
     if (channel && ++conversation.heard % gossips_per_receipt == 0) tell(*channel, Receipt{});
   } else if (const auto* const farewell = std::get_if<Farewell>(&message)) {
     membership_.hear(rank, *farewell, now);

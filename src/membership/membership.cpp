@@ -60,12 +60,14 @@ void Membership::attest(Rank rank) {
   note(gossip_.roll_call.present.insert(rank));
 }
 
-void Membership::hear(Rank from, const Gossip& gossip, Time now) {
+void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& within_reach) {
   if (is_lost(from) || is_excluded() || successor_ || !gossip.is_well_formed(shape_)) return;
   note(gossip_.entered.merge(gossip.entered));
   if (gossip.is_calm) return;
   const RankSet& lost = gossip.view.lost;
-  if ((lost.contains(self_) || lost.contains(from)) && !has_quorum_in(gossip)) {
+  const bool is_from_another_side =
+      lost.contains(self_) || lost.contains(from) || names_the_reachable(gossip.view, within_reach);
+  if (is_from_another_side && !has_quorum_in(gossip)) {
     // A minority that has cut itself off must not take anyone with it.
     give_up_on(from, "was cut off, and has given up on the rest", now);
   } else if (lost.contains(self_)) {
@@ -211,6 +213,15 @@ void Membership::help_to_seek(const RankSet& skipped, std::vector<Rank>& sought)
 std::optional<Time> Membership::attestation_since(Time now) const {
   if (!is_alarmed() || !has_settled(now)) return std::nullopt;
   return view_changed_at_;
+}
+
+/// So it is with a list that was drawn just as a cut healed, when only some hosts were back.
+bool Membership::names_the_reachable(const View& view, const RankSet& within_reach) const {
+  return std::ranges::any_of(within_reach.ranks(), [&](Rank rank) {
+    const bool is_named_for_silence =
+        view.lost.contains(rank) && !view.exited.contains(rank) && !view.gone.contains(rank);
+    return is_named_for_silence && !is_absent(rank);
+  });
 }
 
 bool Membership::has_quorum_in(const Gossip& gossip) const {

@@ -47,7 +47,8 @@ class Membership {
 
   // Messages. One that is not well formed is ignored.
 
-  void hear(Rank from, const Gossip& gossip, Time now);
+  /// `within_reach` are ranks whose kernels are known to be answering this process.
+  void hear(Rank from, const Gossip& gossip, Time now, const RankSet& within_reach = {});
   void hear(Rank from, const Farewell& farewell, Time now);
   /// `from` belongs to another generation, which is this.
   void hear(Rank from, const Roster& roster, Time now);
@@ -91,6 +92,7 @@ class Membership {
   bool is_excluded() const { return is_lost(self_); }
   bool has_settled(Time now) const { return now >= view_changed_at_ + settling_time; }
   bool covers_everyone(const RankSet& ranks) const { return ranks.count() == shape_.size(); }
+  bool names_the_reachable(const View& view, const RankSet& within_reach) const;
   bool has_quorum_in(const Gossip& gossip) const;
   /// Whether `lost` says all that the evidence does.
   bool is_judged() const { return written_off(gossip_.view, shape_) == gossip_.view.lost; }
