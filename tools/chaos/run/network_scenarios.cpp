@@ -56,16 +56,17 @@ auto partition_by_firewall(bool with_resets) {
 }
 
 /// The crash is real, but is no proof that those behind the firewall have exited too.
-void crash_behind_firewall(Trial& trial) {
-  start_under_load(trial);
-  const auto survivor = trial.clients({0});
-  trial.reject({0, 1}, {2, 3, 4}, /*with_resets=*/true);
-  // A crash has those who refuse connections named at once, so the cut must be long by then.
-  sleep_for(trial.timeout() / 2);
-  trial.kill({1});
-  trial.await_told(trial.members());
-  trial.expect_job_of({2, 3, 4});
-  expect_refused(survivor);
+auto crash_behind_firewall(bool is_late) {
+  return [is_late](Trial& trial) {
+    start_under_load(trial);
+    const auto survivor = trial.clients({0});
+    trial.reject({0, 1}, {2, 3, 4}, /*with_resets=*/true);
+    if (is_late) sleep_for(trial.timeout() / 2);
+    trial.kill({1});
+    trial.await_told(trial.members());
+    trial.expect_job_of({2, 3, 4});
+    expect_refused(survivor);
+  };
 }
 
 void partition_during_regroup(Trial& trial) {
@@ -238,7 +239,10 @@ std::vector<Scenario> network_scenarios() {
       {"partition-during-regroup", loaded, partition_during_regroup},
       {"partition-by-resets", loaded, partition_by_firewall(/*with_resets=*/true)},
       {"partition-by-refusals", loaded, partition_by_firewall(/*with_resets=*/false)},
-      {"crash-behind-firewall", with_nodes(std::vector(5, 1)), crash_behind_firewall},
+      {"crash-behind-firewall", with_nodes(std::vector(5, 1)),
+       crash_behind_firewall(/*is_late=*/false)},
+      {"late-crash-behind-firewall", with_nodes(std::vector(5, 1)),
+       crash_behind_firewall(/*is_late=*/true)},
       {"dead-machine", loaded, lose_a_machine},
       {"dead-link", loaded, kill_one_link(/*both_ways=*/true)},
       {"dead-link-one-way", loaded, kill_one_link(/*both_ways=*/false)},
