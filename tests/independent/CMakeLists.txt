@@ -1,7 +1,7 @@
 # The independent audit; see README.md. Only a short run on emulated nodes is a test here.
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
-add_executable(audit-client client/main.cpp client/epoch.cpp)
+add_executable(audit-client client/main.cpp client/epoch.cpp client/phases.cpp)
 target_link_libraries(audit-client PRIVATE relay_program)
 
 add_test(NAME independent.smoke

@@ -8,6 +8,7 @@ import argparse
 import collections
 import concurrent.futures
 import dataclasses
+import fnmatch
 import itertools
 import os
 import pathlib
@@ -22,18 +23,21 @@ import time
 sys.dont_write_bytecode = True
 
 import checker
+import kmer_faults
 import network_faults
 import process_faults
 import promises
 import record
 import regroup_faults
 import self_check
+import updates_faults
 from job import Job, Stuck
 from shape import draw_shape
 from trial import Trial
 
 SCENARIOS = {scenario.__name__: scenario
-             for module in (network_faults, regroup_faults, process_faults, self_check)
+             for module in (network_faults, regroup_faults, process_faults, updates_faults,
+                            kmer_faults, self_check)
              for scenario in module.SCENARIOS}
 SMOKE = ("dropped_item", "doctored_records", "crash_at_done")
 SHOWN_FINDINGS = 4
@@ -54,7 +58,7 @@ def run(name, seed, options):
     draw = random.Random(f"{name} {seed}")
     shape = draw_shape(draw, options.bin, emulated=options.smoke)
     folder = pathlib.Path(tempfile.mkdtemp(prefix=f"relay-audit-{name}-{seed}-"))
-    judges_itself = SCENARIOS[name] in self_check.SCENARIOS
+    judges_itself = SCENARIOS[name] in (*self_check.SCENARIOS, *kmer_faults.SCENARIOS)
     with Job(shape, seed, folder, options.bin, options.cores) as job:
         trial = Trial(job, draw)
         try:
@@ -76,7 +80,9 @@ def run(name, seed, options):
         title += f"; the record is in {folder}"
     else:
         shutil.rmtree(folder)
-    items = sum(sum(ledger.delivered) for ledgers in epochs.values() for ledger in ledgers.values())
+    # The ledgers of containers hold weighted sums, not numbers of items.
+    counted = () if shape.uses_updates else epochs.values()
+    items = sum(sum(ledger.delivered) for ledgers in counted for ledger in ledgers.values())
     return Result(title, trial.tested, len(trial.steps), list(dict.fromkeys(trial.findings)),
                   len(epochs), items)
 
@@ -111,7 +117,7 @@ def print_table(heading, rows, results):
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO",
-                        help=f"default: all of {', '.join(SCENARIOS)}")
+                        help=f"may hold wildcards; default: all of {', '.join(SCENARIOS)}")
     parser.add_argument("--bin", type=pathlib.Path, help="the folder of relay and audit-client",
                         default=pathlib.Path(__file__).resolve().parents[2] / "build" / "bin")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9),
@@ -122,6 +128,8 @@ def parse_options():
     parser.add_argument("--cores", type=int, default=8, help="for all jobs together")
     parser.add_argument("--smoke", action="store_true", help="a short run that needs no root")
     options = parser.parse_args()
+    options.scenarios = [name for pattern in options.scenarios
+                         for name in fnmatch.filter(SCENARIOS, pattern) or [pattern]]
     if unknown := set(options.scenarios) - set(SCENARIOS):
         parser.error(f"no such scenario: {', '.join(unknown)}")
     if options.smoke:

@@ -2,7 +2,7 @@
 
 import dataclasses
 
-from record import DONE, FAILED, WORKING
+from record import DONE, FAILED, UNREAD, WORKING
 
 
 @dataclasses.dataclass
@@ -57,7 +57,7 @@ def check_items(epoch, ledgers):
             yield "P3", f"epoch {epoch} was done before rank {target}'s last delivery"
         for sender, delivered in enumerate(ledger.delivered):
             accepted = ledgers[sender].accepted[target] if sender in ledgers else 0
-            if delivered == accepted:
+            if delivered in (accepted, UNREAD):
                 continue
             text = f"epoch {epoch}, {sender} to {target}: {accepted} pushed, {delivered} delivered"
             if delivered > accepted or done_times:

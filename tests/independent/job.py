@@ -45,6 +45,7 @@ class Job:
         self.shape, self.seed, self.folder = shape, seed, folder
         self.programs, self.cores = programs, cores
         self.launchers = []
+        self.command_on = self.client_on
         self.handles = {}  # By pid. Unlike a pid, a pidfd never comes to mean another process.
         self.hosts = {}
         self.network = None
@@ -80,14 +81,18 @@ class Job:
                 "--node-rank", host, "--rendezvous", f"{network.address(0)}:7000",
                 "--port-range", f"{network.PORT_RANGE[0]}-{network.PORT_RANGE[-1]}"]
 
+    def client_on(self, host):
+        shape = self.shape
+        return [self.programs / "audit-client", "--folder", self.folder, "--seed", self.seed,
+                "--conveyors", shape.conveyors, "--max-item-bytes", shape.max_item_bytes,
+                "--host", host, *["--updates"] * shape.uses_updates]
+
     def launch(self, prefix, placement):
         shape, host = self.shape, len(self.launchers)
         command = [*prefix, "taskset", "-c", ",".join(map(str, self.cores)),
                    self.programs / "relay", "run", *placement, "--timeout", shape.timeout_s,
                    "--startup-timeout", HANG_S, "--memory", shape.memory_bytes, *shape.flags,
-                   self.programs / "audit-client", "--folder", self.folder, "--seed", self.seed,
-                   "--conveyors", shape.conveyors, "--max-item-bytes", shape.max_item_bytes,
-                   "--host", host]
+                   *self.command_on(host)]
         environment = {**os.environ, "RELAY_SECRET": f"the secret of audit run {self.seed}",
                        "RELAY_HOPS": str(shape.hops), "RELAY_MAX_NAP_S": str(shape.max_nap_s)}
         with open(self.folder / f"host{host}.log", "w") as log:

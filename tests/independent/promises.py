@@ -16,6 +16,9 @@ OUTCOMES = {
     "leaving": "leave, exit, abort and misuse are told",
     "states": "the table of states",
     "launcher": "exit codes, and processes go with it",
+    "updates": "containers exact, or failed with the list",
+    "kmer": "exact, and the same after losses",
+    "output": "whole or absent; none from a minority",
     "checker": "the checker notices planted faults",
 }
 

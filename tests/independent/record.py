@@ -6,6 +6,7 @@ import mmap
 
 WORKING, DONE, FAILED = range(3)
 HEAD_WORDS = 8
+UNREAD = 2**64 - 1
 
 
 @dataclasses.dataclass(slots=True)

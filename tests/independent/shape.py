@@ -16,6 +16,7 @@ class Shape:
     memory_bytes: int = 8192 * KIB
     timeout_s: int = 5
     flags: tuple = ()
+    uses_updates: bool = False
     emulated: bool = False  # One launcher and no namespaces, so it needs no privileges.
 
 

@@ -2,11 +2,11 @@
 // regroups after each failure, and records what it is told.
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <csignal>
 #include <iterator>
 #include <thread>
 
 #include "epoch.hpp"
+#include "member.hpp"
 
 namespace audit {
 namespace {
@@ -17,6 +17,7 @@ struct Settings {
   int host = 0;
   int conveyors = 1;
   std::size_t max_item_bytes = 16;
+  bool uses_updates = false;
 };
 
 std::string read_memory_use() {
@@ -47,7 +48,6 @@ class Member {
  public:
   Member(relay::Job& job, const Settings& settings, Control& control, Record& record)
       : job_(job), settings_(settings), control_(control), record_(record) {
-    note_membership(job, record);
     for (int index = 0; index < settings.conveyors; ++index) {
       conveyors_.emplace_back(job, relay::ConveyorOptions{}, settings.max_item_bytes);
     }
@@ -108,13 +108,6 @@ class Member {
     return epochs;
   }
 
-  /// The first to hear `done` may be the only one who knows (P6).
-  static void race_the_announcement(Order& order) {
-    if (order == Order::die_when_done) std::raise(SIGKILL);
-    if (order == Order::pause_when_done) std::raise(SIGSTOP);
-    order = Order::none;
-  }
-
   void note_progress(const std::string& kind) {
     const relay::Statistics statistics = conveyors_.front().statistics();
     record_.note(kind, {{"generation", job_.generation()},
@@ -124,12 +117,7 @@ class Member {
 
   void note_failures() {
     for (relay::ByteConveyor& conveyor : conveyors_) {
-      if (const auto failure = conveyor.failure()) {
-        record_.note("failed", {{"generation", job_.generation()},
-                                {"reason", relay::to_string(failure->reason)},
-                                {"lost", failure->lost},
-                                {"message", failure->message}});
-      }
+      if (const auto failure = conveyor.failure()) note_failure(job_, *failure, record_);
     }
     if (!job_.failure()) record_.complain("states", "an epoch failed, but the job has not");
     relay::ByteConveyor& conveyor = conveyors_.front();
@@ -153,7 +141,9 @@ int run(const Settings& settings) {
   try {
     auto job = relay::Job::join();
     for (;;) {
-      const bool regroups = Member{job, settings, control, record}.run();
+      note_membership(job, record);
+      const bool regroups = settings.uses_updates ? run_phases(job, settings.seed, control, record)
+                                                  : Member{job, settings, control, record}.run();
       if (!regroups) break;
       job = job.regroup();
     }
@@ -181,6 +171,7 @@ int main(int argc, char** argv) {
   app.add_option("--host", settings.host, "The number of this launcher");
   app.add_option("--conveyors", settings.conveyors, "How many run at once");
   app.add_option("--max-item-bytes", settings.max_item_bytes, "At least 16");
+  app.add_flag("--updates", settings.uses_updates, "Update containers instead");
   CLI11_PARSE(app, argc, argv);
   return audit::run(settings);
 }

@@ -58,6 +58,9 @@ struct LedgerHead {
   Word longest_advance_ns;
 };
 
+/// In place of a count of deliveries that can be read only once the phase is over.
+constexpr Word unread = ~Word{0};
+
 /// One process's account of one epoch.
 struct Ledger {
   LedgerHead* head;
