@@ -179,11 +179,12 @@ class EpochChecker {
   }
 
   bool blames_a_delayed_leaver(const Cause& cause) const {
-    const auto is_an_end = [&](Rank rank) {
-      return cause.detail.find(fmt::format("rank {} ", rank)) != std::string::npos;
+    const auto is_the_far_end = [&](Rank rank) {
+      return cause.detail.starts_with(fmt::format("rank {} let go", rank)) ||
+             cause.detail.ends_with(fmt::format("and rank {} broke", rank));
     };
     return cause.reason == Reason::broken_link &&
-           std::ranges::any_of(troubles_.delayed_leavers.ranks(), is_an_end);
+           std::ranges::any_of(troubles_.delayed_leavers.ranks(), is_the_far_end);
   }
 
   /// One that was itself named lost is told the others' last list, not their first.
