@@ -29,7 +29,7 @@ def check(events, epochs, verdicts, calm_promise):
 
     for generation in members:
         yield from check_views(generation, members)
-        yield from check_rivals(generation, members[generation], events, verdicts)
+        yield from check_rivals(generation, members[generation], epochs, verdicts)
     for epoch, ledgers in epochs.items():
         ranks = members[epoch[0]]
         for pids in group_by_view(ranks):
@@ -112,14 +112,14 @@ def group_by_view(members):
     return list(groups.values())
 
 
-def check_rivals(generation, members, events, verdicts):
+def check_rivals(generation, members, epochs, verdicts):
     """Only the two sides of a cut may see a generation differently, and only one may run it."""
     rivals = group_by_view(members)
     sides = [set(verdict.pids) for verdict in verdicts if verdict.generation == generation]
     for side in sides or [set(members)]:
         if sum(bool(side & pids) for pids in rivals) > 1:
             yield "regroup", f"one side has clashing views of generation {generation}: {rivals}"
-    ran = {event["pid"] for event in events
-           if event["kind"] == "running" and event["generation"] == generation}
+    ran = {pid for epoch, ledgers in epochs.items() if epoch[0] == generation
+           for pid, ledger in ledgers.items() if ledger.status == DONE}
     if sum(bool(ran & pids) for pids in rivals) > 1:
         yield "regroup", f"two jobs ran as generation {generation}: {rivals}"

@@ -104,11 +104,7 @@ void Epoch::pull_some() {
     }
     check_item(arrival->item, arrival->from);
     if (one_in(5000)) return conveyor_.unpull();
-    if (dawdles_ && count < 2 && one_in(2)) {
-      conveyor_.unpull();
-      // A caller that came straight back would count as stuck, and be put to sleep for max_nap.
-      return std::this_thread::sleep_for(std::chrono::microseconds{200});
-    }
+    if (dawdles_ && count < 2 && one_in(2)) return conveyor_.unpull();
     ++pulled_[arrival->from];
     pulled_since_advance_ = true;
     const bool forks = plan_.traffic == Traffic::chain && one_in(4);
