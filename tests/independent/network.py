@@ -63,6 +63,11 @@ class Network:
     def heal(self):
         self.filter([])
 
+    def stop_loss_probes(self):
+        """A probe repeats a packet that has arrived, and damage to the copy goes unseen."""
+        for host in range(len(self.names)):
+            shell(*self.on(host), "tee", "/proc/sys/net/ipv4/tcp_early_retrans", feed="0")
+
     def plug(self, host, state):
         shell("ip", "-n", self.names[host], "link", "set", "eth0", state)
 

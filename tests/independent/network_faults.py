@@ -141,10 +141,13 @@ def dead_link(trial):
     directions = [ends, ends[::-1]][:trial.random.randint(1, 2)]
     job.network.cut(directions)
     since = trial.step(f"cut {directions}")
-    if len(job.launchers) == 2:
+    failures = job.hear("failed", view.pids, generation=0)
+    # Two hosts are two sides, unless the verdict got across by the direction that still works.
+    has_crossed = len(directions) == 1 and any(told["reason"] == "excluded" for told in failures)
+    if len(job.launchers) == 2 and not has_crossed:
         expect_two_sides(trial, view, ends[:1], since)
         return
-    named = job.hear("failed", view.pids, generation=0)[0]["lost"]
+    named = failures[0]["lost"]
     trial.require("P4", named in [job.ranks_on(view, [end]) for end in ends],
                   f"{named} is not one end of the link between hosts {ends}")
     failures = trial.told(view, view.without(named), named)
@@ -213,6 +216,7 @@ def packet_loss(trial):
 
 def spoil_one_packet(trial, action, promise):
     view = trial.start()
+    trial.job.network.stop_loss_probes()
     trial.load(view, [Mode.flood])
     host = trial.random.choice(all_hosts(trial))
     first_full_packet = "iifname eth0 ip protocol tcp meta length > 400 numgen inc mod 2000000000 0"
