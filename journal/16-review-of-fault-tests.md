@@ -52,7 +52,36 @@ end of a dead link is named. A cut is told a median 0.38 s after the timeout, an
   told from a firewall, and the attempt to guess is what let two sides go on. The checker still objects.
 - A firewall that resets connections, together with a crash, has hosts named before the timeout. It
   can also make their processes count as exited. `crash-behind-firewall` first failed on the early
-  naming, and now lets half the timeout pass before its crash.
+  naming; see the second review.
 - When the pause limit strikes most of a job (relay-chaos seed 5), the rest are rightly refused. But
   sleepers that wake give up on them, so some are told that they were named lost, and nobody goes on.
 - A node that comes back is still believed if its list spares both itself and the hearer.
+
+## A second review
+
+Someone else judged the changes that the first review and the audit had made themselves.
+
+| Change | Verdict |
+|---|---|
+| relay-chaos: the exit of a process already named lost is not witnessed | Right. It may have served another side, so the checker must not demand a regroup on its account. The excuse also covers a process that merely could have been named, after half the pause limit. |
+| `crash-behind-firewall` waits half the timeout | **Wrong: the old test was right.** Hosts that had refused connections for a moment were not lost, and P4 forbids naming them. The first timing is back, and **failed 4 of 4 runs**. `Lookout::weigh_refusal` gives up on every refuser once any process has exited. The eased form stays as `late-crash-behind-firewall`. |
+| Simulator: the delayed leaver's excuse, after seed 179728 | Needed, but too wide. It is the same limit in other words ("the connection broke"), but any message that held the leaver's rank passed, even as the reporter. Now the leaver must be the far end; 40,000 seeds pass. The limit itself falls short of the contract, which has a later epoch name a leaver. |
+| Simulator: the fake drops callers that have hung up | Right. The real acceptor speaks first and needs an answer, and a fake caller sends nothing but its close until it is accepted. |
+| Audit: 200 us of sleep after an unpull | A change of workload that avoided a real nap. Taken back; the audit has no finding from it. |
+| Audit: two views of one generation across a cut | Right. The contract has a side agree, and the guarantees state the case. But only a whole round counted as finishing; now any `done` does. |
+| Eight machines: `--clock-skew` from 0.1 to 0.135 | Right; see below. |
+
+**The clocks.** Uncorrected, all 148 finished epochs show work after the first `done`, by up to
+0.119 s, and that `done` is always on host 4, whose clock is 0.094 s behind. With the measured offsets
+taken off and no allowance at all, none does: the closest has 4.4 ms to spare. Within each host, where
+no offset matters, none does either. Host 2 was destroyed and left no records.
+
+### Two audit scenarios that were wrong
+
+This reviewer changed these, so they still need a second opinion.
+
+- `damaged_frame` spoils one packet and demands a failure. In 10 of 325 runs none came, and the data
+  was exact. TCP's loss probes repeat packets that have arrived, and the kernel drops the spoilt copy.
+  With probes off it was 0 of 337. The scenario now turns them off, and demands the same.
+- `dead_link` took two hosts for two sides. With a cut in one direction the verdict can get across,
+  and that end is `excluded`, as the guarantees say. That case now gets the checks of a dead link.
