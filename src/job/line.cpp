@@ -9,6 +9,8 @@ constexpr Duration shortest_back_off = 2ms;
 constexpr Duration longest_back_off = 500ms;
 /// The kernel's own retries grow ever further apart, so a fresh attempt finds a healed path sooner.
 constexpr Duration longest_attempt = 5s;
+/// Each stays in the queue of a peer that really is paused, so they are few.
+constexpr int impatient_attempts = 8;
 
 }  // namespace
 
@@ -21,10 +23,8 @@ std::optional<Message> Line::receive(Time now) {
 
   if (!channel_) {
     switchboard_.wake_by(next_dial_);
-  } else if (channel_->state() == Channel::State::connecting) {
-    switchboard_.wake_by(dialled_at_ + longest_attempt);
-  } else if (channel_->needs_retry()) {
-    switchboard_.wake_by(now + shortest_back_off);
+  } else {
+    switchboard_.wake_by(channel_->needs_retry() ? now + shortest_back_off : attempt_deadline());
   }
   return message;
 }
@@ -42,7 +42,18 @@ bool Line::has_heard_since(Time since, Time now) const {
   return last_answer(now) >= since && channel_->socket().is_acknowledged();
 }
 
+/// A handshake waits for a paused peer for ever. But lost packets can stall it for seconds in a way
+/// that only the peer's kernel sees, so under a pause limit a few fresh attempts get their chance.
+Time Line::attempt_deadline() const {
+  if (channel_->state() == Channel::State::connecting) return dialled_at_ + longest_attempt;
+  const std::optional<Duration>& pause_limit = switchboard_.timeouts.pause_limit;
+  const bool is_impatient = pause_limit && hello_.purpose == Purpose::control && !is_accepted_ &&
+                            !address_.is_local() && attempts_ <= impatient_attempts;
+  return is_impatient ? dialled_at_ + *pause_limit / 2 : never;
+}
+
 void Line::dial(Time now) {
+  ++attempts_;
   dialled_at_ = now;
   try {
     channel_ = Channel::dial(switchboard_.poller, address_, switchboard_.secret,
@@ -61,7 +72,7 @@ std::optional<Message> Line::read(Time now) {
   std::optional<Message> message = channel_->receive_as<Message>();
   const State state = channel_->state();
   if (!message) {
-    const bool is_overdue = state == State::connecting && now >= dialled_at_ + longest_attempt;
+    const bool is_overdue = now >= attempt_deadline();
     if (!channel_->is_closed() && !is_overdue) return std::nullopt;
     saw_orderly_close_ |= state == State::finished;
     // Whoever fails the handshake at that address is not the process that was called.

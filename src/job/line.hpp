@@ -42,6 +42,7 @@ class Line {
   bool has_heard_since(Time since, Time now) const;
 
  private:
+  Time attempt_deadline() const;
   void dial(Time now);
   std::optional<Message> read(Time now);
   void drop(Time now);
@@ -52,6 +53,7 @@ class Line {
   Extras extras_;
 
   std::unique_ptr<Channel> channel_;
+  int attempts_ = 0;
   Time dialled_at_{};
   Time next_dial_{};
   Duration back_off_{};

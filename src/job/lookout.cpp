@@ -8,6 +8,10 @@ namespace {
 
 /// A scout looks this many times as far ahead as the silent stretch is long.
 constexpr int scouting_growth = 8;
+/// A connection made just as its listener dies can look established until the next keepalive. So
+/// one that was never accepted proves nothing until this long after the deaths that are being
+/// settled.
+constexpr Duration dying_time = 100ms;
 
 }  // namespace
 
@@ -185,7 +189,9 @@ void Lookout::attest(Time since, Time now) {
   const RankSet& present = membership_.gossip().roll_call.present;
   for (auto& [rank, peer] : peers_) {
     if (present.contains(rank) || membership_.is_absent(rank)) continue;
-    const auto has_answered = [&](const Line* line) { return line->has_heard_since(since, now); };
+    const auto has_answered = [&](Line* line) {
+      return line->has_heard_since(line->channel() ? since : since + dying_time, now);
+    };
     if (std::ranges::any_of(peer.lines(), has_answered)) membership_.attest(rank);
   }
 }

@@ -62,6 +62,19 @@ TEST_F(LastOfThree, TheExitOfProcessesAlreadyLostGivesAMinorityNoQuorum) {
   EXPECT_TRUE(membership.refusal());
 }
 
+TEST(Membership, AMinorityIsNotFollowedAgainstHostsThatStillAnswer) {
+  const Roster roster = spread_roster(5);
+  const Shape shape = roster.shape();
+  const Gossip drawn_as_the_cut_healed{.view = {.lost = set_of({0, 1, 2})}};
+  for (const bool do_they_answer : {false, true}) {
+    Ledger ledger;
+    Membership membership{roster, shape, 3, ledger};
+    membership.hear(4, drawn_as_the_cut_healed, Time{}, do_they_answer ? set_of({0}) : RankSet{});
+    EXPECT_EQ(membership.is_lost(0), !do_they_answer);
+    EXPECT_EQ(membership.is_absent(4), do_they_answer);
+  }
+}
+
 TEST_F(LastOfThree, TwoThatJudgeAnAccusationDifferentlyEndWithOneList) {
   membership.complain_of(1, now);
   membership.attest(0);
