@@ -40,7 +40,7 @@ a frame takes 100 ms to fill. No single timer suits both.
 | **Wait longer if a single advance took in 2 KiB or more** | |
 
 These were weighed on paper. Batch size tells a stream from a conversation, which rate does not. The
-rule is all in `src/porter/flush_timer.cpp`.
+rule is all in `src/porter/flush_timer.cpp`. [14-hot-targets.md](14-hot-targets.md) tells where it fell short.
 
 ## Sleeping
 

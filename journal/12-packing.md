@@ -48,7 +48,15 @@ guess that saved bytes would pay even on loopback was not borne out, and these r
 threshold more finely than "an eighth does no visible harm". Nor can they resolve 3%: that claim
 rests on the shaped rows and on 0.03 ns a random record.
 
-**Real machines: TO BE MEASURED** (8 x 16, `--values one` and `random`, `RELAY_PACKING` on and off).
+On 8 real two-core machines of 16 processes, five runs in turn, millions of updates a second:
+
+| Items | Packing on | Off | Ratio in each round |
+|---|---|---|---|
+| `--values one` | 130 (114 to 142) | 100 (88 to 111) | 1.29 (1.17 to 1.36) |
+| random | 96 (95 to 120) | 100 (94 to 113) | 1.01 (0.95 to 1.06) |
+
+That misses the aim of 1.6. Those machines' network runs on their own two cores, which it shares with
+making, sorting and applying the items, so halving the bytes does not halve the time.
 
 ## Is the headline packed?
 

@@ -85,3 +85,16 @@ This reviewer changed these, so they still need a second opinion.
   With probes off it was 0 of 337. The scenario now turns them off, and demands the same.
 - `dead_link` took two hosts for two sides. With a cut in one direction the verdict can get across,
   and that end is `excluded`, as the guarantees say. That case now gets the checks of a dead link.
+
+## What the restored and repeated tests found
+
+All four were fixed in the system, and no test changed.
+
+| Test | Cause | Fix | After |
+|---|---|---|---|
+| `crash-behind-firewall`, at its first timing | Once anyone had exited, every refusal was believed. | An exit always closes a watch in good order. While any watched peer's connections fail without that, refusals count as silence. | 24 of 24, from 0 of 4 |
+| `cut-heals-just-too-late`, once in a full run | The returning node drew its list when only one other node was back, and that node adopted it. | A list without a quorum is not adopted by a process that the named hosts still answer. | 144 of 144 |
+| Random seed 986: a killed rank was missing from the list | Inferred from the times: a connection made as its listener died looked established until the next keepalive, and vouched for it. | A connection that was never accepted vouches only with an answer from 100 ms after the last news. | See below |
+| Random seed 243: a healthy rank was named under a 1.5 s pause limit and 5% packet loss | Inferred: its half of a handshake was lost several times, which only its own kernel saw. | Under a pause limit, a stalled handshake is dialled afresh. | See below |
+
+The last two each struck once in 1,000 runs, so one clean thousand is weak evidence that they are gone.
