@@ -71,3 +71,19 @@ not count yet. [16-review-of-fault-tests.md](16-review-of-fault-tests.md) takes 
 - After four crashes within 1.2 s, among pauses, a lone survivor was once refused a regroup, for
   lack of a witness to some exit.
 - A sleeper whose neighbours have all crashed, or left a healthy job, can't be told the list.
+
+## On real machines
+
+Eight two-core machines of 16 processes, under full load with a hot target and a 6 s timeout. In one job,
+rank 0 was killed, a machine was paused for four timeouts, two machines were cut off, and one was
+destroyed. At 58d6690 every promise was kept, over 3 regroups, 148 epochs and 3.7 billion items, with the
+clocks set to within a millisecond and 10 ms allowed.
+
+| Survivors told | Median | Worst |
+|---|---|---|
+| After the crash | 0.31 s | 0.34 s |
+| After a cut, beyond the timeout | 0.14 s | 0.16 s |
+
+There were two earlier tries. The first passed only once the clocks' offsets had been measured
+([16-review-of-fault-tests.md](16-review-of-fault-tests.md)). In the second the records were gathered by
+mistake while the job still ran, so the checker rejected its last epoch, and it proves nothing.

@@ -32,7 +32,10 @@ trust than that.
 | Hot keys, combined in batches | 1.23 (1.07 to 1.92) | 1.21 (1.06 to 1.65) | 2.76 (2.45 to 3.64) |
 | Uniform, combined in batches | 0.90 (0.79 to 1.51) | 1.16 (0.87 to 2.56) | 1.43 (0.89 to 1.95) |
 
-Both targets are met with 32 processes. **Both are missed with 4**, where the plain loop takes under
+Those runs were on a busy machine, which slowed the plain loop and hid the cost. Repeated at 58d6690 on an
+idle one, **both targets are missed with 32 processes too**: at 1 x 32, hot keys took 1.62 (1.34 to 1.76) of
+the uniform time, and combining without repeats 1.17 (0.99 to 1.28). At 8 x 4 the medians were 1.51 and
+1.34, in runs too uneven to say more. **Both are also missed with 4**, where the plain loop takes under
 6 ns an update and the extra work shows. The combined rows also pay for the mailbox, and for counting
 merged updates so that they can be verified.
 

@@ -13,7 +13,7 @@ struct ClientSettings {
   Workload workload;
   /// The job ends with the first epoch that is done after this long, unless ordered to earlier.
   Seconds duration = 60;
-  /// Forks a child that does nothing but outlive this process, as a careless helper would.
+  /// Forks a child that does nothing but outlive this process, as a careless program might.
   bool forks_child = false;
 };
 
