@@ -150,11 +150,18 @@ def dead_link(trial):
     named = failures[0]["lost"]
     trial.require("P4", named in [job.ranks_on(view, [end]) for end in ends],
                   f"{named} is not one end of the link between hosts {ends}")
-    failures = trial.told(view, view.without(named), named)
-    trial.in_time("cut time", failures, since, job.shape.timeout_s + 2)
+    survivors = view.without(named)
+    trial.told(view, survivors, named)
     if named:
         trial.told(view, named, named, ("excluded",))
-    settle_any_way(trial, view)
+    trial.in_time("cut time", failures, since, job.shape.timeout_s + 2)
+    trial.last_view = None
+    if has_majority(survivors, view):
+        trial.regrouped(view, survivors)
+        trial.refused(view, named)
+    else:
+        trial.require("regroup", len(job.launchers) > 2, "the majority of two hosts was named")
+        trial.refused(view, view.ranks)
 
 
 def short_cuts(trial):
@@ -214,9 +221,7 @@ def packet_loss(trial):
     trial.job.network.heal()
 
 
-def spoil_one_packet(trial, action, promise):
-    view = trial.start()
-    trial.job.network.stop_loss_probes()
+def spoil_one_packet(trial, view, action, promise):
     trial.load(view, [Mode.flood])
     host = trial.random.choice(all_hosts(trial))
     first_full_packet = "iifname eth0 ip protocol tcp meta length > 400 numgen inc mod 2000000000 0"
@@ -227,13 +232,15 @@ def spoil_one_packet(trial, action, promise):
 
 
 def reset_connection(trial):
-    spoil_one_packet(trial, "reject with tcp reset", "P4")
+    spoil_one_packet(trial, trial.start(), "reject with tcp reset", "P4")
 
 
 def damaged_frame(trial):
     """A virtual cable does not verify TCP's checksum, so the damage reaches Relay."""
     offset_bits = 8 * trial.random.choice((32, 36, 40, 48, trial.random.randrange(52, 360, 4)))
-    spoil_one_packet(trial, f"@th,{offset_bits},32 set 0x5eedbeef", "P10")
+    view = trial.start()
+    trial.job.network.stop_loss_probes()
+    spoil_one_packet(trial, view, f"@th,{offset_bits},32 set 0x5eedbeef", "P10")
 
 
 def strangers(trial):
