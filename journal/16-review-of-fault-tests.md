@@ -78,13 +78,23 @@ no offset matters, none does either. Host 2 was destroyed and left no records.
 
 ### Two audit scenarios that were wrong
 
-This reviewer changed these, so they still need a second opinion.
+This reviewer changed these. A third person's verdict follows.
 
 - `damaged_frame` spoils one packet and demands a failure. In 10 of 325 runs none came, and the data
   was exact. TCP's loss probes repeat packets that have arrived, and the kernel drops the spoilt copy.
   With probes off it was 0 of 337. The scenario now turns them off, and demands the same.
 - `dead_link` took two hosts for two sides. With a cut in one direction the verdict can get across,
   and that end is `excluded`, as the guarantees say. That case now gets the checks of a dead link.
+
+| Scenario | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `damaged_frame` | Yes. By the contract a damaged frame *may* fail the epoch. P10 forbids only a crash or its delivery, and a copy that the kernel drops causes neither. (Judged from the counts above; no packets were traced.) | Yes: no assertion changed. But probes were also turned off for `reset_connection`, where a repeated packet does as well as any. It has them back. |
+| `dead_link` | Yes. The contract asks a dead link to name "at least one end", and a cut in one direction is no partition. | **Not quite.** Where the verdict got across, it no longer timed the named end, and passed if nobody regrouped. The old test demanded both. |
+
+`dead_link` now times every process, and demands that a majority which was not named carries on and
+that the rest are refused, with any number of hosts. With two, the majority must not be named. These
+are only added demands. Of 30 one-way cuts between two hosts, the verdict got across in 13. Each
+time the minority was named, all were told in time, and the majority carried on.
 
 ## What the restored and repeated tests found
 
