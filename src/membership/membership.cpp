@@ -83,7 +83,9 @@ void Membership::hear(Rank from, const Farewell& farewell, Time now) {
   if (farewell.gossip) hear(from, *farewell.gossip, now);
   if (is_excluded()) return;
   ledger_.note_leaver(farewell.done);
-  leavers_.insert(from);
+  // One that was already written off belongs to another side, whose exits leave the quorum as it
+  // is.
+  if (!is_lost(from) && !gossip_.view.gone.contains(from)) leavers_.insert(from);
 }
 
 void Membership::hear(Rank from, const Roster& roster, Time now) {

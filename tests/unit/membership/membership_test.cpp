@@ -75,6 +75,16 @@ TEST(Membership, AMinorityIsNotFollowedAgainstHostsThatStillAnswer) {
   }
 }
 
+TEST_F(LastOfThree, TheFarewellsOfAnotherSideGiveAMinorityNoQuorum) {
+  const Farewell cast_out{.gossip = Gossip{.view = {.lost = set_of({0, 1})}}};
+  membership.hear(0, cast_out, now);
+  membership.hear(1, cast_out, now);
+  membership.ask_to_regroup({}, now);
+  settle();
+  EXPECT_FALSE(membership.successor());
+  EXPECT_TRUE(membership.refusal());
+}
+
 TEST_F(LastOfThree, TwoThatJudgeAnAccusationDifferentlyEndWithOneList) {
   membership.complain_of(1, now);
   membership.attest(0);
