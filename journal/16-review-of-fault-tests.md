@@ -108,3 +108,24 @@ All four were fixed in the system, and no test changed.
 | Random seed 243: a healthy rank was named under a 1.5 s pause limit and 5% packet loss | Inferred: its half of a handshake was lost several times, which only its own kernel saw. | Under a pause limit, a stalled handshake is dialled afresh. | See below |
 
 The last two each struck once in 1,000 runs, so one clean thousand is weak evidence that they are gone.
+
+## The last runs
+
+| Commit | `relay-chaos run --runs 1000` | The independent audit |
+|---|---|---|
+| 1e50f8e | 998 passed: seeds 243 and 986, above | |
+| 58d6690 | 1,000 passed | 175 runs, one finding |
+| 9fdab52 | 999 passed | 142 runs, no finding |
+
+The audit's finding: as a cut healed, half of a job was cast out and left at once. Its farewells arrived
+while the other half was still confirming its list, and counted as witnessed exits, so that half regrouped
+without the lowest rank. Nobody else was carrying on, but the rule is that another side's exits leave the
+quorum alone. 9fdab52 applies it to farewells, with a unit test that failed before.
+
+The failure in the last thousand, seed 422, is **not fixed**. In a job of two, rank 0 was killed 2 ms after
+a regroup, before it had accepted a watch. Its exit was not witnessed, so the survivor was refused. That is
+the safe side, and the guarantees list it, but the checker rightly expects better. Keeping the old
+generation's watches open until the new ones stand would supply the missing proof.
+
+Over those last thousand runs, survivors were told of a crash after 0.31 s (worst 0.37 s), and of a cut
+0.34 s after the timeout (worst 1.28 s).
