@@ -50,10 +50,6 @@ LauncherLink::LauncherLink()
 
 LauncherLink::~LauncherLink() = default;
 
-bool LauncherLink::has_launcher() const {
-  return ticket_.has_value();
-}
-
 const Secret& LauncherLink::secret() const {
   return secret_;
 }

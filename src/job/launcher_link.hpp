@@ -31,7 +31,6 @@ class LauncherLink {
   LauncherLink();
   ~LauncherLink();
 
-  bool has_launcher() const;
   /// The same in every process of this run of this job, and in no other.
   const Secret& secret() const;
   /// Where to listen, unless the user says otherwise. Numeric.
