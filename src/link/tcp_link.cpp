@@ -1,85 +1,23 @@
 #include "link/tcp_link.hpp"
 
-#include <algorithm>
-#include <cstring>
-
 #include "link/footprint.hpp"
-#include "relay/base/window.hpp"
 
 namespace relay {
 namespace {
 
 using Result = os::Transfer::Result;
 
-constexpr std::size_t outgoing_records_offset = frame_header_bytes + packing_headroom_bytes;
-
-static_assert(frame_buffer_bytes({}) >= outgoing_records_offset + packing_slack_bytes);
-static_assert(frame_buffer_bytes({}) >= lane_bytes + 2 * frame_header_bytes + packing_slack_bytes);
 static_assert(sizeof(TcpLink) <= tcp_link_object_bytes);
 
 }  // namespace
 
 TcpLink::TcpLink(Channel::Remains connection, os::Poller& poller, const BufferSizes& sizes,
                  bool may_pack)
-    : socket_(std::move(connection.socket)),
-      readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing),
-      sequences_(connection.sequences),
-      max_payload_bytes_(sizes.frame_bytes),
-      may_pack_(may_pack),
-      outgoing_(frame_buffer_bytes(sizes)),
-      incoming_(frame_buffer_bytes(sizes)) {
+    : FramedLink(connection.sequences, sizes, may_pack),
+      socket_(std::move(connection.socket)),
+      readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing) {
   readiness_.readable = true;
   readiness_.writable = true;
-}
-
-void TcpLink::begin(const Cargo& cargo) {
-  cargo_ = cargo;
-  full_payload_bytes_ = max_payload_bytes_ / cargo.record_bytes * cargo.record_bytes;
-}
-
-std::span<std::byte> TcpLink::reserve() {
-  if (!drain() || fault_ != LinkFault::none) return {};
-  return std::span{outgoing_}.subspan(outgoing_records_offset, full_payload_bytes_);
-}
-
-void TcpLink::send(std::size_t bytes) {
-  const std::span buffer{outgoing_};
-  std::optional<std::size_t> packed_bytes;
-  if (may_pack_) {
-    packed_bytes = pack(buffer.subspan(frame_header_bytes, packing_headroom_bytes + bytes),
-                        cargo_.record_bytes);
-  }
-  const auto frame = packed_bytes
-                         ? buffer.first(frame_header_bytes + *packed_bytes)
-                         : buffer.subspan(packing_headroom_bytes, frame_header_bytes + bytes);
-  sequences_.sending.seal(frame, static_cast<std::uint32_t>(cargo_.epoch),
-                          static_cast<std::uint32_t>(cargo_.item_bytes), packed_bytes.has_value());
-  unsent_ = frame;
-  ++traffic_.frames_sent;
-  drain();
-}
-
-bool TcpLink::drain() {
-  while (!unsent_.empty() && readiness_.writable && fault_ == LinkFault::none) {
-    const os::Transfer transfer = socket_.send(unsent_);
-    if (transfer.result == Result::try_later) break;
-    if (transfer.result == Result::would_block) readiness_.writable = false;
-    if (transfer.result == Result::broken) fault_ = LinkFault::reset;
-    unsent_ = unsent_.subspan(transfer.bytes);
-    traffic_.wire_bytes += transfer.bytes;
-  }
-  return unsent_.empty();
-}
-
-std::span<const std::byte> TcpLink::peek() {
-  if (!checked_.empty() || fault_ != LinkFault::none) return checked_;
-  if (!is_unpacking()) open_next_frame();
-  if (is_unpacking()) checked_ = unpacker_->unpack(incoming_.data());
-  return checked_;
-}
-
-void TcpLink::release(std::size_t bytes) {
-  checked_ = checked_.subspan(bytes);
 }
 
 void TcpLink::examine(Duration patience) {
@@ -92,76 +30,15 @@ void TcpLink::examine(Duration patience) {
   }
 }
 
-void TcpLink::open_next_frame() {
-  if (!header_ && !read_header()) return;
-
-  const auto epoch = static_cast<std::uint32_t>(cargo_.epoch);
-  if (header_->epoch == epoch + 1) return;
-  if (header_->epoch == epoch && header_->item_bytes != cargo_.item_bytes) {
-    fault_ = LinkFault::mismatched;
-    return;
-  }
-  const std::size_t bytes = header_->payload_bytes;
-  if (header_->epoch != epoch || bytes == 0 || bytes > max_payload_bytes_ ||
-      (!header_->is_packed && bytes % cargo_.record_bytes != 0)) {
-    fault_ = LinkFault::damaged;
-    return;
-  }
-
-  // Taking the next header too makes it one system call a frame, with nothing to move afterwards.
-  if (!receive_until(bytes, bytes + frame_header_bytes)) return;
-  const auto payload = std::span{incoming_}.subspan(unchecked_start_, bytes);
-  if (!sequences_.receiving.check_payload(*header_, payload)) {
-    fault_ = LinkFault::damaged;
-    return;
-  }
-  if (header_->is_packed) {
-    open_packed_payload(bytes);
-  } else {
-    checked_ = payload;
-    unpacker_.reset();
-  }
-  unchecked_start_ += bytes;
-  header_.reset();
+std::size_t TcpLink::write_stream(std::span<const std::byte> bytes) {
+  if (!readiness_.writable) return 0;
+  const os::Transfer transfer = socket_.send(bytes);
+  if (transfer.result == Result::would_block) readiness_.writable = false;
+  if (transfer.result == Result::broken) fault_ = LinkFault::reset;
+  return transfer.bytes;
 }
 
-void TcpLink::open_packed_payload(std::size_t bytes) {
-  // With all that is waiting at the back of the buffer, the front is free for the records.
-  const std::size_t waiting = unchecked_end_ - unchecked_start_;
-  const std::size_t new_start = incoming_.size() - packing_slack_bytes - waiting;
-  std::memmove(incoming_.data() + new_start, incoming_.data() + unchecked_start_, waiting);
-  unchecked_start_ = new_start;
-  unchecked_end_ = new_start + waiting;
-
-  unpacker_ = Unpacker::open(std::span{incoming_}.subspan(new_start, bytes), cargo_.record_bytes,
-                             max_payload_bytes_ / cargo_.record_bytes);
-  if (!unpacker_) fault_ = LinkFault::damaged;
-}
-
-bool TcpLink::read_header() {
-  // A buffer full of packed frames would leave room to unpack only a few records at a time.
-  const std::size_t ahead_bytes = unpacker_ ? max_payload_bytes_ / 4 * 3 : max_payload_bytes_;
-  if (!receive_until(frame_header_bytes, ahead_bytes + 2 * frame_header_bytes)) return false;
-  header_ = sequences_.receiving.check_header(std::span{incoming_}.subspan(unchecked_start_));
-  if (!header_) {
-    fault_ = LinkFault::damaged;
-    return false;
-  }
-  unchecked_start_ += frame_header_bytes;
-  return true;
-}
-
-bool TcpLink::receive_until(std::size_t needed, std::size_t wanted) {
-  const std::size_t waiting = unchecked_end_ - unchecked_start_;
-  if (waiting >= needed) return true;
-  if (!readiness_.readable) return false;
-  if (unchecked_start_ + wanted + detail::window_slack_bytes > incoming_.size()) {
-    std::memmove(incoming_.data(), incoming_.data() + unchecked_start_, waiting);
-    unchecked_start_ = 0;
-    unchecked_end_ = waiting;
-  }
-
-  const auto room = std::span{incoming_}.subspan(unchecked_end_, wanted - waiting);
+std::size_t TcpLink::read_stream(std::span<std::byte> room) {
   const os::Transfer transfer = socket_.receive(room);
   if (transfer.result == Result::finished) fault_ = LinkFault::closed;
   if (transfer.result == Result::broken) fault_ = LinkFault::reset;
@@ -169,8 +46,7 @@ bool TcpLink::receive_until(std::size_t needed, std::size_t wanted) {
   if (transfer.bytes < room.size() && transfer.result != Result::try_later) {
     readiness_.readable = readiness_.hung_up;
   }
-  unchecked_end_ += transfer.bytes;
-  return waiting + transfer.bytes >= needed;
+  return transfer.bytes;
 }
 
 }  // namespace relay
