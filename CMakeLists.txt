@@ -5,6 +5,7 @@ project(Relay VERSION 0.1.0 LANGUAGES CXX
 string(COMPARE EQUAL "${CMAKE_SOURCE_DIR}" "${PROJECT_SOURCE_DIR}" relay_is_top_level)
 option(RELAY_BUILD_PROGRAMS "Build the launcher, the benchmark and the other programs"
        ${relay_is_top_level})
+option(RELAY_BUILD_C "Build the libraries behind relay.h and convey.h" ${relay_is_top_level})
 option(RELAY_BUILD_TESTS "Build the tests" OFF)
 option(RELAY_BUILD_FUZZERS "Build the fuzzers; see tests/fuzz/README.md" OFF)
 option(RELAY_WARNINGS_AS_ERRORS "Stop the build at a compiler warning" OFF)
@@ -22,6 +23,11 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 include(cmake/CompilerFlags.cmake)
 
 add_subdirectory(src)
+
+if(RELAY_BUILD_C)
+  enable_language(C)
+  add_subdirectory(bindings)
+endif()
 
 if(RELAY_BUILD_PROGRAMS)
   include(cmake/Programs.cmake)

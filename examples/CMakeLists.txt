@@ -6,3 +6,11 @@ target_link_libraries(updates-histogram PRIVATE Relay::relay)
 
 add_executable(updates-gather updates_gather.cpp)
 target_link_libraries(updates-gather PRIVATE Relay::relay)
+
+if(RELAY_BUILD_C)
+  add_executable(c-histogram c_histogram.c)
+  target_link_libraries(c-histogram PRIVATE Relay::c)
+
+  add_executable(convey-gather convey_gather.c)
+  target_link_libraries(convey-gather PRIVATE Relay::convey)
+endif()

@@ -34,7 +34,7 @@ std::span<const std::byte> at_most(std::span<const std::byte> bytes, std::size_t
 
 [[noreturn]] void reject_item(const std::string& sender, std::size_t item_bytes) {
   throw MisuseError(sender + " sent an item of " + std::to_string(item_bytes) +
-                    " bytes that has no room. Make the ByteMailbox alike in every process");
+                    " bytes that has no room. Give every process the same bound on items");
 }
 
 }  // namespace

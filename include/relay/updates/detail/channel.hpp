@@ -11,6 +11,12 @@
 
 namespace relay::detail {
 
+enum class Offer {
+  taken,
+  refused,
+  started,  ///< The same item must be offered again, before any other, until it is taken.
+};
+
 /// Where a channel's handler may send. Never to a channel made later, so that channels can close
 /// from the last to the first, and waits between them point one way.
 enum class Reach { nowhere, earlier, own_and_earlier };
@@ -23,12 +29,6 @@ class Channel {
   std::size_t memory_bound_bytes() const { return transport_bytes() + backlog_.capacity_bytes(); }
 
  protected:
-  enum class Offer {
-    taken,
-    refused,
-    started,  ///< The same item must be offered again, before any other, until it is taken.
-  };
-
   Channel(Updates& updates, Reach reach, const UpdateOptions& options);
   ~Channel();
 

@@ -1,0 +1,191 @@
+// The functions of relay.h that deal with a conveyor.
+// Those that move items are flattened, or each lambda on the way would cost a call.
+#include <cstddef>
+#include <utility>
+#include <variant>
+
+#include "elastic_conveyor.hpp"
+#include "errors.hpp"
+#include "fixed_conveyor.hpp"
+#include "job.hpp"
+#include "options.hpp"
+#include "relay.h"
+
+using relay::MisuseError;
+using relay::c::ElasticConveyor;
+using relay::c::FixedConveyor;
+using relay::c::guarded;
+using relay::c::required;
+
+struct relay_conveyor {
+  std::variant<FixedConveyor, ElasticConveyor> kind;
+};
+
+namespace {
+
+template <typename Kind, typename... More>
+int make(const relay_job* job, const relay_conveyor_options* options, relay_conveyor** conveyor,
+         More... more) {
+  return guarded([&]() -> int {
+    *required(conveyor, "the place for the conveyor") = nullptr;
+    *conveyor = new relay_conveyor{
+        decltype(relay_conveyor::kind){std::in_place_type<Kind>, required(job, "the job")->job,
+                                       relay::c::translate(options), more...}};
+    return RELAY_OK;
+  });
+}
+
+/// Calls `body` with the conveyor, of whichever kind.
+template <typename Handle, typename Body>
+auto with_conveyor(Handle* handle, Body body) noexcept {
+  return guarded([&] { return std::visit(body, required(handle, "the conveyor")->kind); });
+}
+
+/// The same, and with its item size.
+template <typename Body>
+auto with_items(relay_conveyor* handle, Body body) noexcept {
+  return with_conveyor(handle, [&](auto& conveyor) {
+    return conveyor.with_item_bytes([&](auto bytes) { return body(conveyor, bytes); });
+  });
+}
+
+ElasticConveyor& elastic(relay_conveyor* handle) {
+  auto* const conveyor = std::get_if<ElasticConveyor>(&required(handle, "the conveyor")->kind);
+  if (conveyor != nullptr) return *conveyor;
+  throw MisuseError("items of variable size need a conveyor from relay_conveyor_new_elastic()");
+}
+
+/// Counts the steps that succeed. Misuse after the first is left for the next call to find,
+/// because the caller must learn how many items have moved.
+template <typename Step>
+std::ptrdiff_t count_steps(std::size_t limit, Step step) {
+  std::size_t count = 0;
+  try {
+    while (count < limit && step(count)) ++count;
+  } catch (const MisuseError&) {
+    if (count == 0) throw;
+  }
+  return static_cast<std::ptrdiff_t>(count);
+}
+
+template <typename TargetOf>
+std::ptrdiff_t push_batch(relay_conveyor* handle, TargetOf target_of, const void* items,
+                          std::size_t count) {
+  return with_items(handle, [&](auto& conveyor, auto bytes) {
+    return count_steps(count, [&](std::size_t index) {
+      const auto* const first = static_cast<const std::byte*>(required(items, "the items"));
+      return conveyor.push(target_of(index), first + index * bytes, bytes);
+    });
+  });
+}
+
+}  // namespace
+
+int relay_conveyor_new(const relay_job* job, size_t max_item_bytes,
+                       const relay_conveyor_options* options, relay_conveyor** conveyor) {
+  return make<FixedConveyor>(job, options, conveyor, max_item_bytes);
+}
+
+int relay_conveyor_new_elastic(const relay_job* job, size_t max_item_bytes,
+                               const relay_conveyor_options* options, relay_conveyor** conveyor) {
+  return make<ElasticConveyor>(job, options, conveyor, max_item_bytes,
+                               relay::c::assembly_bytes(options));
+}
+
+void relay_conveyor_free(relay_conveyor* conveyor) {
+  delete conveyor;
+}
+
+int relay_begin(relay_conveyor* handle, size_t item_bytes, relay_ending ending) {
+  return with_conveyor(handle, [&](auto& conveyor) -> int {
+    conveyor.begin(item_bytes, ending == RELAY_WHEN_QUIET ? relay::Ending::when_quiet
+                                                          : relay::Ending::when_closed);
+    return RELAY_OK;
+  });
+}
+
+int relay_advance(relay_conveyor* handle, bool no_more_pushes) {
+  return with_conveyor(handle, [&](auto& conveyor) -> int {
+    const relay::Status status = conveyor.advance(no_more_pushes);
+    if (status == relay::Status::failed) {
+      return relay::c::report(RELAY_FAILED, conveyor.job().failure().value().message);
+    }
+    return status == relay::Status::done ? RELAY_DONE : RELAY_WORKING;
+  });
+}
+
+[[gnu::flatten]] int relay_push(relay_conveyor* handle, int target, const void* item) {
+  return with_items(handle, [&](auto& conveyor, auto bytes) -> int {
+    return conveyor.push(target, required(item, "the item"), bytes);
+  });
+}
+
+[[gnu::flatten]] int relay_pull(relay_conveyor* handle, void* item, int* from) {
+  return with_items(handle, [&](auto& conveyor, auto bytes) -> int {
+    return conveyor.pull(required(item, "the place for the item"), from, bytes);
+  });
+}
+
+int relay_unpull(relay_conveyor* handle) {
+  return with_conveyor(handle, [](auto& conveyor) -> int {
+    conveyor.unpull();
+    return RELAY_OK;
+  });
+}
+
+[[gnu::flatten]] ptrdiff_t relay_push_many(relay_conveyor* handle, const int* targets,
+                                           const void* items, size_t count) {
+  const auto target_of = [=](std::size_t index) { return required(targets, "the targets")[index]; };
+  return push_batch(handle, target_of, items, count);
+}
+
+[[gnu::flatten]] ptrdiff_t relay_push_many_to(relay_conveyor* handle, int target, const void* items,
+                                              size_t count) {
+  const auto target_of = [=](std::size_t) { return target; };
+  return push_batch(handle, target_of, items, count);
+}
+
+[[gnu::flatten]] ptrdiff_t relay_pull_many(relay_conveyor* handle, void* items, int* senders,
+                                           size_t capacity) {
+  return with_items(handle, [&](auto& conveyor, auto bytes) {
+    return count_steps(capacity, [&](std::size_t index) {
+      auto* const first = static_cast<std::byte*>(required(items, "the place for the items"));
+      return conveyor.pull(first + index * bytes, senders ? senders + index : nullptr, bytes);
+    });
+  });
+}
+
+int relay_push_sized(relay_conveyor* handle, int target, const void* item, size_t bytes) {
+  return guarded([&]() -> int {
+    if (bytes > 0) required(item, "the item");
+    return elastic(handle).push(target, item, bytes);
+  });
+}
+
+int relay_pull_sized(relay_conveyor* handle, relay_item* item) {
+  return guarded([&] {
+    required(item, "the place for the item");
+    const auto arrival = elastic(handle).pull();
+    if (arrival) *item = {arrival->item.data(), arrival->item.size(), arrival->from};
+    return arrival ? 1 : 0;
+  });
+}
+
+int relay_conveyor_statistics(const relay_conveyor* handle, relay_statistics* statistics) {
+  return with_conveyor(handle, [&](const auto& conveyor) -> int {
+    const relay::Statistics counts = conveyor.statistics();
+    *required(statistics, "the place for the statistics") = {
+        .epochs_done = counts.epochs_done,
+        .pushed = counts.pushed,
+        .refused = counts.refused,
+        .pulled = counts.pulled,
+        .forwarded = counts.forwarded,
+        .frames_sent = counts.frames_sent,
+        .wire_bytes = counts.wire_bytes,
+        .naps = counts.naps,
+        .hops = counts.hops,
+        .neighbours = counts.neighbours,
+        .memory_bound_bytes = counts.memory_bound_bytes};
+    return RELAY_OK;
+  });
+}

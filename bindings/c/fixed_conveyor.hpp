@@ -1,0 +1,44 @@
+// A ByteConveyor for items behind void pointers, which copies the usual sizes without a call.
+#pragma once
+
+#include <cstddef>
+#include <cstring>
+#include <type_traits>
+
+#include "relay/byte_conveyor.hpp"
+
+namespace relay::c {
+
+class FixedConveyor : public ByteConveyor {
+ public:
+  using ByteConveyor::ByteConveyor;
+
+  /// Calls `body` with the epoch's item size, as a constant where that is a usual one.
+  template <typename Body>
+  [[gnu::always_inline]] auto with_item_bytes(Body body) {
+    if (item_bytes() == 8) return body(Constant<8>{});
+    if (item_bytes() == 16) return body(Constant<16>{});
+    if (item_bytes() == 24) return body(Constant<24>{});
+    if (item_bytes() == 32) return body(Constant<32>{});
+    if (item_bytes() == 4) return body(Constant<4>{});
+    return body(item_bytes());
+  }
+
+  [[gnu::always_inline]] bool push(Rank target, const void* item, std::size_t bytes) {
+    return push_item(target, item, bytes);
+  }
+
+  [[gnu::always_inline]] bool pull(void* item, Rank* from, std::size_t bytes) {
+    const std::byte* const record = pull_record();
+    if (record == nullptr) return false;
+    if (from != nullptr) *from = sender_of(record, bytes);
+    std::memcpy(item, record, bytes);
+    return true;
+  }
+
+ private:
+  template <std::size_t Bytes>
+  using Constant = std::integral_constant<std::size_t, Bytes>;
+};
+
+}  // namespace relay::c

@@ -1,0 +1,14 @@
+// The one job behind all conveyors. A program written for bale neither joins it nor leaves it.
+#pragma once
+
+#include "relay.h"
+
+namespace relay::convey {
+
+/// Joins at the first call. Prints why and returns null if that fails.
+relay_job* shared_job();
+
+/// Prints the message and ends this process with exit code 1.
+[[noreturn]] void give_up(const char* call, const char* message);
+
+}  // namespace relay::convey

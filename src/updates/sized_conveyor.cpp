@@ -1,0 +1,45 @@
+#include "updates/sized_conveyor.hpp"
+
+#include <cstdint>
+#include <limits>
+
+namespace relay {
+namespace {
+
+std::size_t checked_maximum(std::size_t max_item_bytes) {
+  if (max_item_bytes <= std::numeric_limits<std::uint32_t>::max()) return max_item_bytes;
+  throw MisuseError("items of variable size must be smaller than 4 GiB");
+}
+
+}  // namespace
+
+SizedConveyor::SizedConveyor(const Job& job, std::size_t max_item_bytes,
+                             const ConveyorOptions& options, std::size_t assembly_bytes)
+    : max_item_bytes_(checked_maximum(max_item_bytes)),
+      assembly_(job.size(), max_item_bytes, assembly_bytes),
+      cells_(job, options) {
+  if (assembly_.has_halls()) desk_.emplace(job, options, assembly_);
+}
+
+void SizedConveyor::begin(Ending ending) {
+  cells_.begin(ending);
+  if (desk_) desk_->begin();
+}
+
+Status SizedConveyor::advance(bool no_more_pushes) {
+  const Status status = cells_.advance(no_more_pushes);
+  if (!desk_ || status == Status::failed) return status;
+  return desk_->advance(/*closes=*/status == Status::done);
+}
+
+void SizedConveyor::serve() {
+  if (desk_) desk_->serve();
+}
+
+Statistics SizedConveyor::statistics() const {
+  Statistics statistics = cells_.statistics();
+  statistics.memory_bound_bytes += assembly_.memory_bytes() + (desk_ ? desk_->memory_bytes() : 0);
+  return statistics;
+}
+
+}  // namespace relay
