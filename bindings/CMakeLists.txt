@@ -22,6 +22,10 @@ endfunction()
 add_c_library(c relay)
 target_compile_definitions(relay_c PRIVATE RELAY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(relay_c PRIVATE $<BUILD_INTERFACE:relay_internals>)
+# Clang leaves the sanitizers' runtime to the program, and gives a C program only the part for C.
+if(RELAY_SANITIZE AND CMAKE_C_COMPILER_ID STREQUAL "Clang")
+  target_link_libraries(relay_c INTERFACE -fsanitize-link-c++-runtime stdc++)
+endif()
 
 add_c_library(convey relay-convey)
 target_link_libraries(relay_convey PUBLIC relay_c)
