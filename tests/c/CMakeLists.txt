@@ -1,11 +1,72 @@
 # relay.h and convey.h, used from strict C99 by real processes.
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
 set(bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+set(CMAKE_C_STANDARD 99)
+set(CMAKE_C_EXTENSIONS OFF)
+add_compile_options(-Wpedantic -Wstrict-prototypes)
+add_compile_definitions(_POSIX_C_SOURCE=200809L)
+
+add_executable(relay-test relay_test.c harness.c)
+target_link_libraries(relay-test PRIVATE Relay::c)
+add_executable(convey-test convey_test.c harness.c)
+target_link_libraries(convey-test PRIVATE Relay::convey)
+add_executable(convey-victim convey_victim.c harness.c)
+target_link_libraries(convey-victim PRIVATE Relay::convey)
 
 function(add_c_test name)
   add_test(NAME c.${name} COMMAND ${ARGN})
-  set_tests_properties(c.${name} PROPERTIES TIMEOUT 300 LABELS "c;sanitize" PROCESSORS 4)
+  set_tests_properties(c.${name} PROPERTIES TIMEOUT 300 LABELS "c;sanitize" PROCESSORS 4
+    ENVIRONMENT "RELAY_BIN=${bin};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cluster")
 endfunction()
+
+# Runs each of the program's SCENARIOS on each of the SHAPES, given as PROCESSES:NODES.
+function(add_c_scenarios program)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SHAPES;SCENARIOS")
+  foreach(shape IN LISTS arg_SHAPES)
+    string(REPLACE ":" ";" numbers ${shape})
+    list(POP_FRONT numbers processes nodes)
+    foreach(scenario IN LISTS arg_SCENARIOS)
+      add_c_test(${program}.${scenario}/${processes}_on_${nodes} ${bin}/relay run -n ${processes}
+        --emulate-nodes ${nodes} ${bin}/${program}-test ${scenario})
+    endforeach()
+  endforeach()
+endfunction()
+
+add_c_scenarios(relay SHAPES 1:1 6:3 SCENARIOS
+  items_arrive_once_and_in_order
+  sized_items_arrive_whole_though_some_are_put_back
+  an_item_put_back_holds_back_done
+  a_quiet_ending_waits_for_what_deliveries_push
+  misuse_is_an_error_code_and_changes_nothing)
+
+add_c_scenarios(relay SHAPES 6:3 SCENARIOS
+  options_are_obeyed_or_refused
+  survivors_learn_who_was_killed_and_regroup
+  an_abort_reaches_everyone
+  an_item_beyond_the_targets_bound_fails_the_epoch)
+
+add_c_scenarios(convey SHAPES 1:1 6:3 SCENARIOS
+  each_begin_chooses_an_item_size
+  every_constructor_makes_a_conveyor_that_works
+  elastic_items_arrive_whole_and_aligned
+  each_state_allows_what_bale_allows
+  a_lone_item_arrives_without_a_close
+  begin_and_reset_wait_for_everyone)
+
+add_c_test(convey.failure
+  ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/convey_failure_test.py)
 
 foreach(example c-histogram convey-gather)
   add_c_test(${example} ${bin}/relay run -n 6 --emulate-nodes 2 ${bin}/${example})
 endforeach()
+
+# The sanitizers' own exit handlers don't work in the forked child of a process with threads.
+if(NOT RELAY_SANITIZE)
+  add_c_scenarios(convey SHAPES 4:2 SCENARIOS a_forked_child_may_exit)
+endif()
+
+set(check_exports ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/exports_test.py)
+set(headers ${PROJECT_SOURCE_DIR}/include)
+add_c_test(relay.exports ${check_exports} $<TARGET_FILE:relay_c> ${headers}/relay.h relay_)
+add_c_test(convey.exports ${check_exports} $<TARGET_FILE:relay_convey> ${headers}/convey.h convey_)
