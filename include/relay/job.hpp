@@ -6,6 +6,7 @@
 #include <string>
 
 #include "relay/base/error.hpp"
+#include "relay/base/group.hpp"
 #include "relay/base/options.hpp"
 #include "relay/base/outcome.hpp"
 #include "relay/base/rank.hpp"
@@ -18,10 +19,19 @@ class Process;
 /// One thread at a time may use a job and its conveyors. Copies of a Job refer to the same job.
 class Job {
  public:
-  /// Waits until every process of the job has called join(). Without a launcher, this process is a
-  /// job of one. A spare or a replacement waits here until a regroup admits it.
+  /// Waits until every process of the job has called join(). The launcher may be `relay run`, srun,
+  /// Open MPI's mpirun or MPICH's mpiexec, and without one this process is a job of one. A spare or
+  /// a replacement waits here until a regroup admits it.
   /// Throws StartupError if the job does not form.
   static Job join(const JobOptions& options = {});
+  /// Makes a job of that group, whatever launched it, and keeps its ranks. A process may be in
+  /// several such jobs at once.
+  static Job join(const Group& group, const JobOptions& options = {});
+  /// The same for an MPI_Comm, once <relay/mpi.hpp> is included.
+  template <typename Communicator, typename = decltype(&GroupOf<Communicator>::make)>
+  static Job join(Communicator communicator, const JobOptions& options = {}) {
+    return join(GroupOf<Communicator>::make(communicator), options);
+  }
 
   Rank rank() const;
   int size() const;

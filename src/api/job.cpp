@@ -24,6 +24,18 @@ Job Job::join(const JobOptions& options) {
   return {std::move(process), std::move(generation)};
 }
 
+Job Job::join(const Group& group, const JobOptions& options) {
+  if (group.rank < 0 || group.rank >= group.size || !group.broadcast) {
+    throw MisuseError(
+        concat("join: a group needs a broadcast, and a rank from 0 to its size less "
+               "one. This is rank ",
+               group.rank, " of ", group.size));
+  }
+  auto process = std::make_shared<Process>(options, group);
+  auto generation = process->join();
+  return {std::move(process), std::move(generation)};
+}
+
 Rank Job::rank() const {
   return generation_->self;
 }

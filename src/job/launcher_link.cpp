@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "muster/launch.hpp"
 #include "os/cores.hpp"
 #include "os/lifeline.hpp"
 #include "os/log.hpp"
@@ -17,6 +18,27 @@ using rendezvous::Ticket;
 constexpr Duration first_call_interval = 20ms;
 constexpr Duration last_call_interval = 1s;
 constexpr Duration patience_with_a_report = 100ms;
+
+std::unique_ptr<muster::Muster> muster_of(const JobOptions& options,
+                                          const std::optional<Group>& group) {
+  using muster::Muster;
+  if (group) {
+    if (group->size == 1) return nullptr;
+    return std::make_unique<Muster>(group->rank, group->size, muster::by_broadcast(*group),
+                                    options);
+  }
+  // `srun relay run` has both, and the nearer launcher counts.
+  const auto launch =
+      Ticket::from_environment() ? std::nullopt : muster::Launch::from_environment();
+  if (!launch || launch->size == 1) return nullptr;
+  return std::make_unique<Muster>(launch->rank, launch->size, muster::by_file(launch->name),
+                                  options);
+}
+
+std::optional<Ticket> ticket_of(muster::Muster* muster, bool is_group) {
+  if (muster != nullptr) return muster->arrive();
+  return is_group ? std::nullopt : Ticket::from_environment();
+}
 
 Secret secret_of(const std::optional<Ticket>& ticket) {
   return ticket ? Secret{ticket->secret}.narrowed(ticket->run_id) : Secret{random_secret()};
@@ -40,8 +62,9 @@ bool is_first_on_node(const Roster& roster, const Member& member) {
 
 }  // namespace
 
-LauncherLink::LauncherLink()
-    : ticket_(Ticket::from_environment()),
+LauncherLink::LauncherLink(const JobOptions& options, const std::optional<Group>& group)
+    : muster_(muster_of(options, group)),
+      ticket_(ticket_of(muster_.get(), group.has_value())),
       secret_(secret_of(ticket_)),
       suggested_ip_(ticket_ ? ticket_->suggested_ip : "127.0.0.1"),
       crowding_(ticket_ ? crowding_of(*ticket_) : 1) {
@@ -74,18 +97,12 @@ Admission LauncherLink::enrol(std::uint64_t incarnation, const std::string& ip,
   }
 
   const rendezvous::Enrolment enrolment{ticket_->serial, incarnation, ip, port};
-  auto answer = call_launcher(enrolment);
-  for (Duration interval = first_call_interval; !answer;
-       interval = std::min(2 * interval, last_call_interval)) {
-    std::this_thread::sleep_for(interval);
-    answer = call_launcher(enrolment);
-  }
-  if (const auto* const failure = std::get_if<rendezvous::StartFailure>(&*answer)) {
-    throw StartupError(failure->message, failure->missing);
-  }
-
-  const auto& formed = std::get<rendezvous::Formed>(*answer);
-  auto roster = SharedRoster::read(channel_->take_descriptors(), formed.roster_bytes);
+  const rendezvous::Formed formed =
+      muster_ ? muster_->enrol(enrolment) : enrol_with_launcher(enrolment);
+  const std::vector<os::Descriptor> descriptors =
+      muster_ ? muster_->take_descriptors() : channel_->take_descriptors();
+  muster_.reset();
+  auto roster = SharedRoster::read(descriptors, formed.roster_bytes);
   if (!roster || formed.member.incarnation != incarnation) {
     throw_about_launcher(*ticket_, "sent a roster that makes no sense");
   }
@@ -98,7 +115,7 @@ void LauncherLink::report_regroup(const Roster& roster) {
   // One copy a node is enough: if its sender dies first, there is another regroup or none is due.
   std::optional<SharedRoster> shared;
   try {
-    if (ticket_ && is_first_on_node(roster, self_)) shared.emplace(roster);
+    if (channel_ && is_first_on_node(roster, self_)) shared.emplace(roster);
   } catch (const os::Exhausted& error) {
     os::log(os::LogLevel::warn, "could not tell the launcher who is left: ", error.what());
   }
@@ -108,6 +125,19 @@ void LauncherLink::report_regroup(const Roster& roster) {
 
 void LauncherLink::report_failure(int generation) {
   report(rendezvous::Failed{generation}, std::nullopt);
+}
+
+rendezvous::Formed LauncherLink::enrol_with_launcher(const rendezvous::Enrolment& enrolment) {
+  auto answer = call_launcher(enrolment);
+  for (Duration interval = first_call_interval; !answer;
+       interval = std::min(2 * interval, last_call_interval)) {
+    std::this_thread::sleep_for(interval);
+    answer = call_launcher(enrolment);
+  }
+  if (const auto* const failure = std::get_if<rendezvous::StartFailure>(&*answer)) {
+    throw StartupError(failure->message, failure->missing);
+  }
+  return std::get<rendezvous::Formed>(*answer);
 }
 
 std::optional<rendezvous::FromAgent> LauncherLink::call_launcher(

@@ -1,5 +1,6 @@
 // A process's side of start-up: it tells its launcher where it listens, and is told who else is in
-// the job. Without a launcher it is a job of one.
+// the job. Under any launcher but `relay run`, and in a group, a muster takes the launcher's part.
+// With neither, the process is a job of one.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +13,7 @@
 #include "link/channel.hpp"
 #include "link/handshake.hpp"
 #include "membership/roster.hpp"
+#include "muster/muster.hpp"
 #include "rendezvous/messages.hpp"
 #include "rendezvous/shared_roster.hpp"
 #include "rendezvous/ticket.hpp"
@@ -27,8 +29,10 @@ struct Admission {
 
 class LauncherLink {
  public:
-  /// Reads what the launcher put in the environment.
-  LauncherLink();
+  /// Reads what the launcher put in the environment. In a muster it waits for the other processes,
+  /// and throws StartupError if they do not come.
+  explicit LauncherLink(const JobOptions& options = {},
+                        const std::optional<Group>& group = std::nullopt);
   ~LauncherLink();
 
   /// The same in every process of this run of this job, and in no other.
@@ -52,10 +56,13 @@ class LauncherLink {
   void report_failure(int generation);
 
  private:
+  rendezvous::Formed enrol_with_launcher(const rendezvous::Enrolment& enrolment);
   /// Nothing if the launcher was too busy to take the call.
   std::optional<rendezvous::FromAgent> call_launcher(const rendezvous::Enrolment& enrolment);
   void report(const rendezvous::ToAgent& message, std::optional<rendezvous::SharedRoster> roster);
 
+  /// Only until the job has formed.
+  std::unique_ptr<muster::Muster> muster_;
   std::optional<rendezvous::Ticket> ticket_;
   Secret secret_;
   std::string suggested_ip_;

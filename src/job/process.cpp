@@ -4,6 +4,7 @@
 
 #include "os/environment.hpp"
 #include "os/text.hpp"
+#include "rendezvous/listening.hpp"
 
 namespace relay {
 namespace {
@@ -24,35 +25,13 @@ Timeouts timeouts_from(const JobOptions& options) {
   return timeouts;
 }
 
-os::Socket listen_on_network(const JobOptions& options, const std::string& suggested_ip) {
-  const auto host = options.listen_address ? options.listen_address
-                                           : os::text_from_environment("RELAY_LISTEN_ADDRESS");
-  const auto range =
-      options.port_range ? options.port_range : os::ports_from_environment("RELAY_PORT_RANGE");
-  const os::Address address = os::Address::resolve(host.value_or(suggested_ip), 0);
-  if (!range) {
-    if (auto listener = os::Socket::listen(address)) return std::move(*listener);
-  }
-  // The kernel runs out of ports to choose from just after a large job on this host has crashed.
-  const PortRange ports = range.value_or(PortRange{10000, 32767});
-
-  // From a random port on, so that the processes of one host seldom try the same one.
-  const int count = ports.last - ports.first + 1;
-  const std::uint64_t start = random_number() >> 1;
-  for (int attempt = 0; attempt < count; ++attempt) {
-    const auto port = static_cast<std::uint16_t>(ports.first + (start + attempt) % count);
-    if (auto listener = os::Socket::listen(address.with_port(port))) return std::move(*listener);
-  }
-  throw StartupError(concat("no free port on ", address.ip(), range ? " in RELAY_PORT_RANGE" : "",
-                            ". Each process on a host needs one"));
-}
-
 }  // namespace
 
-Process::Process(const JobOptions& options)
+Process::Process(const JobOptions& options, const std::optional<Group>& group)
     : options_(options),
       timeouts_(timeouts_from(options)),
       process_id_(::getpid()),
+      launcher_(options, group),
       waiter_(doorbell_, attendance_, launcher_.crowding()) {}
 
 Process::~Process() {
@@ -63,7 +42,9 @@ Process::~Process() {
 std::shared_ptr<Generation> Process::join() {
   const std::uint64_t incarnation = random_number();
   std::vector<os::Socket> listeners;
-  listeners.push_back(listen_on_network(options_, launcher_.suggested_ip()));
+  const os::Address suggested = os::Address::resolve(launcher_.suggested_ip(), 0);
+  listeners.push_back(
+      rendezvous::listen_at(rendezvous::chosen_address(options_).value_or(suggested), options_));
   listeners.push_back(os::Socket::listen(local_address_of(incarnation)).value());
   const os::Address address = listeners.front().own_address();
   const std::string ip = address.is_wildcard() ? launcher_.suggested_ip() : address.ip();

@@ -14,7 +14,8 @@ namespace relay {
 
 class Process {
  public:
-  explicit Process(const JobOptions& options);
+  /// Without a group, the job is that of whatever launched this process.
+  explicit Process(const JobOptions& options, const std::optional<Group>& group = std::nullopt);
   ~Process();
 
   /// Waits until this process is a member of a job. Call once.

@@ -18,6 +18,7 @@ constexpr char diallers_proof = 'D';
 constexpr char acceptors_proof = 'A';
 constexpr char frame_keys = 'K';
 constexpr char narrowing = 'N';
+constexpr char fingerprinting = 'F';
 
 void start_sodium() {
   static const bool is_started = ::sodium_init() >= 0;
@@ -37,6 +38,12 @@ Secret::Digest hash(std::span<const std::byte> message, std::span<const std::byt
   return digest;
 }
 
+std::string to_hex(std::span<const std::byte> bytes) {
+  std::string text(2 * bytes.size() + 1, '\0');
+  return ::sodium_bin2hex(text.data(), text.size(),
+                          reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+}
+
 }  // namespace
 
 std::uint64_t random_number() {
@@ -46,10 +53,9 @@ std::uint64_t random_number() {
 }
 
 std::string random_secret() {
-  std::array<unsigned char, 24> bits{};
-  fill_randomly(std::as_writable_bytes(std::span{bits}));
-  std::array<char, 2 * bits.size() + 1> text{};
-  return ::sodium_bin2hex(text.data(), text.size(), bits.data(), bits.size());
+  std::array<std::byte, 24> bits{};
+  fill_randomly(bits);
+  return to_hex(bits);
 }
 
 Secret::Secret(const std::string& text) {
@@ -67,6 +73,11 @@ Secret::Digest Secret::sign(char purpose, std::span<const std::byte> message) co
   wire::Bytes labelled(message.begin(), message.end());
   labelled.push_back(static_cast<std::byte>(purpose));
   return hash(labelled, key_);
+}
+
+std::string Secret::fingerprint() const {
+  const Digest digest = sign(fingerprinting, {});
+  return to_hex(std::span{digest}.first<16>());
 }
 
 Handshake::Handshake(Role role, const Secret& secret) : role_(role), secret_(secret) {

@@ -33,6 +33,8 @@ class Secret {
   /// A different secret for each context, such as one run of a job.
   Secret narrowed(std::uint64_t context) const;
   Digest sign(char purpose, std::span<const std::byte> message) const;
+  /// Hexadecimal digits that name the secret and give nothing of it away.
+  std::string fingerprint() const;
 
  private:
   Secret() = default;

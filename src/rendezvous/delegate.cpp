@@ -156,9 +156,7 @@ void Delegate::blame_node_zero(const std::string& explanation) {
 }
 
 void Delegate::fail(StartFailure failure) {
-  const std::string names =
-      failure.missing.empty() ? "" : concat(", for lack of ", list_named("rank", failure.missing));
-  failure.message = concat("the job did not start", names, ": ", failure.message);
+  failure.message = explain(failure);
   failure_ = std::move(failure);
   is_settled_ = true;
 }

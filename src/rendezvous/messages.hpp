@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "membership/roster.hpp"
+#include "os/text.hpp"
 
 namespace relay::rendezvous {
 
@@ -94,6 +95,13 @@ struct StartFailure {
 
   static auto fields(auto& self) { return std::tie(self.message, self.missing); }
 };
+
+/// The whole sentence, for people.
+inline std::string explain(const StartFailure& failure) {
+  const std::string names =
+      failure.missing.empty() ? "" : concat(", for lack of ", list_named("rank", failure.missing));
+  return concat("the job did not start", names, ": ", failure.message);
+}
 
 using ToMeeting = std::variant<Announcement, Enrolments, Absence, GivingUp, Farewell>;
 using FromMeeting = std::variant<Placement, Roster, StartFailure>;

@@ -87,6 +87,7 @@ void add_environment_flags(CLI::App& command) {
   add("--startup-timeout", "SECONDS", "RELAY_STARTUP_TIMEOUT_S",
       "for launchers to meet, and again for processes to join (60, or after --timeout)");
   add("--listen-address", "IP", "RELAY_LISTEN_ADDRESS", "where the processes listen");
+  add("--interface", "NAME|SUBNET", "RELAY_INTERFACE", "or on which network, such as ib0");
   add("--port-range", "FIRST-LAST", "RELAY_PORT_RANGE", "and on which ports, one each");
   add("--memory", "BYTES", "RELAY_MEMORY_BYTES", "the bound for each conveyor and process (8M)");
 }

@@ -25,6 +25,9 @@ struct JobOptions {
   std::optional<std::string> listen_address;
   /// RELAY_PORT_RANGE, as FIRST-LAST. Each process listens on one port. Default: any port.
   std::optional<PortRange> port_range;
+  /// RELAY_INTERFACE. Listen on the address that this host has on that interface, such as "ib0", or
+  /// in that subnet, such as "10.1.0.0/16". Commas separate alternatives. listen_address wins.
+  std::optional<std::string> interface;
 };
 
 /// Sizes that Relay otherwise derives from the memory bound. Zero leaves one to Relay.

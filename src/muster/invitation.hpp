@@ -1,0 +1,45 @@
+// The one thing that rank 0 must tell the others by some means that is not Relay's own: where it
+// listens, and the job's secret. A courier carries it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "relay/base/group.hpp"
+
+namespace relay::muster {
+
+struct Invitation {
+  /// A name, or a numeric address.
+  std::string host;
+  std::uint16_t port = 0;
+  /// New for each job, so an old invitation opens no door.
+  std::string secret;
+
+  /// No text is longer.
+  static constexpr std::size_t max_bytes = 512;
+
+  std::string to_text() const;
+  static std::optional<Invitation> parse(const std::string& text);
+  bool operator==(const Invitation&) const = default;
+};
+
+class Courier {
+ public:
+  virtual ~Courier() = default;
+
+  /// In rank 0, once. Nothing says that there will be no job.
+  virtual void post(const std::optional<Invitation>& invitation) = 0;
+  /// In the other ranks, as often as they like. What it returns may be from an earlier job.
+  /// Throws StartupError if none will ever come, and any other Error if none has yet.
+  virtual Invitation fetch() = 0;
+};
+
+std::unique_ptr<Courier> by_broadcast(const Group& group);
+/// A file that only this user can read, in RELAY_JOIN_DIR or ~/.relay, which all hosts must share.
+/// It goes when rank 0's courier does.
+std::unique_ptr<Courier> by_file(const std::string& job_name);
+
+}  // namespace relay::muster

@@ -1,0 +1,106 @@
+#include "muster/launch.hpp"
+
+#include <unistd.h>
+
+#include <array>
+#include <fstream>
+
+#include "os/environment.hpp"
+#include "os/text.hpp"
+#include "relay/base/error.hpp"
+
+namespace relay::muster {
+namespace {
+
+std::string values_of(std::initializer_list<const char*> variables) {
+  std::string values;
+  for (const char* const variable : variables) {
+    if (const auto value = os::text_from_environment(variable)) values += *value + ' ';
+  }
+  return values;
+}
+
+std::string slurm_step_name() {
+  return values_of({"SLURM_CLUSTER_NAME", "SLURM_JOB_ID", "SLURM_STEP_ID"});
+}
+
+/// Before version 5 the namespace has only 16 bits that differ between runs, but the key is random.
+std::string open_mpi_job_name() {
+  return values_of({"PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"});
+}
+
+/// Zero if that can't be told.
+int parent_of(int process) {
+  std::ifstream status{concat("/proc/", process, "/status")};
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("PPid:")) return std::stoi(line.substr(line.find(':') + 1));
+  }
+  return 0;
+}
+
+/// MPICH puts no name in the environment. Its proxy on each host is an ancestor of the processes,
+/// and has the address of mpiexec on its command line.
+std::string mpich_job_name() {
+  for (int process = ::getppid(); process > 0; process = parent_of(process)) {
+    std::ifstream arguments{concat("/proc/", process, "/cmdline")};
+    std::string word;
+    if (!std::getline(arguments, word, '\0') || !word.ends_with("hydra_pmi_proxy")) continue;
+    while (std::getline(arguments, word, '\0')) {
+      if (word == "--control-port" && std::getline(arguments, word, '\0')) return word;
+    }
+  }
+  return "";
+}
+
+struct Launcher {
+  /// As RELAY_LAUNCHER has it.
+  const char* name;
+  /// A variable that it alone sets, and only for the processes of a job.
+  const char* sign;
+  const char* rank;
+  const char* size;
+  std::string (*job_name)();
+};
+
+/// Slurm is last, because the other two start their own daemons with srun.
+constexpr std::array<Launcher, 3> launchers{{
+    {"openmpi", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE",
+     open_mpi_job_name},
+    {"mpich", "MPI_LOCALNRANKS", "PMI_RANK", "PMI_SIZE", mpich_job_name},
+    {"slurm", "SLURM_STEP_NUM_TASKS", "SLURM_PROCID", "SLURM_STEP_NUM_TASKS", slurm_step_name},
+}};
+
+const Launcher* find_launcher() {
+  const auto chosen = os::text_from_environment("RELAY_LAUNCHER");
+  if (chosen == "none") return nullptr;
+  for (const Launcher& launcher : launchers) {
+    const bool is_present = os::text_from_environment(launcher.sign).has_value();
+    if (chosen ? chosen == launcher.name : is_present) return &launcher;
+  }
+  if (!chosen) return nullptr;
+  throw MisuseError(
+      concat("RELAY_LAUNCHER is \"", *chosen, "\", but must be slurm, openmpi, mpich or none"));
+}
+
+}  // namespace
+
+std::optional<Launch> Launch::from_environment() {
+  const Launcher* const launcher = find_launcher();
+  if (launcher == nullptr) return std::nullopt;
+  const auto rank = os::count_from_environment(launcher->rank);
+  const auto size = os::count_from_environment(launcher->size);
+  if (!rank || !size || *rank >= *size) {
+    throw MisuseError(concat("the launcher seems to be ", launcher->name, ", but ", launcher->rank,
+                             " and ", launcher->size, " are not a rank and a size. Pass them on ",
+                             "unchanged, or set RELAY_LAUNCHER=none for a job of one"));
+  }
+  const auto chosen_name = os::text_from_environment("RELAY_JOB_NAME");
+  const std::string name = chosen_name ? *chosen_name : launcher->job_name();
+  if (name.empty() && *size > 1) {
+    throw MisuseError(concat("the launcher seems to be ", launcher->name, ", but nothing tells ",
+                             "this job from another. Give each run its own RELAY_JOB_NAME"));
+  }
+  return Launch{*rank, *size, concat(launcher->name, ' ', name)};
+}
+
+}  // namespace relay::muster

@@ -1,0 +1,42 @@
+#include "rendezvous/listening.hpp"
+
+#include "link/handshake.hpp"
+#include "os/environment.hpp"
+#include "os/interface.hpp"
+#include "os/text.hpp"
+
+namespace relay::rendezvous {
+
+std::optional<os::Address> chosen_address(const JobOptions& options) {
+  auto host = options.listen_address;
+  auto interface = options.interface;
+  if (!host && !interface) {
+    host = os::text_from_environment("RELAY_LISTEN_ADDRESS");
+    interface = os::text_from_environment("RELAY_INTERFACE");
+  }
+  if (host) return os::Address::resolve(*host, 0);
+  if (interface) return os::choose_interface(*interface, os::interfaces());
+  return std::nullopt;
+}
+
+os::Socket listen_at(const os::Address& address, const JobOptions& options) {
+  const auto range =
+      options.port_range ? options.port_range : os::ports_from_environment("RELAY_PORT_RANGE");
+  if (!range) {
+    if (auto listener = os::Socket::listen(address)) return std::move(*listener);
+  }
+  // The kernel runs out of ports to choose from just after a large job on this host has crashed.
+  const PortRange ports = range.value_or(PortRange{10000, 32767});
+
+  // From a random port on, so that the processes of one host seldom try the same one.
+  const int count = ports.last - ports.first + 1;
+  const std::uint64_t start = random_number() >> 1;
+  for (int attempt = 0; attempt < count; ++attempt) {
+    const auto port = static_cast<std::uint16_t>(ports.first + (start + attempt) % count);
+    if (auto listener = os::Socket::listen(address.with_port(port))) return std::move(*listener);
+  }
+  throw StartupError(concat("no free port on ", address.ip(), range ? " in RELAY_PORT_RANGE" : "",
+                            ". Each process on a host needs one"));
+}
+
+}  // namespace relay::rendezvous

@@ -1,0 +1,53 @@
+#include "muster/launch.hpp"
+
+#include <gtest/gtest.h>
+
+#include "../os/scoped_variable.hpp"
+#include "relay/base/error.hpp"
+
+namespace relay::muster {
+namespace {
+
+struct InASlurmStep : testing::Test {
+  const ScopedVariable job{"SLURM_JOB_ID", "12"};
+  const ScopedVariable step{"SLURM_STEP_ID", "0"};
+  const ScopedVariable rank{"SLURM_PROCID", "1"};
+  const ScopedVariable size{"SLURM_STEP_NUM_TASKS", "2"};
+};
+
+TEST_F(InASlurmStep, EachStepHasItsOwnName) {
+  const std::string first = Launch::from_environment()->name;
+  const ScopedVariable next{"SLURM_STEP_ID", "1"};
+  EXPECT_NE(Launch::from_environment()->name, first);
+}
+
+TEST_F(InASlurmStep, MpirunCountsForMoreUnlessTheUserSaysOtherwise) {
+  const ScopedVariable mpi_rank{"OMPI_COMM_WORLD_RANK", "5"};
+  const ScopedVariable mpi_size{"OMPI_COMM_WORLD_SIZE", "8"};
+  const ScopedVariable mpi_name{"PMIX_NAMESPACE", "77"};
+  EXPECT_EQ(Launch::from_environment()->rank, 5);
+  const ScopedVariable choice{"RELAY_LAUNCHER", "slurm"};
+  EXPECT_EQ(Launch::from_environment()->rank, 1);
+}
+
+TEST_F(InASlurmStep, TheUserMayHaveAJobOfOne) {
+  const ScopedVariable choice{"RELAY_LAUNCHER", "none"};
+  EXPECT_FALSE(Launch::from_environment());
+}
+
+TEST_F(InASlurmStep, ARankBeyondTheSizeIsAnError) {
+  const ScopedVariable beyond{"SLURM_PROCID", "2"};
+  EXPECT_THROW(Launch::from_environment(), MisuseError);
+}
+
+TEST(Launch, AJobThatCannotBeToldFromOthersNeedsAName) {
+  const ScopedVariable sign{"MPI_LOCALNRANKS", "2"};
+  const ScopedVariable rank{"PMI_RANK", "0"};
+  const ScopedVariable size{"PMI_SIZE", "2"};
+  EXPECT_THROW(Launch::from_environment(), MisuseError);
+  const ScopedVariable name{"RELAY_JOB_NAME", "run-7"};
+  EXPECT_EQ(Launch::from_environment()->size, 2);
+}
+
+}  // namespace
+}  // namespace relay::muster
