@@ -26,7 +26,7 @@ ControlPlane::ControlPlane(Switchboard& switchboard, Member self, std::vector<os
 }
 
 void ControlPlane::enter(Roster roster, Time now) {
-  if (mesh_) mesh_->close(Elsewhere{roster}, now);
+  OldWatches old_watches = mesh_ ? mesh_->hand_over_to(roster, now) : OldWatches{};
   for (const Applicant& applicant : applicants_) tell(*applicant.channel, Elsewhere{roster});
   link_broker_.reset();
   mesh_.reset();
@@ -34,7 +34,7 @@ void ControlPlane::enter(Roster roster, Time now) {
 
   const Rank rank = roster.rank_of(self_.incarnation);
   generation_ = std::make_shared<Generation>(std::move(roster), rank, on_cause_);
-  mesh_.emplace(switchboard_, *generation_, attendance_, now);
+  mesh_.emplace(switchboard_, *generation_, attendance_, std::move(old_watches), now);
   link_broker_.emplace(switchboard_, *generation_, mesh_->lookout(), doorbell_);
   switchboard_.wake_by(now);
   os::log(os::LogLevel::debug, "launch rank ", self_.launch_rank, " is rank ", rank, " of ",
@@ -75,7 +75,14 @@ void ControlPlane::leave(Time now) {
   generation_->ledger.rule({{Reason::misuse, "this process has left the job"}, {}}, {});
 }
 
+void ControlPlane::note_running_at(Time time) {
+  const std::optional<Duration>& pause_limit = switchboard_.timeouts.pause_limit;
+  if (pause_limit && last_ran_at_ && time >= *last_ran_at_ + *pause_limit / 2) woke_at_ = time;
+  last_ran_at_ = time;
+}
+
 void ControlPlane::step(Time now) {
+  note_running_at(now);
   // The listeners stay open until the farewells are out, or a refusal could get there first.
   if (!has_left_) {
     const std::optional<std::string> shortage_for_callers = answer_callers(now);
@@ -167,6 +174,7 @@ void ControlPlane::look_after_applicants(Time now) {
 }
 
 void ControlPlane::step_generation(Time now) {
+  if (woke_at_) mesh_->membership().witness().note_long_absence(*woke_at_);
   try {
     look_after_applicants(now);
     link_broker_->step(now);

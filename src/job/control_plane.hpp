@@ -24,7 +24,7 @@ class ControlPlane {
   /// Asks that generation's members for admission, and enters the one that grants it.
   void apply_to(Roster roster);
   bool is_application_hopeless() const;
-  /// False while a failure has yet to be handed to a neighbour that has never been connected. Were
+  /// False while a failure has yet to be handed to a neighbour that is not connected. Were
   /// this process gone when that one woke, it would be named lost.
   bool may_leave();
   /// Call after each step until has_left(). It says farewell, if need be after waiting a moment
@@ -32,6 +32,8 @@ class ControlPlane {
   void leave(Time now);
 
   void step(Time now);
+  /// A long gap between two of these times, steps included, is a pause of the whole process.
+  void note_running_at(Time time);
 
   /// Null until this process is a member.
   const std::shared_ptr<Generation>& generation() const { return generation_; }
@@ -68,6 +70,9 @@ class ControlPlane {
   std::list<Applicant> applicants_;
   std::optional<Time> first_shortage_;
   std::optional<Time> leave_by_;
+  std::optional<Time> last_ran_at_;
+  /// From the last pause that may have passed the pause limit.
+  std::optional<Time> woke_at_;
   bool has_left_ = false;
 };
 

@@ -96,6 +96,7 @@ std::optional<Message> Line::read(Time now) {
 }
 
 void Line::drop(Time now) {
+  if (channel_) channel_->socket().reset_on_close();
   channel_.reset();
   is_accepted_ = false;
   next_dial_ = now + back_off_;

@@ -43,18 +43,15 @@ void Lookout::watch(Rank rank, Time now) {
   add_watch(rank, Watch::Pace::lazy, now);
 }
 
-void Lookout::note_orderly_close(Rank rank) {
-  if (!generation_.shape.share_node(rank, generation_.self)) closers_.insert(rank);
-}
-
 void Lookout::step(Time now) {
   for (auto& [rank, peer] : peers_) {
-    weigh_refusal(rank, peer, now);
+    if (std::ranges::any_of(peer.lines(), &Line::is_refused)) {
+      membership_.note_refusal(rank, /*is_call_needed=*/!peer.is_scouted, now);
+    }
     if (!peer.watch || membership_.is_absent(rank)) continue;
     peer.watch->look(now);
     if (peer.watch->has_timed_out()) membership_.complain_of(generation_.shape.node_of(rank), now);
   }
-  reconsider_refusals(now);
   if (const auto since = membership_.attestation_since(now)) attest(*since, now);
   seek(now);
   if (overlay_.is_scout()) scout(now);
@@ -81,9 +78,9 @@ RankSet Lookout::answering_peers(Time now) const {
   return answering;
 }
 
-bool Lookout::has_reached_successors() const {
+bool Lookout::has_reached_successors() {
   return std::ranges::all_of(overlay_.successors(), [&](Rank rank) {
-    return membership_.is_absent(rank) || peers_.at(rank).control->was_ever_accepted();
+    return membership_.is_absent(rank) || peers_.at(rank).control->channel() != nullptr;
   });
 }
 
@@ -110,79 +107,6 @@ void Lookout::add_control(Rank rank, Time now) {
                        address_of(generation_.roster.members[rank], generation_.own_entry()),
                        hello_to(rank, Purpose::control, generation_), Line::Extras{});
   switchboard_.wake_by(now);
-}
-
-/// From another host, a refusal may come from a firewall and not from the peer's kernel. With
-/// nothing to back it up it counts as silence, so that such a cut gets the same timeout as any
-/// other.
-void Lookout::weigh_refusal(Rank rank, Peer& peer, Time now) {
-  const std::vector<Line*> lines = peer.lines();
-  if (std::ranges::none_of(lines, &Line::is_refused)) return;
-
-  const bool has_closed = std::ranges::any_of(lines, &Line::saw_orderly_close);
-  if (has_closed) note_orderly_close(rank);
-  const View& view = membership_.gossip().view;
-  if (!peer.watch || has_closed || has_node_mate_in(view.exited, rank)) {
-    membership_.witness_exit(rank, now);
-    return;
-  }
-  const bool are_processes_dying = !view.exited.empty() || !view.gone.empty();
-  const bool never_started =
-      !membership_.is_alarmed() && !peer.is_scouted && !peer.watch->line().was_ever_accepted();
-  if (is_firewall_suspected()) return;
-  if (are_processes_dying || never_started) {
-    membership_.give_up_on(rank, "no longer accepts connections", now);
-  }
-  if (are_processes_dying) refusers_.insert(rank);
-}
-
-/// An exit closes a watch in good order, so a peer whose connections fail without that is alive
-/// behind something that resets them. Then no refusal from any host can be taken at its word.
-bool Lookout::is_firewall_suspected() {
-  return std::ranges::any_of(peers_, [&](auto& entry) {
-    auto& [rank, peer] = entry;
-    if (!peer.watch || membership_.is_absent(rank)) return false;
-    const Line& watch = peer.watch->line();
-    const auto has_failed = [](Line* line) {
-      return line->was_ever_accepted() && !line->channel();
-    };
-    return watch.was_ever_accepted() && !watch.saw_orderly_close() &&
-           std::ranges::any_of(peer.lines(), has_failed);
-  });
-}
-
-/// Only a witnessed exit lowers the majority that a regroup needs, and the proof that no firewall
-/// stands in the way may come after the refusal, or on another connection.
-void Lookout::reconsider_refusals(Time now) {
-  if (refusers_.empty()) return;
-  const bool is_path_open_to_all = has_every_watch_closed();
-  std::erase_if(refusers_, [&](Rank rank) {
-    const bool has_exited = is_path_open_to_all || has_node_mate_in(closers_, rank) ||
-                            has_node_mate_in(membership_.gossip().view.exited, rank);
-    if (has_exited) membership_.witness_exit(rank, now);
-    return has_exited;
-  });
-}
-
-bool Lookout::has_node_mate_in(const RankSet& ranks, Rank rank) const {
-  const auto node_mates = generation_.shape.ranks_on(generation_.shape.node_of(rank));
-  return std::ranges::any_of(node_mates, [&](Rank mate) { return ranks.contains(mate); });
-}
-
-/// So it is for the last few survivors. A firewall would have reset or silenced a watch instead.
-/// The successors are asked for by name, because a watch that was reset or never made is no peer.
-bool Lookout::has_every_watch_closed() const {
-  const RankSet closed = closers_ | membership_.gossip().view.exited;
-  const auto has_closed_if_remote = [&](Rank rank) {
-    return closed.contains(rank) || generation_.shape.share_node(rank, generation_.self);
-  };
-  const auto is_open = [&](const auto& entry) {
-    const std::optional<Watch>& watch = entry.second.watch;
-    return watch && watch->line().was_ever_accepted() && !watch->line().saw_orderly_close() &&
-           !closed.contains(entry.first);
-  };
-  return !closers_.empty() && std::ranges::all_of(overlay_.successors(), has_closed_if_remote) &&
-         std::ranges::none_of(peers_, is_open);
 }
 
 void Lookout::attest(Time since, Time now) {

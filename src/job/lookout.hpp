@@ -4,7 +4,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 
 #include "job/generation.hpp"
 #include "job/watch.hpp"
@@ -34,9 +33,6 @@ class Lookout {
   /// Keeps an eye on the host at the other end of one of a conveyor's links.
   void watch(Rank rank, Time now);
 
-  /// That rank has said farewell, or its kernel has closed any connection in good order.
-  void note_orderly_close(Rank rank);
-
   /// Call at every step, after reading all the peers' lines.
   void step(Time now);
 
@@ -45,17 +41,12 @@ class Lookout {
   bool is_established();
   /// Those on other nodes whose kernels are answering this process.
   RankSet answering_peers(Time now) const;
-  /// Whether those that this process calls from the start have all answered, or are absent.
-  bool has_reached_successors() const;
+  /// Whether those that this process calls from the start are all connected, or absent.
+  bool has_reached_successors();
 
  private:
   void add_watch(Rank rank, Watch::Pace pace, Time now);
   void add_control(Rank rank, Time now);
-  void weigh_refusal(Rank rank, Peer& peer, Time now);
-  void reconsider_refusals(Time now);
-  bool has_node_mate_in(const RankSet& ranks, Rank rank) const;
-  bool has_every_watch_closed() const;
-  bool is_firewall_suspected();
   void attest(Time since, Time now);
   void seek(Time now);
   void scout(Time now);
@@ -65,10 +56,6 @@ class Lookout {
   Membership& membership_;
   Overlay overlay_;
   std::map<Rank, Peer> peers_;
-  /// Given up on for refusing connections, with nothing yet to show that they exited.
-  std::set<Rank> refusers_;
-  /// Those on other nodes that have closed a connection in good order.
-  RankSet closers_;
 };
 
 }  // namespace relay

@@ -15,21 +15,27 @@ constexpr int most_gossips_unreceipted = 2 * gossips_per_receipt;
 
 }  // namespace
 
-Mesh::Mesh(Switchboard& switchboard, Generation& generation, const Attendance& attendance, Time now)
+Mesh::Mesh(Switchboard& switchboard, Generation& generation, const Attendance& attendance,
+           OldWatches old_watches, Time now)
     : switchboard_(switchboard),
       generation_(generation),
       attendance_(attendance),
       membership_(generation.roster, generation.shape, generation.self, generation.ledger),
       lookout_(switchboard, generation, membership_, now),
       vigil_(switchboard.timeouts, attendance),
-      started_at_(now) {}
+      old_watches_(std::move(old_watches)),
+      started_at_(now) {
+  membership_.witness().inherit(old_watches_.acquaintances);
+}
 
 void Mesh::welcome(Rank rank, Purpose purpose, std::unique_ptr<Channel> channel) {
   tell(*channel, Accepted{});
+  if (purpose == Purpose::watch) membership_.witness().note_guests_watch(rank);
   guests_[{rank, purpose}] = {std::move(channel), {}};
 }
 
 void Mesh::step(Time now) {
+  look_after_old_watches(now);
   listen(now);
   lookout_.step(now);
   keep_vigil(now);
@@ -58,22 +64,69 @@ void Mesh::close(const Message& last_words, Time now) {
   lookout_.peers().clear();
 }
 
+OldWatches Mesh::hand_over_to(const Roster& next, Time now) {
+  std::vector<Rank> next_rank_of(generation_.roster.size(), Roster::newcomer);
+  for (Rank rank = 0; rank < next.size(); ++rank) {
+    const Rank previous = next.previous_ranks[rank];
+    if (previous >= 0 && previous < std::ssize(next_rank_of)) next_rank_of[previous] = rank;
+  }
+  const auto stays = [&](Rank rank) { return next_rank_of[rank] != Roster::newcomer; };
+
+  OldWatches kept;
+  const RankSet acquaintances = membership_.witness().acquaintances(membership_.is_an_epoch_done());
+  for (const Rank rank : acquaintances.ranks()) {
+    if (stays(rank)) kept.acquaintances.insert(next_rank_of[rank]);
+  }
+  for (auto& [rank, channel] : old_watches_.channels) {
+    if (stays(rank)) kept.channels.emplace(next_rank_of[rank], std::move(channel));
+  }
+  for (auto& [rank, peer] : lookout_.peers()) {
+    if (!stays(rank) || !peer.watch || !peer.watch->line().channel()) continue;
+    kept.channels.emplace(next_rank_of[rank], peer.watch->line().release());
+  }
+  sweep(guests_, [&](auto& entry) {
+    const auto [rank, purpose] = entry.first;
+    if (!stays(rank) || purpose != Purpose::watch) return false;
+    kept.channels.emplace(next_rank_of[rank], std::move(entry.second.channel));
+    return true;
+  });
+  close(Elsewhere{next}, now);
+  return kept;
+}
+
+void Mesh::look_after_old_watches(Time now) {
+  if (old_watches_.channels.empty()) return;
+  for (const Rank rank : old_watches_.collect_closes()) {
+    membership_.witness().note_orderly_close(rank);
+    lookout_.watch(rank, now);
+  }
+  if (membership_.is_an_epoch_done()) old_watches_.channels.clear();
+}
+
 void Mesh::listen(Time now) {
   for (auto& [rank, peer] : lookout_.peers()) {
     for (Line* const line : peer.lines()) {
       const bool is_control = peer.control && line == &*peer.control;
       while (const auto message = line->receive(now)) {
+        if (!is_control && std::holds_alternative<Accepted>(*message)) {
+          membership_.witness().note_own_watch(rank);
+        }
         Conversation unused;
         Conversation& conversation = is_control ? conversations_[rank] : unused;
         handle(rank, *message, is_control ? line->channel() : nullptr, conversation, now);
       }
+    }
+    if (peer.watch && peer.watch->line().saw_orderly_close()) {
+      membership_.witness().note_orderly_close(rank);
     }
   }
   for (auto& [who, guest] : guests_) {
     while (const auto message = guest.channel->receive_as<Message>()) {
       handle(who.first, *message, guest.channel.get(), guest.conversation, now);
     }
-    if (guest.channel->state() == Channel::State::finished) lookout_.note_orderly_close(who.first);
+    if (who.second == Purpose::watch && guest.channel->state() == Channel::State::finished) {
+      membership_.witness().note_orderly_close(who.first);
+    }
   }
   sweep(guests_, [](const auto& entry) { return entry.second.channel->is_closed(); });
 }
@@ -86,7 +139,6 @@ void Mesh::handle(Rank rank, const Message& message, Channel* channel, Conversat
     if (channel && ++conversation.heard % gossips_per_receipt == 0) tell(*channel, Receipt{});
   } else if (const auto* const farewell = std::get_if<Farewell>(&message)) {
     membership_.hear(rank, *farewell, now);
-    lookout_.note_orderly_close(rank);
   } else if (const auto* const elsewhere = std::get_if<Elsewhere>(&message)) {
     membership_.hear(rank, elsewhere->roster, now);
   } else if (const auto* const pong = std::get_if<Pong>(&message)) {
@@ -130,7 +182,7 @@ void Mesh::part_from_the_absent(Time now) {
     // One that has exited may still have a farewell on its way, until it is lost.
     const auto is_down = [](Line* line) { return line->channel() == nullptr; };
     return is_lost(rank) ||
-           (membership_.is_absent(rank) && std::ranges::all_of(peer.lines(), is_down));
+           (membership_.is_surely_absent(rank) && std::ranges::all_of(peer.lines(), is_down));
   });
   sweep(guests_, [&](auto& entry) {
     if (!is_lost(entry.first.first)) return false;

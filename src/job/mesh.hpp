@@ -7,19 +7,23 @@
 #include <utility>
 
 #include "job/lookout.hpp"
+#include "job/old_watches.hpp"
 #include "job/vigil.hpp"
 
 namespace relay {
 
 class Mesh {
  public:
-  Mesh(Switchboard& switchboard, Generation& generation, const Attendance& attendance, Time now);
+  Mesh(Switchboard& switchboard, Generation& generation, const Attendance& attendance,
+       OldWatches old_watches, Time now);
 
   /// Takes a control or watch connection that a member has made.
   void welcome(Rank rank, Purpose purpose, std::unique_ptr<Channel> channel);
   void step(Time now);
   /// Says the same last words on every connection, and hangs up.
   void close(const Message& last_words, Time now);
+  /// Closes for the sake of the next generation, but for the watches with its members.
+  OldWatches hand_over_to(const Roster& next, Time now);
 
   Membership& membership() { return membership_; }
   Lookout& lookout() { return lookout_; }
@@ -39,6 +43,7 @@ class Mesh {
   };
 
   void listen(Time now);
+  void look_after_old_watches(Time now);
   void handle(Rank rank, const Message& message, Channel* channel, Conversation& conversation,
               Time now);
   void part_from_the_absent(Time now);
@@ -52,6 +57,7 @@ class Mesh {
   Membership membership_;
   Lookout lookout_;
   Vigil vigil_;
+  OldWatches old_watches_;
   Time started_at_;
 
   /// On the lookout's control lines.

@@ -49,10 +49,13 @@ std::shared_ptr<Generation> Process::join() {
   const os::Address address = listeners.front().own_address();
   const std::string ip = address.is_wildcard() ? launcher_.suggested_ip() : address.ip();
 
+  const Time enrolled_at = Clock::now();
   Admission admission = launcher_.enrol(incarnation, ip, address.port());
   control_ = std::make_unique<ControlThread>(launcher_.secret(), timeouts_, launcher_.self(),
                                              std::move(listeners), doorbell_, attendance_);
   control_->run([&](ControlPlane& plane, Time now) {
+    // The job may have formed at any time since then.
+    plane.note_running_at(enrolled_at);
     if (admission.must_apply) {
       plane.apply_to(std::move(admission.roster));
     } else {

@@ -34,9 +34,6 @@ void Switchboard::continue_hanging_up(Time now) {
       // Nothing that it sent was wanted, and the channel is now closed.
     }
     const bool is_delivered = channel.is_flushed() && channel.socket().is_acknowledged();
-    // An orderly close would hold the port for a minute, and a large job leaves too few for the
-    // next.
-    if (is_delivered) channel.socket().reset_on_close();
     return is_delivered || channel.is_closed() || now >= closing.limit;
   });
   if (!closing_.empty()) wake_by(now + hang_up_poll);

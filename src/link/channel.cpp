@@ -15,6 +15,10 @@ using Result = os::Transfer::Result;
 Channel::Channel(os::Socket socket, Handshake::Role role, const Secret& secret)
     : socket_(std::move(socket)), handshake_(role, secret) {}
 
+Channel::~Channel() {
+  if (readiness_ && !socket_.is_local() && socket_.is_acknowledged()) socket_.reset_on_close();
+}
+
 std::unique_ptr<Channel> Channel::dial(os::Poller& poller, const os::Address& address,
                                        const Secret& secret, std::size_t socket_bytes) {
   std::unique_ptr<Channel> channel{

@@ -44,6 +44,10 @@ class Channel {
   static std::unique_ptr<Channel> accept(os::Poller& poller, os::Socket socket,
                                          const Secret& secret);
 
+  /// Resets a TCP connection unless bytes are still on their way. An orderly close is thus left to
+  /// the kernel and shows an exit, and no port is held for a minute afterwards.
+  ~Channel();
+
   State state() const { return state_; }
   bool is_closed() const { return state_ > State::open; }
 

@@ -23,14 +23,32 @@ constexpr int nearest_helpers = 64;
 constexpr Duration time_to_vouch = 150ms;
 
 const Cause exit_cause{Reason::lost, "exited without leaving the job"};
+const Cause refusal_cause{Reason::broken_link, "a connection between two processes was refused"};
 const Cause silence_cause{Reason::lost, "did not answer the network for the timeout"};
 const Cause exclusion_cause{Reason::excluded, "the others have gone on without this process"};
 
 }  // namespace
 
 Membership::Membership(const Roster& roster, const Shape& shape, Rank self, Ledger& ledger)
-    : roster_(roster), shape_(shape), self_(self), ledger_(ledger) {
+    : roster_(roster), shape_(shape), self_(self), ledger_(ledger), witness_(roster, shape, self) {
   if (roster.mixes_veterans_and_newcomers()) note(gossip_.entered.insert(self));
+}
+
+void Membership::note_refusal(Rank rank, bool is_call_needed, Time now) {
+  if (is_surely_absent(rank)) return;
+  if (witness_.can_confirm_exit_of(rank)) {
+    const bool may_be_lost = witness_.may_be_lost(std::min(alarmed_at_, now));
+    return may_be_lost ? give_up_on(rank, exit_cause.detail, now) : witness_exit(rank, now);
+  }
+  // Otherwise it counts as silence, so that a firewall's cut gets the same timeout as any other.
+  View& view = gossip_.view;
+  const bool are_processes_dying = !view.condemned().empty();
+  // Nobody has an old watch on a newcomer, so nothing else would show that it died at its start.
+  const bool never_started = !is_alarmed() && is_call_needed && !witness_.has_watched(rank) &&
+                             roster_.previous_ranks[rank] == Roster::newcomer;
+  if (!are_processes_dying && !never_started) return;
+  alarm(refusal_cause, now);
+  note_view(view.refused.insert(rank), now);
 }
 
 void Membership::witness_exit(Rank rank, Time now) {
@@ -42,7 +60,7 @@ void Membership::witness_exit(Rank rank, Time now) {
 }
 
 void Membership::give_up_on(Rank rank, const std::string& why, Time now) {
-  if (is_absent(rank)) return;
+  if (is_surely_absent(rank)) return;
   alarm({Reason::lost, why}, now);
   note_view(gossip_.view.gone.insert(rank), now);
 }
@@ -137,6 +155,7 @@ void Membership::tick(Time now) {
     // One that leaves lets go of its links too, and that may be noticed first.
     if (has_new_leavers && gossip_.cause.reason > Reason::lost) alarm(leaving_cause(), now);
     note_view(has_new_leavers, now);
+    note_view(witness_.testify(gossip_.view, is_an_epoch_done(), alarmed_at_), now);
     answer_roll_call();
     judge(now);
   }
@@ -169,7 +188,16 @@ Farewell Membership::farewell() const {
   return {ledger_.done(), gossip_};
 }
 
+bool Membership::is_an_epoch_done() const {
+  return std::ranges::any_of(ledger_.done(), [](Epoch epoch) { return epoch > 0; });
+}
+
 bool Membership::is_absent(Rank rank) const {
+  const View& view = gossip_.view;
+  return is_surely_absent(rank) || (view.refused.contains(rank) && view.are_refusals_believed());
+}
+
+bool Membership::is_surely_absent(Rank rank) const {
   const View& view = gossip_.view;
   return is_lost(rank) || view.exited.contains(rank) || view.gone.contains(rank) ||
          leavers_.contains(rank);
@@ -221,7 +249,8 @@ std::optional<Time> Membership::attestation_since(Time now) const {
 bool Membership::names_the_reachable(const View& view, const RankSet& within_reach) const {
   return std::ranges::any_of(within_reach.ranks(), [&](Rank rank) {
     const bool is_named_for_silence =
-        view.lost.contains(rank) && !view.exited.contains(rank) && !view.gone.contains(rank);
+        view.lost.contains(rank) && !view.exited.contains(rank) && !view.gone.contains(rank) &&
+        !(view.refused.contains(rank) && view.are_refusals_believed());
     return is_named_for_silence && !is_absent(rank);
   });
 }
@@ -236,7 +265,7 @@ void Membership::alarm(const Cause& cause, Time now) {
     ledger_.halt();
     gossip_.done = ledger_.done();
     gossip_.possible = ledger_.possible();
-    view_changed_at_ = now;
+    alarmed_at_ = view_changed_at_ = now;
   } else if (cause >= gossip_.cause) {
     return;
   }
@@ -330,7 +359,7 @@ void Membership::consider_regroup(Time now) {
   if (!covers_everyone(roll_call.answered | view.lost)) return;
 
   if (!roll_call.ready.contains(self_) && now < replacements_due_) {
-    const int wanted = shape_.size() - view.lost.count() + view.exited.count();
+    const int wanted = shape_.size() - view.lost.count() + (view.exited | view.refused).count();
     if (successor_of(roster_, view).size() < wanted) return;
   }
   note(roll_call.ready.insert(self_));

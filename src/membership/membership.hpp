@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "membership/gossip.hpp"
+#include "membership/witness.hpp"
 #include "os/clock.hpp"
 
 namespace relay {
@@ -38,6 +39,11 @@ class Membership {
   // Evidence from this process's own connections. None of it is ever taken from mere silence of a
   // process, only from what its kernel does or fails to do.
 
+  /// It must be told of every watch, before any refusal from the same rank.
+  Witness& witness() { return witness_; }
+  /// Nobody listens at that rank's address. Repeat for as long as that holds. A call that is not
+  /// needed is one that the job can work without.
+  void note_refusal(Rank rank, bool is_call_needed, Time now);
   void witness_exit(Rank rank, Time now);
   void give_up_on(Rank rank, const std::string& why, Time now);
   /// That node's kernel has not answered for the timeout. Repeat for as long as that holds.
@@ -74,10 +80,14 @@ class Membership {
   const Gossip& gossip() const { return gossip_; }
   std::uint64_t version() const { return version_; }
   Farewell farewell() const;
+  /// By then, every process has had all its watches accepted.
+  bool is_an_epoch_done() const;
 
   bool is_lost(Rank rank) const { return gossip_.view.lost.contains(rank); }
   /// It has left, exited or been given up on: there is no use in calling it.
   bool is_absent(Rank rank) const;
+  /// The same, on more than a refusal that may yet be disputed.
+  bool is_surely_absent(Rank rank) const;
   /// Ranks to make neighbours of, because they may be out of everyone else's reach.
   std::vector<Rank> ranks_to_seek(Time now) const;
   /// When it is time to vouch for neighbours that have not answered: how fresh the evidence must
@@ -115,8 +125,10 @@ class Membership {
   Rank self_;
   Ledger& ledger_;
 
+  Witness witness_;
   Gossip gossip_{.is_calm = true};
   std::uint64_t version_ = 0;
+  Time alarmed_at_ = never;
   Time view_changed_at_{};
   /// The view has not grown since this process settled its accusations.
   bool is_confirming_ = false;

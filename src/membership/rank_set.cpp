@@ -1,5 +1,6 @@
 #include "membership/rank_set.hpp"
 
+#include <algorithm>
 #include <bit>
 
 namespace relay {
@@ -67,6 +68,14 @@ bool RankSet::merge(const RankSet& other) {
 
 RankSet operator|(RankSet one, const RankSet& other) {
   one.merge(other);
+  return one;
+}
+
+RankSet operator-(RankSet one, const RankSet& other) {
+  for (std::size_t word = 0; word < std::min(one.words_.size(), other.words_.size()); ++word) {
+    one.words_[word] &= ~other.words_[word];
+  }
+  while (!one.words_.empty() && one.words_.back() == 0) one.words_.pop_back();
   return one;
 }
 

@@ -24,6 +24,7 @@ class RankSet {
   bool insert(Rank rank);
   bool merge(const RankSet& other);
 
+  friend RankSet operator-(RankSet one, const RankSet& other);
   bool operator==(const RankSet&) const = default;
   static auto fields(auto& self) { return std::tie(self.words_); }
 

@@ -1,6 +1,7 @@
 #include "membership/view.hpp"
 
 #include <algorithm>
+#include <array>
 #include <set>
 #include <utility>
 
@@ -49,11 +50,21 @@ bool is_quorum_among(const std::vector<Rank>& counted, const RankSet& lost) {
   return !counted.empty() && !lost.contains(counted.front());
 }
 
+/// Those that can't be carrying on as another side, and never have.
+RankSet witnessed_exits(const View& view) {
+  const bool is_every_path_open =
+      view.exited.includes(view.disputed | view.unproven) && view.complaints.empty();
+  return (view.exited | (is_every_path_open ? view.refused : RankSet{})) - view.gone;
+}
+
 }  // namespace
 
 bool View::merge(const View& other) {
   bool has_grown = exited.merge(other.exited);
   has_grown |= gone.merge(other.gone);
+  has_grown |= refused.merge(other.refused);
+  has_grown |= disputed.merge(other.disputed);
+  has_grown |= unproven.merge(other.unproven);
   has_grown |= lost.merge(other.lost);
   for (const Complaint& complaint : other.complaints) has_grown |= add(complaint);
   for (const Member& applicant : other.applicants) has_grown |= add(applicant);
@@ -75,13 +86,19 @@ bool View::add(const Member& applicant) {
   return true;
 }
 
+RankSet View::condemned() const {
+  return exited | gone | lost | (are_refusals_believed() ? refused : RankSet{});
+}
+
 bool View::is_well_formed(const Shape& shape) const {
   const auto is_node = [&](int node) { return node >= 0 && node < shape.node_count(); };
   const auto is_between_nodes = [&](const Complaint& complaint) {
     return is_node(complaint.accuser) && is_node(complaint.accused) &&
            complaint.accuser != complaint.accused;
   };
-  return exited.fits(shape.size()) && gone.fits(shape.size()) && lost.fits(shape.size()) &&
+  const auto fits = [&](const RankSet* set) { return set->fits(shape.size()); };
+  return std::ranges::all_of(std::array{&exited, &gone, &refused, &disputed, &unproven, &lost},
+                             fits) &&
          std::ranges::all_of(complaints, is_between_nodes);
 }
 
@@ -95,7 +112,7 @@ std::vector<Complaint> open_complaints(const View& view, const Shape& shape) {
 }
 
 RankSet written_off(const View& view, const Shape& shape) {
-  RankSet ranks = view.exited | view.gone | view.lost;
+  RankSet ranks = view.condemned();
   for (const Complaint& complaint : open_complaints(view, shape)) {
     insert_node(ranks, shape, complaint.accused);
   }
@@ -104,7 +121,7 @@ RankSet written_off(const View& view, const Shape& shape) {
 
 RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& present) {
   View judged = view;
-  judged.lost.merge(view.exited | view.gone);
+  judged.lost = view.condemned();
   for (const Complaint& complaint : open_complaints(view, shape)) {
     if (!is_any_of_node_in(present, shape, complaint.accused)) {
       insert_node(judged.lost, shape, complaint.accused);
@@ -118,10 +135,11 @@ RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& prese
 }
 
 bool has_quorum(const View& view, const Roster& roster, bool have_all_entered) {
+  const RankSet uncounted = witnessed_exits(view);
   std::vector<Rank> counted;
   std::vector<Rank> veterans;
   for (Rank rank = 0; rank < roster.size(); ++rank) {
-    if (view.exited.contains(rank)) continue;
+    if (uncounted.contains(rank)) continue;
     counted.push_back(rank);
     if (roster.previous_ranks[rank] != Roster::newcomer) veterans.push_back(rank);
   }

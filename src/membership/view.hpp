@@ -25,8 +25,15 @@ struct Complaint {
 struct View {
   /// Their exit was witnessed, so they can't be carrying on as another side.
   RankSet exited;
-  /// Certainly no use to this side, but perhaps alive.
+  /// Certainly no use to this side, but perhaps alive, or of use to another side before they ended.
   RankSet gone;
+  /// Their hosts refuse calls to them, or a firewall does. See witness.hpp.
+  RankSet refused;
+  /// Refusers that may well be alive. Until each has exited, refusals count as mere silence.
+  RankSet disputed;
+  /// Refusers whose exit should have been seen. Until each has exited, refusals count as a loss
+  /// but not as a witnessed exit.
+  RankSet unproven;
   /// Sorted.
   std::vector<Complaint> complaints;
   /// Named lost, for good. Nothing more is accepted from them.
@@ -39,11 +46,15 @@ struct View {
   bool add(const Complaint& complaint);
   bool add(const Member& applicant);
 
+  bool are_refusals_believed() const { return exited.includes(disputed); }
+  /// No use to this side, whatever the roll call shows.
+  RankSet condemned() const;
   bool is_well_formed(const Shape& shape) const;
 
   bool operator==(const View&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.exited, self.gone, self.complaints, self.lost, self.applicants);
+    return std::tie(self.exited, self.gone, self.refused, self.disputed, self.unproven,
+                    self.complaints, self.lost, self.applicants);
   }
 };
 

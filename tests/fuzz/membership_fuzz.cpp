@@ -6,7 +6,7 @@
 namespace relay::fuzz {
 namespace {
 
-enum Action { hear, wait, regroup, witness_exit, complain, attest, action_count };
+enum Action { hear, wait, regroup, witness_exit, complain, attest, refuse, action_count };
 
 class Listener {
  public:
@@ -22,6 +22,7 @@ class Listener {
     if (action == regroup)
       membership_.ask_to_regroup({.allow_minority = step.choose(2) == 1}, now_);
     if (action == witness_exit) membership_.witness_exit(peer, now_);
+    if (action == refuse) membership_.note_refusal(peer, step.choose(2) == 1, now_);
     if (action == complain) membership_.complain_of(1, now_);
     if (action == attest && membership_.attestation_since(now_)) membership_.attest(peer);
     membership_.tick(now_);

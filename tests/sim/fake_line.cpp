@@ -24,7 +24,7 @@ Socket::~Socket() {
   connection_->inboxes[1 - end_].letters.remove_if(
       [&](const Letter& letter) { return letter.departure > stage.now(); });
   const Duration delay = self().has_crashed ? stage.scenario.longest_exit : Duration{};
-  post(Closed{}, stage.now() + stage.random.skewed_up_to(delay));
+  post(Closed{self().has_crashed}, stage.now() + stage.random.skewed_up_to(delay));
 }
 
 void Socket::send(Message message) {
@@ -78,6 +78,11 @@ FakeLine::FakeLine(Stage& stage, Backlogs& backlogs, const Cohort& cohort, Rank 
     : stage_(stage), backlogs_(backlogs), cohort_(cohort), self_(self), peer_(peer) {}
 
 std::optional<Message> FakeLine::receive() {
+  const Cut* const firewall = firewall_in_the_way();
+  if (socket_ && firewall && firewall->manner == Cut::Manner::resets) {
+    answer_before_reset_ = socket_->last_answer();
+    drop();
+  }
   if (!socket_ && stage_.now() >= next_dial_) dial();
   std::optional<Message> message = socket_ ? socket_->receive() : std::nullopt;
   if (message && std::holds_alternative<Accepted>(*message)) {
@@ -86,7 +91,7 @@ std::optional<Message> FakeLine::receive() {
     back_off_ = {};
   } else if (message && std::holds_alternative<Closed>(*message)) {
     // A call that was never answered is reset.
-    saw_orderly_close_ |= is_accepted_;
+    saw_orderly_close_ |= is_accepted_ && std::get<Closed>(*message).is_orderly;
     drop();
   } else if (message && std::holds_alternative<Later>(*message)) {
     drop();
@@ -101,18 +106,25 @@ void FakeLine::carry_gossip() {
 }
 
 std::optional<Time> FakeLine::last_answer() const {
-  return socket_ ? std::optional{socket_->last_answer()} : std::nullopt;
+  return socket_ ? std::optional{socket_->last_answer()} : answer_before_reset_;
+}
+
+const Cut* FakeLine::firewall_in_the_way() const {
+  return stage_.network.firewall_between(cohort_.body_of(self_).host, cohort_.body_of(peer_).host,
+                                         stage_.now());
 }
 
 void FakeLine::dial() {
   Body& caller = cohort_.body_of(self_);
   Body& callee = cohort_.body_of(peer_);
   if (caller.control.runs_at() != stage_.now()) return;
-  if (!stage_.network.is_open(caller.host, callee.host, stage_.now())) {
+  const bool is_rejected = firewall_in_the_way() != nullptr;
+  if (!is_rejected && !stage_.network.is_open(caller.host, callee.host, stage_.now())) {
+    is_refused_ = false;
     next_dial_ = stage_.network.arrival(caller.host, callee.host, stage_.now());
     return;
   }
-  is_refused_ = !callee.is_alive();
+  is_refused_ = is_rejected || !callee.is_alive();
   if (is_refused_) {
     drop();
     return;

@@ -19,7 +19,10 @@ struct Elsewhere {
   const Cohort* cohort;
 };
 /// From the peer's kernel.
-struct Closed {};
+struct Closed {
+  /// So it is if the peer ended with the connection open. Otherwise it was reset.
+  bool is_orderly;
+};
 
 using Message = std::variant<Accepted, Later, Elsewhere, Closed, std::shared_ptr<const Gossip>,
                              std::shared_ptr<const Farewell>>;
@@ -97,6 +100,8 @@ class FakeLine {
 
   /// Null unless the line is up.
   Socket* socket() { return is_accepted_ ? &*socket_ : nullptr; }
+  /// Ends the use of a line that is up.
+  Socket release() { return std::move(*socket_); }
   bool carries_gossip() const { return carries_gossip_; }
   bool was_ever_accepted() const { return was_ever_accepted_; }
   bool is_refused() const { return is_refused_; }
@@ -104,6 +109,7 @@ class FakeLine {
   std::optional<Time> last_answer() const;
 
  private:
+  const Cut* firewall_in_the_way() const;
   void dial();
   void drop();
 
@@ -114,6 +120,8 @@ class FakeLine {
   Rank peer_;
 
   std::optional<Socket> socket_;
+  /// A real watch looks every second, and so remembers this.
+  std::optional<Time> answer_before_reset_;
   Time next_dial_{};
   Duration back_off_{};
   bool carries_gossip_ = false;

@@ -23,19 +23,14 @@ FakeLookout::FakeLookout(const Post& post, Backlogs& backlogs, Membership& membe
   for (const Rank rank : overlay_.successors()) add_control(rank);
 }
 
-void FakeLookout::note_orderly_close(Rank rank) {
-  if (!shape_.share_node(rank, post_.rank)) closers_.insert(rank);
-}
-
 void FakeLookout::step() {
   const Time now = post_.stage.now();
   for (auto& [rank, peer] : peers_) {
-    weigh_refusal(rank, peer);
+    if (peer.line.is_refused()) report_refusal(rank, peer);
     if (!peer.watch || membership_.is_absent(rank)) continue;
     look(rank, peer);
     if (peer.watch->has_timed_out) membership_.complain_of(shape_.node_of(rank), now);
   }
-  reconsider_refusals();
   if (const auto since = membership_.attestation_since(now)) attest(*since);
   seek();
   if (overlay_.is_scout()) scout();
@@ -48,9 +43,20 @@ bool FakeLookout::is_established() const {
   });
 }
 
-bool FakeLookout::has_reached_successors() const {
+RankSet FakeLookout::answering_peers() const {
+  const Time since = post_.stage.now() - 1100ms;
+  RankSet answering;
+  for (const auto& [rank, peer] : peers_) {
+    if (peer.watch && std::max(peer.watch->last_answer, peer.line.last_answer()) >= since) {
+      answering.insert(rank);
+    }
+  }
+  return answering;
+}
+
+bool FakeLookout::has_reached_successors() {
   return std::ranges::all_of(overlay_.successors(), [&](Rank rank) {
-    return membership_.is_absent(rank) || peers_.at(rank).line.was_ever_accepted();
+    return membership_.is_absent(rank) || peers_.at(rank).line.socket() != nullptr;
   });
 }
 
@@ -106,53 +112,12 @@ void FakeLookout::look(Rank rank, Peer& peer) {
   if (!would_answer || watch.looks_in_silence > 0) post_.body.control.wake_by(watch.next_look);
 }
 
-void FakeLookout::weigh_refusal(Rank rank, const Peer& peer) {
-  if (!peer.line.is_refused()) return;
+void FakeLookout::report_refusal(Rank rank, const Peer& peer) {
   const Time now = post_.stage.now();
-  const View& view = membership_.gossip().view;
-  if (peer.line.saw_orderly_close()) note_orderly_close(rank);
-  if (!peer.watch || has_node_mate_in(view.exited, rank) || peer.line.saw_orderly_close()) {
-    const bool is_mistaken = post_.stage.springs(Plant::wrong_list);
-    membership_.witness_exit(is_mistaken ? (rank + 1) % shape_.size() : rank, now);
-    return;
+  if (membership_.witness().can_confirm_exit_of(rank) && post_.stage.springs(Plant::wrong_list)) {
+    membership_.witness_exit((rank + 1) % shape_.size(), now);
   }
-  const bool are_processes_dying = !view.exited.empty() || !view.gone.empty();
-  const bool never_started =
-      !membership_.is_alarmed() && !peer.is_scouted && !peer.line.was_ever_accepted();
-  if (are_processes_dying || never_started) {
-    membership_.give_up_on(rank, "no longer accepts connections", now);
-  }
-  if (are_processes_dying) refusers_.insert(rank);
-}
-
-void FakeLookout::reconsider_refusals() {
-  if (refusers_.empty()) return;
-  const bool is_path_open_to_all = has_every_watch_closed();
-  std::erase_if(refusers_, [&](Rank rank) {
-    const bool has_exited = is_path_open_to_all || has_node_mate_in(closers_, rank) ||
-                            has_node_mate_in(membership_.gossip().view.exited, rank);
-    if (has_exited) membership_.witness_exit(rank, post_.stage.now());
-    return has_exited;
-  });
-}
-
-bool FakeLookout::has_node_mate_in(const RankSet& ranks, Rank rank) const {
-  return std::ranges::any_of(shape_.ranks_on(shape_.node_of(rank)),
-                             [&](Rank mate) { return ranks.contains(mate); });
-}
-
-bool FakeLookout::has_every_watch_closed() const {
-  const RankSet closed = closers_ | membership_.gossip().view.exited;
-  const auto has_closed_if_remote = [&](Rank rank) {
-    return closed.contains(rank) || shape_.share_node(rank, post_.rank);
-  };
-  const auto is_open = [&](const auto& entry) {
-    const auto& [rank, peer] = entry;
-    return peer.watch && peer.line.was_ever_accepted() && !peer.line.saw_orderly_close() &&
-           !closed.contains(rank);
-  };
-  return !closers_.empty() && std::ranges::all_of(overlay_.successors(), has_closed_if_remote) &&
-         std::ranges::none_of(peers_, is_open);
+  membership_.note_refusal(rank, /*is_call_needed=*/!peer.is_scouted, now);
 }
 
 void FakeLookout::attest(Time since) {

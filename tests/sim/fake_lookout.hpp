@@ -4,7 +4,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 
 #include "fake_line.hpp"
 #include "lane.hpp"
@@ -35,23 +34,20 @@ class FakeLookout {
   FakeLookout(const Post& post, Backlogs& backlogs, Membership& membership);
 
   void watch(Rank rank) { add_watch(rank, /*is_scouting=*/false); }
-  void note_orderly_close(Rank rank);
   /// Call at every step, after reading all the peers' lines.
   void step();
 
   std::map<Rank, Peer>& peers() { return peers_; }
   bool is_established() const;
-  bool has_reached_successors() const;
+  RankSet answering_peers() const;
+  bool has_reached_successors();
 
  private:
   Peer& add_peer(Rank rank);
   void add_watch(Rank rank, bool is_scouting);
   void add_control(Rank rank);
   void look(Rank rank, Peer& peer);
-  void weigh_refusal(Rank rank, const Peer& peer);
-  void reconsider_refusals();
-  bool has_node_mate_in(const RankSet& ranks, Rank rank) const;
-  bool has_every_watch_closed() const;
+  void report_refusal(Rank rank, const Peer& peer);
   void attest(Time since);
   void seek();
   void scout();
@@ -62,8 +58,6 @@ class FakeLookout {
   Membership& membership_;
   Overlay overlay_;
   std::map<Rank, Peer> peers_;
-  std::set<Rank> refusers_;
-  RankSet closers_;
 };
 
 }  // namespace relay::sim

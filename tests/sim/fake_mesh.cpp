@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "os/sweep.hpp"
+
 namespace relay::sim {
 namespace {
 
@@ -9,16 +11,20 @@ constexpr Duration gossip_interval = 10ms;
 
 }  // namespace
 
-FakeMesh::FakeMesh(const Post& post, Backlogs& backlogs)
+FakeMesh::FakeMesh(const Post& post, Backlogs& backlogs, OldWatches old_watches)
     : post_(post),
       membership_(post.cohort.roster, post.cohort.shape, post.rank, post.ledger),
-      lookout_(post, backlogs, membership_) {}
+      lookout_(post, backlogs, membership_),
+      old_watches_(std::move(old_watches)) {
+  membership_.witness().inherit(old_watches_.acquaintances);
+}
 
 void FakeMesh::answer(Call call) {
   // A caller that has hung up can't finish the handshake, so nothing is learnt from it.
   if (call.socket.receive()) return;
   if (call.cohort == &post_.cohort) {
     call.socket.send(Accepted{});
+    if (is_remote(call.from)) membership_.witness().note_guests_watch(call.from);
     guests_.push_back(std::move(call));
     return;
   }
@@ -33,6 +39,7 @@ void FakeMesh::answer(Call call) {
 void FakeMesh::step() {
   const Time now = post_.stage.now();
   const std::uint64_t version_at_start = membership_.version();
+  look_after_old_watches();
   listen();
   lookout_.step();
   part_from_the_absent();
@@ -52,14 +59,59 @@ void FakeMesh::close(const Message& last_words) {
   for (Call& guest : guests_) guest.socket.send(last_words);
 }
 
-void FakeMesh::listen() {
+OldWatches FakeMesh::hand_over_to(const Cohort& next) {
+  close(Elsewhere{&next});
+  OldWatches kept;
+  const auto next_rank_of = [&](Rank rank) {
+    return is_remote(rank) ? next.roster.rank_of(post_.cohort.roster.members[rank].incarnation)
+                           : Roster::newcomer;
+  };
+  const auto keep = [&](Rank rank, Socket socket) {
+    if (next_rank_of(rank) != Roster::newcomer)
+      kept.sockets.emplace(next_rank_of(rank), std::move(socket));
+  };
+  const RankSet acquaintances = membership_.witness().acquaintances(membership_.is_an_epoch_done());
+  for (const Rank rank : acquaintances.ranks()) {
+    if (next_rank_of(rank) != Roster::newcomer) kept.acquaintances.insert(next_rank_of(rank));
+  }
+  for (auto& [rank, socket] : old_watches_.sockets) keep(rank, std::move(socket));
   for (auto& [rank, peer] : lookout_.peers()) {
-    while (const auto message = peer.line.receive()) handle(rank, *message);
+    if (peer.line.socket()) keep(rank, peer.line.release());
+  }
+  for (Call& guest : guests_) keep(guest.from, std::move(guest.socket));
+  return kept;
+}
+
+void FakeMesh::look_after_old_watches() {
+  sweep(old_watches_.sockets, [&](auto& entry) {
+    auto& [rank, socket] = entry;
+    while (const auto message = socket.receive()) {
+      const auto* const closed = std::get_if<Closed>(&*message);
+      if (closed == nullptr) continue;
+      if (closed->is_orderly) {
+        membership_.witness().note_orderly_close(rank);
+        lookout_.watch(rank);
+      }
+      return true;
+    }
+    return membership_.is_an_epoch_done();
+  });
+}
+
+void FakeMesh::listen() {
+  Witness& witness = membership_.witness();
+  for (auto& [rank, peer] : lookout_.peers()) {
+    while (const auto message = peer.line.receive()) {
+      if (is_remote(rank) && std::holds_alternative<Accepted>(*message))
+        witness.note_own_watch(rank);
+      handle(rank, *message);
+    }
+    if (peer.line.saw_orderly_close()) witness.note_orderly_close(rank);
   }
   guests_.remove_if([&](Call& guest) {
     while (const auto message = guest.socket.receive()) {
-      if (std::holds_alternative<Closed>(*message)) {
-        lookout_.note_orderly_close(guest.from);
+      if (const auto* const closed = std::get_if<Closed>(&*message)) {
+        if (closed->is_orderly) witness.note_orderly_close(guest.from);
         return true;
       }
       handle(guest.from, *message);
@@ -71,11 +123,11 @@ void FakeMesh::listen() {
 void FakeMesh::handle(Rank rank, const Message& message) {
   const Time now = post_.stage.now();
   if (const auto* const gossip = std::get_if<std::shared_ptr<const Gossip>>(&message)) {
-    membership_.hear(rank, **gossip, now);
+    const bool names_anyone = !(*gossip)->view.lost.empty();
+    membership_.hear(rank, **gossip, now, names_anyone ? lookout_.answering_peers() : RankSet{});
   } else if (const auto* const farewell = std::get_if<std::shared_ptr<const Farewell>>(&message)) {
     post_.stage.trace("process {} hears the farewell of rank {}", post_.body.id, rank);
     membership_.hear(rank, **farewell, now);
-    lookout_.note_orderly_close(rank);
   } else if (const auto* const elsewhere = std::get_if<Elsewhere>(&message)) {
     post_.stage.trace("process {} hears that rank {} is in generation {:x}", post_.body.id, rank,
                       elsewhere->cohort->roster.id);
@@ -92,7 +144,8 @@ void FakeMesh::part_from_the_absent() {
     const Rank rank = entry->first;
     Socket* const socket = entry->second.line.socket();
     if (membership_.is_lost(rank) && socket && socket->carries_gossip()) part(*socket);
-    const bool is_over = membership_.is_lost(rank) || (!socket && membership_.is_absent(rank));
+    const bool is_over =
+        membership_.is_lost(rank) || (!socket && membership_.is_surely_absent(rank));
     entry = is_over ? peers.erase(entry) : std::next(entry);
   }
   guests_.remove_if([&](Call& guest) {
@@ -125,12 +178,15 @@ void FakeMesh::trace_gossip() const {
     complaints.emplace_back(accuser, accused);
   }
   post_.stage.trace(
-      "process {} (rank {} of {:x}): exited {} gone {} complaints {} lost {} applicants {} | "
+      "process {} (rank {} of {:x}): exited {} gone {} refused {} disputed {} unproven {} "
+      "complaints {} lost {} applicants {} | "
       "answered {} present {} ready {} | done {} possible {}{}",
       post_.body.id, post_.rank, post_.cohort.roster.id, gossip.view.exited.ranks(),
-      gossip.view.gone.ranks(), complaints, gossip.view.lost.ranks(), gossip.view.applicants.size(),
-      gossip.roll_call.answered.ranks(), gossip.roll_call.present.ranks(),
-      gossip.roll_call.ready.ranks(), gossip.done, gossip.possible,
+      gossip.view.gone.ranks(), gossip.view.refused.ranks(), gossip.view.disputed.ranks(),
+      gossip.view.unproven.ranks(), complaints, gossip.view.lost.ranks(),
+      gossip.view.applicants.size(), gossip.roll_call.answered.ranks(),
+      gossip.roll_call.present.ranks(), gossip.roll_call.ready.ranks(), gossip.done,
+      gossip.possible,
       gossip.verdict ? fmt::format(" | verdict {}", gossip.verdict->lost.ranks()) : "");
 }
 

@@ -2,24 +2,34 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "fake_lookout.hpp"
 
 namespace relay::sim {
 
+/// As in job/old_watches.hpp.
+struct OldWatches {
+  RankSet acquaintances;
+  std::multimap<Rank, Socket> sockets;
+};
+
 class FakeMesh {
  public:
-  FakeMesh(const Post& post, Backlogs& backlogs);
+  FakeMesh(const Post& post, Backlogs& backlogs, OldWatches old_watches);
 
   /// Welcomes a member of this generation, and turns any other caller away.
   void answer(Call call);
   void step();
   void close(const Message& last_words);
+  OldWatches hand_over_to(const Cohort& next);
 
   Membership& membership() { return membership_; }
   FakeLookout& lookout() { return lookout_; }
 
  private:
+  bool is_remote(Rank rank) const { return !post_.cohort.shape.share_node(rank, post_.rank); }
+  void look_after_old_watches();
   void listen();
   void handle(Rank rank, const Message& message);
   void part_from_the_absent();
@@ -30,6 +40,7 @@ class FakeMesh {
   Membership membership_;
   FakeLookout lookout_;
   std::list<Call> guests_;
+  OldWatches old_watches_;
   Time next_gossip_{};
 };
 

@@ -12,10 +12,14 @@
 namespace relay::sim {
 
 struct Cut {
+  /// A firewall that answers refuses new connections, and may reset the control lines too.
+  enum class Manner { silent, refuses, resets };
+
   Time start;
   Time end = never;
   /// By host. Those with 1 can't reach those with -1, and those with 0 reach all.
   std::vector<int> side_of_host;
+  Manner manner = Manner::silent;
 
   bool separates(int host, int other) const { return side_of_host[host] * side_of_host[other] < 0; }
 };
@@ -37,6 +41,15 @@ class Network {
   }
 
   bool is_open(int host, int other, Time time) const { return opens_at(host, other, time) == time; }
+
+  /// The cut that answers for the other host at that time, or null.
+  const Cut* firewall_between(int host, int other, Time time) const {
+    const auto found = std::ranges::find_if(cuts_, [&](const Cut& cut) {
+      const bool is_in_force = cut.start <= time && time < cut.end;
+      return cut.manner != Cut::Manner::silent && is_in_force && cut.separates(host, other);
+    });
+    return found == cuts_.end() ? nullptr : &*found;
+  }
 
   Time arrival(int from_host, int to_host, Time departure) {
     constexpr Duration longest_retransmission = 200ms;

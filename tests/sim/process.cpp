@@ -34,11 +34,11 @@ Cohort& Population::cohort_of(const Roster& roster, Stage& stage) {
   return cohort;
 }
 
-Process::Generation::Generation(Process& process, Cohort& cohort)
+Process::Generation::Generation(Process& process, Cohort& cohort, OldWatches old_watches)
     : ledger([&thread = process.body_.control] { thread.wake(); }),
       post{process.stage_, process.body_, cohort,
            cohort.roster.rank_of(process.member_.incarnation), ledger},
-      mesh(post, process.population_.backlogs) {}
+      mesh(post, process.population_.backlogs, std::move(old_watches)) {}
 
 Process::Process(Stage& stage, Population& population, int id, int host, Rank launch_rank)
     : stage_(stage),
@@ -51,9 +51,9 @@ Process::Process(Stage& stage, Population& population, int id, int host, Rank la
 }
 
 void Process::enter(Cohort& cohort) {
-  if (generation_) generation_->mesh.close(Elsewhere{&cohort});
+  OldWatches old_watches = generation_ ? generation_->mesh.hand_over_to(cohort) : OldWatches{};
   if (!body_.is_alive()) return;
-  generation_ = std::make_unique<Generation>(*this, cohort);
+  generation_ = std::make_unique<Generation>(*this, cohort, std::move(old_watches));
   generation_->post.record().entered_at = stage_.now();
   phase_ = Phase::connecting;
   body_.application.wake();

@@ -44,7 +44,7 @@ class Process {
   enum class Phase { applying, connecting, running, regrouping, leaving };
 
   struct Generation {
-    Generation(Process& process, Cohort& cohort);
+    Generation(Process& process, Cohort& cohort, OldWatches old_watches);
 
     Ledger ledger;
     Post post;

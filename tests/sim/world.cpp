@@ -155,8 +155,16 @@ void World::cut(const Fault& fault, int host) {
   }
   sides[host] = 1;
   sides[(host + stage_.random.between(1, hosts - 1)) % hosts] = -1;
-  stage_.trace("the hosts' sides are {}", sides);
-  stage_.network.add({stage_.now(), fault.length ? stage_.now() + *fault.length : never, sides});
+  using enum Cut::Manner;
+  // A firewall that refuses the very first call to a process can't be told from its crash.
+  const bool is_any_call_first =
+      scenario_.spares > 0 || scenario_.restarts_the_crashed ||
+      !std::ranges::all_of(population_.cohorts.front().records, &MemberRecord::was_connected);
+  const Cut::Manner manner =
+      is_any_call_first ? silent : stage_.random.pick({silent, refuses, resets});
+  stage_.trace("the hosts' sides are {}, in manner {}", sides, static_cast<int>(manner));
+  const Time end = fault.length ? stage_.now() + *fault.length : never;
+  stage_.network.add({stage_.now(), end, sides, manner});
   for (const auto& process : population_.processes) process->body().control.wake();
 }
 

@@ -1,0 +1,19 @@
+#include "job/old_watches.hpp"
+
+#include "os/sweep.hpp"
+
+namespace relay {
+
+std::vector<Rank> OldWatches::collect_closes() {
+  std::vector<Rank> closers;
+  sweep(channels, [&](auto& entry) {
+    auto& [rank, channel] = entry;
+    // A peer that has last words to say may outlive the connection, on another side.
+    if (channel->receive()) return true;
+    if (channel->state() == Channel::State::finished) closers.push_back(rank);
+    return channel->is_closed();
+  });
+  return closers;
+}
+
+}  // namespace relay

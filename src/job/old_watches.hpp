@@ -1,0 +1,24 @@
+// The watches of the generation before, kept open so that a process which dies before the new ones
+// stand still has its exit witnessed.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "link/channel.hpp"
+#include "membership/rank_set.hpp"
+
+namespace relay {
+
+/// What a process takes from one generation into the next, by the ranks of the next.
+struct OldWatches {
+  /// It had a watch with each of these, whether or not that is still open.
+  RankSet acquaintances;
+  std::multimap<Rank, std::unique_ptr<Channel>> channels;
+
+  /// Drops those that have ended, and returns the ranks whose kernels closed one in good order.
+  std::vector<Rank> collect_closes();
+};
+
+}  // namespace relay

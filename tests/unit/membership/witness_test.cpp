@@ -1,0 +1,108 @@
+// When a refused call counts as a loss, and when as a witnessed exit.
+#include "membership/witness.hpp"
+
+#include <gtest/gtest.h>
+
+#include "jobs.hpp"
+#include "membership/membership.hpp"
+
+namespace relay::test {
+namespace {
+
+/// Rank 0 of eight, all veterans. It has seen rank 1 exit, and all the rest now refuse its calls.
+struct LoneSurvivor : testing::Test {
+  static Roster veterans() {
+    Roster roster = spread_roster(8);
+    for (Rank rank = 0; rank < roster.size(); ++rank) roster.previous_ranks[rank] = rank;
+    return roster;
+  }
+
+  void see_close_of(Rank rank) {
+    witness.note_own_watch(rank);
+    witness.note_orderly_close(rank);
+  }
+
+  void be_refused_by_all() {
+    see_close_of(1);
+    for (Rank rank = 1; rank < roster.size(); ++rank) membership.note_refusal(rank, true, now);
+    membership.ask_to_regroup({}, now);
+    settle();
+  }
+
+  void settle() {
+    for (int round = 0; round < 4; ++round) membership.tick(now += Membership::settling_time);
+  }
+
+  Roster roster = veterans();
+  Shape shape = roster.shape();
+  Ledger ledger;
+  Membership membership{roster, shape, 0, ledger};
+  Witness& witness = membership.witness();
+  Time now = Time{} + 1h;
+};
+
+TEST_F(LoneSurvivor, GoesOnIfEveryWatchHasClosedInGoodOrder) {
+  see_close_of(2);
+  be_refused_by_all();
+  EXPECT_TRUE(membership.successor());
+}
+
+TEST_F(LoneSurvivor, NamesNobodyWhileItsOwnWatchOnARefuserHasNotClosed) {
+  witness.note_own_watch(2);
+  be_refused_by_all();
+  EXPECT_FALSE(ledger.verdict());
+
+  witness.note_orderly_close(2);
+  settle();
+  EXPECT_TRUE(membership.successor());
+}
+
+TEST_F(LoneSurvivor, GetsItsListButIsRefusedIfAGuestsWatchHasNotClosed) {
+  witness.note_guests_watch(2);
+  be_refused_by_all();
+  EXPECT_EQ(ledger.verdict().value().lost.count(), 7);
+  EXPECT_TRUE(membership.refusal());
+}
+
+TEST_F(LoneSurvivor, IsRefusedIfAWatchOfTheGenerationBeforeHasNotClosed) {
+  witness.inherit(set_of({2}));
+  be_refused_by_all();
+  EXPECT_TRUE(membership.refusal());
+}
+
+TEST_F(LoneSurvivor, ForgetsTheGenerationBeforeOnceAnEpochIsDone) {
+  witness.inherit(set_of({2}));
+  ledger.learn_done({1});
+  be_refused_by_all();
+  EXPECT_TRUE(membership.successor());
+}
+
+TEST_F(LoneSurvivor, IsRefusedIfItHasJustWokenFromPastThePauseLimit) {
+  witness.note_long_absence(now);
+  be_refused_by_all();
+  EXPECT_TRUE(membership.refusal());
+}
+
+TEST_F(LoneSurvivor, GoesOnIfItsLongPauseWasOverWellBeforeTheTrouble) {
+  witness.note_long_absence(now - 1min);
+  be_refused_by_all();
+  EXPECT_TRUE(membership.successor());
+}
+
+TEST_F(LoneSurvivor, ARefusalAloneRaisesNoAlarm) {
+  membership.note_refusal(1, true, now);
+  EXPECT_FALSE(membership.is_alarmed());
+}
+
+TEST(Witness, ANewcomerThatNeverReachedItsSuccessorsProvesNothingByRefusals) {
+  const Roster roster = spread_roster(3);
+  const Shape shape = roster.shape();
+  View view{.refused = set_of({1, 2})};
+  Witness{roster, shape, 0}.testify(view, /*is_an_epoch_done=*/false, Time{});
+  view.lost = view.condemned();
+  EXPECT_EQ(view.lost, set_of({1, 2}));
+  EXPECT_FALSE(has_quorum(view, roster, /*have_all_entered=*/true));
+}
+
+}  // namespace
+}  // namespace relay::test
