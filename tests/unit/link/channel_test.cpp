@@ -80,7 +80,8 @@ TEST_F(ChannelTest, LastWordsArriveEvenAfterASendHasFailed) {
 TEST_F(ChannelTest, TellsAnOrderlyEndFromAReset) {
   for (const bool is_reset : {false, true}) {
     open_over(test::listen_on_loopback());
-    if (is_reset) dialler->socket().reset_on_close();
+    // A bare socket closes as it does at an exit. A channel that is destroyed resets it.
+    if (!is_reset) std::move(*dialler).dismantle();
     dialler.reset();
     ASSERT_TRUE(run_until_closed());
     EXPECT_EQ(acceptor->state(), is_reset ? broken : finished);

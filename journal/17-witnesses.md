@@ -1,0 +1,64 @@
+# Witnesses: when does a refused call prove an exit?
+
+## The problem
+
+A side may regroup with a majority of those whose exit was *not* witnessed. Count one live process as
+exited, and two sides can go on. Count too few, and the survivors of a large crash are refused.
+
+Most exits are seen directly, as the orderly close of a watch. But if most of a job dies, some of the dead
+were watched only by others of the dead. All that is left of them is a host that refuses calls, and a
+firewall can do that for a live process. The lookout had grown five special cases for this, one for each
+failed test, and three holes were known:
+
+1. One process of a host crashes, and later a firewall goes up. Its live node-mates now refuse calls from
+   "a host where processes are dying", and counted as exited.
+2. A process passes the pause limit before it has any connection. It wakes after the rest have regrouped
+   and finished, finds them all gone, and goes on alone.
+3. A process is killed 2 ms after a regroup. The old watches were closed and the new ones not yet up, so
+   the lone survivor was refused (one random run in 1,000).
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Only direct witnesses count | Sound and simple. But each process has about six watches of its own, so by a rough count fewer than a fifth of a large job could never go on. |
+| A refusal counts if that host closed a connection *recently* | Narrows hole 1 to the chosen time. A process still judges alone, so one with no connection through the firewall is fooled. |
+| Leave a signed letter in the sleeper's queue of connections | Closes hole 2 only if a caller survives to write it, and needs a second protocol beside the handshake. |
+| **Refusals go into the shared view, and anyone may object** | |
+
+## The choice
+
+The watches form a connected graph. So whatever line a firewall draws, some watch crosses it, and that
+watch is reset or left hanging. An exit closes it in good order. The view therefore has three more sets:
+who `refused`, and two kinds of objection from a process whose watch with a refuser has not closed.
+
+- `disputed` is an objection from the end that dialled, which an exit never resets. While one stands, all
+  refusals count as silence and get the timeout.
+- `unproven` is from the other end, or for a watch of the generation before. An exit can reset those, so
+  the list does not wait, but no refusal lowers the quorum.
+
+An objection lapses when anyone sees that process exit, so a close that is merely late costs nothing. The
+rules are now a pure function of the view, and the simulator runs them instead of a copy.
+
+For that to hold, an orderly close must mean an exit. It did not: a scout that lost interest, or a dropped
+handshake, closed in good order too. A channel now resets its connection when it is destroyed.
+
+Hole 2 needed no message. A process can tell that it was stopped for half the pause limit, and exits that
+it finds on waking do not lower its quorum. For hole 3 the old watches stay open until an epoch of the new
+generation is done.
+
+## What the simulator found
+
+It had no firewalls. With them, 80 of the first 6,000 runs broke a promise.
+
+- **A job that regrouped for ever.** A refused first call raised the alarm, an objection emptied the list,
+  and the next generation met the same firewall. Only a call to a newcomer may raise it now, since anyone
+  else has old watches. I had expected objections to make that alarm harmless.
+- **A firewall before any connection** can't be told from a crash at the start. Waiting out the timeout would
+  break the one-second bound for the far likelier crash, so it stays a stated limit, and the simulator's
+  firewalls wait for the first connections.
+- **A farewell lost to a reset** (1 in 60,000). A process that leaves after a failure waited only until each
+  successor had been connected once. It now waits until each is connected, or lost.
+
+One case can't be closed by any rule: a firewall that goes up just as every process that a side is
+connected to exits. That side sees exactly what the last survivors of a large crash would.
