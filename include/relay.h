@@ -57,6 +57,7 @@ typedef struct relay_job_options {
   double timeout_s;
   double pause_limit_s; /* Or RELAY_OFF. */
   const char* listen_address;
+  const char* interface; /* Such as "ib0" or "10.1.0.0/16". */
   uint16_t first_port;
   uint16_t last_port;
 } relay_job_options;
@@ -85,6 +86,19 @@ typedef struct relay_job relay_job;
 
 /* Waits until every process has joined. Without a launcher, this process is a job of one. */
 int relay_job_join(const relay_job_options* options, relay_job** job);
+
+/* Processes that already know each other through some other runtime, such as MPI. */
+typedef struct relay_group {
+  int rank;
+  int size;
+  /* Copies rank 0's bytes over those of every other rank, and returns 0 if that worked. */
+  int (*broadcast)(void* bytes, size_t count, void* context);
+  void* context;
+} relay_group;
+
+/* Makes a job of that group, whatever launched it, and keeps its ranks. */
+int relay_job_join_group(const relay_group* group, const relay_job_options* options,
+                         relay_job** job);
 
 /* Leaves the job in good order. To exit without this, or without freeing the job and all of its
  * conveyors, counts as a crash. */

@@ -55,6 +55,23 @@ ElasticConveyor& elastic(relay_conveyor* handle) {
   throw MisuseError("items of variable size need a conveyor from relay_conveyor_new_elastic()");
 }
 
+FixedConveyor* as_fixed(relay_conveyor* handle) {
+  return handle != nullptr ? std::get_if<FixedConveyor>(&handle->kind) : nullptr;
+}
+
+[[gnu::flatten, gnu::noinline]] int push_in_full(relay_conveyor* handle, int target,
+                                                 const void* item) {
+  return with_items(handle, [&](auto& conveyor, auto bytes) -> int {
+    return conveyor.push(target, required(item, "the item"), bytes);
+  });
+}
+
+[[gnu::flatten, gnu::noinline]] int pull_in_full(relay_conveyor* handle, void* item, int* from) {
+  return with_items(handle, [&](auto& conveyor, auto bytes) -> int {
+    return conveyor.pull(required(item, "the place for the item"), from, bytes);
+  });
+}
+
 /// Counts the steps that succeed. Misuse after the first is left for the next call to find,
 /// because the caller must learn how many items have moved.
 template <typename Step>
@@ -115,15 +132,15 @@ int relay_advance(relay_conveyor* handle, bool no_more_pushes) {
 }
 
 [[gnu::flatten]] int relay_push(relay_conveyor* handle, int target, const void* item) {
-  return with_items(handle, [&](auto& conveyor, auto bytes) -> int {
-    return conveyor.push(target, required(item, "the item"), bytes);
-  });
+  FixedConveyor* const fixed = as_fixed(handle);
+  if (fixed != nullptr && item != nullptr && fixed->push_at_once(target, item)) return 1;
+  return push_in_full(handle, target, item);
 }
 
 [[gnu::flatten]] int relay_pull(relay_conveyor* handle, void* item, int* from) {
-  return with_items(handle, [&](auto& conveyor, auto bytes) -> int {
-    return conveyor.pull(required(item, "the place for the item"), from, bytes);
-  });
+  FixedConveyor* const fixed = as_fixed(handle);
+  if (fixed != nullptr && item != nullptr && fixed->pull_at_once(item, from)) return 1;
+  return pull_in_full(handle, item, from);
 }
 
 int relay_unpull(relay_conveyor* handle) {

@@ -36,9 +36,24 @@ class FixedConveyor : public ByteConveyor {
     return true;
   }
 
+  // These two give up wherever they would have to make a call, so their caller needs no stack
+  // frame.
+  bool push_at_once(Rank target, const void* item) {
+    return with_item_bytes([&](auto bytes) {
+      return is_constant(bytes) && has_room_for(target) && push(target, item, bytes);
+    });
+  }
+
+  bool pull_at_once(void* item, Rank* from) {
+    return with_item_bytes(
+        [&](auto bytes) { return is_constant(bytes) && has_arrival() && pull(item, from, bytes); });
+  }
+
  private:
   template <std::size_t Bytes>
   using Constant = std::integral_constant<std::size_t, Bytes>;
+
+  static constexpr bool is_constant(auto bytes) { return std::is_class_v<decltype(bytes)>; }
 };
 
 }  // namespace relay::c

@@ -1,6 +1,9 @@
 // The functions of relay.h that deal with a job.
 #include "job.hpp"
 
+#include <span>
+#include <string>
+
 #include "errors.hpp"
 #include "options.hpp"
 #include "relay.h"
@@ -37,6 +40,17 @@ relay_reason reason_for_c(relay::Reason reason) {
   return RELAY_REASON_BROKEN_LINK;
 }
 
+relay::Group group_from_c(const relay_group& group) {
+  required(group.broadcast, "the group's broadcast");
+  const auto broadcast = [group](std::span<std::byte> bytes) {
+    const int code = group.broadcast(bytes.data(), bytes.size(), group.context);
+    if (code == 0) return;
+    throw relay::StartupError("the job did not start: the group's broadcast returned " +
+                              std::to_string(code));
+  };
+  return {group.rank, group.size, broadcast};
+}
+
 int store_if_known(std::optional<relay::Rank> rank, int* answer) {
   required(answer, "the place for the rank");
   if (rank) *answer = *rank;
@@ -53,6 +67,16 @@ int relay_job_join(const relay_job_options* options, relay_job** job) {
   return guarded([&]() -> int {
     *required(job, "the place for the job") = nullptr;
     *job = new relay_job{relay::Job::join(translate(options))};
+    return RELAY_OK;
+  });
+}
+
+int relay_job_join_group(const relay_group* group, const relay_job_options* options,
+                         relay_job** job) {
+  return guarded([&]() -> int {
+    *required(job, "the place for the job") = nullptr;
+    const relay::Group members = group_from_c(*required(group, "the group"));
+    *job = new relay_job{relay::Job::join(members, translate(options))};
     return RELAY_OK;
   });
 }

@@ -38,6 +38,7 @@ JobOptions translate(const relay_job_options* options) {
   result.timeout = duration_of<milliseconds>(options->timeout_s, "timeout_s");
   result.pause_limit = duration_of<milliseconds>(options->pause_limit_s, "pause_limit_s");
   if (options->listen_address != nullptr) result.listen_address = options->listen_address;
+  if (options->interface != nullptr) result.interface = options->interface;
   if (options->first_port != 0 || options->last_port != 0) {
     if (options->first_port == 0 || options->last_port < options->first_port) {
       throw MisuseError("give both first_port and last_port, in that order, or neither");

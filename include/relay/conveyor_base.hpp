@@ -67,6 +67,14 @@ class ConveyorBase {
     return record;
   }
 
+  /// Whether push_item() would succeed without a call, and the same for pull_record().
+  bool has_room_for(Rank target) const {
+    if (static_cast<unsigned>(target) >= push_.targets) return false;
+    const detail::WriteWindow& window = push_.windows[push_.turns[target].link];
+    return window.next != window.end;
+  }
+  bool has_arrival() const { return pull_.next != pull_.end; }
+
   /// Valid for the record pulled last.
   Rank sender_of(const std::byte* record, std::size_t item_bytes) const {
     return pull_.senders[detail::read_tag(record, item_bytes, pull_.tag_mask)];

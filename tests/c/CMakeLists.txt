@@ -43,6 +43,7 @@ add_c_scenarios(relay SHAPES 1:1 6:3 SCENARIOS
 add_c_scenarios(relay SHAPES 6:3 SCENARIOS
   options_are_obeyed_or_refused
   survivors_learn_who_was_killed_and_regroup
+  a_group_keeps_its_ranks
   an_abort_reaches_everyone
   an_item_beyond_the_targets_bound_fails_the_epoch)
 
@@ -64,6 +65,23 @@ endforeach()
 # The sanitizers' own exit handlers don't work in the forked child of a process with threads.
 if(NOT RELAY_SANITIZE)
   add_c_scenarios(convey SHAPES 4:2 SCENARIOS a_forked_child_may_exit)
+endif()
+
+# A real OpenSHMEM program under its own launcher. Open MPI 4.1's shmem_finalize() crashes in any
+# program unless the memory patcher is off.
+find_program(OSHCC oshcc)
+find_program(OSHRUN oshrun)
+if(NOT OSHCC OR NOT OSHRUN)
+  message(WARNING "convey.h will NOT be tested with OpenSHMEM: oshcc or oshrun is missing")
+elseif(NOT RELAY_SANITIZE)
+  set(sources ${CMAKE_CURRENT_SOURCE_DIR}/convey_shmem.c ${CMAKE_CURRENT_SOURCE_DIR}/harness.c)
+  set(libraries $<TARGET_FILE_DIR:relay_convey>)
+  add_custom_command(OUTPUT ${bin}/convey-shmem DEPENDS ${sources} relay_convey
+    COMMAND ${OSHCC} -I${PROJECT_SOURCE_DIR}/include ${sources} -o ${bin}/convey-shmem
+            -L${libraries} -lrelay-convey -lrelay -Wl,-rpath,${libraries})
+  add_custom_target(convey-shmem-program ALL DEPENDS ${bin}/convey-shmem)
+  add_c_test(convey.under_oshrun ${OSHRUN} --allow-run-as-root --oversubscribe
+    --mca memory ^patcher -n 4 ${bin}/convey-shmem)
 endif()
 
 set(check_exports ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/exports_test.py)

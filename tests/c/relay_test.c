@@ -306,6 +306,41 @@ static void an_item_beyond_the_targets_bound_fails_the_epoch(void) {
   CHECK(relay_job_regroup(job, NULL) == RELAY_OK);
 }
 
+// The group numbers the job's processes backwards, so its rank 0 is the job's last.
+static int broadcast_from_last(void* bytes, size_t count, void* context) {
+  relay_conveyor* const conveyor = context;
+  CHECK(relay_begin(conveyor, count, RELAY_WHEN_CLOSED) == RELAY_OK);
+  int next = rank == size - 1 ? 0 : size;
+  int status;
+  while ((status = relay_advance(conveyor, next == size)) == RELAY_WORKING) {
+    while (next < size && relay_push(conveyor, next, bytes) == 1) ++next;
+    CHECK(relay_pull(conveyor, bytes, NULL) >= 0);
+  }
+  return status;
+}
+
+static int fail_to_broadcast(void* bytes, size_t count, void* context) {
+  (void)bytes, (void)count, (void)context;
+  return 17;
+}
+
+static void a_group_keeps_its_ranks(void) {
+  relay_conveyor* const carrier = make_conveyor(true);
+  relay_group group = {size - 1 - rank, size, fail_to_broadcast, carrier};
+  relay_job* const whole = job;
+  CHECK(relay_job_join_group(&group, NULL, &job) == RELAY_ERROR_STARTUP && error_mentions("17"));
+  group.broadcast = broadcast_from_last;
+  CHECK(relay_job_join_group(&group, NULL, &job) == RELAY_OK);
+  note_place();
+  CHECK(rank == group.rank && size == group.size);
+
+  relay_conveyor* const conveyor = make_conveyor(false);
+  CHECK(exchange(conveyor, one_by_one, 8, 1000, 0) == RELAY_DONE);
+  relay_conveyor_free(conveyor);
+  relay_conveyor_free(carrier);
+  relay_job_free(whole);
+}
+
 int main(int argc, char** argv) {
   const scenario scenarios[] = {
       SCENARIO(items_arrive_once_and_in_order),
@@ -315,6 +350,7 @@ int main(int argc, char** argv) {
       SCENARIO(misuse_is_an_error_code_and_changes_nothing),
       SCENARIO(options_are_obeyed_or_refused),
       SCENARIO(survivors_learn_who_was_killed_and_regroup),
+      SCENARIO(a_group_keeps_its_ranks),
       SCENARIO(an_abort_reaches_everyone),
       SCENARIO(an_item_beyond_the_targets_bound_fails_the_epoch),
   };
