@@ -8,6 +8,7 @@ option(RELAY_BUILD_PROGRAMS "Build the launcher, the benchmark and the other pro
 option(RELAY_BUILD_C "Build the libraries behind relay.h and convey.h" ${relay_is_top_level})
 option(RELAY_BUILD_TESTS "Build the tests" OFF)
 option(RELAY_BUILD_FUZZERS "Build the fuzzers; see tests/fuzz/README.md" OFF)
+option(RELAY_WITH_UCX "Add links over InfiniBand and RoCE; see docs/fabrics.md" OFF)
 option(RELAY_WARNINGS_AS_ERRORS "Stop the build at a compiler warning" OFF)
 set(RELAY_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 

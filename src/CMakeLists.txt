@@ -4,6 +4,11 @@ find_library(SODIUM_LIBRARY sodium REQUIRED)
 find_path(XXHASH_INCLUDE_DIR xxhash.h REQUIRED)
 
 file(GLOB_RECURSE relay_sources CONFIGURE_DEPENDS *.cpp)
+if(RELAY_WITH_UCX)
+  list(FILTER relay_sources EXCLUDE REGEX "/src/link/without_ucx\\.cpp$")
+else()
+  list(FILTER relay_sources EXCLUDE REGEX "/src/link/ucx/[^/]+$")
+endif()
 add_library(relay ${relay_sources})
 add_library(Relay::relay ALIAS relay)
 set_target_properties(relay PROPERTIES POSITION_INDEPENDENT_CODE ON)
@@ -17,6 +22,16 @@ if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
   set_source_files_properties(link/checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
   # Lets the inline push prefetch for writing. Processors without the instruction ignore it.
   target_compile_options(relay PUBLIC -mprfchw)
+endif()
+
+# UCX is loaded at run time, and only by a program that asks for it.
+if(RELAY_WITH_UCX)
+  find_path(UCX_INCLUDE_DIR ucp/api/ucp.h REQUIRED)
+  find_library(UCX_LIBRARY libucp.so.0 REQUIRED)
+  target_include_directories(relay SYSTEM PRIVATE ${UCX_INCLUDE_DIR})
+  target_link_libraries(relay PRIVATE ${CMAKE_DL_LIBS})
+  set_source_files_properties(link/ucx/library.cpp PROPERTIES
+                              COMPILE_DEFINITIONS RELAY_UCX_LIBRARY="${UCX_LIBRARY}")
 endif()
 
 # For the launcher and the tests, which reach below the public headers.

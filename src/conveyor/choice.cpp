@@ -90,7 +90,7 @@ class Search {
   std::optional<Choice> weigh(Candidate candidate, std::size_t bound_bytes, int limit) {
     auto grid = make_grid(candidate.hops, Groups{lineup_, std::move(candidate.borders)});
     if (!tags_fit(*grid)) return std::nullopt;
-    PeakDemand peak{*grid, tree_bytes_};
+    PeakDemand peak{*grid, tree_bytes_, options_.fabric.value_or(Fabric::tcp)};
     if (peak.neighbours() > limit) return std::nullopt;
 
     const BufferScale scale{bound_bytes, max_item_bytes_, options_.buffers};

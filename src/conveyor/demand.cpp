@@ -14,8 +14,8 @@ namespace {
 /// Works out once what is the same for all the members of a group.
 class GroupDemand {
  public:
-  GroupDemand(const Grid& grid, std::span<const std::size_t> tree_bytes, int group)
-      : grid_(grid), tree_bytes_(tree_bytes), group_(group), hops_(grid.hops()) {
+  GroupDemand(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric, int group)
+      : grid_(grid), tree_bytes_(tree_bytes), fabric_(fabric), group_(group), hops_(grid.hops()) {
     for (int hop = 0; hop < hops_; ++hop) row_bytes_[hop] = table_bytes_per_link(grid, hop, group);
   }
 
@@ -30,12 +30,14 @@ class GroupDemand {
       demand.tcp_links += links.over_network();
       demand.table_bytes += links.total * row_bytes_[hop];
     }
+    if (fabric_ != Fabric::tcp) demand.fabric_bytes = ucx_extra_bytes(demand.tcp_links);
     return demand;
   }
 
  private:
   const Grid& grid_;
   std::span<const std::size_t> tree_bytes_;
+  Fabric fabric_;
   int group_;
   int hops_;
   std::array<std::size_t, max_hops> row_bytes_{};
@@ -44,7 +46,7 @@ class GroupDemand {
 /// Whether `one` needs at least the memory of `other`, whatever the buffer sizes.
 bool covers(const Demand& one, const Demand& other) {
   return one.ring_links >= other.ring_links && one.tcp_links >= other.tcp_links &&
-         one.table_bytes + one.tree_bytes >= other.table_bytes + other.tree_bytes;
+         one.fixed_bytes() >= other.fixed_bytes();
 }
 
 }  // namespace
@@ -54,6 +56,7 @@ MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers) {
           .tcp_link_bytes = demand.tcp_links * tcp_link_footprint(buffers),
           .table_bytes = demand.table_bytes,
           .tree_bytes = demand.tree_bytes,
+          .fabric_bytes = demand.fabric_bytes,
           .other_bytes = tuning::other_bytes};
 }
 
@@ -71,14 +74,15 @@ std::vector<std::size_t> tree_bytes_by_rank(const Shape& shape) {
   return bytes;
 }
 
-Demand demand_of(const Grid& grid, std::span<const std::size_t> tree_bytes, Rank rank) {
+Demand demand_of(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric,
+                 Rank rank) {
   const Seat seat = grid.groups().seat_of(rank);
-  return GroupDemand{grid, tree_bytes, seat.group}.of_member(seat.member);
+  return GroupDemand{grid, tree_bytes, fabric, seat.group}.of_member(seat.member);
 }
 
-PeakDemand::PeakDemand(const Grid& grid, std::span<const std::size_t> tree_bytes) {
+PeakDemand::PeakDemand(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric) {
   for (int group = 0; group < grid.groups().count(); ++group) {
-    const GroupDemand demand{grid, tree_bytes, group};
+    const GroupDemand demand{grid, tree_bytes, fabric, group};
     for (int member = 0; member < grid.groups().width_of(group); ++member) {
       include(demand.of_member(member));
     }

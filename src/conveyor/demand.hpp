@@ -18,6 +18,11 @@ struct Demand {
   int tcp_links = 0;
   std::size_t table_bytes = 0;
   std::size_t tree_bytes = 0;
+  /// What a fabric other than TCP needs besides.
+  std::size_t fabric_bytes = 0;
+
+  /// All that does not depend on the buffer sizes.
+  std::size_t fixed_bytes() const { return table_bytes + tree_bytes + fabric_bytes; }
 };
 
 struct MemoryUse {
@@ -25,10 +30,11 @@ struct MemoryUse {
   std::size_t tcp_link_bytes = 0;
   std::size_t table_bytes = 0;
   std::size_t tree_bytes = 0;
+  std::size_t fabric_bytes = 0;
   std::size_t other_bytes = 0;
 
   std::size_t total() const {
-    return ring_link_bytes + tcp_link_bytes + table_bytes + tree_bytes + other_bytes;
+    return ring_link_bytes + tcp_link_bytes + table_bytes + tree_bytes + fabric_bytes + other_bytes;
   }
 };
 
@@ -37,12 +43,13 @@ MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers);
 /// By rank: the memory of its links in the endgame's tree, which is the same on any grid.
 std::vector<std::size_t> tree_bytes_by_rank(const Shape& shape);
 
-Demand demand_of(const Grid& grid, std::span<const std::size_t> tree_bytes, Rank rank);
+Demand demand_of(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric,
+                 Rank rank);
 
 /// The worst that a grid asks of any process.
 class PeakDemand {
  public:
-  PeakDemand(const Grid& grid, std::span<const std::size_t> tree_bytes);
+  PeakDemand(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric);
 
   int neighbours() const { return neighbours_; }
   int tcp_links() const { return tcp_links_; }

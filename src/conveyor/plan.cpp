@@ -22,6 +22,7 @@ ConveyorOptions with_environment(ConveyorOptions options) {
   if (!options.hops) options.hops = os::count_from_environment("RELAY_HOPS");
   if (!options.max_nap) options.max_nap = os::seconds_from_environment("RELAY_MAX_NAP_S");
   if (!options.packing) options.packing = os::switch_from_environment("RELAY_PACKING");
+  if (!options.fabric) options.fabric = os::fabric_from_environment("RELAY_FABRIC");
   fill_size(options.buffers.ring_bytes, "RELAY_RING_BYTES");
   fill_size(options.buffers.block_bytes, "RELAY_BLOCK_BYTES");
   fill_size(options.buffers.frame_bytes, "RELAY_FRAME_BYTES");
@@ -32,12 +33,17 @@ ConveyorOptions with_environment(ConveyorOptions options) {
 Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options)
     : tree_bytes_(tree_bytes_by_rank(shape)),
       choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options)),
-      may_pack_(options.packing.value_or(true)) {}
+      may_pack_(options.packing.value_or(true)),
+      fabric_(options.fabric.value_or(Fabric::tcp)) {}
 
 std::uint64_t Plan::fingerprint() const {
   const BufferSizes& sizes = buffers();
-  std::vector<std::uint64_t> facts{static_cast<std::uint64_t>(hops()), sizes.ring_bytes,
-                                   sizes.block_bytes, sizes.frame_bytes, sizes.socket_bytes};
+  std::vector<std::uint64_t> facts{static_cast<std::uint64_t>(hops()),
+                                   sizes.ring_bytes,
+                                   sizes.block_bytes,
+                                   sizes.frame_bytes,
+                                   sizes.socket_bytes,
+                                   static_cast<std::uint64_t>(fabric_)};
   const Groups& groups = grid().groups();
   for (Rank rank = 0; rank < groups.job_size(); ++rank) {
     const Seat seat = groups.seat_of(rank);
@@ -61,7 +67,7 @@ std::size_t Plan::memory_bytes_of(Rank rank) const {
 }
 
 Demand Plan::demand_of(Rank rank) const {
-  return relay::demand_of(grid(), tree_bytes_, rank);
+  return relay::demand_of(grid(), tree_bytes_, fabric_, rank);
 }
 
 }  // namespace relay

@@ -27,6 +27,7 @@ class Plan {
   /// None is zero. A block and a frame hold at least one record of the largest item.
   const BufferSizes& buffers() const { return choice_.buffers; }
   bool may_pack() const { return may_pack_; }
+  Fabric fabric() const { return fabric_; }
   /// Differs between two plans that could not work together.
   std::uint64_t fingerprint() const;
 
@@ -48,6 +49,7 @@ class Plan {
   std::vector<std::size_t> tree_bytes_;
   Choice choice_;
   bool may_pack_;
+  Fabric fabric_;
 };
 
 }  // namespace relay

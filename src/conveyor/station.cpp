@@ -40,7 +40,7 @@ void Station::connect(const ConveyorOptions& options) {
   try {
     Routes routes = plan.routes_of(generation.self);
     const TreePosition tree = tree_position(generation.shape, generation.self);
-    Wiring wiring{*process_, generation, conveyor, plan, routes, tree};
+    Wiring wiring{*process_, generation, conveyor, plan, routes, tree, adapter_};
     engine_.emplace(generation.ledger, conveyor, generation.self, std::move(routes), tree,
                     [&](LinkId id) { return wiring.make_link(id); });
     engine_->set_crowding(process_->waiter().crowding());
@@ -66,6 +66,7 @@ Status Station::advance(bool no_more_pushes) {
   Waiter& waiter = process_->waiter();
   if (has_sockets_) {
     waiter.poll();
+    if (adapter_ && adapter_->poll()) waiter.disarm();
     if (now >= next_examination_) {
       for (Link* const link : engine_->links())
         link->examine(process_->timeouts().for_one_connection());
@@ -78,6 +79,7 @@ Status Station::advance(bool no_more_pushes) {
   if (status == Status::failed) process_->note_failure(*generation_);
   if (status != Status::working) return status;
 
+  if (adapter_ && waiter.is_armed() && !adapter_->arm()) waiter.disarm();
   const Waiter::Turn turn{now, no_more_pushes, engine_->is_congested(), has_unpulled, max_nap_};
   if (waiter.rest(*this, turn)) ++own_statistics_.naps;
   return Status::working;

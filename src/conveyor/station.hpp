@@ -6,6 +6,7 @@
 
 #include "conveyor/engine.hpp"
 #include "job/process.hpp"
+#include "link/adapter.hpp"
 
 namespace relay {
 
@@ -35,6 +36,8 @@ class Station final : private Waiter::Client {
   std::shared_ptr<Generation> generation_;
   std::size_t max_item_bytes_;
   Duration max_nap_{};
+  /// Null unless some of the engine's links need it.
+  std::unique_ptr<Adapter> adapter_;
   std::optional<Engine> engine_;
   bool has_sockets_ = false;
 

@@ -19,13 +19,15 @@ class DeadLink final : public Link {
 }  // namespace
 
 Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, const Plan& plan,
-               const Routes& routes, const TreePosition& tree)
-    : process_(process), generation_(generation), plan_(plan) {
+               const Routes& routes, const TreePosition& tree, std::unique_ptr<Adapter>& adapter)
+    : process_(process), generation_(generation), plan_(plan), adapter_(adapter) {
+  check_built(plan.fabric());
   std::vector<LinkOrder> orders;
   const auto order = [&](LinkId id) {
     if (id.peer == generation.self) return;
     const BufferSizes& buffers = buffers_of(id);
-    orders.push_back({id, buffers.socket_bytes, RingLink::shared_bytes(buffers)});
+    const BufferSizes& connection = is_on_fabric(id) ? escort_buffers : buffers;
+    orders.push_back({id, connection.socket_bytes, RingLink::shared_bytes(buffers)});
   };
   if (tree.parent) order({LinkId::tree, *tree.parent});
   for (const Rank child : tree.children) order({LinkId::tree, child});
@@ -56,8 +58,26 @@ std::unique_ptr<Link> Wiring::make_link(LinkId id) {
   socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout));
   // A link of the tree may close with `done` still on its way. No other has anything left to say.
   if (id.hop != LinkId::tree) socket.reset_on_close();
+  if (is_on_fabric(id)) return make_fabric_link(std::move(*parts.connection));
   return std::make_unique<TcpLink>(std::move(*parts.connection), process_.waiter().poller(),
                                    buffers, plan_.may_pack());
+}
+
+std::unique_ptr<Link> Wiring::make_fabric_link(Channel::Remains connection) {
+  if (!adapter_) {
+    adapter_ =
+        open_adapter(process_.waiter().poller(), {.fabric = plan_.fabric(),
+                                                  .buffers = plan_.buffers(),
+                                                  .may_pack = plan_.may_pack(),
+                                                  .timeout = process_.timeouts().timeout,
+                                                  .own_address = connection.socket.own_address()});
+  }
+  return adapter_->make_link(std::move(connection));
+}
+
+/// The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
+bool Wiring::is_on_fabric(LinkId id) const {
+  return plan_.fabric() != Fabric::tcp && id.hop != LinkId::tree;
 }
 
 const BufferSizes& Wiring::buffers_of(LinkId id) const {

@@ -1,4 +1,5 @@
-// Turns a conveyor's plan into real links: rings to the neighbours on this node, TCP to the others.
+// Turns a conveyor's plan into real links: rings to the neighbours on this node, TCP or UCX to the
+// others.
 #pragma once
 
 #include <map>
@@ -7,25 +8,30 @@
 #include "conveyor/engine.hpp"
 #include "conveyor/plan.hpp"
 #include "job/process.hpp"
+#include "link/adapter.hpp"
 
 namespace relay {
 
 class Wiring {
  public:
-  /// Waits until every link is connected, or the generation has failed.
+  /// Waits until every link is connected, or the generation has failed. `adapter` is filled in when
+  /// the first link needs one.
   Wiring(Process& process, Generation& generation, ConveyorId conveyor, const Plan& plan,
-         const Routes& routes, const TreePosition& tree);
+         const Routes& routes, const TreePosition& tree, std::unique_ptr<Adapter>& adapter);
 
   /// Once for each link. If the generation has failed, the link carries nothing.
   std::unique_ptr<Link> make_link(LinkId id);
   bool has_sockets() const { return has_sockets_; }
 
  private:
+  std::unique_ptr<Link> make_fabric_link(Channel::Remains connection);
+  bool is_on_fabric(LinkId id) const;
   const BufferSizes& buffers_of(LinkId id) const;
 
   Process& process_;
   const Generation& generation_;
   const Plan& plan_;
+  std::unique_ptr<Adapter>& adapter_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   bool has_sockets_ = false;
 };

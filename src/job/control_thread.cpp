@@ -2,11 +2,11 @@
 
 #include <pthread.h>
 
-#include <csignal>
 #include <cstdlib>
 #include <utility>
 
 #include "os/log.hpp"
+#include "os/signals.hpp"
 
 namespace relay {
 namespace {
@@ -14,12 +14,7 @@ namespace {
 /// The application's signals are for its own threads, and a new thread inherits its maker's mask.
 template <typename Work>
 std::thread start_without_signals(Work work) {
-  sigset_t all;
-  sigset_t before;
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  const auto restore = [](sigset_t* mask) { ::pthread_sigmask(SIG_SETMASK, mask, nullptr); };
-  const std::unique_ptr<sigset_t, decltype(restore)> restorer{&before};
+  const os::BlockedSignals blocked;
   return std::thread{std::move(work)};
 }
 

@@ -124,8 +124,10 @@ bool LinkBroker::continue_visit(ConveyorId conveyor, LinkId id, Visit& visit, Ti
   if (conveyor != conveyor_) return false;
   if (visit.plan != plan_) {
     generation_.ledger.raise_alarm(
-        {Reason::misuse, concat("ranks ", id.peer, " and ", generation_.self, " made conveyor ",
-                                conveyor, " with different item sizes or options")});
+        {Reason::misuse,
+         concat(
+             "ranks ", id.peer, " and ", generation_.self, " made conveyor ", conveyor,
+             " with different item sizes or options, such as RELAY_FABRIC or RELAY_MEMORY_BYTES")});
     return false;
   }
   finished_.insert_or_assign(id, std::move(visit.parts));

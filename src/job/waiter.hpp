@@ -56,13 +56,16 @@ class Waiter {
   os::Poller& poller() { return poller_; }
   /// Brings the sockets' readiness up to date, without sleeping.
   void poll();
+  /// Whether a nap may follow this turn.
+  bool is_armed() const { return is_armed_; }
+  /// Something has happened that the next turn must see, so no nap may follow this one.
+  void disarm();
   /// Call at the end of every advance() that returns `working`. Returns whether it napped.
   bool rest(Client& client, const Turn& turn);
 
  private:
   bool has_moved(Client& client);
   void stay_awake(Time now);
-  void disarm();
   bool prepare_or_nap(Client& client, const Turn& turn, Duration shortest_nap);
   bool nap(const Turn& turn);
 

@@ -53,4 +53,29 @@ constexpr std::size_t tcp_link_footprint(const BufferSizes& sizes) {
   return 2 * frame_buffer_bytes(sizes) + 2 * socket_queue_bytes(sizes) + tcp_link_object_bytes;
 }
 
+// A UCX link has the frame buffers of a TCP link, and spends the rest of that link's footprint on
+// its inbox and, over UCX's TCP transport, on the kernel's buffers.
+
+constexpr std::size_t ucx_window_bytes(const BufferSizes& sizes) {
+  return std::max(sizes.socket_bytes / 2, page_bytes);
+}
+
+constexpr std::size_t ucx_socket_bytes(const BufferSizes& sizes) {
+  return sizes.socket_bytes / 4 * 3;
+}
+
+/// The TCP connection beside a UCX link. A frame must hold a worker's address.
+inline constexpr BufferSizes escort_buffers{.frame_bytes = 4096, .socket_bytes = 8192};
+/// The packets of UCX's TCP transport.
+inline constexpr std::size_t ucx_segment_bytes = 16384;
+
+/// What UCX adds to the footprints of a process's TCP links. Its own parts were measured with its
+/// TCP transport, in which an endpoint may hold one segment to send and room for two to receive.
+constexpr std::size_t ucx_extra_bytes(std::size_t links) {
+  constexpr std::size_t worker_bytes = 1 << 20;
+  constexpr std::size_t endpoint_bytes = 3 * ucx_segment_bytes + 2 * page_bytes;
+  if (links == 0) return 0;
+  return worker_bytes + links * (tcp_link_footprint(escort_buffers) + endpoint_bytes);
+}
+
 }  // namespace relay

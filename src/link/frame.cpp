@@ -32,6 +32,10 @@ bool FrameSequence::check_payload(const FrameHeader& header, std::span<const std
   return true;
 }
 
+FrameSequence FrameSequence::branch() const {
+  return FrameSequence{checksum({}, seed_)};
+}
+
 std::uint32_t FrameSequence::checksum_of(const FrameHeader& header) const {
   const auto covered =
       std::as_bytes(std::span{&header, 1}).first(offsetof(FrameHeader, header_checksum));

@@ -43,6 +43,9 @@ class FrameSequence {
   /// If the payload is intact, moves on to the next frame.
   bool check_payload(const FrameHeader& header, std::span<const std::byte> payload);
 
+  /// For a second stream between the same two ends, whose frames can't pass for this one's.
+  FrameSequence branch() const;
+
  private:
   std::uint32_t checksum_of(const FrameHeader& header) const;
 

@@ -39,5 +39,7 @@ class Address {
 };
 
 std::string host_name();
+/// The name of this host's network interface that has the address. Throws Error if none has.
+std::string interface_with(const Address& own);
 
 }  // namespace relay::os

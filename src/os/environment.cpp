@@ -76,6 +76,15 @@ std::optional<std::chrono::microseconds> seconds_from_environment(const char* na
   return std::chrono::microseconds{std::llround(seconds * 1e6)};
 }
 
+std::optional<Fabric> fabric_from_environment(const char* name) {
+  const auto value = text_from_environment(name);
+  if (!value) return std::nullopt;
+  if (*value == "tcp") return Fabric::tcp;
+  if (*value == "ucx") return Fabric::ucx;
+  if (*value == "ucx-tcp") return Fabric::ucx_tcp;
+  reject(name, *value, "tcp, ucx or ucx-tcp");
+}
+
 std::optional<PortRange> ports_from_environment(const char* name) {
   const auto value = text_from_environment(name);
   if (!value) return std::nullopt;

@@ -20,6 +20,8 @@ std::optional<int> count_from_environment(const char* name);
 std::optional<std::size_t> bytes_from_environment(const char* name);
 /// Seconds, with or without a fraction.
 std::optional<std::chrono::microseconds> seconds_from_environment(const char* name);
+/// "tcp", "ucx" or "ucx-tcp".
+std::optional<Fabric> fabric_from_environment(const char* name);
 /// FIRST-LAST.
 std::optional<PortRange> ports_from_environment(const char* name);
 

@@ -128,6 +128,7 @@ void print_memory(const Plan& plan) {
       use.tcp_link_bytes,
       fmt::format("TCP links: {}, with socket buffers of {} and frames of {}", demand.tcp_links,
                   size_text(buffers.socket_bytes), size_text(buffers.frame_bytes)));
+  print_row(use.fabric_bytes, "more for those links, as they go over UCX");
   print_row(use.tree_bytes, "links of the endgame's tree");
   print_row(use.table_bytes, "route tables");
   print_row(use.other_bytes, "everything else");

@@ -42,6 +42,13 @@ struct BufferSizes {
   std::size_t socket_bytes = 0;
 };
 
+/// What carries items between nodes. See docs/fabrics.md.
+enum class Fabric {
+  tcp,
+  ucx,      ///< InfiniBand or RoCE, in a build with RELAY_WITH_UCX.
+  ucx_tcp,  ///< UCX's own TCP transport, for testing. Its port is open to anyone.
+};
+
 /// All but max_nap and packing must be the same in every process.
 struct ConveyorOptions {
   /// RELAY_MEMORY_BYTES. The most that this conveyor may use in one process: private memory, its
@@ -57,6 +64,8 @@ struct ConveyorOptions {
   /// RELAY_PACKING, on or off. Bytes that are the same in all the items of a frame cross the
   /// network only once, where that saves an eighth or more. Default: on.
   std::optional<bool> packing;
+  /// RELAY_FABRIC: tcp, ucx or ucx-tcp. Default: tcp.
+  std::optional<Fabric> fabric;
 };
 
 struct RegroupOptions {

@@ -1,0 +1,43 @@
+// A conveyor's way onto a fabric other than TCP. It makes the conveyor's links between nodes, which
+// must not outlive it, and moves their bytes only while it is being polled.
+#pragma once
+
+#include <memory>
+
+#include "link/channel.hpp"
+#include "link/link.hpp"
+#include "relay/base/options.hpp"
+
+namespace relay {
+
+class Adapter {
+ public:
+  struct Settings {
+    Fabric fabric = Fabric::ucx;
+    BufferSizes buffers;
+    bool may_pack = true;
+    /// The job's. The fabric must outlast a cut that is shorter.
+    Duration timeout{};
+    /// Where this process has its TCP connections to other nodes.
+    os::Address own_address;
+  };
+
+  Adapter() = default;
+  Adapter(const Adapter&) = delete;
+  Adapter& operator=(const Adapter&) = delete;
+  virtual ~Adapter() = default;
+
+  /// Over `connection`, the two ends tell each other where they are on the fabric.
+  virtual std::unique_ptr<Link> make_link(Channel::Remains connection) = 0;
+  /// Never blocks. Returns whether anything happened.
+  virtual bool poll() = 0;
+  /// Has the next event wake the poller. Returns false if one has come since the last poll().
+  virtual bool arm() = 0;
+};
+
+/// Throws MisuseError if this build of Relay lacks the fabric.
+void check_built(Fabric fabric);
+/// Throws Error if this host lacks it.
+std::unique_ptr<Adapter> open_adapter(os::Poller& poller, const Adapter::Settings& settings);
+
+}  // namespace relay

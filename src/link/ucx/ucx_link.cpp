@@ -1,0 +1,100 @@
+#include "link/ucx/ucx_link.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "link/checksum.hpp"
+#include "link/footprint.hpp"
+
+namespace relay::ucx {
+namespace {
+
+static_assert(sizeof(UcxLink) <= 2 * tcp_link_object_bytes);
+
+std::uint64_t checksum_of(const Envelope& envelope) {
+  return checksum(std::as_bytes(std::span{&envelope, 1}).first(offsetof(Envelope, checksum)),
+                  /*seed=*/0);
+}
+
+}  // namespace
+
+UcxLink::UcxLink(Worker& worker, Channel::Remains connection, os::Poller& poller,
+                 const BufferSizes& sizes, bool may_pack)
+    : FramedLink({connection.sequences.sending.branch(), connection.sequences.receiving.branch()},
+                 sizes, may_pack),
+      worker_(worker),
+      token_(random_number()),
+      escort_(std::move(connection), poller, {worker.address(), token_}),
+      inbox_(ucx_window_bytes(sizes)),
+      window_bytes_(ucx_window_bytes(sizes)) {
+  worker_.add(token_, *this);
+}
+
+UcxLink::~UcxLink() {
+  worker_.remove(token_);
+}
+
+void UcxLink::examine(Duration patience) {
+  escort_.examine(counts_, patience);
+}
+
+void UcxLink::accept(const Envelope& envelope, std::span<const std::byte> piece) {
+  ++counts_.received;
+  const bool is_sound = envelope.checksum == checksum_of(envelope) &&
+                        envelope.read_bytes >= read_by_peer_bytes_ &&
+                        envelope.read_bytes <= sent_bytes_;
+  if (is_sound && inbox_.put(envelope.offset, piece)) {
+    read_by_peer_bytes_ = envelope.read_bytes;
+  } else {
+    note_fault(LinkFault::damaged);
+  }
+}
+
+void UcxLink::tend() {
+  const auto peer = escort_.listen();
+  note_fault(escort_.fault());
+  if (peer && fault_ == LinkFault::none) {
+    peers_token_ = peer->token;
+    endpoint_.emplace(worker_.handle(), peer->worker_address);
+  }
+  pay_credit();
+  if (endpoint_ && endpoint_->has_failed()) note_fault(LinkFault::reset);
+}
+
+std::size_t UcxLink::write_stream(std::span<const std::byte> bytes) {
+  if (piece_bytes_ == 0 && can_send()) {
+    const std::size_t credit_bytes = read_by_peer_bytes_ + window_bytes_ - sent_bytes_;
+    piece_bytes_ = std::min({bytes.size(), credit_bytes, worker_.max_piece_bytes()});
+    if (piece_bytes_ > 0) send_message(bytes.first(piece_bytes_));
+  }
+  // UCX may read the piece from the frame's buffer until it is ready for the next.
+  return can_send() ? std::exchange(piece_bytes_, 0) : 0;
+}
+
+std::size_t UcxLink::read_stream(std::span<std::byte> room) {
+  const std::size_t bytes = inbox_.read(room);
+  pay_credit();
+  return bytes;
+}
+
+bool UcxLink::can_send() {
+  return endpoint_ && endpoint_->is_ready();
+}
+
+void UcxLink::send_message(std::span<const std::byte> piece) {
+  Envelope envelope{.token = peers_token_, .offset = sent_bytes_, .read_bytes = inbox_.announce()};
+  envelope.checksum = checksum_of(envelope);
+  sent_bytes_ += piece.size();
+  ++counts_.sent;
+  endpoint_->send(envelope, piece);
+}
+
+void UcxLink::pay_credit() {
+  if (inbox_.owes_credit() && can_send()) send_message({});
+}
+
+void UcxLink::note_fault(LinkFault fault) {
+  if (fault_ == LinkFault::none) fault_ = fault;
+}
+
+}  // namespace relay::ucx

@@ -1,0 +1,57 @@
+// A link between nodes over UCX: the same frames as on TCP, cut into messages that are sent only
+// against credit. A link that nobody reads runs out of credit, and holds up no other.
+#pragma once
+
+#include <optional>
+
+#include "link/framed_link.hpp"
+#include "link/ucx/endpoint.hpp"
+#include "link/ucx/escort.hpp"
+#include "link/ucx/inbox.hpp"
+#include "link/ucx/worker.hpp"
+
+namespace relay::ucx {
+
+class UcxLink final : public FramedLink {
+ public:
+  UcxLink(Worker& worker, Channel::Remains connection, os::Poller& poller, const BufferSizes& sizes,
+          bool may_pack);
+  ~UcxLink() override;
+
+  void examine(Duration patience) override;
+
+  // The rest is for the worker.
+
+  /// A message has come with this link's token.
+  void accept(const Envelope& envelope, std::span<const std::byte> piece);
+  /// Connects, sends credit that had to wait, and notices faults.
+  void tend();
+
+ private:
+  std::size_t write_stream(std::span<const std::byte> bytes) override;
+  bool is_stream_readable() const override { return !inbox_.is_empty(); }
+  std::size_t read_stream(std::span<std::byte> room) override;
+
+  bool can_send();
+  void send_message(std::span<const std::byte> piece);
+  void pay_credit();
+  void note_fault(LinkFault fault);
+
+  Worker& worker_;
+  std::uint64_t token_;
+  Escort escort_;
+  Inbox inbox_;
+  MessageCounts counts_;
+
+  std::uint64_t peers_token_ = 0;
+  /// Once the peer has introduced itself.
+  std::optional<Endpoint> endpoint_;
+  /// The size of the inbox at each end.
+  std::size_t window_bytes_;
+  std::uint64_t sent_bytes_ = 0;
+  std::uint64_t read_by_peer_bytes_ = 0;
+  /// Of the piece that has been sent, but that write_stream() has yet to count as taken.
+  std::size_t piece_bytes_ = 0;
+};
+
+}  // namespace relay::ucx

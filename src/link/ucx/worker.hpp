@@ -1,0 +1,58 @@
+// The adapter for UCX. Each conveyor has a worker of its own, so one that is not being advanced
+// keeps nobody awake or waiting, and all that UCX holds for it goes when it does.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "link/adapter.hpp"
+#include "link/ucx/context.hpp"
+
+namespace relay::ucx {
+
+class UcxLink;
+
+class Worker final : public Adapter {
+ public:
+  Worker(os::Poller& poller, const Settings& settings);
+  ~Worker() override;
+
+  std::unique_ptr<Link> make_link(Channel::Remains connection) override;
+  bool poll() override;
+  bool arm() override;
+
+  // The rest is for its links.
+
+  void add(std::uint64_t token, UcxLink& link) { links_.emplace(token, &link); }
+  void remove(std::uint64_t token) { links_.erase(token); }
+
+  ucp_worker_h handle() const { return handle_.get(); }
+  const std::string& address() const { return address_; }
+  /// The most that goes in one of the fabric's packets, so that UCX has nothing to reassemble.
+  std::size_t max_piece_bytes() const { return max_piece_bytes_; }
+
+ private:
+  using Handle = std::unique_ptr<ucp_worker, decltype(&ucp_worker_destroy)>;
+
+  Handle create_worker() const;
+  os::Descriptor copy_event_descriptor() const;
+  void learn_attributes();
+  void ask_for_messages();
+  void hand_over(std::span<const std::byte> header, std::span<const std::byte> piece);
+
+  const Library& ucx_ = Library::get();
+  os::Poller& poller_;
+  Settings settings_;
+  /// By token.
+  std::map<std::uint64_t, UcxLink*> links_;
+  Context context_;
+  Handle handle_;
+  os::Descriptor events_;
+  os::Readiness readiness_;
+  std::string address_;
+  std::size_t max_piece_bytes_ = 0;
+};
+
+}  // namespace relay::ucx
