@@ -50,14 +50,23 @@ bool Worker::poll() {
   int rounds = 0;
   while (rounds < most_rounds && ucx_.ucp_worker_progress(handle()) > 0) ++rounds;
   for (const auto& [token, link] : links_) link->tend();
+  if (rounds > 0) refusals_to_arm_ = 0;
   return rounds > 0;
 }
 
 bool Worker::arm() {
   if (ucx_.ucp_worker_arm(handle()) != UCS_OK) return false;
-  // The poller reports only changes, and would sleep through an event that is already there.
+  // The poller reports only changes, and would sleep through an event that is already there. But
+  // one that a few polls have not cleared is UCX waiting for a paused peer to answer its call.
+  constexpr int most_refusals = 8;
   pollfd events{.fd = events_.number(), .events = POLLIN};
-  return ::poll(&events, 1, 0) == 0;
+  if (::poll(&events, 1, 0) == 0) {
+    refusals_to_arm_ = 0;
+    return true;
+  }
+  if (refusals_to_arm_ == most_refusals) return true;
+  ++refusals_to_arm_;
+  return false;
 }
 
 Worker::Handle Worker::create_worker() const {

@@ -53,6 +53,8 @@ class Worker final : public Adapter {
   os::Readiness readiness_;
   std::string address_;
   std::size_t max_piece_bytes_ = 0;
+  /// In a row, for an event that no poll has dealt with.
+  int refusals_to_arm_ = 0;
 };
 
 }  // namespace relay::ucx

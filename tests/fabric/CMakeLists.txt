@@ -1,0 +1,70 @@
+# The promises over UCX, on its TCP transport, under the label `fabric`: the scenarios of
+# tests/cluster/ and relay-chaos as they are, and tests of what only UCX has.
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+set(bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
+function(add_fabric_test name processors)
+  add_test(NAME fabric.${name} COMMAND ${CMAKE_COMMAND} -E env RELAY_FABRIC=ucx-tcp RELAY_BIN=${bin}
+           PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cluster ${ARGN})
+  set_tests_properties(fabric.${name} PROPERTIES LABELS fabric TIMEOUT 900 PROCESSORS ${processors})
+endfunction()
+
+function(add_fabric_drivers processors file)
+  foreach(case IN LISTS ARGN)
+    add_fabric_test(${case} ${processors} ${Python3_EXECUTABLE} -B
+                    ${CMAKE_CURRENT_SOURCE_DIR}/${file} ${case})
+  endforeach()
+endfunction()
+
+function(add_fabric_scenarios processes nodes hops)
+  foreach(scenario IN LISTS ARGN)
+    add_fabric_test(${scenario}/${processes}_on_${nodes}_in_${hops}_hops 4 RELAY_HOPS=${hops}
+      ${bin}/relay run -n ${processes} --emulate-nodes ${nodes} ${bin}/cluster-client ${scenario})
+  endforeach()
+endfunction()
+
+if(NOT RELAY_WITH_UCX)
+  add_fabric_drivers(2 ucx_test.py NotBuilt)
+  set_tests_properties(fabric.NotBuilt PROPERTIES LABELS "fabric;sanitize")
+  return()
+endif()
+
+add_executable(ucx-tests inbox_test.cpp ucx_link_test.cpp)
+target_include_directories(ucx-tests SYSTEM PRIVATE ${UCX_INCLUDE_DIR})
+target_link_libraries(ucx-tests PRIVATE relay_internals GTest::gtest_main)
+gtest_discover_tests(ucx-tests TEST_PREFIX fabric. DISCOVERY_MODE PRE_TEST
+                     PROPERTIES LABELS fabric TIMEOUT 300)
+
+add_fabric_drivers(4 ucx_test.py FromOutside Errors)
+add_fabric_drivers(8 ../cluster/memory_test.py Memory.test_three_hops Memory.test_sockets_only)
+
+add_fabric_scenarios(7 3 3
+  Delivery.ItemSizeChangesBetweenEpochs
+  Delivery.UnpulledItemHoldsBackDone
+  Delivery.EpochsStayApartWithFastAndSlowProcesses
+  Delivery.QuietEndingWaitsForWhatDeliveriesPush
+  Spans.OfBytes
+  Progress.SeveralConveyorsRunAtOnce
+  Progress.LoneItemArrivesWithoutAClose
+  Deadlock.NoneWithEveryTinyBufferFull
+  Deadlock.NoneOnARequestAndReplyPair
+  Containers.GatherAnswersInTheOrderAsked
+  SizedItems.ArriveWholeAndInOrderFromNoBytesToMoreThanABuffer)
+add_fabric_scenarios(9 9 2
+  Progress.StalledConveyorDoesNotStallAnother
+  Sleep.WhileOpenAndWhileClosed
+  Sleep.WhilePushesAreRefused
+  Deadlock.NoneWithEveryDefaultBufferFull
+  UpdatesLoss.Gather)
+add_fabric_scenarios(8 4 3 Endgame.NobodyIsDoneWhileTenMillionItemsAreHeldAtHops)
+
+# A test that needs a network namespace and can't make one is reported as skipped.
+foreach(scenario
+    crash-gateway crash-whole-node crash-just-after-joining crash-in-endgame crash-during-regroup
+    crash-leaving-a-child leave restart
+    pause-process pause-while-connecting pause-beside-crash
+    partition-uneven dead-link-one-way cut-heals-in-time reset-connection damaged-frame)
+  add_test(NAME fabric.${scenario} COMMAND ${bin}/relay-chaos run ${scenario})
+  set_tests_properties(fabric.${scenario} PROPERTIES ENVIRONMENT RELAY_FABRIC=ucx-tcp
+                       LABELS "fabric;fault" TIMEOUT 900 SKIP_RETURN_CODE 77 PROCESSORS 2)
+endforeach()
