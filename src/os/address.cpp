@@ -1,7 +1,6 @@
 #include "os/address.hpp"
 
 #include <arpa/inet.h>
-#include <ifaddrs.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <sys/un.h>
@@ -13,7 +12,6 @@
 #include <cstring>
 #include <memory>
 
-#include "os/descriptor.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
 
@@ -108,20 +106,6 @@ std::string host_name() {
   std::array<char, 256> name{};
   ::gethostname(name.data(), name.size() - 1);
   return name.data();
-}
-
-std::string interface_with(const Address& own) {
-  ifaddrs* first = nullptr;
-  if (::getifaddrs(&first) != 0) throw_system_error("list the network interfaces");
-  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> list{first, ::freeifaddrs};
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != own.family()) continue;
-    const Address address{entry->ifa_addr, own.length()};
-    if (address.ip() == own.ip() || (address.is_loopback() && own.is_loopback())) {
-      return entry->ifa_name;
-    }
-  }
-  throw Error(concat("could not find the network interface with the address ", own.ip()));
 }
 
 }  // namespace relay::os

@@ -39,7 +39,5 @@ class Address {
 };
 
 std::string host_name();
-/// The name of this host's network interface that has the address. Throws Error if none has.
-std::string interface_with(const Address& own);
 
 }  // namespace relay::os

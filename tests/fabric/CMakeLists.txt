@@ -37,6 +37,9 @@ gtest_discover_tests(ucx-tests TEST_PREFIX fabric. DISCOVERY_MODE PRE_TEST
 
 add_fabric_drivers(4 ucx_test.py FromOutside Errors)
 add_fabric_drivers(8 ../cluster/memory_test.py Memory.test_three_hops Memory.test_sockets_only)
+# Packed, that scenario's items would take so little room that UCX's buffers would never fill.
+set_tests_properties(fabric.Memory.test_three_hops fabric.Memory.test_sockets_only
+                     PROPERTIES ENVIRONMENT RELAY_PACKING=off)
 
 add_fabric_scenarios(7 3 3
   Delivery.ItemSizeChangesBetweenEpochs

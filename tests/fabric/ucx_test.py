@@ -52,7 +52,8 @@ class FromOutside(unittest.TestCase):
         self.meeting = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
         command = programs.launcher(self.PROCESSES, self.PROCESSES)
         command += [programs.program("cluster-client"), "Memory.HotTargetFallsBehind"]
-        self.job = stack.enter_context(programs.started(command, MEETING_DIR=str(self.meeting)))
+        self.job = stack.enter_context(
+            programs.started(command, MEETING_DIR=str(self.meeting), RELAY_PACKING="off"))
         self.pids = self.hear("pid")
         self.process = pathlib.Path(f"/proc/{self.pids[0]}")
         self.maps_before = (self.process / "maps").read_text()
