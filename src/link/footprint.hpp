@@ -72,7 +72,7 @@ inline constexpr std::size_t ucx_segment_bytes = 16384;
 /// What UCX adds to the footprints of a process's TCP links. Its own parts were measured with its
 /// TCP transport, in which an endpoint may hold one segment to send and room for two to receive.
 constexpr std::size_t ucx_extra_bytes(std::size_t links) {
-  constexpr std::size_t worker_bytes = 1 << 20;
+  constexpr std::size_t worker_bytes = 384 * page_bytes;
   constexpr std::size_t endpoint_bytes = 3 * ucx_segment_bytes + 2 * page_bytes;
   if (links == 0) return 0;
   return worker_bytes + links * (tcp_link_footprint(escort_buffers) + endpoint_bytes);

@@ -5,6 +5,7 @@
 
 #include "link/footprint.hpp"
 #include "os/environment.hpp"
+#include "os/interface.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
 
@@ -42,6 +43,14 @@ class Configuration {
   ucp_config_t* values_ = nullptr;
 };
 
+std::string interface_with(const os::Address& own) {
+  for (const auto& [name, address] : os::interfaces()) {
+    if (address.ip() == own.ip() || (address.is_loopback() && own.is_loopback())) return name;
+  }
+  throw Error(concat("could not find the network interface with the address ", own.ip(),
+                     ". Name it in UCX_NET_DEVICES"));
+}
+
 void configure_messages(Configuration& configuration) {
   // Every message is copied through UCX's own buffers on one path. So messages keep their order,
   // and none of Relay's memory is registered for a peer to reach.
@@ -68,7 +77,7 @@ void configure_tcp(Configuration& configuration, const Adapter::Settings& settin
   configuration.set("TLS", "tcp");
   // UCX would listen on every interface.
   if (!os::text_from_environment("UCX_NET_DEVICES")) {
-    configuration.set("NET_DEVICES", os::interface_with(settings.own_address));
+    configuration.set("NET_DEVICES", interface_with(settings.own_address));
   }
   configuration.set_for_tcp("CONN_NB", "y");
   configuration.set_for_tcp("KEEPIDLE", "inf");
