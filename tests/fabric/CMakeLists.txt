@@ -1,4 +1,4 @@
-# The promises over UCX, on its TCP transport, under the label `fabric`: the scenarios of
+# The promises over UCX, on its TCP transport, with names that start with `fabric.`: the scenarios of
 # tests/cluster/ and relay-chaos as they are, and tests of what only UCX has.
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 set(bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
@@ -33,7 +33,7 @@ add_executable(ucx-tests inbox_test.cpp ucx_link_test.cpp)
 target_include_directories(ucx-tests SYSTEM PRIVATE ${UCX_INCLUDE_DIR})
 target_link_libraries(ucx-tests PRIVATE relay_internals GTest::gtest_main)
 gtest_discover_tests(ucx-tests TEST_PREFIX fabric. DISCOVERY_MODE PRE_TEST
-                     PROPERTIES LABELS fabric TIMEOUT 300)
+                     PROPERTIES LABELS unit TIMEOUT 300)
 
 add_fabric_drivers(4 ucx_test.py FromOutside Errors)
 add_fabric_drivers(8 ../cluster/memory_test.py Memory.test_three_hops Memory.test_sockets_only)
@@ -59,6 +59,8 @@ add_fabric_scenarios(9 9 2
   Sleep.WhilePushesAreRefused
   Deadlock.NoneWithEveryDefaultBufferFull
   UpdatesLoss.Gather)
+set_tests_properties(fabric.Progress.SeveralConveyorsRunAtOnce/7_on_3_in_3_hops
+                     fabric.UpdatesLoss.Gather/9_on_9_in_2_hops PROPERTIES LABELS "fabric;sanitize")
 add_fabric_scenarios(8 4 3 Endgame.NobodyIsDoneWhileTenMillionItemsAreHeldAtHops)
 
 # A test that needs a network namespace and can't make one is reported as skipped.
