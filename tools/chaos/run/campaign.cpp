@@ -165,6 +165,7 @@ std::vector<Scenario> named_scenarios() {
   std::vector<Scenario> scenarios = crash_scenarios();
   std::ranges::move(pause_scenarios(), std::back_inserter(scenarios));
   std::ranges::move(network_scenarios(), std::back_inserter(scenarios));
+  std::ranges::move(quorum_scenarios(), std::back_inserter(scenarios));
   return scenarios;
 }
 

@@ -64,6 +64,13 @@ std::string rule_between(const Nodes& senders, const Nodes& receivers, const cha
       fmt::format("ip saddr {} ip daddr {} {}", addresses(senders), addresses(receivers), action));
 }
 
+/// The caller must be in the router's namespace.
+void set_on_router(const std::string& setting, int value) {
+  if (!(std::ofstream{"/proc/sys/net/ipv4/" + setting} << value << std::flush)) {
+    throw_system_error("set " + setting + " in the router's namespace");
+  }
+}
+
 std::string router_address_for(int node) {
   return fmt::format("10.{}.{}.1", node / 256, node % 256);
 }
@@ -100,9 +107,7 @@ Network::Network(int node_count) {
   }
 
   join_namespace(router);
-  if (!(std::ofstream{"/proc/sys/net/ipv4/ip_forward"} << 1 << std::flush)) {
-    throw_system_error("turn on forwarding in the router's namespace");
-  }
+  set_on_router("ip_forward", 1);
   run_nft("table ip chaos { chain faults { type filter hook forward priority 0; }; }");
 }
 
@@ -112,6 +117,10 @@ std::string Network::address_of(int node) {
 
 void Network::enter(int node) const {
   join_namespace(namespaces_[node]);
+}
+
+void Network::refuse_without_limit() {
+  set_on_router("icmp_ratemask", 0);
 }
 
 void Network::drop(const Nodes& senders, const Nodes& receivers, bool both_ways) {

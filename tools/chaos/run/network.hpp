@@ -25,6 +25,9 @@ class Network {
   /// Moves the calling process, which should be a new child, to that node.
   void enter(int node) const;
 
+  /// Has reject() say that the port is closed to every packet, and not just once a second.
+  void refuse_without_limit();
+
   // Each of these takes effect at one instant, and lasts until heal().
 
   void drop(const Nodes& senders, const Nodes& receivers, bool both_ways);
