@@ -96,6 +96,12 @@ that the rest are refused, with any number of hosts. With two, the majority must
 are only added demands. Of 30 one-way cuts between two hosts, the verdict got across in 13. Each
 time the minority was named, all were told in time, and the majority carried on.
 
+A fourth person read that change (fb4937b) and found it at least as strict: the time limit now covers
+every process, the exact outcome that it demands implies all that `settle_any_way` did, and
+`reset_connection` has its first workload back. It is right by the contract's rules for a dead link
+and for a quorum. One demand goes further: the contract lets either end be named, so "not the
+majority of two hosts" holds Relay to what it does, and not to what it promises.
+
 ## What the restored and repeated tests found
 
 All four were fixed in the system, and no test changed.
