@@ -75,7 +75,9 @@ OldWatches Mesh::hand_over_to(const Roster& next, Time now) {
   OldWatches kept;
   const RankSet acquaintances = membership_.witness().acquaintances(membership_.is_an_epoch_done());
   for (const Rank rank : acquaintances.ranks()) {
-    if (stays(rank)) kept.acquaintances.insert(next_rank_of[rank]);
+    if (!stays(rank)) continue;
+    kept.acquaintances.insert(next_rank_of[rank]);
+    if (membership_.witness().has_seen_close_of(rank)) kept.closers.push_back(next_rank_of[rank]);
   }
   for (auto& [rank, channel] : old_watches_.channels) {
     if (stays(rank)) kept.channels.emplace(next_rank_of[rank], std::move(channel));
@@ -95,12 +97,13 @@ OldWatches Mesh::hand_over_to(const Roster& next, Time now) {
 }
 
 void Mesh::look_after_old_watches(Time now) {
-  if (old_watches_.channels.empty()) return;
   for (const Rank rank : old_watches_.collect_closes()) {
     membership_.witness().note_orderly_close(rank);
     lookout_.watch(rank, now);
   }
-  if (membership_.is_an_epoch_done()) old_watches_.channels.clear();
+  if (!old_watches_.channels.empty() && membership_.is_an_epoch_done()) {
+    old_watches_.channels.clear();
+  }
 }
 
 void Mesh::listen(Time now) {

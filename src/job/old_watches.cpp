@@ -1,11 +1,12 @@
 #include "job/old_watches.hpp"
 
+#include <utility>
+
 #include "os/sweep.hpp"
 
 namespace relay {
 
 std::vector<Rank> OldWatches::collect_closes() {
-  std::vector<Rank> closers;
   sweep(channels, [&](auto& entry) {
     auto& [rank, channel] = entry;
     // A peer that has last words to say may outlive the connection, on another side.
@@ -13,7 +14,7 @@ std::vector<Rank> OldWatches::collect_closes() {
     if (channel->state() == Channel::State::finished) closers.push_back(rank);
     return channel->is_closed();
   });
-  return closers;
+  return std::exchange(closers, {});
 }
 
 }  // namespace relay

@@ -15,6 +15,8 @@ namespace relay {
 struct OldWatches {
   /// It had a watch with each of these, whether or not that is still open.
   RankSet acquaintances;
+  /// Those whose kernels have closed one in good order, and that are yet to be collected.
+  std::vector<Rank> closers;
   std::multimap<Rank, std::unique_ptr<Channel>> channels;
 
   /// Drops those that have ended, and returns the ranks whose kernels closed one in good order.

@@ -32,6 +32,7 @@ class Witness {
   void note_long_absence(Time now);
 
   bool has_watched(Rank rank) const { return own_watches_.contains(rank); }
+  bool has_seen_close_of(Rank rank) const { return closed_.contains(rank); }
   /// Whether a refusal from that rank can only mean that it has exited.
   bool can_confirm_exit_of(Rank rank) const;
   /// Whether trouble that began then may be this process's own loss.

@@ -72,7 +72,9 @@ OldWatches FakeMesh::hand_over_to(const Cohort& next) {
   };
   const RankSet acquaintances = membership_.witness().acquaintances(membership_.is_an_epoch_done());
   for (const Rank rank : acquaintances.ranks()) {
-    if (next_rank_of(rank) != Roster::newcomer) kept.acquaintances.insert(next_rank_of(rank));
+    if (next_rank_of(rank) == Roster::newcomer) continue;
+    kept.acquaintances.insert(next_rank_of(rank));
+    if (membership_.witness().has_seen_close_of(rank)) kept.closers.push_back(next_rank_of(rank));
   }
   for (auto& [rank, socket] : old_watches_.sockets) keep(rank, std::move(socket));
   for (auto& [rank, peer] : lookout_.peers()) {
@@ -88,14 +90,15 @@ void FakeMesh::look_after_old_watches() {
     while (const auto message = socket.receive()) {
       const auto* const closed = std::get_if<Closed>(&*message);
       if (closed == nullptr) continue;
-      if (closed->is_orderly) {
-        membership_.witness().note_orderly_close(rank);
-        lookout_.watch(rank);
-      }
+      if (closed->is_orderly) old_watches_.closers.push_back(rank);
       return true;
     }
     return membership_.is_an_epoch_done();
   });
+  for (const Rank rank : std::exchange(old_watches_.closers, {})) {
+    membership_.witness().note_orderly_close(rank);
+    lookout_.watch(rank);
+  }
 }
 
 void FakeMesh::listen() {
