@@ -96,6 +96,12 @@ std::vector<Scenario> quorum_scenarios() {
       {"crash-one-of-two-after-regroup",
        {.nodes = {1, 1, 1}, .cores = 1},
        crash_all_but_one_after_regroup},
+      {"crash-whole-hosts-after-regroup",
+       {.nodes = {2, 2, 2}, .cores = 1},
+       crash_all_but_one_after_regroup},
+      {"crash-all-but-one-after-regroup",
+       {.nodes = {1, 1, 1, 1, 1}},
+       crash_all_but_one_after_regroup},
   };
 }
 
