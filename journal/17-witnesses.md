@@ -62,3 +62,10 @@ It had no firewalls. With them, 80 of the first 6,000 runs broke a promise.
 
 One case can't be closed by any rule: a firewall that goes up just as every process that a side is
 connected to exits. That side sees exactly what the last survivors of a large crash would.
+
+## What the real processes found
+
+Scenarios for all three holes were written by someone else, and each failed 17 to 20 times in 20 before.
+With the first form of this design (9a23f56), a lone survivor was still refused in 4 of 40 runs. It had seen
+the victims' watches close just *before* it entered the new generation, and forgot that on entering. Closes
+are now carried over with the watches: 0 of 160.
