@@ -1,6 +1,7 @@
 #include "relay_bench/settings.hpp"
 
 #include <CLI/CLI.hpp>
+#include <cstdlib>
 
 #include "workload/options.hpp"
 
@@ -43,6 +44,13 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_option("--report-dir", settings.report_dir,
                  "Every process writes its outcome to DIR/RANK.json as it ends")
       ->type_name("DIR");
+  const auto ask_for_stats = [](const std::string& path) {
+    ::setenv("RELAY_STATS", path.c_str(), 1);
+  };
+  app.add_option_function<std::string>(
+         "--stats", ask_for_stats,
+         "Sets RELAY_STATS: statistics for `relay report`, verification included")
+      ->type_name("FILE");
 }
 
 void check_combination(const Settings& settings) {

@@ -53,6 +53,7 @@ class Engine {
   /// The counts that the engine keeps; the rest is left zero.
   Statistics statistics() const;
   std::vector<Link*> links() const;
+  std::span<Porter> porters() { return porters_; }
 
  private:
   enum class Phase { unused, open, closed, done, failed };

@@ -38,12 +38,14 @@ void Station::connect(const ConveyorOptions& options) {
   // From here on the others count on this process, so they must hear if it can't go on.
   const ConveyorId conveyor = generation.ledger.add_conveyor();
   try {
+    probe_.emplace(process_->logbook(), generation.roster, conveyor, max_nap_);
     Routes routes = plan.routes_of(generation.self);
     const TreePosition tree = tree_position(generation.shape, generation.self);
     Wiring wiring{*process_, generation, conveyor, plan, routes, tree, adapter_};
     engine_.emplace(generation.ledger, conveyor, generation.self, std::move(routes), tree,
                     [&](LinkId id) { return wiring.make_link(id); });
     engine_->set_crowding(process_->waiter().crowding());
+    probe_->attach(*engine_);
     has_sockets_ = wiring.has_sockets();
   } catch (const std::exception& error) {
     generation.ledger.raise_alarm(
@@ -59,6 +61,7 @@ void Station::begin(std::size_t item_bytes, Ending ending) {
                              " bytes, but this conveyor was made for ", "1 to ", max_item_bytes_));
   }
   engine_->begin(item_bytes, ending);
+  probe_->begin(Clock::now());
 }
 
 Status Station::advance(bool no_more_pushes) {
@@ -76,6 +79,7 @@ Status Station::advance(bool no_more_pushes) {
 
   const bool has_unpulled = engine_->has_unpulled();
   const Status status = engine_->advance(no_more_pushes, now);
+  probe_->observe({now, status, no_more_pushes, was_idle()});
   if (status == Status::failed) process_->note_failure(*generation_);
   if (status != Status::working) return status;
 

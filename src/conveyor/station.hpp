@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "conveyor/engine.hpp"
+#include "conveyor/probe.hpp"
 #include "job/process.hpp"
 #include "link/adapter.hpp"
 
@@ -39,6 +40,7 @@ class Station final : private Waiter::Client {
   /// Null unless some of the engine's links need it.
   std::unique_ptr<Adapter> adapter_;
   std::optional<Engine> engine_;
+  std::optional<Probe> probe_;
   bool has_sockets_ = false;
 
   Time next_examination_{};

@@ -118,7 +118,7 @@ std::optional<std::string> ControlPlane::answer_callers(Time now) {
 void ControlPlane::answer(Caller caller, Time now) {
   const auto message = wire::decode<Message>(caller.introduction);
   const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;
-  if (hello == nullptr) return;
+  if (hello == nullptr) return answer_enquiry(std::move(caller), now);
 
   const bool is_for_a_member = mesh_ && hello->to == self_.incarnation;
   if (is_for_a_member && hello->purpose == Purpose::apply && hello->applicant) {
@@ -142,6 +142,13 @@ void ControlPlane::answer(Caller caller, Time now) {
   } else if (hello->purpose == Purpose::control || hello->purpose == Purpose::watch) {
     mesh_->welcome(rank, hello->purpose, std::move(caller.channel));
   }
+}
+
+void ControlPlane::answer_enquiry(Caller caller, Time now) {
+  const auto reply = observer_ ? observer_->answer(caller.introduction, now) : std::nullopt;
+  if (!reply) return;
+  caller.channel->send(*reply);
+  switchboard_.hang_up(std::move(caller.channel), now);
 }
 
 /// For a caller that is not in this process's generation.

@@ -9,6 +9,7 @@
 #include "job/application.hpp"
 #include "job/link_broker.hpp"
 #include "job/mesh.hpp"
+#include "job/observer.hpp"
 #include "link/reception.hpp"
 
 namespace relay {
@@ -19,6 +20,8 @@ class ControlPlane {
   ControlPlane(Switchboard& switchboard, Member self, std::vector<os::Socket> listeners,
                Doorbell& doorbell, const Attendance& attendance, std::function<void()> on_cause);
 
+  /// From now on, callers that come with an enquiry get its answer.
+  void refer_enquiries_to(Observer& observer) { observer_ = &observer; }
   /// Becomes a member of that generation.
   void enter(Roster roster, Time now);
   /// Asks that generation's members for admission, and enters the one that grants it.
@@ -51,6 +54,7 @@ class ControlPlane {
   /// Returns what ran out, if a caller had to be left waiting.
   std::optional<std::string> answer_callers(Time now);
   void answer(Caller caller, Time now);
+  void answer_enquiry(Caller caller, Time now);
   Message refusal_of(const Hello& hello);
   void look_after_applicants(Time now);
   void step_generation(Time now);
@@ -62,6 +66,7 @@ class ControlPlane {
   const Attendance& attendance_;
   std::function<void()> on_cause_;
   std::list<Reception> receptions_;
+  Observer* observer_ = nullptr;
 
   std::optional<Application> application_;
   std::shared_ptr<Generation> generation_;

@@ -37,6 +37,7 @@ Process::Process(const JobOptions& options, const std::optional<Group>& group)
 Process::~Process() {
   // A forked child has a copy of this object, but no control thread and no part in the job.
   if (::getpid() != process_id_) static_cast<void>(control_.release());
+  leave();
 }
 
 std::shared_ptr<Generation> Process::join() {
@@ -56,6 +57,7 @@ std::shared_ptr<Generation> Process::join() {
   control_->run([&](ControlPlane& plane, Time now) {
     // The job may have formed at any time since then.
     plane.note_running_at(enrolled_at);
+    plane.refer_enquiries_to(observer_);
     if (admission.must_apply) {
       plane.apply_to(std::move(admission.roster));
     } else {
@@ -73,6 +75,7 @@ std::shared_ptr<Generation> Process::join() {
                              "of the job is left, or none can be reached"));
   }
   if (admission.must_apply) launcher_.report_regroup(generation->roster);
+  observer_.open(launcher_.secret(), generation);
   return generation;
 }
 
@@ -103,10 +106,12 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
     throw RegroupRefused(concat("rank ", generation.self, " can't regroup: ", *refusal));
   }
   launcher_.report_regroup(next->roster);
+  observer_.enter(next);
   return next;
 }
 
 void Process::leave() {
+  if (control_) observer_.close();
   control_.reset();
 }
 
@@ -145,6 +150,7 @@ std::shared_ptr<const Doorbell> Process::doorbell_of(const Member& neighbour, Li
 void Process::note_failure(const Generation& generation) {
   if (generation.roster.generation <= last_failure_reported_) return;
   last_failure_reported_ = generation.roster.generation;
+  observer_.look_for_failure();
   launcher_.report_failure(generation.roster.generation);
 }
 

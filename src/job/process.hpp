@@ -34,6 +34,7 @@ class Process {
   void note_failure(const Generation& generation);
 
   Waiter& waiter() { return waiter_; }
+  insight::Logbook& logbook() { return observer_.logbook(); }
   const Timeouts& timeouts() const { return timeouts_; }
 
  private:
@@ -44,6 +45,7 @@ class Process {
   Doorbell doorbell_;
   Attendance attendance_;
   Waiter waiter_;
+  Observer observer_{attendance_};
   std::map<std::uint64_t, std::weak_ptr<const Doorbell>> neighbours_doorbells_;
   int last_failure_reported_ = -1;
   /// Null before joining and after leaving.

@@ -49,7 +49,8 @@ bool Waiter::rest(Client& client, const Turn& turn) {
   attendance_.last_call.store(turn.now, std::memory_order_relaxed);
 
   bool has_napped = false;
-  if (has_moved(client) || turn.now > last_return_ + manner.absence || turn.max_nap == 0s) {
+  client.was_idle_ = !has_moved(client);
+  if (!client.was_idle_ || turn.now > last_return_ + manner.absence || turn.max_nap == 0s) {
     stay_awake(turn.now);
   } else if (turn.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
     const Manner& napping = turn.has_unpulled ? when_free_to_push : manner;

@@ -26,11 +26,14 @@ class Waiter {
 
    protected:
     ~Client() = default;
+    /// Whether nothing had moved when it last came to rest.
+    bool was_idle() const { return was_idle_; }
 
    private:
     friend class Waiter;
 
     std::uint64_t activity_seen_ = 0;
+    bool was_idle_ = false;
     /// Which arming of the doorbell it was last idle under.
     std::uint64_t arming_seen_ = 0;
   };

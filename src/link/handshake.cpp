@@ -63,6 +63,12 @@ Secret::Secret(const std::string& text) {
   key_ = hash(std::as_bytes(std::span{text}), {});
 }
 
+Secret Secret::with_key(const Digest& key) {
+  Secret secret;
+  secret.key_ = key;
+  return secret;
+}
+
 Secret Secret::narrowed(std::uint64_t context) const {
   Secret narrower;
   narrower.key_ = sign(narrowing, std::as_bytes(std::span{&context, 1}));

@@ -30,6 +30,10 @@ class Secret {
 
   explicit Secret(const std::string& text);
 
+  /// The inverse of key().
+  static Secret with_key(const Digest& key);
+  const Digest& key() const { return key_; }
+
   /// A different secret for each context, such as one run of a job.
   Secret narrowed(std::uint64_t context) const;
   Digest sign(char purpose, std::span<const std::byte> message) const;

@@ -11,14 +11,14 @@
 
 namespace relay::os {
 
-Descriptor make_shared_memory(std::size_t bytes) {
+Descriptor make_shared_memory(std::size_t bytes, const char* label) {
   const std::string action = concat("allocate ", bytes, " bytes of shared memory");
   // Passing the limit on file sizes would raise SIGXFSZ instead of returning an error.
   if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur) {
     errno = EFBIG;
     throw_system_error(action + " (see ulimit -f)");
   }
-  auto memory = Descriptor::checked(::memfd_create("relay", MFD_CLOEXEC), "create shared memory");
+  auto memory = Descriptor::checked(::memfd_create(label, MFD_CLOEXEC), "create shared memory");
   while (::fallocate(memory.number(), 0, 0, static_cast<off_t>(bytes)) != 0) {
     if (errno != EINTR) throw_system_error(action);
   }

@@ -10,7 +10,8 @@
 namespace relay::os {
 
 /// Zeroed and fully allocated, so that a shortage is an error now and not a signal later.
-Descriptor make_shared_memory(std::size_t bytes);
+/// The label shows in /proc.
+Descriptor make_shared_memory(std::size_t bytes, const char* label = "relay");
 
 class Mapping {
  public:

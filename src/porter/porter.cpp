@@ -15,7 +15,8 @@ Porter::Porter(HopRoutes routes, std::vector<std::unique_ptr<Link>> links)
     : routes_(std::move(routes)),
       links_(std::move(links)),
       windows_(links_.size()),
-      outgoing_(links_.size()) {}
+      outgoing_(links_.size()),
+      loads_(links_.size()) {}
 
 void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   taken_in_earlier_epochs_ = taken();
@@ -39,6 +40,7 @@ detail::WriteFormat Porter::write_format() const {
 bool Porter::renew_window(std::size_t link) {
   send_window(link);
   const std::span<std::byte> room = links_[link]->reserve();
+  loads_[link].is_full = room.empty();
   if (room.empty()) return false;
   outgoing_[link].window_start = room.data();
   windows_[link] = {room.data(), room.data() + room.size()};
@@ -145,6 +147,7 @@ void Porter::send_window(std::size_t link) {
   if (const std::size_t bytes = filled_bytes(link); bytes > 0) {
     links_[link]->send(bytes);
     sent_bytes_ += bytes;
+    loads_[link].sent_bytes += bytes;
   }
   windows_[link] = {};
   outgoing_[link] = {};

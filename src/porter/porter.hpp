@@ -21,6 +21,13 @@ struct FaultyLink {
   LinkFault fault = LinkFault::none;
 };
 
+/// What one link has done since somebody last cleared this.
+struct LinkLoad {
+  std::uint64_t sent_bytes = 0;
+  /// It had no room when it was last asked for some.
+  bool is_full = false;
+};
+
 class Porter {
  public:
   /// links[i] leads to routes.peers[i].
@@ -61,6 +68,8 @@ class Porter {
   bool holds_items();
   std::optional<FaultyLink> find_fault() const;
   std::span<const std::unique_ptr<Link>> links() const { return links_; }
+  std::span<const Rank> peers() const { return routes_.peers; }
+  std::span<LinkLoad> loads() { return loads_; }
 
  private:
   struct Outgoing {
@@ -87,6 +96,7 @@ class Porter {
 
   std::vector<detail::WriteWindow> windows_;
   std::vector<Outgoing> outgoing_;
+  std::vector<LinkLoad> loads_;
   /// An idle process calls taken() constantly, and this spares it the search.
   std::size_t open_windows_ = 0;
   int crowding_ = 1;

@@ -7,14 +7,18 @@
 #include <exception>
 
 #include "plan_command.hpp"
+#include "report/report_command.hpp"
 #include "run_command.hpp"
+#include "status/status_command.hpp"
 
 int main(int argc, char** argv) {
-  CLI::App app{"Starts and explains jobs that use Relay.", "relay"};
+  CLI::App app{"Starts, watches and explains jobs that use Relay.", "relay"};
   app.require_subcommand(1);
   int exit_code = EXIT_SUCCESS;
   add_run_command(app, exit_code, {argv, argv + argc});
   add_plan_command(app, exit_code);
+  add_status_command(app);
+  add_report_command(app);
 
   try {
     app.parse(argc, argv);

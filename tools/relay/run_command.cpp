@@ -90,6 +90,7 @@ void add_environment_flags(CLI::App& command) {
   add("--interface", "NAME|SUBNET", "RELAY_INTERFACE", "or on which network, such as ib0");
   add("--port-range", "FIRST-LAST", "RELAY_PORT_RANGE", "and on which ports, one each");
   add("--memory", "BYTES", "RELAY_MEMORY_BYTES", "the bound for each conveyor and process (8M)");
+  add("--stats", "FILE", "RELAY_STATS", "write statistics at the end, for `relay report`");
 }
 
 std::string read_secret(const Flags& flags) {

@@ -1,0 +1,82 @@
+#include "conveyor/probe.hpp"
+
+#include <utility>
+
+namespace relay {
+namespace {
+
+using insight::Phase;
+using insight::TimeSpent;
+
+constexpr Duration sample_interval = 10ms;
+/// On top of the longest nap, for a crowded core.
+constexpr Duration scheduling_allowance = 250ms;
+/// An epoch that is shorter would feel a sample at its end, and gets one only for the history.
+constexpr Duration short_epoch = 1ms;
+
+}  // namespace
+
+Probe::Probe(insight::Logbook& logbook, const Roster& roster, ConveyorId conveyor, Duration max_nap)
+    : logbook_(logbook),
+      page_(logbook.open_page(roster.generation, conveyor)),
+      roster_(roster),
+      absence_(std::min<Duration>(max_nap, 24h) + scheduling_allowance) {}
+
+Probe::~Probe() {
+  logbook_.close_page(page_);
+}
+
+void Probe::attach(Engine& engine) {
+  engine_ = &engine;
+  int hop = 0;
+  for (const Porter& porter : engine.porters()) {
+    for (const Rank peer : porter.peers()) {
+      links_.push_back({hop, peer, roster_.members[peer].launch_rank});
+    }
+    ++hop;
+  }
+  page_.set_position(0, Phase::unused);
+}
+
+void Probe::begin(Time now) {
+  is_running_ = true;
+  since_ = now;
+  begun_ = now;
+  page_.set_position(++epoch_, Phase::open);
+}
+
+void Probe::look(const Turn& turn) {
+  if (!is_running_) return;
+  is_running_ = turn.status == Status::working;
+  if (turn.now >= next_sample_ || turn.now >= begun_ + short_epoch || logbook_.keeps_history()) {
+    sample(turn);
+  }
+  const Phase running = turn.is_closed ? Phase::closed : Phase::open;
+  const Phase ended = turn.status == Status::done ? Phase::done : Phase::failed;
+  page_.set_position(epoch_, is_running_ ? running : ended);
+}
+
+void Probe::sample(const Turn& turn) {
+  auto link = links_.begin();
+  for (Porter& porter : engine_->porters()) {
+    for (LinkLoad& load : porter.loads()) {
+      link->bytes = std::exchange(load.sent_bytes, 0);
+      link->is_full = std::exchange(load.is_full, false);
+      ++link;
+    }
+  }
+  const Statistics statistics = engine_->statistics();
+  const insight::Counts counts{statistics.pushed, statistics.pulled, statistics.wire_bytes};
+  logbook_.record(page_, {since_, turn.now, activity_in(turn), counts - recorded_, links_});
+  recorded_ = counts;
+  since_ = turn.now;
+  next_sample_ = turn.now + sample_interval;
+}
+
+insight::Microseconds TimeSpent::*Probe::activity_in(const Turn& turn) const {
+  if (turn.now - since_ > absence_) return &TimeSpent::away;
+  if (!turn.was_idle) return &TimeSpent::working;
+  return engine_->is_congested() ? &TimeSpent::blocked : &TimeSpent::waiting;
+}
+
+}  // namespace relay

@@ -1,0 +1,60 @@
+// Samples one conveyor for the logbook. Between samples it costs advance() one comparison.
+//
+// A sample takes the state that it finds as that of the whole time since the last one, as a
+// profiler does. Counts are exact.
+#pragma once
+
+#include <vector>
+
+#include "conveyor/engine.hpp"
+#include "insight/logbook.hpp"
+
+namespace relay {
+
+class Probe {
+ public:
+  /// One call of advance().
+  struct Turn {
+    Time now;
+    Status status = Status::working;
+    bool is_closed = false;
+    /// Nothing had moved in the turn before, so the time since then was spent waiting.
+    bool was_idle = false;
+  };
+
+  /// The conveyor shows as connecting until attach().
+  Probe(insight::Logbook& logbook, const Roster& roster, ConveyorId conveyor, Duration max_nap);
+  Probe(const Probe&) = delete;
+  Probe& operator=(const Probe&) = delete;
+  ~Probe();
+
+  /// The engine must outlive the probe.
+  void attach(Engine& engine);
+  void begin(Time now);
+  void observe(const Turn& turn) {
+    if (turn.now >= next_sample_ || turn.status != Status::working) look(turn);
+  }
+
+ private:
+  void look(const Turn& turn);
+  void sample(const Turn& turn);
+  insight::Microseconds insight::TimeSpent::*activity_in(const Turn& turn) const;
+
+  insight::Logbook& logbook_;
+  insight::Logbook::Page& page_;
+  const Roster& roster_;
+  /// No nap explains a gap between two samples that is longer than this.
+  Duration absence_;
+  Engine* engine_ = nullptr;
+
+  Epoch epoch_ = 0;
+  bool is_running_ = false;
+  Time begun_{};
+  /// The last sample or the beginning of the epoch, whichever is later.
+  Time since_{};
+  Time next_sample_{};
+  insight::Counts recorded_;
+  std::vector<insight::LinkSample> links_;
+};
+
+}  // namespace relay

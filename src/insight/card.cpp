@@ -1,0 +1,80 @@
+#include "insight/card.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <iomanip>
+
+#include "os/mapping.hpp"
+#include "os/text.hpp"
+
+namespace relay::insight {
+namespace {
+
+constexpr const char* file_name = "relay-card";
+constexpr std::size_t max_card_bytes = 4096;
+
+std::optional<Card> read_card(const std::filesystem::path& path) {
+  // The number may have gone to a pipe or a terminal since its link was read.
+  const os::Descriptor file{::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY)};
+  std::array<std::byte, max_card_bytes> bytes{};
+  const ssize_t count = ::pread(file.number(), bytes.data(), bytes.size(), 0);
+  if (count < 0) return std::nullopt;
+  return decode_card(std::span{bytes}.first(static_cast<std::size_t>(count)));
+}
+
+}  // namespace
+
+wire::Bytes encode_card(const Card& card) {
+  wire::Bytes bytes = wire::encode(card.member);
+  bytes.insert(bytes.begin(), card.secret.key().begin(), card.secret.key().end());
+  return bytes;
+}
+
+std::optional<Card> decode_card(std::span<const std::byte> bytes) {
+  Secret::Digest key{};
+  if (bytes.size() < key.size()) return std::nullopt;
+  std::ranges::copy(bytes.first(key.size()), key.begin());
+  auto member = wire::decode<Member>(bytes.subspan(key.size()));
+  if (!member) return std::nullopt;
+  return Card{Secret::with_key(key), std::move(*member)};
+}
+
+os::Descriptor post_card(const Card& card) {
+  const wire::Bytes bytes = encode_card(card);
+  os::Descriptor file = os::make_shared_memory(bytes.size(), file_name);
+  file.withhold_from_children();
+  if (::fchmod(file.number(), S_IRUSR) != 0 ||
+      ::write(file.number(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
+    os::throw_system_error("post a card");
+  }
+  return file;
+}
+
+std::optional<Card> read_card_of(int process_id) {
+  namespace fs = std::filesystem;
+  const std::string wanted = concat("/memfd:", file_name, " (deleted)");
+  // The process may close descriptors, or end, at any moment.
+  std::error_code error;
+  for (fs::directory_iterator entry{concat("/proc/", process_id, "/fd"), error};
+       entry != fs::directory_iterator{}; entry.increment(error)) {
+    if (fs::read_symlink(entry->path(), error) == wanted) return read_card(entry->path());
+  }
+  return std::nullopt;
+}
+
+std::string job_name(const Secret& secret) {
+  constexpr char naming = 'J';
+  const Secret::Digest digest = secret.sign(naming, {});
+  std::string name;
+  for (const std::byte byte : std::span{digest}.first(6)) {
+    name += concat(std::hex, std::setw(2), std::setfill('0'), std::to_integer<int>(byte));
+  }
+  return name;
+}
+
+}  // namespace relay::insight

@@ -1,0 +1,52 @@
+// Questions about a job, put to a process at its usual listeners and under the usual handshake. A
+// connection carries one enquiry and one reply, so the process keeps nothing for a slow asker.
+#pragma once
+
+#include <variant>
+
+#include "insight/account.hpp"
+#include "membership/roster.hpp"
+
+namespace relay::insight {
+
+struct AskReading {
+  static auto fields(auto&) { return std::tuple{}; }
+};
+
+struct AskRoster {
+  static auto fields(auto&) { return std::tuple{}; }
+};
+
+/// The asker is about to write the statistics file.
+struct AskAccount {
+  /// See Edition.
+  std::uint64_t stage = 0;
+
+  static auto fields(auto& self) { return std::tie(self.stage); }
+};
+
+/// An Account is handed in by a process that is leaving.
+using Question = std::variant<AskReading, AskRoster, AskAccount, Account>;
+
+struct Enquiry {
+  /// No control message begins with this.
+  static constexpr std::uint32_t expected_mark = 0x1751;
+
+  std::uint32_t mark = expected_mark;
+  /// An incarnation.
+  std::uint64_t to = 0;
+  Question question;
+
+  static auto fields(auto& self) { return std::tie(self.mark, self.to, self.question); }
+};
+
+/// To an account that was handed in, or to an enquiry that this process can't serve.
+struct Acknowledgement {
+  bool is_accepted = false;
+
+  static auto fields(auto& self) { return std::tie(self.is_accepted); }
+};
+
+using Reply = std::variant<Acknowledgement, Reading, Roster, Account>;
+
+}  // namespace relay::insight

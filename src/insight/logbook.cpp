@@ -1,0 +1,109 @@
+#include "insight/logbook.hpp"
+
+#include <algorithm>
+#include <iterator>
+
+namespace relay::insight {
+namespace {
+
+/// Less than this is left only when the process was busy with another conveyor.
+constexpr Microseconds shortest_absence = 100'000;
+
+}  // namespace
+
+Microseconds in_microseconds(Duration duration) {
+  return static_cast<Microseconds>(std::max(duration, Duration::zero()) / 1us);
+}
+
+Logbook::Logbook(bool keeps_history)
+    : keeps_history_(keeps_history),
+      opening_date_(in_microseconds(std::chrono::system_clock::now().time_since_epoch())) {}
+
+Logbook::Page& Logbook::open_page(int generation, ConveyorId conveyor) {
+  const std::scoped_lock lock{mutex_};
+  return pages_.emplace_back(generation, conveyor);
+}
+
+void Logbook::close_page(const Page& page) {
+  const std::scoped_lock lock{mutex_};
+  pages_.remove_if([&](const Page& other) { return &other == &page; });
+}
+
+void Logbook::record(Page& page, const Sample& sample) {
+  // Nobody knows what the queues did while the process was not looking.
+  const Microseconds full =
+      sample.activity == &TimeSpent::away ? 0 : in_microseconds(sample.to - sample.from);
+  const std::scoped_lock lock{mutex_};
+  counts_ += sample.counts;
+  page.queues_.resize(sample.links.size());
+  for (std::size_t index = 0; index < sample.links.size(); ++index) {
+    const LinkSample& link = sample.links[index];
+    Queue& queue = page.queues_[index];
+    if (link.is_full) queue = {link.hop, link.peer, queue.full + full};
+  }
+  if (keeps_history_) add_to_history(sample, full);
+}
+
+void Logbook::record(Incident incident, Time now) {
+  const std::scoped_lock lock{mutex_};
+  if (!incidents_.empty() && incidents_.back().generation >= incident.generation) return;
+  if (incidents_.size() == Account::max_incidents) incidents_.erase(incidents_.begin());
+  incident.noticed = date_of(now);
+  incidents_.push_back(std::move(incident));
+}
+
+Reading Logbook::reading(int generation, Time now) const {
+  const std::scoped_lock lock{mutex_};
+  Reading reading{
+      .generation = generation, .age = in_microseconds(now - opened_), .counts = counts_};
+  for (const Page& page : pages_) {
+    if (page.generation_ != generation) continue;
+    const std::uint64_t position = page.position_.load(std::memory_order_relaxed);
+    ConveyorReading conveyor{page.conveyor_, position >> Page::phase_bits,
+                             static_cast<Phase>(position % (1 << Page::phase_bits))};
+    std::ranges::copy_if(page.queues_, std::back_inserter(conveyor.queues),
+                         [](const Queue& queue) { return queue.full > 0; });
+    reading.conveyors.push_back(std::move(conveyor));
+  }
+  if (!incidents_.empty() && incidents_.back().generation == generation) {
+    reading.failure = incidents_.back();
+  }
+  return reading;
+}
+
+Account Logbook::account(const Member& self) const {
+  const std::scoped_lock lock{mutex_};
+  Account account{self.incarnation, timeline_, {}, absences_, incidents_};
+  for (const auto& entry : flows_) account.flows.push_back(entry.second);
+  for (Absence& absence : account.absences) absence.launch_rank = self.launch_rank;
+  return account;
+}
+
+Microseconds Logbook::date_of(Time time) const {
+  return opening_date_ + in_microseconds(time - opened_);
+}
+
+void Logbook::add_to_history(const Sample& sample, Microseconds full) {
+  const Microseconds to = date_of(sample.to);
+  const Microseconds from = date_of(std::clamp(accounted_until_, sample.from, sample.to));
+  accounted_until_ = sample.to;
+
+  TimeSpent time;
+  time.*sample.activity = to - from;
+  timeline_.spread(from, to, {.time = time});
+  // What moved did so at one end of an absence, and not all through it.
+  const bool was_away = sample.activity == &TimeSpent::away;
+  timeline_.spread(was_away ? to : date_of(sample.from), to, {.counts = sample.counts});
+  if (time.away >= shortest_absence) {
+    absences_.push_back({.start = from, .length = time.away});
+    keep_longest(absences_, Account::max_absences);
+  }
+
+  for (const LinkSample& link : sample.links) {
+    if (link.bytes == 0 && !link.is_full) continue;
+    Flow& flow = flows_[link.peer_launch_rank];
+    flow = {link.peer_launch_rank, flow.bytes + link.bytes, flow.full + (link.is_full ? full : 0)};
+  }
+}
+
+}  // namespace relay::insight

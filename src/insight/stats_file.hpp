@@ -1,0 +1,30 @@
+// The file of RELAY_STATS. docs/observing.md describes its fields.
+#pragma once
+
+#include <filesystem>
+#include <ostream>
+#include <string>
+
+#include "insight/summary.hpp"
+
+namespace relay::insight {
+
+/// Whose file it is. After a partition or a long pause, a job may have more than one writer.
+struct Edition {
+  std::string job;
+  std::string program;
+  int generation = 0;
+  bool has_failed = false;
+
+  /// How far the job had got. A failure is later than the generation that it ends.
+  std::uint64_t stage() const {
+    return 2 * static_cast<std::uint64_t>(generation) + (has_failed ? 1 : 0);
+  }
+};
+
+void write_stats(std::ostream& out, const Edition& edition, const Summary& summary);
+
+/// Replaces the file in one step, unless it already tells more of the same job. Throws if it can't.
+void save_stats(const std::filesystem::path& path, const Edition& edition, const Summary& summary);
+
+}  // namespace relay::insight

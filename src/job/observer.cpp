@@ -1,0 +1,212 @@
+#include "job/observer.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "insight/card.hpp"
+#include "job/messages.hpp"
+#include "job/vigil.hpp"
+#include "os/environment.hpp"
+#include "os/log.hpp"
+
+namespace relay {
+namespace {
+
+using namespace insight;
+
+/// While accounts keep coming at least this often, the writer asks for none: one that is handed in
+/// is final, and one that is asked for may lack the process's last moments.
+constexpr Duration quiet_before_asking = 1s;
+/// A process gives up on the file after waiting in vain for this many writers.
+constexpr int most_silent_writers = 3;
+
+/// One writer may have the whole job calling at once.
+Duration patience_in(const Roster& roster) {
+  return 5s + roster.size() * 5ms;
+}
+
+std::optional<std::filesystem::path> stats_path_from_environment() {
+  const auto path = os::text_from_environment("RELAY_STATS");
+  if (!path) return std::nullopt;
+  // The program may change its directory before it ends.
+  return std::filesystem::absolute(*path);
+}
+
+void announce(const Generation& generation) {
+  if (generation.self != 0) return;
+  os::log(os::LogLevel::info, "generation ", generation.roster.generation,
+          " has formed. Processes: ", generation.roster.size(),
+          ", nodes: ", generation.shape.node_count());
+}
+
+}  // namespace
+
+Observer::Observer(const Attendance& attendance)
+    : attendance_(attendance),
+      stats_path_(stats_path_from_environment()),
+      logbook_(stats_path_.has_value()) {}
+
+void Observer::open(const Secret& secret, std::shared_ptr<const Generation> first) {
+  secret_ = secret;
+  enter(std::move(first));
+  try {
+    card_ = post_card({secret, current_->own_entry()});
+  } catch (const Error& error) {
+    os::log(os::LogLevel::info, "`relay status` won't find this process: ", error.what());
+  }
+  if (stats_path_ && current_->self == 0 && ::access(stats_path_->c_str(), W_OK) != 0 &&
+      ::access(stats_path_->parent_path().c_str(), W_OK) != 0) {
+    os::log(os::LogLevel::warn, "rank 0 won't be able to write the statistics to ", *stats_path_,
+            ". Make its folder before the job ends");
+  }
+}
+
+void Observer::enter(std::shared_ptr<const Generation> next) {
+  announce(*next);
+  const std::scoped_lock lock{mutex_};
+  if (current_) record_failure(Clock::now());
+  current_ = std::move(next);
+  if (!first_ && stats_path_) first_ = current_;
+  if (summary_) summary_->admit(current_->roster);
+}
+
+void Observer::look_for_failure() {
+  const std::scoped_lock lock{mutex_};
+  record_failure(Clock::now());
+}
+
+void Observer::close() {
+  try {
+    if (stats_path_ && current_) see_to_statistics();
+  } catch (const std::exception& error) {
+    os::log(os::LogLevel::warn, "no statistics from rank ", current_->self, ": ", error.what());
+  }
+  card_.close();
+}
+
+std::optional<wire::Bytes> Observer::answer(std::span<const std::byte> bytes, Time now) {
+  const auto enquiry = wire::decode<Enquiry>(bytes);
+  if (!enquiry || enquiry->mark != Enquiry::expected_mark) return std::nullopt;
+  const std::scoped_lock lock{mutex_};
+  // The asker calls again, and by then this process may have finished joining.
+  if (!current_) return std::nullopt;
+  const bool is_for_this_process = enquiry->to == current_->own_entry().incarnation;
+  return wire::encode(is_for_this_process ? reply_to(enquiry->question, now) : Reply{});
+}
+
+Reply Observer::reply_to(const Question& question, Time now) {
+  record_failure(now);
+  if (std::holds_alternative<AskRoster>(question)) return current_->roster;
+  if (std::holds_alternative<AskReading>(question)) {
+    Reading reading = logbook_.reading(current_->roster.generation, now);
+    reading.away = in_microseconds(now - attendance_.last_call.load(std::memory_order_relaxed));
+    return reading;
+  }
+  if (!stats_path_) return Acknowledgement{false};
+  if (const auto* const request = std::get_if<AskAccount>(&question)) {
+    collected_stage_ = std::max(collected_stage_.value_or(0), request->stage);
+    return logbook_.account(current_->own_entry());
+  }
+  summary().add(std::get<Account>(question));
+  account_arrived_.notify_one();
+  return Acknowledgement{true};
+}
+
+void Observer::record_failure(Time now) {
+  const auto verdict = current_->ledger.verdict();
+  if (!verdict) return;
+  const Roster& roster = current_->roster;
+  Failure failure = explain(*verdict, roster);
+  for (Rank& rank : failure.lost) rank = roster.members[rank].launch_rank;
+  logbook_.record({roster.generation, 0, std::move(failure.message), std::move(failure.lost)}, now);
+}
+
+Summary& Observer::summary() {
+  if (!summary_) summary_.emplace(first_->roster).admit(current_->roster);
+  return *summary_;
+}
+
+void Observer::see_to_statistics() {
+  const auto verdict = current_->ledger.verdict();
+  look_for_failure();
+  const RankSet lost = verdict ? verdict->lost : RankSet{};
+  // The others have gone on without it, and theirs is the story of the job.
+  if (lost.contains(current_->self)) return;
+
+  const Edition edition{job_name(*secret_), program_invocation_short_name,
+                        current_->roster.generation, verdict.has_value()};
+  if (leave_it_to_a_lower_rank(edition, lost)) return;
+  collect_accounts(edition, lost);
+
+  // A slow disk must not hold up the control thread, so the file is written without the lock.
+  std::unique_lock lock{mutex_};
+  const Summary finished = std::move(summary());
+  summary_.reset();
+  lock.unlock();
+  save_stats(*stats_path_, edition, finished);
+  os::log(os::LogLevel::info, "rank ", current_->self, " on ", current_->own_entry().host,
+          " wrote the statistics to ", *stats_path_);
+}
+
+bool Observer::leave_it_to_a_lower_rank(const Edition& edition, const RankSet& lost) {
+  const Question account = logbook_.account(current_->own_entry());
+  int silent_writers = 0;
+  for (Rank rank = 0; rank < current_->self && !is_collected(edition); ++rank) {
+    if (lost.contains(rank)) continue;
+    bool is_accepted = false;
+    const auto on_reply = [&](std::size_t, const Reply& reply) {
+      const auto* const acknowledgement = std::get_if<Acknowledgement>(&reply);
+      is_accepted = acknowledgement != nullptr && acknowledgement->is_accepted;
+      return true;
+    };
+    const Addressee writer = addressee(rank);
+    const Response response =
+        canvass(*secret_, {&writer, 1}, account, patience_in(current_->roster), on_reply).front();
+    if (is_accepted) return true;
+    const bool is_silent = response == Response::silent || response == Response::unreachable;
+    if (is_silent && ++silent_writers == most_silent_writers) {
+      throw Error(concat(name_ranks(current_->roster, {rank}), " and those below do not answer"));
+    }
+  }
+  return is_collected(edition);
+}
+
+void Observer::collect_accounts(const Edition& edition, const RankSet& lost) {
+  const Roster& roster = current_->roster;
+  std::unique_lock lock{mutex_};
+  summary().add(logbook_.account(current_->own_entry()));
+  std::vector<Rank> awaited;
+  for (Rank rank = 0; rank < roster.size(); ++rank) {
+    if (!lost.contains(rank)) awaited.push_back(rank);
+  }
+  const auto has_news = [&] {
+    const auto is_in = [&](Rank rank) { return summary().has_account_of(roster.members[rank]); };
+    return std::erase_if(awaited, is_in) > 0;
+  };
+  while (!awaited.empty() && account_arrived_.wait_for(lock, quiet_before_asking, has_news)) {
+  }
+  lock.unlock();
+
+  std::vector<Addressee> stragglers;
+  for (const Rank rank : awaited) stragglers.push_back(addressee(rank));
+  canvass(*secret_, stragglers, AskAccount{edition.stage()}, patience_in(roster),
+          [&](std::size_t, const Reply& reply) {
+            const std::scoped_lock relock{mutex_};
+            if (const auto* const account = std::get_if<Account>(&reply)) summary().add(*account);
+            return true;
+          });
+}
+
+bool Observer::is_collected(const Edition& edition) {
+  const std::scoped_lock lock{mutex_};
+  return collected_stage_ >= edition.stage();
+}
+
+Addressee Observer::addressee(Rank rank) const {
+  const Member& member = current_->roster.members[rank];
+  return {member.incarnation, address_of(member, current_->own_entry())};
+}
+
+}  // namespace relay

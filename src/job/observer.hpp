@@ -1,0 +1,73 @@
+// A process's part in `relay status` and RELAY_STATS: it keeps the logbook, answers enquiries on
+// the control thread, and sees to the statistics file as the process leaves.
+//
+// The file is written by the lowest rank that is still there. A process that leaves before that one
+// hands its account in, and those that have not yet left are asked for theirs.
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "insight/canvass.hpp"
+#include "insight/logbook.hpp"
+#include "insight/stats_file.hpp"
+#include "job/generation.hpp"
+#include "os/descriptor.hpp"
+
+namespace relay {
+
+struct Attendance;
+
+class Observer {
+ public:
+  explicit Observer(const Attendance& attendance);
+
+  // For the application's thread.
+
+  insight::Logbook& logbook() { return logbook_; }
+  /// The process has joined.
+  void open(const Secret& secret, std::shared_ptr<const Generation> first);
+  /// The process has regrouped.
+  void enter(std::shared_ptr<const Generation> next);
+  /// Notes the time of the current generation's failure, if it has failed.
+  void look_for_failure();
+  /// Call while the control thread still answers. With RELAY_STATS it waits for other processes,
+  /// for a bounded time. Trouble is logged, and never thrown.
+  void close();
+
+  /// For the control thread. Nothing if the bytes are not an enquiry.
+  std::optional<wire::Bytes> answer(std::span<const std::byte> bytes, Time now);
+
+ private:
+  // These need the lock.
+  insight::Reply reply_to(const insight::Question& question, Time now);
+  void record_failure(Time now);
+  insight::Summary& summary();
+
+  void see_to_statistics();
+  /// Returns false if it falls to this process to write the file.
+  bool leave_it_to_a_lower_rank(const insight::Edition& edition, const RankSet& lost);
+  void collect_accounts(const insight::Edition& edition, const RankSet& lost);
+  bool is_collected(const insight::Edition& edition);
+  insight::Addressee addressee(Rank rank) const;
+
+  const Attendance& attendance_;
+  const std::optional<std::filesystem::path> stats_path_;
+  insight::Logbook logbook_;
+  std::optional<Secret> secret_;
+  os::Descriptor card_;
+
+  /// The application's thread alone changes the generations, and reads them without the lock.
+  std::mutex mutex_;
+  std::shared_ptr<const Generation> first_;
+  std::shared_ptr<const Generation> current_;
+  std::optional<insight::Summary> summary_;
+  std::condition_variable account_arrived_;
+  /// The latest stage of the job for which a writer has taken this process's account.
+  std::optional<std::uint64_t> collected_stage_;
+};
+
+}  // namespace relay

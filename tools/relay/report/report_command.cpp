@@ -1,0 +1,54 @@
+#include "report/report_command.hpp"
+
+#include <fmt/core.h>
+
+#include <filesystem>
+#include <fstream>
+#include <memory>
+
+#include "os/descriptor.hpp"
+#include "report/page.hpp"
+
+namespace {
+
+using namespace relay;
+
+struct Request {
+  std::string stats_path;
+  std::string page_path;
+};
+
+tool::Stats load(const std::string& path) {
+  std::ifstream file{path};
+  if (!file) os::throw_system_error("read " + path);
+  try {
+    return tool::read_stats(file);
+  } catch (const Error& error) {
+    throw Error(fmt::format("{} is not a file that `relay run --stats` or RELAY_STATS wrote: {}",
+                            path, error.what()));
+  }
+}
+
+void write_report(const Request& request) {
+  const std::string page = tool::render_page(load(request.stats_path));
+  std::filesystem::path path = request.page_path;
+  if (path.empty()) path = std::filesystem::path{request.stats_path}.replace_extension(".html");
+  if (std::error_code absent; std::filesystem::equivalent(path, request.stats_path, absent)) {
+    throw Error("the page would replace the statistics. Name another file with --output");
+  }
+  std::ofstream file{path};
+  if (!(file << page).flush()) os::throw_system_error("write " + path.string());
+  fmt::print("{}\n", path.string());
+}
+
+}  // namespace
+
+void add_report_command(CLI::App& app) {
+  CLI::App* const command =
+      app.add_subcommand("report", "Turn the file of `relay run --stats` into one HTML page");
+  const auto request = std::make_shared<Request>();
+  command->add_option("FILE", request->stats_path, "The statistics")->required()->type_name("");
+  command->add_option("-o,--output", request->page_path, "The page (default: FILE, as .html)")
+      ->type_name("PAGE");
+  command->callback([request] { write_report(*request); });
+}

@@ -1,0 +1,6 @@
+// `relay report`: turns a statistics file into one HTML page.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+void add_report_command(CLI::App& app);

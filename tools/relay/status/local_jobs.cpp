@@ -1,0 +1,78 @@
+#include "status/local_jobs.hpp"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <map>
+
+#include "os/address.hpp"
+#include "quantities.hpp"
+
+namespace relay::tool {
+namespace {
+
+/// The rest of the line that starts with `label`. Empty if the process has gone.
+std::string status_field(int process_id, const std::string& label) {
+  std::ifstream file{fmt::format("/proc/{}/status", process_id)};
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(label)) return line.substr(label.size());
+  }
+  return {};
+}
+
+bool is_at_or_below(int process_id, int ancestor) {
+  while (process_id > 0 && process_id != ancestor) {
+    process_id = std::atoi(status_field(process_id, "PPid:\t").c_str());
+  }
+  return process_id > 0;
+}
+
+/// Root could read everybody's cards, and should not be shown them unasked.
+bool is_own(const std::filesystem::path& process) {
+  struct stat status {};
+  return ::stat(process.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+}
+
+std::map<std::string, LocalJob> local_jobs(std::optional<int> ancestor) {
+  std::map<std::string, LocalJob> jobs;
+  for (const auto& entry : std::filesystem::directory_iterator{"/proc"}) {
+    const int process_id = std::atoi(entry.path().filename().c_str());
+    if (process_id == 0) continue;
+    if (ancestor ? !is_at_or_below(process_id, *ancestor) : !is_own(entry.path())) continue;
+    auto card = insight::read_card_of(process_id);
+    if (!card) continue;
+    const std::string name = insight::job_name(card->secret);
+    if (!jobs.contains(name)) {
+      jobs.emplace(name,
+                   LocalJob{name, status_field(process_id, "Name:\t"), process_id, card->secret});
+    }
+    jobs.at(name).members.push_back(std::move(card->member));
+  }
+  return jobs;
+}
+
+}  // namespace
+
+LocalJob find_local_job(std::optional<int> process_id) {
+  std::map<std::string, LocalJob> jobs = local_jobs(process_id);
+  if (jobs.size() == 1) return std::move(jobs.begin()->second);
+  if (jobs.empty()) {
+    throw Error(fmt::format(
+        "found no job of yours on {}{}. Run this on one of the job's hosts, as its user, once its "
+        "processes have joined",
+        os::host_name(), process_id ? fmt::format(" at or below process {}", *process_id) : ""));
+  }
+  std::string choices;
+  for (const auto& [name, job] : jobs) {
+    choices += fmt::format("\n  relay status --pid {:<8} {}, {} here", job.process_id, job.program,
+                           counted(job.members.size(), "process", "processes"));
+  }
+  throw Error(fmt::format("you have {} jobs on {}. Choose one:{}", jobs.size(), os::host_name(),
+                          choices));
+}
+
+}  // namespace relay::tool

@@ -1,0 +1,66 @@
+#include "status/status_command.hpp"
+
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "status/digest.hpp"
+#include "status/status_text.hpp"
+
+namespace {
+
+using namespace relay;
+
+constexpr const char* footer =
+    "Run it on any host of the job, as the user who started the job. It calls every process\n"
+    "twice, and works out rates from the difference. It does not need `relay run`.";
+
+struct Request {
+  std::optional<int> process_id;
+  double interval_s = 1;
+  std::optional<double> wait_s;
+  std::size_t top = 5;
+  bool json = false;
+};
+
+Duration duration_of(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>{seconds});
+}
+
+void show_status(const Request& request) {
+  os::raise_descriptor_limit();
+  const tool::LocalJob job = tool::find_local_job(request.process_id);
+  tool::SurveyTerms terms{.interval = duration_of(request.interval_s)};
+  if (request.wait_s) terms.patience = duration_of(*request.wait_s);
+
+  tool::Json status{{"job", job.name}, {"program", job.program}};
+  status.update(tool::digest(tool::survey(job, terms), request.top));
+  constexpr auto lenient = tool::Json::error_handler_t::replace;
+  fmt::print("{}", request.json ? status.dump(-1, ' ', false, lenient) + '\n'
+                                : tool::status_text(status));
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  CLI::App* const command = app.add_subcommand("status", "Ask a running job what it is doing");
+  command->footer(footer);
+  const auto request = std::make_shared<Request>();
+  const auto seconds = CLI::Range(0.01, 86400.0).description("");
+  command
+      ->add_option("--pid", request->process_id,
+                   "One of the job's processes, or its launcher, if you have several jobs here")
+      ->type_name("PID");
+  command->add_option("--interval", request->interval_s, "Measure rates over this long (1)")
+      ->type_name("SECONDS")
+      ->check(seconds);
+  command
+      ->add_option("--wait", request->wait_s,
+                   "How long a process has to answer (2, and 0.002 more for each process)")
+      ->type_name("SECONDS")
+      ->check(seconds);
+  command->add_option("--top", request->top, "How many queues and targets to list (5)")
+      ->type_name("N");
+  command->add_flag("--json", request->json, "Print one line of JSON");
+  command->callback([request] { show_status(*request); });
+}

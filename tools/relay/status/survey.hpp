@@ -1,0 +1,32 @@
+// Takes two readings from every process of a job, a moment apart.
+#pragma once
+
+#include "insight/canvass.hpp"
+#include "status/local_jobs.hpp"
+
+namespace relay::tool {
+
+struct SurveyTerms {
+  Duration interval{};
+  /// Left empty, it grows with the job.
+  std::optional<Duration> patience;
+};
+
+struct Observation {
+  insight::Response response = insight::Response::unreachable;
+  /// Both are there if it replied. Either may be of another generation than the survey's roster.
+  insight::Reading before;
+  insight::Reading after;
+};
+
+struct Survey {
+  /// The latest that any process knew.
+  Roster roster;
+  /// By rank.
+  std::vector<Observation> observations;
+};
+
+/// Throws Error if no process on this host will say who is in the job.
+Survey survey(const LocalJob& job, const SurveyTerms& terms);
+
+}  // namespace relay::tool
