@@ -6,7 +6,6 @@ namespace relay {
 namespace {
 
 using insight::Phase;
-using insight::TimeSpent;
 
 constexpr Duration sample_interval = 10ms;
 /// On top of the longest nap, for a crowded core.
@@ -16,9 +15,11 @@ constexpr Duration short_epoch = 1ms;
 
 }  // namespace
 
-Probe::Probe(insight::Logbook& logbook, const Roster& roster, ConveyorId conveyor, Duration max_nap)
+Probe::Probe(insight::Logbook& logbook, insight::Idleness& idleness, const Roster& roster,
+             ConveyorId conveyor, Duration max_nap)
     : logbook_(logbook),
       page_(logbook.open_page(roster.generation, conveyor)),
+      idleness_(idleness),
       roster_(roster),
       absence_(std::min<Duration>(max_nap, 24h) + scheduling_allowance) {}
 
@@ -67,16 +68,15 @@ void Probe::sample(const Turn& turn) {
   }
   const Statistics statistics = engine_->statistics();
   const insight::Counts counts{statistics.pushed, statistics.pulled, statistics.wire_bytes};
-  logbook_.record(page_, {since_, turn.now, activity_in(turn), counts - recorded_, links_});
+  logbook_.record(page_, {.from = since_,
+                          .to = turn.now,
+                          .was_away = turn.now - since_ > absence_,
+                          .idleness = std::exchange(idleness_, {}),
+                          .counts = counts - recorded_,
+                          .links = links_});
   recorded_ = counts;
   since_ = turn.now;
   next_sample_ = turn.now + sample_interval;
-}
-
-insight::Microseconds TimeSpent::*Probe::activity_in(const Turn& turn) const {
-  if (turn.now - since_ > absence_) return &TimeSpent::away;
-  if (!turn.was_idle) return &TimeSpent::working;
-  return engine_->is_congested() ? &TimeSpent::blocked : &TimeSpent::waiting;
 }
 
 }  // namespace relay

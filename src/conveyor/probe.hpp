@@ -1,7 +1,7 @@
 // Samples one conveyor for the logbook. Between samples it costs advance() one comparison.
 //
-// A sample takes the state that it finds as that of the whole time since the last one, as a
-// profiler does. Counts are exact.
+// Counts are exact. A queue that a sample finds full is taken to have been so since the last one,
+// as a profiler would have it.
 #pragma once
 
 #include <vector>
@@ -18,12 +18,11 @@ class Probe {
     Time now;
     Status status = Status::working;
     bool is_closed = false;
-    /// Nothing had moved in the turn before, so the time since then was spent waiting.
-    bool was_idle = false;
   };
 
   /// The conveyor shows as connecting until attach().
-  Probe(insight::Logbook& logbook, const Roster& roster, ConveyorId conveyor, Duration max_nap);
+  Probe(insight::Logbook& logbook, insight::Idleness& idleness, const Roster& roster,
+        ConveyorId conveyor, Duration max_nap);
   Probe(const Probe&) = delete;
   Probe& operator=(const Probe&) = delete;
   ~Probe();
@@ -38,10 +37,10 @@ class Probe {
  private:
   void look(const Turn& turn);
   void sample(const Turn& turn);
-  insight::Microseconds insight::TimeSpent::*activity_in(const Turn& turn) const;
 
   insight::Logbook& logbook_;
   insight::Logbook::Page& page_;
+  insight::Idleness& idleness_;
   const Roster& roster_;
   /// No nap explains a gap between two samples that is longer than this.
   Duration absence_;

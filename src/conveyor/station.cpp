@@ -38,7 +38,8 @@ void Station::connect(const ConveyorOptions& options) {
   // From here on the others count on this process, so they must hear if it can't go on.
   const ConveyorId conveyor = generation.ledger.add_conveyor();
   try {
-    probe_.emplace(process_->logbook(), generation.roster, conveyor, max_nap_);
+    probe_.emplace(process_->logbook(), process_->waiter().idleness(), generation.roster, conveyor,
+                   max_nap_);
     Routes routes = plan.routes_of(generation.self);
     const TreePosition tree = tree_position(generation.shape, generation.self);
     Wiring wiring{*process_, generation, conveyor, plan, routes, tree, adapter_};
@@ -79,7 +80,7 @@ Status Station::advance(bool no_more_pushes) {
 
   const bool has_unpulled = engine_->has_unpulled();
   const Status status = engine_->advance(no_more_pushes, now);
-  probe_->observe({now, status, no_more_pushes, was_idle()});
+  probe_->observe({now, status, no_more_pushes});
   if (status == Status::failed) process_->note_failure(*generation_);
   if (status != Status::working) return status;
 

@@ -9,6 +9,13 @@ namespace {
 /// Less than this is left only when the process was busy with another conveyor.
 constexpr Microseconds shortest_absence = 100'000;
 
+TimeSpent divide(Microseconds time, const Sample& sample) {
+  if (sample.was_away) return {.away = time};
+  const Microseconds blocked = std::min(in_microseconds(sample.idleness.blocked), time);
+  const Microseconds waiting = std::min(in_microseconds(sample.idleness.waiting), time - blocked);
+  return {.working = time - blocked - waiting, .blocked = blocked, .waiting = waiting};
+}
+
 }  // namespace
 
 Microseconds in_microseconds(Duration duration) {
@@ -31,8 +38,7 @@ void Logbook::close_page(const Page& page) {
 
 void Logbook::record(Page& page, const Sample& sample) {
   // Nobody knows what the queues did while the process was not looking.
-  const Microseconds full =
-      sample.activity == &TimeSpent::away ? 0 : in_microseconds(sample.to - sample.from);
+  const Microseconds full = sample.was_away ? 0 : in_microseconds(sample.to - sample.from);
   const std::scoped_lock lock{mutex_};
   counts_ += sample.counts;
   page.queues_.resize(sample.links.size());
@@ -88,12 +94,10 @@ void Logbook::add_to_history(const Sample& sample, Microseconds full) {
   const Microseconds from = date_of(std::clamp(accounted_until_, sample.from, sample.to));
   accounted_until_ = sample.to;
 
-  TimeSpent time;
-  time.*sample.activity = to - from;
+  const TimeSpent time = divide(to - from, sample);
   timeline_.spread(from, to, {.time = time});
   // What moved did so at one end of an absence, and not all through it.
-  const bool was_away = sample.activity == &TimeSpent::away;
-  timeline_.spread(was_away ? to : date_of(sample.from), to, {.counts = sample.counts});
+  timeline_.spread(sample.was_away ? to : date_of(sample.from), to, {.counts = sample.counts});
   if (time.away >= shortest_absence) {
     absences_.push_back({.start = from, .length = time.away});
     keep_longest(absences_, Account::max_absences);

@@ -9,7 +9,7 @@
 #include <span>
 
 #include "insight/account.hpp"
-#include "os/clock.hpp"
+#include "insight/idleness.hpp"
 
 namespace relay::insight {
 
@@ -26,7 +26,10 @@ struct LinkSample {
 struct Sample {
   Time from;
   Time to;
-  Microseconds TimeSpent::*activity = &TimeSpent::working;
+  /// The process was paused, or did not advance this conveyor.
+  bool was_away = false;
+  /// Of the whole process, since any conveyor's last sample.
+  Idleness idleness;
   Counts counts;
   std::span<const LinkSample> links;
 };

@@ -49,8 +49,8 @@ bool Waiter::rest(Client& client, const Turn& turn) {
   attendance_.last_call.store(turn.now, std::memory_order_relaxed);
 
   bool has_napped = false;
-  client.was_idle_ = !has_moved(client);
-  if (!client.was_idle_ || turn.now > last_return_ + manner.absence || turn.max_nap == 0s) {
+  const bool is_idle = !has_moved(client);
+  if (!is_idle || turn.now > last_return_ + manner.absence || turn.max_nap == 0s) {
     stay_awake(turn.now);
   } else if (turn.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
     const Manner& napping = turn.has_unpulled ? when_free_to_push : manner;
@@ -58,7 +58,10 @@ bool Waiter::rest(Client& client, const Turn& turn) {
   } else if (is_crowded || turn.now >= idle_since_ + selfish_spin) {
     std::this_thread::yield();
   }
-  last_return_ = Clock::now();
+  const Time turn_start = std::exchange(last_return_, Clock::now());
+  if (is_idle && turn_start != Time{}) {
+    (turn.was_refused ? idleness_.blocked : idleness_.waiting) += last_return_ - turn_start;
+  }
   return has_napped;
 }
 

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "insight/idleness.hpp"
 #include "job/vigil.hpp"
 #include "link/doorbell.hpp"
 
@@ -26,14 +27,11 @@ class Waiter {
 
    protected:
     ~Client() = default;
-    /// Whether nothing had moved when it last came to rest.
-    bool was_idle() const { return was_idle_; }
 
    private:
     friend class Waiter;
 
     std::uint64_t activity_seen_ = 0;
-    bool was_idle_ = false;
     /// Which arming of the doorbell it was last idle under.
     std::uint64_t arming_seen_ = 0;
   };
@@ -65,6 +63,8 @@ class Waiter {
   void disarm();
   /// Call at the end of every advance() that returns `working`. Returns whether it napped.
   bool rest(Client& client, const Turn& turn);
+  /// Whoever samples this clears it.
+  insight::Idleness& idleness() { return idleness_; }
 
  private:
   bool has_moved(Client& client);
@@ -79,6 +79,7 @@ class Waiter {
   os::Readiness bell_readiness_;
   std::vector<Client*> clients_;
 
+  insight::Idleness idleness_;
   Time idle_since_{};
   Time last_return_{};
   bool is_armed_ = false;

@@ -20,3 +20,16 @@ foreach(source IN LISTS fuzz_sources)
                                      -artifact_prefix=${PROJECT_BINARY_DIR}/${name}- ${corpus})
   set_tests_properties(fuzz.${name} PROPERTIES LABELS fuzz TIMEOUT 600 SKIP_RETURN_CODE 99)
 endforeach()
+
+# These two reach into the `relay` program.
+find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
+set(tool ${PROJECT_SOURCE_DIR}/tools/relay)
+target_sources(fuzz-status PRIVATE ${tool}/status/digest.cpp ${tool}/status/status_text.cpp)
+target_sources(fuzz-report PRIVATE ${tool}/report/stats.cpp ${tool}/report/stalls.cpp
+               ${tool}/report/charts.cpp ${tool}/report/traffic_map.cpp ${tool}/report/page.cpp)
+foreach(fuzzer fuzz-status fuzz-report)
+  target_sources(${fuzzer} PRIVATE ${tool}/quantities.cpp)
+  target_include_directories(${fuzzer} PRIVATE ${tool})
+  target_link_libraries(${fuzzer} PRIVATE fmt::fmt-header-only nlohmann_json::nlohmann_json)
+endforeach()

@@ -38,9 +38,7 @@ class Plot {
   };
 
   Plot(Size size, double most_across, double most_up)
-      : size_(size),
-        most_across_(std::max(most_across, 1e-3)),
-        most_up_(std::max(most_up, 1.0)) {}
+      : size_(size), most_across_(std::max(most_across, 1e-3)), most_up_(std::max(most_up, 1.0)) {}
 
   double across(double value) const {
     return left_margin +
@@ -161,14 +159,16 @@ std::string activity_chart(const Stats& stats) {
       std::pair{"away", &Activity::away_s}, std::pair{"waiting", &Activity::waiting_s},
       std::pair{"blocked", &Activity::blocked_s}, std::pair{"working", &Activity::working_s}};
   std::vector<double> heights;
-  for (const Activity& slice : stats.timeline) heights.push_back(slice.in_epochs_s() / stats.slice_s);
+  for (const Activity& slice : stats.timeline)
+    heights.push_back(slice.in_epochs_s() / stats.slice_s);
   Plot plot{{full_width, 170}, stats.seconds(), 1.001 * largest(heights)};
   plot.add_grid([](double processes) { return fmt::format("{:g}", processes); });
   add_time_axis(plot, stats.seconds());
   for (const auto& [style, seconds] : layers) {
     plot.add_columns(style, heights);
     for (std::size_t slice = 0; slice < heights.size(); ++slice) {
-      heights[slice] = std::max(0.0, heights[slice] - stats.timeline[slice].*seconds / stats.slice_s);
+      heights[slice] =
+          std::max(0.0, heights[slice] - stats.timeline[slice].*seconds / stats.slice_s);
     }
   }
   mark_events(plot, stats, {});
@@ -185,14 +185,16 @@ std::string intake_chart(const Stats& stats) {
   double most = 0;
   for (const Stats::Process& process : stats.processes) {
     const Stats::Process*& known = busiest[process.rank / ranks_per_bar];
-    if (known == nullptr || process.activity.delivered > known->activity.delivered) known = &process;
+    if (known == nullptr || process.activity.delivered > known->activity.delivered)
+      known = &process;
     most = std::max(most, process.activity.delivered);
   }
 
   Plot plot{{full_width / 2, 190}, static_cast<double>(ranks), 1.05 * most};
   plot.add_grid(plain_quantity);
   const int step = static_cast<int>(round_step(std::max(1.0, ranks / 8.0)));
-  for (int rank = 0; rank < ranks; rank += step) plot.add_label_below(rank + 0.5, std::to_string(rank));
+  for (int rank = 0; rank < ranks; rank += step)
+    plot.add_label_below(rank + 0.5, std::to_string(rank));
   const double gap = ranks <= 64 ? 0.1 : 0;
   for (const Stats::Process* const process : busiest) {
     if (process == nullptr) continue;
@@ -200,8 +202,9 @@ std::string intake_chart(const Stats& stats) {
     const double from = first + gap;
     const double to = first + ranks_per_bar - gap;
     if (process->reported) {
-      plot.add_bar("working", from, to, process->activity.delivered,
-                   fmt::format("rank {}: {} items", process->rank, quantity(process->activity.delivered)));
+      plot.add_bar(
+          "working", from, to, process->activity.delivered,
+          fmt::format("rank {}: {} items", process->rank, quantity(process->activity.delivered)));
     } else {
       plot.add_band("missing", from, to, fmt::format("rank {} did not report", process->rank));
     }

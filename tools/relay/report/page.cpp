@@ -86,7 +86,8 @@ class Page {
     const auto figure = [](const std::string& value, const char* name) {
       return fmt::format("<div><b>{}</b>{}</div>", value, name);
     };
-    return "<div class=\"figures\">" + figure(length_of_time(stats_.seconds()), "first epoch to last") +
+    return "<div class=\"figures\">" +
+           figure(length_of_time(stats_.seconds()), "first epoch to last") +
            figure(quantity(delivered_), "items delivered") +
            figure(quantity(ratio(delivered_, stats_.seconds())), "items a second") +
            figure(quantity(wire_bytes_, "B"), "sent between nodes") +
@@ -114,12 +115,13 @@ class Page {
     std::string text;
     for (const Stall& stall : longest) {
       const std::string cause =
-          !stall.absent_ranks.empty()
-              ? fmt::format("with {} paused or not calling advance()", list_named("rank", stall.absent_ranks))
-          : stall.has_failure ? "until the failure was settled"
-                              : "while processes waited for others to begin, push or pull";
-      text += finding(fmt::format("Stalled for {} from {}, {}.", length_of_time(stall.seconds),
-                                  stall.at_s == 0 ? "the start" : length_of_time(stall.at_s), cause));
+          !stall.absent_ranks.empty() ? fmt::format("with {} paused or not calling advance()",
+                                                    list_named("rank", stall.absent_ranks))
+          : stall.has_failure         ? "until the failure was settled"
+                                      : "while processes waited for others to begin, push or pull";
+      text +=
+          finding(fmt::format("Stalled for {} from {}, {}.", length_of_time(stall.seconds),
+                              stall.at_s == 0 ? "the start" : length_of_time(stall.at_s), cause));
     }
     if (const std::size_t rest = stalls_.size() - longest.size(); rest > 0) {
       text += finding(fmt::format("And {}.", counted(rest, "shorter stall", "shorter stalls")));
@@ -133,8 +135,9 @@ class Page {
     const double share = ratio(hottest.activity.delivered, delivered_);
     const double factor = share * static_cast<double>(busiest_.size());
     if (factor < hot_factor) return {};
-    return finding(fmt::format("Rank {} (on {}) is hot: it got {} of all items, {:.1f} times the mean.",
-                               hottest.rank, hottest.host, percent(share), factor));
+    return finding(
+        fmt::format("Rank {} (on {}) is hot: it got {} of all items, {:.1f} times the mean.",
+                    hottest.rank, hottest.host, percent(share), factor));
   }
 
   std::string over_time() const {

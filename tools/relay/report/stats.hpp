@@ -1,4 +1,5 @@
-// A statistics file, read and checked. Times are seconds from the start, and ranks are launch ranks.
+// A statistics file, read and checked. Times are seconds from the start, and ranks are launch
+// ranks.
 #pragma once
 
 #include <istream>

@@ -45,6 +45,11 @@ Extremes extremes_of(const Stats::Traffic& traffic) {
   return extremes;
 }
 
+/// Even traffic comes out in a middle shade, so that dark always means more than the rest.
+double top_of_scale(const Extremes& extremes) {
+  return std::max(extremes.most, 2.5 * extremes.mean);
+}
+
 const char* noun_of(const Stats::Traffic& traffic) {
   return traffic.is_between_ranks ? "rank" : "node";
 }
@@ -68,7 +73,7 @@ class Map {
       : traffic_(traffic),
         size_(traffic.bytes.size()),
         cell_(ratio(side, static_cast<double>(size_))),
-        most_(extremes_of(traffic).most) {}
+        most_(top_of_scale(extremes_of(traffic))) {}
 
   std::string svg() const {
     return fmt::format(
@@ -121,7 +126,8 @@ class Map {
         text += fmt::format(
             R"(<rect class="cell" x="{0:.1f}" y="{1:.1f}" width="{2:.1f}" height="{2:.1f}">)"
             "<title>{3} to {4}: {5}</title></rect>",
-            edge_of(to), edge_of(from), cell_, name_of(traffic_, from), name_of(traffic_, to), bytes);
+            edge_of(to), edge_of(from), cell_, name_of(traffic_, from), name_of(traffic_, to),
+            bytes);
       }
     }
     return text;
@@ -150,8 +156,10 @@ class Map {
       text += fmt::format(R"(<rect x="{}" y="{}" width="{}" height="10" fill="{}"/>)",
                           margin + shade * swatch, top, swatch + 0.5, colour_of(shade));
     }
-    return text + fmt::format(R"(<text x="{0}" y="{1}">0</text><text class="end" x="{2}" y="{1}">{3}</text>)",
-                              margin, top + 25, margin + side, quantity(most_, "B"));
+    return text +
+           fmt::format(
+               R"(<text x="{0}" y="{1}">0</text><text class="end" x="{2}" y="{1}">{3}</text>)",
+               margin, top + 25, margin + side, quantity(most_, "B"));
   }
 
   const Stats::Traffic& traffic_;
@@ -169,7 +177,10 @@ std::string traffic_map(const Stats::Traffic& traffic) {
 std::string describe_traffic(const Stats::Traffic& traffic) {
   const Extremes extremes = extremes_of(traffic);
   if (extremes.most == 0) return fmt::format("Nothing was sent between {}s.", noun_of(traffic));
-  return fmt::format("The most went from {} to {}: {}, or {:.1f} times the mean.",
+  if (extremes.most < 1.05 * extremes.mean) {
+    return fmt::format("Even: about {} each way.", quantity(extremes.mean, "B"));
+  }
+  return fmt::format("Most from {} to {}: {}, {:.1f} times the mean.",
                      name_of(traffic, extremes.from), name_of(traffic, extremes.to),
                      quantity(extremes.most, "B"), extremes.most / extremes.mean);
 }

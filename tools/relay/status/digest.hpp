@@ -1,5 +1,5 @@
-// Works out what a survey means: rates, epochs, full queues, hot targets and whom the job waits for.
-// No I/O. docs/observing.md describes the fields.
+// Works out what a survey means: rates, epochs, full queues, hot targets and whom the job waits
+// for. No I/O. docs/observing.md describes the fields.
 #pragma once
 
 #include <nlohmann/json.hpp>

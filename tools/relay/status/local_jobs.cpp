@@ -71,8 +71,8 @@ LocalJob find_local_job(std::optional<int> process_id) {
     choices += fmt::format("\n  relay status --pid {:<8} {}, {} here", job.process_id, job.program,
                            counted(job.members.size(), "process", "processes"));
   }
-  throw Error(fmt::format("you have {} jobs on {}. Choose one:{}", jobs.size(), os::host_name(),
-                          choices));
+  throw Error(
+      fmt::format("you have {} jobs on {}. Choose one:{}", jobs.size(), os::host_name(), choices));
 }
 
 }  // namespace relay::tool

@@ -36,8 +36,8 @@ void show_status(const Request& request) {
   tool::Json status{{"job", job.name}, {"program", job.program}};
   status.update(tool::digest(tool::survey(job, terms), request.top));
   constexpr auto lenient = tool::Json::error_handler_t::replace;
-  fmt::print("{}", request.json ? status.dump(-1, ' ', false, lenient) + '\n'
-                                : tool::status_text(status));
+  fmt::print(
+      "{}", request.json ? status.dump(-1, ' ', false, lenient) + '\n' : tool::status_text(status));
 }
 
 }  // namespace

@@ -65,10 +65,10 @@ Lines conveyor_lines(const Json& conveyors) {
 Lines queue_lines(const Json& queues) {
   Lines lines;
   for (const Json& queue : queues) {
-    lines.push_back(fmt::format("rank {} -> rank {} (on {}), hop {} of conveyor {}: full {} of the time",
-                                queue["from"].dump(), queue["to"].dump(), text_of(queue["to_host"]),
-                                queue["hop"].dump(), queue["conveyor"].dump(),
-                                percent(queue["share_of_time_full"])));
+    lines.push_back(fmt::format(
+        "rank {} -> rank {} (on {}), hop {} of conveyor {}: full {} of the time",
+        queue["from"].dump(), queue["to"].dump(), text_of(queue["to_host"]), queue["hop"].dump(),
+        queue["conveyor"].dump(), percent(queue["share_of_time_full"])));
   }
   return lines;
 }
@@ -79,7 +79,8 @@ Lines target_lines(const Json& targets, double ranks) {
     const double share = target["share"];
     lines.push_back(fmt::format("rank {} (on {}): {} items/s, {} of all, {:.1f} times the mean",
                                 target["rank"].dump(), text_of(target["host"]),
-                                quantity(target["delivered_per_s"]), percent(share), share * ranks));
+                                quantity(target["delivered_per_s"]), percent(share),
+                                share * ranks));
   }
   return lines;
 }
@@ -87,11 +88,11 @@ Lines target_lines(const Json& targets, double ranks) {
 }  // namespace
 
 std::string status_text(const Json& status) {
-  std::string text = fmt::format(
-      "{}: {}. {} on {}, generation {}, up {}\n\n", text_of(status["program"]),
-      text_of(status["state"]), counted(status["processes"], "process", "processes"),
-      counted(status["nodes"], "node", "nodes"), status["generation"].dump(),
-      length_of_time(status["age_s"]));
+  std::string text =
+      fmt::format("{}: {}. {} on {}, generation {}, up {}\n\n", text_of(status["program"]),
+                  text_of(status["state"]), counted(status["processes"], "process", "processes"),
+                  counted(status["nodes"], "node", "nodes"), status["generation"].dump(),
+                  length_of_time(status["age_s"]));
   if (!status["failure"].is_null()) {
     text += section("failure", {text_of(status["failure"]["message"])});
   }
@@ -99,8 +100,9 @@ std::string status_text(const Json& status) {
   text += section("rate", {fmt::format("{} items/s delivered, {} between nodes",
                                        quantity(status["delivered_per_s"]),
                                        quantity(status["wire_bytes_per_s"], "B/s"))});
-  text += section("so far", {fmt::format("{} items pushed, {} delivered", quantity(status["pushed"]),
-                                         quantity(status["delivered"]))});
+  text +=
+      section("so far", {fmt::format("{} items pushed, {} delivered", quantity(status["pushed"]),
+                                     quantity(status["delivered"]))});
   const Lines awaited = group_lines(status["waiting_for"]);
   text += section("waiting for", awaited.empty() ? Lines{"nobody"} : awaited);
   text += section("not answering", group_lines(status["not_answering"]));

@@ -1,0 +1,141 @@
+"""The statistics file is written however a job ends and adds up, and the report says what it shows."""
+
+import json
+import time
+import unittest
+from xml.etree import ElementTree
+
+from harness import is_alive, values, wait_until
+from subjects import SUBJECT, SubjectTest, relay
+
+ITEM_BYTES = 256
+
+
+class Statistics(SubjectTest):
+    def setUp(self):
+        super().setUp()
+        self.path = self.folder / "stats.json"
+
+    def start_recorded_job(self, size, nodes, *flags):
+        job = self.start_job(size, nodes, "--stats", self.path, *flags)
+        self.wait_for_traffic(job)
+        return job
+
+    def finish(self, job):
+        self.tell("close")
+        job.finish()
+        return json.loads(self.path.read_text())
+
+    def report(self):
+        """The page's text. It must be well formed, and need nothing from elsewhere."""
+        answer = relay("report", self.path)
+        self.assertEqual(answer.returncode, 0, answer.stderr)
+        page = self.path.with_suffix(".html").read_text()
+        self.assertNotRegex(page, r"<script|src=|href=|url\(|\bnan\b|\binf\b")
+        return " ".join(ElementTree.fromstring(page).find("body").itertext())
+
+    def missing(self, stats):
+        return [row["rank"] for row in stats["processes"] if not row["reported"]]
+
+    def test_counts_are_exactly_the_programs_own(self):
+        self.tell("hot")
+        job = self.start_recorded_job(6, 3)
+        stats = self.finish(job)
+        ends = job.events("finished", 6)
+        self.assertEqual((stats["outcome"], job.errors), ("done", ""))
+        self.assertEqual(values(stats["processes"], "pushed"), values(ends, "pushed"))
+        self.assertEqual(values(stats["processes"], "delivered"), values(ends, "pulled"))
+        self.assertEqual(sum(values(stats["timeline"], "delivered")), sum(values(ends, "pulled")))
+        for node in (1, 2):
+            # Rank 1 is on node 0, which gets 3/4 + 1/12 of each other node's items.
+            pushed = sum(values(ends[2 * node:2 * node + 2], "pushed"))
+            share = stats["traffic"]["bytes"][node][0] / ITEM_BYTES / pushed
+            self.assertAlmostEqual(share, 5 / 6, delta=0.05)
+        self.assertRegex(self.report(), r"Rank 1 \(on .*\) is hot")
+
+    def test_a_pause_is_a_stall_with_its_rank(self):
+        job = self.start_recorded_job(4, 2, "--memory", "1M")
+        self.pause(2)
+        self.status_when(job.pid, lambda status: status["state"] == "stalled")
+        time.sleep(1)
+        self.resume(2)
+        longest = self.finish(job)["absences"][0]
+        self.assertEqual(longest["rank"], 2)
+        self.assertGreater(longest["seconds"], 1)
+        self.assertRegex(self.report(), r"Stalled for .* with rank 2 paused")
+
+    def test_is_written_after_the_loss_of_rank_0(self):
+        job = self.start_recorded_job(6, 3)
+        self.kill(self.members[:1])
+        stats = self.finish(job)
+        self.assertEqual((stats["outcome"], self.missing(stats)), ("failed", [0]))
+        self.assertEqual(values(stats["failures"], "lost"), [[0]])
+        self.assertRegex(self.report(), r"lost rank 0[^$]*No figures from rank 0")
+
+    def test_covers_a_regroup_and_a_replacement(self):
+        self.tell("regroup")
+        job = self.start_recorded_job(4, 2, "--restart")
+        self.kill(self.members[2:3])
+        self.status_when(job.pid, lambda status: status["generation"] == 1)
+        stats = self.finish(job)
+        self.assertEqual((stats["outcome"], stats["generation"]), ("done", 1))
+        self.assertEqual(values(stats["processes"], "rank"), [0, 1, 2, 3, 2])
+        self.assertEqual(values(stats["processes"], "reported"), [True, True, False, True, True])
+        self.assertIn("recovered", self.report())
+
+    def test_does_not_wait_for_those_who_leave_later(self):
+        self.tell("linger-2", "linger-3")
+        job = self.start_recorded_job(4, 2)
+        self.tell("close")
+        wait_until(self.path.exists, "the file is written")
+        written = self.path.stat()
+        self.rescind("linger-2")
+        self.rescind("linger-3")
+        self.assertEqual(self.missing(self.finish(job)), [])
+        self.assertEqual(self.path.stat().st_ino, written.st_ino)
+
+    def test_keeps_the_accounts_of_those_who_leave_earlier(self):
+        self.tell("linger-0")
+        job = self.start_recorded_job(4, 2)
+        self.tell("close")
+        wait_until(lambda: not any(map(is_alive, values(self.members[1:], "pid"))), "they leave")
+        self.rescind("linger-0")
+        self.assertEqual(self.missing(self.finish(job)), [])
+
+    def test_a_paused_writer_is_passed_over_and_spoils_nothing_later(self):
+        self.tell("linger")
+        job = self.start_recorded_job(4, 2)
+        self.tell("close")
+        job.events("finished", 4)
+        self.pause(0)
+        self.rescind("linger")
+        wait_until(lambda: not any(map(is_alive, values(self.members[1:], "pid"))), "they leave")
+        self.resume(0)
+        self.assertEqual(self.missing(self.finish(job)), [0])
+
+    def test_a_file_that_cannot_be_written_is_a_warning_and_no_failure(self):
+        job = self.start_job(2, 1, RELAY_STATS=str(self.folder / "absent" / "stats.json"))
+        job.wait_for_error("won't be able to write the statistics")
+        self.tell("close")
+        self.assertEqual(job.finish(), 0)
+        self.assertIn("No such file or directory", job.errors)
+
+    def test_the_log_says_more_when_asked(self):
+        self.tell("close")
+        job = self.start("-n", 2, "--stats", self.path, SUBJECT, self.folder, RELAY_LOG="info")
+        self.assertEqual(self.finish(job)["traffic"]["between"], "ranks")
+        self.assertRegex(job.errors, r"generation 0 has formed[^$]*wrote the statistics")
+
+    def test_the_report_escapes_text_and_refuses_other_files(self):
+        stats = self.finish(self.start_recorded_job(2, 2))
+        self.path.write_text(json.dumps(stats | {"program": "<script>&"}))
+        self.assertIn("<script>&", self.report())
+        for other in ("", "[]", json.dumps(stats | {"slice_s": 0})):
+            self.path.write_text(other)
+            answer = relay("report", self.path)
+            self.assertEqual(answer.returncode, 1)
+            self.assertIn("is not a file that `relay run --stats`", answer.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
