@@ -67,11 +67,14 @@ typedef struct relay_regroup_options {
   bool allow_minority;
 } relay_regroup_options;
 
+enum relay_fabric { RELAY_FABRIC_TCP = 1, RELAY_FABRIC_UCX, RELAY_FABRIC_UCX_TCP };
+
 typedef struct relay_conveyor_options {
   size_t memory_bytes;
   int hops;
   double max_nap_s; /* Or RELAY_OFF. */
   int packing;      /* RELAY_ON or RELAY_OFF. */
+  int fabric;       /* A relay_fabric. */
   size_t ring_bytes;
   size_t block_bytes;
   size_t frame_bytes;

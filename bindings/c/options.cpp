@@ -30,6 +30,21 @@ std::optional<Duration> duration_of(double seconds, const char* name) {
   throw MisuseError(concat(name, " is ", seconds, ". Give up to 1e9 seconds, 0 or RELAY_OFF"));
 }
 
+std::optional<Fabric> fabric_of(int fabric) {
+  switch (fabric) {
+    case 0:
+      return std::nullopt;
+    case RELAY_FABRIC_TCP:
+      return Fabric::tcp;
+    case RELAY_FABRIC_UCX:
+      return Fabric::ucx;
+    case RELAY_FABRIC_UCX_TCP:
+      return Fabric::ucx_tcp;
+    default:
+      throw MisuseError(concat("fabric is ", fabric, ". Give 0 or a relay_fabric"));
+  }
+}
+
 }  // namespace
 
 JobOptions translate(const relay_job_options* options) {
@@ -62,6 +77,7 @@ ConveyorOptions translate(const relay_conveyor_options* options) {
   result.max_nap = duration_of<microseconds>(options->max_nap_s, "max_nap_s");
   result.buffers = {options->ring_bytes, options->block_bytes, options->frame_bytes,
                     options->socket_bytes};
+  result.fabric = fabric_of(options->fabric);
   if (options->packing != 0) result.packing = options->packing != RELAY_OFF;
   return result;
 }

@@ -236,6 +236,8 @@ static void options_are_obeyed_or_refused(void) {
   options = (relay_conveyor_options){.max_nap_s = NAN};
   CHECK(relay_conveyor_new(job, 8, &options, &conveyor) == RELAY_ERROR_MISUSE);
   CHECK(error_mentions("max_nap_s"));
+  options = (relay_conveyor_options){.fabric = 99};
+  CHECK(relay_conveyor_new(job, 8, &options, &conveyor) == RELAY_ERROR_MISUSE);
 
   options = (relay_conveyor_options){.memory_bytes = 600000, .hops = 2, .max_nap_s = RELAY_OFF};
   CHECK(relay_conveyor_new(job, 8, &options, &conveyor) == RELAY_OK);
