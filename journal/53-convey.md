@@ -30,7 +30,7 @@ a reset took 12 microseconds together.
 
 ## A wrong guess
 
-bale's short apps ran 35 to 110 ms slower on Relay ([docs/convey.md](../docs/convey.md)). We suspected
+bale's short apps ran up to 113 ms slower on Relay ([docs/convey.md](../docs/convey.md)). We suspected
 the conveyors that they make and free, and thought of keeping freed ones for reuse. But a first begin
 took 18 ms and those of later conveyors 4 to 6 ms, against 58 ms for joining the job, which happens
 once. Nothing is kept.
