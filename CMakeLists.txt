@@ -6,6 +6,7 @@ string(COMPARE EQUAL "${CMAKE_SOURCE_DIR}" "${PROJECT_SOURCE_DIR}" relay_is_top_
 option(RELAY_BUILD_PROGRAMS "Build the launcher, the benchmark and the other programs"
        ${relay_is_top_level})
 option(RELAY_BUILD_C "Build the libraries behind relay.h and convey.h" ${relay_is_top_level})
+option(RELAY_BUILD_PYTHON "Build the Python package; see docs/python.md" OFF)
 option(RELAY_BUILD_TESTS "Build the tests" OFF)
 option(RELAY_BUILD_FUZZERS "Build the fuzzers; see tests/fuzz/README.md" OFF)
 option(RELAY_WITH_UCX "Add links over InfiniBand and RoCE; see docs/fabrics.md" OFF)
@@ -37,6 +38,10 @@ if(RELAY_BUILD_PROGRAMS)
   add_subdirectory(tools/chaos)
   add_subdirectory(bench)
   add_subdirectory(examples)
+endif()
+
+if(RELAY_BUILD_PYTHON)
+  add_subdirectory(python)
 endif()
 
 if(RELAY_BUILD_TESTS)

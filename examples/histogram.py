@@ -1,0 +1,50 @@
+"""A histogram that is spread over the job, and that survives the loss of a process.
+
+    relay run -n 4 python examples/histogram.py
+"""
+
+import numpy as np
+
+import relay
+
+BINS = 1000
+SHARDS = 16
+SAMPLES_IN_A_SHARD = 100_000
+
+
+def read_shard(shard):
+    """Stands in for a file that any process can read, so that none is lost with a process."""
+    return np.random.default_rng(shard).integers(BINS, size=SAMPLES_IN_A_SHARD)
+
+
+def count(job):
+    """Returns this process's bins: rank, rank + size, rank + 2 * size and so on."""
+    shards = map(read_shard, range(job.rank, SHARDS, job.size))
+    counts = np.zeros(len(range(job.rank, BINS, job.size)), np.int64)
+    conveyor = relay.Conveyor(job, np.int64)
+    for bins, _senders in conveyor.stream((samples % job.size, samples) for samples in shards):
+        counts += np.bincount(bins // job.size, minlength=len(counts))
+    return counts
+
+
+def report(job, counts):
+    totals = relay.Conveyor(job, np.int64).exchange(targets=0, items=[counts.sum()]).items
+    if job.rank == 0:
+        print(f"{job.size} processes counted {totals.sum()} samples")
+
+
+def main():
+    job = relay.Job.join()
+    while True:
+        try:
+            report(job, count(job))
+            return
+        except relay.JobFailed as failure:
+            if failure.reason != "lost":
+                raise
+            print(f"rank {job.rank} starts again without ranks {failure.lost}")
+        job = job.regroup()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,188 @@
+// The updates layer's arrays and hash maps of numbers, for relay/counters.py.
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "bindings.hpp"
+#include "buffers.hpp"
+#include "relay/updates/array.hpp"
+#include "relay/updates/hash_map.hpp"
+#include "session.hpp"
+
+namespace relay::python {
+namespace {
+
+namespace py = pybind11;
+
+/// The containers go when their Updates does. Every one of them takes part in every phase, so the
+/// garbage collector must not drop one in some processes and keep it in others.
+struct Phases {
+  explicit Phases(const Job& job) : updates(job) {}
+
+  void throw_if_failed() const {
+    if (updates.failure()) throw JobFailed{*updates.failure()};
+  }
+
+  Updates updates;
+  std::vector<std::shared_ptr<void>> containers;
+};
+
+struct UpdatesHandle {
+  explicit UpdatesHandle(const JobHandle& job)
+      : session(job.session), phases(session->make<Phases>(job.job)) {}
+
+  void finish() const {
+    session->wait_for([shared = phases] {
+      if (shared->updates.finish() == Status::failed) shared->throw_if_failed();
+    });
+  }
+
+  void progress() const {
+    session->call([&] {
+      phases->updates.progress();
+      phases->throw_if_failed();
+    });
+  }
+
+  Session* session;
+  std::shared_ptr<Phases> phases;
+};
+
+/// An array that can be handed to Python whole, without a turn or a copy.
+template <typename T>
+struct Elements {
+  std::span<T> values;
+  std::shared_ptr<void> owner;
+};
+
+template <typename T>
+Elements<T> elements_of(std::vector<T> values) {
+  const auto owner = std::make_shared<std::vector<T>>(std::move(values));
+  return {*owner, owner};
+}
+
+template <typename Container>
+class CountersHandle {
+ public:
+  using Value = typename Container::Value;
+
+  /// `extent` is an array's size, and nothing for a hash map.
+  CountersHandle(const UpdatesHandle& updates, const ConveyorOptions& options, auto... extent)
+      : session_(*updates.session), phases_(updates.phases) {
+    container_ = session_.wait_for([phases = phases_, options, extent...] {
+      const auto container =
+          std::make_shared<Container>(phases->updates, extent..., UpdateOptions{options});
+      phases->containers.push_back(container);
+      return container.get();
+    });
+  }
+
+  void add(const py::buffer& key_array, const py::buffer& amount_array) {
+    auto keys = std::make_unique<Buffer>(key_array);
+    auto amounts = std::make_unique<Buffer>(amount_array);
+    if (keys->size() != amounts->size()) throw py::value_error("give one amount for each key");
+    try {
+      add_all(keys->column<std::uint64_t>(), amounts->column<Value>(), keys->size());
+    } catch (const py::error_already_set&) {
+      // The interrupted work goes on reading both.
+      static_cast<void>(keys.release());
+      static_cast<void>(amounts.release());
+      throw;
+    }
+  }
+
+  Elements<Rank> owners(const py::buffer& key_array) const {
+    const Buffer keys{key_array};
+    const Column<std::uint64_t> column = keys.column<std::uint64_t>();
+    std::vector<Rank> ranks(keys.size());
+    session_.call([&] {
+      for (std::size_t index = 0; index < ranks.size(); ++index) {
+        ranks[index] = container_->owner(column[index]);
+      }
+    });
+    return elements_of(std::move(ranks));
+  }
+
+  Statistics statistics() const {
+    return session_.call([&] { return container_->statistics(); });
+  }
+
+  /// Of an array.
+  Elements<Value> local_values() const { return {container_->local().values(), phases_}; }
+
+  /// Of a hash map: a copy of the keys, and one of their values.
+  py::tuple local_entries() const {
+    std::vector<std::uint64_t> keys;
+    std::vector<Value> values;
+    session_.call([&] {
+      keys.reserve(container_->local().size());
+      values.reserve(container_->local().size());
+      container_->local().for_each([&](std::uint64_t key, Value value) {
+        keys.push_back(key);
+        values.push_back(value);
+      });
+    });
+    return py::make_tuple(elements_of(std::move(keys)), elements_of(std::move(values)));
+  }
+
+ private:
+  void add_all(Column<std::uint64_t> keys, Column<Value> amounts, std::size_t count) {
+    session_.wait_for([phases = phases_, container = container_, keys, amounts, count] {
+      for (std::size_t index = 0; index < count; ++index) {
+        container->add(keys[index], amounts[index]);
+      }
+      phases->throw_if_failed();
+    });
+  }
+
+  Session& session_;
+  std::shared_ptr<Phases> phases_;
+  Container* container_ = nullptr;
+};
+
+template <typename T>
+void bind_elements(py::module_& module, const std::string& type) {
+  py::class_<Elements<T>>(module, ("Elements_" + type).c_str(), py::buffer_protocol())
+      .def_buffer([](const Elements<T>& self) {
+        return py::buffer_info{self.values.data(), std::ssize(self.values)};
+      });
+}
+
+template <typename Handle>
+py::class_<Handle> bind_container(py::module_& module, const std::string& name) {
+  return py::class_<Handle>(module, name.c_str())
+      .def("add", &Handle::add)
+      .def("owners", &Handle::owners)
+      .def("statistics", &Handle::statistics);
+}
+
+template <typename Value>
+void bind_containers_of(py::module_& module, const std::string& type) {
+  using ArrayHandle = CountersHandle<Array<Value>>;
+  using MapHandle = CountersHandle<HashMap<std::uint64_t, Value>>;
+  bind_elements<Value>(module, type);
+  bind_container<ArrayHandle>(module, "Array_" + type)
+      .def(py::init<const UpdatesHandle&, const ConveyorOptions&, std::uint64_t>())
+      .def("local_values", &ArrayHandle::local_values);
+  bind_container<MapHandle>(module, "HashMap_" + type)
+      .def(py::init<const UpdatesHandle&, const ConveyorOptions&>())
+      .def("local_entries", &MapHandle::local_entries);
+}
+
+}  // namespace
+
+void bind_counters(py::module_& module) {
+  py::class_<UpdatesHandle>(module, "Updates")
+      .def(py::init<const JobHandle&>())
+      .def("finish", &UpdatesHandle::finish)
+      .def("progress", &UpdatesHandle::progress);
+  bind_elements<Rank>(module, "rank");
+  // Signed integers are added as unsigned ones: the bits are the same, and overflow is defined.
+  bind_containers_of<std::uint32_t>(module, "uint32");
+  bind_containers_of<std::uint64_t>(module, "uint64");
+  bind_containers_of<float>(module, "float32");
+  bind_containers_of<double>(module, "float64");
+}
+
+}  // namespace relay::python

@@ -1,0 +1,85 @@
+// Joining, regrouping and leaving, for relay/job.py.
+#include <string>
+
+#include "bindings.hpp"
+#include "session.hpp"
+
+namespace relay::python {
+namespace {
+
+namespace py = pybind11;
+
+JobHandle join(const JobOptions& options) {
+  const Job job = [&] {
+    const py::gil_scoped_release released;
+    return run_interruptibly([options] { return Job::join(options); });
+  }();
+  return {&Session::open(job), job};
+}
+
+JobHandle regroup(const JobHandle& self, const RegroupOptions& options) {
+  const auto work = [job = self.job, options]() mutable { return job.regroup(options); };
+  return {self.session, self.session->wait_for(work)};
+}
+
+void check(const JobHandle& self) {
+  if (auto failure = self.session->call([&] { return self.job.failure(); })) {
+    throw JobFailed{*failure};
+  }
+}
+
+void abort_job(JobHandle& self, const std::string& message) {
+  self.session->call([&] { self.job.abort(message); });
+}
+
+void abort_at_next_call(const JobHandle& self, const std::string& message) {
+  self.session->defer([job = self.job, message]() mutable {
+    if (!job.failure()) job.abort(message);
+  });
+}
+
+/// The roster never changes, so these need no turn.
+template <typename Result, typename... Arguments>
+auto from_roster(Result (Job::*query)(Arguments...) const) {
+  return [query](const JobHandle& self, Arguments... arguments) {
+    return (self.job.*query)(arguments...);
+  };
+}
+
+void bind_options(py::module_& module) {
+  py::class_<PortRange>(module, "PortRange").def(py::init<std::uint16_t, std::uint16_t>());
+  py::class_<JobOptions>(module, "JobOptions")
+      .def(py::init())
+      .def_readwrite("timeout", &JobOptions::timeout)
+      .def_readwrite("pause_limit", &JobOptions::pause_limit)
+      .def_readwrite("listen_address", &JobOptions::listen_address)
+      .def_readwrite("port_range", &JobOptions::port_range);
+  py::class_<RegroupOptions>(module, "RegroupOptions")
+      .def(py::init())
+      .def_readwrite("replacement_wait", &RegroupOptions::replacement_wait)
+      .def_readwrite("allow_minority", &RegroupOptions::allow_minority);
+}
+
+}  // namespace
+
+void bind_job(py::module_& module) {
+  bind_options(module);
+  py::class_<JobHandle>(module, "Job")
+      .def_static("join", join)
+      .def("rank", from_roster(&Job::rank))
+      .def("size", from_roster(&Job::size))
+      .def("node_count", from_roster(&Job::node_count))
+      .def("node_of", from_roster(&Job::node_of))
+      .def("host_of", from_roster(&Job::host_of))
+      .def("generation", from_roster(&Job::generation))
+      .def("launch_rank", from_roster(&Job::launch_rank))
+      .def("previous_rank", from_roster(&Job::previous_rank))
+      .def("rank_of_previous", from_roster(&Job::rank_of_previous))
+      .def("check", check)
+      .def("abort", abort_job)
+      .def("abort_at_next_call", abort_at_next_call)
+      .def("regroup", regroup)
+      .def("leave", [](const JobHandle& self) { self.session->leave(); });
+}
+
+}  // namespace relay::python

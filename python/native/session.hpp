@@ -1,0 +1,106 @@
+// How Python's threads share a job, which only one thread at a time may use, and how Ctrl-C gets
+// through to a call that waits. Every call into the library goes through call() or wait_for().
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "relay/job.hpp"
+
+namespace relay::python {
+
+/// How often a call that waits lets Python look at its signals.
+inline constexpr std::chrono::milliseconds signal_interval{50};
+
+/// Takes the GIL, runs Python's signal handlers, and throws what they raise.
+void check_signals();
+
+/// Runs work() on a thread of its own, because the library's waits can't be interrupted. Call it
+/// without the GIL. If a signal handler raises, the work goes on and its result is dropped, so it
+/// must own all that it uses.
+template <typename Work>
+auto run_interruptibly(Work work) {
+  std::packaged_task<decltype(work())()> task{std::move(work)};
+  auto result = task.get_future();
+  std::thread{std::move(task)}.detach();
+  while (result.wait_for(signal_interval) != std::future_status::ready) check_signals();
+  return result.get();
+}
+
+/// This process's part in a job, through all its generations. It lasts as long as the process, so
+/// that the garbage collector never decides when a process leaves.
+class Session {
+ public:
+  static Session& open(const Job& job);
+  /// Leaves every job that is not in the middle of a call. The others see the rest as crashed.
+  static void leave_all();
+
+  /// For work that waits for nobody. Runs it in this thread's turn, without the GIL.
+  template <typename Work>
+  auto call(Work work) {
+    const pybind11::gil_scoped_release released;
+    const Turn turn = wait_for_turn(check_signals);
+    run_deferred();
+    return work();
+  }
+
+  /// For work that waits for other processes. See run_interruptibly().
+  template <typename Work>
+  auto wait_for(Work work) {
+    const pybind11::gil_scoped_release released;
+    return run_interruptibly([this, work = std::move(work)]() mutable {
+      const Turn turn = wait_for_turn([] {});
+      run_deferred();
+      return work();
+    });
+  }
+
+  /// Makes an object that is destroyed at the start of the first call after its last use.
+  template <typename T, typename... Arguments>
+  std::shared_ptr<T> make(const Arguments&... arguments) {
+    return {new T(arguments...), [this](T* object) { defer([object] { delete object; }); }};
+  }
+
+  /// Has the next call run this first. An exception on its way out of a script drops conveyors and
+  /// epochs, which would fail the job with nobody named. Put off, that comes after leave().
+  void defer(std::function<void()> chore);
+
+  /// Whether another thread is waiting for its turn.
+  bool is_wanted() const { return waiting_threads_.load(std::memory_order_relaxed) > 0; }
+
+  void leave();
+
+ private:
+  using Turn = std::unique_lock<std::timed_mutex>;
+
+  explicit Session(Job job);
+
+  Turn wait_for_turn(void (*meanwhile)());
+  void run_deferred();
+
+  Job job_;
+  int process_id_;
+  /// Held while waiting for the turn, so that a thread that has just had one can't jump the queue.
+  std::timed_mutex queue_;
+  std::timed_mutex turn_;
+  std::atomic<int> waiting_threads_ = 0;
+  std::mutex deferring_;
+  std::vector<std::function<void()>> deferred_;
+};
+
+/// What Python holds of a job.
+struct JobHandle {
+  Session* session;
+  Job job;
+};
+
+}  // namespace relay::python

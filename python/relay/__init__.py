@@ -1,0 +1,20 @@
+"""Relay: billions of tiny updates between thousands of processes, as batches of NumPy arrays.
+
+    job = relay.Job.join()
+    conveyor = relay.Conveyor(job, np.uint64)
+    items, senders = conveyor.exchange(targets=keys % job.size, items=keys)
+
+Start such a script with `relay run -n 4 python SCRIPT`. docs/python.md has the rest.
+"""
+
+from relay._native import version as __version__
+from relay.conveyor import Arrivals, Conveyor, Statistics
+from relay.counters import Array, Entries, HashMap, Updates
+from relay.errors import Error, JobFailed, MisuseError, NotAdmitted, RegroupRefused, StartupError
+from relay.job import Job
+
+__all__ = [
+    "Array", "Arrivals", "Conveyor", "Entries", "Error", "HashMap", "Job", "JobFailed",
+    "MisuseError", "NotAdmitted", "RegroupRefused", "StartupError", "Statistics", "Updates",
+    "__version__",
+]

@@ -1,0 +1,60 @@
+"""Turns what callers pass into what the native half takes, and refuses what would lose data."""
+
+import datetime
+import numbers
+
+import numpy as np
+
+from relay import _native
+
+
+def duration(seconds):
+    return None if seconds is None else datetime.timedelta(seconds=seconds)
+
+
+def conveyor_options(*, memory_bytes=None, hops=None, max_nap=None, packing=None):
+    options = _native.ConveyorOptions()
+    options.memory_bytes = memory_bytes
+    options.hops = hops
+    options.max_nap = duration(max_nap)
+    options.packing = packing
+    return options
+
+
+def items(values, dtype):
+    """A contiguous array of this dtype. A list is judged by its values, an array by its dtype."""
+    if isinstance(values, np.ndarray):
+        return values.astype(dtype, order="C", casting="safe", copy=False)
+    if dtype.kind not in "iu":
+        return np.array(values, dtype)
+    # NumPy would drop fractions, and before version 2 also the high bits.
+    exact = np.array(values, object)
+    limits = np.iinfo(dtype)
+    for value in exact.flat:
+        if not isinstance(value, numbers.Integral):
+            raise TypeError(f"can't cast {value!r} to {dtype}")
+        if not limits.min <= value <= limits.max:
+            raise OverflowError(f"{value} does not fit in {dtype}")
+    return exact.astype(dtype)
+
+
+def integers(values, what, widths):
+    """An array of integers of one of these widths in bytes, copied only if it is of another."""
+    array = np.asarray(values)
+    if array.dtype.kind not in "iu" and array.size > 0:
+        raise TypeError(f"{what} must be integers, not {array.dtype}")
+    is_usable = array.dtype.kind in "iu" and array.dtype.isnative and array.itemsize in widths
+    return array if is_usable else array.astype(np.int64)
+
+
+def one_for_each(values, count, what):
+    """`count` values: those given, or a single one repeated without a copy."""
+    if values.ndim == 0:
+        return np.broadcast_to(values, (count,))
+    if values.shape != (count,):
+        raise ValueError(f"give {count} {what} or a single one, not an array of {values.shape}")
+    return values
+
+
+def as_bytes(contiguous):
+    return contiguous.reshape(-1).view(np.uint8)

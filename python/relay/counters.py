@@ -1,0 +1,114 @@
+"""Counters that are spread over the job: add to any of them from any process, and then finish."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from relay import _arguments, _native
+from relay.conveyor import Statistics
+
+# The type that the native half adds each dtype as.
+_NATIVE_TYPES = {
+    np.dtype(np.int32): "uint32",
+    np.dtype(np.uint32): "uint32",
+    np.dtype(np.int64): "uint64",
+    np.dtype(np.uint64): "uint64",
+    np.dtype(np.float32): "float32",
+    np.dtype(np.float64): "float64",
+}
+
+
+class Entries(NamedTuple):
+    """values[i] is the counter of keys[i]."""
+
+    keys: np.ndarray
+    values: np.ndarray
+
+
+class Updates:
+    """Runs the phases of the counters that are made with it, and keeps those alive.
+
+    Every process makes the same counters in the same order, between phases.
+    """
+
+    def __init__(self, job):
+        self.job = job
+        self._native = _native.Updates(job._native)
+
+    def finish(self):
+        """Returns once every process's updates have been applied. Raises JobFailed."""
+        self._native.finish()
+
+    def progress(self):
+        """Passes on and applies what has arrived, for a process that computes for long."""
+        self._native.progress()
+
+
+class _Counters:
+    def __init__(self, kind, updates, dtype, options, *extent):
+        self.updates = updates
+        self.dtype = np.dtype(dtype)
+        if self.dtype not in _NATIVE_TYPES:
+            names = ", ".join(map(str, _NATIVE_TYPES))
+            raise TypeError(f"counters can't be of dtype {self.dtype}. Use one of {names}")
+        native_class = getattr(_native, f"{kind}_{_NATIVE_TYPES[self.dtype]}")
+        self._native = native_class(updates._native, _arguments.conveyor_options(**options),
+                                    *extent)
+
+    def add(self, keys, amounts=1):
+        """Adds amounts[i], or one amount, to the counter of each keys[i]. Raises JobFailed.
+
+        A key may come more than once. This may wait for other processes to take their updates.
+        """
+        keys = _as_keys(keys)
+        amounts = np.asarray(amounts)
+        if self.dtype.kind != "f" and amounts.dtype.kind not in "biu" and amounts.size > 0:
+            raise TypeError(f"can't add amounts of {amounts.dtype} to counters of {self.dtype}")
+        amounts = amounts.astype(self.dtype, copy=False)
+        self._native.add(keys, _arguments.one_for_each(amounts, len(keys), "amounts"))
+
+    def owners(self, keys):
+        """The rank that holds the counter of each key."""
+        return np.asarray(self._native.owners(_as_keys(keys)))
+
+    def statistics(self):
+        """Of the conveyor underneath."""
+        return Statistics.of(self._native)
+
+
+class Array(_Counters):
+    """`size` counters that start at zero. Rank r of n holds those at r, r + n, r + 2n and so on.
+
+    The options are those of Conveyor.
+    """
+
+    def __init__(self, updates, size, dtype=np.int64, **options):
+        super().__init__("Array", updates, dtype, options, size)
+        self.size = size
+
+    @property
+    def local(self):
+        """This process's counters themselves. They change only inside its own calls."""
+        return np.asarray(self._native.local_values()).view(self.dtype)
+
+    @property
+    def local_indices(self):
+        """The index in the whole array of each counter of `local`."""
+        job = self.updates.job
+        return np.arange(job.rank, self.size, job.size)
+
+
+class HashMap(_Counters):
+    """A counter for each 64-bit key that has been added to. The options are those of Conveyor."""
+
+    def __init__(self, updates, dtype=np.int64, **options):
+        super().__init__("HashMap", updates, dtype, options)
+
+    def local_entries(self):
+        """A copy of this process's Entries, in no particular order. The keys are uint64."""
+        keys, values = self._native.local_entries()
+        return Entries(np.asarray(keys), np.asarray(values).view(self.dtype))
+
+
+def _as_keys(keys):
+    return np.atleast_1d(_arguments.integers(keys, "keys", widths=(8,)))

@@ -1,0 +1,113 @@
+"""A job: the processes that were started together, and this process's place among them."""
+
+import atexit
+import functools
+import sys
+
+from relay import _native
+from relay._arguments import duration
+from relay.errors import JobFailed
+
+
+class Job:
+    """Made by join() and regroup(). The process leaves in good order when the script ends."""
+
+    def __init__(self, native):
+        self._native = native
+
+    @classmethod
+    def join(cls, *, timeout=None, pause_limit=None, listen_address=None, port_range=None):
+        """Waits until every process has joined. Without a launcher, this is a job of one.
+
+        Times are in seconds, and `port_range` is (first, last). An option left out is read from
+        the environment. Raises StartupError if the job does not form.
+        """
+        options = _native.JobOptions()
+        options.timeout = duration(timeout)
+        options.pause_limit = duration(pause_limit)
+        options.listen_address = listen_address
+        options.port_range = None if port_range is None else _native.PortRange(*port_range)
+        _leave_when_the_script_ends()
+        return cls(_native.Job.join(options))
+
+    @property
+    def rank(self):
+        return self._native.rank()
+
+    @property
+    def size(self):
+        return self._native.size()
+
+    @property
+    def node_count(self):
+        return self._native.node_count()
+
+    @property
+    def generation(self):
+        """0 for the job as launched, and one more after each regroup."""
+        return self._native.generation()
+
+    @property
+    def failure(self):
+        """A JobFailed once the survivors have settled that this job has failed, or else None."""
+        try:
+            self._native.check()
+        except JobFailed as failure:
+            return failure.with_traceback(None)
+        return None
+
+    def node_of(self, rank):
+        return self._native.node_of(rank)
+
+    def host_of(self, rank):
+        return self._native.host_of(rank)
+
+    def launch_rank(self, rank):
+        """The rank that a process was launched with, which no regroup changes."""
+        return self._native.launch_rank(rank)
+
+    def previous_rank(self, rank):
+        """The rank that a process had in the generation before, or None for a newcomer."""
+        return self._native.previous_rank(rank)
+
+    def rank_of_previous(self, previous):
+        """What became of a rank of the generation before, or None if it was lost."""
+        return self._native.rank_of_previous(previous)
+
+    def abort(self, message):
+        """Fails the job in every process, with this message. Returns at once."""
+        self._native.abort(message)
+
+    def regroup(self, *, replacement_wait=None, allow_minority=False):
+        """Returns a new job of the survivors, who must all call this or leave.
+
+        Conveyors and counters stay with the old job. Raises RegroupRefused on a minority side.
+        """
+        options = _native.RegroupOptions()
+        options.replacement_wait = duration(replacement_wait)
+        options.allow_minority = allow_minority
+        return Job(self._native.regroup(options))
+
+    def leave(self):
+        """Leaves now. An epoch that the others are in, or begin later, names this process lost."""
+        self._native.leave()
+
+    def __repr__(self):
+        return f"<relay.Job: rank {self.rank} of {self.size}, generation {self.generation}>"
+
+
+@functools.cache
+def _leave_when_the_script_ends():
+    atexit.register(_native.leave_all)
+    report = sys.excepthook
+
+    # Python waits for a script's other threads before it exits, perhaps for ever.
+    def report_and_leave(*exception):
+        try:
+            report(*exception)
+        finally:
+            is_interactive = hasattr(sys, "ps1") or sys.flags.inspect
+            if not is_interactive:
+                _native.leave_all()
+
+    sys.excepthook = report_and_leave

@@ -1,0 +1,153 @@
+"""Conveyors deliver NumPy's items exactly once and in order, and refuse what they can't carry."""
+
+import json
+import unittest
+
+from harness import SOURCE, launch, run_alone, run_cleanly
+
+
+class Delivery(unittest.TestCase):
+    def test_items_of_any_dtype_arrive_once_and_in_order(self):
+        def program():
+            job = relay.Job.join()
+            padded = np.dtype([("base", "u1"), ("count", "u8")], align=True)
+            dtypes = ["u1", ">i2", "f4", "M8[s]", "U3", "c16", padded, ("u8", 3), "V32",
+                      [("kmer", "S31"), ("edges", "u2", (2, 3))]]
+
+            def batch_of(sender, dtype):
+                generator = np.random.default_rng(sender)
+                items = np.frombuffer(generator.bytes(60_000 * dtype.itemsize), dtype)
+                return generator.integers(job.size, size=len(items)), items
+
+            def fields(items):
+                names = items.dtype.names
+                return [items[name].tobytes() for name in names] if names else items.tobytes()
+
+            for dtype in map(np.dtype, dtypes):
+                items, senders = relay.Conveyor(job, dtype).exchange(*batch_of(job.rank, dtype))
+                assert items.dtype == dtype.base, dtype
+                for sender in range(job.size):
+                    targets, sent = batch_of(sender, dtype)
+                    wanted = sent[targets == job.rank]
+                    assert fields(items[senders == sender]) == fields(wanted), dtype
+
+        run_cleanly(program)
+
+    def test_a_stream_with_a_hot_target_keeps_order_over_three_hops(self):
+        def program():
+            job = relay.Job.join()
+            conveyor = relay.Conveyor(job, np.int64, hops=3)
+
+            def batches():
+                reused = np.empty(50_000, np.int64)
+                for start in range(0, 500_000, len(reused)):
+                    reused[:] = np.arange(start, start + len(reused))
+                    yield 5, reused
+                    yield [], []
+
+            seen = np.zeros(job.size, int)
+            for items, senders in conveyor.stream(batches()):
+                for sender in np.unique(senders):
+                    own = items[senders == sender]
+                    assert np.array_equal(own, seen[sender] + np.arange(len(own)))
+                    seen[sender] += len(own)
+            statistics = conveyor.statistics()
+            return int(seen.sum()), statistics.pushed, statistics.hops, statistics.epochs_done
+
+        self.assertEqual(run_cleanly(program, processes=9, nodes=3),
+                         [[4_500_000 if rank == 5 else 0, 500_000, 3, 1] for rank in range(9)])
+
+    def test_a_stream_ends_only_when_every_process_has_dealt_with_its_arrivals(self):
+        def program():
+            job = relay.Job.join()
+            conveyor = relay.Conveyor(job, np.int64)
+            for _ in conveyor.stream([(0, [7])] if job.rank == 3 else []):
+                time.sleep(0.3)
+                announce("dealt with")
+            return (folder / "dealt with").exists()
+
+        self.assertEqual(run_cleanly(program), [True] * 4)
+
+    def test_a_loop_of_ones_own_takes_strided_arrays_and_any_integer_targets(self):
+        def program():
+            job = relay.Job.join()
+            conveyor = relay.Conveyor(job, np.int64)
+            totals = []
+            for target_type in ["i1", "u2", "i4", "u4", ">i4", "i8", "u8"]:
+                items = np.arange(40_000, dtype=np.int32)[::2]
+                targets = (np.arange(60_000) // 3 % job.size).astype(target_type)[::3]
+                pushed = total = 0
+                conveyor.begin()
+                while conveyor.advance(pushed == len(items)):
+                    pushed += conveyor.push(targets[pushed:], items[pushed:])
+                    total += int(conveyor.pull(max_items=1000).items.sum())
+                totals.append(total)
+            return totals
+
+        self.assertEqual(run_cleanly(program),
+                         [[4 * sum(range(2 * rank, 40_000, 8))] * 7 for rank in range(4)])
+
+    def test_until_quiet_lets_arrivals_cause_pushes(self):
+        def program():
+            job = relay.Job.join()
+            conveyor = relay.Conveyor(job, np.int64)
+            waiting = np.array([100])
+            visits = 0
+            conveyor.begin(until_quiet=True)
+            while conveyor.advance(len(waiting) == 0):
+                steps_left = conveyor.pull().items
+                visits += len(steps_left)
+                waiting = np.concatenate([waiting, steps_left[steps_left > 1] - 1])
+                waiting = waiting[conveyor.push((job.rank + 1) % job.size, waiting):]
+            return visits
+
+        self.assertEqual(run_cleanly(program), [100] * 4)
+
+
+class Misuse(unittest.TestCase):
+    def test_what_would_not_arrive_as_it_was_sent_is_refused(self):
+        def program():
+            job = relay.Job.join()
+            for dtype in [object, [("name", object)], "S"]:
+                raises(TypeError, "fixed size", relay.Conveyor, job, dtype)
+            conveyor = relay.Conveyor(job, np.int32)
+            raises(relay.MisuseError, "begin", conveyor.push, 0, [1])
+            conveyor.begin()
+            raises(TypeError, "cast", conveyor.push, 0, np.array([1 << 40]))
+            raises(TypeError, "cast", conveyor.push, 0, [1.5])
+            raises(TypeError, "integers", conveyor.push, [0.5], [1])
+            raises(ValueError, "give 2 targets", conveyor.push, [0], [1, 2])
+            raises(ValueError, "shape", conveyor.push, 0, [[1, 2]])
+            raises(OverflowError, "fit", conveyor.push, 0, [1 << 40])
+            return conveyor.statistics().pushed
+
+        self.assertEqual(run_alone(program), 0)
+
+    def test_a_target_that_is_no_rank_loses_neither_items_nor_their_count(self):
+        def program():
+            conveyor = relay.Conveyor(relay.Job.join(), np.int32)
+            conveyor.begin()
+            for target in [1, -1, 1 << 32]:
+                assert conveyor.push([0, 0, target, 0], [1, 2, 3, 4]) == 2
+                raises(relay.MisuseError, f"to rank {target},", conveyor.push, [target], [3])
+            return conveyor.statistics().pushed
+
+        self.assertEqual(run_alone(program), 6)
+
+
+class Programs(unittest.TestCase):
+    def test_the_example_counts_every_sample(self):
+        ended = launch([SOURCE / "examples/histogram.py"], processes=3)
+        self.assertEqual((ended.returncode, ended.stdout),
+                         (0, "3 processes counted 1600000 samples\n"), ended.stderr)
+
+    def test_the_main_job_verifies(self):
+        for way in ["conveyor", "array"]:
+            ended = launch([SOURCE / "bench/python/main_job.py", "--items", "200000", "--via", way],
+                           processes=4, nodes=2)
+            self.assertEqual(ended.returncode, 0, ended.stderr)
+            self.assertTrue(json.loads(ended.stdout)["verified"])
+
+
+if __name__ == "__main__":
+    unittest.main()

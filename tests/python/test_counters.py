@@ -1,0 +1,85 @@
+"""Arrays and hash maps add up what every process sends them."""
+
+import unittest
+
+from harness import run_alone, run_cleanly
+
+
+class Counters(unittest.TestCase):
+    def test_an_array_of_each_dtype_matches_a_serial_count(self):
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            arrays = [relay.Array(updates, 1001, dtype) for dtype in "i4 u4 i8 u8 f4 f8".split()]
+
+            def batch_of(sender):
+                generator = np.random.default_rng(sender)
+                return generator.integers(1001, size=200_000), generator.integers(9, size=200_000)
+
+            for array in arrays[::1 if job.rank % 2 else -1]:
+                array.add(*batch_of(job.rank))
+            updates.finish()
+            expected = sum(np.bincount(*batch_of(sender)) for sender in range(job.size))
+            for array in arrays:
+                assert array.local.dtype == array.dtype
+                assert np.array_equal(array.local, expected[array.local_indices]), array.dtype
+                assert (array.owners(array.local_indices) == job.rank).all()
+                assert array.statistics().pushed == 200_000
+
+        run_cleanly(program)
+
+    def test_a_hash_map_counts_each_key_at_its_owner_over_two_phases(self):
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.HashMap(updates)
+            assert len(counts.local_entries().keys) == 0
+            records = np.zeros(50_000, [("flag", "u1"), ("key", "u8")])
+            records["key"] = np.arange(len(records), dtype=np.uint64) << np.uint64(48)
+            counts.add(records["key"])
+            updates.finish()
+            counts.add(records["key"][::-1], -3)
+            updates.finish()
+            keys, values = counts.local_entries()
+            assert (values == -2 * job.size).all()
+            mine = records["key"][counts.owners(records["key"]) == job.rank]
+            assert np.array_equal(np.sort(keys), mine)
+            return len(keys)
+
+        self.assertEqual(sum(run_cleanly(program)), 50_000)
+
+    def test_counters_that_one_process_drops_still_take_part(self):
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            array = relay.Array(updates, 2)
+            local = array.local
+            if job.rank == 0:
+                del array
+            else:
+                array.add(0, 5)
+            updates.finish()
+            del updates
+            assert job.failure is None
+            return local.tolist()
+
+        self.assertEqual(run_cleanly(program), [[15], [0], [], []])
+
+    def test_what_would_be_counted_wrongly_is_refused(self):
+        def program():
+            updates = relay.Updates(relay.Job.join())
+            raises(TypeError, "Use one of", relay.Array, updates, 4, np.complex64)
+            array = relay.Array(updates, 4)
+            raises(TypeError, "amounts of float64", array.add, [1], 0.5)
+            raises(TypeError, "integers", array.add, [1.5])
+            raises(ValueError, "give 1 amounts", array.add, [1], [1, 2])
+            raises(relay.MisuseError, "index 4 of an array of 4", array.add, [4])
+            raises(relay.MisuseError, "of an array of 4", array.add, [-1])
+            updates.finish()
+            return array.local.tolist()
+
+        self.assertEqual(run_alone(program), [0, 0, 0, 0])
+
+
+if __name__ == "__main__":
+    unittest.main()

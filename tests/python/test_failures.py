@@ -1,0 +1,165 @@
+"""However a script ends, the others get an exception that names it, and can regroup."""
+
+import unittest
+
+from harness import run
+
+LOST_RANK_1 = {rank: ["lost", [1]] for rank in (0, 2, 3)}
+
+
+class Losses(unittest.TestCase):
+    def test_survivors_of_a_kill_under_load_name_it_regroup_and_redo_the_phase(self):
+        def program(victim):
+            def phase(job):
+                def batches():
+                    for batch in range(40):
+                        if batch == 20 and launch_rank == victim:
+                            os.kill(os.getpid(), signal.SIGKILL)
+                        yield np.arange(60_000) % job.size, np.ones(60_000, np.int64)
+
+                conveyor = relay.Conveyor(job, np.int64)
+                return sum(int(items.sum()) for items, _ in conveyor.stream(batches()))
+
+            job = relay.Job.join()
+            with raises(relay.JobFailed, f"rank {victim}") as caught:
+                phase(job)
+            assert job.failure.lost == caught.exception.lost
+            job = job.regroup()
+            assert job.rank_of_previous(victim) is None
+            assert job.previous_rank(job.rank) == job.launch_rank(job.rank) == launch_rank
+            return caught.exception.lost, job.size, job.generation, phase(job)
+
+        for victim in (0, 4):
+            self.assertEqual(run(program, victim, processes=6, nodes=3).results,
+                             {rank: [[victim], 5, 1, 2_400_000]
+                              for rank in range(6) if rank != victim})
+
+    def test_a_kill_during_a_phase_of_counters_is_raised_and_recovered_from(self):
+        def program():
+            def phase(job):
+                updates = relay.Updates(job)
+                array = relay.Array(updates, job.size)
+                for batch in range(20):
+                    if batch == 10 and launch_rank == 1:
+                        os.kill(os.getpid(), signal.SIGKILL)
+                    array.add(np.arange(60_000) % job.size)
+                updates.finish()
+                return int(array.local[0])
+
+            job = relay.Job.join()
+            with raises(relay.JobFailed, "rank 1") as caught:
+                phase(job)
+            return caught.exception.lost, phase(job.regroup())
+
+        self.assertEqual(run(program).results, {rank: [[1], 1_200_000] for rank in (0, 2, 3)})
+
+    def test_a_script_that_dies_of_an_exception_is_named_lost_wherever_it_was(self):
+        def program(fatal_place):
+            def reach(place):
+                if launch_rank == 1 and place == fatal_place:
+                    raise RuntimeError("planted")
+
+            def batches():
+                yield np.arange(100_000) % 4, np.arange(100_000)
+                reach("in the batches")
+
+            def work(job):
+                reach("before any conveyor")
+                # Nothing but the loop holds this conveyor, so the exception drops it.
+                for _ in relay.Conveyor(job, np.int64).stream(batches()):
+                    reach("in the loop")
+                reach("between epochs")
+                updates = relay.Updates(job)
+                relay.HashMap(updates).add(range(1000))
+                reach("in a phase")
+                updates.finish()
+
+            with raises(relay.JobFailed, "rank 1") as caught:
+                work(relay.Job.join())
+            return caught.exception.reason, caught.exception.lost
+
+        for place in ["before any conveyor", "in the batches", "in the loop", "between epochs",
+                      "in a phase"]:
+            with self.subTest(place):
+                outcome = run(program, place)
+                self.assertEqual(outcome.results, LOST_RANK_1)
+                self.assertIn("RuntimeError: planted", outcome.stderr)
+                self.assertNotEqual(outcome.status, 0)
+
+    def test_a_script_that_ends_in_an_open_epoch_is_named_lost(self):
+        def program(how):
+            job = relay.Job.join()
+            conveyor = relay.Conveyor(job, np.int64)
+            if job.rank == 1:
+                conveyor.begin()
+                if how == "exit":
+                    sys.exit(0)
+                # This thread keeps the process alive until the others have heard.
+                threading.Thread(target=wait_for, args=["heard"]).start()
+                raise RuntimeError("planted")
+            with raises(relay.JobFailed, "rank 1") as caught:
+                conveyor.exchange(1, [1])
+            announce("heard")
+            return caught.exception.reason, caught.exception.lost
+
+        for how in ["exit", "exception, with a thread left"]:
+            with self.subTest(how):
+                self.assertEqual(run(program, how).results, LOST_RANK_1)
+
+    def test_a_replacement_joins_at_the_regroup(self):
+        def program():
+            job = relay.Job.join()
+            if job.generation == 0:
+                if job.rank == 1:
+                    os.kill(os.getpid(), signal.SIGKILL)
+                raises(relay.JobFailed, "rank 1", relay.Conveyor(job, np.int64).exchange, 0, [1])
+                job = job.regroup(replacement_wait=60)
+            arrivals = relay.Conveyor(job, np.int64).exchange(range(job.size), [1] * job.size)
+            return len(arrivals.items), job.previous_rank(1)
+
+        self.assertEqual(run(program, flags=["--restart"]).results,
+                         {rank: [4, None] for rank in range(4)})
+
+
+class OtherFailures(unittest.TestCase):
+    def test_leaving_a_stream_early_fails_the_job_at_the_next_call(self):
+        def program():
+            job = relay.Job.join()
+            first, second = relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)
+            with raises(relay.JobFailed, "rank 1 .* left its loop early") as caught:
+                for _ in first.stream([(1, [1])]):
+                    break
+                second.exchange(0, [1])
+            return caught.exception.reason, caught.exception.lost
+
+        outcome = run(program)
+        self.assertEqual(outcome.results, dict.fromkeys(range(4), ["aborted", []]))
+        self.assertEqual(outcome.status, 1)
+
+    def test_an_abort_carries_its_message_to_all(self):
+        def program():
+            job = relay.Job.join()
+            conveyor = relay.Conveyor(job, np.int64)
+            if job.rank == 2:
+                job.abort("the input is damaged")
+            with raises(relay.JobFailed, "the input is damaged") as caught:
+                conveyor.exchange(0, [1])
+            return caught.exception.reason
+
+        outcome = run(program)
+        self.assertEqual(outcome.results, dict.fromkeys(range(4), "aborted"))
+        self.assertEqual(outcome.status, 1)
+
+    def test_a_job_that_never_forms_names_who_is_missing(self):
+        def program():
+            if launch_rank == 1:
+                raise RuntimeError("planted")
+            with raises(relay.StartupError, "rank 1") as caught:
+                relay.Job.join()
+            return caught.exception.missing
+
+        self.assertEqual(run(program, processes=2, nodes=1).results, {0: [1]})
+
+
+if __name__ == "__main__":
+    unittest.main()
