@@ -43,8 +43,9 @@ class BuildWithCMake(build_ext):
         jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL") or min(8, len(os.sched_getaffinity(0)))
         with tempfile.TemporaryDirectory() as folder:
             cmake("-S", SOURCE, "-B", folder, "-DCMAKE_BUILD_TYPE=Release",
-                  "-DRELAY_BUILD_PYTHON=ON", f"-DPython_EXECUTABLE={sys.executable}",
-                  *pybind11_arguments(), *shlex.split(os.environ.get("CMAKE_ARGS", "")))
+                  "-DRELAY_BUILD_PYTHON=ON", "-DRELAY_BUILD_C=OFF",
+                  f"-DPython_EXECUTABLE={sys.executable}", *pybind11_arguments(),
+                  *shlex.split(os.environ.get("CMAKE_ARGS", "")))
             cmake("--build", folder, "--parallel", str(jobs),
                   "--target", "relay_python", "relay-launcher")
             cmake("--install", folder, "--component", "wheel", "--strip", "--prefix", package)

@@ -9,19 +9,22 @@ if(RELAY_WITH_UCX)
 else()
   list(FILTER relay_sources EXCLUDE REGEX "/src/link/ucx/[^/]+$")
 endif()
-add_library(relay ${relay_sources})
+add_library(relay STATIC ${relay_sources})
 add_library(Relay::relay ALIAS relay)
-set_target_properties(relay PROPERTIES POSITION_INDEPENDENT_CODE ON)
+# -lrelay is the C interface.
+set_target_properties(relay PROPERTIES OUTPUT_NAME relay++ POSITION_INDEPENDENT_CODE ON)
 target_compile_features(relay PUBLIC cxx_std_20)
 target_compile_options(relay PRIVATE -fno-semantic-interposition)
 target_include_directories(relay
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${SODIUM_INCLUDE_DIR} ${XXHASH_INCLUDE_DIR})
-target_link_libraries(relay PRIVATE Threads::Threads ${SODIUM_LIBRARY})
+target_link_libraries(relay PRIVATE Threads::Threads $<BUILD_INTERFACE:${SODIUM_LIBRARY}>
+                                    $<INSTALL_INTERFACE:Relay::sodium>)
 if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
   set_source_files_properties(link/checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
   # Lets the inline push prefetch for writing. Processors without the instruction ignore it.
-  target_compile_options(relay PUBLIC -mprfchw)
+  set(inline_flags -mprfchw)
+  target_compile_options(relay PUBLIC $<$<COMPILE_LANGUAGE:CXX>:${inline_flags}>)
 endif()
 
 # UCX is loaded at run time, and only by a program that asks for it.

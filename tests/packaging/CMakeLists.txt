@@ -1,0 +1,18 @@
+# Every way of getting Relay into another project, tried by a user without root.
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+
+# Most of these compile the whole library again, with as many compilers as they have processors.
+function(add_packaging_test name python)
+  add_test(NAME packaging.${name}
+           COMMAND ${python} -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py -v)
+  set(environment RELAY_BUILD=${PROJECT_BINARY_DIR} CMAKE_BUILD_PARALLEL_LEVEL=8)
+  set_tests_properties(packaging.${name} PROPERTIES LABELS packaging TIMEOUT 1800 PROCESSORS 8
+                                                    ENVIRONMENT "${environment}")
+endfunction()
+
+add_packaging_test(install Python3::Interpreter)
+add_packaging_test(subdirectory Python3::Interpreter)
+if(RELAY_BUILD_PYTHON)
+  find_package(Python REQUIRED COMPONENTS Interpreter)
+  add_packaging_test(pip Python::Interpreter)
+endif()

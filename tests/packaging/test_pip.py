@@ -1,0 +1,38 @@
+"""pip installs the Python package and the launcher from a checkout, with no package index.
+
+It builds with Clang and warnings as errors, since the other tests of the package are GCC's build.
+"""
+
+import shutil
+import sys
+import unittest
+
+from user import SOURCE, User
+
+
+class Pip(unittest.TestCase):
+    def test_a_venv_gets_a_package_and_a_launcher_that_need_no_checkout(self):
+        user = User(self.addCleanup)
+        checkout = user.copy(SOURCE, "checkout")
+        venv = user.home / "venv"
+        user.run(sys.executable, "-m", "venv", "--system-site-packages", venv)
+        user.run(venv / "bin/pip", "install", "--no-build-isolation", "--no-index", checkout,
+                 CXX="clang++", CMAKE_ARGS="-DRELAY_WARNINGS_AS_ERRORS=ON")
+        example = shutil.copy(checkout / "examples/histogram.py", user.home)
+        shutil.rmtree(checkout)
+
+        output = user.run("relay", "run", "-n", "4", "--emulate-nodes", "2", "python", example,
+                          PATH=str(venv / "bin"))
+        self.assertEqual(output, "4 processes counted 1600000 samples\n")
+
+        versions = user.run(venv / "bin/python", "-c", "import importlib.metadata as m, relay; "
+                            "print(relay.__version__, m.version('relay-conveyor'))").split()
+        self.assertEqual(versions[0], versions[1])
+
+        ignored_signals = ["grep", "SigIgn", "/proc/self/status"]
+        self.assertEqual(user.run(venv / "bin/relay", "run", "-n", "1", *ignored_signals),
+                         user.run(*ignored_signals))
+
+
+if __name__ == "__main__":
+    unittest.main()
