@@ -1,5 +1,4 @@
 // Pushing, pulling and advancing, for relay/conveyor.py.
-#include <chrono>
 #include <memory>
 
 #include "batch_conveyor.hpp"
@@ -67,7 +66,7 @@ class ConveyorHandle {
 
  private:
   Progress loop(const Outgoing& to_push, std::size_t next, const Incoming& to_pull) {
-    const auto deadline = std::chrono::steady_clock::now() + signal_interval;
+    const Stint stint{session_};
     const bool is_closed = to_push.count == 0;
     Progress progress{.next = next};
     while ((progress.is_working = advance_or_throw(is_closed))) {
@@ -75,8 +74,7 @@ class ConveyorHandle {
       progress.pulled = conveyor_->pull(to_pull, progress.pulled);
       // After the close, the next advance could end the epoch, so Python must have seen every item.
       const bool is_python_due = is_closed ? progress.pulled > 0 : progress.next == to_push.count;
-      if (is_python_due || progress.pulled == to_pull.room) break;
-      if (session_.is_wanted() || std::chrono::steady_clock::now() >= deadline) break;
+      if (is_python_due || progress.pulled == to_pull.room || stint.is_over()) break;
     }
     return progress;
   }

@@ -24,6 +24,11 @@ struct Phases {
     if (updates.failure()) throw JobFailed{*updates.failure()};
   }
 
+  void progress() {
+    updates.progress();
+    throw_if_failed();
+  }
+
   Updates updates;
   std::vector<std::shared_ptr<void>> containers;
 };
@@ -39,10 +44,7 @@ struct UpdatesHandle {
   }
 
   void progress() const {
-    session->call([&] {
-      phases->updates.progress();
-      phases->throw_if_failed();
-    });
+    session->call([&] { phases->progress(); });
   }
 
   Session* session;
@@ -79,16 +81,12 @@ class CountersHandle {
   }
 
   void add(const py::buffer& key_array, const py::buffer& amount_array) {
-    auto keys = std::make_unique<Buffer>(key_array);
-    auto amounts = std::make_unique<Buffer>(amount_array);
-    if (keys->size() != amounts->size()) throw py::value_error("give one amount for each key");
-    try {
-      add_all(keys->column<std::uint64_t>(), amounts->column<Value>(), keys->size());
-    } catch (const py::error_already_set&) {
-      // The interrupted work goes on reading both.
-      static_cast<void>(keys.release());
-      static_cast<void>(amounts.release());
-      throw;
+    const Buffer keys{key_array};
+    const Buffer amounts{amount_array};
+    if (keys.size() != amounts.size()) throw py::value_error("give one amount for each key");
+    const Additions batch{keys.column<std::uint64_t>(), amounts.column<Value>(), keys.size()};
+    for (std::size_t next = 0; next < batch.count; check_signals()) {
+      next = session_.call([&] { return add_for_a_while(batch, next); });
     }
   }
 
@@ -127,13 +125,24 @@ class CountersHandle {
   }
 
  private:
-  void add_all(Column<std::uint64_t> keys, Column<Value> amounts, std::size_t count) {
-    session_.wait_for([phases = phases_, container = container_, keys, amounts, count] {
-      for (std::size_t index = 0; index < count; ++index) {
-        container->add(keys[index], amounts[index]);
+  struct Additions {
+    Column<std::uint64_t> keys;
+    Column<Value> amounts;
+    std::size_t count;
+  };
+
+  /// Adds from index `next` on, and returns the first index that is left.
+  std::size_t add_for_a_while(const Additions batch, std::size_t next) {
+    const Stint stint{session_};
+    Container& container = *container_;
+    do {
+      while (next < batch.count && container.try_update(batch.keys[next], batch.amounts[next])) {
+        ++next;
       }
-      phases->throw_if_failed();
-    });
+      // After the last update too, so that the others have room while this process is in Python.
+      phases_->progress();
+    } while (next < batch.count && !stint.is_over());
+    return next;
   }
 
   Session& session_;

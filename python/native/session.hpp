@@ -97,6 +97,20 @@ class Session {
   std::vector<std::function<void()>> deferred_;
 };
 
+/// How long a call that loops may keep its turn: until signals are due or another thread wants one.
+class Stint {
+ public:
+  explicit Stint(const Session& session) : session_(session) {}
+
+  bool is_over() const { return session_.is_wanted() || Clock::now() >= end_; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  const Session& session_;
+  Clock::time_point end_ = Clock::now() + signal_interval;
+};
+
 /// What Python holds of a job.
 struct JobHandle {
   Session* session;

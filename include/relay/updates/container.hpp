@@ -58,6 +58,13 @@ class Container {
     send(place, argument);
   }
 
+  /// The same for a caller that must not be kept waiting, but never combined. False means that the
+  /// update was not taken: call Updates::progress(), look at its failure(), and try again.
+  [[nodiscard, gnu::always_inline]] bool try_update(const Key& key, const Argument& argument) {
+    const detail::Place<Key> place = part_.place_of(key);
+    return channel_.try_send(place.owner, {place.local_key, argument});
+  }
+
   [[gnu::always_inline]] void add(
       const Key& key, const Argument& amount) requires std::derived_from<Operation, Add> {
     update(key, amount);

@@ -22,10 +22,15 @@ class TypedChannel final : public Channel {
         deliver_([this, handle = std::move(handler)]() mutable { deliver_to(handle); }) {}
 
   [[gnu::always_inline]] void send(Rank target, const T& item) {
-    if (is_clear() && push(target, item)) [[likely]] {
+    if (try_send(target, item)) [[likely]] {
       return;
     }
     send_copy(target, item);
+  }
+
+  /// False where send() would have had to wait, or to begin the phase.
+  [[gnu::always_inline]] bool try_send(Rank target, const T& item) {
+    return is_clear() && push(target, item);
   }
 
   Statistics statistics() const { return conveyor_.statistics(); }
