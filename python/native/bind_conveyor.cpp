@@ -108,12 +108,17 @@ class ConveyorHandle {
 };
 
 void bind_values(py::module_& module) {
+  py::enum_<Fabric>(module, "Fabric")
+      .value("tcp", Fabric::tcp)
+      .value("ucx", Fabric::ucx)
+      .value("ucx-tcp", Fabric::ucx_tcp);
   py::class_<ConveyorOptions>(module, "ConveyorOptions")
       .def(py::init())
       .def_readwrite("memory_bytes", &ConveyorOptions::memory_bytes)
       .def_readwrite("hops", &ConveyorOptions::hops)
       .def_readwrite("max_nap", &ConveyorOptions::max_nap)
-      .def_readwrite("packing", &ConveyorOptions::packing);
+      .def_readwrite("packing", &ConveyorOptions::packing)
+      .def_readwrite("fabric", &ConveyorOptions::fabric);
   py::class_<Statistics>(module, "Statistics")
       .def_readonly("epochs_done", &Statistics::epochs_done)
       .def_readonly("pushed", &Statistics::pushed)

@@ -53,6 +53,7 @@ void bind_options(py::module_& module) {
       .def_readwrite("timeout", &JobOptions::timeout)
       .def_readwrite("pause_limit", &JobOptions::pause_limit)
       .def_readwrite("listen_address", &JobOptions::listen_address)
+      .def_readwrite("interface", &JobOptions::interface)
       .def_readwrite("port_range", &JobOptions::port_range);
   py::class_<RegroupOptions>(module, "RegroupOptions")
       .def(py::init())

@@ -12,12 +12,17 @@ def duration(seconds):
     return None if seconds is None else datetime.timedelta(seconds=seconds)
 
 
-def conveyor_options(*, memory_bytes=None, hops=None, max_nap=None, packing=None):
+def conveyor_options(*, memory_bytes=None, hops=None, max_nap=None, packing=None, fabric=None):
     options = _native.ConveyorOptions()
     options.memory_bytes = memory_bytes
     options.hops = hops
     options.max_nap = duration(max_nap)
     options.packing = packing
+    if fabric is not None:
+        fabrics = _native.Fabric.__members__
+        if fabric not in fabrics:
+            raise ValueError(f"there is no fabric {fabric!r}. Use one of {', '.join(fabrics)}")
+        options.fabric = fabrics[fabric]
     return options
 
 

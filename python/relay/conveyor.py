@@ -46,7 +46,7 @@ class _Batch(NamedTuple):
 class Conveyor:
     """Every process makes its conveyors in the same order, with the same dtype and options.
 
-    The options are memory_bytes, hops, max_nap (in seconds) and packing; see docs/reference.md.
+    The options are memory_bytes, hops, max_nap (in seconds), packing and fabric, as in C++.
     """
 
     def __init__(self, job, dtype, **options):

@@ -16,7 +16,8 @@ class Job:
         self._native = native
 
     @classmethod
-    def join(cls, *, timeout=None, pause_limit=None, listen_address=None, port_range=None):
+    def join(cls, *, timeout=None, pause_limit=None, listen_address=None, interface=None,
+             port_range=None):
         """Waits until every process has joined. Without a launcher, this is a job of one.
 
         Times are in seconds, and `port_range` is (first, last). An option left out is read from
@@ -26,6 +27,7 @@ class Job:
         options.timeout = duration(timeout)
         options.pause_limit = duration(pause_limit)
         options.listen_address = listen_address
+        options.interface = interface
         options.port_range = None if port_range is None else _native.PortRange(*port_range)
         _leave_when_the_script_ends()
         return cls(_native.Job.join(options))

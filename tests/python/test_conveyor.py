@@ -1,6 +1,7 @@
 """Conveyors deliver NumPy's items exactly once and in order, and refuse what they can't carry."""
 
 import json
+import re
 import unittest
 
 from harness import SOURCE, launch, run_alone, run_cleanly
@@ -123,6 +124,17 @@ class Misuse(unittest.TestCase):
 
         self.assertEqual(run_alone(program), 0)
 
+    def test_options_reach_the_library(self):
+        def program():
+            raises(relay.MisuseError, "timeout", relay.Job.join, timeout=0)
+            raises(relay.Error, "nowhere0", relay.Job.join, interface="nowhere0")
+            job = relay.Job.join(timeout=2.5, listen_address="127.0.0.1", port_range=(20000, 29999))
+            raises(ValueError, "ucx-tcp", relay.Conveyor, job, np.int32, fabric="string")
+            conveyor = relay.Conveyor(job, np.int32, memory_bytes=1 << 20, fabric="tcp")
+            return conveyor.statistics().memory_bound_bytes
+
+        self.assertLessEqual(run_alone(program), 1 << 20)
+
     def test_a_target_that_is_no_rank_loses_neither_items_nor_their_count(self):
         def program():
             conveyor = relay.Conveyor(relay.Job.join(), np.int32)
@@ -140,6 +152,12 @@ class Programs(unittest.TestCase):
         ended = launch([SOURCE / "examples/histogram.py"], processes=3)
         self.assertEqual((ended.returncode, ended.stdout),
                          (0, "3 processes counted 1600000 samples\n"), ended.stderr)
+
+    def test_the_samples_in_the_document_run(self):
+        samples = re.findall(r"```python\n(.*?)```", (SOURCE / "docs/python.md").read_text(), re.S)
+        self.assertTrue(samples)
+        ended = launch(["-c", "\n".join(samples)], processes=4, nodes=2)
+        self.assertEqual(ended.returncode, 0, ended.stderr)
 
     def test_the_main_job_verifies(self):
         for way in ["conveyor", "array"]:
