@@ -42,16 +42,6 @@ std::optional<Ranks> parse_range(std::string_view text) {
   return ranks;
 }
 
-Ranks operator|(Ranks some, const Ranks& others) {
-  some.insert(others.begin(), others.end());
-  return some;
-}
-
-Ranks operator-(Ranks some, const Ranks& others) {
-  std::erase_if(some, [&](Rank rank) { return others.contains(rank); });
-  return some;
-}
-
 void throw_system_error(const std::string& action) {
   throw std::system_error{errno, std::generic_category(), "could not " + action};
 }

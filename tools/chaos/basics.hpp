@@ -4,16 +4,12 @@
 #include <chrono>
 #include <limits>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 
-#include "relay/base/rank.hpp"
+#include "ranks.hpp"
 
 namespace chaos {
-
-using relay::Rank;
-using Ranks = std::set<Rank>;
 
 /// A moment is given in seconds since 1970, which is what `date +%s.%N` prints on any machine.
 using Seconds = double;
@@ -28,9 +24,6 @@ inline Seconds now() {
 std::string to_text(const Ranks& ranks);
 /// One rank, or a range such as "4-7". Nothing if the text is neither.
 std::optional<Ranks> parse_range(std::string_view text);
-
-Ranks operator|(Ranks some, const Ranks& others);
-Ranks operator-(Ranks some, const Ranks& others);
 
 /// Throws std::system_error from errno, saying what could not be done.
 [[noreturn]] void throw_system_error(const std::string& action);

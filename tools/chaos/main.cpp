@@ -61,6 +61,11 @@ void add_client(CLI::App& app, int& status) {
       ->check(CLI::IsMember(mixes));
   command.add_option("--push-seconds", settings->workload.push_time, "The length of a long epoch")
       ->capture_default_str();
+  command.add_option("--hot-percent", settings->workload.hot_percent, "Of items, to the last rank")
+      ->check(CLI::Range(0, 100))
+      ->capture_default_str();
+  command.add_option("--targets", settings->workload.targets,
+                     "Each process sends to only this many, so that its record packs small (all)");
   command.add_flag("--fork", settings->forks_child, "Fork a child that outlives this process");
   command.callback([=, &status] { status = run_client(*settings); });
 }

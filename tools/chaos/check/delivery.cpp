@@ -96,7 +96,7 @@ Finding classify(const Stray& stray, const Stint& stint) {
     return {"P1", "an item that was altered, or was not that sender's or not for it"};
   }
   if (item.epoch != static_cast<std::uint16_t>(stray.epoch) ||
-      item.generation != static_cast<std::uint8_t>(stint.lineup.generation)) {
+      item.generation != static_cast<std::uint8_t>(stint.lineup->generation)) {
     return {"P1", fmt::format("an item of epoch {} of generation {}", item.epoch, item.generation)};
   }
   if (item.sequence < stray.expected) return {"P1", fmt::format("item {} again", item.sequence)};

@@ -86,24 +86,28 @@ class FailureCheck {
 
   void compare_with_the_others(const Stint& told) {
     const Notice& failure = *told.failure;
-    const Ranks later = losses_.struck_later();
     const Ranks killed = losses_.killed_by(failure.at);
     for (const Member& member : generation_.members) {
       if (member.stint == nullptr || !are_on_one_side(told, *member.stint)) continue;
       const Stint& other = *member.stint;
       const bool has_done = std::ssize(other.epochs) >= failure.epoch &&
                             other.epochs[failure.epoch - 1].outcome == relay::Status::done;
-      const bool may_have_known_alone = killed.contains(other.rank) ||
-                                        member.destroyed.earliest <= failure.at ||
-                                        losses_.were_cut_apart(told.rank, other.rank, failure.at);
-      if (has_done && !may_have_known_alone) {
+      const auto may_have_known_alone = [&] {
+        return killed.contains(other.rank) || member.destroyed.earliest <= failure.at ||
+               losses_.were_cut_apart(told.rank, other.rank, failure.at);
+      };
+      if (has_done && !may_have_known_alone()) {
         return add("P6", told, fmt::format("rank {} had that epoch done", other.rank));
       }
-      if (other.failure && failure.lost - later != other.failure->lost - later) {
+      if (other.failure && !agree(failure.lost, other.failure->lost)) {
         return add("P4", told,
                    fmt::format("rank {} was told of {}", other.rank, to_text(other.failure->lost)));
       }
     }
+  }
+
+  bool agree(const Ranks& one, const Ranks& other) const {
+    return one == other || one - struck_later_ == other - struck_later_;
   }
 
   static bool are_on_one_side(const Stint& one, const Stint& other) {
@@ -134,6 +138,7 @@ class FailureCheck {
   const History& history_;
   const Generation& generation_;
   Losses losses_;
+  Ranks struck_later_ = losses_.struck_later();
   Report& report_;
 };
 

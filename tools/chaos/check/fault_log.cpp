@@ -40,8 +40,8 @@ Ranks parse_party(const std::string& text, const RanksByHost& hosts) {
   Ranks party;
   std::istringstream stream{text};
   for (std::string word; std::getline(stream, word, ',');) {
-    if (auto range = parse_range(word)) {
-      party.merge(*range);
+    if (const auto range = parse_range(word)) {
+      party = party | *range;
     } else if (const auto host = hosts.find(word); host != hosts.end()) {
       party = party | host->second;
     } else {

@@ -5,23 +5,31 @@
 #include <stdexcept>
 
 namespace chaos {
+namespace {
+
+const Lineup* lineup_of(const Generation& generation) {
+  return &generation.lineup;
+}
+
+}  // namespace
 
 History::History(std::vector<Record> records, std::istream& fault_log, Seconds clock_skew)
     : clock_skew_(clock_skew) {
   if (records.empty()) throw std::runtime_error("found no records (.events files) to check");
   for (Record& record : records) {
     launch_ranks_.insert(record.launch_rank);
-    for (const Stint& stint : record.stints) {
-      launch_ranks_.insert(stint.lineup.launch_ranks.begin(), stint.lineup.launch_ranks.end());
-    }
+    for (const Stint& stint : record.stints) lineups_.insert(stint.lineup.get());
     processes_.push_back({std::move(record)});
+  }
+  for (const Lineup* const lineup : lineups_) {
+    for (const Rank rank : lineup->launch_ranks) launch_ranks_.insert(rank);
   }
   for (const Fault& fault : read_faults(fault_log)) apply(fault);
   find_generations();
 }
 
 const Generation& History::generation_of(const Stint& stint) const {
-  return *std::ranges::find(generations_, stint.lineup, &Generation::lineup);
+  return *std::ranges::find(generations_, stint.lineup.get(), lineup_of);
 }
 
 std::vector<Fault> History::read_faults(std::istream& fault_log) const {
@@ -29,10 +37,10 @@ std::vector<Fault> History::read_faults(std::istream& fault_log) const {
   std::stringstream own_faults;
   for (const Process& process : processes_) {
     for (const std::string& line : process.own_faults) own_faults << line << '\n';
-    for (const Stint& stint : process.stints) {
-      for (std::size_t rank = 0; rank < stint.lineup.hosts.size(); ++rank) {
-        hosts[stint.lineup.hosts[rank]].insert(stint.lineup.launch_ranks[rank]);
-      }
+  }
+  for (const Lineup* const lineup : lineups_) {
+    for (std::size_t rank = 0; rank < lineup->hosts.size(); ++rank) {
+      hosts[lineup->hosts[rank]].insert(lineup->launch_ranks[rank]);
     }
   }
   std::vector<Fault> faults = parse_fault_log(fault_log, hosts);
@@ -92,10 +100,10 @@ Process* History::process_running_at(Rank launch_rank, const Window& when) {
 void History::find_generations() {
   for (const Process& process : processes_) {
     for (const Stint& stint : process.stints) {
-      auto generation = std::ranges::find(generations_, stint.lineup, &Generation::lineup);
+      auto generation = std::ranges::find(generations_, stint.lineup.get(), lineup_of);
       if (generation == generations_.end()) {
-        generation = generations_.insert(generation, {.lineup = stint.lineup});
-        for (const Rank rank : stint.lineup.launch_ranks) generation->members.push_back({rank});
+        generation = generations_.insert(generation, {.lineup = *stint.lineup});
+        for (const Rank rank : stint.lineup->launch_ranks) generation->members.push_back({rank});
       }
       Member& member = generation->members[stint.rank];
       if (member.stint != nullptr) {
@@ -126,7 +134,7 @@ void History::find_absentee(const Generation& generation, Member& member) const 
   const auto rank = &member - generation.members.data();
   const bool is_newcomer = generation.lineup.previous_ranks[rank] == Lineup::newcomer;
   const auto is_earlier = [&](const Stint& stint) {
-    return stint.lineup.generation < generation.lineup.generation;
+    return stint.lineup->generation < generation.lineup.generation;
   };
   for (const Process& process : processes_) {
     if (process.launch_rank != member.launch_rank) continue;

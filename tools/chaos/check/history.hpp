@@ -3,6 +3,7 @@
 
 #include <istream>
 #include <list>
+#include <set>
 #include <vector>
 
 #include "check/fault_log.hpp"
@@ -56,7 +57,7 @@ struct Member {
 };
 
 struct Generation {
-  Lineup lineup;
+  const Lineup& lineup;
   /// By rank.
   std::vector<Member> members;
   /// When the first of them joined it.
@@ -96,6 +97,7 @@ class History {
 
   Seconds clock_skew_;
   std::list<Process> processes_;
+  std::set<const Lineup*> lineups_;
   Ranks launch_ranks_;
   std::list<Generation> generations_;
   std::vector<Cut> cuts_;

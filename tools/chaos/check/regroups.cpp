@@ -20,8 +20,11 @@ bool is_quorum(const Ranks& side, const Ranks& counted) {
 
 /// The old ranks of those in a new generation.
 Ranks veterans_of(const Lineup& lineup) {
-  return Ranks{lineup.previous_ranks.begin(), lineup.previous_ranks.end()} -
-         Ranks{Lineup::newcomer};
+  Ranks veterans;
+  for (const Rank rank : lineup.previous_ranks) {
+    if (rank != Lineup::newcomer) veterans.insert(rank);
+  }
+  return veterans;
 }
 
 const Stint* next_stint(const Member& member) {
@@ -77,8 +80,8 @@ class RegroupCheck {
   }
 
   bool is_numbered_well(const Stint& old, const Stint& next) {
-    const Lineup& lineup = next.lineup;
-    bool is_sound = lineup.generation == old.lineup.generation + 1 &&
+    const Lineup& lineup = *next.lineup;
+    bool is_sound = lineup.generation == old.lineup->generation + 1 &&
                     lineup.previous_ranks[next.rank] == old.rank &&
                     std::ranges::adjacent_find(lineup.launch_ranks, std::greater_equal{}) ==
                         lineup.launch_ranks.end();
@@ -86,14 +89,14 @@ class RegroupCheck {
       const Rank previous = lineup.previous_ranks[rank];
       is_sound &= previous == Lineup::newcomer ||
                   (everyone_.contains(previous) &&
-                   old.lineup.launch_ranks[previous] == lineup.launch_ranks[rank]);
+                   old.lineup->launch_ranks[previous] == lineup.launch_ranks[rank]);
     }
     if (!is_sound) add(old, "got a new job whose numbers do not follow from the old");
     return is_sound;
   }
 
   void check_who_went_on(const Stint& old, const Stint& next) {
-    const Ranks veterans = veterans_of(next.lineup);
+    const Ranks veterans = veterans_of(*next.lineup);
     const Ranks left = losses_.left_before(any_epoch, next.joined_at);
     const Ranks dropped = everyone_ - veterans - left - losses_.nameable(old.rank, next.joined_at);
     if (!dropped.empty()) add(old, "went on without the healthy " + to_text(dropped));
@@ -111,10 +114,10 @@ class RegroupCheck {
   }
 
   void check_agreement(const Stint& old, const Stint& next) {
-    for (const Rank rank : veterans_of(next.lineup)) {
+    for (const Rank rank : veterans_of(*next.lineup)) {
       const Stint* const theirs = next_stint(generation_.members[rank]);
       if (theirs == nullptr || theirs->lineup == next.lineup) continue;
-      if (std::ranges::count(theirs->lineup.previous_ranks, old.rank) > 0) {
+      if (std::ranges::count(theirs->lineup->previous_ranks, old.rank) > 0) {
         return add(old, fmt::format("and rank {} went on together, as two different jobs", rank));
       }
     }
@@ -145,10 +148,10 @@ class RegroupCheck {
 
   /// Their ranks in this generation.
   Ranks veterans() const {
-    Ranks ranks = everyone_;
-    std::erase_if(ranks, [&](Rank rank) {
-      return generation_.lineup.previous_ranks[rank] == Lineup::newcomer;
-    });
+    Ranks ranks;
+    for (const Rank rank : everyone_) {
+      if (generation_.lineup.previous_ranks[rank] != Lineup::newcomer) ranks.insert(rank);
+    }
     return ranks;
   }
 

@@ -9,7 +9,6 @@ namespace {
 
 constexpr int epochs_per_long_one = 40;
 constexpr int most_items_in_short_epoch = 64;
-constexpr int hot_percent = 30;
 /// One process in this many has only a few items in a long epoch.
 constexpr int idle_one_in = 8;
 
@@ -27,7 +26,7 @@ std::string_view name_of(EpochMix epoch_mix) {
 }
 
 Traffic::Traffic(const Workload& workload, int epoch, Rank self, int job_size, Seconds start)
-    : job_size_(job_size), random_(mix(mix(epoch) + self)) {
+    : workload_(workload), self_(self), job_size_(job_size), random_(mix(mix(epoch) + self)) {
   const bool is_idle = self != 0 && random_ % idle_one_in == 0;
   if (is_long(workload.mix, epoch) && !is_idle) {
     items_left_ = std::numeric_limits<Count>::max() - 1;
@@ -64,9 +63,14 @@ void Traffic::choose_target() {
     if (*final_targets_left_ > 0) target_ = *final_targets_left_ - 1;
   } else if (items_left_ > 0) {
     const std::uint64_t draw = mix(++random_);
-    const bool is_hot = (draw & 0xffff) * 100 >> 16 < hot_percent;
-    target_ = is_hot ? job_size_ - 1 : static_cast<Rank>((draw >> 32) * job_size_ >> 32);
+    const bool is_hot = (draw & 0xffff) * 100 >> 16 < workload_.hot_percent;
+    target_ = is_hot ? job_size_ - 1 : ordinary_target(draw);
   }
+}
+
+Rank Traffic::ordinary_target(std::uint64_t draw) const {
+  if (workload_.targets > 0) draw = mix(mix(self_) + (draw >> 32) % workload_.targets);
+  return static_cast<Rank>((draw >> 32) * job_size_ >> 32);
 }
 
 }  // namespace chaos

@@ -22,6 +22,10 @@ struct Workload {
   EpochMix mix = EpochMix::mixed;
   /// How long each process pushes in a long epoch.
   Seconds push_time = 0.25;
+  /// The share of all items that goes to the last rank.
+  unsigned hot_percent = 30;
+  /// How many ranks, drawn once, a process sends its other items to. Zero for all.
+  unsigned targets = 0;
 };
 
 class Traffic {
@@ -42,7 +46,10 @@ class Traffic {
 
  private:
   void choose_target();
+  Rank ordinary_target(std::uint64_t draw) const;
 
+  Workload workload_;
+  Rank self_;
   int job_size_;
   std::uint64_t random_;
   std::uint64_t items_left_ = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
@@ -13,21 +14,19 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
+using LineupsByText = std::map<std::string, std::shared_ptr<const Lineup>>;
+
 Notice notice_in(const Json& event) {
-  return {event.at("at"), event.at("epoch"), event.at("reason"), event.at("lost"),
+  const std::vector<Rank> lost = event.at("lost");
+  return {event.at("at"), event.at("epoch"), event.at("reason"), Ranks{lost.begin(), lost.end()},
           event.at("message")};
 }
 
-Stint stint_in(const Json& event) {
-  Stint stint{.lineup = {event.at("generation"), event.at("launch_ranks"),
-                         event.at("previous_ranks"), event.at("hosts")},
-              .rank = event.at("rank"),
-              .joined_at = event.at("at")};
-  const std::size_t size = stint.lineup.launch_ranks.size();
-  if (stint.lineup.previous_ranks.size() != size || stint.lineup.hosts.size() != size) {
-    throw std::runtime_error("the lists of members differ in length");
-  }
-  return stint;
+Stint stint_in(const Json& event, LineupsByText& lineups) {
+  const std::string text = event.at("lineup");
+  std::shared_ptr<const Lineup>& lineup = lineups[text];
+  if (!lineup) lineup = std::make_shared<Lineup>(parse_lineup(text));
+  return {.lineup = lineup, .rank = event.at("rank"), .joined_at = event.at("at")};
 }
 
 Stint& latest_stint(Record& record) {
@@ -35,7 +34,7 @@ Stint& latest_stint(Record& record) {
   return record.stints.back();
 }
 
-void add_event(const Json& event, Record& record) {
+void add_event(const Json& event, Record& record, LineupsByText& lineups) {
   const std::string kind = event.at("event");
   if (kind == "started") {
     record.launch_rank = event.at("launch_rank");
@@ -46,8 +45,8 @@ void add_event(const Json& event, Record& record) {
   } else if (kind == "not_started") {
     record.failure_to_start = notice_in(event);
   } else if (kind == "joined") {
-    const Stint& stint = record.stints.emplace_back(stint_in(event));
-    record.launch_rank = stint.lineup.launch_ranks.at(stint.rank);
+    const Stint& stint = record.stints.emplace_back(stint_in(event, lineups));
+    record.launch_rank = stint.lineup->launch_ranks.at(stint.rank);
   } else if (kind == "first_done") {
     latest_stint(record).has_finished_an_epoch = true;
   } else if (kind == "stray") {
@@ -79,8 +78,8 @@ void read_epochs(const fs::path& path, Record& record) {
   if (!file) throw_system_error("read " + path.string());
   for (EpochHead head; read_values(file, &head, 1) && head.job_size != 0;) {
     const auto stint = std::ranges::find_if(record.stints, [&](const Stint& candidate) {
-      return candidate.lineup.generation == head.generation &&
-             candidate.lineup.launch_ranks.size() == head.job_size;
+      return candidate.lineup->generation == head.generation &&
+             candidate.lineup->launch_ranks.size() == head.job_size;
     });
     if (stint == record.stints.end()) {
       throw std::runtime_error(path.string() + " does not match its .events file");
@@ -94,6 +93,25 @@ void read_epochs(const fs::path& path, Record& record) {
   }
 }
 
+std::optional<Record> read_events(const fs::path& events_file, LineupsByText& lineups) {
+  std::ifstream file{events_file};
+  if (!file) throw_system_error("read " + events_file.string());
+  Record record;
+  int line_count = 0;
+  // A line without its end is still being written.
+  for (std::string line; std::getline(file, line) && !file.eof();) {
+    ++line_count;
+    try {
+      add_event(Json::parse(line), record, lineups);
+    } catch (const std::exception& error) {
+      throw std::runtime_error(
+          fmt::format("{}:{}: {}", events_file.string(), line_count, error.what()));
+    }
+  }
+  if (line_count == 0) return std::nullopt;
+  return record;
+}
+
 }  // namespace
 
 std::vector<fs::path> find_records(const fs::path& directory) {
@@ -105,29 +123,16 @@ std::vector<fs::path> find_records(const fs::path& directory) {
 }
 
 std::optional<Record> read_events(const fs::path& events_file) {
-  std::ifstream file{events_file};
-  if (!file) throw_system_error("read " + events_file.string());
-  Record record;
-  int line_count = 0;
-  // A line without its end is still being written.
-  for (std::string line; std::getline(file, line) && !file.eof();) {
-    ++line_count;
-    try {
-      add_event(Json::parse(line), record);
-    } catch (const std::exception& error) {
-      throw std::runtime_error(
-          fmt::format("{}:{}: {}", events_file.string(), line_count, error.what()));
-    }
-  }
-  if (line_count == 0) return std::nullopt;
-  return record;
+  LineupsByText lineups;
+  return read_events(events_file, lineups);
 }
 
 std::vector<Record> read_records(const std::vector<fs::path>& directories) {
   std::vector<Record> records;
+  LineupsByText lineups;
   for (const fs::path& directory : directories) {
     for (fs::path& path : find_records(directory)) {
-      std::optional<Record> record = read_events(path);
+      std::optional<Record> record = read_events(path, lineups);
       if (!record) continue;
       read_epochs(path.replace_extension(".epochs"), *record);
       records.push_back(std::move(*record));

@@ -9,12 +9,14 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "basics.hpp"
 #include "record/item.hpp"
+#include "record/lineup.hpp"
 #include "relay/base/outcome.hpp"
 
 namespace chaos {
@@ -51,18 +53,6 @@ struct Stray {
   Item item;
 };
 
-/// Who is in a generation, by rank, as one member was told.
-struct Lineup {
-  static constexpr Rank newcomer = -1;
-
-  int generation = 0;
-  std::vector<Rank> launch_ranks;
-  std::vector<Rank> previous_ranks;
-  std::vector<std::string> hosts;
-
-  auto operator<=>(const Lineup&) const = default;
-};
-
 /// A failure, or a refusal to start or to regroup.
 struct Notice {
   Seconds at = 0;
@@ -76,7 +66,8 @@ struct Notice {
 
 /// A process's time in one generation.
 struct Stint {
-  Lineup lineup;
+  /// Among the records of one read_records(), equal lineups are one object.
+  std::shared_ptr<const Lineup> lineup;
   Rank rank = 0;
   Seconds joined_at = 0;
   bool has_finished_an_epoch = false;

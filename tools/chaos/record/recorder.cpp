@@ -65,11 +65,8 @@ void Recorder::note_joined(const Lineup& lineup, Rank rank) {
   job_size_ = static_cast<int>(lineup.launch_ranks.size());
   rank_ = rank;
   epoch_ = 0;
-  write_event("joined", {{"generation", lineup.generation},
-                         {"rank", rank},
-                         {"launch_ranks", lineup.launch_ranks},
-                         {"previous_ranks", lineup.previous_ranks},
-                         {"hosts", lineup.hosts}});
+  write_event("joined",
+              {{"generation", lineup.generation}, {"rank", rank}, {"lineup", to_text(lineup)}});
 }
 
 void Recorder::begin_epoch() {
@@ -140,7 +137,7 @@ void Recorder::write_notice(const char* kind, const Notice& notice) {
   write_event(kind,
               {{"epoch", notice.epoch},
                {"reason", notice.reason},
-               {"lost", notice.lost},
+               {"lost", std::vector(notice.lost.begin(), notice.lost.end())},
                {"message", notice.message}},
               notice.at);
 }

@@ -1,4 +1,5 @@
 // Processes die or leave, and are replaced. The usual job is 4 nodes of 3, and rank 11 is hot.
+#include <algorithm>
 #include "run/scenario.hpp"
 
 namespace chaos {
@@ -34,7 +35,7 @@ auto crash_repeatedly_at(Moment moment, Seconds delay_step) {
     trial.start();
     for (int round = 0; round < endgame_rounds; ++round) {
       const Ranks members = trial.members();
-      const Rank victim = round % 2 == 0 ? *members.begin() : *members.rbegin();
+      const Rank victim = round % 2 == 0 ? *members.begin() : std::ranges::max(members);
       trial.order_crash(victim, moment, round * delay_step);
       trial.await_gone({victim});
       trial.expect_job_of(members - Ranks{victim});

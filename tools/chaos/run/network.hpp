@@ -4,7 +4,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -12,7 +11,7 @@
 
 namespace chaos {
 
-using Nodes = std::set<int>;
+using Nodes = Ranks;
 
 class Network {
  public:

@@ -25,7 +25,7 @@ Ranks ranks_waited_for(const std::filesystem::path& output) {
     if (!std::regex_search(line, match, notice)) continue;
     for (std::sregex_iterator found{match[1].first, match[1].second, range}, end; found != end;
          ++found) {
-      ranks.merge(parse_range(found->str()).value());
+      ranks = ranks | parse_range(found->str()).value();
     }
   }
   return ranks;
@@ -134,7 +134,7 @@ void stop_in_endgame_beside_crash(Trial& trial) {
   trial.start();
   for (int round = 0; round < 6; ++round) {
     const Ranks members = trial.members();
-    const Rank victim = *members.rbegin();
+    const Rank victim = std::ranges::max(members);
     trial.order_stop(0, Moment::closing, round * 100e-6);
     trial.await_stopped({0});
     trial.kill({victim});

@@ -19,15 +19,17 @@ class Dice {
   int between(int low, int high) { return low + static_cast<int>(next() % (high - low + 1)); }
   bool one_in(int count) { return between(1, count) == 1; }
   Seconds up_to(Seconds most) { return most * between(0, 1000) / 1000; }
-  int one_of(const std::set<int>& choices) {
+  int one_of(const Ranks& choices) {
     return *std::next(choices.begin(), between(0, static_cast<int>(choices.size()) - 1));
   }
   /// At least one, and not all unless there is only one.
-  std::set<int> some_of(std::set<int> choices) {
-    std::set<int> chosen;
+  Ranks some_of(Ranks choices) {
+    Ranks chosen;
     const int most = std::max(1, static_cast<int>(choices.size()) - 1);
     for (int count = std::min(between(1, most), between(1, most)); count > 0; --count) {
-      chosen.insert(choices.extract(one_of(choices)));
+      const int choice = one_of(choices);
+      chosen.insert(choice);
+      choices.erase(choice);
     }
     return chosen;
   }

@@ -18,7 +18,7 @@ std::string describe_state(const Stint& stint) {
   const char* const state = stint.failure                 ? "regrouping from"
                             : stint.has_finished_an_epoch ? "working in"
                                                           : "yet to finish an epoch of";
-  return fmt::format("{} generation {}", state, stint.lineup.generation);
+  return fmt::format("{} generation {}", state, stint.lineup->generation);
 }
 
 }  // namespace
@@ -159,7 +159,7 @@ void Trial::await_told(const Ranks& ranks) {
   const auto is_untold = [&](const ClientView* client) {
     if (!client->is_member()) return false;
     const Stint& stint = client->record.stints.back();
-    return stint.lineup.generation <= generation_ && !stint.failure;
+    return stint.lineup->generation <= generation_ && !stint.failure;
   };
   await(fmt::format("{} to be told of a failure", to_text(ranks)),
         [&] { return std::ranges::none_of(clients(ranks), is_untold); });
@@ -184,7 +184,7 @@ Ranks Trial::await_steady() {
   Ranks ranks;
   for (const ClientView* const member : steady_members_) {
     ranks.insert(member->record.launch_rank);
-    generation_ = member->record.stints.back().lineup.generation;
+    generation_ = member->record.stints.back().lineup->generation;
   }
   return ranks;
 }
@@ -250,7 +250,7 @@ bool Trial::is_steady() {
   return std::ranges::all_of(steady_members_, [&](const ClientView* member) {
     const Stint& stint = member->record.stints.back();
     return stint.has_finished_an_epoch && !stint.failure &&
-           stint.lineup.launch_ranks.size() == steady_members_.size();
+           stint.lineup->launch_ranks.size() == steady_members_.size();
   });
 }
 
