@@ -107,7 +107,10 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--crash", settings.crash, "RANK STEP: replay one run of --exhaustive")
       ->expected(2);
   add_choice(app, "--scale", settings.scale, "Up to 6 processes, up to 84 (the default), or 16,384",
-             {{"small", Scale::small}, {"mixed", Scale::mixed}, {"huge", Scale::huge}});
+             {{"small", Scale::small},
+              {"mixed", Scale::mixed},
+              {"huge", Scale::huge},
+              {"huge-split", Scale::huge_split}});
   add_choice(app, "--plant", settings.plant, "Put a bug into the fakes, which must be caught",
              {{"dropped-item", Plant::dropped_item},
               {"repeated-item", Plant::repeated_item},

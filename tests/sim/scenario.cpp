@@ -95,11 +95,19 @@ Scenario huge_scenario(std::uint64_t seed, Random& random) {
   return scenario;
 }
 
+Scenario huge_split_scenario(std::uint64_t seed, Random& random) {
+  Scenario scenario = huge_scenario(seed, random);
+  scenario.faults.front().kind = Fault::Kind::partition;
+  scenario.regrouping_percent = 100;
+  return scenario;
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed, Scale scale) {
   Random random{seed};
   if (scale == Scale::huge) return huge_scenario(seed, random);
+  if (scale == Scale::huge_split) return huge_split_scenario(seed, random);
   Scenario scenario{.seed = seed};
   draw_shape(scenario, random, scale);
   draw_program(scenario, random, scale);
