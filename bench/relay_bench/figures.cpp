@@ -118,6 +118,7 @@ Figures verify_and_add_up(Exchange& exchange, const Settings& settings, const Ti
   const std::vector<Account> accounts = exchange.gather(std::vector{own});
 
   Figures figures = add_up(accounts);
+  figures.first_push = run.first_push;
   figures.hops = run.statistics.hops;
   if (settings.latency) {
     figures.waits = gather_waits(exchange, run.waits);

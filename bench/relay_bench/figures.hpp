@@ -14,6 +14,8 @@ namespace bench {
 
 /// `verified` is known everywhere, and the rest in rank 0.
 struct Figures {
+  /// This process's own.
+  Clock::time_point first_push;
   bool verified = false;
   Seconds duration{0};
   std::uint64_t updates = 0;

@@ -96,6 +96,7 @@ Json describe(const Figures& figures, std::uint64_t epochs) {
             {"max_intake_per_s", per_second(figures.max_intake, figures.duration)},
             {"seconds_per_epoch", figures.duration.count() / static_cast<double>(epochs)},
             {"hops", figures.hops}};
+  if (figures.verified) json["first_push_unix_time"] = unix_time_of(figures.first_push);
   if (const WaitHistogram& waits = figures.waits; waits.samples() > 0) {
     json["wait_samples"] = waits.samples();
     json["wait_median_s"] = Seconds(waits.quantile(0.5)).count();

@@ -65,7 +65,8 @@ std::vector<Report> merge_by_node(const std::vector<Report>& reports, int node_c
 
 /// Returns whether the run is verified.
 bool print_reports(const relay::Job& job, const YardstickSettings& settings, const Traffic& traffic,
-                   std::uint64_t seed, const std::vector<Report>& reports) {
+                   std::uint64_t seed, Clock::time_point start,
+                   const std::vector<Report>& reports) {
   Seconds longest{0};
   Moved total;
   std::uint64_t most_received = 0;
@@ -85,6 +86,7 @@ bool print_reports(const relay::Job& job, const YardstickSettings& settings, con
       .nodes = job.node_count()};
   print_measurement(settings, measurement,
                     {{"wire_bytes", total.sent},
+                     {"first_push_unix_time", unix_time_of(start)},
                      {"node_bytes_per_s", measurement.per_second(total.sent) / job.node_count()},
                      {"max_node_intake_bytes_per_s", measurement.per_second(most_received)}});
   return measurement.verified;
@@ -111,7 +113,7 @@ int run(const YardstickSettings& settings, const TcpOptions& options) {
 
   const std::vector<Report> reports = exchange.gather(std::vector{report});
   if (job.rank() != 0) return EXIT_SUCCESS;
-  return print_reports(job, settings, traffic, seed, reports) ? EXIT_SUCCESS : EXIT_FAILURE;
+  return print_reports(job, settings, traffic, seed, start, reports) ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
 }  // namespace
