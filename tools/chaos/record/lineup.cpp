@@ -19,7 +19,7 @@ bool continues_run(const Lineup& lineup, std::size_t rank) {
 
 }  // namespace
 
-std::string to_text(const Lineup& lineup) {
+std::string lineup_text(const Lineup& lineup) {
   std::ostringstream text;
   text << lineup.generation;
   for (std::size_t first = 0; first < lineup.hosts.size();) {

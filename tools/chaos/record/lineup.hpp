@@ -22,7 +22,7 @@ struct Lineup {
 
 /// The generation, and then `COUNT LAUNCH_RANK PREVIOUS_RANK "HOST"` for each run of members on
 /// one host whose numbers count up. Two lineups are equal just if their texts are.
-std::string to_text(const Lineup& lineup);
+std::string lineup_text(const Lineup& lineup);
 /// Throws std::runtime_error if the text is not of that form.
 Lineup parse_lineup(const std::string& text);
 

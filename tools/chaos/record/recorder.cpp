@@ -66,7 +66,7 @@ void Recorder::note_joined(const Lineup& lineup, Rank rank) {
   rank_ = rank;
   epoch_ = 0;
   write_event("joined",
-              {{"generation", lineup.generation}, {"rank", rank}, {"lineup", to_text(lineup)}});
+              {{"generation", lineup.generation}, {"rank", rank}, {"lineup", lineup_text(lineup)}});
 }
 
 void Recorder::begin_epoch() {

@@ -75,8 +75,10 @@ void sleep_through_the_job(Trial& trial) {
 void crash_all_but_one_after_regroup(Trial& trial) {
   trial.start();
   Ranks victims = trial.members();
-  const Rank first_victim = victims.extract(std::prev(victims.end())).value();
-  const Rank survivor = victims.extract(std::prev(victims.end())).value();
+  const Rank first_victim = std::ranges::max(victims);
+  victims.erase(first_victim);
+  const Rank survivor = std::ranges::max(victims);
+  victims.erase(survivor);
   for (const Rank victim : victims) trial.order_crash(victim, Moment::joined);
   trial.kill({first_victim});
   trial.await_gone(victims);
