@@ -8,9 +8,6 @@
 namespace relay {
 namespace {
 
-/// A few accusers are enough to tell a dead node from a dead link, and more would swell the gossip.
-constexpr std::ptrdiff_t enough_accusers = 3;
-
 /// The search for unanswered ranks starts with this many, and then doubles at every step.
 constexpr std::size_t first_reach = 4;
 constexpr Duration search_step = 50ms;
@@ -66,8 +63,7 @@ void Membership::give_up_on(Rank rank, const std::string& why, Time now) {
 }
 
 void Membership::complain_of(int node, Time now) {
-  const auto open = open_complaints(gossip_.view, shape_);
-  if (std::ranges::count(open, node, &Complaint::accused) >= enough_accusers) return;
+  if (has_enough_accusers(gossip_.view, shape_, node)) return;
   if (std::ranges::all_of(shape_.ranks_on(node), [&](Rank rank) { return is_absent(rank); }))
     return;
   alarm(silence_cause, now);
@@ -289,7 +285,7 @@ void Membership::merge(const Gossip& gossip, Time now) {
     gossip_.verdict = gossip.verdict;
     ++version_;
   }
-  note_view(gossip_.view.merge(gossip.view), now);
+  note_view(gossip_.view.merge(gossip.view, shape_), now);
   if (gossip_.view == gossip.view) {
     note(gossip_.roll_call.answered.merge(gossip.roll_call.answered));
     note(gossip_.roll_call.present.merge(gossip.roll_call.present));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <iterator>
 #include <set>
 #include <utility>
 
@@ -9,6 +11,9 @@
 
 namespace relay {
 namespace {
+
+/// A few accusers are enough to tell a dead node from a dead link, and more would swell the gossip.
+constexpr int enough_accusers = 3;
 
 bool is_whole_node_in(const RankSet& set, const Shape& shape, int node) {
   return std::ranges::all_of(shape.ranks_on(node), [&](Rank rank) { return set.contains(rank); });
@@ -20,6 +25,23 @@ bool is_any_of_node_in(const RankSet& set, const Shape& shape, int node) {
 
 void insert_node(RankSet& set, const Shape& shape, int node) {
   for (const Rank rank : shape.ranks_on(node)) set.insert(rank);
+}
+
+bool is_open(const Complaint& complaint, const RankSet& lost, const Shape& shape) {
+  return !is_whole_node_in(lost, shape, complaint.accuser) &&
+         !is_whole_node_in(lost, shape, complaint.accused);
+}
+
+void drop_spare_accusers(std::vector<Complaint>& complaints, const RankSet& lost,
+                         const Shape& shape) {
+  std::vector<int> accusers_of(shape.node_count());
+  std::vector<Complaint> kept;
+  for (const Complaint& complaint : complaints) {
+    if (!is_open(complaint, lost, shape) || ++accusers_of[complaint.accused] <= enough_accusers) {
+      kept.push_back(complaint);
+    }
+  }
+  complaints = std::move(kept);
 }
 
 /// The node with the most dead links; among equals the narrowest, and then the last.
@@ -59,14 +81,19 @@ RankSet witnessed_exits(const View& view) {
 
 }  // namespace
 
-bool View::merge(const View& other) {
+bool View::merge(const View& other, const Shape& shape) {
   bool has_grown = exited.merge(other.exited);
   has_grown |= gone.merge(other.gone);
   has_grown |= refused.merge(other.refused);
   has_grown |= disputed.merge(other.disputed);
   has_grown |= unproven.merge(other.unproven);
   has_grown |= lost.merge(other.lost);
-  for (const Complaint& complaint : other.complaints) has_grown |= add(complaint);
+  if (other.complaints != complaints) {
+    std::vector<Complaint> merged;
+    std::ranges::set_union(complaints, other.complaints, std::back_inserter(merged));
+    drop_spare_accusers(merged, lost, shape);
+    has_grown |= merged != std::exchange(complaints, merged);
+  }
   for (const Member& applicant : other.applicants) has_grown |= add(applicant);
   return has_grown;
 }
@@ -99,16 +126,21 @@ bool View::is_well_formed(const Shape& shape) const {
   const auto fits = [&](const RankSet* set) { return set->fits(shape.size()); };
   return std::ranges::all_of(std::array{&exited, &gone, &refused, &disputed, &unproven, &lost},
                              fits) &&
-         std::ranges::all_of(complaints, is_between_nodes);
+         std::ranges::all_of(complaints, is_between_nodes) &&
+         std::ranges::adjacent_find(complaints, std::greater_equal{}) == complaints.end();
 }
 
 std::vector<Complaint> open_complaints(const View& view, const Shape& shape) {
   std::vector<Complaint> open = view.complaints;
-  std::erase_if(open, [&](const Complaint& complaint) {
-    return is_whole_node_in(view.lost, shape, complaint.accuser) ||
-           is_whole_node_in(view.lost, shape, complaint.accused);
-  });
+  std::erase_if(open,
+                [&](const Complaint& complaint) { return !is_open(complaint, view.lost, shape); });
   return open;
+}
+
+bool has_enough_accusers(const View& view, const Shape& shape, int node) {
+  return std::ranges::count_if(view.complaints, [&](const Complaint& complaint) {
+           return complaint.accused == node && is_open(complaint, view.lost, shape);
+         }) >= enough_accusers;
 }
 
 RankSet written_off(const View& view, const Shape& shape) {

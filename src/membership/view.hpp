@@ -1,5 +1,6 @@
-// The evidence about who is lost, and the pure rules that draw conclusions from it. Every part of a
-// view only grows, so processes that have heard the same things, in any order, hold equal views.
+// The evidence about who is lost, and the pure rules that draw conclusions from it. A view only
+// grows, or trades a complaint for one that sorts before it, so processes that gossip come to equal
+// views.
 #pragma once
 
 #include <compare>
@@ -34,15 +35,16 @@ struct View {
   /// Refusers whose exit should have been seen. Until each has exited, refusals count as a loss
   /// but not as a witnessed exit.
   RankSet unproven;
-  /// Sorted.
+  /// Sorted. Of the open ones against a node, merging keeps only the first few: in a split every
+  /// node accuses every other at once, before any has heard that there are enough.
   std::vector<Complaint> complaints;
   /// Named lost, for good. Nothing more is accepted from them.
   RankSet lost;
   /// Replacements and spares that wait to be admitted, sorted by incarnation.
   std::vector<Member> applicants;
 
-  // These return whether the view grew.
-  bool merge(const View& other);
+  // These return whether the view changed.
+  bool merge(const View& other, const Shape& shape);
   bool add(const Complaint& complaint);
   bool add(const Member& applicant);
 
@@ -60,6 +62,8 @@ struct View {
 
 /// Those whose two nodes both still have a process that is not lost.
 std::vector<Complaint> open_complaints(const View& view, const Shape& shape);
+
+bool has_enough_accusers(const View& view, const Shape& shape, int node);
 
 /// The ranks that a roll call need not wait for: there is evidence against them.
 RankSet written_off(const View& view, const Shape& shape);

@@ -32,6 +32,26 @@ TEST(View, AComplaintFromALostNodeCountsForNothing) {
   EXPECT_EQ(written_off(view, four_pairs), set_of({0, 1}));
 }
 
+TEST(View, ManyAccusersAtOnceLeaveTheSameFewInAnyOrder) {
+  const Shape shape = Shape::even(100, 100);
+  View upwards;
+  View downwards;
+  for (int accuser = 1; accuser < 100; ++accuser) {
+    upwards.merge({.complaints = {{accuser, 0}}}, shape);
+    downwards.merge({.complaints = {{100 - accuser, 0}}}, shape);
+  }
+  EXPECT_EQ(upwards.complaints.size(), 3U);
+  EXPECT_EQ(upwards, downwards);
+  EXPECT_FALSE(upwards.merge({.complaints = {{50, 0}}}, shape));
+}
+
+TEST(View, AnAccuserThatIsLostMakesRoomForAnother) {
+  const Shape shape = Shape::even(8, 8);
+  View view{.complaints = {{1, 0}, {2, 0}, {3, 0}}, .lost = set_of({1, 2, 3})};
+  EXPECT_TRUE(view.merge({.complaints = {{7, 0}}}, shape));
+  EXPECT_TRUE(written_off(view, shape).contains(0));
+}
+
 TEST(View, OfTwoHalvesOnlyTheOneWithTheLowestRankHasAQuorum) {
   EXPECT_TRUE(has_quorum({.lost = set_of({1, 2})}, spread_roster(4), true));
   EXPECT_FALSE(has_quorum({.lost = set_of({0, 3})}, spread_roster(4), true));
