@@ -23,3 +23,6 @@ add_plan_test(PrefersTheFlagToTheEnvironment WITH RELAY_MEMORY_BYTES=1000
 add_plan_test(FailsIfTheBoundIsTooSmall ARGS ${main_job} --memory 1000 FAILS)
 add_plan_test(RefusesMoreNodesThanProcesses ARGS -n 16 --nodes 256 PRINTS "--nodes is 256, but")
 add_plan_test(RefusesARouteOutsideTheJob ARGS -n 16 --route 0 16 PRINTS "the ranks are 0 to 15")
+# 16 x 80 million x 16 bytes, of which 255 in 256 leave the node, at 1.25 GB/s.
+add_plan_test(EstimatesThePayloadsTimeOnALink ARGS ${main_job} --link-gbit 10
+              PRINTS "16.3 s  the payload alone, at 10 Gbit/s")

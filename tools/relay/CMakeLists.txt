@@ -1,4 +1,4 @@
-add_executable(relay-launcher main.cpp plan_command.cpp run_command.cpp launcher.cpp children.cpp
+add_executable(relay-launcher main.cpp estimate.cpp plan_command.cpp run_command.cpp launcher.cpp children.cpp
                               signals.cpp)
 target_sources(relay-launcher PRIVATE
   status/status_command.cpp status/local_jobs.cpp status/survey.cpp status/digest.cpp

@@ -6,11 +6,13 @@
 #include <cstdlib>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "conveyor/plan.hpp"
 #include "conveyor/tuning.hpp"
+#include "estimate.hpp"
 #include "relay/base/error.hpp"
 #include "route/tables.hpp"
 
@@ -27,6 +29,9 @@ struct Request {
   ConveyorOptions options;
   /// The sender and the target, or nothing for the first rank and the last.
   std::vector<Rank> route;
+  double items_per_process = 80e6;
+  /// Without a link speed, nothing is estimated.
+  tool::Hardware hardware{.round_trip_us = 50};
   bool json = false;
 };
 
@@ -135,20 +140,54 @@ void print_memory(const Plan& plan) {
   print_row(use.total(), fmt::format("in all, under a bound of {}", size_text(plan.bound_bytes())));
 }
 
-void print_json(const Shape& shape, const Plan& plan, const std::vector<Rank>& stops) {
-  const nlohmann::ordered_json json{{"processes", shape.size()},
-                                    {"nodes", shape.node_count()},
-                                    {"groups", plan.grid().groups().count()},
-                                    {"hops", plan.hops()},
-                                    {"network_crossings", plan.network_crossings()},
-                                    {"max_neighbours", plan.max_neighbours()},
-                                    {"max_bytes_per_process", plan.max_memory_bytes()},
-                                    {"bound_bytes", plan.bound_bytes()},
-                                    {"ring_bytes", plan.buffers().ring_bytes},
-                                    {"block_bytes", plan.buffers().block_bytes},
-                                    {"frame_bytes", plan.buffers().frame_bytes},
-                                    {"socket_bytes", plan.buffers().socket_bytes},
-                                    {"route", stops}};
+std::optional<tool::Estimate> estimate_for(const Request& request, const Plan& plan) {
+  if (request.hardware.link_gbit_per_s == 0) return std::nullopt;
+  return tool::estimate({.processes = request.processes,
+                         .nodes = request.nodes,
+                         .hops = plan.hops(),
+                         .network_crossings = plan.network_crossings(),
+                         .items_per_process = request.items_per_process,
+                         .item_bytes = request.item_bytes},
+                        request.hardware);
+}
+
+void print_estimate(const Request& request, const tool::Estimate& estimate) {
+  fmt::print("\nEstimate, not a measurement, for {:.0f} items a process to random targets\n",
+             request.items_per_process);
+  const auto print_row = [](double seconds, const std::string& what) {
+    fmt::print("  {:>8.3g} s  {}\n", seconds, what);
+  };
+  print_row(estimate.network_s, fmt::format("the payload alone, at {:g} Gbit/s a node",
+                                            request.hardware.link_gbit_per_s));
+  print_row(estimate.cpu_s, "the cores' work alone");
+  print_row(estimate.empty_epoch_s, fmt::format("an empty epoch, at a round trip of {:g} us",
+                                                request.hardware.round_trip_us));
+  print_row(estimate.best_phase_s, "the phase at best, if network and cores overlap");
+  print_row(estimate.phase_s, "the phase, by the model of docs/scaling.md");
+}
+
+void print_json(const Shape& shape, const Plan& plan, const std::vector<Rank>& stops,
+                const std::optional<tool::Estimate>& estimate) {
+  nlohmann::ordered_json json{{"processes", shape.size()},
+                              {"nodes", shape.node_count()},
+                              {"groups", plan.grid().groups().count()},
+                              {"hops", plan.hops()},
+                              {"network_crossings", plan.network_crossings()},
+                              {"max_neighbours", plan.max_neighbours()},
+                              {"max_bytes_per_process", plan.max_memory_bytes()},
+                              {"bound_bytes", plan.bound_bytes()},
+                              {"ring_bytes", plan.buffers().ring_bytes},
+                              {"block_bytes", plan.buffers().block_bytes},
+                              {"frame_bytes", plan.buffers().frame_bytes},
+                              {"socket_bytes", plan.buffers().socket_bytes},
+                              {"route", stops}};
+  if (estimate) {
+    json["estimate"] = {{"network_s", estimate->network_s},
+                        {"cpu_s", estimate->cpu_s},
+                        {"empty_epoch_s", estimate->empty_epoch_s},
+                        {"best_phase_s", estimate->best_phase_s},
+                        {"phase_s", estimate->phase_s}};
+  }
   fmt::print("{}\n", json.dump());
 }
 
@@ -158,14 +197,31 @@ int explain(const Request& request) {
   const Plan plan{shape, request.item_bytes, with_environment(request.options)};
   const auto ends = request.route.empty() ? std::vector{0, shape.size() - 1} : request.route;
   const auto stops = stops_of(plan.grid(), ends.front(), ends.back());
+  const auto estimate = estimate_for(request, plan);
   if (request.json) {
-    print_json(shape, plan, stops);
+    print_json(shape, plan, stops, estimate);
   } else {
     print_grid(shape, plan);
     print_route(shape, stops);
     print_memory(plan);
+    if (estimate) print_estimate(request, *estimate);
   }
   return EXIT_SUCCESS;
+}
+
+void add_estimate_options(CLI::App& plan, Request& request) {
+  const auto add = [&](const char* flag, auto& value, const char* help) {
+    return plan.add_option(flag, value, help)
+        ->check(CLI::PositiveNumber.description(""))
+        ->group("Estimate a phase");
+  };
+  auto* const link = add("--link-gbit", request.hardware.link_gbit_per_s,
+                         "Gbit/s that TCP carries out of each node");
+  add("--items", request.items_per_process, "Pushed by each process (default: 80 million)")
+      ->needs(link);
+  add("--round-trip-us", request.hardware.round_trip_us, "Between nodes (default: 50)")
+      ->needs(link);
+  add("--cores", request.hardware.cores, "Of each node (default: one a process)")->needs(link);
 }
 
 }  // namespace
@@ -191,6 +247,7 @@ void add_plan_command(CLI::App& app, int& exit_code) {
       ->expected(2)
       ->option_text("FROM TO");
   plan.add_flag("--json", request->json, "Print one line of JSON");
-  plan.footer("Example: relay plan -n 4096 --nodes 256");
+  add_estimate_options(plan, *request);
+  plan.footer("Example: relay plan -n 4096 --nodes 256 --link-gbit 10");
   plan.callback([request, &exit_code] { exit_code = explain(*request); });
 }
