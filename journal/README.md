@@ -13,3 +13,4 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 | Updates | [the layer](20-updates.md), [combining](21-combining.md), [variable items](22-variable-items.md) |
 | C and bale | [the C interface](52-c-interface.md), [convey.h](53-convey.md) |
 | K-mers | [counting](30-counting.md), [sharing gzip](31-sharing-gzip.md), [compaction](32-compaction.md), [recovery and output](33-recovery-and-output.md) |
+| Scale | [what broke](40-scale.md) |

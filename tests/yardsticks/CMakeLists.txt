@@ -10,3 +10,8 @@ foreach(group IN LISTS groups)
   set_tests_properties(yardsticks.${group} PROPERTIES TIMEOUT 300 PROCESSORS 4 ENVIRONMENT
     "RELAY_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cluster")
 endforeach()
+
+add_test(NAME yardsticks.Scale
+         COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/scale_test.py)
+set_tests_properties(yardsticks.Scale PROPERTIES TIMEOUT 300 PROCESSORS 4 ENVIRONMENT
+  "RELAY_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cluster")

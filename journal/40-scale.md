@@ -1,0 +1,62 @@
+# What broke on the way to scale
+
+A minute on 1,000 machines costs 17 core-hours, so the runs were scripted (`bench/scale`) and
+rehearsed first: in the simulator, emulated on one machine, and on 32 one-core machines.
+[docs/scaling.md](../docs/scaling.md) has the figures.
+
+## In a split, every node accused every other
+
+A process complains of a silent node only if it knows of fewer than three accusers. But in a split
+all the timeouts end together, before anyone has heard anything. With 512 nodes a side that allows
+262,144 complaints in every gossip message, merged by one insertion at a time. Two simulated splits
+of 16,384 processes were stopped after eight minutes; three quarters of their time went into moving
+and filtering complaints. A crash at that size takes the simulator 64 to 72 s.
+
+Merging now keeps the three lowest accusers of each node, among those that are not lost. That is the
+same in any order, so views still become equal. 60,000 mixed seeds broke no promise.
+
+**This was not enough, and the rest is open.** We split 4,096 real processes, emulated as 256 nodes
+on one 32-core machine that was also compiling, with a timeout of 20 s. Both sides drew the right
+list, and half were told within 5 s of the timeout. But the last was told 73 s after it, and the
+regroup had not finished when the run was ended, 150 s after the cut. The control threads took over
+half of the machine, in decoding, checking and merging gossip, with no one function above 10%. That
+is 128 processes a core, and real machines have 16, where a split of 512 processes was told within
+30.1 s and regrouped in 1.1 s. The likely cause is that a roll call's every change is sent to every
+neighbour every 10 ms, and each message costs in proportion to the job.
+
+## After a long pause, TCP goes on waiting
+
+A machine was stopped for 90 s under load. Nobody was named, but the job did not move again before
+the step's limit of 120 s, and that run is recorded as failed. Two more runs, given 240 s to find
+the cause, ended after 141 and 150 s and kept every promise.
+
+`ss` showed why. The sleeper's kernel (7.3) offers a window that its socket's memory then can't hold,
+and drops the last segment. The sender is then retransmitting, not probing a closed window, so it backs
+off (`rto:63488 backoff:8`), and a window that opens does not wake it. A pause can so cost about as long
+again, up to TCP's limit of two minutes.
+
+Not fixed. `TCP_RTO_MAX_MS` would shorten the wait, but as we read the kernel, it would then also
+give up on a connection after a few seconds of loss, which breaks P5. Credit in Relay's own frames,
+so that a sender never fills the socket, should cure it.
+
+## The fault checker was cubic
+
+Every process recorded the whole lineup as three JSON arrays, and the checker compared two
+`std::set`s of ranks for each pair of processes. Lineups are now written in runs and read once, and
+sets of ranks are bits. The split of 4,096 above is checked in 4.6 s. No rule changed.
+
+The counts for each pair are n² too, and don't compress. A hash of them could show that a done epoch
+balanced, but not that a failed one delivered nothing extra. So the checks stay exact, and in large
+runs each process sends to a fixed sample of ranks (`--targets`).
+
+## Ragged shapes
+
+One process killed, or one machine lost, leaves the buffers as they were at 256 and 1,000 nodes. A
+node that is left with 8 of its 16 shrinks everyone's sockets from 102 to 62 KiB at 256 nodes, and one
+that is left with a single process makes 1,000 nodes cross the network three times. Buffer sizes for
+each link, and not for the job, would mend both. That is not done.
+
+## A wrong start
+
+The last eight rehearsal runs failed at once: a build had stopped halfway, and the launcher refused
+programs of another version, as it should.

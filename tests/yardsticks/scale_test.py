@@ -1,0 +1,68 @@
+"""bench/scale, with several "machines" on this one."""
+
+import contextlib
+import json
+import pathlib
+import random
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+
+import programs
+
+SCRIPTS = pathlib.Path(__file__).resolve().parents[2] / "bench/scale"
+BIN = pathlib.Path(programs.program("relay")).parent
+SMALL = "per=2,items=100k"
+
+
+class Scale(unittest.TestCase):
+    def setUp(self):
+        self.stack = self.enterContext(contextlib.ExitStack())
+        self.out = pathlib.Path(self.stack.enter_context(tempfile.TemporaryDirectory()))
+
+    def start(self, *arguments):
+        # Below the ports that the kernel hands out.
+        port = random.randrange(20000, 30000)
+        return [self.stack.enter_context(programs.started(
+            [sys.executable, "-B", SCRIPTS / "run.py", "--index", str(index), "--machines", "4",
+             "--hosts", "127.0.0.1", "--port", str(port), "--bin", BIN, "--out", self.out,
+             "--series", "test", *arguments],
+            RELAY_SECRET="a secret for the scale test", TMPDIR=str(self.out)))
+            for index in range(4)]
+
+    def collect(self, machines):
+        for machine in machines:
+            result = programs.finish(machine)
+            self.assertEqual((result.returncode, result.stderr), (0, ""))
+        runs = self.out / "runs.jsonl"
+        subprocess.run([sys.executable, "-B", SCRIPTS / "collect.py", self.out, "--bin", BIN,
+                        "--runs", runs], check=False)
+        return [json.loads(line) for line in runs.read_text().splitlines()]
+
+    def test_steps_that_fail_or_overrun_leave_the_rest_in_step(self):
+        runs = self.collect(self.start("--skip", "1", f"uniform:{SMALL},no-such-flag",
+                                       "uniform:per=2,items=100000M,limit=1",
+                                       f"tcp:{SMALL},nodes=2", f"uniform:{SMALL}"))
+        self.assertEqual([(run["result"]["verified"], run["nodes"]) for run in runs],
+                         [(False, 3), (False, 3), (True, 2), (True, 3)])
+        self.assertIn("no-such-flag", runs[0]["last_words"]["0"])
+
+    def test_a_machine_that_vanishes_is_left_out(self):
+        *machines, doomed = self.start("--grace", "5", f"uniform:{SMALL}",
+                                       "uniform:per=2,items=100000M,limit=3", f"uniform:{SMALL}")
+        while not (self.out / "test-00.json").exists() and doomed.poll() is None:
+            time.sleep(0.05)
+        doomed.terminate()
+        last = self.collect(machines)[-1]
+        self.assertEqual((last["result"]["verified"], last["nodes"], last["absent"]), (True, 3, [3]))
+
+    def test_a_kill_is_recorded_and_checked(self):
+        [run] = self.collect(self.start("kill:per=2,after=1,then=1,targets=3"))
+        self.assertTrue(run["result"]["verified"], run["result"])
+        self.assertIn("8 processes, 1 regroups", run["result"]["checker"][0])
+
+
+if __name__ == "__main__":
+    unittest.main()
