@@ -92,6 +92,20 @@ class UcxLink : public testing::Test {
     });
   }
 
+  /// Stands for a hundred seconds in which the receiver hears over TCP, but not from its worker.
+  LinkFault fault_while_a_message_is_overdue(bool is_sender_running) {
+    Stream stream = connect();
+    EXPECT_TRUE(carries(stream, 1));
+    stream.send(cargo.item_bytes);
+    for (int second = 0; second < 100; ++second) {
+      if (is_sender_running || second == 0) stream.sender->examine(1s);
+      far.poller.wait(5ms);
+      dynamic_cast<ucx::UcxLink&>(*stream.receiver).tend();
+      stream.receiver->examine(1s);
+    }
+    return stream.receiver->fault();
+  }
+
   End near;
   End far;
 };
@@ -167,27 +181,12 @@ TEST_F(UcxLink, OutlivesAForkedChildThatDestroysItsCopy) {
   EXPECT_TRUE(carries(stream, 100'000));
 }
 
-/// Stands for a hundred seconds in which a message is due and never comes.
-LinkFault fault_after_silence(bool is_sender_running) {
-  os::Poller poller;
-  os::Socket listener = listen_on_loopback();
-  ucx::Escort sender{{connect_to(listener.own_address()), {}}, poller, {}};
-  std::optional<os::Socket> accepted;
-  while (!accepted) accepted = listener.accept();
-  ucx::Escort receiver{{std::move(*accepted), {}}, poller, {}};
-
-  for (int second = 0; second < 100; ++second) {
-    if (is_sender_running || second == 0) sender.examine({.sent = 1}, 1s);
-    poller.wait(5ms);
-    receiver.listen();
-    receiver.examine({}, 1s);
-  }
-  return receiver.fault();
+TEST_F(UcxLink, ReportsAFabricThatCarriesNothing) {
+  EXPECT_EQ(fault_while_a_message_is_overdue(/*is_sender_running=*/true), LinkFault::reset);
 }
 
-TEST(Escort, ReportsAFabricThatCarriesNothingButNeverAPausedPeer) {
-  EXPECT_EQ(fault_after_silence(/*is_sender_running=*/true), LinkFault::reset);
-  EXPECT_EQ(fault_after_silence(/*is_sender_running=*/false), LinkFault::none);
+TEST_F(UcxLink, NeverTakesAPausedPeerForABrokenFabric) {
+  EXPECT_EQ(fault_while_a_message_is_overdue(/*is_sender_running=*/false), LinkFault::none);
 }
 
 }  // namespace
