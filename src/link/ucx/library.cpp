@@ -21,8 +21,9 @@ ucs_log_func_rc_t pass_to_log(const char* /*file*/, unsigned /*line*/, const cha
                               ucs_log_level_t /*level*/, const ucs_log_component_config_t*,
                               const char* format, va_list arguments) {
   std::array<char, 1024> text{};
-  std::vsnprintf(text.data(), text.size(), format, arguments);
-  os::log(os::LogLevel::info, "UCX: ", text.data());
+  if (std::vsnprintf(text.data(), text.size(), format, arguments) > 0) {
+    os::log(os::LogLevel::info, "UCX: ", text.data());
+  }
   return UCS_LOG_FUNC_RC_STOP;
 }
 
