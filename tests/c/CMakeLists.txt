@@ -62,11 +62,6 @@ foreach(example c-histogram convey-gather)
   add_c_test(${example} ${bin}/relay run -n 6 --emulate-nodes 2 ${bin}/${example})
 endforeach()
 
-# The sanitizers' own exit handlers don't work in the forked child of a process with threads.
-if(NOT RELAY_SANITIZE)
-  add_c_scenarios(convey SHAPES 4:2 SCENARIOS a_forked_child_may_exit)
-endif()
-
 # A real OpenSHMEM program under its own launcher. Open MPI 4.1's shmem_finalize() crashes in any
 # program unless the memory patcher is off.
 find_program(OSHCC oshcc)

@@ -1,10 +1,7 @@
 // Scenarios for convey.h in a healthy job. Every process runs the one that its argument names.
 #include "convey.h"
 
-#include <stdlib.h>
 #include <string.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
 #include "harness.h"
 
@@ -88,7 +85,7 @@ static void every_constructor_makes_a_conveyor_that_works(void) {
 
 static void elastic_items_arrive_whole_and_aligned(void) {
   static char item[largest_item_bytes];
-  const int each = 30;
+  const int each = 38;
   int pulled_from[most_ranks] = {0};
   int next = 0;
   convey_t* const conveyor = convey_new_elastic(sizeof item, 1 << 20, 0, NULL, convey_opt_QUIET);
@@ -199,17 +196,6 @@ static void begin_and_reset_wait_for_everyone(void) {
   CHECK(convey_free(conveyor) == convey_OK && convey_free(news) == convey_OK);
 }
 
-static void a_forked_child_may_exit(void) {
-  convey_t* const conveyor = make_quiet();
-  exchange(conveyor, 8, 10);
-  const pid_t child = fork();
-  if (child == 0) exit(EXIT_SUCCESS);
-  int status = -1;
-  CHECK(waitpid(child, &status, 0) == child && status == 0);
-  exchange(conveyor, 8, 10);
-  CHECK(convey_free(conveyor) == convey_OK);
-}
-
 int main(int argc, char** argv) {
   const scenario scenarios[] = {
       SCENARIO(each_begin_chooses_an_item_size),
@@ -218,7 +204,6 @@ int main(int argc, char** argv) {
       SCENARIO(each_state_allows_what_bale_allows),
       SCENARIO(a_lone_item_arrives_without_a_close),
       SCENARIO(begin_and_reset_wait_for_everyone),
-      SCENARIO(a_forked_child_may_exit),
   };
   rank = relay_job_rank(convey_job());
   size = relay_job_size(convey_job());

@@ -119,7 +119,8 @@ static void items_arrive_once_and_in_order(void) {
 
 static void sized_items_arrive_whole_though_some_are_put_back(void) {
   static char item[largest_item_bytes];
-  const int each = 40;
+  // The last item is the largest, so the close comes while part of it has yet to leave.
+  const int each = 51;
   int pulled_from[most_ranks] = {0};
   int next = 0;
   int pulls = 0;
