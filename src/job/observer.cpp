@@ -173,25 +173,28 @@ bool Observer::leave_it_to_a_lower_rank(const Edition& edition, const RankSet& l
   return is_collected(edition);
 }
 
+std::vector<Addressee> Observer::yet_to_report(const RankSet& lost) {
+  std::vector<Addressee> addressees;
+  for (Rank rank = 0; rank < current_->roster.size(); ++rank) {
+    if (lost.contains(rank) || summary().has_account_of(current_->roster.members[rank])) continue;
+    addressees.push_back(addressee(rank));
+  }
+  return addressees;
+}
+
 void Observer::collect_accounts(const Edition& edition, const RankSet& lost) {
-  const Roster& roster = current_->roster;
   std::unique_lock lock{mutex_};
   summary().add(logbook_.account(current_->own_entry()));
-  std::vector<Rank> awaited;
-  for (Rank rank = 0; rank < roster.size(); ++rank) {
-    if (!lost.contains(rank)) awaited.push_back(rank);
+  const std::size_t expected = summary().reported() + yet_to_report(lost).size();
+  const auto are_all_in = [&] { return summary().reported() >= expected; };
+  for (std::size_t seen = 0; !are_all_in() && summary().reported() > seen;) {
+    seen = summary().reported();
+    account_arrived_.wait_for(lock, quiet_before_asking, are_all_in);
   }
-  const auto has_news = [&] {
-    const auto is_in = [&](Rank rank) { return summary().has_account_of(roster.members[rank]); };
-    return std::erase_if(awaited, is_in) > 0;
-  };
-  while (!awaited.empty() && account_arrived_.wait_for(lock, quiet_before_asking, has_news)) {
-  }
+  const std::vector<Addressee> stragglers = yet_to_report(lost);
   lock.unlock();
 
-  std::vector<Addressee> stragglers;
-  for (const Rank rank : awaited) stragglers.push_back(addressee(rank));
-  canvass(*secret_, stragglers, AskAccount{edition.stage()}, patience_in(roster),
+  canvass(*secret_, stragglers, AskAccount{edition.stage()}, patience_in(current_->roster),
           [&](std::size_t, const Reply& reply) {
             const std::scoped_lock relock{mutex_};
             if (const auto* const account = std::get_if<Account>(&reply)) summary().add(*account);

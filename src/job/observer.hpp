@@ -46,6 +46,7 @@ class Observer {
   insight::Reply reply_to(const insight::Question& question, Time now);
   void record_failure(Time now);
   insight::Summary& summary();
+  std::vector<insight::Addressee> yet_to_report(const RankSet& lost);
 
   void see_to_statistics();
   /// Returns false if it falls to this process to write the file.

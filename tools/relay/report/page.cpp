@@ -32,6 +32,13 @@ std::string finding(const std::string& text, const char* style = "") {
   return fmt::format("<li class=\"{}\">{}</li>\n", style, escaped(text));
 }
 
+std::string cause_of(const Stall& stall) {
+  if (stall.has_failure) return "around the failure";
+  if (stall.absent_ranks.empty()) return "while processes waited for others to begin, push or pull";
+  return fmt::format("with {} paused or not calling advance()",
+                     list_named("rank", stall.absent_ranks));
+}
+
 class Page {
  public:
   explicit Page(const Stats& stats) : stats_(stats), stalls_(find_stalls(stats)) {
@@ -114,14 +121,9 @@ class Page {
     std::ranges::sort(longest, {}, &Stall::at_s);
     std::string text;
     for (const Stall& stall : longest) {
-      const std::string cause =
-          !stall.absent_ranks.empty() ? fmt::format("with {} paused or not calling advance()",
-                                                    list_named("rank", stall.absent_ranks))
-          : stall.has_failure         ? "until the failure was settled"
-                                      : "while processes waited for others to begin, push or pull";
-      text +=
-          finding(fmt::format("Stalled for {} from {}, {}.", length_of_time(stall.seconds),
-                              stall.at_s == 0 ? "the start" : length_of_time(stall.at_s), cause));
+      const std::string start = stall.at_s == 0 ? "the start" : length_of_time(stall.at_s);
+      text += finding(fmt::format("Stalled for {} from {}, {}.", length_of_time(stall.seconds),
+                                  start, cause_of(stall)));
     }
     if (const std::size_t rest = stalls_.size() - longest.size(); rest > 0) {
       text += finding(fmt::format("And {}.", counted(rest, "shorter stall", "shorter stalls")));

@@ -37,7 +37,7 @@ std::vector<Stall> find_stalls(const Stats& stats) {
   std::size_t start = 0;
   for (std::size_t end = 0; end <= stats.timeline.size(); ++end) {
     if (end < stats.timeline.size() && is_stalled(stats.timeline[end])) continue;
-    if (stats.time_of(end - start) >= shortest_stall_s) {
+    if (end - start > 1 && stats.time_of(end - start) >= shortest_stall_s) {
       stalls.push_back(explain_stall(stats, stats.time_of(start), stats.time_of(end)));
     }
     start = end + 1;

@@ -26,6 +26,15 @@ struct Extremes {
   std::size_t to = 0;
   double most = 0;
   double mean = 0;
+
+  /// Even traffic comes out in a middle shade, so that dark always means more than the rest.
+  double top_of_scale() const { return std::max(most, 2.5 * mean); }
+  /// On an even scale, all but the heaviest cells would look alike.
+  bool needs_steep_scale() const { return most > 10 * mean; }
+  /// From 0 to 1.
+  double depth_of(double bytes) const {
+    return needs_steep_scale() ? std::cbrt(bytes / top_of_scale()) : bytes / top_of_scale();
+  }
 };
 
 Extremes extremes_of(const Stats::Traffic& traffic) {
@@ -43,11 +52,6 @@ Extremes extremes_of(const Stats::Traffic& traffic) {
   }
   extremes.mean = ratio(sum, cells);
   return extremes;
-}
-
-/// Even traffic comes out in a middle shade, so that dark always means more than the rest.
-double top_of_scale(const Extremes& extremes) {
-  return std::max(extremes.most, 2.5 * extremes.mean);
 }
 
 const char* noun_of(const Stats::Traffic& traffic) {
@@ -73,7 +77,7 @@ class Map {
       : traffic_(traffic),
         size_(traffic.bytes.size()),
         cell_(ratio(side, static_cast<double>(size_))),
-        most_(top_of_scale(extremes_of(traffic))) {}
+        extremes_(extremes_of(traffic)) {}
 
   std::string svg() const {
     return fmt::format(
@@ -88,7 +92,8 @@ class Map {
   /// Negative for a cell that is left blank.
   int shade_of(std::size_t from, std::size_t to) const {
     const double bytes = traffic_.bytes[from][to];
-    return from == to || bytes == 0 ? -1 : static_cast<int>(std::lround(shades * bytes / most_));
+    if (from == to || bytes == 0) return -1;
+    return static_cast<int>(std::lround(shades * extremes_.depth_of(bytes)));
   }
 
   /// One path a shade, and one stroke for each run of it, which keeps 65,536 cells small.
@@ -156,16 +161,20 @@ class Map {
       text += fmt::format(R"(<rect x="{}" y="{}" width="{}" height="10" fill="{}"/>)",
                           margin + shade * swatch, top, swatch + 0.5, colour_of(shade));
     }
+    if (extremes_.needs_steep_scale()) {
+      text += fmt::format(R"(<text class="middle" x="{}" y="{}">{}</text>)", margin + side / 2,
+                          top + 25, quantity(extremes_.most / 8, "B"));
+    }
     return text +
            fmt::format(
                R"(<text x="{0}" y="{1}">0</text><text class="end" x="{2}" y="{1}">{3}</text>)",
-               margin, top + 25, margin + side, quantity(most_, "B"));
+               margin, top + 25, margin + side, quantity(extremes_.top_of_scale(), "B"));
   }
 
   const Stats::Traffic& traffic_;
   std::size_t size_;
   double cell_;
-  double most_;
+  Extremes extremes_;
 };
 
 }  // namespace

@@ -1,0 +1,41 @@
+"""Status and statistics work under MPI's launchers, where Relay has no launcher of its own."""
+
+import json
+import shutil
+import subprocess
+import sys
+import unittest
+
+from harness import PATIENCE_S, clean_environment
+from subjects import SUBJECT, SubjectTest
+
+OPEN_MPI = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"]
+MPICH = ["mpiexec.mpich"]
+
+
+class OtherLaunchers(SubjectTest):
+    def watch_under(self, launcher):
+        path = self.folder / "stats.json"
+        with subprocess.Popen([*launcher, "-n", "3", SUBJECT, self.folder],
+                              env=clean_environment(RELAY_STATS=str(path)), cwd=self.folder,
+                              stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL) as job:
+            try:
+                self.status_when(job.pid, lambda status: status["answered"] == 3)
+            finally:
+                self.tell("close")
+            self.assertEqual(job.wait(PATIENCE_S), 0)
+        rows = json.loads(path.read_text())["processes"]
+        self.assertEqual([row["reported"] for row in rows], [True] * 3)
+
+    def test_open_mpi(self):
+        self.watch_under(OPEN_MPI)
+
+    def test_mpich(self):
+        self.watch_under(MPICH)
+
+
+if __name__ == "__main__":
+    if not all(shutil.which(launcher[0]) for launcher in (OPEN_MPI, MPICH)):
+        print("SKIPPED: this needs Open MPI and MPICH", file=sys.stderr)
+        sys.exit(77)
+    unittest.main()
