@@ -4,6 +4,11 @@ A minute on 1,000 machines costs 17 core-hours, so the runs were scripted (`benc
 rehearsed first: in the simulator, emulated on one machine, and on 32 one-core machines.
 [docs/scaling.md](../docs/scaling.md) has the figures.
 
+On one shared machine of 32 cores, 4,096 processes as 256 nodes made their first push after 6.2 s
+and finished a verified phase. 9,984 as 624 nodes, tried once, had not finished a small phase when
+they were killed after 70 s, with processes logging that others had not run for 10 s. We did not
+find out whether that was only the 312 processes a core.
+
 ## In a split, every node accused every other
 
 A process complains of a silent node only if it knows of fewer than three accusers. But in a split
@@ -13,7 +18,8 @@ of 16,384 processes were stopped after eight minutes; three quarters of their ti
 and filtering complaints. A crash at that size takes the simulator 64 to 72 s.
 
 Merging now keeps the three lowest accusers of each node, among those that are not lost. That is the
-same in any order, so views still become equal. 60,000 mixed seeds broke no promise.
+same in any order, so views still become equal. 60,000 mixed seeds broke no promise. The two
+large splits still had not ended after 20 minutes, so that size has no verdict.
 
 **This was not enough, and the rest is open.** We split 4,096 real processes, emulated as 256 nodes
 on one 32-core machine that was also compiling, with a timeout of 20 s. Both sides drew the right
