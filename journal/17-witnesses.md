@@ -69,3 +69,23 @@ Scenarios for all three holes were written by someone else, and each failed 17 t
 With the first form of this design (9a23f56), a lone survivor was still refused in 4 of 40 runs. It had seen
 the victims' watches close just *before* it entered the new generation, and forgot that on entering. Closes
 are now carried over with the watches: 0 of 160.
+
+## Review of the changed tests, by someone who did not write them
+
+`ChannelTest.TellsAnOrderlyEndFromAReset` is right and stricter. It makes the same two assertions, and
+now fails if the destructor's reset is taken out. The simulator's checkers are untouched, and its changes
+are right. Closes that are orderly only on a crash give the protocol less evidence than before, and the
+remembered last answer is what `Watch` keeps. Firewalls are a gain even though they wait: earlier cuts
+stay silent, as they were. With the objections taken out, 10 of 3,000 runs broke a promise, some by two
+sides carrying on. The costs are that two thirds of the later cuts are no longer silent, and that no job
+with spares or restarts ever meets a firewall, which is wider than the stated limit.
+
+The simulator is still kinder than a kernel: a crash never resets a connection, and a dead process's
+socket never answers. It passed 100,000 fresh seeds on the commit where real processes found that:
+
+- a paused process is refused if the rest leave in good order after a failure (`relay-chaos` seed
+  56946681 failed 8 times in 10, and 0 in 10 before this design);
+- a crash during a short cut that lets resets through can be told as `broken_link` with an empty list
+  (8 of 119 runs);
+- a firewall that refuses only new calls lets two survivors of a large crash both carry on, however long
+  before the crash it went up.

@@ -27,6 +27,7 @@ import kmer_faults
 import network_faults
 import process_faults
 import promises
+import quorum_faults
 import record
 import regroup_faults
 import self_check
@@ -37,7 +38,7 @@ from trial import Trial
 
 SCENARIOS = {scenario.__name__: scenario
              for module in (network_faults, regroup_faults, process_faults, updates_faults,
-                            kmer_faults, self_check)
+                            kmer_faults, quorum_faults, self_check)
              for scenario in module.SCENARIOS}
 SMOKE = ("dropped_item", "doctored_records", "crash_at_done")
 SHOWN_FINDINGS = 4

@@ -137,7 +137,8 @@ class Job:
             if generation <= (after.generation if after else -1):
                 return None
             members = [member for member in members if member["generation"] == generation]
-            if len(self.events("running", generation=generation)) < len(members[0]["launch_ranks"]):
+            runners = self.events("running", generation=generation)
+            if min(len(members), len(runners)) < len(members[0]["launch_ranks"]):
                 return None
             members.sort(key=lambda member: member["rank"])
             return View(generation, [member["pid"] for member in members])
