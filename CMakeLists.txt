@@ -9,6 +9,7 @@ option(RELAY_BUILD_C "Build the libraries behind relay.h and convey.h" ${relay_i
 option(RELAY_BUILD_PYTHON "Build the Python package; see docs/python.md" OFF)
 option(RELAY_INSTALL "Have `cmake --install` install Relay" ${relay_is_top_level})
 option(RELAY_BUILD_TESTS "Build the tests" OFF)
+option(RELAY_BUILD_SITE_TESTS "With them, those that need Slurm, Open MPI and MPICH" OFF)
 option(RELAY_BUILD_FUZZERS "Build the fuzzers; see tests/fuzz/README.md" OFF)
 option(RELAY_WITH_UCX "Add links over InfiniBand and RoCE; see docs/fabrics.md" OFF)
 option(RELAY_WARNINGS_AS_ERRORS "Stop the build at a compiler warning" OFF)

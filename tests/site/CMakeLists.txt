@@ -1,0 +1,22 @@
+# Real launchers on a small site made of namespaces: Slurm, Open MPI and MPICH. It takes root.
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+find_package(PkgConfig REQUIRED)
+
+set(programs $<TARGET_FILE:relay-bench> $<TARGET_FILE:relay-launcher>
+             ${PROJECT_SOURCE_DIR}/examples/relay.sbatch)
+# FindMPI finds only one, and the same library must work with both.
+foreach(mpi ompi-c mpich)
+  pkg_check_modules(site_${mpi} REQUIRED IMPORTED_TARGET ${mpi})
+  add_executable(mpi-teams-${mpi} ${PROJECT_SOURCE_DIR}/examples/mpi_teams.cpp)
+  target_compile_definitions(mpi-teams-${mpi} PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+  target_link_libraries(mpi-teams-${mpi} PRIVATE Relay::relay PkgConfig::site_${mpi})
+  list(APPEND programs $<TARGET_FILE:mpi-teams-${mpi}>)
+endforeach()
+list(JOIN programs ":" programs)
+
+foreach(name slurm slurm_losses mpi mpi_losses)
+  add_test(NAME site.${name}
+           COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
+  set_tests_properties(site.${name} PROPERTIES LABELS site TIMEOUT 900 PROCESSORS 4
+                       SKIP_RETURN_CODE 77 ENVIRONMENT "SITE_PROGRAMS=${programs}")
+endforeach()

@@ -1,0 +1,43 @@
+"""Jobs under Open MPI's mpirun and MPICH's mpiexec, with and without MPI in the program."""
+
+from mpi import MPIEXEC, MPIRUN, OVER_TCP, TEAMS, teams_in
+from site_harness import BRIEFLY, SiteTest, main, with_last_rank_held
+
+
+class EitherMpi:
+    def test_a_program_starts_unchanged_on_three_hosts(self):
+        self.check_verified(self.start(*self.launcher, *BRIEFLY), (6, 3))
+
+    def test_a_program_starts_on_one_host(self):
+        self.check_verified(self.start(*self.local_launcher, "-n", 4, *BRIEFLY), (4, 1))
+
+    def test_two_jobs_start_at_once(self):
+        held = with_last_rank_held(self.rank_variable)
+        runs = [self.start(*self.launcher, *held, *BRIEFLY) for _ in range(2)]
+        self.wait_for_invitations(2)
+        self.release_last_rank()
+        for run in runs:
+            run.finish()
+        for run in runs:
+            self.check_verified(run, (6, 3))
+
+    def test_a_program_joins_communicators_without_a_shared_folder(self):
+        run = self.start(*self.launcher, self.teams, RELAY_JOIN_DIR="/nowhere/at/all", **OVER_TCP)
+        self.assertEqual(teams_in(self.succeed(run)), TEAMS)
+
+
+class OpenMpi(EitherMpi, SiteTest):
+    launcher = MPIRUN
+    local_launcher = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"]
+    rank_variable = "OMPI_COMM_WORLD_RANK"
+    teams = "mpi-teams-ompi-c"
+
+
+class Mpich(EitherMpi, SiteTest):
+    launcher = MPIEXEC
+    local_launcher = ["mpiexec.mpich"]
+    rank_variable = "PMI_RANK"
+    teams = "mpi-teams-mpich"
+
+
+main()

@@ -1,0 +1,46 @@
+"""The flags of docs/launchers.md keep survivors alive under srun, and the sbatch example has them."""
+
+import subprocess
+
+from losses import AT_LENGTH, CONVENER_AND_A_STEWARD, ENDLESS, RECOVERING, LossTest, kill
+from site_harness import BIN, main
+from slurm import ENVIRONMENT, SRUN, AsSlurmUser, start_slurm
+
+EXAMPLE = ["sbatch", "--wait", BIN / "relay.sbatch", *AT_LENGTH]
+
+
+class Losses(AsSlurmUser, LossTest):
+    rank_variable = "SLURM_PROCID"
+
+    def test_survivors_carry_on_with_the_flags(self):
+        run = self.start(*SRUN, "--kill-on-bad-exit=0", "--wait=0", *RECOVERING)
+        self.kill_ranks(CONVENER_AND_A_STEWARD)
+        self.check_recovered(run, CONVENER_AND_A_STEWARD, exit_code=137)
+
+    def test_without_them_the_job_is_ended(self):
+        run = self.start(*SRUN, *ENDLESS)
+        self.kill_ranks([3])
+        self.check_ended_by_launcher(run)
+
+    def test_the_example_outlives_a_process_and_succeeds(self):
+        run = self.start(*EXAMPLE)
+        self.kill_ranks([0])
+        self.check_recovered(run, [0], exit_code=0)
+
+
+class NodeLoss(AsSlurmUser, LossTest):
+    """Runs last, by its name, because the node stays down."""
+
+    rank_variable = "SLURM_PROCID"
+
+    def test_the_example_outlives_a_node_and_succeeds(self):
+        run = self.start(*EXAMPLE)
+        self.wait_for_traffic()
+        kill(map(int, subprocess.check_output(["ip", "netns", "pids", "node2"]).split()))
+        # Slurm would take minutes to find that out.
+        subprocess.run(["scontrol", "update", "nodename=node2", "state=down", "reason=test"],
+                       env=ENVIRONMENT, check=True)
+        self.check_recovered(run, [2, 3], exit_code=0)
+
+
+main(start_slurm)

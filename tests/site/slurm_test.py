@@ -1,0 +1,128 @@
+"""Jobs under a real Slurm, started by a user without privileges."""
+
+import re
+import shlex
+import subprocess
+from pathlib import Path
+
+from mpi import OVER_TCP, TEAMS, teams_in
+from site_harness import BENCH, BRIEFLY, SiteTest, main, on_host, wait_until, with_last_rank_held
+from slurm import SRUN, AsSlurmUser, start_slurm
+
+HELD = with_last_rank_held("SLURM_PROCID")
+BRIEFLY_IN_SHELL = shlex.join(map(str, BRIEFLY))
+
+
+def bytes_sent_by_node2(interface):
+    return int(Path("/proc/net/dev").read_text().partition(f"node2-{interface}:")[2].split()[0])
+
+
+class Starting(AsSlurmUser, SiteTest):
+    def test_a_program_starts_unchanged_however_the_ranks_are_laid_out(self):
+        for layout in ("block", "cyclic"):
+            run = self.start("srun", "-N3", "-n7", f"--distribution={layout}", *BRIEFLY)
+            self.check_verified(run, (7, 3))
+
+    def test_slurms_own_mpi_plugins_make_no_difference(self):
+        for plugin in ("pmi2", "pmix"):
+            self.check_verified(self.start(*SRUN, f"--mpi={plugin}", *BRIEFLY), (6, 3))
+
+    def test_two_steps_of_one_job_start_at_once(self):
+        step = f"srun --overlap {shlex.join(HELD)} {BRIEFLY_IN_SHELL}"
+        run = self.start("salloc", *SRUN[1:], "sh", "-c", f"{step} & {step}; wait")
+        self.wait_for_invitations(2)
+        self.release_last_rank()
+        self.check_verified(run, (6, 3), (6, 3))
+
+    def test_programs_follow_each_other_in_one_step(self):
+        run = self.start(*SRUN, "sh", "-ec", f"for round in 1 2 3; do {BRIEFLY_IN_SHELL}; done")
+        self.check_verified(run, *[(6, 3)] * 3)
+
+    def test_a_batch_script_without_srun_is_a_job_of_one(self):
+        run = self.start("sbatch", "--wait", "-n6", "--output=out", "--wrap", BRIEFLY_IN_SHELL)
+        self.succeed(run)
+        self.assertIn('"processes":1,', (self.home / "out").read_text())
+
+    def test_relay_run_keeps_its_own_job_inside_a_step(self):
+        run = self.start("srun", "-N2", "-n2", "relay", "run", "-n", 3, *BRIEFLY)
+        self.check_verified(run, (3, 1), (3, 1))
+
+    def test_either_mpi_launcher_works_inside_an_allocation(self):
+        for launcher in ("mpirun.openmpi", "mpiexec.mpich"):
+            self.check_verified(self.start("salloc", *SRUN[1:], launcher, *BRIEFLY), (6, 3))
+
+    def test_an_mpi_program_joins_communicators_under_srun(self):
+        run = self.start(*SRUN, "--mpi=pmix", "mpi-teams-ompi-c", **OVER_TCP)
+        self.assertEqual(teams_in(self.succeed(run)), TEAMS)
+
+
+class TheInvitation(AsSlurmUser, SiteTest):
+    def test_is_closed_to_other_users_even_in_an_open_folder(self):
+        self.home.chmod(0o777)
+        (self.home / ".relay").mkdir()
+        (self.home / ".relay").chmod(0o777)
+        run = self.start(*SRUN, *HELD, *BRIEFLY)
+        [invitation] = self.wait_for_invitations(1)
+        spy = subprocess.run(["cat", invitation], user="daemon", capture_output=True, text=True)
+        self.assertIn("Permission denied", spy.stderr)
+        self.release_last_rank()
+        self.check_verified(run, (6, 3))
+
+    def test_brings_one_connection_from_each_node(self):
+        run = self.start("srun", "-N3", "--ntasks-per-node=8", *HELD, *BRIEFLY)
+        port = self.wait_for_invitations(1)[0].read_text().split()[2]
+
+        def callers():
+            sockets = [*on_host("node1"), "ss", "-Htn", "state", "established", f"sport = {port}"]
+            lines = subprocess.check_output(sockets, text=True).splitlines()
+            return sorted(re.search(r"(\S+):\d+\s*$", line)[1] for line in lines)
+
+        def processes_with_a_steward():
+            listings = [subprocess.check_output([*on_host(host), "ss", "-Hx"], text=True)
+                        for host in ("node1", "node2", "node3")]
+            return "".join(listings).count("@relay-steward-")
+
+        wait_until(lambda: processes_with_a_steward() == 23, "all but one have arrived")
+        self.assertEqual(callers(), ["10.1.0.2", "10.1.0.3", "127.0.0.1"])
+        self.release_last_rank()
+        self.check_verified(run, (24, 3))
+
+    def test_of_a_killed_job_does_not_mislead_the_next_of_that_name(self):
+        killed = self.start(*SRUN, *HELD, *BRIEFLY, RELAY_JOB_NAME="same")
+        self.wait_for_invitations(1)
+        self.succeed(self.start("scancel", "--signal=KILL", "--user=nobody"))
+        killed.finish()
+        self.wait_for_invitations(1)
+        rank_zero_is_late = ["sh", "-c", '[ $SLURM_PROCID != 0 ] || sleep 1; exec "$@"', "-"]
+        run = self.start(*SRUN, *rank_zero_is_late, *BRIEFLY, RELAY_JOB_NAME="same")
+        self.check_verified(run, (6, 3))
+
+    def test_a_rank_that_never_joins_is_named(self):
+        skip = ["sh", "-c", '[ $SLURM_PROCID = 4 ] || exec "$@"', "-"]
+        run = self.start(*SRUN, "--wait=0", *skip, *BRIEFLY, RELAY_STARTUP_TIMEOUT_S="4").finish()
+        self.assertIn("for lack of rank 4:", run.output)
+        self.assertNotEqual(run.code, 0)
+
+
+class TheNetwork(AsSlurmUser, SiteTest):
+    def busy_networks(self, **variables):
+        before = {name: bytes_sent_by_node2(name) for name in ("eth0", "ib0")}
+        self.check_verified(self.start(*SRUN, *BRIEFLY, **variables), (6, 3))
+        return [name for name in before if bytes_sent_by_node2(name) - before[name] > 500_000]
+
+    def test_is_that_of_the_host_names_by_default(self):
+        self.assertEqual(self.busy_networks(), ["eth0"])
+
+    def test_is_chosen_by_name(self):
+        self.assertEqual(self.busy_networks(RELAY_INTERFACE="ib0"), ["ib0"])
+
+    def test_is_chosen_by_subnet(self):
+        self.assertEqual(self.busy_networks(RELAY_INTERFACE="10.2.0.0/16"), ["ib0"])
+
+    def test_that_does_not_exist_is_an_error_that_lists_those_that_do(self):
+        run = self.start(*SRUN, BENCH, RELAY_INTERFACE="ib7").finish()
+        self.assertIn("ib0 (10.2.0.1)", run.output)
+        self.assertNotEqual(run.code, 0)
+
+
+main(start_slurm)
