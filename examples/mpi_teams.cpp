@@ -4,8 +4,8 @@
 //   mpirun -n 6 mpi-teams
 #include <mpi.h>
 
+#include <cstdio>
 #include <cstdlib>
-#include <iostream>
 #include <relay/mpi.hpp>
 #include <relay/relay.hpp>
 
@@ -22,7 +22,7 @@ int sum_over(relay::Job& job, int number) {
     while (auto arrival = conveyor.pull()) sum += arrival->item;
   }
   if (auto failure = conveyor.failure()) {
-    std::cerr << failure->message << '\n';
+    std::fprintf(stderr, "%s\n", failure->message.c_str());
     MPI_Abort(MPI_COMM_WORLD, EXIT_FAILURE);
   }
   return sum;
@@ -53,9 +53,8 @@ int main(int argc, char** argv) {
   const bool is_team_right = agrees_with_mpi(team, half, rank);
   const bool is_right = agrees_with_mpi(everyone, MPI_COMM_WORLD, rank) && is_team_right;
   if (team.rank() == 0) {
-    std::cout << "a team of " << team.size() << " on " << team.node_count()
-              << " nodes, in a job of " << everyone.size() << ": " << (is_right ? "right" : "WRONG")
-              << '\n';
+    std::printf("a team of %d on %d nodes, in a job of %d: %s\n", team.size(), team.node_count(),
+                everyone.size(), is_right ? "right" : "WRONG");
   }
 
   MPI_Comm_free(&half);

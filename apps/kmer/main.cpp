@@ -7,7 +7,6 @@
 #include <cstdlib>
 #include <exception>
 #include <optional>
-#include <string_view>
 
 #include "recovery.hpp"
 #include "relay/job.hpp"
@@ -20,8 +19,7 @@ namespace {
 
 /// Every process of a job finds the same mistake, and one message is enough.
 int exit_early(const EarlyExit& exit) {
-  const char* const launch_rank = std::getenv("RELAY_RANK");
-  if (launch_rank != nullptr && std::string_view{launch_rank} != "0") return exit.status;
+  if (relay::Job::rank_from_launcher().value_or(0) != 0) return exit.status;
   if (exit.status == EXIT_SUCCESS) {
     std::fputs(exit.message.c_str(), stdout);
   } else {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cstdlib>
 #include <exception>
 #include <utility>
 #include <vector>
@@ -119,9 +118,8 @@ Outcome attempt_phase(relay::Job& job, const Settings& settings) {
 }
 
 Outcome outcome_of(const relay::StartupError& error) {
-  const char* const launch_rank = std::getenv("RELAY_RANK");
   Outcome outcome;
-  outcome.rank = launch_rank == nullptr ? 0 : std::atoi(launch_rank);
+  outcome.rank = relay::Job::rank_from_launcher().value_or(0);
   outcome.lost.insert(error.missing().begin(), error.missing().end());
   outcome.speaks_for_job =
       outcome.rank == lowest_survivor({outcome.lost.begin(), outcome.lost.end()});

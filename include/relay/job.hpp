@@ -33,6 +33,10 @@ class Job {
     return join(GroupOf<Communicator>::make(communicator), options);
   }
 
+  /// The rank that a launcher has given this process, if one has. It needs no job, so it can decide
+  /// who reports an error that comes before join() or from it.
+  static std::optional<Rank> rank_from_launcher();
+
   Rank rank() const;
   int size() const;
 

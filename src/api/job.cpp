@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "job/process.hpp"
+#include "muster/launch.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -34,6 +35,12 @@ Job Job::join(const Group& group, const JobOptions& options) {
   auto process = std::make_shared<Process>(options, group);
   auto generation = process->join();
   return {std::move(process), std::move(generation)};
+}
+
+std::optional<Rank> Job::rank_from_launcher() {
+  if (const auto ticket = rendezvous::Ticket::from_environment()) return ticket->launch_rank;
+  if (const auto launch = muster::Launch::from_environment()) return launch->rank;
+  return std::nullopt;
 }
 
 Rank Job::rank() const {

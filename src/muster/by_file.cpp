@@ -83,8 +83,7 @@ class FileCourier : public Courier {
     } catch (const Error& error) {
       ::unlink(draft.c_str());
       throw StartupError(concat("the job did not start: rank 0 on ", os::host_name(),
-                                " can't invite the others: ", error.what(), ". ", advice),
-                         {0});
+                                " can't invite the others: ", error.what(), ". ", advice));
     }
   }
 

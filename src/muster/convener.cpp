@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "os/text.hpp"
+#include "os/log.hpp"
 
 namespace relay::muster {
 
@@ -128,7 +128,8 @@ void Convener::form_job() {
 StartFailure Convener::describe_timeout() const {
   StartFailure failure{
       "timed out waiting for Job::join(). If it is only slow, raise RELAY_STARTUP_TIMEOUT_S. If "
-      "not, see the errors of those ranks"};
+      "not, check that all hosts share RELAY_JOIN_DIR (~/.relay) and the network of "
+      "RELAY_INTERFACE"};
   for (Rank rank = 0; rank < std::ssize(places_); ++rank) {
     const Place& place = places_[rank];
     const bool is_heard =
@@ -140,6 +141,11 @@ StartFailure Convener::describe_timeout() const {
 
 void Convener::settle(const FromConvener& message) {
   if (std::exchange(phase_, Phase::settled) == Phase::settled) return;
+  // Before anyone else hears of it: most launchers kill the rest when the first process gives up.
+  if (const auto* const failure = std::get_if<StartFailure>(&message)) {
+    os::log(os::LogLevel::warn, rendezvous::explain(*failure));
+    failure_ = *failure;
+  }
   reception_.reset();
   const wire::Bytes encoded = wire::encode(message);
   for (Node& node : nodes_) node.channel->send(encoded);

@@ -21,6 +21,7 @@ class Convener {
   void step(Time now);
   /// Whether the roster or a failure has reached the other hosts.
   bool is_finished() const;
+  const std::optional<StartFailure>& failure() const { return failure_; }
 
  private:
   enum class Phase { arriving, enrolling, settled };
@@ -61,6 +62,7 @@ class Convener {
   std::size_t heard_count_ = 0;
   /// Where other hosts reached this one, unless all came by loopback.
   std::optional<std::string> public_ip_;
+  std::optional<StartFailure> failure_;
 };
 
 }  // namespace relay::muster

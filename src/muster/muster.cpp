@@ -112,6 +112,8 @@ void Muster::find_steward() {
     const Time next_call = std::min(Clock::now() + interval, deadline_);
     do {
       wait_and_serve(next_call);
+      // No steward would bring the news to rank 0 itself, which has yet to find one.
+      if (convener_ && convener_->failure()) fail(*convener_->failure());
       const auto answer = channel_ ? channel_->receive_as<FromSteward>() : std::nullopt;
       if (answer && std::holds_alternative<Noted>(*answer)) {
         steward_rank_ = std::get<Noted>(*answer).by;

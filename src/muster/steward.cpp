@@ -65,7 +65,10 @@ bool Steward::is_finished() const {
 
 void Steward::hear_convener() {
   while (const auto message = convener_->receive_as<FromConvener>()) {
-    if (!is_settled()) handle(*message);
+    if (is_settled()) continue;
+    handle(*message);
+    // The convener stays until its last word is acknowledged, which the kernel would put off.
+    if (is_settled()) convener_->socket().acknowledge_now();
   }
   if (convener_->is_closed() && is_noted_ && !is_settled()) {
     fail({concat("rank 0 on ", invitation_.host, ' ', ended_early), {0}});

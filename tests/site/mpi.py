@@ -7,8 +7,9 @@ MPIRUN = ["mpirun.openmpi", "--allow-run-as-root", "--mca", "plm_rsh_agent", REM
           "--bind-to", "none", "--host", PLACES]
 MPIEXEC = ["mpiexec.mpich", "-launcher", "rsh", "-launcher-exec", REMOTE_SHELL, "-hosts", PLACES,
            "-n", 6]
-# Over TCP, because the MPIs can tell that the hosts share a kernel, and may not expect that.
-OVER_TCP = {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "tcp,self", "UCX_TLS": "tcp,self"}
+# For Open MPI. MPICH keeps its defaults: with UCX_TLS=tcp, version 4.0 can hang in MPI_Finalize
+# after one broadcast, in a program without Relay too.
+OVER_TCP = {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "tcp,self"}
 TEAMS = ["a team of 3 on 3 nodes, in a job of 6: right"] * 2
 
 

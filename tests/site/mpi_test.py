@@ -1,7 +1,7 @@
 """Jobs under Open MPI's mpirun and MPICH's mpiexec, with and without MPI in the program."""
 
 from mpi import MPIEXEC, MPIRUN, OVER_TCP, TEAMS, teams_in
-from site_harness import BRIEFLY, SiteTest, main, with_last_rank_held
+from site_harness import BIN, BRIEFLY, SiteTest, main, with_last_rank_held
 
 
 class EitherMpi:
@@ -38,6 +38,13 @@ class Mpich(EitherMpi, SiteTest):
     local_launcher = ["mpiexec.mpich"]
     rank_variable = "PMI_RANK"
     teams = "mpi-teams-mpich"
+
+    def test_a_c_program_joins_a_communicator(self):
+        if not (BIN / "mpi-join-c").exists():
+            self.skipTest("the C interface is not built")
+        run = self.start(*MPIEXEC, "mpi-join-c", LD_LIBRARY_PATH=str(BIN))
+        self.assertEqual(sorted(self.succeed(run).output.splitlines()),
+                         [f"MPI's rank {rank} is Relay's {rank} of 6" for rank in range(6)])
 
 
 main()

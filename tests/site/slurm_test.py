@@ -103,6 +103,13 @@ class TheInvitation(AsSlurmUser, SiteTest):
         self.assertIn("for lack of rank 4:", run.output)
         self.assertNotEqual(run.code, 0)
 
+    def test_a_folder_that_is_not_shared_is_an_error_that_says_what_to_do(self):
+        apart = ["sh", "-c", 'RELAY_JOIN_DIR=$SLURMD_NODENAME exec "$@"', "-"]
+        run = self.start("srun", "-N2", "-n2", "--wait=0", "--kill-on-bad-exit=0", *apart, BENCH,
+                         "--report-dir", "reports", RELAY_STARTUP_TIMEOUT_S="2").finish()
+        self.assertIn("Set RELAY_JOIN_DIR", (self.home / "reports/1.json").read_text())
+        self.assertNotEqual(run.code, 0)
+
 
 class TheNetwork(AsSlurmUser, SiteTest):
     def busy_networks(self, **variables):

@@ -12,7 +12,8 @@ namespace relay {
 
 struct Group {
   /// Copies rank 0's bytes over those of every other rank, or throws. Job::join() calls it once in
-  /// each process, with the same number of bytes in all. They hold the job's secret.
+  /// each process, unless there is only one, with the same number of bytes in all. They hold the
+  /// job's secret.
   using Broadcast = std::function<void(std::span<std::byte> bytes)>;
 
   Group(Rank own_rank, int process_count, Broadcast from_rank_zero)
