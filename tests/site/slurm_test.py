@@ -1,7 +1,9 @@
 """Jobs under a real Slurm, started by a user without privileges."""
 
+import os
 import re
 import shlex
+import signal
 import subprocess
 from pathlib import Path
 
@@ -88,9 +90,11 @@ class TheInvitation(AsSlurmUser, SiteTest):
         self.check_verified(run, (24, 3))
 
     def test_of_a_killed_job_does_not_mislead_the_next_of_that_name(self):
-        killed = self.start(*SRUN, *HELD, *BRIEFLY, RELAY_JOB_NAME="same")
+        note_pid = ["sh", "-c", 'echo $$ >pid-$SLURM_PROCID; exec "$@"', "-"]
+        killed = self.start(*SRUN, *note_pid, *HELD, *BRIEFLY, RELAY_JOB_NAME="same")
         self.wait_for_invitations(1)
-        self.succeed(self.start("scancel", "--signal=KILL", "--user=nobody"))
+        # Rank 0 first: if it saw another rank die, it would take the file away.
+        os.kill(int((self.home / "pid-0").read_text()), signal.SIGKILL)
         killed.finish()
         self.wait_for_invitations(1)
         rank_zero_is_late = ["sh", "-c", '[ $SLURM_PROCID != 0 ] || sleep 1; exec "$@"', "-"]
