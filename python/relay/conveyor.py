@@ -10,6 +10,14 @@ from relay import _arguments, _native
 _BATCH_BYTES = 512 * 1024
 
 
+def _keep_freed_batches():
+    """Stops glibc from returning each batch's memory to the kernel, to be faulted in again.
+
+    It keeps up to twice the largest block that has been freed. This one is never touched.
+    """
+    np.empty(16 * _BATCH_BYTES, np.uint8)
+
+
 class Arrivals(NamedTuple):
     """items[i] came from rank senders[i]. Those of one sender are in the order pushed."""
 
@@ -102,6 +110,7 @@ class Conveyor:
         return Statistics.of(self._native)
 
     def _run_epoch(self, batches):
+        _keep_freed_batches()
         self.begin()
         try:
             for batch in batches:
