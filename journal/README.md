@@ -15,4 +15,5 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 | C and bale | [the C interface](52-c-interface.md), [convey.h](53-convey.md) |
 | Seeing a job | [status and statistics](56-status-and-statistics.md) |
 | K-mers | [counting](30-counting.md), [sharing gzip](31-sharing-gzip.md), [compaction](32-compaction.md), [recovery and output](33-recovery-and-output.md) |
+| Python | [batches, turns and leaving](54-python.md) |
 | Scale | [what broke](40-scale.md) |
