@@ -26,7 +26,11 @@ ControlPlane::ControlPlane(Switchboard& switchboard, Member self, std::vector<os
 }
 
 void ControlPlane::enter(Roster roster, Time now) {
-  OldWatches old_watches = mesh_ ? mesh_->hand_over_to(roster, now) : OldWatches{};
+  OldWatches old_watches;
+  if (mesh_) {
+    succession_ = succession_between(generation_->roster, roster);
+    old_watches = mesh_->hand_over_to(roster, *succession_, now);
+  }
   for (const Applicant& applicant : applicants_) tell(*applicant.channel, Elsewhere{roster});
   link_broker_.reset();
   mesh_.reset();
@@ -135,7 +139,7 @@ void ControlPlane::answer(Caller caller, Time now) {
     switchboard_.hang_up(std::move(caller.channel), now);
     return;
   }
-  const Rank rank = generation_->roster.rank_of(hello->from);
+  const Rank rank = generation_->rank_of(hello->from);
   if (rank == Roster::newcomer || rank == generation_->self) return;
   if (hello->purpose == Purpose::link && hello->link) {
     link_broker_->welcome(rank, *hello->link, std::move(caller.channel));
@@ -156,8 +160,9 @@ Message ControlPlane::refusal_of(const Hello& hello) {
   if (hello.to != self_.incarnation) return Nobody{};
   if (!mesh_) return Later{};
   const Roster& roster = generation_->roster;
+  if (succession_ && hello.roster_id == roster.previous_id) return *succession_;
   const Membership& membership = mesh_->membership();
-  const Rank rank = roster.rank_of(hello.from);
+  const Rank rank = generation_->rank_of(hello.from);
   const bool will_never_follow = membership.refusal() || membership.is_lost(generation_->self) ||
                                  (rank != Roster::newcomer && membership.is_lost(rank));
   if (hello.generation > roster.generation && !will_never_follow) return Later{};
@@ -166,7 +171,7 @@ Message ControlPlane::refusal_of(const Hello& hello) {
 
 void ControlPlane::look_after_applicants(Time now) {
   sweep(applicants_, [&](Applicant& applicant) {
-    if (generation_->roster.rank_of(applicant.member.incarnation) != Roster::newcomer) {
+    if (generation_->rank_of(applicant.member.incarnation) != Roster::newcomer) {
       switchboard_.hang_up(std::move(applicant.channel), now);
       return true;
     }

@@ -70,6 +70,8 @@ class ControlPlane {
 
   std::optional<Application> application_;
   std::shared_ptr<Generation> generation_;
+  /// What led to it, unless this process entered as a newcomer.
+  std::optional<Succession> succession_;
   std::optional<Mesh> mesh_;
   std::optional<LinkBroker> link_broker_;
   std::list<Applicant> applicants_;

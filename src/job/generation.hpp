@@ -2,8 +2,10 @@
 // ledger ever changes, and that has a lock of its own.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <utility>
+#include <vector>
 
 #include "membership/ledger.hpp"
 #include "membership/roster.hpp"
@@ -16,14 +18,26 @@ class Generation {
       : roster(std::move(members)),
         shape(roster.shape()),
         self(own_rank),
-        ledger(std::move(on_cause)) {}
+        ledger(std::move(on_cause)) {
+    incarnations_.reserve(roster.members.size());
+    for (const Member& member : roster.members) incarnations_.push_back(member.incarnation);
+  }
 
   const Member& own_entry() const { return roster.members[self]; }
+  /// As the roster's, but quick enough to ask of every caller.
+  Rank rank_of(std::uint64_t incarnation) const {
+    const auto found = std::ranges::find(incarnations_, incarnation);
+    if (found == incarnations_.end()) return Roster::newcomer;
+    return static_cast<Rank>(found - incarnations_.begin());
+  }
 
   const Roster roster;
   const Shape shape;
   const Rank self;
   Ledger ledger;
+
+ private:
+  std::vector<std::uint64_t> incarnations_;
 };
 
 }  // namespace relay

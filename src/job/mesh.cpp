@@ -8,8 +8,6 @@
 namespace relay {
 namespace {
 
-/// The first news leaves at once. After that, what arrives within this time leaves together.
-constexpr Duration gossip_interval = 10ms;
 constexpr int gossips_per_receipt = 4;
 constexpr int most_gossips_unreceipted = 2 * gossips_per_receipt;
 
@@ -23,6 +21,7 @@ Mesh::Mesh(Switchboard& switchboard, Generation& generation, const Attendance& a
       membership_(generation.roster, generation.shape, generation.self, generation.ledger),
       lookout_(switchboard, generation, membership_, now),
       vigil_(switchboard.timeouts, attendance),
+      pacer_(generation.shape, generation.self),
       old_watches_(std::move(old_watches)),
       started_at_(now) {
   membership_.witness().inherit(old_watches_.acquaintances);
@@ -64,7 +63,7 @@ void Mesh::close(const Message& last_words, Time now) {
   lookout_.peers().clear();
 }
 
-OldWatches Mesh::hand_over_to(const Roster& next, Time now) {
+OldWatches Mesh::hand_over_to(const Roster& next, const Succession& succession, Time now) {
   std::vector<Rank> next_rank_of(generation_.roster.size(), Roster::newcomer);
   for (Rank rank = 0; rank < next.size(); ++rank) {
     const Rank previous = next.previous_ranks[rank];
@@ -92,7 +91,7 @@ OldWatches Mesh::hand_over_to(const Roster& next, Time now) {
     kept.channels.emplace(next_rank_of[rank], std::move(entry.second.channel));
     return true;
   });
-  close(Elsewhere{next}, now);
+  close(succession, now);
   return kept;
 }
 
@@ -139,11 +138,14 @@ void Mesh::handle(Rank rank, const Message& message, Channel* channel, Conversat
   if (const auto* const gossip = std::get_if<Gossip>(&message)) {
     const bool names_anyone = !gossip->view.lost.empty();
     membership_.hear(rank, *gossip, now, names_anyone ? lookout_.answering_peers(now) : RankSet{});
+    if (*gossip == membership_.gossip()) conversation.version_told = membership_.version();
     if (channel && ++conversation.heard % gossips_per_receipt == 0) tell(*channel, Receipt{});
   } else if (const auto* const farewell = std::get_if<Farewell>(&message)) {
     membership_.hear(rank, *farewell, now);
   } else if (const auto* const elsewhere = std::get_if<Elsewhere>(&message)) {
     membership_.hear(rank, elsewhere->roster, now);
+  } else if (const auto* const succession = std::get_if<Succession>(&message)) {
+    membership_.hear(rank, *succession, now);
   } else if (const auto* const pong = std::get_if<Pong>(&message)) {
     vigil_.hear_pong(rank, std::chrono::milliseconds{pong->away_ms}, now);
   } else if (std::holds_alternative<Receipt>(message)) {
@@ -196,27 +198,24 @@ void Mesh::part_from_the_absent(Time now) {
 
 void Mesh::spread_gossip(Time now) {
   wire::Bytes encoded;
-  const auto offer = [&](Channel* channel, Conversation& conversation) {
+  const auto offer = [&](Rank rank, Channel* channel, Conversation& conversation) {
     if (channel == nullptr || conversation.version_told == membership_.version() ||
         conversation.told_since_receipt >= most_gossips_unreceipted) {
       return;
     }
-    if (now < next_gossip_) {
-      switchboard_.wake_by(next_gossip_);
-      return;
-    }
+    if (!pacer_.admit(rank, conversation.version_told != 0, now)) return;
     if (encoded.empty()) encoded = wire::encode(Message{membership_.gossip()});
     channel->send(encoded);
     conversation.version_told = membership_.version();
     ++conversation.told_since_receipt;
   };
   for (auto& [rank, peer] : lookout_.peers()) {
-    if (peer.control) offer(peer.control->channel(), conversations_[rank]);
+    if (peer.control) offer(rank, peer.control->channel(), conversations_[rank]);
   }
   for (auto& [who, guest] : guests_) {
-    if (who.second == Purpose::control) offer(guest.channel.get(), guest.conversation);
+    if (who.second == Purpose::control) offer(who.first, guest.channel.get(), guest.conversation);
   }
-  if (!encoded.empty()) next_gossip_ = now + gossip_interval;
+  switchboard_.wake_by(pacer_.end_round(now));
 }
 
 /// Trouble on the network gets the timeout, and not the pause limit.

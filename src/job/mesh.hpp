@@ -23,7 +23,7 @@ class Mesh {
   /// Says the same last words on every connection, and hangs up.
   void close(const Message& last_words, Time now);
   /// Closes for the sake of the next generation, but for the watches with its members.
-  OldWatches hand_over_to(const Roster& next, Time now);
+  OldWatches hand_over_to(const Roster& next, const Succession& succession, Time now);
 
   Membership& membership() { return membership_; }
   Lookout& lookout() { return lookout_; }
@@ -31,6 +31,7 @@ class Mesh {
  private:
   /// One control connection's place in the flow of gossip.
   struct Conversation {
+    /// The other end has this version, whichever of the two said it.
     std::uint64_t version_told = 0;
     int told_since_receipt = 0;
     int heard = 0;
@@ -57,13 +58,13 @@ class Mesh {
   Membership membership_;
   Lookout lookout_;
   Vigil vigil_;
+  Pacer pacer_;
   OldWatches old_watches_;
   Time started_at_;
 
   /// On the lookout's control lines.
   std::map<Rank, Conversation> conversations_;
   std::map<std::pair<Rank, Purpose>, Guest> guests_;
-  Time next_gossip_{};
 };
 
 }  // namespace relay

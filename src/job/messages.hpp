@@ -1,5 +1,5 @@
 // What the control threads of a job say to each other. Every connection opens with the dialler's
-// Hello, and the answer is Accepted, Later, Nobody or Elsewhere.
+// Hello, and the answer is Accepted, Later, Nobody, Succession or Elsewhere.
 #pragma once
 
 #include <cstdint>
@@ -72,15 +72,15 @@ struct Pong {
   static auto fields(auto& self) { return std::tie(self.away_ms); }
 };
 
-/// The sender is in this generation now.
+/// The sender is in this generation now. Members of the one before are told a Succession instead.
 struct Elsewhere {
   Roster roster;
 
   static auto fields(auto& self) { return std::tie(self.roster); }
 };
 
-using Message =
-    std::variant<Hello, Accepted, Later, Nobody, Elsewhere, Gossip, Receipt, Farewell, Ping, Pong>;
+using Message = std::variant<Hello, Accepted, Later, Nobody, Elsewhere, Gossip, Receipt, Farewell,
+                             Ping, Pong, Succession>;
 
 inline void tell(Channel& channel, const Message& message, std::vector<int> descriptors = {}) {
   channel.send(wire::encode(message), std::move(descriptors));

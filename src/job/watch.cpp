@@ -13,6 +13,13 @@ constexpr int fewest_looks_in_silence = 6;
 /// A scout starts over a second into a partition. Allowing for part of that keeps the list on time.
 constexpr Duration longest_head_start = 750ms;
 
+/// Once the looks that count have been had, all silent watches fall into step and share a wake-up.
+Time next_look_in_silence(Time now, int looks_so_far) {
+  const Time next = now + look_in_silence;
+  return looks_so_far < fewest_looks_in_silence ? next
+                                                : next - next.time_since_epoch() % look_in_silence;
+}
+
 std::chrono::seconds keepalive_for(Watch::Pace pace, Duration timeout) {
   // The kernel gives up after 127 probes, and that must not come before the timeout.
   const int probes_per_timeout = pace == Watch::Pace::lazy ? 10 : 100;
@@ -52,7 +59,7 @@ void Watch::look(Time now) {
       looks_in_silence_ = 0;
       probe_.reset();
     } else {
-      next_look_ = now + look_in_silence;
+      next_look_ = next_look_in_silence(now, looks_in_silence_);
       ++looks_in_silence_;
       send_probe(now);
     }

@@ -21,6 +21,7 @@ struct RollCall {
   /// They would regroup under this view.
   RankSet ready;
 
+  bool operator==(const RollCall&) const = default;
   static auto fields(auto& self) { return std::tie(self.answered, self.present, self.ready); }
 };
 
@@ -45,6 +46,7 @@ struct Gossip {
            fits(roll_call.ready) && fits(entered) && (!verdict || fits(verdict->lost));
   }
 
+  bool operator==(const Gossip&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.view, self.roll_call, self.cause, self.verdict, self.done, self.possible,
                     self.entered, self.is_calm);

@@ -1,19 +1,16 @@
 #include "membership/membership.hpp"
 
 #include <algorithm>
-#include <bit>
 
+#include "membership/search.hpp"
 #include "os/text.hpp"
 
 namespace relay {
 namespace {
 
-/// The search for unanswered ranks starts with this many, and then doubles at every step.
-constexpr std::size_t first_reach = 4;
 constexpr Duration search_step = 50ms;
-/// After this many steps, those this near to a rank that is still missing join the search for it.
-constexpr std::int64_t steps_before_helping = 4;
-constexpr int nearest_helpers = 64;
+/// A roll call that has not grown for this long has stopped by itself.
+constexpr Duration lull = 120ms;
 
 /// Nobody waits for an accused node, but whether it is present decides who is named. If it is
 /// paused, the word of its kernel needs this long to reach everyone.
@@ -27,7 +24,12 @@ const Cause exclusion_cause{Reason::excluded, "the others have gone on without t
 }  // namespace
 
 Membership::Membership(const Roster& roster, const Shape& shape, Rank self, Ledger& ledger)
-    : roster_(roster), shape_(shape), self_(self), ledger_(ledger), witness_(roster, shape, self) {
+    : roster_(roster),
+      shape_(shape),
+      self_(self),
+      ledger_(ledger),
+      tempo_(shape),
+      witness_(roster, shape, self) {
   if (roster.mixes_veterans_and_newcomers()) note(gossip_.entered.insert(self));
 }
 
@@ -63,9 +65,9 @@ void Membership::give_up_on(Rank rank, const std::string& why, Time now) {
 }
 
 void Membership::complain_of(int node, Time now) {
-  if (has_enough_accusers(gossip_.view, shape_, node)) return;
   if (std::ranges::all_of(shape_.ranks_on(node), [&](Rank rank) { return is_absent(rank); }))
     return;
+  if (has_enough_accusers(gossip_.view, shape_, node)) return;
   alarm(silence_cause, now);
   note_view(gossip_.view.add(Complaint{shape_.node_of(self_), node}), now);
 }
@@ -110,14 +112,16 @@ void Membership::hear(Rank from, const Roster& roster, Time now) {
   if (is_member && is_next && regroup_terms_) {
     successor_ = roster;
   } else if (!is_member && roster.generation > roster_.generation) {
-    RankSet lost;
-    for (Rank rank = 0; rank < roster_.size(); ++rank) {
-      if (roster.rank_of(roster_.members[rank].incarnation) == Roster::newcomer) lost.insert(rank);
-    }
-    be_excluded(lost, now);
+    be_excluded(left_behind(roster_, roster), now);
   } else {
     give_up_on(from, "has gone on with another side", now);
   }
+}
+
+void Membership::hear(Rank from, const Succession& succession, Time now) {
+  // Several neighbours say the same, and a large roster is dear to make.
+  if (is_lost(from) || is_excluded() || successor_) return;
+  hear(from, successor_of(roster_, succession), now);
 }
 
 void Membership::sponsor(const Member& applicant, Time now) {
@@ -164,8 +168,8 @@ Time Membership::deadline(Time now) const {
   if (!gossip_.roll_call.answered.contains(self_)) return now;
   Time deadline = regroup_terms_ && now < replacements_due_ ? replacements_due_ : never;
   if (!has_settled(now)) return std::min(deadline, view_changed_at_ + settling_time);
-  if (!covers_everyone(gossip_.roll_call.present | written_off(gossip_.view, shape_)) ||
-      now < view_changed_at_ + settling_time + 20 * search_step) {
+  if (!covers_everyone(gossip_.roll_call.present | written_off_) ||
+      now < search_start() + 20 * tempo_.stretch(search_step)) {
     deadline = std::min(deadline, now + search_step);
   }
   return deadline;
@@ -199,41 +203,20 @@ bool Membership::is_surely_absent(Rank rank) const {
          leavers_.contains(rank);
 }
 
-/// Each process looks after the ranks that follow it, up to the next that has answered. Between
-/// them they cover everyone, and they join into a ring however many in between are lost or paused.
 std::vector<Rank> Membership::ranks_to_seek(Time now) const {
-  if (!is_alarmed() || is_excluded()) return {};
-  const auto steps = (now - view_changed_at_ - settling_time) / search_step;
-  const std::size_t reach = first_reach << std::clamp<std::int64_t>(steps, 0, 20);
-  const RankSet skipped = written_off(gossip_.view, shape_);
-
-  std::vector<Rank> sought;
-  for (int offset = 1; offset < shape_.size() && sought.size() < reach; ++offset) {
-    const Rank rank = (self_ + offset) % shape_.size();
-    if (skipped.contains(rank)) continue;
-    if (gossip_.roll_call.answered.contains(rank)) break;
-    sought.push_back(rank);
-  }
-  if (steps >= steps_before_helping) help_to_seek(skipped, sought);
-  return sought;
+  if (!is_alarmed() || is_excluded() || (tempo_.is_large() && now < search_start())) return {};
+  const auto steps = (now - search_start()) / tempo_.stretch(search_step);
+  return search_for_the_missing(gossip_.roll_call, written_off_, shape_.size(), self_, steps);
 }
 
-/// A process that is paused after it has answered looks after nobody, so others take up the next
-/// ranks that are missing. Of those further off only a few do, or a slow rank would be swamped.
-void Membership::help_to_seek(const RankSet& skipped, std::vector<Rank>& sought) const {
-  const RankSet accounted_for = gossip_.roll_call.present | skipped;
-  if (covers_everyone(accounted_for)) return;
-  const auto rank_at = [&](int offset) { return (self_ + offset) % shape_.size(); };
-  int distance = 1;
-  while (accounted_for.contains(rank_at(distance))) ++distance;
-  if (distance > nearest_helpers && !std::has_single_bit(static_cast<unsigned>(distance))) return;
+/// In a large job, every call made for a rank that is merely slow would slow the roll call further.
+Time Membership::search_start() const {
+  return tempo_.is_large() ? progressed_at_ + tempo_.stretch(lull)
+                           : view_changed_at_ + settling_time;
+}
 
-  const int end = std::min(distance + static_cast<int>(first_reach), shape_.size());
-  for (int offset = distance; offset < end; ++offset) {
-    const Rank rank = rank_at(offset);
-    if (!accounted_for.contains(rank) && std::ranges::count(sought, rank) == 0)
-      sought.push_back(rank);
-  }
+bool Membership::have_the_accused_had_their_chance(Time now) const {
+  return has_settled(now - tempo_.stretch(time_to_vouch)) && now >= search_start();
 }
 
 std::optional<Time> Membership::attestation_since(Time now) const {
@@ -261,7 +244,7 @@ void Membership::alarm(const Cause& cause, Time now) {
     ledger_.halt();
     gossip_.done = ledger_.done();
     gossip_.possible = ledger_.possible();
-    alarmed_at_ = view_changed_at_ = now;
+    alarmed_at_ = view_changed_at_ = progressed_at_ = now;
   } else if (cause >= gossip_.cause) {
     return;
   }
@@ -272,7 +255,9 @@ void Membership::alarm(const Cause& cause, Time now) {
 void Membership::note_view(bool has_grown, Time now) {
   if (!has_grown) return;
   gossip_.roll_call = {};
-  view_changed_at_ = now;
+  written_off_ = written_off(gossip_.view, shape_);
+  is_any_accused_ = !open_complaints(gossip_.view, shape_).empty();
+  view_changed_at_ = progressed_at_ = now;
   is_confirming_ = false;
   ++version_;
 }
@@ -287,8 +272,10 @@ void Membership::merge(const Gossip& gossip, Time now) {
   }
   note_view(gossip_.view.merge(gossip.view, shape_), now);
   if (gossip_.view == gossip.view) {
-    note(gossip_.roll_call.answered.merge(gossip.roll_call.answered));
-    note(gossip_.roll_call.present.merge(gossip.roll_call.present));
+    bool has_progressed = gossip_.roll_call.answered.merge(gossip.roll_call.answered);
+    has_progressed |= gossip_.roll_call.present.merge(gossip.roll_call.present);
+    if (has_progressed) progressed_at_ = now;
+    note(has_progressed);
     note(gossip_.roll_call.ready.merge(gossip.roll_call.ready));
   }
 }
@@ -312,9 +299,11 @@ void Membership::answer_roll_call() {
 void Membership::draw_list(Time now) {
   View& view = gossip_.view;
   const RankSet& present = gossip_.roll_call.present;
-  const bool is_any_accused = !open_complaints(view, shape_).empty();
-  if (!is_confirming_ && !has_settled(now - (is_any_accused ? time_to_vouch : 0ms))) return;
-  if (!covers_everyone(present | written_off(view, shape_))) return;
+  if (gossip_.verdict && is_judged() && !is_any_accused_) return;
+  const bool is_any_accused = is_any_accused_;
+  const bool is_due = is_any_accused ? have_the_accused_had_their_chance(now) : has_settled(now);
+  if (!is_confirming_ && !is_due) return;
+  if (!covers_everyone(present | written_off_)) return;
 
   note_view(view.lost.merge(name_the_lost(view, shape_, present)), now);
   // Whom an accusation condemns depends on who was present, which others may have seen otherwise.
@@ -345,7 +334,8 @@ void Membership::consider_regroup(Time now) {
   const View& view = gossip_.view;
   RollCall& roll_call = gossip_.roll_call;
   if (!gossip_.verdict || !is_judged() || !covers_everyone(roll_call.present | view.lost)) return;
-  if (!regroup_terms_->allow_minority && !has_quorum_in(gossip_)) {
+  const bool is_ready = roll_call.ready.contains(self_);
+  if (!is_ready && !regroup_terms_->allow_minority && !has_quorum_in(gossip_)) {
     if (!has_settled(now)) return;
     refusal_ = concat("only ", shape_.size() - view.lost.count(), " of ", shape_.size(),
                       " processes are on this side, and the rest may be carrying on without them");
@@ -354,7 +344,7 @@ void Membership::consider_regroup(Time now) {
   // Answering also lowers `possible`, so nobody takes an epoch in doubt into the next generation.
   if (!covers_everyone(roll_call.answered | view.lost)) return;
 
-  if (!roll_call.ready.contains(self_) && now < replacements_due_) {
+  if (!is_ready && now < replacements_due_) {
     const int wanted = shape_.size() - view.lost.count() + (view.exited | view.refused).count();
     if (successor_of(roster_, view).size() < wanted) return;
   }

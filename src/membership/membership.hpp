@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "membership/gossip.hpp"
+#include "membership/tempo.hpp"
 #include "membership/witness.hpp"
 #include "os/clock.hpp"
 
@@ -58,6 +59,7 @@ class Membership {
   void hear(Rank from, const Farewell& farewell, Time now);
   /// `from` belongs to another generation, which is this.
   void hear(Rank from, const Roster& roster, Time now);
+  void hear(Rank from, const Succession& succession, Time now);
 
   void sponsor(const Member& applicant, Time now);
   void ask_to_regroup(const RegroupTerms& terms, Time now);
@@ -105,9 +107,9 @@ class Membership {
   bool names_the_reachable(const View& view, const RankSet& within_reach) const;
   bool has_quorum_in(const Gossip& gossip) const;
   /// Whether `lost` says all that the evidence does.
-  bool is_judged() const { return written_off(gossip_.view, shape_) == gossip_.view.lost; }
-
-  void help_to_seek(const RankSet& skipped, std::vector<Rank>& sought) const;
+  bool is_judged() const { return written_off_ == gossip_.view.lost; }
+  Time search_start() const;
+  bool have_the_accused_had_their_chance(Time now) const;
 
   void alarm(const Cause& cause, Time now);
   void note(bool has_changed) { version_ += has_changed ? 1 : 0; }
@@ -125,11 +127,17 @@ class Membership {
   Rank self_;
   Ledger& ledger_;
 
+  Tempo tempo_;
   Witness witness_;
   Gossip gossip_{.is_calm = true};
   std::uint64_t version_ = 0;
   Time alarmed_at_ = never;
   Time view_changed_at_{};
+  /// When the roll call last started afresh, or gained from another's.
+  Time progressed_at_{};
+  // These two follow from the view, and are needed at every step.
+  RankSet written_off_;
+  bool is_any_accused_ = false;
   /// The view has not grown since this process settled its accusations.
   bool is_confirming_ = false;
   /// The lost, as of this process's last answer. It has promised to learn nothing more from them.

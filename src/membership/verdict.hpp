@@ -28,6 +28,7 @@ struct Verdict {
   Cause cause;
   RankSet lost;
 
+  bool operator==(const Verdict&) const = default;
   static auto fields(auto& self) { return std::tie(self.cause, self.lost); }
 };
 

@@ -216,4 +216,29 @@ Roster successor_of(const Roster& roster, const View& view) {
   return next;
 }
 
+Succession succession_between(const Roster& roster, const Roster& next) {
+  Succession succession{.lost = left_behind(roster, next)};
+  for (Rank rank = 0; rank < next.size(); ++rank) {
+    if (next.previous_ranks[rank] == Roster::newcomer) {
+      succession.newcomers.push_back(next.members[rank]);
+    }
+  }
+  return succession;
+}
+
+Roster successor_of(const Roster& roster, const Succession& succession) {
+  return successor_of(roster, View{.lost = succession.lost, .applicants = succession.newcomers});
+}
+
+RankSet left_behind(const Roster& roster, const Roster& later) {
+  std::vector<std::uint64_t> staying;
+  for (const Member& member : later.members) staying.push_back(member.incarnation);
+  std::ranges::sort(staying);
+  RankSet ranks;
+  for (Rank rank = 0; rank < roster.size(); ++rank) {
+    if (!std::ranges::binary_search(staying, roster.members[rank].incarnation)) ranks.insert(rank);
+  }
+  return ranks;
+}
+
 }  // namespace relay

@@ -82,4 +82,17 @@ bool has_quorum(const View& view, const Roster& roster, bool have_all_entered);
 /// The next generation: the survivors, and the applicants that there is room for.
 Roster successor_of(const Roster& roster, const View& view);
 
+/// A generation in few bytes, for those who have the roster of the one before.
+struct Succession {
+  RankSet lost;
+  std::vector<Member> newcomers;
+
+  static auto fields(auto& self) { return std::tie(self.lost, self.newcomers); }
+};
+
+Succession succession_between(const Roster& roster, const Roster& next);
+Roster successor_of(const Roster& roster, const Succession& succession);
+/// The ranks whose processes are not in a later generation.
+RankSet left_behind(const Roster& roster, const Roster& later);
+
 }  // namespace relay

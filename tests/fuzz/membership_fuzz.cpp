@@ -37,6 +37,8 @@ class Listener {
       membership_.hear(peer, *farewell, now_);
     } else if (const auto* const elsewhere = std::get_if<Elsewhere>(&message)) {
       membership_.hear(peer, elsewhere->roster, now_);
+    } else if (const auto* const succession = std::get_if<Succession>(&message)) {
+      membership_.hear(peer, *succession, now_);
     }
   }
 

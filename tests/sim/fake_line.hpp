@@ -45,6 +45,9 @@ class Socket {
   /// Whether that version of the gossip has yet to be told on it.
   bool lacks(std::uint64_t version) const { return carries_gossip() && version != version_told_; }
   void tell(std::shared_ptr<const Gossip> gossip, std::uint64_t version);
+  /// The peer has shown that it has that version.
+  void note_known(std::uint64_t version) { version_told_ = version; }
+  bool was_ever_told() const { return version_told_ != 0; }
 
   /// When the peer's kernel last acknowledged data or a keepalive probe.
   Time last_answer() const;

@@ -5,16 +5,12 @@
 #include "os/sweep.hpp"
 
 namespace relay::sim {
-namespace {
-
-constexpr Duration gossip_interval = 10ms;
-
-}  // namespace
 
 FakeMesh::FakeMesh(const Post& post, Backlogs& backlogs, OldWatches old_watches)
     : post_(post),
       membership_(post.cohort.roster, post.cohort.shape, post.rank, post.ledger),
       lookout_(post, backlogs, membership_),
+      pacer_(post.cohort.shape, post.rank),
       old_watches_(std::move(old_watches)) {
   membership_.witness().inherit(old_watches_.acquaintances);
 }
@@ -107,7 +103,7 @@ void FakeMesh::listen() {
     while (const auto message = peer.line.receive()) {
       if (is_remote(rank) && std::holds_alternative<Accepted>(*message))
         witness.note_own_watch(rank);
-      handle(rank, *message);
+      handle(rank, *message, peer.line.socket());
     }
     if (peer.line.saw_orderly_close()) witness.note_orderly_close(rank);
   }
@@ -117,24 +113,31 @@ void FakeMesh::listen() {
         if (closed->is_orderly) witness.note_orderly_close(guest.from);
         return true;
       }
-      handle(guest.from, *message);
+      handle(guest.from, *message, &guest.socket);
     }
     return false;
   });
 }
 
-void FakeMesh::handle(Rank rank, const Message& message) {
+void FakeMesh::handle(Rank rank, const Message& message, Socket* socket) {
   const Time now = post_.stage.now();
   if (const auto* const gossip = std::get_if<std::shared_ptr<const Gossip>>(&message)) {
     const bool names_anyone = !(*gossip)->view.lost.empty();
     membership_.hear(rank, **gossip, now, names_anyone ? lookout_.answering_peers() : RankSet{});
+    if (socket && **gossip == membership_.gossip()) socket->note_known(membership_.version());
   } else if (const auto* const farewell = std::get_if<std::shared_ptr<const Farewell>>(&message)) {
     post_.stage.trace("process {} hears the farewell of rank {}", post_.body.id, rank);
     membership_.hear(rank, **farewell, now);
   } else if (const auto* const elsewhere = std::get_if<Elsewhere>(&message)) {
     post_.stage.trace("process {} hears that rank {} is in generation {:x}", post_.body.id, rank,
                       elsewhere->cohort->roster.id);
-    membership_.hear(rank, elsewhere->cohort->roster, now);
+    const Roster& roster = post_.cohort.roster;
+    const Roster& other = elsewhere->cohort->roster;
+    if (other.previous_id != roster.id) {
+      membership_.hear(rank, other, now);
+    } else if (!membership_.successor()) {
+      membership_.hear(rank, succession_between(roster, other), now);
+    }
   }
 }
 
@@ -160,18 +163,16 @@ void FakeMesh::part_from_the_absent() {
 void FakeMesh::spread_gossip() {
   const Time now = post_.stage.now();
   std::shared_ptr<const Gossip> gossip;
-  const auto offer = [&](Socket* socket) {
+  const auto offer = [&](Rank rank, Socket* socket) {
     if (socket == nullptr || !socket->lacks(membership_.version())) return;
-    if (now < next_gossip_) {
-      post_.body.control.wake_by(next_gossip_);
-      return;
-    }
+    if (!pacer_.admit(rank, socket->was_ever_told(), now)) return;
+    post_.stage.gossips_across_nodes += is_remote(rank) ? 1 : 0;
     if (!gossip) gossip = std::make_shared<const Gossip>(membership_.gossip());
     socket->tell(gossip, membership_.version());
   };
-  for (auto& [rank, peer] : lookout_.peers()) offer(peer.line.socket());
-  for (Call& guest : guests_) offer(&guest.socket);
-  if (gossip) next_gossip_ = now + gossip_interval;
+  for (auto& [rank, peer] : lookout_.peers()) offer(rank, peer.line.socket());
+  for (Call& guest : guests_) offer(guest.from, &guest.socket);
+  post_.body.control.wake_by(pacer_.end_round(now));
 }
 
 void FakeMesh::trace_gossip() const {

@@ -32,7 +32,7 @@ class FakeMesh {
   bool is_remote(Rank rank) const { return !post_.cohort.shape.share_node(rank, post_.rank); }
   void look_after_old_watches();
   void listen();
-  void handle(Rank rank, const Message& message);
+  void handle(Rank rank, const Message& message, Socket* socket);
   void part_from_the_absent();
   void spread_gossip();
   void trace_gossip() const;
@@ -41,8 +41,8 @@ class FakeMesh {
   Membership membership_;
   FakeLookout lookout_;
   std::list<Call> guests_;
+  Pacer pacer_;
   OldWatches old_watches_;
-  Time next_gossip_{};
 };
 
 }  // namespace relay::sim

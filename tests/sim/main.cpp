@@ -47,9 +47,9 @@ class Sweep {
     for (std::thread& worker : workers) worker.join();
     fmt::print(
         "{} runs, {} broke a promise. {} events, {} faults, {} epochs done ({} in a race with a "
-        "loss), {} failed, {} regroups, {} refused\n",
+        "loss), {} failed, {} regroups, {} refused, {} gossips across nodes\n",
         total_.runs, broken_runs_, total_.events, total_.faults, total_.epochs_done, total_.races,
-        total_.epochs_failed, total_.regroups, total_.refusals);
+        total_.epochs_failed, total_.regroups, total_.refusals, total_.gossips_across_nodes);
     return broken_runs_ == 0;
   }
 
@@ -106,9 +106,12 @@ void add_options(CLI::App& app, Settings& settings) {
                "Repeat each seed with a crash of each rank before each thing that it sends");
   app.add_option("--crash", settings.crash, "RANK STEP: replay one run of --exhaustive")
       ->expected(2);
-  add_choice(app, "--scale", settings.scale, "Up to 6 processes, up to 84 (the default), or 16,384",
+  add_choice(app, "--scale", settings.scale,
+             "Up to 6 processes, up to 84 (the default), 272 to 512, 4,096, or 16,384",
              {{"small", Scale::small},
               {"mixed", Scale::mixed},
+              {"large", Scale::large},
+              {"big-split", Scale::big_split},
               {"huge", Scale::huge},
               {"huge-split", Scale::huge_split}});
   add_choice(app, "--plant", settings.plant, "Put a bug into the fakes, which must be caught",

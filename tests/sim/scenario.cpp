@@ -30,6 +30,16 @@ void draw_shape(Scenario& scenario, Random& random, Scale scale) {
   scenario.hops = random.between(1, 3);
 }
 
+/// Just past the size at which gossip changes its tempo.
+void draw_large_shape(Scenario& scenario, Random& random) {
+  constexpr int width = 16;
+  scenario.host_count = random.between(17, 32);
+  for (Rank rank = 0; rank < scenario.host_count * width; ++rank) {
+    scenario.host_of_rank.push_back(rank / width);
+  }
+  scenario.hops = 3;
+}
+
 void draw_program(Scenario& scenario, Random& random, Scale scale) {
   scenario.workload = random.pick({Workload::scatter, Workload::cascade, Workload::request_reply,
                                    Workload::one_stalled, Workload::stay_open});
@@ -78,8 +88,7 @@ Fault draw_fault(Random& random, int size, bool follows_another) {
   return fault;
 }
 
-Scenario huge_scenario(std::uint64_t seed, Random& random) {
-  constexpr int hosts = 1024;
+Scenario huge_scenario(std::uint64_t seed, Random& random, int hosts) {
   constexpr int width = 16;
   Scenario scenario{.seed = seed,
                     .host_count = hosts,
@@ -95,8 +104,8 @@ Scenario huge_scenario(std::uint64_t seed, Random& random) {
   return scenario;
 }
 
-Scenario huge_split_scenario(std::uint64_t seed, Random& random) {
-  Scenario scenario = huge_scenario(seed, random);
+Scenario split_scenario(std::uint64_t seed, Random& random, int hosts) {
+  Scenario scenario = huge_scenario(seed, random, hosts);
   scenario.faults.front().kind = Fault::Kind::partition;
   scenario.regrouping_percent = 100;
   return scenario;
@@ -106,10 +115,15 @@ Scenario huge_split_scenario(std::uint64_t seed, Random& random) {
 
 Scenario draw_scenario(std::uint64_t seed, Scale scale) {
   Random random{seed};
-  if (scale == Scale::huge) return huge_scenario(seed, random);
-  if (scale == Scale::huge_split) return huge_split_scenario(seed, random);
+  if (scale == Scale::huge) return huge_scenario(seed, random, 1024);
+  if (scale == Scale::huge_split) return split_scenario(seed, random, 1024);
+  if (scale == Scale::big_split) return split_scenario(seed, random, 256);
   Scenario scenario{.seed = seed};
-  draw_shape(scenario, random, scale);
+  if (scale == Scale::large) {
+    draw_large_shape(scenario, random);
+  } else {
+    draw_shape(scenario, random, scale);
+  }
   draw_program(scenario, random, scale);
   draw_speeds(scenario, random);
   const int faults = scale == Scale::small ? random.below(2) : random.pick({0, 1, 1, 2, 2, 3, 4});

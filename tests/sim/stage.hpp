@@ -56,6 +56,7 @@ struct Stage {
   /// Told of each moment and the process that brought it about. It may strike there and then.
   std::function<void(Moment, int process)> on_moment;
   std::vector<Violation> violations;
+  std::uint64_t gossips_across_nodes = 0;
   bool has_plant_sprung = false;
 };
 

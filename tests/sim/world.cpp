@@ -66,6 +66,7 @@ Result World::run() {
   }
   result_.coverage.runs = 1;
   result_.coverage.events = stage_.timeline.scheduled();
+  result_.coverage.gossips_across_nodes = stage_.gossips_across_nodes;
   result_.violations = stage_.violations;
   return result_;
 }
@@ -208,6 +209,7 @@ void World::count(const Cohort& cohort) {
 void Coverage::add(const Coverage& other) {
   runs += other.runs;
   events += other.events;
+  gossips_across_nodes += other.gossips_across_nodes;
   faults += other.faults;
   epochs_done += other.epochs_done;
   epochs_failed += other.epochs_failed;

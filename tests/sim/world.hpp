@@ -12,6 +12,7 @@ namespace relay::sim {
 struct Coverage {
   std::uint64_t runs = 0;
   std::uint64_t events = 0;
+  std::uint64_t gossips_across_nodes = 0;
   std::uint64_t faults = 0;
   std::uint64_t epochs_done = 0;
   std::uint64_t epochs_failed = 0;
