@@ -121,7 +121,7 @@ void Membership::hear(Rank from, const Roster& roster, Time now) {
 void Membership::hear(Rank from, const Succession& succession, Time now) {
   // Several neighbours say the same, and a large roster is dear to make.
   if (is_lost(from) || is_excluded() || successor_) return;
-  hear(from, successor_of(roster_, succession), now);
+  hear(from, roster_after(roster_, succession), now);
 }
 
 void Membership::sponsor(const Member& applicant, Time now) {

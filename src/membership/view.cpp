@@ -226,7 +226,7 @@ Succession succession_between(const Roster& roster, const Roster& next) {
   return succession;
 }
 
-Roster successor_of(const Roster& roster, const Succession& succession) {
+Roster roster_after(const Roster& roster, const Succession& succession) {
   return successor_of(roster, View{.lost = succession.lost, .applicants = succession.newcomers});
 }
 

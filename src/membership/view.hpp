@@ -91,7 +91,7 @@ struct Succession {
 };
 
 Succession succession_between(const Roster& roster, const Roster& next);
-Roster successor_of(const Roster& roster, const Succession& succession);
+Roster roster_after(const Roster& roster, const Succession& succession);
 /// The ranks whose processes are not in a later generation.
 RankSet left_behind(const Roster& roster, const Roster& later);
 

@@ -115,8 +115,8 @@ bool Delegate::handle(FromMeeting message) {
     fail(std::move(*failure));
     return true;
   }
-  auto& roster = std::get<Roster>(message);
-  if (!placement_ || !roster.is_well_formed() || roster.launch_size != placement_->job_size) {
+  std::optional<Roster> roster = std::get<PackedRoster>(message).unpack();
+  if (!placement_ || !roster || roster->launch_size != placement_->job_size) {
     return false;
   }
   roster_ = std::move(roster);

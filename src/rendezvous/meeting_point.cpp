@@ -11,7 +11,6 @@ namespace {
 constexpr std::chrono::seconds probe_interval = 1s;
 /// A launcher whose host has answered no probe for this long gives way to a new one.
 constexpr Duration silence_of_a_dead_host = 5s;
-constexpr std::size_t max_text_bytes = 256;
 
 bool is_well_formed(const Announcement& node) {
   return node.node_rank >= 0 && node.node_rank < node.node_count && node.process_count > 0 &&
@@ -75,7 +74,7 @@ void MeetingPoint::greet(Caller caller) {
   if (is_late) {
     seat.placement.is_late = true;
     seat.channel->send(wire::encode(FromMeeting{seat.placement}));
-    seat.channel->send(wire::encode(FromMeeting{roster_}));
+    seat.channel->send(wire::encode(FromMeeting{PackedRoster{roster_}}));
   }
   serve(seat);
 }
@@ -198,7 +197,7 @@ void MeetingPoint::form_job() {
   phase_ = Phase::formed;
   // A stranger's call must not end a running job.
   reception_.tolerate_shortage();
-  broadcast(roster_);
+  broadcast(PackedRoster{roster_});
 }
 
 StartFailure MeetingPoint::describe_timeout() const {

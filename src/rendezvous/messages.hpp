@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "membership/roster.hpp"
+#include "rendezvous/packed_roster.hpp"
 #include "os/text.hpp"
 
 namespace relay::rendezvous {
@@ -104,7 +105,7 @@ inline std::string explain(const StartFailure& failure) {
 }
 
 using ToMeeting = std::variant<Announcement, Enrolments, Absence, GivingUp, Farewell>;
-using FromMeeting = std::variant<Placement, Roster, StartFailure>;
+using FromMeeting = std::variant<Placement, PackedRoster, StartFailure>;
 
 struct Enrolment {
   /// From the process's ticket.

@@ -93,7 +93,7 @@ std::vector<Script> seeds() {
   return {{placed,
            first,
            second,
-           step_of(from_meeting, FromMeeting{sample_roster(4, 2)}),
+           step_of(from_meeting, FromMeeting{PackedRoster{sample_roster(4, 2)}}),
            step_of(from_first, ToAgent{Failed{0}}),
            step_of(share_memory, next),
            step_of(from_first, ToAgent{Regrouped{1, wire::encode(next).size()}}),
