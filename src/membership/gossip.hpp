@@ -39,6 +39,8 @@ struct Gossip {
   RankSet entered;
   /// Nothing has gone wrong, and only `entered` has a meaning.
   bool is_calm = false;
+  /// A process of this side has been refused a regroup, for want of a quorum.
+  bool was_anyone_refused = false;
 
   bool is_well_formed(const Shape& shape) const {
     const auto fits = [&](const RankSet& set) { return set.fits(shape.size()); };
@@ -49,7 +51,7 @@ struct Gossip {
   bool operator==(const Gossip&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.view, self.roll_call, self.cause, self.verdict, self.done, self.possible,
-                    self.entered, self.is_calm);
+                    self.entered, self.is_calm, self.was_anyone_refused);
   }
 };
 

@@ -1,6 +1,7 @@
 #include "membership/membership.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "membership/search.hpp"
 #include "os/text.hpp"
@@ -270,6 +271,7 @@ void Membership::merge(const Gossip& gossip, Time now) {
     gossip_.verdict = gossip.verdict;
     ++version_;
   }
+  if (gossip.was_anyone_refused) note(!std::exchange(gossip_.was_anyone_refused, true));
   note_view(gossip_.view.merge(gossip.view, shape_), now);
   if (gossip_.view == gossip.view) {
     bool has_progressed = gossip_.roll_call.answered.merge(gossip.roll_call.answered);
@@ -333,14 +335,17 @@ void Membership::consider_regroup(Time now) {
   }
   const View& view = gossip_.view;
   RollCall& roll_call = gossip_.roll_call;
-  if (!gossip_.verdict || !is_judged() || !covers_everyone(roll_call.present | view.lost)) return;
+  const bool is_side_known =
+      gossip_.verdict && is_judged() && covers_everyone(roll_call.present | view.lost);
   const bool is_ready = roll_call.ready.contains(self_);
+  // The refused leave, and each starts the roll call afresh. So the rest do not wait for another.
+  const bool may_refuse = gossip_.was_anyone_refused || (is_side_known && has_settled(now));
+  if (!is_side_known && !may_refuse) return;
   if (!is_ready && !regroup_terms_->allow_minority && !has_quorum_in(gossip_)) {
-    if (!has_settled(now)) return;
-    refusal_ = concat("only ", shape_.size() - view.lost.count(), " of ", shape_.size(),
-                      " processes are on this side, and the rest may be carrying on without them");
+    if (may_refuse) refuse_for_want_of_a_quorum();
     return;
   }
+  if (!is_side_known) return;
   // Answering also lowers `possible`, so nobody takes an epoch in doubt into the next generation.
   if (!covers_everyone(roll_call.answered | view.lost)) return;
 
@@ -350,6 +355,12 @@ void Membership::consider_regroup(Time now) {
   }
   note(roll_call.ready.insert(self_));
   if (covers_everyone(roll_call.ready | view.lost)) successor_ = successor_of(roster_, view);
+}
+
+void Membership::refuse_for_want_of_a_quorum() {
+  refusal_ = concat("only ", shape_.size() - gossip_.view.lost.count(), " of ", shape_.size(),
+                    " processes are on this side, and the rest may be carrying on without them");
+  note(!std::exchange(gossip_.was_anyone_refused, true));
 }
 
 void Membership::update_ledger() {

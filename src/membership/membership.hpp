@@ -120,6 +120,7 @@ class Membership {
   void judge(Time now);
   void draw_list(Time now);
   void consider_regroup(Time now);
+  void refuse_for_want_of_a_quorum();
   void update_ledger();
 
   const Roster& roster_;

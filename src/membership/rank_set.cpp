@@ -4,23 +4,6 @@
 #include <bit>
 
 namespace relay {
-namespace {
-
-constexpr std::size_t word_bits = 64;
-
-std::size_t word_of(Rank rank) {
-  return static_cast<std::size_t>(rank) / word_bits;
-}
-
-std::uint64_t bit_of(Rank rank) {
-  return std::uint64_t{1} << (static_cast<std::size_t>(rank) % word_bits);
-}
-
-}  // namespace
-
-bool RankSet::contains(Rank rank) const {
-  return word_of(rank) < words_.size() && (words_[word_of(rank)] & bit_of(rank)) != 0;
-}
 
 bool RankSet::includes(const RankSet& other) const {
   if (other.words_.size() > words_.size()) return false;

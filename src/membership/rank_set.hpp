@@ -11,7 +11,9 @@ namespace relay {
 
 class RankSet {
  public:
-  bool contains(Rank rank) const;
+  bool contains(Rank rank) const {
+    return word_of(rank) < words_.size() && (words_[word_of(rank)] & bit_of(rank)) != 0;
+  }
   bool includes(const RankSet& other) const;
   bool empty() const { return words_.empty(); }
   int count() const;
@@ -29,6 +31,12 @@ class RankSet {
   static auto fields(auto& self) { return std::tie(self.words_); }
 
  private:
+  static constexpr std::size_t word_bits = 64;
+  static std::size_t word_of(Rank rank) { return static_cast<std::size_t>(rank) / word_bits; }
+  static std::uint64_t bit_of(Rank rank) {
+    return std::uint64_t{1} << (static_cast<std::size_t>(rank) % word_bits);
+  }
+
   /// The last is never zero, so that equal sets compare equal.
   std::vector<std::uint64_t> words_;
 };

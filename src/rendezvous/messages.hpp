@@ -18,8 +18,8 @@
 #include <vector>
 
 #include "membership/roster.hpp"
-#include "rendezvous/packed_roster.hpp"
 #include "os/text.hpp"
+#include "rendezvous/packed_roster.hpp"
 
 namespace relay::rendezvous {
 

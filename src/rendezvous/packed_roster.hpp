@@ -45,7 +45,9 @@ class PackedRoster {
     std::vector<Seat> seats;
 
     bool can_hold(const Member& member) const;
-    static auto fields(auto& self) { return std::tie(self.node_key, self.host, self.ip, self.seats); }
+    static auto fields(auto& self) {
+      return std::tie(self.node_key, self.host, self.ip, self.seats);
+    }
   };
 
   /// The roster without its members.

@@ -62,6 +62,20 @@ TEST_F(LastOfThree, TheExitOfProcessesAlreadyLostGivesAMinorityNoQuorum) {
   EXPECT_TRUE(membership.refusal());
 }
 
+TEST(Membership, OneOfAMinorityIsRefusedAtOnceWhenAnotherHasBeenAndLeaves) {
+  const Roster roster = spread_roster(7);
+  const Shape shape = roster.shape();
+  const RankSet majority = set_of({0, 1, 2, 3});
+  Ledger ledger;
+  Membership membership{roster, shape, 4, ledger};
+  const Gossip last_words{
+      .view = {.lost = majority}, .verdict = Verdict{{}, majority}, .was_anyone_refused = true};
+  membership.hear(5, Farewell{.gossip = last_words}, Time{});
+  membership.ask_to_regroup({}, Time{});
+  membership.tick(Time{});
+  EXPECT_TRUE(membership.refusal());
+}
+
 TEST(Membership, AMinorityIsNotFollowedAgainstHostsThatStillAnswer) {
   const Roster roster = spread_roster(5);
   const Shape shape = roster.shape();

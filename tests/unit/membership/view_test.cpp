@@ -57,7 +57,8 @@ TEST(View, ASuccessionGivesTheSameRosterToAnyoneWhoHasTheLast) {
   const Member replacement{.incarnation = 77, .launch_rank = 1};
   const Member spare{.incarnation = 55, .launch_rank = 4};
   const Member one_too_many{.incarnation = 66, .launch_rank = 5};
-  const Roster next = successor_of(roster, {.lost = set_of({1, 3}), .applicants = {spare, one_too_many, replacement}});
+  const Roster next = successor_of(
+      roster, {.lost = set_of({1, 3}), .applicants = {spare, one_too_many, replacement}});
   const Roster derived = roster_after(roster, succession_between(roster, next));
   EXPECT_EQ(Roster::fields(derived), Roster::fields(next));
 }
