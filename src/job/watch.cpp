@@ -53,6 +53,8 @@ void Watch::look(Time now) {
     next_look_ = std::min(next_look_, *last_answer_ + keepalive_ + keepalive_grace);
   }
   if (now >= next_look_) {
+    // A late first look means a pause, which may have come before the first call was made.
+    if (!last_answer_ && looks_in_silence_ == 0) start_ += now - next_look_;
     collect_answers(now);
     if (last_answer_ && now < *last_answer_ + keepalive_ + keepalive_grace) {
       next_look_ = *last_answer_ + keepalive_ + keepalive_grace;

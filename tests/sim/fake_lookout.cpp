@@ -97,6 +97,7 @@ void FakeLookout::look(Rank rank, Peer& peer) {
       watched.is_alive() && post_.stage.network.is_open(post_.body.host, watched.host, now);
   if (!watch.last_answer) watch.last_answer = peer.line.last_answer();
   if (now >= watch.next_look) {
+    if (!watch.last_answer && watch.looks_in_silence == 0) watch.start += now - watch.next_look;
     watch.last_answer = std::max(watch.last_answer, peer.line.last_answer());
     if (would_answer && watch.looks_in_silence > 0) watch.last_answer = now;
     if (watch.last_answer && now < *watch.last_answer + keepalive_overdue) {
@@ -104,6 +105,9 @@ void FakeLookout::look(Rank rank, Peer& peer) {
       watch.looks_in_silence = 0;
     } else {
       watch.next_look = now + look_in_silence;
+      if (watch.looks_in_silence >= fewest_looks_in_silence) {
+        watch.next_look -= watch.next_look.time_since_epoch() % look_in_silence;
+      }
       ++watch.looks_in_silence;
     }
     watch.has_timed_out = watch.looks_in_silence >= fewest_looks_in_silence &&
