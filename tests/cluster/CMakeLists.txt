@@ -81,7 +81,8 @@ add_scenarios(heavy SHAPES 27:27:3 32:8:3 SCENARIOS
 add_scenarios(heavy SHAPES 8:4:3 SCENARIOS Endgame.NobodyIsDoneWhileTenMillionItemsAreHeldAtHops)
 
 add_drivers(heavy memory
-  Memory.test_one_node Memory.test_three_hops Memory.test_sockets_only Memory.test_tight_bound)
+  Memory.test_one_node Memory.test_three_hops Memory.test_sockets_only Memory.test_tight_bound
+  Unpacked.test_three_hops Unpacked.test_sockets_only Unpacked.test_tight_bound)
 
 add_drivers(light bench
   Shapes.test_no_launcher Shapes.test_one_node Shapes.test_primes Shapes.test_one_process_a_node

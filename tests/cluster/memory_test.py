@@ -58,6 +58,8 @@ class Watched:
 
 
 class Memory(unittest.TestCase):
+    """The scenario's items are all alike, so they travel packed between nodes."""
+
     def hear(self, job, meeting, fact, processes):
         """Waits until every process has told this fact, and returns the values by rank."""
         paths = [meeting / f"{rank}.{fact}" for rank in range(processes)]
@@ -91,6 +93,8 @@ class Memory(unittest.TestCase):
 
         fullest = max(process.peak_bytes / bound for process, bound in zip(watched, bounds))
         print(f"the fullest process used {fullest:.0%} of its bound; the largest is {max(bounds)}")
+        in_sockets = max(process.peak_socket_bytes for process in watched)
+        print(f"the most that one had in its sockets was {in_sockets}")
         for rank, (process, bound) in enumerate(zip(watched, bounds)):
             self.assertLessEqual(process.peak_bytes, bound, f"rank {rank}")
             self.assertLessEqual(bound, limit_bytes, f"rank {rank}")
@@ -110,6 +114,13 @@ class Memory(unittest.TestCase):
 
     def test_tight_bound(self):
         self.check(32, 8, 1 << 20, RELAY_MEMORY_BYTES=str(1 << 20))
+
+
+class Unpacked(Memory):
+    """The same with items at their full size, as random ones travel."""
+
+    def check(self, processes, nodes, limit_bytes, **environment):
+        super().check(processes, nodes, limit_bytes, RELAY_PACKING="off", **environment)
 
 
 if __name__ == "__main__":
