@@ -1,5 +1,6 @@
 #include "job/switchboard.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "os/sweep.hpp"
@@ -10,7 +11,9 @@ namespace {
 /// Enough for a few retransmissions. A peer that is cut off must not keep this process from
 /// exiting.
 constexpr Duration longest_hang_up = 2s;
-constexpr Duration hang_up_poll = 5ms;
+/// Looks grow further apart, because after a split there are dozens that will never be answered.
+constexpr Duration shortest_hang_up_poll = 5ms;
+constexpr int waits_per_hang_up_poll = 4;
 
 }  // namespace
 
@@ -20,7 +23,7 @@ void Switchboard::wait() {
 
 void Switchboard::hang_up(std::unique_ptr<Channel> channel, Time now) {
   if (!channel || channel->state() != Channel::State::open) return;
-  closing_.push_back({std::move(channel), now + longest_hang_up});
+  closing_.push_back({std::move(channel), now, now});
   wake_by(now);
 }
 
@@ -33,10 +36,16 @@ void Switchboard::continue_hanging_up(Time now) {
     } catch (const os::Exhausted&) {
       // Nothing that it sent was wanted, and the channel is now closed.
     }
-    const bool is_delivered = channel.is_flushed() && channel.socket().is_acknowledged();
-    return is_delivered || channel.is_closed() || now >= closing.limit;
+    if (channel.is_closed()) return true;
+    if (now >= closing.next_poll) {
+      const Time limit = closing.since + longest_hang_up;
+      if (now >= limit || (channel.is_flushed() && channel.socket().is_acknowledged())) return true;
+      const Duration gap = (now - closing.since) / waits_per_hang_up_poll;
+      closing.next_poll = std::min(limit, now + std::max(gap, shortest_hang_up_poll));
+    }
+    wake_by(closing.next_poll);
+    return false;
   });
-  if (!closing_.empty()) wake_by(now + hang_up_poll);
 }
 
 }  // namespace relay

@@ -44,7 +44,8 @@ class Switchboard {
  private:
   struct Closing {
     std::unique_ptr<Channel> channel;
-    Time limit;
+    Time since;
+    Time next_poll;
   };
 
   Time deadline_{};
