@@ -235,6 +235,18 @@ TEST_F(PlantedInFailure, MajorityOfNewcomersMayBeRefusedOnlyUntilOneOfThemHasPus
   EXPECT_THAT(job.check_after_leaving({}), Finds("regroup", "had the right to go on"));
 }
 
+TEST_F(PlantedInFailure, ListThatNamesAHealthyNewcomer) {
+  job.replace_all_but_rank_0();
+  job.tell_failed({0, 1, 2}, {3});
+  EXPECT_THAT(job.check_after_leaving({}), Finds("P4", "but 3 was not lost"));
+}
+
+TEST_F(PlantedInFailure, OfTheNewcomersOnlyOneThatJoinedARivalMayBeNamed) {
+  job.replace_all_but_rank_0(/*does_last_join_a_rival=*/true);
+  job.tell_failed({0, 1}, {2, 3});
+  EXPECT_THAT(job.check_after_leaving({}), Finds("P4", "but 2 was not lost"));
+}
+
 TEST_F(PlantedInFailure, FaultNotedLateIsExcusedOnlyByClockSkew) {
   job.tell_failed({0, 1, 2}, {3});
   job.log_fault("kill 3");

@@ -80,7 +80,7 @@ void PretendJob::regroup(const Ranks& survivors) {
   tell_done(survivors);
 }
 
-void PretendJob::replace_all_but_rank_0() {
+void PretendJob::replace_all_but_rank_0(bool does_last_join_a_rival) {
   log_fault("kill 1-3");
   tell_failed({0}, {1, 2, 3});
   Lineup lineup = lineup_of(1, {0, 1, 2, 3});
@@ -89,7 +89,13 @@ void PretendJob::replace_all_but_rank_0() {
     let_time_pass();
     if (rank > 0)
       recorders_.emplace_back(directory_, Identity{.launch_rank = rank, .timeout = timeout});
-    (*this)[rank].note_joined(lineup, rank);
+    if (does_last_join_a_rival && rank == size - 1) {
+      Lineup rival = lineup_of(1, {0, rank});
+      rival.previous_ranks.back() = Lineup::newcomer;
+      (*this)[rank].note_joined(rival, 1);
+    } else {
+      (*this)[rank].note_joined(lineup, rank);
+    }
     (*this)[rank].begin_epoch();
   }
 }

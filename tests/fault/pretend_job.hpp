@@ -33,7 +33,7 @@ class PretendJob {
   void regroup(const Ranks& survivors);
 
   /// Rank 0 forms generation 1 with replacements for the other three, and begins an epoch in it.
-  void replace_all_but_rank_0();
+  void replace_all_but_rank_0(bool does_last_join_a_rival = false);
 
   void lose_record(Rank launch_rank);
   /// Adds a line to the fault log, as of that long ago.

@@ -50,7 +50,7 @@ void Losses::add_blows_of(Rank rank) {
 }
 
 Ranks Losses::nameable(Rank observer, Seconds time) const {
-  Ranks ranks;
+  Ranks ranks = newcomers_to_a_rival();
   for (const Blow* const blow : blows_by(time)) {
     if (blow->alarm > time) continue;
     const bool spares_own_side = blow->cut != nullptr && is_partition(*blow->cut, time);
@@ -168,6 +168,21 @@ std::optional<Losses::Onset> Losses::sole_onset(Seconds time) const {
   const Seconds skew = history_.clock_skew();
   const Seconds struck_at = is_silent ? first->when.latest - skew : first->when.earliest + skew;
   return Onset{is_silent, std::max(struck_at, generation_.formed_at)};
+}
+
+/// Two sides of a cut may admit the same process, which can join only one of them.
+Ranks Losses::newcomers_to_a_rival() const {
+  Ranks ranks;
+  for (Rank rank = 0; rank < generation_.size(); ++rank) {
+    const Member& member = generation_.members[rank];
+    const bool is_newcomer = generation_.lineup.previous_ranks[rank] == Lineup::newcomer;
+    if (!is_newcomer || member.stint != nullptr || member.process == nullptr) continue;
+    const auto& stints = member.process->stints;
+    if (!stints.empty() && stints.front().lineup->generation == generation_.lineup.generation) {
+      ranks.insert(rank);
+    }
+  }
+  return ranks;
 }
 
 Ranks Losses::ranks_touched_by(const Cut& cut) const {
