@@ -89,3 +89,32 @@ socket never answers. It passed 100,000 fresh seeds on the commit where real pro
   (8 of 119 runs);
 - a firewall that refuses only new calls lets two survivors of a large crash both carry on, however long
   before the crash it went up.
+
+## Closing those, and two more
+
+| Found | Cause | Fix |
+|---|---|---|
+| A paused process is refused (seed 56946681) | A leaver reset the watches that it had dialled without a word, so its exit was `unproven`. | It says farewell on those too. |
+| An empty list after a crash | A dead process's socket answers keepalive until its close gets through, and that vouched for it. The same could drop a rank from a longer list. | Only a control connection vouches: it must take bytes after the news, which such a socket answers with a reset. A fresh call would do as well, but would fill a paused process's queue. |
+| The same, once, at 4,096 processes on an overloaded machine | A killed process closed a data link over 300 ms before its watches. | A list that blames only a link waits for every process to *answer*. A pause now delays that news, which is of no loss. |
+| Four killed within 17 ms, and the survivor told of one (seed 56946827) | Inferred from the record. Three saw the first die, answered the roll call and died. The survivor had dialled only the first, and took no notice when callers hung up. | After the alarm, a caller whose control connection ends is called back. Every answer came along a chain of such connections, so some survivor's is broken. |
+| Two sides beside an old firewall | It refused only new calls, so no watch showed it. | Soundings, below. |
+| A healthy replacement is named (seed 56946478) | Both sides of a cut admitted it, and it joined the other. | None: it is on the other side. The checker now allows naming a newcomer whose first generation is a rival of the same number, and nobody else. |
+
+One gap is left in vouching. If a process was paused before it accepted the control connection, its
+watch still speaks for it while that call waits. To be missed it must then be killed, and both the
+reset and the close be lost.
+
+### Soundings
+
+Every quarter of the timeout, each of a node's three scouts knocks on its control connection to the
+next node of its first ring. When that is answered it makes a bare call, so a paused process gets
+none. If the call is refused and a second knock is answered, the refusal was a firewall's. A ring
+crosses any line in both directions. The sighting spreads without an alarm, and from then on
+refusals count as silence. A later generation inherits it until it finishes an epoch, which takes new
+calls across every line. Keeping it for good would slow every later large crash for a firewall long gone.
+
+The first form failed 1 of 12 runs. Two survivors still had an old connection through the firewall,
+accused each other's hosts for the refusals, and one was excluded for a dead link. So under a sighting
+each process calls its own missing node-mates, and a refuser that is present at the roll call for a
+crash is not accused.

@@ -37,10 +37,19 @@ Lookout::Lookout(Switchboard& switchboard, const Generation& generation, Members
       membership_(membership),
       overlay_(generation.shape, generation.self) {
   for (const Rank rank : overlay_.successors()) add_control(rank, now);
+  if (overlay_.is_scout() && overlay_.ring_count() > 0) {
+    const Rank rank = overlay_.along_ring(0, 1);
+    peers_.at(rank).sounding.emplace(
+        switchboard, address_of(generation.roster.members[rank], generation.own_entry()), now);
+  }
 }
 
 void Lookout::watch(Rank rank, Time now) {
   add_watch(rank, Watch::Pace::lazy, now);
+}
+
+void Lookout::call_back(Rank rank, Time now) {
+  if (membership_.is_alarmed() && !membership_.is_absent(rank)) add_control(rank, now);
 }
 
 void Lookout::step(Time now) {
@@ -48,9 +57,16 @@ void Lookout::step(Time now) {
     if (std::ranges::any_of(peer.lines(), &Line::is_refused)) {
       membership_.note_refusal(rank, /*is_call_needed=*/!peer.is_scouted, now);
     }
+    if (peer.sounding) {
+      peer.sounding->step(peer.control->channel(), now);
+      if (peer.sounding->has_sighted_firewall()) membership_.sight_firewall(now);
+    }
     if (!peer.watch || membership_.is_absent(rank)) continue;
     peer.watch->look(now);
-    if (peer.watch->has_timed_out()) membership_.complain_of(generation_.shape.node_of(rank), now);
+    if (is_present_behind_a_firewall(rank, peer))
+      peer.excused_until = now + switchboard_.timeouts.timeout;
+    if (peer.watch->has_timed_out() && now >= peer.excused_until)
+      membership_.complain_of(generation_.shape.node_of(rank), now);
   }
   if (const auto since = membership_.attestation_since(now)) attest(*since, now);
   seek(now);
@@ -109,15 +125,35 @@ void Lookout::add_control(Rank rank, Time now) {
   switchboard_.wake_by(now);
 }
 
+/// The calls made to settle a crash may be refused although the job's old connections all work.
+bool Lookout::is_present_behind_a_firewall(Rank rank, const Peer& peer) const {
+  const Gossip& gossip = membership_.gossip();
+  return gossip.view.is_firewall_sighted && !gossip.view.exited.empty() &&
+         peer.watch->line().is_refused() && gossip.roll_call.present.contains(rank);
+}
+
 void Lookout::attest(Time since, Time now) {
   const RankSet& present = membership_.gossip().roll_call.present;
   for (auto& [rank, peer] : peers_) {
-    if (present.contains(rank) || membership_.is_absent(rank)) continue;
-    const auto has_answered = [&](Line* line) {
-      return line->has_heard_since(line->channel() ? since : since + dying_time, now);
-    };
-    if (std::ranges::any_of(peer.lines(), has_answered)) membership_.attest(rank);
+    if (present.contains(rank) || membership_.is_absent(rank) || !peer.control) continue;
+    if (can_vouch_for(peer, since, now)) {
+      membership_.attest(rank);
+    } else if (peer.control->channel() != nullptr && peer.prodded_for != since) {
+      peer.prodded_for = since;
+      tell(*peer.control->channel(), Ping{});
+    }
   }
+}
+
+/// A dead process's socket answers keepalive until its close has got through. It takes no bytes and
+/// no calls, so it is the control connection that must show the process to be there.
+bool Lookout::can_vouch_for(Peer& peer, Time since, Time now) {
+  if (peer.control->channel() != nullptr) return peer.control->has_heard_since(since, now);
+  const auto has_answered = [&](Line* line) {
+    return line->has_heard_since(line->channel() ? since : since + dying_time, now);
+  };
+  const bool is_call_waiting = peer.control->has_heard_since(Time{}, now);
+  return is_call_waiting && std::ranges::any_of(peer.lines(), has_answered);
 }
 
 void Lookout::seek(Time now) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "job/generation.hpp"
+#include "job/sounding.hpp"
 #include "job/watch.hpp"
 #include "membership/membership.hpp"
 #include "membership/overlay.hpp"
@@ -21,6 +22,12 @@ class Lookout {
     std::optional<Line> control;
     /// For those on other nodes.
     std::optional<Watch> watch;
+    /// For a scout's successor on its first ring.
+    std::optional<Sounding> sounding;
+    /// The last roll call for which its kernel was made to answer.
+    Time prodded_for{};
+    /// Its watch's silence is no cause for complaint before then.
+    Time excused_until{};
     /// It is watched only while a ring has a silent stretch.
     bool is_scouted = false;
 
@@ -32,6 +39,9 @@ class Lookout {
 
   /// Keeps an eye on the host at the other end of one of a conveyor's links.
   void watch(Rank rank, Time now);
+  /// That rank's control connection to this process has ended. If it has died since it answered the
+  /// roll call, nobody else may be left to notice.
+  void call_back(Rank rank, Time now);
 
   /// Call at every step, after reading all the peers' lines.
   void step(Time now);
@@ -47,7 +57,9 @@ class Lookout {
  private:
   void add_watch(Rank rank, Watch::Pace pace, Time now);
   void add_control(Rank rank, Time now);
+  bool is_present_behind_a_firewall(Rank rank, const Peer& peer) const;
   void attest(Time since, Time now);
+  static bool can_vouch_for(Peer& peer, Time since, Time now);
   void seek(Time now);
   void scout(Time now);
 

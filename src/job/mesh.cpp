@@ -25,6 +25,7 @@ Mesh::Mesh(Switchboard& switchboard, Generation& generation, const Attendance& a
       old_watches_(std::move(old_watches)),
       started_at_(now) {
   membership_.witness().inherit(old_watches_.acquaintances);
+  if (old_watches_.was_firewall_sighted) membership_.witness().inherit_sighting();
 }
 
 void Mesh::welcome(Rank rank, Purpose purpose, std::unique_ptr<Channel> channel) {
@@ -48,10 +49,11 @@ void Mesh::step(Time now) {
 void Mesh::close(const Message& last_words, Time now) {
   const wire::Bytes encoded = wire::encode(last_words);
   for (auto& [rank, peer] : lookout_.peers()) {
-    if (peer.watch) switchboard_.hang_up(peer.watch->line().release(), now);
-    if (!peer.control || (peer.watch && peer.watch->is_silent())) continue;
-    if (auto channel = peer.control->release()) {
-      channel->send(encoded);
+    if (peer.watch && peer.watch->is_silent()) continue;
+    // On the watch too: its reset would otherwise leave the peer doubting that this process left.
+    for (Line* const line : peer.lines()) {
+      auto channel = line->release();
+      if (channel) channel->send(encoded);
       switchboard_.hang_up(std::move(channel), now);
     }
   }
@@ -71,7 +73,7 @@ OldWatches Mesh::hand_over_to(const Roster& next, const Succession& succession, 
   }
   const auto stays = [&](Rank rank) { return next_rank_of[rank] != Roster::newcomer; };
 
-  OldWatches kept;
+  OldWatches kept{.was_firewall_sighted = membership_.gossip().view.is_firewall_sighted};
   const RankSet acquaintances = membership_.witness().acquaintances(membership_.is_an_epoch_done());
   for (const Rank rank : acquaintances.ranks()) {
     if (!stays(rank)) continue;
@@ -113,6 +115,7 @@ void Mesh::listen(Time now) {
         if (!is_control && std::holds_alternative<Accepted>(*message)) {
           membership_.witness().note_own_watch(rank);
         }
+        if (is_control && peer.sounding) peer.sounding->hear(*message, now);
         Conversation unused;
         Conversation& conversation = is_control ? conversations_[rank] : unused;
         handle(rank, *message, is_control ? line->channel() : nullptr, conversation, now);
@@ -128,6 +131,9 @@ void Mesh::listen(Time now) {
     }
     if (who.second == Purpose::watch && guest.channel->state() == Channel::State::finished) {
       membership_.witness().note_orderly_close(who.first);
+    }
+    if (who.second == Purpose::control && guest.channel->is_closed()) {
+      lookout_.call_back(who.first, now);
     }
   }
   sweep(guests_, [](const auto& entry) { return entry.second.channel->is_closed(); });
@@ -154,6 +160,8 @@ void Mesh::handle(Rank rank, const Message& message, Channel* channel, Conversat
   } else if (channel && std::holds_alternative<Accepted>(message)) {
     conversation = {};
     vigil_.forget_ping(rank);
+  } else if (channel && std::holds_alternative<Knock>(message)) {
+    tell(*channel, Here{});
   } else if (channel && std::holds_alternative<Ping>(message)) {
     const Duration away = now - attendance_.last_call.load(std::memory_order_relaxed);
     const auto away_ms = std::clamp<Duration>(away, 0s, 24h) / 1ms;

@@ -64,6 +64,9 @@ using Nobody = Signal<2>;
 using Receipt = Signal<3>;
 /// "Is your application running?"
 using Ping = Signal<4>;
+/// "Are you there?", and its answer. See sounding.hpp.
+using Knock = Signal<5>;
+using Here = Signal<6>;
 
 struct Pong {
   /// Since the application last called Relay.
@@ -80,7 +83,7 @@ struct Elsewhere {
 };
 
 using Message = std::variant<Hello, Accepted, Later, Nobody, Elsewhere, Gossip, Receipt, Farewell,
-                             Ping, Pong, Succession>;
+                             Ping, Pong, Succession, Knock, Here>;
 
 inline void tell(Channel& channel, const Message& message, std::vector<int> descriptors = {}) {
   channel.send(wire::encode(message), std::move(descriptors));

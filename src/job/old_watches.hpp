@@ -18,6 +18,7 @@ struct OldWatches {
   /// Those whose kernels have closed one in good order, and that are yet to be collected.
   std::vector<Rank> closers;
   std::multimap<Rank, std::unique_ptr<Channel>> channels;
+  bool was_firewall_sighted = false;
 
   /// Drops those that have ended, and returns the ranks whose kernels closed one in good order.
   std::vector<Rank> collect_closes();

@@ -73,6 +73,10 @@ void Membership::complain_of(int node, Time now) {
   note_view(gossip_.view.add(Complaint{shape_.node_of(self_), node}), now);
 }
 
+void Membership::sight_firewall(Time now) {
+  if (!is_excluded()) note_view(gossip_.view.add_sighting(), now);
+}
+
 void Membership::attest(Rank rank) {
   note(gossip_.roll_call.present.insert(rank));
 }
@@ -80,6 +84,7 @@ void Membership::attest(Rank rank) {
 void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& within_reach) {
   if (is_lost(from) || is_excluded() || successor_ || !gossip.is_well_formed(shape_)) return;
   note(gossip_.entered.merge(gossip.entered));
+  if (gossip.view.is_firewall_sighted) sight_firewall(now);
   if (gossip.is_calm) return;
   const RankSet& lost = gossip.view.lost;
   const bool is_from_another_side =
@@ -207,7 +212,14 @@ bool Membership::is_surely_absent(Rank rank) const {
 std::vector<Rank> Membership::ranks_to_seek(Time now) const {
   if (!is_alarmed() || is_excluded() || (tempo_.is_large() && now < search_start())) return {};
   const auto steps = (now - search_start()) / tempo_.stretch(search_step);
-  return search_for_the_missing(gossip_.roll_call, written_off_, shape_.size(), self_, steps);
+  std::vector<Rank> sought =
+      search_for_the_missing(gossip_.roll_call, written_off_, shape_.size(), self_, steps);
+  if (!gossip_.view.is_firewall_sighted || !has_settled(now)) return sought;
+  // Refusals now count only on their own host, which would be accused for an exit that it missed.
+  for (const Rank rank : shape_.ranks_on(shape_.node_of(self_))) {
+    if (!gossip_.roll_call.present.contains(rank) && !is_absent(rank)) sought.push_back(rank);
+  }
+  return sought;
 }
 
 /// In a large job, every call made for a rank that is merely slow would slow the roll call further.
@@ -312,6 +324,9 @@ void Membership::draw_list(Time now) {
   // Their conclusions merge with this one, and a roll call completes only under the whole.
   is_confirming_ = is_any_accused && !is_excluded();
   if (is_confirming_ || gossip_.verdict) return;
+  // A kernel vouches for a process that is slow to die, and whose links have broken already.
+  const bool blames_only_a_link = view.lost.empty() && gossip_.cause.reason == Reason::broken_link;
+  if (blames_only_a_link && !covers_everyone(gossip_.roll_call.answered)) return;
 
   // A process that dies breaks its links too, and some may notice that first.
   if (!view.lost.empty() && gossip_.cause.reason > Reason::lost) alarm(exit_cause, now);

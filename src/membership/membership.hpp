@@ -6,7 +6,8 @@
 //
 //   the list     once the view has held still for a moment and every rank is present or written
 //                off. A paused process is present, on the word of its kernel, so it holds nothing
-//                back. A list that rests on accusations must pass a second roll call.
+//                back. A list that rests on accusations must pass a second roll call, and one that
+//                blames only a link needs the answer of every process.
 //   an outcome   `done` if anyone has it; `failed` if anyone never voted for it, or once everyone
 //                who is not lost has answered without it. Only that last case waits for the paused.
 //   a successor  once everyone who is not lost is ready under one and the same view.
@@ -49,6 +50,8 @@ class Membership {
   void give_up_on(Rank rank, const std::string& why, Time now);
   /// That node's kernel has not answered for the timeout. Repeat for as long as that holds.
   void complain_of(int node, Time now);
+  /// A call was refused for a process that has since proved alive. That alone raises no alarm.
+  void sight_firewall(Time now);
   /// The rank's process existed, and its kernel answered, at some time after attestation_since().
   void attest(Rank rank);
 

@@ -74,8 +74,8 @@ bool is_quorum_among(const std::vector<Rank>& counted, const RankSet& lost) {
 
 /// Those that can't be carrying on as another side, and never have.
 RankSet witnessed_exits(const View& view) {
-  const bool is_every_path_open =
-      view.exited.includes(view.disputed | view.unproven) && view.complaints.empty();
+  const bool is_every_path_open = view.are_refusals_believed() &&
+                                  view.exited.includes(view.unproven) && view.complaints.empty();
   return (view.exited | (is_every_path_open ? view.refused : RankSet{})) - view.gone;
 }
 
@@ -88,6 +88,7 @@ bool View::merge(const View& other, const Shape& shape) {
   has_grown |= disputed.merge(other.disputed);
   has_grown |= unproven.merge(other.unproven);
   has_grown |= lost.merge(other.lost);
+  if (other.is_firewall_sighted) has_grown |= add_sighting();
   if (other.complaints != complaints) {
     std::vector<Complaint> merged;
     std::ranges::set_union(complaints, other.complaints, std::back_inserter(merged));
@@ -111,6 +112,10 @@ bool View::add(const Member& applicant) {
   if (place != applicants.end() && place->incarnation == applicant.incarnation) return false;
   applicants.insert(place, applicant);
   return true;
+}
+
+bool View::add_sighting() {
+  return !std::exchange(is_firewall_sighted, true);
 }
 
 RankSet View::condemned() const {

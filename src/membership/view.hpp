@@ -42,13 +42,16 @@ struct View {
   RankSet lost;
   /// Replacements and spares that wait to be admitted, sorted by incarnation.
   std::vector<Member> applicants;
+  /// A call was refused for a process that then proved alive, so no refusal shows anything.
+  bool is_firewall_sighted = false;
 
   // These return whether the view changed.
   bool merge(const View& other, const Shape& shape);
   bool add(const Complaint& complaint);
   bool add(const Member& applicant);
+  bool add_sighting();
 
-  bool are_refusals_believed() const { return exited.includes(disputed); }
+  bool are_refusals_believed() const { return !is_firewall_sighted && exited.includes(disputed); }
   /// No use to this side, whatever the roll call shows.
   RankSet condemned() const;
   bool is_well_formed(const Shape& shape) const;
@@ -56,7 +59,7 @@ struct View {
   bool operator==(const View&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.exited, self.gone, self.refused, self.disputed, self.unproven,
-                    self.complaints, self.lost, self.applicants);
+                    self.complaints, self.lost, self.applicants, self.is_firewall_sighted);
   }
 };
 

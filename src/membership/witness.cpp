@@ -37,10 +37,10 @@ RankSet Witness::acquaintances(bool is_an_epoch_done) const {
 }
 
 bool Witness::testify(View& view, bool is_an_epoch_done, Time trouble_began) const {
-  if (view.refused.empty()) return false;
+  bool has_grown = has_inherited_sighting_ && !is_an_epoch_done && view.add_sighting();
+  if (view.refused.empty()) return has_grown;
   const RankSet expected_to_close = acquaintances(is_an_epoch_done) | indispensable_;
   const bool is_unreliable = may_be_lost(trouble_began);
-  bool has_grown = false;
   for (const Rank rank : (view.refused - view.exited).ranks()) {
     if (is_unreliable) has_grown |= view.unproven.insert(rank);
     if (rank == self_) {

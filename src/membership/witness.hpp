@@ -25,6 +25,9 @@ class Witness {
   /// There were watches with these ranks in the generation before. They stand in for this one's
   /// until an epoch is done, by when everyone's are up.
   void inherit(const RankSet& ranks) { inherited_ = ranks; }
+  /// A firewall was sighted in the generation before. It may still be there until an epoch is done,
+  /// by when calls have crossed every line.
+  void inherit_sighting() { has_inherited_sighting_ = true; }
   /// That rank's kernel has closed a watch in good order.
   void note_orderly_close(Rank rank) { closed_.insert(rank); }
   /// This process was stopped for so long that it may have passed the pause limit. The others may
@@ -51,6 +54,7 @@ class Witness {
   RankSet inherited_;
   /// For a process with no generation before: those whose watches it can't do without.
   RankSet indispensable_;
+  bool has_inherited_sighting_ = false;
   std::set<Rank> closed_;
   Time absence_matters_until_{};
 };

@@ -40,6 +40,8 @@ inline std::vector<Message> sample_messages() {
           Accepted{},
           Later{},
           Nobody{},
+          Knock{},
+          Here{},
           Succession{crash.view.lost}};
 }
 

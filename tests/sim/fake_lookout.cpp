@@ -23,6 +23,10 @@ FakeLookout::FakeLookout(const Post& post, Backlogs& backlogs, Membership& membe
   for (const Rank rank : overlay_.successors()) add_control(rank);
 }
 
+void FakeLookout::call_back(Rank rank) {
+  if (membership_.is_alarmed() && !membership_.is_absent(rank)) add_control(rank);
+}
+
 void FakeLookout::step() {
   const Time now = post_.stage.now();
   for (auto& [rank, peer] : peers_) {
@@ -128,7 +132,7 @@ void FakeLookout::attest(Time since) {
   const RankSet& present = membership_.gossip().roll_call.present;
   for (const auto& [rank, peer] : peers_) {
     if (present.contains(rank) || membership_.is_absent(rank)) continue;
-    if (peer.line.last_answer() >= since) membership_.attest(rank);
+    if (peer.line.carries_gossip() && peer.line.last_answer() >= since) membership_.attest(rank);
   }
 }
 

@@ -1,5 +1,6 @@
 // Plays the part of job/lookout.hpp and job/watch.hpp: it follows their rules for what counts as
-// evidence, and takes the kernels' answers from the simulated network.
+// evidence, and takes the kernels' answers from the simulated network. It makes no soundings,
+// because every simulated firewall stops old connections too.
 #pragma once
 
 #include <map>
@@ -34,6 +35,7 @@ class FakeLookout {
   FakeLookout(const Post& post, Backlogs& backlogs, Membership& membership);
 
   void watch(Rank rank) { add_watch(rank, /*is_scouting=*/false); }
+  void call_back(Rank rank);
   /// Call at every step, after reading all the peers' lines.
   void step();
 

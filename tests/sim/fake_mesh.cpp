@@ -49,7 +49,7 @@ void FakeMesh::step() {
 
 void FakeMesh::close(const Message& last_words) {
   for (auto& [rank, peer] : lookout_.peers()) {
-    if (!peer.line.carries_gossip() || (peer.watch && peer.watch->is_silent())) continue;
+    if (peer.watch && peer.watch->is_silent()) continue;
     if (Socket* const socket = peer.line.socket()) socket->send(last_words);
   }
   for (Call& guest : guests_) guest.socket.send(last_words);
@@ -111,6 +111,7 @@ void FakeMesh::listen() {
     while (const auto message = guest.socket.receive()) {
       if (const auto* const closed = std::get_if<Closed>(&*message)) {
         if (closed->is_orderly) witness.note_orderly_close(guest.from);
+        if (guest.socket.carries_gossip()) lookout_.call_back(guest.from);
         return true;
       }
       handle(guest.from, *message, &guest.socket);

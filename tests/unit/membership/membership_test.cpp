@@ -89,6 +89,19 @@ TEST(Membership, AMinorityIsNotFollowedAgainstHostsThatStillAnswer) {
   }
 }
 
+TEST(Membership, OnceAFirewallIsSightedEachProcessSeeksItsMissingNodeMates) {
+  Roster roster = spread_roster(4);
+  roster.members[0].node_key = roster.members[1].node_key;
+  const Shape shape = roster.shape();
+  Ledger ledger;
+  Membership membership{roster, shape, 1, ledger};
+  const RankSet next = set_of({2});
+  membership.hear(2, Gossip{.view = {.is_firewall_sighted = true}, .roll_call = {next, next}},
+                  Time{});
+  membership.tick(Time{});
+  EXPECT_EQ(membership.ranks_to_seek(Time{} + Membership::settling_time), std::vector{0});
+}
+
 TEST_F(LastOfThree, TheFarewellsOfAnotherSideGiveAMinorityNoQuorum) {
   const Farewell cast_out{.gossip = Gossip{.view = {.lost = set_of({0, 1})}}};
   membership.hear(0, cast_out, now);
@@ -118,6 +131,21 @@ TEST_F(LastOfThree, AProcessThatComesBackHavingGivenUpOnItselfAndMostOthersIsNot
   membership.attest(0);
   settle();
   EXPECT_EQ(ledger.verdict().value().lost, set_of({1}));
+}
+
+TEST_F(LastOfThree, ALinkAloneIsBlamedOnlyOnceEveryProcessHasAnswered) {
+  ledger.raise_alarm({Reason::broken_link, "closed"});
+  membership.tick(now);
+  membership.attest(0);
+  membership.attest(1);
+  settle();
+  EXPECT_FALSE(ledger.verdict());
+
+  const RankSet others = set_of({0, 1});
+  membership.hear(0, Gossip{.roll_call = {others, others}, .cause = membership.gossip().cause},
+                  now);
+  settle();
+  EXPECT_EQ(ledger.verdict().value().cause.reason, Reason::broken_link);
 }
 
 TEST_F(LastOfThree, ARegroupExplainsTheLinksThatItsCallerLetGoOf) {

@@ -89,6 +89,30 @@ TEST_F(LoneSurvivor, GoesOnIfItsLongPauseWasOverWellBeforeTheTrouble) {
   EXPECT_TRUE(membership.successor());
 }
 
+TEST_F(LoneSurvivor, BelievesNoRefusalOnceItHasHeardOfAFirewall) {
+  membership.hear(1, Gossip{.view = {.is_firewall_sighted = true}, .is_calm = true}, now);
+  EXPECT_FALSE(membership.is_alarmed());
+  be_refused_by_all();
+  EXPECT_FALSE(ledger.verdict());
+
+  for (int node = 2; node < shape.node_count(); ++node) membership.complain_of(node, now);
+  settle();
+  EXPECT_TRUE(membership.refusal());
+}
+
+TEST_F(LoneSurvivor, BelievesNoRefusalIfAFirewallWasSightedInTheGenerationBefore) {
+  witness.inherit_sighting();
+  be_refused_by_all();
+  EXPECT_FALSE(ledger.verdict());
+}
+
+TEST_F(LoneSurvivor, ForgetsAnEarlierFirewallOnceAnEpochIsDone) {
+  witness.inherit_sighting();
+  ledger.learn_done({1});
+  be_refused_by_all();
+  EXPECT_TRUE(membership.successor());
+}
+
 TEST_F(LoneSurvivor, ARefusalAloneRaisesNoAlarm) {
   membership.note_refusal(1, true, now);
   EXPECT_FALSE(membership.is_alarmed());
