@@ -67,8 +67,8 @@ def prepare_firewall(trial, actions):
         trial.job.network.filter_input(host, rules)
 
 
-def draw_firewall(trial):
-    manner = trial.random.choice(tuple(FIREWALLS))
+def draw_firewall(trial, manners=tuple(FIREWALLS)):
+    manner = trial.random.choice(manners)
     prepare_firewall(trial, FIREWALLS[manner])
     trial.step(f"the firewall to come {manner}")
 
@@ -258,6 +258,22 @@ def firewall_during_regroup(trial):
     expect_one_winner_at_most(trial, view, hosts, lost)
 
 
+def crash_behind_a_brief_firewall(trial):
+    """It resets nothing and is gone well within the timeout, so only the crash may be named."""
+    trial.job.shape.timeout_s = 10
+    view = trial.start()
+    draw_firewall(trial, [manner for manner in FIREWALLS if manner != "resets"])
+    trial.load(view)
+    raise_firewall(trial, some_hosts(trial))
+    time.sleep(trial.random.uniform(0, 1))
+    lost = trial.pick(view.ranks, 1)
+    trial.crash(view, lost)
+    time.sleep(trial.random.uniform(0.5, 2))
+    trial.job.network.heal()
+    trial.told(view, view.without(lost), lost)
+    trial.regrouped(view, view.without(lost))
+
+
 def mass_crash_during_cut(trial):
     """The cut heals in time, and only then can the closes arrive."""
     trial.job.shape.timeout_s = 10
@@ -271,6 +287,20 @@ def mass_crash_during_cut(trial):
     trial.job.network.heal()
     side = pids_of(view, survivors)
     settle(trial, view, [side], side)
+
+
+def mass_crash_beside_a_firewall(trial):
+    """A firewall has refused new calls for longer than the timeout. One on each side survives."""
+    enlarge(trial, most=64)
+    view = trial.start()
+    prepare_firewall(trial, REFUSES_CALLS)
+    hosts = some_hosts(trial)
+    raise_firewall(trial, hosts)
+    time.sleep(trial.job.shape.timeout_s + 3)
+    inside = trial.job.ranks_on(view, hosts)
+    survivors = trial.pick(inside, 1) + trial.pick(view.without(inside), 1)
+    trial.crash(view, view.without(survivors))
+    settle(trial, view, [pids_of(view, [rank]) for rank in survivors])
 
 
 def outlive_the_majority(trial, view, sleepers):
@@ -357,6 +387,6 @@ def mass_crash_after_a_pause(trial):
 
 SCENARIOS = (mass_crash, mass_crash_with_restarts, mass_crash_around_sleepers,
              mass_crash_after_regroup, dwindle, firewall, firewall_and_crashes,
-             firewall_against_calls, mass_crash_during_cut, sleepers_past_the_limit,
-             sleepers_behind_a_cut, mass_crash_after_a_pause, sleepers_and_one_survivor,
-             firewall_during_regroup)
+             firewall_against_calls, crash_behind_a_brief_firewall, mass_crash_during_cut,
+             mass_crash_beside_a_firewall, sleepers_past_the_limit, sleepers_behind_a_cut,
+             mass_crash_after_a_pause, sleepers_and_one_survivor, firewall_during_regroup)
