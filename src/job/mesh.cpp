@@ -24,7 +24,7 @@ Mesh::Mesh(Switchboard& switchboard, Generation& generation, const Attendance& a
       pacer_(generation.shape, generation.self),
       old_watches_(std::move(old_watches)),
       started_at_(now) {
-  membership_.witness().inherit(old_watches_.acquaintances);
+  membership_.witness().inherit(old_watches_.acquaintances, old_watches_.own);
   if (old_watches_.was_firewall_sighted) membership_.witness().inherit_sighting();
 }
 
@@ -85,6 +85,7 @@ OldWatches Mesh::hand_over_to(const Roster& next, const Succession& succession, 
   }
   for (auto& [rank, peer] : lookout_.peers()) {
     if (!stays(rank) || !peer.watch || !peer.watch->line().channel()) continue;
+    kept.own.insert(next_rank_of[rank]);
     kept.channels.emplace(next_rank_of[rank], peer.watch->line().release());
   }
   sweep(guests_, [&](auto& entry) {

@@ -15,6 +15,8 @@ namespace relay {
 struct OldWatches {
   /// It had a watch with each of these, whether or not that is still open.
   RankSet acquaintances;
+  /// It dialled these itself, and they were open when the generation ended.
+  RankSet own;
   /// Those whose kernels have closed one in good order, and that are yet to be collected.
   std::vector<Rank> closers;
   std::multimap<Rank, std::unique_ptr<Channel>> channels;

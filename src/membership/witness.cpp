@@ -24,6 +24,11 @@ void Witness::note_guests_watch(Rank rank) {
   guests_watches_.insert(rank);
 }
 
+void Witness::inherit(const RankSet& ranks, const RankSet& own) {
+  inherited_ = ranks;
+  inherited_own_ = own;
+}
+
 void Witness::note_long_absence(Time now) {
   absence_matters_until_ = now + time_to_look_around;
 }
@@ -47,7 +52,8 @@ bool Witness::testify(View& view, bool is_an_epoch_done, Time trouble_began) con
       has_grown |= view.disputed.insert(rank);
     } else if (closed_.contains(rank)) {
       if (!is_unreliable) has_grown |= view.exited.insert(rank);
-    } else if (own_watches_.contains(rank)) {
+    } else if (own_watches_.contains(rank) ||
+               (!is_an_epoch_done && inherited_own_.contains(rank))) {
       has_grown |= view.disputed.insert(rank);
     } else if (expected_to_close.contains(rank)) {
       // An exit may reset these, so they are no reason to make the list wait for the timeout.

@@ -23,8 +23,8 @@ class Witness {
   /// This process has accepted that rank's watch.
   void note_guests_watch(Rank rank);
   /// There were watches with these ranks in the generation before. They stand in for this one's
-  /// until an epoch is done, by when everyone's are up.
-  void inherit(const RankSet& ranks) { inherited_ = ranks; }
+  /// until an epoch is done, by when everyone's are up. `own` are those that this process dialled.
+  void inherit(const RankSet& ranks, const RankSet& own = {});
   /// A firewall was sighted in the generation before. It may still be there until an epoch is done,
   /// by when calls have crossed every line.
   void inherit_sighting() { has_inherited_sighting_ = true; }
@@ -52,6 +52,7 @@ class Witness {
   RankSet own_watches_;
   RankSet guests_watches_;
   RankSet inherited_;
+  RankSet inherited_own_;
   /// For a process with no generation before: those whose watches it can't do without.
   RankSet indispensable_;
   bool has_inherited_sighting_ = false;

@@ -12,7 +12,7 @@ FakeMesh::FakeMesh(const Post& post, Backlogs& backlogs, OldWatches old_watches)
       lookout_(post, backlogs, membership_),
       pacer_(post.cohort.shape, post.rank),
       old_watches_(std::move(old_watches)) {
-  membership_.witness().inherit(old_watches_.acquaintances);
+  membership_.witness().inherit(old_watches_.acquaintances, old_watches_.own);
 }
 
 void FakeMesh::answer(Call call) {
@@ -74,7 +74,9 @@ OldWatches FakeMesh::hand_over_to(const Cohort& next) {
   }
   for (auto& [rank, socket] : old_watches_.sockets) keep(rank, std::move(socket));
   for (auto& [rank, peer] : lookout_.peers()) {
-    if (peer.line.socket()) keep(rank, peer.line.release());
+    if (!peer.line.socket() || next_rank_of(rank) == Roster::newcomer) continue;
+    kept.own.insert(next_rank_of(rank));
+    keep(rank, peer.line.release());
   }
   for (Call& guest : guests_) keep(guest.from, std::move(guest.socket));
   return kept;

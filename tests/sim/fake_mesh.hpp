@@ -11,6 +11,7 @@ namespace relay::sim {
 /// As in job/old_watches.hpp.
 struct OldWatches {
   RankSet acquaintances;
+  RankSet own;
   std::vector<Rank> closers;
   std::multimap<Rank, Socket> sockets;
 };

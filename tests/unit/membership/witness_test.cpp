@@ -70,6 +70,12 @@ TEST_F(LoneSurvivor, IsRefusedIfAWatchOfTheGenerationBeforeHasNotClosed) {
   EXPECT_TRUE(membership.refusal());
 }
 
+TEST_F(LoneSurvivor, NamesNobodyWhileItsOwnWatchOfTheGenerationBeforeHasNotClosed) {
+  witness.inherit(set_of({2}), /*own=*/set_of({2}));
+  be_refused_by_all();
+  EXPECT_FALSE(ledger.verdict());
+}
+
 TEST_F(LoneSurvivor, ForgetsTheGenerationBeforeOnceAnEpochIsDone) {
   witness.inherit(set_of({2}));
   ledger.learn_done({1});
