@@ -118,3 +118,14 @@ The first form failed 1 of 12 runs. Two survivors still had an old connection th
 accused each other's hosts for the refusals, and one was excluded for a dead link. So under a sighting
 each process calls its own missing node-mates, and a refuser that is present at the roll call for a
 crash is not accused.
+
+### What 60,000 fresh seeds found
+
+Both also fail without the changes above.
+
+- Seed 3960710972: a firewall went up in a regroup and a third process crashed. Each end named the
+  other at once, because a hanging watch of the generation before was only `unproven`. One that the
+  process dialled itself now makes a refusal `disputed`, as it does within a generation.
+- Seed 3960657260 is **not fixed**. A process was paused before it had any connection, and on waking
+  named one that had left. That is a stated limit. But the checker expects a caller to wait for it, and
+  the callers had named it lost for a dead link after their first list.

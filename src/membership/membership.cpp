@@ -217,7 +217,8 @@ std::vector<Rank> Membership::ranks_to_seek(Time now) const {
   if (!gossip_.view.is_firewall_sighted || !has_settled(now)) return sought;
   // Refusals now count only on their own host, which would be accused for an exit that it missed.
   for (const Rank rank : shape_.ranks_on(shape_.node_of(self_))) {
-    if (!gossip_.roll_call.present.contains(rank) && !is_absent(rank)) sought.push_back(rank);
+    const bool is_missing = !gossip_.roll_call.present.contains(rank) && !is_absent(rank);
+    if (is_missing && rank != self_) sought.push_back(rank);
   }
   return sought;
 }
