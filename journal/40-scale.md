@@ -21,7 +21,7 @@ Merging now keeps the three lowest accusers of each node, among those that are n
 same in any order, so views still become equal. 60,000 mixed seeds broke no promise. The two
 large splits still had not ended after 20 minutes, so that size has no verdict.
 
-**This was not enough, and the rest is open.** We split 4,096 real processes, emulated as 256 nodes
+**This was not enough** ([41-gossip-at-scale.md](41-gossip-at-scale.md) has the rest). We split 4,096 real processes, emulated as 256 nodes
 on one 32-core machine that was also compiling, with a timeout of 20 s. Both sides drew the right
 list, and half were told within 5 s of the timeout. But the last was told 73 s after it, and the
 regroup had not finished when the run was ended, 150 s after the cut. The control threads took over

@@ -196,8 +196,10 @@ class EpochChecker {
   static bool is_partition(const Cut& cut) { return std::ranges::count(cut.side_of_host, 0) == 0; }
 
   static bool share_a_side(const Told& one, const Told& other) {
-    const RankSet lost = one.record.lost | other.record.lost;
-    return !lost.contains(one.rank) && !lost.contains(other.rank);
+    const auto is_lost = [&](Rank rank) {
+      return one.record.lost.contains(rank) || other.record.lost.contains(rank);
+    };
+    return !is_lost(one.rank) && !is_lost(other.rank);
   }
 
   Stage& stage_;
