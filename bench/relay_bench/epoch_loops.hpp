@@ -75,7 +75,7 @@ class EpochLoops {
         if (arrival->item.words == farewell.words) {
           dismissed = true;
         } else {
-          absorb(arrival->item, arrival->from, pulled);
+          absorb(arrival->item, arrival->from, work_, pulled);
         }
       }
       progress_.update(keys.size());
@@ -111,8 +111,9 @@ class EpochLoops {
 
   [[gnu::noinline]] Tally pull_items() {
     relay::Conveyor<Item>& conveyor = conveyor_;
+    Work& work = work_;
     Tally pulled;
-    while (auto arrival = conveyor.pull()) absorb(arrival->item, arrival->from, pulled);
+    while (auto arrival = conveyor.pull()) absorb(arrival->item, arrival->from, work, pulled);
     return {pulled.count, pulled.key_sum};
   }
 
@@ -141,16 +142,16 @@ class EpochLoops {
     Tally pulled;
     while (const std::size_t count = conveyor_.pull(items, senders)) {
       for (std::size_t index = 0; index < count; ++index) {
-        absorb(items[index], Probe::needs_senders ? senders[index] : 0, pulled);
+        absorb(items[index], Probe::needs_senders ? senders[index] : 0, work_, pulled);
       }
     }
     return {pulled.count, pulled.key_sum};
   }
 
-  [[gnu::always_inline]] void absorb(Item& item, relay::Rank sender, Tally& pulled) {
+  [[gnu::always_inline]] void absorb(Item& item, relay::Rank sender, Work& work, Tally& pulled) {
     probe_.after_pull(item, sender);
     pulled.note(item.key());
-    work_.apply(item.key(), item.value());
+    work.apply(item.key(), item.value());
   }
 
   relay::Conveyor<Item>& conveyor_;

@@ -45,15 +45,16 @@ class ConveyorBase {
 
   // Compilers stop inlining in a large source file, and a call an item halves the speed.
   [[gnu::always_inline]] bool push_item(Rank target, const void* item, std::size_t item_bytes) {
-    if (static_cast<unsigned>(target) >= push_.targets) [[unlikely]] {
+    const auto index = static_cast<unsigned>(target);
+    if (index >= push_.targets) [[unlikely]] {
       if (!admit_push(target)) return false;
     }
-    const detail::Turn turn = push_.turns[target];
+    const detail::Turn turn = push_.turns[index];
     detail::WriteWindow& window = push_.windows[turn.link];
     if (window.next == window.end) [[unlikely]] {
-      if (!renew_window(turn.link)) return false;
+      if (!renew_window(window)) return false;
     }
-    detail::write_record(window, item, item_bytes, turn.tag, push_.format);
+    detail::write_record(window, item, item_bytes, turn.tag, push_.record_bytes);
     return true;
   }
 
@@ -63,6 +64,9 @@ class ConveyorBase {
       if (!next_arrivals()) return nullptr;
     }
     const std::byte* const record = pull_.next;
+    // This saves the caller a test an item.
+    if (record == nullptr) __builtin_unreachable();
+    __builtin_prefetch(record + detail::read_ahead_bytes);
     pull_.next = record + pull_.record_bytes;
     return record;
   }
@@ -83,7 +87,7 @@ class ConveyorBase {
  private:
   // The slow halves of push and pull, which run once a buffer.
   bool admit_push(Rank target);
-  bool renew_window(std::size_t link);
+  bool renew_window(const detail::WriteWindow& window);
   bool next_arrivals();
 
   detail::PushState push_;

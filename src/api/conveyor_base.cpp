@@ -60,8 +60,8 @@ bool ConveyorBase::admit_push(Rank target) {
   return usable(station_).engine().admit_push(target);
 }
 
-bool ConveyorBase::renew_window(std::size_t link) {
-  return station_->engine().renew_window(link);
+bool ConveyorBase::renew_window(const detail::WriteWindow& window) {
+  return station_->engine().renew_window(static_cast<std::size_t>(&window - push_.windows));
 }
 
 bool ConveyorBase::next_arrivals() {

@@ -79,7 +79,7 @@ void Engine::begin(std::size_t item_bytes, Ending ending) {
   endgame_.begin(++epoch_, {static_cast<std::uint32_t>(item_bytes), ending});
   *push_ = {.turns = first_turns_.data(),
             .windows = porters_.front().windows(),
-            .format = porters_.front().write_format()};
+            .record_bytes = porters_.front().record_bytes()};
   set_phase(Phase::open);
 }
 
@@ -122,6 +122,7 @@ bool Engine::admit_push(Rank target) {
 }
 
 bool Engine::renew_window(std::size_t link) {
+  if (porters_.front().has_had_its_turn()) return false;
   if (!ledger_.is_halted() && porters_.front().renew_window(link)) return true;
   ++refused_;
   return false;
@@ -139,6 +140,10 @@ void Engine::unpull() {
   }
   pull_->next -= pull_->record_bytes;
   pulled_after_unpull_ = pulled();
+}
+
+bool Engine::is_in_a_heavy_stream() const {
+  return std::ranges::any_of(porters_, &Porter::is_in_a_heavy_stream);
 }
 
 std::uint64_t Engine::activity() const {

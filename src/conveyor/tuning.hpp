@@ -24,12 +24,12 @@ inline int neighbour_limit(int job_size) {
   return limit;
 }
 
-// All buffers grow with one number, the *unit*: a ring and a frame hold one unit, and a socket
-// holds several, each between its own minimum and cap.
-inline constexpr std::size_t units_per_socket = 3;
+// All buffers grow with one number, the *unit*, each between its own minimum and cap. A frame is
+// one unit, and a socket the smallest in which that travels as one packet. A ring is half a unit
+// until frames are full-sized, since a packet costs far more than a block, and then catches up.
+inline constexpr std::size_t half_units_per_socket = 5;
 inline constexpr std::size_t blocks_per_ring = 4;
 inline constexpr std::size_t min_blocks_per_ring = 2;
-inline constexpr std::size_t min_frames_per_socket = 3;
 
 /// From here on frames are full-sized, and larger buffers are not worth another hop.
 inline constexpr std::size_t comfortable_unit_bytes = 56 * kib;

@@ -40,20 +40,27 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
 std::unique_ptr<Link> Wiring::make_link(LinkId id) {
   if (!parts_) return std::make_unique<DeadLink>();
   const BufferSizes& buffers = buffers_of(id);
-  if (id.peer == generation_.self) return std::make_unique<RingLink>(buffers);
+  const auto paced = [&](std::unique_ptr<RingLink> ring) {
+    if (id.hop != LinkId::tree && process_.waiter().crowding() > 1) ring->send_in_batches();
+    return ring;
+  };
+  if (id.peer == generation_.self) return paced(std::make_unique<RingLink>(buffers));
 
   LinkParts parts = std::move(parts_->at(id));
   if (!parts.connection) {
-    return std::make_unique<RingLink>(
+    return paced(std::make_unique<RingLink>(
         os::Mapping::shared(parts.shared_memory, RingLink::shared_bytes(buffers)),
         generation_.self < id.peer ? RingLink::End::first : RingLink::End::second, buffers,
-        process_.doorbell_of(generation_.roster.members[id.peer], parts));
+        process_.doorbell_of(generation_.roster.members[id.peer], parts)));
   }
 
   has_sockets_ = true;
   os::Socket& socket = parts.connection->socket;
   // Links send in bursts, within a window that is already small. Pacing those only costs timers.
   socket.avoid_pacing();
+  // A paused peer's kernel may drop a segment, and the retries would grow to minutes apart. The
+  // kernel still outlasts for_one_connection(), since it gives up only after fifteen of them.
+  socket.limit_retry_interval(process_.timeouts().timeout / 4);
   // An end that only waits would never find out that the other end has been reset.
   socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout));
   // A link of the tree may close with `done` still on its way. No other has anything left to say.

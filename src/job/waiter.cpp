@@ -20,8 +20,8 @@ struct Manner {
 };
 
 /// The next wave of the endgame is usually moments away.
-constexpr Manner when_closed{100us, 2ms, 1ms, 100ms};
-constexpr Manner when_refused{100us, 2ms, 0ms, 100ms};
+constexpr Manner when_ending{100us, 2ms, 1ms, 100ms};
+constexpr Manner when_held_up{100us, 2ms, 0ms, 100ms};
 constexpr Manner when_free_to_push{10us, 1ms, 0ms, 1ms};
 
 /// After this, even a process that should have a core to itself offers it to others as it spins:
@@ -42,8 +42,8 @@ void Waiter::poll() {
 }
 
 bool Waiter::rest(Client& client, const Turn& turn) {
-  const Manner manner = turn.is_closed     ? when_closed
-                        : turn.was_refused ? when_refused
+  const Manner manner = turn.is_ending     ? when_ending
+                        : turn.is_held_up ? when_held_up
                                            : when_free_to_push;
   const bool is_crowded = crowding_ > 1;
   attendance_.last_call.store(turn.now, std::memory_order_relaxed);
@@ -60,7 +60,7 @@ bool Waiter::rest(Client& client, const Turn& turn) {
   }
   const Time turn_start = std::exchange(last_return_, Clock::now());
   if (is_idle && turn_start != Time{}) {
-    (turn.was_refused ? idleness_.blocked : idleness_.waiting) += last_return_ - turn_start;
+    (turn.is_held_up ? idleness_.blocked : idleness_.waiting) += last_return_ - turn_start;
   }
   return has_napped;
 }

@@ -39,9 +39,10 @@ class Waiter {
   struct Turn {
     /// When this call of advance() began.
     Time now;
-    bool is_closed = false;
-    /// A push has been refused since the last call.
-    bool was_refused = false;
+    /// The caller has closed, and the traffic has died down.
+    bool is_ending = false;
+    /// The caller has closed, or a push has been refused since the last call.
+    bool is_held_up = false;
     /// The caller has put an item back, and may be waiting for something that Relay can't see.
     bool has_unpulled = false;
     Duration max_nap{};

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "os/socket.hpp"
 #include "relay/base/options.hpp"
 
 namespace relay {
@@ -28,10 +29,13 @@ constexpr std::size_t ring_mapping_bytes(const BufferSizes& sizes) {
   return round_up(sizes.ring_bytes + ring_overhead_bytes, page_bytes);
 }
 
+/// See porter/stage.hpp.
+inline constexpr std::size_t stage_bytes = 1280;
+
 constexpr std::size_t ring_link_footprint(const BufferSizes& sizes) {
   constexpr std::size_t object_bytes = 1024;
   constexpr std::size_t peer_doorbell_bytes = page_bytes / 2;
-  return ring_mapping_bytes(sizes) + peer_doorbell_bytes + object_bytes;
+  return ring_mapping_bytes(sizes) + peer_doorbell_bytes + stage_bytes + object_bytes;
 }
 
 /// One direction of a TCP link in user space: a frame, its header, the next header, and the
@@ -40,17 +44,17 @@ constexpr std::size_t frame_buffer_bytes(const BufferSizes& sizes) {
   return sizes.frame_bytes + 128;
 }
 
-/// One direction of a TCP link in the kernel. Linux checks a socket's limit before it takes on a
-/// segment, not after, so a queue can pass it by one: up to 64 KiB, and up to half the window.
-constexpr std::size_t socket_queue_bytes(const BufferSizes& sizes) {
-  constexpr std::size_t max_segment_bytes = 65536;
-  return sizes.socket_bytes + std::min(max_segment_bytes, sizes.socket_bytes / 2) + page_bytes;
+/// Both directions of a TCP link in the kernel. Linux checks a socket's limit before it takes on a
+/// packet, not after, so each queue can pass it by one.
+constexpr std::size_t socket_queues_bytes(const BufferSizes& sizes) {
+  const std::size_t excess_bytes = os::packet_bytes(sizes.socket_bytes) + page_bytes;
+  return sizes.socket_bytes + os::send_buffer_bytes(sizes.socket_bytes) + 2 * excess_bytes;
 }
 
 inline constexpr std::size_t tcp_link_object_bytes = 1024;
 
 constexpr std::size_t tcp_link_footprint(const BufferSizes& sizes) {
-  return 2 * frame_buffer_bytes(sizes) + 2 * socket_queue_bytes(sizes) + tcp_link_object_bytes;
+  return 2 * frame_buffer_bytes(sizes) + socket_queues_bytes(sizes) + tcp_link_object_bytes;
 }
 
 // A UCX link has the frame buffers of a TCP link, and spends the rest of that link's footprint on

@@ -56,6 +56,8 @@ class Link {
   /// earlier or later: what it sends is held back until this end is in the same epoch.
   virtual void begin(const Cargo& cargo) = 0;
 
+  /// Whether the peer reads the very room that this end fills.
+  virtual bool is_in_memory() const { return false; }
   /// Room to fill in place, or none for now.
   virtual std::span<std::byte> reserve() = 0;
   /// Sends the front of the room last reserved, and gives up the rest.
@@ -63,6 +65,8 @@ class Link {
   /// Carries on with earlier sends. Returns whether they have all left this process.
   virtual bool drain() { return true; }
 
+  /// False if what has arrived can wait, in which case the peer will say when it can't.
+  virtual bool is_pressing() const { return true; }
   /// The oldest records not yet released, or none for now.
   virtual std::span<const std::byte> peek() = 0;
   /// Gives up the front of what was last peeked.

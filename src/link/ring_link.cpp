@@ -12,6 +12,8 @@ namespace relay {
 struct RingLink::Counters {
   // The producer writes these.
   alignas(128) std::atomic<std::uint64_t> written;
+  /// The records up to this count should be read without waiting for more.
+  std::atomic<std::uint64_t> pressing;
   std::atomic<std::uint64_t> epoch;
   std::atomic<std::uint64_t> item_bytes;
   std::atomic<bool> is_closed;
@@ -66,7 +68,8 @@ std::span<std::byte> RingLink::reserve() {
     out_.peers_count = out_.counters->released.load();
   }
   const std::size_t records = fault_ == LinkFault::none ? std::min(wanted, free_records()) : 0;
-  return {out_.records + out_.slot * cargo_.record_bytes, records * cargo_.record_bytes};
+  reserved_bytes_ = records * cargo_.record_bytes;
+  return {out_.records + out_.slot * cargo_.record_bytes, reserved_bytes_};
 }
 
 void RingLink::send(std::size_t bytes) {
@@ -77,9 +80,20 @@ void RingLink::send(std::size_t bytes) {
     has_announced_cargo_ = true;
   }
   move_on(out_, bytes);
-  // Pairs with the load in look_for_records(), and with the peer's arming of its doorbell.
-  out_.counters->written.store(out_.own_count);
-  wake_peer();
+  // Pairs with the load in look_for_records().
+  out_.counters->written.store(out_.own_count, std::memory_order_release);
+  owes_pressing_ = true;
+  if (!sends_in_batches_ || bytes < reserved_bytes_ || is_nearly_full()) press_peer();
+}
+
+bool RingLink::drain() {
+  if (owes_pressing_) press_peer();
+  return true;
+}
+
+bool RingLink::is_pressing() const {
+  // A ring that has been let go of must be looked at too, or that would never be noticed.
+  return in_.counters->pressing.load() > in_.own_count || in_.counters->is_closed.load();
 }
 
 std::span<const std::byte> RingLink::peek() {
@@ -116,6 +130,19 @@ void RingLink::move_on(Cursor& cursor, std::size_t bytes) const {
   cursor.own_count += records;
   cursor.slot += records;
   if (cursor.slot == ring_records_) cursor.slot = 0;
+}
+
+bool RingLink::is_nearly_full() {
+  const auto seems_so = [&] { return free_records() <= block_records_; };
+  if (seems_so()) out_.peers_count = out_.counters->released.load();
+  return seems_so();
+}
+
+void RingLink::press_peer() {
+  // Pairs with the load in is_pressing(), and with the peer's arming of its doorbell.
+  out_.counters->pressing.store(out_.own_count);
+  owes_pressing_ = false;
+  wake_peer();
 }
 
 void RingLink::look_for_records() {

@@ -87,7 +87,10 @@ std::optional<Socket> Socket::accept() {
 
 Transfer Socket::send(std::span<const std::byte> bytes, std::span<const int> descriptors) {
   if (descriptors.empty()) {
-    return transfer_of(::send(descriptor_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+    // MSG_EOR keeps the kernel from joining this to the next.
+    const int flags = MSG_NOSIGNAL | (packet_limit_bytes_ ? MSG_EOR : 0);
+    const std::size_t size = std::min(bytes.size(), packet_limit_bytes_.value_or(bytes.size()));
+    return transfer_of(::send(descriptor_.number(), bytes.data(), size, flags));
   }
   descriptors = descriptors.first(std::min(descriptors.size(), max_descriptors));
   iovec part{const_cast<std::byte*>(bytes.data()), bytes.size()};
@@ -136,21 +139,24 @@ Transfer Socket::receive(std::span<std::byte> room, std::vector<Descriptor>& des
 }
 
 void Socket::limit_buffers(std::size_t bytes) {
+  bytes = std::min<std::size_t>(bytes, 1 << 30);
   // Linux doubles what it is given, to allow for its own bookkeeping.
-  const int half = static_cast<int>(std::min<std::size_t>(bytes / 2, 1 << 29));
-  set_option(SOL_SOCKET, SO_SNDBUF, half);
-  set_option(SOL_SOCKET, SO_RCVBUF, half);
+  set_option(SOL_SOCKET, SO_SNDBUF, static_cast<int>(send_buffer_bytes(bytes) / 2));
+  set_option(SOL_SOCKET, SO_RCVBUF, static_cast<int>(bytes / 2));
   // An accepted socket would keep the window that suited its listener's buffer.
-  set_option(IPPROTO_TCP, TCP_WINDOW_CLAMP, 2 * half);
-  // The connecting end would size its segments by the listener's window too. One that is larger
+  set_option(IPPROTO_TCP, TCP_WINDOW_CLAMP, static_cast<int>(bytes));
+  // The connecting end would size its packets by the listener's window too. One that is larger
   // than the window leaves only with a probe, and traffic the other way puts that off for ever.
-  constexpr int largest_packet_bytes = 65536;
-  constexpr int least_segment_bytes = 536;
-  constexpr int largest_settable_bytes = 32767;
-  if (const int quarter = half / 2; quarter < largest_packet_bytes) {
-    set_option(IPPROTO_TCP, TCP_MAXSEG,
-               std::clamp(quarter, least_segment_bytes, largest_settable_bytes));
+  constexpr std::size_t least_packet_bytes = 536;
+  if (packet_bytes(bytes) < largest_packet_bytes) {
+    packet_limit_bytes_ = std::max(packet_bytes(bytes), least_packet_bytes);
   }
+}
+
+void Socket::limit_retry_interval(Duration interval) {
+  constexpr int tcp_rto_max_ms = 44;
+  const Duration allowed = std::clamp<Duration>(interval, 1s, 120s);
+  set_option(IPPROTO_TCP, tcp_rto_max_ms, static_cast<int>(allowed / 1ms));
 }
 
 void Socket::avoid_pacing() {

@@ -1,6 +1,7 @@
 // A stream socket, TCP or local, that never blocks and never raises SIGPIPE.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <optional>
 #include <span>
@@ -41,6 +42,19 @@ struct PeerSigns {
   int unanswered = 0;
 };
 
+/// A packet can be no larger than half the receiver's window, so a small allowance is best spent on
+/// receiving. The sender needs room only for two packets.
+constexpr std::size_t send_buffer_bytes(std::size_t receive_buffer_bytes) {
+  return receive_buffer_bytes - std::min<std::size_t>(receive_buffer_bytes / 2, 64 << 10);
+}
+
+inline constexpr std::size_t largest_packet_bytes = 64 << 10;
+
+/// The most that one packet carries between two sockets whose buffers are so limited.
+constexpr std::size_t packet_bytes(std::size_t receive_buffer_bytes) {
+  return std::min(receive_buffer_bytes * 2 / 5, largest_packet_bytes);
+}
+
 class Socket {
  public:
   Socket() = default;
@@ -61,8 +75,11 @@ class Socket {
   Transfer receive(std::span<std::byte> room);
   Transfer receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors);
 
-  /// Fixes each direction's kernel buffer at this size, as `ss -m` shows it.
+  /// Fixes the kernel's buffers: for receiving at this size, as `ss -m` shows it, and for sending at
+  /// send_buffer_bytes() of it. The peer must do the same.
   void limit_buffers(std::size_t bytes);
+  /// Has the kernel retransmit at least this often, where it has that option (Linux 6.15).
+  void limit_retry_interval(Duration interval);
   /// Changes from BBR, if that is the host's default, to a plain loss-based congestion control.
   void avoid_pacing();
   /// Has the kernel probe the peer whenever the connection is idle for this long.
@@ -84,6 +101,8 @@ class Socket {
 
   Descriptor descriptor_;
   bool is_local_ = false;
+  /// Set if packets must be smaller than the kernel would make them.
+  std::optional<std::size_t> packet_limit_bytes_;
 };
 
 }  // namespace relay::os

@@ -8,6 +8,17 @@ namespace {
 /// How many buffers one link may supply before the caller gets its turn again: about a ring's
 /// worth.
 constexpr std::size_t buffers_per_turn = 4;
+/// With fewer links than this, the rings stay in the cache and are best written directly.
+constexpr std::size_t fewest_staged_links = 4;
+
+/// Starts on the lines that the reader's own prefetch, some way ahead of it, will not ask for.
+void read_ahead(std::span<const std::byte> records) {
+  constexpr std::size_t line_bytes = 64;
+  const std::size_t bytes = std::min(records.size(), detail::read_ahead_bytes);
+  for (std::size_t offset = 0; offset < bytes; offset += line_bytes) {
+    __builtin_prefetch(&records[offset]);
+  }
+}
 
 }  // namespace
 
@@ -16,7 +27,12 @@ Porter::Porter(HopRoutes routes, std::vector<std::unique_ptr<Link>> links)
       links_(std::move(links)),
       windows_(links_.size()),
       outgoing_(links_.size()),
-      loads_(links_.size()) {}
+      loads_(links_.size()) {
+  for (const auto& link : links_) {
+    const bool is_staged = link->is_in_memory() && links_.size() >= fewest_staged_links;
+    stages_.push_back(is_staged ? std::make_unique<Stage>() : nullptr);
+  }
+}
 
 void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   taken_in_earlier_epochs_ = taken();
@@ -24,33 +40,37 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   cargo_ = {epoch, item_bytes, item_bytes + routes_.tag_bytes};
   flush_timer_ = FlushTimer{crowding_};
   open_windows_ = 0;
+  windows_filled_ = 0;
   std::ranges::fill(windows_, detail::WriteWindow{});
   std::ranges::fill(outgoing_, Outgoing{});
   for (const auto& link : links_) link->begin(cargo_);
 }
 
-detail::WriteFormat Porter::write_format() const {
-  // The fewer the windows, the faster each fills, and the further ahead a request must go to be in
-  // time.
-  constexpr std::size_t ahead_in_all_bytes = 8192;
-  return {cargo_.record_bytes,
-          std::clamp<std::size_t>(ahead_in_all_bytes / links_.size(), 256, 1024)};
-}
-
 bool Porter::renew_window(std::size_t link) {
-  send_window(link);
+  if (refill_window(link)) return true;
+  send_full_window(link);
   const std::span<std::byte> room = links_[link]->reserve();
   loads_[link].is_full = room.empty();
   if (room.empty()) return false;
   outgoing_[link].window_start = room.data();
   windows_[link] = {room.data(), room.data() + room.size()};
+  if (stages_[link] && Stage::suits(room.size(), cargo_.record_bytes)) {
+    outgoing_[link].stage = stages_[link].get();
+    windows_[link] = stages_[link]->open(room, cargo_.record_bytes);
+  }
   ++open_windows_;
   return true;
+}
+
+bool Porter::has_had_its_turn() const {
+  constexpr std::size_t fewest_windows = 8;
+  return crowding_ == 1 && windows_filled_ >= std::max(links_.size(), fewest_windows);
 }
 
 Time Porter::flush(Time now, Haste haste) {
   flush_timer_.observe(now, (taken() - taken_in_earlier_epochs_) * cargo_.record_bytes);
   Time next_flush = never;
+  bool has_sent_early = false;
   for (std::size_t link = 0; link < links_.size(); ++link) {
     if (filled_bytes(link) == 0) {
       links_[link]->drain();
@@ -59,12 +79,19 @@ Time Porter::flush(Time now, Haste haste) {
     Time& waiting_since = outgoing_[link].waiting_since;
     waiting_since = std::min(waiting_since, now);
     const Time due = flush_timer_.due(waiting_since, haste);
-    if (due <= now || windows_[link].next == windows_[link].end) {
+    if (windows_[link].next == windows_[link].end && !refill_window(link)) {
+      send_full_window(link);
+    } else if (due <= now) {
       send_window(link);
+      has_sent_early = true;
     } else {
       next_flush = std::min(next_flush, due);
+      continue;
     }
+    links_[link]->drain();
   }
+  windows_filled_ = 0;
+  if (has_sent_early) flush_timer_.note_part_filled_windows();
   return next_flush;
 }
 
@@ -77,6 +104,8 @@ std::uint64_t Porter::taken() const {
 }
 
 void Porter::forward_to(Porter& next) {
+  if (!is_time_to_read()) return;
+  is_reading_ = false;
   std::size_t link = reading_link_;
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     const bool has_moved = forward_link(link, next);
@@ -87,12 +116,14 @@ void Porter::forward_to(Porter& next) {
 
 bool Porter::next_arrivals(detail::PullState& pull) {
   release_arrivals(pull);
+  if (!is_time_to_read()) return false;
   if (++arrivals_in_a_row_ <= buffers_per_turn * links_.size()) {
     for (std::size_t visited = 0; visited < links_.size(); ++visited) {
       reading_link_ = link_after(reading_link_);
       const std::span<const std::byte> records = links_[reading_link_]->peek();
       if (records.empty()) continue;
       const std::vector<Rank>& senders = routes_.senders[reading_link_];
+      read_ahead(records);
       arrivals_start_ = records.data();
       pull = {.next = records.data(),
               .end = records.data() + records.size(),
@@ -101,6 +132,7 @@ bool Porter::next_arrivals(detail::PullState& pull) {
               .tag_mask = static_cast<detail::Tag>(senders.size() - 1)};
       return true;
     }
+    is_reading_ = false;
   }
   arrivals_in_a_row_ = 0;
   return false;
@@ -137,14 +169,35 @@ std::optional<FaultyLink> Porter::find_fault() const {
   return std::nullopt;
 }
 
+/// On a shared core each turn starts with cold caches, so items are left to pile up for a long one.
+bool Porter::is_time_to_read() {
+  is_reading_ = is_reading_ || crowding_ == 1 || std::ranges::any_of(links_, &Link::is_pressing);
+  return is_reading_;
+}
+
 std::size_t Porter::filled_bytes(std::size_t link) const {
+  if (const Stage* const stage = outgoing_[link].stage) return stage->filled_bytes(windows_[link].next);
   return static_cast<std::size_t>(windows_[link].next - outgoing_[link].window_start);
+}
+
+bool Porter::refill_window(std::size_t link) {
+  if (outgoing_[link].stage == nullptr) return false;
+  windows_[link] = outgoing_[link].stage->refill(windows_[link]);
+  return windows_[link].next != windows_[link].end;
+}
+
+void Porter::send_full_window(std::size_t link) {
+  if (outgoing_[link].window_start == nullptr) return;
+  flush_timer_.note_full_window(outgoing_[link].waiting_since);
+  ++windows_filled_;
+  send_window(link);
 }
 
 void Porter::send_window(std::size_t link) {
   if (outgoing_[link].window_start == nullptr) return;
   --open_windows_;
   if (const std::size_t bytes = filled_bytes(link); bytes > 0) {
+    if (Stage* const stage = outgoing_[link].stage) stage->close(windows_[link].next);
     links_[link]->send(bytes);
     sent_bytes_ += bytes;
     loads_[link].sent_bytes += bytes;
@@ -159,18 +212,19 @@ std::size_t Porter::sort_onto(Porter& next, std::span<const std::byte> records,
   // In locals, because the compiler must assume that every byte written could change a member.
   const std::size_t item_bytes = ItemBytes != 0 ? ItemBytes : cargo_.item_bytes;
   const std::size_t in_bytes = cargo_.record_bytes;
-  const detail::WriteFormat out_format = next.write_format();
+  const std::size_t out_bytes = next.record_bytes();
   const auto tag_mask = static_cast<detail::Tag>(turns.size() - 1);
   detail::WriteWindow* const windows = next.windows();
 
   const std::byte* record = records.data();
   for (const std::byte* const end = record + records.size(); record != end; record += in_bytes) {
+    __builtin_prefetch(record + detail::read_ahead_bytes);
     const detail::Turn turn = turns[detail::read_tag(record, item_bytes, tag_mask)];
     detail::WriteWindow& window = windows[turn.link];
     if (window.next == window.end && !next.renew_window(turn.link)) [[unlikely]] {
       break;
     }
-    detail::write_record(window, record, item_bytes, turn.tag, out_format);
+    detail::write_record(window, record, item_bytes, turn.tag, out_bytes);
   }
   return static_cast<std::size_t>(record - records.data());
 }
@@ -192,6 +246,7 @@ bool Porter::forward_link(std::size_t link, Porter& next) {
   const std::uint64_t passed_on_before = passed_on_;
   for (std::size_t buffer = 0; buffer < buffers_per_turn; ++buffer) {
     const std::span<const std::byte> records = links_[link]->peek();
+    read_ahead(records);
     const std::size_t moved = records.empty() ? 0 : sort(records);
     if (moved == 0) break;
     links_[link]->release(moved);

@@ -11,6 +11,7 @@
 
 #include "link/link.hpp"
 #include "porter/flush_timer.hpp"
+#include "porter/stage.hpp"
 #include "relay/base/window.hpp"
 #include "route/routes.hpp"
 
@@ -40,14 +41,18 @@ class Porter {
   // Sending.
 
   detail::WriteWindow* windows() { return windows_.data(); }
-  detail::WriteFormat write_format() const;
+  std::size_t record_bytes() const { return cargo_.record_bytes; }
   /// Sends what a window holds and opens a new one. Returns whether there is room now.
   bool renew_window(std::size_t link);
+  /// Whether so much has been written since the last flush() that the neighbours may be waiting for
+  /// this process to read. On a shared core they have other things to do.
+  bool has_had_its_turn() const;
   /// Sends the windows that are full or have waited enough. Returns when to call again at the
   /// latest.
   Time flush(Time now, Haste haste);
   /// Items written to this porter, over all epochs.
   std::uint64_t taken() const;
+  bool is_in_a_heavy_stream() const { return flush_timer_.is_stream_heavy(); }
 
   // Receiving.
 
@@ -76,10 +81,16 @@ class Porter {
     std::byte* window_start = nullptr;
     /// When flush() first saw something in the window.
     Time waiting_since = never;
+    /// Set while the window is on the link's stage.
+    Stage* stage = nullptr;
   };
 
   std::size_t filled_bytes(std::size_t link) const;
+  /// Moves on to the next window within the same room, if the link has a stage.
+  bool refill_window(std::size_t link);
+  void send_full_window(std::size_t link);
   void send_window(std::size_t link);
+  bool is_time_to_read();
   /// Returns how many bytes of `records` it moved. ItemBytes is 0 for a size known only at run
   /// time.
   template <std::size_t ItemBytes>
@@ -97,8 +108,12 @@ class Porter {
   std::vector<detail::WriteWindow> windows_;
   std::vector<Outgoing> outgoing_;
   std::vector<LinkLoad> loads_;
+  /// By link, and null for those that are written directly.
+  std::vector<std::unique_ptr<Stage>> stages_;
   /// An idle process calls taken() constantly, and this spares it the search.
   std::size_t open_windows_ = 0;
+  /// Since the last flush().
+  std::size_t windows_filled_ = 0;
   int crowding_ = 1;
   FlushTimer flush_timer_;
   std::uint64_t taken_in_earlier_epochs_ = 0;
@@ -106,6 +121,8 @@ class Porter {
 
   /// The link whose turn it is to be read. Taking turns keeps any sender from starving.
   std::size_t reading_link_ = 0;
+  /// Some link has pressed for it, and there may be more to pull.
+  bool is_reading_ = false;
   const std::byte* arrivals_start_ = nullptr;
   std::size_t arrivals_in_a_row_ = 0;
   std::uint64_t passed_on_ = 0;

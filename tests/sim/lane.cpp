@@ -50,7 +50,7 @@ bool Lane::push(Rank target) {
   detail::WriteWindow& window = push_.windows[turn.link];
   if (window.next == window.end && !engine_.renew_window(turn.link)) return false;
   const std::vector<std::byte> item = checker_->next_item(post_.rank, target);
-  detail::write_record(window, item.data(), item.size(), turn.tag, push_.format);
+  detail::write_record(window, item.data(), item.size(), turn.tag, push_.record_bytes);
   checker_->note_push(post_.rank, target);
   return true;
 }

@@ -38,7 +38,8 @@ struct BufferSizes {
   std::size_t block_bytes = 0;
   /// The payload of a full frame on a TCP link.
   std::size_t frame_bytes = 0;
-  /// The kernel's buffer for one direction of a TCP link, as `ss -m` shows it.
+  /// The kernel's buffer for receiving on a TCP link, as `ss -m` shows it. That for sending is
+  /// smaller by half, or by 64 KiB if that is less.
   std::size_t socket_bytes = 0;
 };
 

@@ -33,18 +33,15 @@ struct WriteWindow {
   std::byte* end = nullptr;
 };
 
-/// How a porter's records are written.
-struct WriteFormat {
-  std::size_t record_bytes = 0;
-  /// The lines ahead were last read by another core. Asking for them early hides that transfer.
-  std::size_t prefetch_bytes = 0;
-};
+/// The lines ahead are in another core's cache, or in none. Asking for them early hides the wait.
+inline constexpr std::size_t write_ahead_bytes = 320;
+inline constexpr std::size_t read_ahead_bytes = 1024;
 
 /// What push() needs.
 struct PushState {
   const Turn* turns = nullptr;     ///< By target rank.
   WriteWindow* windows = nullptr;  ///< By Turn::link.
-  WriteFormat format;
+  std::size_t record_bytes = 0;
   unsigned targets = 0;  ///< The job's size while pushes are allowed, and zero otherwise.
 };
 
@@ -60,12 +57,12 @@ struct PullState {
 /// The window must have room.
 [[gnu::always_inline]] inline void write_record(WriteWindow& window, const void* item,
                                                 std::size_t item_bytes, Tag tag,
-                                                WriteFormat format) {
+                                                std::size_t record_bytes) {
   std::byte* const record = window.next;
-  __builtin_prefetch(record + format.prefetch_bytes, /*for writing*/ 1);
+  __builtin_prefetch(record + write_ahead_bytes, /*for writing*/ 1);
   std::memcpy(record, item, item_bytes);
   std::memcpy(record + item_bytes, &tag, sizeof tag);
-  window.next = record + format.record_bytes;
+  window.next = record + record_bytes;
 }
 
 inline Tag read_tag(const std::byte* record, std::size_t item_bytes, Tag mask) {

@@ -24,7 +24,7 @@ Porter make_porter() {
 bool push(Porter& porter, std::size_t link, int item) {
   detail::WriteWindow& window = porter.windows()[link];
   if (window.next == window.end && !porter.renew_window(link)) return false;
-  detail::write_record(window, &item, sizeof item, 0, porter.write_format());
+  detail::write_record(window, &item, sizeof item, 0, porter.record_bytes());
   return true;
 }
 
