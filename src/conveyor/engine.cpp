@@ -142,8 +142,8 @@ void Engine::unpull() {
   pulled_after_unpull_ = pulled();
 }
 
-bool Engine::is_in_a_heavy_stream() const {
-  return std::ranges::any_of(porters_, &Porter::is_in_a_heavy_stream);
+bool Engine::expects_more() const {
+  return std::ranges::any_of(porters_, &Porter::expects_more);
 }
 
 std::uint64_t Engine::activity() const {
@@ -205,7 +205,8 @@ void Engine::reopen() {
 }
 
 Haste Engine::haste_on(std::size_t hop) const {
-  if (phase_ != Phase::closed) return is_congested_ ? Haste::congested : Haste::none;
+  if (hop > 0 && porters_[hop - 1].expects_more()) return Haste::more_coming;
+  if (phase_ != Phase::closed) return is_congested_ ? Haste::more_coming : Haste::none;
   return hop == 0 && ending_ == Ending::when_closed ? Haste::finished : Haste::ending;
 }
 

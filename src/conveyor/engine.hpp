@@ -44,8 +44,9 @@ class Engine {
   bool has_failed() const { return phase_ == Phase::failed; }
   /// Whether a push was refused between the last two calls of advance().
   bool is_congested() const { return is_congested_; }
-  /// Whether whole buffers are still passing through, so that the end is not yet near.
-  bool is_in_a_heavy_stream() const;
+  /// Whether a neighbour is in the middle of a stream to this process, so that the end is not yet
+  /// near.
+  bool expects_more() const;
   /// Whether the caller has just put an item back.
   bool has_unpulled() const { return pulled() == pulled_after_unpull_; }
   /// Changes whenever anything is pushed, forwarded or pulled, or a wave moves.

@@ -46,6 +46,6 @@ inline constexpr std::size_t max_block_bytes = 32 * kib;
 inline constexpr std::size_t max_frame_bytes = 56 * kib;
 inline constexpr std::size_t max_ring_bytes = 128 * kib;
 inline constexpr std::size_t max_socket_bytes = 1 * mib;
-inline constexpr std::size_t max_buffer_bytes = 1024 * mib;
+inline constexpr std::size_t max_buffer_bytes = 1024 * mib - kib;
 
 }  // namespace relay::tuning

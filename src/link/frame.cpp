@@ -7,12 +7,13 @@
 namespace relay {
 
 void FrameSequence::seal(std::span<std::byte> frame, std::uint32_t epoch, std::uint32_t item_bytes,
-                         bool is_packed) {
+                         bool is_packed, bool has_more) {
   const auto payload = frame.subspan(frame_header_bytes);
   FrameHeader header{.payload_checksum = checksum(payload, seed_),
                      .payload_bytes = static_cast<std::uint32_t>(payload.size()),
                      .epoch = epoch,
                      .item_bytes = item_bytes,
+                     .has_more = has_more,
                      .is_packed = is_packed};
   header.header_checksum = checksum_of(header);
   std::memcpy(frame.data(), &header, sizeof header);

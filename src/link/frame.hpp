@@ -17,7 +17,9 @@ struct FrameHeader {
   std::uint32_t payload_bytes = 0;
   /// The low bits of the epoch and the size of its items. Zero on control connections.
   std::uint32_t epoch = 0;
-  std::uint32_t item_bytes : 31 = 0;
+  std::uint32_t item_bytes : 30 = 0;
+  /// The sender already has more for this link.
+  std::uint32_t has_more : 1 = 0;
   /// The payload is in the form of packing.hpp. Its size and checksum are of that form.
   std::uint32_t is_packed : 1 = 0;
   /// The header is checked by itself, or a damaged length would leave its reader waiting for ever.
@@ -36,7 +38,7 @@ class FrameSequence {
 
   /// Fills in the header at the front of `frame`; the rest of it is the payload.
   void seal(std::span<std::byte> frame, std::uint32_t epoch = 0, std::uint32_t item_bytes = 0,
-            bool is_packed = false);
+            bool is_packed = false, bool has_more = false);
 
   /// The next frame's header, from the front of `bytes`, or nothing if it is damaged.
   std::optional<FrameHeader> check_header(std::span<const std::byte> bytes) const;

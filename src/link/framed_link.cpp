@@ -33,7 +33,7 @@ std::span<std::byte> FramedLink::reserve() {
   return std::span{outgoing_}.subspan(outgoing_records_offset, full_payload_bytes_);
 }
 
-void FramedLink::send(std::size_t bytes) {
+void FramedLink::send_frame(std::size_t bytes, bool has_more) {
   const std::span buffer{outgoing_};
   std::optional<std::size_t> packed_bytes;
   if (may_pack_) {
@@ -44,7 +44,8 @@ void FramedLink::send(std::size_t bytes) {
                          ? buffer.first(frame_header_bytes + *packed_bytes)
                          : buffer.subspan(packing_headroom_bytes, frame_header_bytes + bytes);
   sequences_.sending.seal(frame, static_cast<std::uint32_t>(cargo_.epoch),
-                          static_cast<std::uint32_t>(cargo_.item_bytes), packed_bytes.has_value());
+                          static_cast<std::uint32_t>(cargo_.item_bytes), packed_bytes.has_value(),
+                          has_more);
   unsent_ = frame;
   ++traffic_.frames_sent;
   drain();
@@ -100,6 +101,7 @@ void FramedLink::open_next_frame() {
     checked_ = payload;
     unpacker_.reset();
   }
+  has_more_ = header_->has_more;
   unchecked_start_ += bytes;
   header_.reset();
 }

@@ -16,9 +16,11 @@ class FramedLink : public Link {
  public:
   void begin(const Cargo& cargo) final;
   std::span<std::byte> reserve() final;
-  void send(std::size_t bytes) final;
+  void send(std::size_t bytes) final { send_frame(bytes, /*has_more=*/false); }
+  void send_with_more(std::size_t bytes) final { send_frame(bytes, /*has_more=*/true); }
   bool drain() final;
   std::span<const std::byte> peek() final;
+  bool has_more() const final { return has_more_; }
   void release(std::size_t bytes) final;
 
  protected:
@@ -33,6 +35,7 @@ class FramedLink : public Link {
   virtual bool is_stream_readable() const = 0;
   virtual std::size_t read_stream(std::span<std::byte> room) = 0;
 
+  void send_frame(std::size_t bytes, bool has_more);
   bool is_unpacking() const { return unpacker_ && !unpacker_->is_finished(); }
   void open_next_frame();
   bool read_header();
@@ -56,6 +59,7 @@ class FramedLink : public Link {
   /// From the front: bytes that are finished with, checked records, and bytes not yet checked.
   std::vector<std::byte> incoming_;
   std::span<const std::byte> checked_;
+  bool has_more_ = false;
   std::size_t unchecked_start_ = 0;
   std::size_t unchecked_end_ = 0;
   /// Of the frame whose payload starts at unchecked_start_.

@@ -62,6 +62,8 @@ class Link {
   virtual std::span<std::byte> reserve() = 0;
   /// Sends the front of the room last reserved, and gives up the rest.
   virtual void send(std::size_t bytes) = 0;
+  /// The same, for a sender that already has more for this link. The peer may then wait for that.
+  virtual void send_with_more(std::size_t bytes) { send(bytes); }
   /// Carries on with earlier sends. Returns whether they have all left this process.
   virtual bool drain() { return true; }
 
@@ -69,6 +71,8 @@ class Link {
   virtual bool is_pressing() const { return true; }
   /// The oldest records not yet released, or none for now.
   virtual std::span<const std::byte> peek() = 0;
+  /// Whether more is known to follow what was last peeked.
+  virtual bool has_more() const { return false; }
   /// Gives up the front of what was last peeked.
   virtual void release(std::size_t bytes) = 0;
 

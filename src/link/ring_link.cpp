@@ -14,6 +14,8 @@ struct RingLink::Counters {
   alignas(128) std::atomic<std::uint64_t> written;
   /// The records up to this count should be read without waiting for more.
   std::atomic<std::uint64_t> pressing;
+  /// `written`, as of the last time that no more was known to follow.
+  std::atomic<std::uint64_t> ended;
   std::atomic<std::uint64_t> epoch;
   std::atomic<std::uint64_t> item_bytes;
   std::atomic<bool> is_closed;
@@ -68,11 +70,20 @@ std::span<std::byte> RingLink::reserve() {
     out_.peers_count = out_.counters->released.load();
   }
   const std::size_t records = fault_ == LinkFault::none ? std::min(wanted, free_records()) : 0;
-  reserved_bytes_ = records * cargo_.record_bytes;
-  return {out_.records + out_.slot * cargo_.record_bytes, reserved_bytes_};
+  return {out_.records + out_.slot * cargo_.record_bytes, records * cargo_.record_bytes};
 }
 
 void RingLink::send(std::size_t bytes) {
+  publish(bytes, /*has_more=*/false);
+  press_peer();
+}
+
+void RingLink::send_with_more(std::size_t bytes) {
+  publish(bytes, /*has_more=*/true);
+  if (!sends_in_batches_ || is_nearly_full()) press_peer();
+}
+
+void RingLink::publish(std::size_t bytes, bool has_more) {
   if (!has_announced_cargo_) {
     // The store of `written` below publishes these.
     out_.counters->epoch.store(cargo_.epoch, std::memory_order_relaxed);
@@ -80,15 +91,9 @@ void RingLink::send(std::size_t bytes) {
     has_announced_cargo_ = true;
   }
   move_on(out_, bytes);
+  if (!has_more) out_.counters->ended.store(out_.own_count, std::memory_order_relaxed);
   // Pairs with the load in look_for_records().
   out_.counters->written.store(out_.own_count, std::memory_order_release);
-  owes_pressing_ = true;
-  if (!sends_in_batches_ || bytes < reserved_bytes_ || is_nearly_full()) press_peer();
-}
-
-bool RingLink::drain() {
-  if (owes_pressing_) press_peer();
-  return true;
 }
 
 bool RingLink::is_pressing() const {
@@ -141,7 +146,6 @@ bool RingLink::is_nearly_full() {
 void RingLink::press_peer() {
   // Pairs with the load in is_pressing(), and with the peer's arming of its doorbell.
   out_.counters->pressing.store(out_.own_count);
-  owes_pressing_ = false;
   wake_peer();
 }
 
@@ -158,6 +162,7 @@ void RingLink::look_for_records() {
     fault_ = LinkFault::mismatched;
   } else {
     in_.peers_count = written;
+    has_more_ = counters.ended.load(std::memory_order_relaxed) != written;
   }
 }
 

@@ -25,17 +25,17 @@ class RingLink final : public Link {
   explicit RingLink(const BufferSizes& sizes);
   ~RingLink() override;
 
-  /// From now on full blocks do not press the peer, or wake it, until the ring is nearly full. A
-  /// part-filled block always does, and so does drain().
+  /// From now on send_with_more() neither presses nor wakes the peer until the ring is nearly full.
   void send_in_batches() { sends_in_batches_ = true; }
 
   void begin(const Cargo& cargo) override;
   bool is_in_memory() const override { return true; }
   std::span<std::byte> reserve() override;
   void send(std::size_t bytes) override;
-  bool drain() override;
+  void send_with_more(std::size_t bytes) override;
   bool is_pressing() const override;
   std::span<const std::byte> peek() override;
+  bool has_more() const override { return has_more_; }
   void release(std::size_t bytes) override;
 
  private:
@@ -54,6 +54,7 @@ class RingLink final : public Link {
   Cursor cursor_in_ring(std::size_t ring) const;
   std::size_t free_records() const;
   void move_on(Cursor& cursor, std::size_t bytes) const;
+  void publish(std::size_t bytes, bool has_more);
   bool is_nearly_full();
   void press_peer();
   void look_for_records();
@@ -72,9 +73,7 @@ class RingLink final : public Link {
   std::size_t guard_records_ = 0;
   bool has_announced_cargo_ = false;
   bool sends_in_batches_ = false;
-  std::size_t reserved_bytes_ = 0;
-  /// Some of what was sent has not been pressed for.
-  bool owes_pressing_ = false;
+  bool has_more_ = false;
 };
 
 }  // namespace relay

@@ -27,7 +27,8 @@ Porter::Porter(HopRoutes routes, std::vector<std::unique_ptr<Link>> links)
       links_(std::move(links)),
       windows_(links_.size()),
       outgoing_(links_.size()),
-      loads_(links_.size()) {
+      loads_(links_.size()),
+      promises_(links_.size()) {
   for (const auto& link : links_) {
     const bool is_staged = link->is_in_memory() && links_.size() >= fewest_staged_links;
     stages_.push_back(is_staged ? std::make_unique<Stage>() : nullptr);
@@ -39,8 +40,9 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   sent_bytes_ = 0;
   cargo_ = {epoch, item_bytes, item_bytes + routes_.tag_bytes};
   flush_timer_ = FlushTimer{crowding_};
+  if (expects_more()) promises_ = Promises{links_.size()};
   open_windows_ = 0;
-  windows_filled_ = 0;
+  windows_sent_ = 0;
   std::ranges::fill(windows_, detail::WriteWindow{});
   std::ranges::fill(outgoing_, Outgoing{});
   for (const auto& link : links_) link->begin(cargo_);
@@ -48,7 +50,7 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
 
 bool Porter::renew_window(std::size_t link) {
   if (refill_window(link)) return true;
-  send_full_window(link);
+  send_window(link, /*has_more=*/true);
   const std::span<std::byte> room = links_[link]->reserve();
   loads_[link].is_full = room.empty();
   if (room.empty()) return false;
@@ -64,13 +66,13 @@ bool Porter::renew_window(std::size_t link) {
 
 bool Porter::has_had_its_turn() const {
   constexpr std::size_t fewest_windows = 8;
-  return crowding_ == 1 && windows_filled_ >= std::max(links_.size(), fewest_windows);
+  return crowding_ == 1 && windows_sent_ >= std::max(links_.size(), fewest_windows);
 }
 
 Time Porter::flush(Time now, Haste haste) {
   flush_timer_.observe(now, (taken() - taken_in_earlier_epochs_) * cargo_.record_bytes);
+  promises_.review(now, flush_timer_.patience());
   Time next_flush = never;
-  bool has_sent_early = false;
   for (std::size_t link = 0; link < links_.size(); ++link) {
     if (filled_bytes(link) == 0) {
       links_[link]->drain();
@@ -79,19 +81,13 @@ Time Porter::flush(Time now, Haste haste) {
     Time& waiting_since = outgoing_[link].waiting_since;
     waiting_since = std::min(waiting_since, now);
     const Time due = flush_timer_.due(waiting_since, haste);
-    if (windows_[link].next == windows_[link].end && !refill_window(link)) {
-      send_full_window(link);
-    } else if (due <= now) {
-      send_window(link);
-      has_sent_early = true;
+    if (due <= now) {
+      send_window(link, /*has_more=*/false);
     } else {
       next_flush = std::min(next_flush, due);
-      continue;
     }
-    links_[link]->drain();
   }
-  windows_filled_ = 0;
-  if (has_sent_early) flush_timer_.note_part_filled_windows();
+  windows_sent_ = 0;
   return next_flush;
 }
 
@@ -124,6 +120,7 @@ bool Porter::next_arrivals(detail::PullState& pull) {
       if (records.empty()) continue;
       const std::vector<Rank>& senders = routes_.senders[reading_link_];
       read_ahead(records);
+      promises_.note(reading_link_, links_[reading_link_]->has_more());
       arrivals_start_ = records.data();
       pull = {.next = records.data(),
               .end = records.data() + records.size(),
@@ -176,7 +173,8 @@ bool Porter::is_time_to_read() {
 }
 
 std::size_t Porter::filled_bytes(std::size_t link) const {
-  if (const Stage* const stage = outgoing_[link].stage) return stage->filled_bytes(windows_[link].next);
+  if (const Stage* const stage = outgoing_[link].stage)
+    return stage->filled_bytes(windows_[link].next);
   return static_cast<std::size_t>(windows_[link].next - outgoing_[link].window_start);
 }
 
@@ -186,19 +184,13 @@ bool Porter::refill_window(std::size_t link) {
   return windows_[link].next != windows_[link].end;
 }
 
-void Porter::send_full_window(std::size_t link) {
-  if (outgoing_[link].window_start == nullptr) return;
-  flush_timer_.note_full_window(outgoing_[link].waiting_since);
-  ++windows_filled_;
-  send_window(link);
-}
-
-void Porter::send_window(std::size_t link) {
+void Porter::send_window(std::size_t link, bool has_more) {
   if (outgoing_[link].window_start == nullptr) return;
   --open_windows_;
   if (const std::size_t bytes = filled_bytes(link); bytes > 0) {
     if (Stage* const stage = outgoing_[link].stage) stage->close(windows_[link].next);
-    links_[link]->send(bytes);
+    has_more ? links_[link]->send_with_more(bytes) : links_[link]->send(bytes);
+    ++windows_sent_;
     sent_bytes_ += bytes;
     loads_[link].sent_bytes += bytes;
   }
@@ -246,8 +238,10 @@ bool Porter::forward_link(std::size_t link, Porter& next) {
   const std::uint64_t passed_on_before = passed_on_;
   for (std::size_t buffer = 0; buffer < buffers_per_turn; ++buffer) {
     const std::span<const std::byte> records = links_[link]->peek();
+    if (records.empty()) break;
     read_ahead(records);
-    const std::size_t moved = records.empty() ? 0 : sort(records);
+    promises_.note(link, links_[link]->has_more());
+    const std::size_t moved = sort(records);
     if (moved == 0) break;
     links_[link]->release(moved);
     passed_on_ += moved / cargo_.record_bytes;

@@ -11,6 +11,7 @@
 
 #include "link/link.hpp"
 #include "porter/flush_timer.hpp"
+#include "porter/promises.hpp"
 #include "porter/stage.hpp"
 #include "relay/base/window.hpp"
 #include "route/routes.hpp"
@@ -47,12 +48,11 @@ class Porter {
   /// Whether so much has been written since the last flush() that the neighbours may be waiting for
   /// this process to read. On a shared core they have other things to do.
   bool has_had_its_turn() const;
-  /// Sends the windows that are full or have waited enough. Returns when to call again at the
+  /// Sends the windows that have waited enough. Returns when to call again at the
   /// latest.
   Time flush(Time now, Haste haste);
   /// Items written to this porter, over all epochs.
   std::uint64_t taken() const;
-  bool is_in_a_heavy_stream() const { return flush_timer_.is_stream_heavy(); }
 
   // Receiving.
 
@@ -66,6 +66,8 @@ class Porter {
   void release_arrivals(detail::PullState& pull);
   /// Records in `pull` that have been pulled and not yet given up.
   std::size_t pulled_from(const detail::PullState& pull) const;
+  /// Whether a peer is in the middle of a stream to this porter.
+  bool expects_more() const { return promises_.is_any_open(); }
   /// Items forwarded or given up, over all epochs.
   std::uint64_t passed_on() const { return passed_on_; }
 
@@ -88,8 +90,7 @@ class Porter {
   std::size_t filled_bytes(std::size_t link) const;
   /// Moves on to the next window within the same room, if the link has a stage.
   bool refill_window(std::size_t link);
-  void send_full_window(std::size_t link);
-  void send_window(std::size_t link);
+  void send_window(std::size_t link, bool has_more);
   bool is_time_to_read();
   /// Returns how many bytes of `records` it moved. ItemBytes is 0 for a size known only at run
   /// time.
@@ -113,7 +114,7 @@ class Porter {
   /// An idle process calls taken() constantly, and this spares it the search.
   std::size_t open_windows_ = 0;
   /// Since the last flush().
-  std::size_t windows_filled_ = 0;
+  std::size_t windows_sent_ = 0;
   int crowding_ = 1;
   FlushTimer flush_timer_;
   std::uint64_t taken_in_earlier_epochs_ = 0;
@@ -123,6 +124,7 @@ class Porter {
   std::size_t reading_link_ = 0;
   /// Some link has pressed for it, and there may be more to pull.
   bool is_reading_ = false;
+  Promises promises_;
   const std::byte* arrivals_start_ = nullptr;
   std::size_t arrivals_in_a_row_ = 0;
   std::uint64_t passed_on_ = 0;
