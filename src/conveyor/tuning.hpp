@@ -31,8 +31,9 @@ inline constexpr std::size_t half_units_per_socket = 5;
 inline constexpr std::size_t blocks_per_ring = 4;
 inline constexpr std::size_t min_blocks_per_ring = 2;
 
-/// From here on frames are full-sized, and larger buffers are not worth another hop.
-inline constexpr std::size_t comfortable_unit_bytes = 56 * kib;
+/// From here on a socket holds four full-sized frames, and larger buffers are not worth another
+/// hop.
+inline constexpr std::size_t comfortable_unit_bytes = 90 * kib;
 
 // Smaller buffers than these are not worth saving a network crossing. With sockets of 32 KiB,
 // 1,000 nodes of 16 would miss the default bound.

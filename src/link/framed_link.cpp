@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "link/footprint.hpp"
 #include "relay/base/window.hpp"
@@ -25,16 +26,17 @@ FramedLink::FramedLink(const FrameSequences& sequences, const BufferSizes& sizes
 
 void FramedLink::begin(const Cargo& cargo) {
   cargo_ = cargo;
-  full_payload_bytes_ = max_payload_bytes_ / cargo.record_bytes * cargo.record_bytes;
 }
 
 std::span<std::byte> FramedLink::reserve() {
-  if (!drain() || fault_ != LinkFault::none) return {};
-  return std::span{outgoing_}.subspan(outgoing_records_offset, full_payload_bytes_);
+  if ((held_bytes_ == 0 && !drain()) || fault_ != LinkFault::none) return {};
+  const std::size_t records = (max_payload_bytes_ - held_bytes_) / cargo_.record_bytes;
+  return std::span{outgoing_}.subspan(held_bytes_ + outgoing_records_offset,
+                                      records * cargo_.record_bytes);
 }
 
 void FramedLink::send_frame(std::size_t bytes, bool has_more) {
-  const std::span buffer{outgoing_};
+  const auto buffer = std::span{outgoing_}.subspan(held_bytes_);
   std::optional<std::size_t> packed_bytes;
   if (may_pack_) {
     packed_bytes = pack(buffer.subspan(frame_header_bytes, packing_headroom_bytes + bytes),
@@ -46,12 +48,21 @@ void FramedLink::send_frame(std::size_t bytes, bool has_more) {
   sequences_.sending.seal(frame, static_cast<std::uint32_t>(cargo_.epoch),
                           static_cast<std::uint32_t>(cargo_.item_bytes), packed_bytes.has_value(),
                           has_more);
-  unsent_ = frame;
   ++traffic_.frames_sent;
+  if (!packed_bytes && held_bytes_ == 0) {
+    unsent_ = frame;
+  } else {
+    if (!packed_bytes) std::memmove(buffer.data(), frame.data(), frame.size());
+    held_bytes_ += frame.size();
+    // Half a packet costs nearly as much as a whole one, so the room that packing freed is used.
+    const std::size_t useful_bytes = std::max(max_payload_bytes_ / 6, cargo_.record_bytes);
+    if (has_more && held_bytes_ + useful_bytes <= max_payload_bytes_) return;
+  }
   drain();
 }
 
 bool FramedLink::drain() {
+  if (held_bytes_ > 0) unsent_ = std::span{outgoing_}.first(std::exchange(held_bytes_, 0));
   while (!unsent_.empty() && fault_ == LinkFault::none) {
     const std::size_t bytes = write_stream(unsent_);
     if (bytes == 0) break;

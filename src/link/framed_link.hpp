@@ -48,12 +48,11 @@ class FramedLink : public Link {
   std::size_t max_payload_bytes_;
   bool may_pack_;
   Cargo cargo_;
-  /// The most whole records that fit a frame, in bytes.
-  std::size_t full_payload_bytes_ = 0;
 
-  /// One frame, which is being filled unless part of it is unsent. Its records start at a fixed
-  /// place, and it starts further forward if they are packed.
+  /// From the front: packed frames that are held back, and then a frame that is being filled. Its
+  /// records start at a fixed distance, and it starts further forward if they are packed.
   std::vector<std::byte> outgoing_;
+  std::size_t held_bytes_ = 0;
   std::span<const std::byte> unsent_;
 
   /// From the front: bytes that are finished with, checked records, and bytes not yet checked.
