@@ -47,7 +47,9 @@ Secret secret_of(const std::optional<Ticket>& ticket) {
 int crowding_of(const Ticket& ticket) {
   const auto cores =
       ticket.pinned_cores > 0 ? ticket.pinned_cores : std::ssize(os::allowed_cores());
-  return static_cast<int>(std::max<std::int64_t>(1, (ticket.core_sharers + cores - 1) / cores));
+  // A machine's only core must run its network too.
+  const int fewest = os::online_cores() == 1 ? 2 : 1;
+  return static_cast<int>(std::max<std::int64_t>(fewest, (ticket.core_sharers + cores - 1) / cores));
 }
 
 [[noreturn]] void throw_about_launcher(const Ticket& ticket, const char* trouble) {

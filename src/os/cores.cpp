@@ -1,6 +1,7 @@
 #include "os/cores.hpp"
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <array>
 #include <fstream>
@@ -27,6 +28,10 @@ std::vector<int> allowed_cores() {
     if (CPU_ISSET_S(core, sizeof set, set.data())) cores.push_back(core);
   }
   return cores;
+}
+
+int online_cores() {
+  return static_cast<int>(::sysconf(_SC_NPROCESSORS_ONLN));
 }
 
 void pin_to_core(int core) {

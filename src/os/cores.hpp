@@ -8,6 +8,8 @@ namespace relay::os {
 
 /// Ascending, and never empty.
 std::vector<int> allowed_cores();
+/// Of the whole machine, whichever of them are allowed.
+int online_cores();
 /// Does nothing if the system refuses.
 void pin_to_core(int core);
 /// Equal in processes that are allowed the same cores of the same machine.

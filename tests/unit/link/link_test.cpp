@@ -26,9 +26,9 @@ std::pair<os::Socket, os::Socket> socket_pair(os::Poller& poller) {
   return {std::move(near), std::move(far.value())};
 }
 
-std::unique_ptr<Link> tcp_link_on(os::Socket socket, os::Poller& poller) {
+std::unique_ptr<Link> tcp_link_on(os::Socket socket, os::Poller& poller, const BufferSizes& buffers = sizes) {
   const FrameSequences sequences{FrameSequence{frame_key}, FrameSequence{frame_key}};
-  return std::make_unique<TcpLink>(Channel::Remains{std::move(socket), sequences}, poller, sizes,
+  return std::make_unique<TcpLink>(Channel::Remains{std::move(socket), sequences}, poller, buffers,
                                    /*may_pack=*/true);
 }
 
@@ -114,6 +114,18 @@ TEST_P(EveryLink, HoldsBackTheNextEpochsRecordsUntilItBeginsHere) {
   EXPECT_EQ(await_record(), std::byte{9});
 }
 
+TEST_P(EveryLink, SaysWhetherMoreFollows) {
+  sender->begin(cargo(1, 8));
+  receiver->begin(cargo(1, 8));
+  for (const bool has_more : {true, false, true}) {
+    ASSERT_FALSE(sender->reserve().empty());
+    has_more ? sender->send_with_more(8) : sender->send(8);
+    await_record();
+    EXPECT_EQ(receiver->has_more(), has_more);
+    receiver->release(8);
+  }
+}
+
 TEST_P(EveryLink, ReportsAPeerWithAnotherItemSize) {
   sender->begin(cargo(1, 16));
   receiver->begin(cargo(1, 8));
@@ -162,6 +174,37 @@ TEST(TcpLink, DeliversNothingOfAFrameWithAnyByteDamaged) {
     ASSERT_TRUE(faults(*fed.link, fed.poller)) << "byte " << place;
     EXPECT_EQ(fed.link->fault(), LinkFault::damaged);
   }
+}
+
+TEST(TcpLink, FillsTheRoomThatPackingFreesAndThenDeliversAllInOrder) {
+  constexpr BufferSizes large{.frame_bytes = 4096};
+  os::Poller poller;
+  auto [near, far] = socket_pair(poller);
+  const auto sender = tcp_link_on(std::move(near), poller, large);
+  const auto receiver = tcp_link_on(std::move(far), poller, large);
+  sender->begin(cargo(1, 8));
+  receiver->begin(cargo(1, 8));
+
+  // The first two windows pack to an eighth, and the third, with all its bytes varying, not at all.
+  std::vector<std::byte> sent;
+  for (const bool packs : {true, true, false}) {
+    EXPECT_EQ(sender->traffic().wire_bytes, 0U);
+    const std::span<std::byte> room = sender->reserve();
+    for (std::byte& byte : room) {
+      byte = static_cast<std::byte>(packs && sent.size() % 8 != 0 ? 0 : sent.size() % 251);
+      sent.push_back(byte);
+    }
+    sender->send_with_more(room.size());
+  }
+
+  std::vector<std::byte> received;
+  EXPECT_TRUE(eventually(poller, [&] {
+    const std::span<const std::byte> records = receiver->peek();
+    received.insert(received.end(), records.begin(), records.end());
+    receiver->release(records.size());
+    return received.size() >= sent.size();
+  }));
+  EXPECT_TRUE(received == sent);
 }
 
 TEST(TcpLink, DeliversARepeatedFrameOnce) {

@@ -61,11 +61,19 @@ TEST(Socket, SegmentsFitASmallBufferThatIsSetOnlyAfterAccepting) {
   while (!accepted) accepted = listener.accept();
   accepted->limit_buffers(buffer_bytes);
 
-  for (const Socket* const end : {&caller, &*accepted}) {
-    tcp_info facts{};
-    socklen_t size = sizeof facts;
-    ASSERT_EQ(::getsockopt(end->descriptor().number(), IPPROTO_TCP, TCP_INFO, &facts, &size), 0);
-    EXPECT_LE(facts.tcpi_snd_mss, buffer_bytes / 4);
+  // The window of an empty buffer is at least half of it. Nothing is read at first, so that later
+  // sends queue up, where the kernel would join them.
+  for (auto [sender, receiver] : {std::pair{&caller, &*accepted}, std::pair{&*accepted, &caller}}) {
+    std::vector<std::byte> bytes(10 * buffer_bytes);
+    std::size_t received = 0;
+    while (received < 4 * bytes.size()) {
+      while (sender->send(bytes).result == Transfer::Result::moved) continue;
+      received += receiver->receive(bytes).bytes;
+      tcp_info facts{};
+      socklen_t size = sizeof facts;
+      ASSERT_EQ(::getsockopt(receiver->descriptor().number(), IPPROTO_TCP, TCP_INFO, &facts, &size), 0);
+      ASSERT_LT(facts.tcpi_rcv_mss, buffer_bytes / 2);
+    }
   }
 }
 

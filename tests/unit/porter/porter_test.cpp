@@ -10,13 +10,16 @@ namespace {
 constexpr Time start = Time{} + 1h;
 
 /// Two links that both lead back to the porter itself. Link 0 forwards onto link 1, and back.
-Porter make_porter() {
+Porter make_porter(int crowding = 1) {
   std::vector<std::unique_ptr<Link>> links;
   for (int link = 0; link < 2; ++link) {
-    links.push_back(std::make_unique<RingLink>(BufferSizes{.ring_bytes = 64, .block_bytes = 16}));
+    auto ring = std::make_unique<RingLink>(BufferSizes{.ring_bytes = 64, .block_bytes = 16});
+    if (crowding > 1) ring->send_in_batches();
+    links.push_back(std::move(ring));
   }
   Porter porter{{.peers = {0, 1}, .turns = {{{.link = 1}}, {{.link = 0}}}, .senders = {{0}, {1}}},
                 std::move(links)};
+  porter.set_crowding(crowding);
   porter.begin(1, sizeof(int));
   return porter;
 }
@@ -79,6 +82,39 @@ TEST(Porter, AnItemPutBackComesNextAlthoughAnotherLinkHasItems) {
   state.next -= state.record_bytes;
   porter.release_arrivals(state);
   EXPECT_EQ(pull(porter, state), first);
+}
+
+TEST(Porter, ExpectsMoreFromAFullBufferUntilAPartFilledOneEndsTheStream) {
+  Porter first = make_porter();
+  Porter second = make_porter();
+  for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(first, 0, item));
+  first.forward_to(second);
+  EXPECT_TRUE(first.expects_more());
+  first.flush(start, Haste::finished);
+  first.forward_to(second);
+  EXPECT_FALSE(first.expects_more());
+}
+
+TEST(Porter, StopsExpectingMoreFromASenderThatWasRefusedAndGaveUp) {
+  Porter first = make_porter();
+  Porter second = make_porter();
+  fill(first, 0);
+  first.forward_to(second);
+  first.flush(start, Haste::none);
+  ASSERT_TRUE(first.expects_more());
+  first.flush(start + 2s, Haste::none);
+  EXPECT_FALSE(first.expects_more());
+}
+
+TEST(Porter, OnASharedCoreItemsPileUpUntilARingIsNearlyFullOrIsFlushed) {
+  for (const bool is_flushed : {false, true}) {
+    Porter porter = make_porter(/*crowding=*/2);
+    detail::PullState state;
+    for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(porter, 0, item));
+    EXPECT_FALSE(pull(porter, state));
+    is_flushed ? static_cast<void>(porter.flush(start, Haste::finished)) : static_cast<void>(fill(porter, 0));
+    EXPECT_EQ(pull(porter, state), 0);
+  }
 }
 
 TEST(Porter, ForwardsInOrderAndLosesNothingWhileTheNextHopIsFull) {
