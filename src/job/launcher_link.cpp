@@ -49,7 +49,8 @@ int crowding_of(const Ticket& ticket) {
       ticket.pinned_cores > 0 ? ticket.pinned_cores : std::ssize(os::allowed_cores());
   // A machine's only core must run its network too.
   const int fewest = os::online_cores() == 1 ? 2 : 1;
-  return static_cast<int>(std::max<std::int64_t>(fewest, (ticket.core_sharers + cores - 1) / cores));
+  return static_cast<int>(
+      std::max<std::int64_t>(fewest, (ticket.core_sharers + cores - 1) / cores));
 }
 
 [[noreturn]] void throw_about_launcher(const Ticket& ticket, const char* trouble) {

@@ -26,7 +26,8 @@ std::pair<os::Socket, os::Socket> socket_pair(os::Poller& poller) {
   return {std::move(near), std::move(far.value())};
 }
 
-std::unique_ptr<Link> tcp_link_on(os::Socket socket, os::Poller& poller, const BufferSizes& buffers = sizes) {
+std::unique_ptr<Link> tcp_link_on(os::Socket socket, os::Poller& poller,
+                                  const BufferSizes& buffers = sizes) {
   const FrameSequences sequences{FrameSequence{frame_key}, FrameSequence{frame_key}};
   return std::make_unique<TcpLink>(Channel::Remains{std::move(socket), sequences}, poller, buffers,
                                    /*may_pack=*/true);

@@ -71,7 +71,8 @@ TEST(Socket, SegmentsFitASmallBufferThatIsSetOnlyAfterAccepting) {
       received += receiver->receive(bytes).bytes;
       tcp_info facts{};
       socklen_t size = sizeof facts;
-      ASSERT_EQ(::getsockopt(receiver->descriptor().number(), IPPROTO_TCP, TCP_INFO, &facts, &size), 0);
+      ASSERT_EQ(::getsockopt(receiver->descriptor().number(), IPPROTO_TCP, TCP_INFO, &facts, &size),
+                0);
       ASSERT_LT(facts.tcpi_rcv_mss, buffer_bytes / 2);
     }
   }

@@ -112,7 +112,8 @@ TEST(Porter, OnASharedCoreItemsPileUpUntilARingIsNearlyFullOrIsFlushed) {
     detail::PullState state;
     for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(porter, 0, item));
     EXPECT_FALSE(pull(porter, state));
-    is_flushed ? static_cast<void>(porter.flush(start, Haste::finished)) : static_cast<void>(fill(porter, 0));
+    is_flushed ? static_cast<void>(porter.flush(start, Haste::finished))
+               : static_cast<void>(fill(porter, 0));
     EXPECT_EQ(pull(porter, state), 0);
   }
 }

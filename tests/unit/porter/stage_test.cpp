@@ -33,7 +33,8 @@ const std::byte* write_through(Stage& stage, std::span<std::byte> room, std::siz
 TEST(Stage, PutsExactlyWhatWasWrittenIntoTheRoomAtAnyAlignment) {
   for (const std::size_t record_bytes : {1, 16, 17, 63, 130, 512}) {
     const std::size_t room_bytes = 5000 / record_bytes * record_bytes;
-    for (const std::size_t total_bytes : {record_bytes, 2100 / record_bytes * record_bytes, room_bytes}) {
+    for (const std::size_t total_bytes :
+         {record_bytes, 2100 / record_bytes * record_bytes, room_bytes}) {
       for (std::size_t start = 0; start < 64; ++start) {
         std::vector<std::byte> memory(start + room_bytes + 64, untouched);
         std::vector<std::byte> expected = memory;
