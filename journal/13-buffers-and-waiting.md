@@ -9,6 +9,9 @@ Rates are millions of verified updates a second. Unless a row says otherwise the
 or four runs in turn on a 32-core AMD virtual machine. The sweeps used throwaway switches on one
 binary; only the larger variants were committed.
 
+Several conclusions here were later overturned: see [15-rings-and-memory.md](15-rings-and-memory.md) and
+[18-packets-and-wake-ups.md](18-packets-and-wake-ups.md).
+
 ## Where the time went
 
 A profile of 1 x 32 on an Intel machine was a surprise. Push and pull took 5.5 ns an item between them,

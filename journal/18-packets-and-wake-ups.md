@@ -1,0 +1,81 @@
+# On small machines, count packets and wake-ups, not bytes
+
+## The problem
+
+On 32 one-core machines with 16 processes each, Relay moved half of what raw TCP did. With the buffers
+that it would have at 256 nodes it moved a third. Rates here are single runs on 16 such machines with two
+hops forced, which gives a process 15 sockets, as it has at 256 nodes.
+
+## Packets
+
+Their network is a tunnel that runs on the same core. Runs that differ in packets and little else put a
+full packet at about 290 us, and a bare acknowledgement at about 175. Raw TCP sent 1.3 packets for each
+60,000 bytes. We sent 3.5 to 5.
+
+| Frame | Receive buffer | Send buffer | MB/s a node |
+|---|---|---|---|
+| 34 KiB, with segments capped at a quarter of the buffer (as it was) | 102 KiB | 102 KiB | 41 |
+| 34 KiB | 102 | 102 | 49 |
+| 43 KiB | 180 | 48 | 60 |
+| 56 KiB | 140 | 48 | 71 |
+| 56 KiB | 260 | 260 | 71 |
+| 56 KiB | the kernel's own sizing | | 72 |
+| Raw TCP | | | 108 and 133 |
+
+So the frame should be as large as it can be and travel as one packet, and the send buffer hardly matters.
+Linux keeps a packet under half the receiver's window. A socket now holds two and a half frames for
+receiving and half of that for sending, and rings get what is left. At 256 x 16 frames grew from 34 to 51 KiB.
+
+The cap on segments had cured a hang: a segment larger than the window never leaves. Limiting each *write*,
+with `MSG_EOR` so that the kernel joins no two, cures it as well. It also bounds by how much a queue can
+pass its limit, which P9 has to count.
+
+## When does a forwarder flush?
+
+Here a frame takes 200 ms to fill. The timers that tell a stream from a conversation had been set on a
+machine where it takes one. Worst was a gateway whose own process had closed: it took the stream to be
+ending, and flushed after every lull of 100 us, for as long as the slower processes went on.
+
+| Design | For each frame's worth of bytes: calls of `advance`, yields | Items pulled at a time |
+|---|---|---|
+| Scale the timers by how long buffers take to fill (9ae35c4) | 15.9, 8.4 | 1,345 |
+| **Let the sender say that more is coming** (b045dff) | 1.9, 0.3 | 9,806 |
+
+The first failed because a ring fills in bursts, quickly, and then waits for the next frame. Its fill time
+says nothing about the gaps. But the sender knows: a buffer that leaves because it is full has another item
+behind it. One bit in the frame or the ring says so. A forwarder waits for full buffers while any link has
+made that promise, and the part-filled buffer that ends a stream takes it back, so the end costs no wait.
+
+## Wake-ups
+
+Every block that was handed over woke its reader, who pulled a few hundred items into a cold cache. Pulling
+cost 23 ns an item at 16 x 16 on 32 cores, six times the cost of sorting. On a shared core a ring now wakes
+its reader only when it is nearly full or flushed, and the reader leaves all its rings alone until one of them
+asks. With the other changes, context switches fell from 77 a frame to 13. Holding pulls back by a timer
+instead gained 7% on 32 cores, and left the wake-ups.
+
+`SCHED_BATCH` and `SCHED_IDLE` again changed nothing beyond the noise.
+
+A process alone on a one-core machine used to spin as if the core were its own, which starved the network.
+It now counts the network as a second process.
+
+## Packed frames
+
+Packing halved the bytes of {k-mer, 1} items and so saved no packet at all. A packed frame now waits in the
+buffer while the room that it freed is filled (ca17fcf). On eight two-core machines that gave 17.7 and 18.3
+million items a second a node, against 17.2 before and 13.9 unpacked. We had hoped for more. What is left is
+work for each item, which packing adds to.
+
+## What is left
+
+Between 2.4 and 2.8 packets a frame: the frame, its acknowledgement, a window update where the reader is
+behind, and about 0.35 for keepalives. Raw TCP sends bursts of four packets with one acknowledgement, which
+8 MiB does not allow on 255 connections a node. Given 32 MiB, Relay sent 1.9 and was a third faster. Timing
+each end's frames so that they carry the other's acknowledgement might save half a packet. It was not built,
+since only networks as costly as this one would gain.
+
+## A stall after a long pause
+
+A paused process's kernel may drop a segment that its own window allowed. The sender then backs off for up to
+two minutes ([40-scale.md](40-scale.md)). Data links now cap the back-off at a quarter of the timeout, on
+kernels that have the option. Fifteen such retries still outlast twice the timeout, so a cut gets its time.
