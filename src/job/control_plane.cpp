@@ -35,6 +35,7 @@ void ControlPlane::enter(Roster roster, Time now) {
   link_broker_.reset();
   mesh_.reset();
   first_shortage_.reset();
+  entered_at_ = now;
 
   const Rank rank = roster.rank_of(self_.incarnation);
   generation_ = std::make_shared<Generation>(std::move(roster), rank, on_cause_);
@@ -185,8 +186,20 @@ void ControlPlane::look_after_applicants(Time now) {
   });
 }
 
+void ControlPlane::weigh_last_pause() {
+  if (!woke_at_) return;
+  Membership& membership = mesh_->membership();
+  // An epoch that began after the pause is done, so the others did not go on without this process.
+  if (entered_at_ >= *woke_at_ && membership.is_an_epoch_done()) {
+    woke_at_.reset();
+    membership.witness().forget_long_absence();
+  } else {
+    membership.witness().note_long_absence(*woke_at_);
+  }
+}
+
 void ControlPlane::step_generation(Time now) {
-  if (woke_at_) mesh_->membership().witness().note_long_absence(*woke_at_);
+  weigh_last_pause();
   try {
     look_after_applicants(now);
     link_broker_->step(now);

@@ -57,6 +57,7 @@ class ControlPlane {
   void answer_enquiry(Caller caller, Time now);
   Message refusal_of(const Hello& hello);
   void look_after_applicants(Time now);
+  void weigh_last_pause();
   void step_generation(Time now);
   void report_shortage(Time now);
 
@@ -75,6 +76,7 @@ class ControlPlane {
   std::optional<Mesh> mesh_;
   std::optional<LinkBroker> link_broker_;
   std::list<Applicant> applicants_;
+  Time entered_at_{};
   std::optional<Time> first_shortage_;
   std::optional<Time> leave_by_;
   std::optional<Time> last_ran_at_;

@@ -33,6 +33,7 @@ class Witness {
   /// This process was stopped for so long that it may have passed the pause limit. The others may
   /// then have gone on without it and ended, and their exits would look like crashes.
   void note_long_absence(Time now);
+  void forget_long_absence() { absence_matters_until_ = {}; }
 
   bool has_watched(Rank rank) const { return own_watches_.contains(rank); }
   bool has_seen_close_of(Rank rank) const { return closed_.contains(rank); }

@@ -123,6 +123,20 @@ TEST_F(ControlPlaneTest, APeerThatDiesBeforeItAnswersIsLostWithoutItsHostBeingAc
   EXPECT_TRUE(plane.mesh().membership().gossip().view.complaints.empty());
 }
 
+TEST_F(ControlPlaneTest, ALongPauseIsForgottenOnceAGenerationEnteredSinceHasAnEpochDone) {
+  Switchboard limited{Secret{"sesame"}, {.timeout = timeout, .pause_limit = 2s}};
+  ControlPlane sleeper{limited, roster.members[0], {}, doorbell, attendance, [] {}};
+  sleeper.step(now);
+  sleeper.step(now += 1min);
+  sleeper.enter(roster, now);
+  sleeper.step(now);
+  const Witness& witness = sleeper.mesh().membership().witness();
+  EXPECT_TRUE(witness.may_be_lost(now));
+  sleeper.generation()->ledger.learn_done({1});
+  sleeper.step(now);
+  EXPECT_FALSE(witness.may_be_lost(now));
+}
+
 TEST_F(ControlPlaneTest, DoesNotLeaveWithAFailureThatANeighbourHasHadNoChanceToHear) {
   plane.enter(roster, now);
   plane.generation()->ledger.raise_alarm({Reason::aborted, "gave up"});
