@@ -70,6 +70,9 @@ In the simulator, which charges nothing for CPU:
 | Split of 16,384 | 313,854, or 306 a node | the timeout plus 1.5 s |
 | Crash among 16,384 | 169,427, or 165 a node | 0.43 s |
 
+On the final code the split of 16,384 keeps every promise, the timeout plus 2 s included, and takes the
+simulator 7 min 42 s. So do six splits of 4,096, and 600 mixed runs of 272 to 512 processes.
+
 Each pair of nodes still needs a link and a watch, so a node's connections at start-up and its keepalive
 grow with the number of nodes. That was not changed.
 
