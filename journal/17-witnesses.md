@@ -97,7 +97,7 @@ socket never answers. It passed 100,000 fresh seeds on the commit where real pro
 | A paused process is refused (seed 56946681) | A leaver reset the watches that it had dialled without a word, so its exit was `unproven`. | It says farewell on those too. |
 | An empty list after a crash | A dead process's socket answers keepalive until its close gets through, and that vouched for it. The same could drop a rank from a longer list. | Only a control connection vouches: it must take bytes after the news, which such a socket answers with a reset. A fresh call would do as well, but would fill a paused process's queue. |
 | The same, once, at 4,096 processes on an overloaded machine | A killed process closed a data link over 300 ms before its watches. | A list that blames only a link waits for every process to *answer*. A pause now delays that news, which is of no loss. |
-| Four killed within 17 ms, and the survivor told of one (seed 56946827) | Inferred from the record. Three saw the first die, answered the roll call and died. The survivor had dialled only the first, and took no notice when callers hung up. | After the alarm, a caller whose control connection ends is called back. Every answer came along a chain of such connections, so some survivor's is broken. |
+| Four killed within 17 ms, and the survivor told of one (seed 56946827) | Inferred from the record. Three saw the first die, answered the roll call and died. The survivor had dialled only the first, and took no notice when callers hung up. | A caller that has answered, and whose control connection ends, is called back. Every answer came along a chain of such connections, so some survivor's is broken. |
 | Two sides beside an old firewall | It refused only new calls, so no watch showed it. | Soundings, below. |
 | A healthy replacement is named (seed 56946478) | Both sides of a cut admitted it, and it joined the other. | None: it is on the other side. The checker now allows naming a newcomer whose first generation is a rival of the same number, and nobody else. |
 
@@ -129,3 +129,18 @@ Both also fail without the changes above.
 - Seed 3960657260 is **not fixed**. A process was paused before it had any connection, and on waking
   named one that had left. That is a stated limit. But the checker expects a caller to wait for it, and
   the callers had named it lost for a dead link after their first list.
+
+A second 60,000 found three more, which also fail without these changes and are **not fixed**. In
+531476711 an objector died before it could say that it had seen the exit, so the list took the timeout.
+In 531501503 a leaver's farewell was lost to a firewall's resets, and its other neighbour crashed. In
+531525146 a process was cut off before it had any connection, and named those that had left since.
+
+### What real processes found next
+
+Each of these refused survivors that had the right to go on.
+
+| Found | Cause | Fix |
+|---|---|---|
+| Seeds 266 and 552 | A crash came within a second of waking from half the pause limit, but after a regroup and whole epochs. | The pause is forgotten once a generation entered since has an epoch done. |
+| Seed 986 | Inferred: calling back *every* caller drew the list 0.3 s sooner, before a lost close was sent again. | Only callers that have answered are called back. |
+| `mass_crash_with_restarts`, twice on a very busy machine | Inferred: a victim called a survivor for the roll call, and died with the answer unread, which resets the watch. | Such a watch is not expected to close, once an epoch is done. |

@@ -49,7 +49,8 @@ void Lookout::watch(Rank rank, Time now) {
 }
 
 void Lookout::call_back(Rank rank, Time now) {
-  if (membership_.is_alarmed() && !membership_.is_absent(rank)) add_control(rank, now);
+  const bool has_answered = membership_.gossip().roll_call.answered.contains(rank);
+  if (has_answered && !membership_.is_absent(rank)) add_control(rank, now);
 }
 
 void Lookout::step(Time now) {

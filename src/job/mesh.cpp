@@ -30,7 +30,7 @@ Mesh::Mesh(Switchboard& switchboard, Generation& generation, const Attendance& a
 
 void Mesh::welcome(Rank rank, Purpose purpose, std::unique_ptr<Channel> channel) {
   tell(*channel, Accepted{});
-  if (purpose == Purpose::watch) membership_.witness().note_guests_watch(rank);
+  if (purpose == Purpose::watch) membership_.note_guests_watch(rank);
   guests_[{rank, purpose}] = {std::move(channel), {}};
 }
 

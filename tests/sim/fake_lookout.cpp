@@ -24,7 +24,8 @@ FakeLookout::FakeLookout(const Post& post, Backlogs& backlogs, Membership& membe
 }
 
 void FakeLookout::call_back(Rank rank) {
-  if (membership_.is_alarmed() && !membership_.is_absent(rank)) add_control(rank);
+  const bool has_answered = membership_.gossip().roll_call.answered.contains(rank);
+  if (has_answered && !membership_.is_absent(rank)) add_control(rank);
 }
 
 void FakeLookout::step() {

@@ -20,7 +20,7 @@ void FakeMesh::answer(Call call) {
   if (call.socket.receive()) return;
   if (call.cohort == &post_.cohort) {
     call.socket.send(Accepted{});
-    if (is_remote(call.from)) membership_.witness().note_guests_watch(call.from);
+    if (is_remote(call.from)) membership_.note_guests_watch(call.from);
     guests_.push_back(std::move(call));
     return;
   }

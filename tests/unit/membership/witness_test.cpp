@@ -64,6 +64,14 @@ TEST_F(LoneSurvivor, GetsItsListButIsRefusedIfAGuestsWatchHasNotClosed) {
   EXPECT_TRUE(membership.refusal());
 }
 
+TEST_F(LoneSurvivor, GoesOnIfOnlyAWatchMadeForTheRollCallHasNotClosed) {
+  ledger.learn_done({1});
+  membership.witness_exit(1, now);
+  membership.note_guests_watch(2);
+  be_refused_by_all();
+  EXPECT_TRUE(membership.successor());
+}
+
 TEST_F(LoneSurvivor, IsRefusedIfAWatchOfTheGenerationBeforeHasNotClosed) {
   witness.inherit(set_of({2}));
   be_refused_by_all();
