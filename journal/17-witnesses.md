@@ -142,5 +142,14 @@ Each of these refused survivors that had the right to go on.
 | Found | Cause | Fix |
 |---|---|---|
 | Seeds 266 and 552 | A crash came within a second of waking from half the pause limit, but after a regroup and whole epochs. | The pause is forgotten once a generation entered since has an epoch done. |
-| Seed 986 | Inferred: calling back *every* caller drew the list 0.3 s sooner, before a lost close was sent again. | Only callers that have answered are called back. |
 | `mass_crash_with_restarts`, twice on a very busy machine | Inferred: a victim called a survivor for the roll call, and died with the answer unread, which resets the watch. | Such a watch is not expected to close, once an epoch is done. |
+
+Three more are **not fixed**.
+
+- Seed 986, about 1 run in 50: sixteen of seventeen are killed amid packet loss, and the survivor is
+  refused. Probably the close of a caller's watch was lost until after the list. I first blamed the
+  calling back, and narrowed it; the seed failed again.
+- Seed 424546829: the pause limit strikes 22 of 35 during a partition, and running processes are named
+  by their own side. It failed 8 of 8 both before and after these changes.
+- Seed 424546961: 8 of 16 pass the pause limit. The rest go on, but a launcher exits with 1 where the
+  scenario expects 0. It too failed 8 of 8 before and after.
