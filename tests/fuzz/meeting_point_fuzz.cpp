@@ -2,6 +2,7 @@
 // makes sense.
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "peers.hpp"
 #include "rendezvous/meeting_point.hpp"
@@ -16,7 +17,9 @@ constexpr int launcher_count = 3;
 constexpr int afresh = launcher_count;
 
 void check(const FromMeeting& answer) {
-  if (const auto* const roster = std::get_if<Roster>(&answer)) {
+  if (const auto* const packed = std::get_if<PackedRoster>(&answer)) {
+    const std::optional<Roster> roster = packed->unpack();
+    require(roster.has_value(), "the roster is well formed");
     require_usable(*roster);
     for (Rank rank = 0; rank < roster->size(); ++rank) {
       require(roster->members[rank].launch_rank == rank, "everyone has enrolled, in its own place");
