@@ -42,10 +42,10 @@ BufferSizes BufferScale::at(std::size_t unit_bytes) const {
   const std::size_t socket = unless_overridden(
       std::clamp(unit_bytes * half_units_per_socket / 2, min_socket_bytes, max_socket_bytes_),
       overrides_.socket_bytes);
-  const std::size_t frame =
-      unless_overridden(std::min(std::clamp(unit_bytes, min_frame_bytes, max_frame_bytes),
-                                 std::max(os::packet_bytes(socket), frame_header_bytes) - frame_header_bytes),
-                        overrides_.frame_bytes);
+  const std::size_t frame = unless_overridden(
+      std::min(std::clamp(unit_bytes, min_frame_bytes, max_frame_bytes),
+               std::max(os::packet_bytes(socket), frame_header_bytes) - frame_header_bytes),
+      overrides_.frame_bytes);
   const std::size_t ring_share = unit_bytes - std::min(unit_bytes, max_frame_bytes) / 2;
   const std::size_t ring = unless_overridden(
       fill_pages(std::clamp(ring_share, min_ring_bytes, max_ring_bytes_)), overrides_.ring_bytes);
@@ -66,8 +66,8 @@ std::optional<std::size_t> BufferScale::largest_unit_for(const PeakDemand& deman
   };
   if (!fits(0)) return std::nullopt;
 
-  const std::size_t max_unit_bytes =
-      std::max(2 * max_socket_bytes_ / half_units_per_socket + 1, max_ring_bytes_ + max_frame_bytes);
+  const std::size_t max_unit_bytes = std::max(2 * max_socket_bytes_ / half_units_per_socket + 1,
+                                              max_ring_bytes_ + max_frame_bytes);
   std::size_t fitting = 0;
   std::size_t too_many = round_up(max_unit_bytes, unit_step_bytes) / unit_step_bytes + 1;
   while (too_many - fitting > 1) {

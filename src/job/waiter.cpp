@@ -42,9 +42,9 @@ void Waiter::poll() {
 }
 
 bool Waiter::rest(Client& client, const Turn& turn) {
-  const Manner manner = turn.is_ending     ? when_ending
+  const Manner manner = turn.is_ending    ? when_ending
                         : turn.is_held_up ? when_held_up
-                                           : when_free_to_push;
+                                          : when_free_to_push;
   const bool is_crowded = crowding_ > 1;
   attendance_.last_call.store(turn.now, std::memory_order_relaxed);
 

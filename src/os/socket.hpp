@@ -75,8 +75,8 @@ class Socket {
   Transfer receive(std::span<std::byte> room);
   Transfer receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors);
 
-  /// Fixes the kernel's buffers: for receiving at this size, as `ss -m` shows it, and for sending at
-  /// send_buffer_bytes() of it. The peer must do the same.
+  /// Fixes the kernel's buffers: for receiving at this size, as `ss -m` shows it, and for sending
+  /// at send_buffer_bytes() of it. The peer must do the same.
   void limit_buffers(std::size_t bytes);
   /// Has the kernel retransmit at least this often, where it has that option (Linux 6.15).
   void limit_retry_interval(Duration interval);

@@ -1,9 +1,9 @@
 // A small window that stands in for a large one in shared memory, and is copied there with stores
 // that bypass the cache.
 //
-// A plain store must first fetch its line, from memory or from the core that last read it. On a wide
-// node the rings are far larger than the caches, and those fetches are a third of all the traffic to
-// memory. A store that fills a whole line and bypasses the cache fetches nothing.
+// A plain store must first fetch its line, from memory or from the core that last read it. On a
+// wide node the rings are far larger than the caches, and those fetches are a third of all the
+// traffic to memory. A store that fills a whole line and bypasses the cache fetches nothing.
 #pragma once
 
 #include <array>
