@@ -153,3 +153,11 @@ Three more are **not fixed**.
   by their own side. It failed 8 of 8 both before and after these changes.
 - Seed 424546961: 8 of 16 pass the pause limit. The rest go on, but a launcher exits with 1 where the
   scenario expects 0. It too failed 8 of 8 before and after.
+
+On the last code, 999 of 1,000 fresh random runs passed, and 59,999 of 60,000 simulated ones. **Not fixed:**
+
+- Seed 510147661 (10 of 14 replays, and 6 of 14 before): a replacement is admitted from behind a cut,
+  and named just after it heals. The generation seems to have spent nearly the timeout in that cut. The
+  checker dates a generation from the return of `regroup()`, and so sees no cut in it.
+- Simulator seed 2532222854: a node sleeps while both ends of a dead link give up on each other. On
+  waking its processes adopt different ends' lists. That seed passed before these changes.
