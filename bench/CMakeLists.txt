@@ -7,4 +7,8 @@ add_executable(relay-updates-cost updates_cost/main.cpp)
 target_include_directories(relay-updates-cost PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(relay-updates-cost PRIVATE relay_program)
 
+add_executable(relay-fairness fairness/main.cpp)
+target_include_directories(relay-fairness PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(relay-fairness PRIVATE relay_program)
+
 add_subdirectory(yardsticks)

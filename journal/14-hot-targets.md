@@ -18,7 +18,8 @@ about one wake-up an item. The rule that tells a stream from a conversation took
 The signal that works is the process's own refused push. While that goes on, its part-filled windows wait
 100 ms, or 16 ms for each process on the core, up to 1 s (aaa37bc). The whole job's rate at 4,096 went from
 8 to 20 million updates a second. Those runs were on different machines and of different lengths, so that
-is a sign and not a ratio. The price is P8's wait in a jam, which the guarantees state.
+is a sign and not a ratio. The price is P8's wait in a jam, which the guarantees state. It has since grown to 64 ms for each
+process ([18-packets-and-wake-ups.md](18-packets-and-wake-ups.md)).
 
 ## Dozing, which lost
 
@@ -51,4 +52,15 @@ rests on their not changing. That was not built.
 
 Every hop reads its links in turn, starting after the last that moved anything, and a process's own items
 come in through a link like anyone's. So no sender can starve. Shares are equal among links, not among
-senders: a link that carries many senders gets one turn. We have not measured the spread.
+senders: a link that carries many senders gets one turn. `relay-fairness` measures the spread: all push
+to one slow target for three seconds. One run each, beside other work:
+
+| Shape | Hops | The least share of the mean | The median | The most |
+|---|---|---|---|---|
+| 1 x 32 | 1 | 0.99 | 1.00 | 1.03 |
+| 8 x 4 | 2 | 0.78 | 1.01 | 1.11 |
+| 8 x 4 | 3 | 0.83 | 0.92 | 1.87 |
+| 16 x 16 | 3 | 0.83 | 1.01 | 1.08 |
+| 64 x 16 | 3 | 0.68 | 1.00 | 1.29 |
+
+Nobody got less than two thirds of an even share, so weighting links by their senders was not built.
