@@ -89,13 +89,17 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
   const RankSet& lost = gossip.view.lost;
   const bool is_from_another_side =
       lost.contains(self_) || lost.contains(from) || names_the_reachable(gossip.view, within_reach);
-  if (is_from_another_side && !has_quorum_in(gossip)) {
+  // One that has been given up on takes no side: it accepts its loss, and its word counts for
+  // nothing. Otherwise it would name those that named it, and be believed by their own side.
+  const RankSet& gone = gossip_.view.gone;
+  const bool is_loss_expected = lost.contains(self_) && gone.contains(self_);
+  if (is_from_another_side && !is_loss_expected && !has_quorum_in(gossip)) {
     // A minority that has cut itself off must not take anyone with it.
     give_up_on(from, "was cut off, and has given up on the rest", now);
   } else if (lost.contains(self_)) {
     ledger_.learn_done(gossip.done);
     be_excluded(lost, now);
-  } else {
+  } else if (!gone.contains(from)) {
     merge(gossip, now);
   }
 }

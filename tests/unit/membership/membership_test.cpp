@@ -102,6 +102,22 @@ TEST(Membership, OnceAFirewallIsSightedEachProcessSeeksItsMissingNodeMates) {
   EXPECT_EQ(membership.ranks_to_seek(Time{} + Membership::settling_time), std::vector{0});
 }
 
+TEST_F(LastOfThree, OneThatWasGivenUpOnCannotAccuseAnother) {
+  membership.give_up_on(0, "was paused", now);
+  membership.hear(0, Gossip{.view = {.gone = set_of({1})}}, now);
+  membership.attest(1);
+  settle();
+  EXPECT_EQ(ledger.verdict().value().lost, set_of({0}));
+}
+
+TEST_F(LastOfThree, OneThatKnowsItWasGivenUpOnAcceptsEvenAMinoritysList) {
+  membership.hear(0, Gossip{.view = {.gone = set_of({2})}}, now);
+  membership.hear(0, Gossip{.view = {.gone = set_of({2}), .lost = set_of({1, 2})}}, now);
+  settle();
+  EXPECT_EQ(ledger.verdict().value().cause.reason, Reason::excluded);
+  EXPECT_EQ(ledger.verdict().value().lost, set_of({1, 2}));
+}
+
 TEST_F(LastOfThree, TheFarewellsOfAnotherSideGiveAMinorityNoQuorum) {
   const Farewell cast_out{.gossip = Gossip{.view = {.lost = set_of({0, 1})}}};
   membership.hear(0, cast_out, now);
