@@ -56,14 +56,13 @@ void Trial::start() {
 }
 
 void Trial::finish() {
-  const Ranks last_members = await_steady();
+  await_steady();
   order_finish();
   for (int node = 0; node < cluster_.node_count(); ++node) {
     Child& launcher = cluster_.launcher(node);
     await(fmt::format("launcher {} to exit", node),
           [&] { return launcher.exit_status().has_value(); });
-    const bool has_member = (last_members - cluster_.ranks_on({node})) != last_members;
-    expect(!has_member || launcher.wait() == 0,
+    expect(!has_carried_on(node) || launcher.wait() == 0,
            fmt::format("launcher {} to exit with 0, not {}", node, launcher.wait()));
   }
 }
@@ -251,6 +250,15 @@ bool Trial::is_steady() {
     const Stint& stint = member->record.stints.back();
     return stint.has_finished_an_epoch && !stint.failure &&
            stint.lineup->launch_ranks.size() == steady_members_.size();
+  });
+}
+
+/// A job that looks steady may have a failure on its way. The checker judges whom that casts out.
+bool Trial::has_carried_on(int node) {
+  return std::ranges::any_of(cluster_.clients(), [&](const ClientView* client) {
+    return std::ranges::count(steady_members_, client) > 0 &&
+           cluster_.node_of(client->record.launch_rank) == node &&
+           !client->record.stints.back().refusal;
   });
 }
 

@@ -89,6 +89,8 @@ class Trial {
   void await_exit_of(const std::vector<const ClientView*>& clients);
   void order(Rank rank, const std::string& text);
   bool is_steady();
+  /// Whether any of that node's members of the last steady job was not refused a regroup since.
+  bool has_carried_on(int node);
   std::string describe_members();
 
   Cluster cluster_;
