@@ -247,6 +247,25 @@ TEST_F(PlantedInFailure, OfTheNewcomersOnlyOneThatJoinedARivalMayBeNamed) {
   EXPECT_THAT(job.check_after_leaving({}), Finds("P4", "but 2 was not lost"));
 }
 
+TEST_F(PlantedInFailure, OnlyANewcomerBehindALongCutThatHasJustHealedMayBeNamed) {
+  struct Case {
+    Seconds cut_age;
+    Seconds heal_age;
+    const char* finding;
+  };
+  constexpr Seconds timeout = PretendJob::timeout;
+  for (const Case& test : {Case{timeout + 1, 0, "but 2 was not lost"},
+                           Case{timeout - 1, 0, "but 2-3 was not lost"},
+                           Case{timeout + 3, 2, "but 2-3 was not lost"}}) {
+    PretendJob healed;
+    healed.log_fault("cut 3", test.cut_age);
+    healed.log_fault("heal", test.heal_age);
+    healed.replace_all_but_rank_0();
+    healed.tell_failed({0, 1}, {2, 3});
+    EXPECT_THAT(healed.check_after_leaving({}), Finds("P4", test.finding));
+  }
+}
+
 TEST_F(PlantedInFailure, FaultNotedLateIsExcusedOnlyByClockSkew) {
   job.tell_failed({0, 1, 2}, {3});
   job.log_fault("kill 3");

@@ -9,6 +9,8 @@ namespace {
 constexpr double harmless_share_of_timeout = 1.0 / 3;
 /// A pause is timed from the last call of Relay, which on a busy host is well before the stop.
 constexpr double harmless_share_of_pause_limit = 0.5;
+/// A host that has answered again is not accused any later than this.
+constexpr Seconds time_to_notice_healing = 0.5;
 
 }  // namespace
 
@@ -50,7 +52,7 @@ void Losses::add_blows_of(Rank rank) {
 }
 
 Ranks Losses::nameable(Rank observer, Seconds time) const {
-  Ranks ranks = newcomers_to_a_rival();
+  Ranks ranks = newcomers_to_a_rival() | newcomers_behind_a_cut();
   for (const Blow* const blow : blows_by(time)) {
     if (blow->alarm > time) continue;
     const bool spares_own_side = blow->cut != nullptr && is_partition(*blow->cut, time);
@@ -180,6 +182,33 @@ Ranks Losses::newcomers_to_a_rival() const {
     const auto& stints = member.process->stints;
     if (!stints.empty() && stints.front().lineup->generation == generation_.lineup.generation) {
       ranks.insert(rank);
+    }
+  }
+  return ranks;
+}
+
+/// A regroup waits for its newcomers, so their generation is older than any record of it. One whose
+/// host was silent for the timeout is lost, though the cut healed just before that wait ended.
+Ranks Losses::newcomers_behind_a_cut() const {
+  Ranks newcomers;
+  Ranks veterans;
+  for (Rank rank = 0; rank < generation_.size(); ++rank) {
+    const Stint* const stint = generation_.members[rank].stint;
+    if (stint != nullptr && stint->has_finished_an_epoch) return {};
+    const bool is_newcomer = generation_.lineup.previous_ranks[rank] == Lineup::newcomer;
+    (is_newcomer ? newcomers : veterans).insert(rank);
+  }
+  Ranks ranks;
+  for (const Cut& cut : history_.cuts()) {
+    const Seconds noticed_by = cut.end.latest + time_to_notice_healing + history_.clock_skew();
+    const bool has_just_healed =
+        cut.end.latest < generation_.formed_at && generation_.formed_at <= noticed_by;
+    if (!has_just_healed || cut.longest_by(never) < history_.timeout()) continue;
+    for (const Rank newcomer : newcomers) {
+      const auto is_across = [&](Rank veteran) {
+        return cut.separates(launch_rank(newcomer), launch_rank(veteran));
+      };
+      if (std::ranges::any_of(veterans, is_across)) ranks.insert(newcomer);
     }
   }
   return ranks;
