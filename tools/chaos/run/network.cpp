@@ -64,10 +64,10 @@ std::string rule_between(const Nodes& senders, const Nodes& receivers, const cha
       fmt::format("ip saddr {} ip daddr {} {}", addresses(senders), addresses(receivers), action));
 }
 
-/// The caller must be in the router's namespace.
-void set_on_router(const std::string& setting, int value) {
+/// In the namespace that the caller is in, which must be one of the job's.
+void set_ipv4(const std::string& setting, int value) {
   if (!(std::ofstream{"/proc/sys/net/ipv4/" + setting} << value << std::flush)) {
-    throw_system_error("set " + setting + " in the router's namespace");
+    throw_system_error("set " + setting + " in a namespace of the job");
   }
 }
 
@@ -87,9 +87,9 @@ std::optional<std::string> Network::obstacle() {
          "and nft";
 }
 
-Network::Network(int node_count) {
+Network::Network(int node_count) : router_(enter_new_namespace()) {
   for (int node = 0; node < node_count; ++node) namespaces_.push_back(enter_new_namespace());
-  const Descriptor router = enter_new_namespace();
+  join_namespace(router_);
 
   std::string cables;
   for (int node = 0; node < node_count; ++node) {
@@ -106,8 +106,8 @@ Network::Network(int node_count) {
         address_of(node), router_address_for(node)));
   }
 
-  join_namespace(router);
-  set_on_router("ip_forward", 1);
+  join_namespace(router_);
+  set_ipv4("ip_forward", 1);
   run_nft("table ip chaos { chain faults { type filter hook forward priority 0; }; }");
 }
 
@@ -120,7 +120,15 @@ void Network::enter(int node) const {
 }
 
 void Network::refuse_without_limit() {
-  set_on_router("icmp_ratemask", 0);
+  set_ipv4("icmp_ratemask", 0);
+}
+
+void Network::stop_loss_probes() {
+  for (const Descriptor& node : namespaces_) {
+    join_namespace(node);
+    set_ipv4("tcp_early_retrans", 0);
+  }
+  join_namespace(router_);
 }
 
 void Network::drop(const Nodes& senders, const Nodes& receivers, bool both_ways) {

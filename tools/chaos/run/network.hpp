@@ -26,6 +26,8 @@ class Network {
 
   /// Has reject() say that the port is closed to every packet, and not just once a second.
   void refuse_without_limit();
+  /// A loss probe repeats a packet that has arrived, and the kernel drops the copy, damaged or not.
+  void stop_loss_probes();
 
   // Each of these takes effect at one instant, and lasts until heal().
 
@@ -40,6 +42,7 @@ class Network {
   void heal();
 
  private:
+  Descriptor router_;
   std::vector<Descriptor> namespaces_;
 };
 

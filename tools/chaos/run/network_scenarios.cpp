@@ -204,6 +204,11 @@ auto break_connection(void (Trial::*fault)()) {
   };
 }
 
+void damage_frame(Trial& trial) {
+  trial.cluster().network().stop_loss_probes();
+  break_connection(&Trial::damage_one_packet)(trial);
+}
+
 void lose_packets(Trial& trial) {
   trial.start();
   trial.cluster().network().drop_at_random(5);
@@ -252,7 +257,7 @@ std::vector<Scenario> network_scenarios() {
       {"flapping-briefly", patient, flap_briefly},
       {"flapping-around-timeout", loaded, flap_around_timeout},
       {"reset-connection", loaded, break_connection(&Trial::reset_one_connection)},
-      {"damaged-frame", loaded, break_connection(&Trial::damage_one_packet)},
+      {"damaged-frame", loaded, damage_frame},
       {"packet-loss", {.needs_network = true}, lose_packets},
   };
 }
