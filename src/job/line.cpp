@@ -33,6 +33,13 @@ void Line::recheck() {
   if (channel_) channel_->recheck();
 }
 
+void Line::redial_if_older(Time answered_call, Time now) {
+  const bool is_connecting = channel_ && channel_->state() == Channel::State::connecting;
+  if (!is_connecting || dialled_at_ >= answered_call) return;
+  drop(now);
+  switchboard_.wake_by(next_dial_);
+}
+
 std::optional<Time> Line::last_answer(Time now) const {
   if (!channel_ || channel_->state() == Channel::State::connecting) return std::nullopt;
   return address_.is_local() ? now : now - channel_->socket().peer_signs().silence;

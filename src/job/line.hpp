@@ -29,6 +29,9 @@ class Line {
   /// Ends the line's use.
   std::unique_ptr<Channel> release() { return std::move(channel_); }
   void recheck();
+  /// The host has answered a later call than the line's, whose packets must have been lost. The
+  /// kernel would wait for seconds before it tried again.
+  void redial_if_older(Time answered_call, Time now);
 
   bool was_ever_accepted() const { return was_ever_accepted_; }
   /// The last attempt found no such process at the address.

@@ -73,11 +73,15 @@ void Watch::look(Time now) {
 
 void Watch::collect_answers(Time now) {
   last_answer_ = std::max(last_answer_, line_.last_answer(now));
-  if (!probe_) return;
+  if (probe_) follow_probe(now);
+}
+
+void Watch::follow_probe(Time now) {
   const os::Connecting result = probe_->connect(address_);
   if (result == os::Connecting::connected) {
     last_answer_ = std::max<std::optional<Time>>(last_answer_, probed_at_);
   }
+  if (result == os::Connecting::refused) line_.redial_if_older(probed_at_, now);
   if (result != os::Connecting::in_progress) probe_.reset();
 }
 
@@ -93,8 +97,7 @@ void Watch::send_probe(Time now) {
   }
   probe_->reset_on_close();
   probed_at_ = now;
-  const os::Connecting result = probe_->connect(address_);
-  if (result == os::Connecting::refused || result == os::Connecting::unreachable) probe_.reset();
+  follow_probe(now);
 }
 
 }  // namespace relay

@@ -37,6 +37,7 @@ class Watch {
 
  private:
   void collect_answers(Time now);
+  void follow_probe(Time now);
   void send_probe(Time now);
 
   Switchboard& switchboard_;

@@ -16,6 +16,8 @@ constexpr Duration lull = 120ms;
 /// Nobody waits for an accused node, but whether it is present decides who is named. If it is
 /// paused, the word of its kernel needs this long to reach everyone.
 constexpr Duration time_to_vouch = 150ms;
+/// The kernel sends a lost close again after 0.2 s and 0.6 s. One after the list proves nothing.
+constexpr Duration time_for_late_closes = 700ms;
 
 const Cause exit_cause{Reason::lost, "exited without leaving the job"};
 const Cause refusal_cause{Reason::broken_link, "a connection between two processes was refused"};
@@ -323,6 +325,7 @@ void Membership::draw_list(Time now) {
   const bool is_due = is_any_accused ? have_the_accused_had_their_chance(now) : has_settled(now);
   if (!is_confirming_ && !is_due) return;
   if (!covers_everyone(present | written_off_)) return;
+  if (now < alarmed_at_ + time_for_late_closes && does_quorum_need_closes(view, roster_)) return;
 
   note_view(view.lost.merge(name_the_lost(view, shape_, present)), now);
   // Whom an accusation condemns depends on who was present, which others may have seen otherwise.

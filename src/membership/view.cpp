@@ -184,6 +184,13 @@ bool has_quorum(const View& view, const Roster& roster, bool have_all_entered) {
   return have_all_entered || veterans.empty() || is_quorum_among(veterans, view.lost);
 }
 
+bool does_quorum_need_closes(const View& view, const Roster& roster) {
+  if ((view.exited | view.lost).includes(view.unproven)) return false;
+  View judged = view;
+  judged.lost = view.condemned();
+  return !has_quorum(judged, roster, /*have_all_entered=*/true);
+}
+
 Roster successor_of(const Roster& roster, const View& view) {
   struct Seat {
     const Member* member;

@@ -82,6 +82,10 @@ RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& prese
 /// them in any case, because the other side may know that all have entered.
 bool has_quorum(const View& view, const Roster& roster, bool have_all_entered);
 
+/// Whether the survivors would have no quorum if the list were drawn now, while the close of a
+/// watch that might give them one is still expected.
+bool does_quorum_need_closes(const View& view, const Roster& roster);
+
 /// The next generation: the survivors, and the applicants that there is room for.
 Roster successor_of(const Roster& roster, const View& view);
 

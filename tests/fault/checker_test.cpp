@@ -254,9 +254,9 @@ TEST_F(PlantedInFailure, OnlyANewcomerBehindALongCutThatHasJustHealedMayBeNamed)
     const char* finding;
   };
   constexpr Seconds timeout = PretendJob::timeout;
-  for (const Case& test : {Case{timeout + 1, 0, "but 2 was not lost"},
-                           Case{timeout - 1, 0, "but 2-3 was not lost"},
-                           Case{timeout + 3, 2, "but 2-3 was not lost"}}) {
+  for (const Case& test :
+       {Case{timeout + 1, 0, "but 2 was not lost"}, Case{timeout - 1, 0, "but 2-3 was not lost"},
+        Case{timeout + 3, 2, "but 2-3 was not lost"}}) {
     PretendJob healed;
     healed.log_fault("cut 3", test.cut_age);
     healed.log_fault("heal", test.heal_age);

@@ -118,6 +118,19 @@ TEST_F(LastOfThree, OneThatKnowsItWasGivenUpOnAcceptsEvenAMinoritysList) {
   EXPECT_EQ(ledger.verdict().value().lost, set_of({1, 2}));
 }
 
+TEST_F(LastOfThree, TheListWaitsForACloseThatWasLostTwiceIfTheQuorumNeedsIt) {
+  membership.witness().note_guests_watch(0);
+  membership.witness_exit(1, now);
+  membership.note_refusal(0, /*is_call_needed=*/true, now);
+  membership.ask_to_regroup({}, now);
+  membership.tick(now);
+  membership.tick(now += 600ms);
+  ASSERT_FALSE(membership.is_lost(0));
+  membership.witness().note_orderly_close(0);
+  settle();
+  EXPECT_TRUE(membership.successor());
+}
+
 TEST_F(LastOfThree, TheFarewellsOfAnotherSideGiveAMinorityNoQuorum) {
   const Farewell cast_out{.gossip = Gossip{.view = {.lost = set_of({0, 1})}}};
   membership.hear(0, cast_out, now);

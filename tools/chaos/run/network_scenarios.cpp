@@ -206,7 +206,7 @@ auto break_connection(void (Trial::*fault)()) {
 
 void damage_frame(Trial& trial) {
   trial.cluster().network().stop_loss_probes();
-  break_connection(&Trial::damage_one_packet)(trial);
+  break_connection (&Trial::damage_one_packet)(trial);
 }
 
 void lose_packets(Trial& trial) {
