@@ -144,7 +144,7 @@ Each of these refused survivors that had the right to go on.
 | Seeds 266 and 552 | A crash came within a second of waking from half the pause limit, but after a regroup and whole epochs. | The pause is forgotten once a generation entered since has an epoch done. |
 | `mass_crash_with_restarts`, twice on a very busy machine | Inferred: a victim called a survivor for the roll call, and died with the answer unread, which resets the watch. | Such a watch is not expected to close, once an epoch is done. |
 
-Three more are **not fixed**.
+Three more were left open, and are settled in [19-what-fresh-seeds-found.md](19-what-fresh-seeds-found.md).
 
 - Seed 986, about 1 run in 50: sixteen of seventeen are killed amid packet loss, and the survivor is
   refused. Probably the close of a caller's watch was lost until after the list. I first blamed the
@@ -158,6 +158,6 @@ On the last code, 999 of 1,000 fresh random runs passed, and 59,999 of 60,000 si
 
 - Seed 510147661 (10 of 14 replays, and 6 of 14 before): a replacement is admitted from behind a cut,
   and named just after it heals. The generation seems to have spent nearly the timeout in that cut. The
-  checker dates a generation from the return of `regroup()`, and so sees no cut in it.
+  checker dates a generation from the return of `regroup()`, and so sees no cut in it. (Since corrected.)
 - Simulator seed 2532222854: a node sleeps while both ends of a dead link give up on each other. On
   waking its processes adopt different ends' lists. That seed passed before these changes.
