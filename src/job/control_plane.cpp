@@ -54,11 +54,12 @@ bool ControlPlane::is_application_hopeless() const {
   return application_ && application_->is_hopeless();
 }
 
-bool ControlPlane::may_leave() {
+bool ControlPlane::may_leave(Time now) {
   if (!mesh_ || first_shortage_) return true;
   const Membership& membership = mesh_->membership();
-  return !membership.is_alarmed() || membership.is_lost(generation_->self) ||
-         mesh_->lookout().has_reached_successors();
+  if (membership.is_lost(generation_->self) || !membership.has_an_outcome()) return true;
+  if (membership.is_alarmed() && !mesh_->lookout().has_reached_successors()) return false;
+  return mesh_->hand_on_outcome(now);
 }
 
 void ControlPlane::leave(Time now) {

@@ -27,9 +27,9 @@ class ControlPlane {
   /// Asks that generation's members for admission, and enters the one that grants it.
   void apply_to(Roster roster);
   bool is_application_hopeless() const;
-  /// False while a failure has yet to be handed to a neighbour that is not connected. Were
-  /// this process gone when that one woke, it would be named lost.
-  bool may_leave();
+  /// False while an outcome has yet to be handed to a neighbour that is not connected, or is cut
+  /// off. Were this process gone when that one came back, it would be named lost.
+  bool may_leave(Time now);
   /// Call after each step until has_left(). It says farewell, if need be after waiting a moment
   /// for a verdict to hand on. From then on, steps only finish hanging up.
   void leave(Time now);

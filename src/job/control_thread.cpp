@@ -69,7 +69,7 @@ void ControlThread::serve() {
       }
       finish_errand(std::current_exception());
     }
-    if (is_stopping_ && !plane_.has_left() && plane_.may_leave()) plane_.leave(now);
+    if (is_stopping_ && !plane_.has_left() && plane_.may_leave(now)) plane_.leave(now);
   }
 }
 

@@ -95,6 +95,14 @@ RankSet Lookout::answering_peers(Time now) const {
   return answering;
 }
 
+std::vector<Rank> Lookout::remote_successors() const {
+  std::vector<Rank> ranks = overlay_.successors();
+  std::erase_if(ranks, [&](Rank rank) {
+    return membership_.is_absent(rank) || generation_.shape.share_node(rank, generation_.self);
+  });
+  return ranks;
+}
+
 bool Lookout::has_reached_successors() {
   return std::ranges::all_of(overlay_.successors(), [&](Rank rank) {
     return membership_.is_absent(rank) || peers_.at(rank).control->channel() != nullptr;

@@ -53,6 +53,8 @@ class Lookout {
   RankSet answering_peers(Time now) const;
   /// Whether those that this process calls from the start are all connected, or absent.
   bool has_reached_successors();
+  /// Those of them that are on other nodes, and not absent.
+  std::vector<Rank> remote_successors() const;
 
  private:
   void add_watch(Rank rank, Watch::Pace pace, Time now);

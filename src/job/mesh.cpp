@@ -10,6 +10,7 @@ namespace {
 
 constexpr int gossips_per_receipt = 4;
 constexpr int most_gossips_unreceipted = 2 * gossips_per_receipt;
+constexpr Duration acknowledgement_poll = 20ms;
 
 }  // namespace
 
@@ -44,6 +45,24 @@ void Mesh::step(Time now) {
   membership_.tick(now);
   spread_gossip(now);
   switchboard_.wake_by(membership_.version() != version_before ? now : membership_.deadline(now));
+}
+
+/// A farewell alone would not do: it is said only once, and a short cut or a reset can lose it.
+bool Mesh::hand_on_outcome(Time now) {
+  leaving_since_ = std::min(leaving_since_, now);
+  if (now >= leaving_since_ + switchboard_.timeouts.timeout) return true;
+  bool have_all_heard = true;
+  for (const Rank rank : lookout_.remote_successors()) {
+    Channel* const channel = lookout_.peers().at(rank).control->channel();
+    if (channel && !std::exchange(conversations_[rank].was_told_outcome, true)) {
+      tell(*channel, membership_.outcome());
+      // The answer brings the acknowledgement, which a kernel would otherwise delay.
+      tell(*channel, Ping{});
+    }
+    have_all_heard &= channel && channel->is_flushed() && channel->socket().is_acknowledged();
+  }
+  if (!have_all_heard) switchboard_.wake_by(now + acknowledgement_poll);
+  return have_all_heard;
 }
 
 void Mesh::close(const Message& last_words, Time now) {

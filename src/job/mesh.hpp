@@ -20,6 +20,9 @@ class Mesh {
   /// Takes a control or watch connection that a member has made.
   void welcome(Rank rank, Purpose purpose, std::unique_ptr<Channel> channel);
   void step(Time now);
+  /// For a process that is about to leave. Call at every step, until it returns true: the kernel of
+  /// each successor on another node has then acknowledged the outcome.
+  bool hand_on_outcome(Time now);
   /// Says the same last words on every connection, and hangs up.
   void close(const Message& last_words, Time now);
   /// Closes for the sake of the next generation, but for the watches with its members.
@@ -35,6 +38,7 @@ class Mesh {
     std::uint64_t version_told = 0;
     int told_since_receipt = 0;
     int heard = 0;
+    bool was_told_outcome = false;
   };
 
   /// A connection that the other end made.
@@ -61,6 +65,7 @@ class Mesh {
   Pacer pacer_;
   OldWatches old_watches_;
   Time started_at_;
+  Time leaving_since_ = never;
 
   /// On the lookout's control lines.
   std::map<Rank, Conversation> conversations_;

@@ -37,7 +37,7 @@ struct Gossip {
   EpochByConveyor possible;
   /// They have entered this generation, and so can never enter a rival.
   RankSet entered;
-  /// Nothing has gone wrong, and only `entered` and the sighting of a firewall have a meaning.
+  /// Nothing has gone wrong, and only `done`, `entered` and the sighting of a firewall count.
   bool is_calm = false;
   /// A process of this side has been refused a regroup, for want of a quorum.
   bool was_anyone_refused = false;

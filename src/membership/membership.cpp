@@ -18,6 +18,8 @@ constexpr Duration lull = 120ms;
 constexpr Duration time_to_vouch = 150ms;
 /// The kernel sends a lost close again after 0.2 s and 0.6 s. One after the list proves nothing.
 constexpr Duration time_for_late_closes = 700ms;
+/// Nor does anybody wait for a refuser. If it is alive, it may hear that from the last to answer.
+constexpr Duration time_to_object = 200ms;
 
 const Cause exit_cause{Reason::lost, "exited without leaving the job"};
 const Cause refusal_cause{Reason::broken_link, "a connection between two processes was refused"};
@@ -87,7 +89,7 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
   if (is_lost(from) || is_excluded() || successor_ || !gossip.is_well_formed(shape_)) return;
   note(gossip_.entered.merge(gossip.entered));
   if (gossip.view.is_firewall_sighted) sight_firewall(now);
-  if (gossip.is_calm) return;
+  if (gossip.is_calm) return ledger_.learn_done(gossip.done);
   const RankSet& lost = gossip.view.lost;
   const bool is_from_another_side =
       lost.contains(self_) || lost.contains(from) || names_the_reachable(gossip.view, within_reach);
@@ -102,7 +104,7 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
     ledger_.learn_done(gossip.done);
     be_excluded(lost, now);
   } else if (!gone.contains(from)) {
-    merge(gossip, now);
+    merge(from, gossip, now);
   }
 }
 
@@ -181,7 +183,7 @@ Time Membership::deadline(Time now) const {
   Time deadline = regroup_terms_ && now < replacements_due_ ? replacements_due_ : never;
   if (!has_settled(now)) return std::min(deadline, view_changed_at_ + settling_time);
   if (!covers_everyone(gossip_.roll_call.present | written_off_) ||
-      now < search_start() + 20 * tempo_.stretch(search_step)) {
+      gossip_.view.rests_on_refusals() || now < search_start() + 20 * tempo_.stretch(search_step)) {
     deadline = std::min(deadline, now + search_step);
   }
   return deadline;
@@ -193,6 +195,12 @@ bool Membership::is_gathering() const {
 
 bool Membership::is_settling_a_crash() const {
   return is_alarmed() && !gossip_.verdict && gossip_.cause == exit_cause;
+}
+
+Gossip Membership::outcome() const {
+  Gossip outcome = gossip_;
+  raise_to(outcome.done, ledger_.done());
+  return outcome;
 }
 
 Farewell Membership::farewell() const {
@@ -278,15 +286,19 @@ void Membership::note_view(bool has_grown, Time now) {
   written_off_ = written_off(gossip_.view, shape_);
   is_any_accused_ = !open_complaints(gossip_.view, shape_).empty();
   view_changed_at_ = progressed_at_ = now;
+  roll_complete_at_ = never;
   is_confirming_ = false;
   ++version_;
 }
 
-void Membership::merge(const Gossip& gossip, Time now) {
+void Membership::merge(Rank from, const Gossip& gossip, Time now) {
   alarm(gossip.cause, now);
   note(raise_to(gossip_.done, gossip.done));
   note(lower_to(gossip_.possible, gossip.possible));
-  if (!gossip_.verdict && gossip.verdict) {
+  // One that is on its own list stopped short of the roll call that would have confirmed it.
+  const bool is_unconfirmed = gossip.verdict && gossip.verdict->lost.contains(from) &&
+                              gossip.verdict->cause.reason == Reason::lost;
+  if (!gossip_.verdict && gossip.verdict && !is_unconfirmed) {
     gossip_.verdict = gossip.verdict;
     ++version_;
   }
@@ -323,8 +335,10 @@ void Membership::draw_list(Time now) {
   if (gossip_.verdict && is_judged() && !is_any_accused_) return;
   const bool is_any_accused = is_any_accused_;
   const bool is_due = is_any_accused ? have_the_accused_had_their_chance(now) : has_settled(now);
-  if (!is_confirming_ && !is_due) return;
   if (!covers_everyone(present | written_off_)) return;
+  roll_complete_at_ = std::min(roll_complete_at_, now);
+  if (!is_confirming_ && !is_due) return;
+  if (view.rests_on_refusals() && now < roll_complete_at_ + time_to_object) return;
   if (now < alarmed_at_ + time_for_late_closes && does_quorum_need_closes(view, roster_)) return;
 
   note_view(view.lost.merge(name_the_lost(view, shape_, present)), now);

@@ -89,6 +89,9 @@ class Membership {
   /// that is lost.
   const Gossip& gossip() const { return gossip_; }
   std::uint64_t version() const { return version_; }
+  bool has_an_outcome() const { return is_alarmed() || is_an_epoch_done(); }
+  /// For a process that is about to leave: its gossip, with the epochs that it has done.
+  Gossip outcome() const;
   Farewell farewell() const;
   /// By then, every process has had all its watches accepted.
   bool is_an_epoch_done() const;
@@ -122,7 +125,7 @@ class Membership {
   void alarm(const Cause& cause, Time now);
   void note(bool has_changed) { version_ += has_changed ? 1 : 0; }
   void note_view(bool has_grown, Time now);
-  void merge(const Gossip& gossip, Time now);
+  void merge(Rank from, const Gossip& gossip, Time now);
   void be_excluded(const RankSet& lost, Time now);
   void answer_roll_call();
   void judge(Time now);
@@ -144,6 +147,8 @@ class Membership {
   Time view_changed_at_{};
   /// When the roll call last started afresh, or gained from another's.
   Time progressed_at_{};
+  /// When every rank was first either present or written off.
+  Time roll_complete_at_ = never;
   // These two follow from the view, and are needed at every step.
   RankSet written_off_;
   bool is_any_accused_ = false;

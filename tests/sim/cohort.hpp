@@ -41,6 +41,8 @@ struct MemberRecord {
   bool was_refused = false;
   /// As its view last stood.
   RankSet lost;
+  /// Disputed refusers on which it had a watch of its own.
+  RankSet disputed;
   /// As its ledger stood when it halted.
   EpochByConveyor possible;
 };

@@ -52,6 +52,11 @@ void Socket::tell(std::shared_ptr<const Gossip> gossip, std::uint64_t version) {
   send(std::move(gossip));
 }
 
+void Socket::tell_outcome(const Gossip& outcome) {
+  send(std::make_shared<const Gossip>(outcome));
+  outcome_told_at_ = last_sent_at_;
+}
+
 Time Socket::last_answer() const {
   const Stage& stage = connection_->stage;
   if (self().host == peer().host) return stage.now();

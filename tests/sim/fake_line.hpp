@@ -49,6 +49,10 @@ class Socket {
   void note_known(std::uint64_t version) { version_told_ = version; }
   bool was_ever_told() const { return version_told_ != 0; }
 
+  void tell_outcome(const Gossip& outcome);
+  bool was_told_outcome() const { return outcome_told_at_ != never; }
+  bool has_outcome_arrived() const { return last_answer() >= outcome_told_at_; }
+
   /// When the peer's kernel last acknowledged data or a keepalive probe.
   Time last_answer() const;
 
@@ -81,6 +85,7 @@ class Socket {
   int end_;
   std::uint64_t version_told_ = 0;
   Time last_sent_at_{};
+  Time outcome_told_at_ = never;
 };
 
 /// A call that a process's kernel has taken, and the process has yet to answer.

@@ -59,6 +59,14 @@ RankSet FakeLookout::answering_peers() const {
   return answering;
 }
 
+std::vector<Rank> FakeLookout::remote_successors() const {
+  std::vector<Rank> ranks = overlay_.successors();
+  std::erase_if(ranks, [&](Rank rank) {
+    return membership_.is_absent(rank) || shape_.share_node(rank, post_.rank);
+  });
+  return ranks;
+}
+
 bool FakeLookout::has_reached_successors() {
   return std::ranges::all_of(overlay_.successors(), [&](Rank rank) {
     return membership_.is_absent(rank) || peers_.at(rank).line.socket() != nullptr;

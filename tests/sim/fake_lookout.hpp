@@ -43,6 +43,7 @@ class FakeLookout {
   bool is_established() const;
   RankSet answering_peers() const;
   bool has_reached_successors();
+  std::vector<Rank> remote_successors() const;
 
  private:
   Peer& add_peer(Rank rank);

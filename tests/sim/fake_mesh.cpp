@@ -5,6 +5,11 @@
 #include "os/sweep.hpp"
 
 namespace relay::sim {
+namespace {
+
+constexpr Duration acknowledgement_poll = 20ms;
+
+}  // namespace
 
 FakeMesh::FakeMesh(const Post& post, Backlogs& backlogs, OldWatches old_watches)
     : post_(post),
@@ -45,6 +50,20 @@ void FakeMesh::step() {
   spread_gossip();
   const bool has_news = membership_.version() != version_before_tick;
   post_.body.control.wake_by(has_news ? now : membership_.deadline(now));
+}
+
+bool FakeMesh::hand_on_outcome() {
+  const Time now = post_.stage.now();
+  leaving_since_ = std::min(leaving_since_, now);
+  if (now >= leaving_since_ + timeout) return true;
+  bool have_all_heard = true;
+  for (const Rank rank : lookout_.remote_successors()) {
+    Socket* const socket = lookout_.peers().at(rank).line.socket();
+    if (socket && !socket->was_told_outcome()) socket->tell_outcome(membership_.outcome());
+    have_all_heard &= socket && socket->has_outcome_arrived();
+  }
+  if (!have_all_heard) post_.body.control.wake_by(now + acknowledgement_poll);
+  return have_all_heard;
 }
 
 void FakeMesh::close(const Message& last_words) {

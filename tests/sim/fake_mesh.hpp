@@ -23,6 +23,7 @@ class FakeMesh {
   /// Welcomes a member of this generation, and turns any other caller away.
   void answer(Call call);
   void step();
+  bool hand_on_outcome();
   void close(const Message& last_words);
   OldWatches hand_over_to(const Cohort& next);
 
@@ -44,6 +45,7 @@ class FakeMesh {
   std::list<Call> guests_;
   Pacer pacer_;
   OldWatches old_watches_;
+  Time leaving_since_ = never;
 };
 
 }  // namespace relay::sim

@@ -142,8 +142,10 @@ void Process::try_to_leave() {
   FakeMesh& mesh = generation_->mesh;
   const Membership& membership = mesh.membership();
   generation_->post.record().was_refused = membership.refusal().has_value();
-  const bool is_excluded = membership.is_lost(generation_->post.rank);
-  if (membership.is_alarmed() && !is_excluded && !mesh.lookout().has_reached_successors()) return;
+  if (!membership.is_lost(generation_->post.rank) && membership.has_an_outcome()) {
+    if (membership.is_alarmed() && !mesh.lookout().has_reached_successors()) return;
+    if (!mesh.hand_on_outcome() || !body_.is_alive()) return;
+  }
   if (!leave_by_) leave_by_ = stage_.now() + patience_for_a_verdict;
   if (membership.is_settling_a_crash() && stage_.now() < *leave_by_) {
     return body_.control.wake_by(*leave_by_);
@@ -155,10 +157,13 @@ void Process::try_to_leave() {
 }
 
 void Process::keep_record() {
-  const Membership& membership = generation_->mesh.membership();
+  Membership& membership = generation_->mesh.membership();
   if (!membership.is_alarmed()) return;
   MemberRecord& record = generation_->post.record();
   record.lost = membership.gossip().view.lost;
+  for (const Rank rank : membership.gossip().view.disputed.ranks()) {
+    if (membership.witness().has_watched(rank)) record.disputed.insert(rank);
+  }
   if (record.alarmed_at != never) return;
   record.alarmed_at = stage_.now();
   record.possible = generation_->ledger.possible();

@@ -49,11 +49,27 @@ RankSet find_stranded(const Cohort& cohort, const Troubles& troubles) {
     if (caller.body->has_crashed || caller.entered_at == never || is_asleep) continue;
     for (const Rank callee : Overlay{cohort.shape, rank}.successors()) {
       const bool is_cut_off =
-          troubles.is_at_a_long_cut(caller.body->host) && caller.lost.contains(callee);
+          caller.lost.contains(callee) && (troubles.is_at_a_long_cut(caller.body->host) ||
+                                           troubles.is_at_a_long_cut(cohort.body_of(callee).host));
       if (!is_cut_off && !caller.lost.contains(rank)) reached.insert(callee);
     }
   }
   return all_but(reached, cohort);
+}
+
+bool find_abandoned_dispute(const Cohort& cohort) {
+  RankSet disputed;
+  RankSet witnessed;
+  for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
+    const MemberRecord& record = cohort.records[rank];
+    disputed.merge(record.disputed);
+    if (record.body->was_frozen || record.body->has_crashed) continue;
+    witnessed.merge(record.disputed);
+    for (const Rank mate : cohort.shape.ranks_on(cohort.shape.node_of(rank))) {
+      witnessed.insert(mate);
+    }
+  }
+  return !witnessed.includes(disputed);
 }
 
 }  // namespace
@@ -77,6 +93,7 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) {
     last_loss = std::max(last_loss, body.ended_at);
   }
   if (first_loss != never) unheard_leavers = find_unheard_leavers(cohort);
+  has_abandoned_dispute = find_abandoned_dispute(cohort);
   if (has_freezes || has_cuts) stranded = find_stranded(cohort, *this);
 }
 

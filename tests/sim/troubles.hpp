@@ -19,6 +19,9 @@ struct Troubles {
   std::vector<const Cut*> long_cuts;
   bool has_cuts = false;
   bool has_freezes = false;
+  /// A refusal was disputed, and all who could have seen that exit and taken the dispute back were
+  /// frozen or crashed. To the rest it looks just like a firewall's.
+  bool has_abandoned_dispute = false;
   /// Frozen or cut off before they had any connection, while all who were to call them were lost,
   /// cut off for long or in the same plight. Nobody could leave the outcome for them.
   RankSet stranded;

@@ -162,6 +162,35 @@ TEST_F(LastOfThree, AProcessThatComesBackHavingGivenUpOnItselfAndMostOthersIsNot
   EXPECT_EQ(ledger.verdict().value().lost, set_of({1}));
 }
 
+TEST_F(LastOfThree, AListThatNamesItsTellerIsNotTakenWithoutARollCall) {
+  const RankSet teller = set_of({1});
+  membership.hear(1, Gossip{.view = {.lost = teller}, .verdict = Verdict{{}, teller}}, now);
+  settle();
+  EXPECT_FALSE(ledger.verdict());
+  membership.witness_exit(0, now);
+  settle();
+  EXPECT_EQ(ledger.verdict().value().lost, set_of({0, 1}));
+}
+
+TEST_F(LastOfThree, ARefuserGetsTimeToObjectAfterTheLastProcessIsFound) {
+  membership.hear(1, Gossip{.view = {.refused = set_of({0})}}, now);
+  settle();
+  membership.attest(1);
+  membership.tick(now);
+  EXPECT_FALSE(membership.is_lost(0));
+  settle();
+  EXPECT_TRUE(membership.is_lost(0));
+}
+
+TEST_F(LastOfThree, TheOutcomeOfOneThatIsAboutToLeaveIsLearntWithoutAnAlarm) {
+  Ledger leavers_ledger;
+  leavers_ledger.learn_done({1});
+  ASSERT_TRUE(ledger.vote(conveyor, 1));
+  membership.hear(0, Membership{roster, shape, 0, leavers_ledger}.outcome(), now);
+  EXPECT_EQ(ledger.status(conveyor, 1), Status::done);
+  EXPECT_FALSE(membership.is_alarmed());
+}
+
 TEST_F(LastOfThree, ALinkAloneIsBlamedOnlyOnceEveryProcessHasAnswered) {
   ledger.raise_alarm({Reason::broken_link, "closed"});
   membership.tick(now);
