@@ -57,9 +57,9 @@ bool ControlPlane::is_application_hopeless() const {
 bool ControlPlane::may_leave(Time now) {
   if (!mesh_ || first_shortage_) return true;
   const Membership& membership = mesh_->membership();
-  if (membership.is_lost(generation_->self) || !membership.has_an_outcome()) return true;
+  if (membership.is_lost(generation_->self)) return true;
   if (membership.is_alarmed() && !mesh_->lookout().has_reached_successors()) return false;
-  return mesh_->hand_on_outcome(now);
+  return !membership.must_hand_on_outcome() || mesh_->hand_on_outcome(now);
 }
 
 void ControlPlane::leave(Time now) {

@@ -104,6 +104,12 @@ std::vector<Rank> Lookout::remote_successors() const {
 }
 
 bool Lookout::has_reached_successors() {
+  for (const Rank rank : membership_.gossip().view.disputed.ranks()) {
+    const auto peer = peers_.find(rank);
+    if (peer == peers_.end() || !peer->second.control || membership_.is_absent(rank)) continue;
+    Line& line = *peer->second.control;
+    if (line.channel() == nullptr && !line.is_refused()) return false;
+  }
   return std::ranges::all_of(overlay_.successors(), [&](Rank rank) {
     return membership_.is_absent(rank) || peers_.at(rank).control->channel() != nullptr;
   });

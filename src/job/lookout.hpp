@@ -51,7 +51,8 @@ class Lookout {
   bool is_established();
   /// Those on other nodes whose kernels are answering this process.
   RankSet answering_peers(Time now) const;
-  /// Whether those that this process calls from the start are all connected, or absent.
+  /// Whether those that this process calls from the start are all connected, or absent. Anyone that
+  /// it calls counts as one, if a firewall may have taken all its other connections.
   bool has_reached_successors();
   /// Those of them that are on other nodes, and not absent.
   std::vector<Rank> remote_successors() const;

@@ -94,9 +94,11 @@ OldWatches Mesh::hand_over_to(const Roster& next, const Succession& succession, 
 
   OldWatches kept{.was_firewall_sighted = membership_.gossip().view.is_firewall_sighted};
   const RankSet acquaintances = membership_.witness().acquaintances(membership_.is_an_epoch_done());
+  const RankSet watched = membership_.witness().watched(membership_.is_an_epoch_done());
   for (const Rank rank : acquaintances.ranks()) {
     if (!stays(rank)) continue;
     kept.acquaintances.insert(next_rank_of[rank]);
+    if (watched.contains(rank)) kept.own.insert(next_rank_of[rank]);
     if (membership_.witness().has_seen_close_of(rank)) kept.closers.push_back(next_rank_of[rank]);
   }
   for (auto& [rank, channel] : old_watches_.channels) {
@@ -104,7 +106,6 @@ OldWatches Mesh::hand_over_to(const Roster& next, const Succession& succession, 
   }
   for (auto& [rank, peer] : lookout_.peers()) {
     if (!stays(rank) || !peer.watch || !peer.watch->line().channel()) continue;
-    kept.own.insert(next_rank_of[rank]);
     kept.channels.emplace(next_rank_of[rank], peer.watch->line().release());
   }
   sweep(guests_, [&](auto& entry) {

@@ -15,7 +15,7 @@ namespace relay {
 struct OldWatches {
   /// It had a watch with each of these, whether or not that is still open.
   RankSet acquaintances;
-  /// It dialled these itself, and they were open when the generation ended.
+  /// It dialled these itself.
   RankSet own;
   /// Those whose kernels have closed one in good order, and that are yet to be collected.
   std::vector<Rank> closers;

@@ -197,6 +197,11 @@ bool Membership::is_settling_a_crash() const {
   return is_alarmed() && !gossip_.verdict && gossip_.cause == exit_cause;
 }
 
+bool Membership::must_hand_on_outcome() const {
+  if (!is_alarmed()) return is_an_epoch_done();
+  return gossip_.verdict || gossip_.cause.reason != Reason::broken_link;
+}
+
 Gossip Membership::outcome() const {
   Gossip outcome = gossip_;
   raise_to(outcome.done, ledger_.done());

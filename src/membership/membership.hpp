@@ -89,7 +89,9 @@ class Membership {
   /// that is lost.
   const Gossip& gossip() const { return gossip_; }
   std::uint64_t version() const { return version_; }
-  bool has_an_outcome() const { return is_alarmed() || is_an_epoch_done(); }
+  /// Whether a process that is about to leave should first see its outcome arrive. Not while a link
+  /// is being blamed: that may be over this very departure, which only the farewell can tell.
+  bool must_hand_on_outcome() const;
   /// For a process that is about to leave: its gossip, with the epochs that it has done.
   Gossip outcome() const;
   Farewell farewell() const;

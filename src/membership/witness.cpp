@@ -41,10 +41,15 @@ RankSet Witness::acquaintances(bool is_an_epoch_done) const {
   return own_watches_ | guests_watches_ | (is_an_epoch_done ? RankSet{} : inherited_);
 }
 
+RankSet Witness::watched(bool is_an_epoch_done) const {
+  return own_watches_ | (is_an_epoch_done ? RankSet{} : inherited_own_);
+}
+
 bool Witness::testify(View& view, bool is_an_epoch_done, Time trouble_began) const {
   bool has_grown = has_inherited_sighting_ && !is_an_epoch_done && view.add_sighting();
   if (view.refused.empty()) return has_grown;
   const RankSet expected_to_close = acquaintances(is_an_epoch_done) | indispensable_;
+  const RankSet never_reset_by_an_exit = watched(is_an_epoch_done);
   const bool is_unreliable = may_be_lost(trouble_began);
   for (const Rank rank : (view.refused - view.exited).ranks()) {
     if (is_unreliable) has_grown |= view.unproven.insert(rank);
@@ -52,8 +57,7 @@ bool Witness::testify(View& view, bool is_an_epoch_done, Time trouble_began) con
       has_grown |= view.disputed.insert(rank);
     } else if (closed_.contains(rank)) {
       if (!is_unreliable) has_grown |= view.exited.insert(rank);
-    } else if (own_watches_.contains(rank) ||
-               (!is_an_epoch_done && inherited_own_.contains(rank))) {
+    } else if (never_reset_by_an_exit.contains(rank)) {
       has_grown |= view.disputed.insert(rank);
     } else if (expected_to_close.contains(rank)) {
       // An exit may reset these, so they are no reason to make the list wait for the timeout.

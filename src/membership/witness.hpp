@@ -43,6 +43,8 @@ class Witness {
   bool may_be_lost(Time trouble_began) const { return trouble_began < absence_matters_until_; }
   /// Those that it has had a watch with, in either direction.
   RankSet acquaintances(bool is_an_epoch_done) const;
+  /// Those of them that it dialled, whether or not the watch has been reset since.
+  RankSet watched(bool is_an_epoch_done) const;
 
   /// Confirms or objects to each of the view's refusals. Returns whether the view grew.
   bool testify(View& view, bool is_an_epoch_done, Time trouble_began) const;

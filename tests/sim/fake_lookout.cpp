@@ -68,6 +68,12 @@ std::vector<Rank> FakeLookout::remote_successors() const {
 }
 
 bool FakeLookout::has_reached_successors() {
+  for (const Rank rank : membership_.gossip().view.disputed.ranks()) {
+    const auto peer = peers_.find(rank);
+    if (peer == peers_.end() || membership_.is_absent(rank)) continue;
+    FakeLine& line = peer->second.line;
+    if (line.carries_gossip() && line.socket() == nullptr && !line.is_refused()) return false;
+  }
   return std::ranges::all_of(overlay_.successors(), [&](Rank rank) {
     return membership_.is_absent(rank) || peers_.at(rank).line.socket() != nullptr;
   });

@@ -86,15 +86,16 @@ OldWatches FakeMesh::hand_over_to(const Cohort& next) {
       kept.sockets.emplace(next_rank_of(rank), std::move(socket));
   };
   const RankSet acquaintances = membership_.witness().acquaintances(membership_.is_an_epoch_done());
+  const RankSet watched = membership_.witness().watched(membership_.is_an_epoch_done());
   for (const Rank rank : acquaintances.ranks()) {
     if (next_rank_of(rank) == Roster::newcomer) continue;
     kept.acquaintances.insert(next_rank_of(rank));
+    if (watched.contains(rank)) kept.own.insert(next_rank_of(rank));
     if (membership_.witness().has_seen_close_of(rank)) kept.closers.push_back(next_rank_of(rank));
   }
   for (auto& [rank, socket] : old_watches_.sockets) keep(rank, std::move(socket));
   for (auto& [rank, peer] : lookout_.peers()) {
     if (!peer.line.socket() || next_rank_of(rank) == Roster::newcomer) continue;
-    kept.own.insert(next_rank_of(rank));
     keep(rank, peer.line.release());
   }
   for (Call& guest : guests_) keep(guest.from, std::move(guest.socket));

@@ -142,9 +142,10 @@ void Process::try_to_leave() {
   FakeMesh& mesh = generation_->mesh;
   const Membership& membership = mesh.membership();
   generation_->post.record().was_refused = membership.refusal().has_value();
-  if (!membership.is_lost(generation_->post.rank) && membership.has_an_outcome()) {
+  if (!membership.is_lost(generation_->post.rank)) {
     if (membership.is_alarmed() && !mesh.lookout().has_reached_successors()) return;
-    if (!mesh.hand_on_outcome() || !body_.is_alive()) return;
+    if (membership.must_hand_on_outcome() && !mesh.hand_on_outcome()) return;
+    if (!body_.is_alive()) return;
   }
   if (!leave_by_) leave_by_ = stage_.now() + patience_for_a_verdict;
   if (membership.is_settling_a_crash() && stage_.now() < *leave_by_) {

@@ -141,10 +141,23 @@ TEST_F(ControlPlaneTest, DoesNotLeaveWithAFailureThatANeighbourHasHadNoChanceToH
   plane.enter(roster, now);
   plane.generation()->ledger.raise_alarm({Reason::aborted, "gave up"});
   run();
-  EXPECT_FALSE(plane.may_leave());
+  EXPECT_FALSE(plane.may_leave(now));
   neighbour = {};
   run();
-  EXPECT_TRUE(plane.may_leave());
+  EXPECT_TRUE(plane.may_leave(now));
+}
+
+TEST_F(ControlPlaneTest, WaitsUpToTheTimeoutForAnotherNodeToBeToldThatAnEpochIsDone) {
+  neighbour = test::listen_on_loopback();
+  roster.members[1].node_key = 1;
+  roster.members[1].ip = "127.0.0.1";
+  roster.members[1].port = neighbour.own_address().port();
+  plane.enter(roster, now);
+  run();
+  EXPECT_TRUE(plane.may_leave(now));
+  plane.generation()->ledger.learn_done({1});
+  EXPECT_FALSE(plane.may_leave(now));
+  EXPECT_TRUE(plane.may_leave(now + timeout));
 }
 
 }  // namespace

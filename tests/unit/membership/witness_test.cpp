@@ -84,6 +84,13 @@ TEST_F(LoneSurvivor, NamesNobodyWhileItsOwnWatchOfTheGenerationBeforeHasNotClose
   EXPECT_FALSE(ledger.verdict());
 }
 
+TEST_F(LoneSurvivor, PassesOnEveryWatchThatItDialledSinceAnEpochWasDone) {
+  witness.inherit(set_of({2, 3}), /*own=*/set_of({2}));
+  witness.note_own_watch(4);
+  EXPECT_EQ(witness.watched(/*is_an_epoch_done=*/false), set_of({2, 4}));
+  EXPECT_EQ(witness.watched(/*is_an_epoch_done=*/true), set_of({4}));
+}
+
 TEST_F(LoneSurvivor, ForgetsTheGenerationBeforeOnceAnEpochIsDone) {
   witness.inherit(set_of({2}));
   ledger.learn_done({1});
