@@ -58,9 +58,6 @@ std::unique_ptr<Link> Wiring::make_link(LinkId id) {
   os::Socket& socket = parts.connection->socket;
   // Links send in bursts, within a window that is already small. Pacing those only costs timers.
   socket.avoid_pacing();
-  // A paused peer's kernel may drop a segment, and the retries would grow to minutes apart. The
-  // kernel still outlasts for_one_connection(), since it gives up only after fifteen of them.
-  socket.limit_retry_interval(process_.timeouts().timeout / 4);
   // An end that only waits would never find out that the other end has been reset.
   socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout));
   // A link of the tree may close with `done` still on its way. No other has anything left to say.

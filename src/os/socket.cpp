@@ -153,12 +153,6 @@ void Socket::limit_buffers(std::size_t bytes) {
   }
 }
 
-void Socket::limit_retry_interval(Duration interval) {
-  constexpr int tcp_rto_max_ms = 44;
-  const Duration allowed = std::clamp<Duration>(interval, 1s, 120s);
-  set_option(IPPROTO_TCP, tcp_rto_max_ms, static_cast<int>(allowed / 1ms));
-}
-
 void Socket::avoid_pacing() {
   const int number = descriptor_.number();
   std::array<char, 16> current{};

@@ -78,8 +78,6 @@ class Socket {
   /// Fixes the kernel's buffers: for receiving at this size, as `ss -m` shows it, and for sending
   /// at send_buffer_bytes() of it. The peer must do the same.
   void limit_buffers(std::size_t bytes);
-  /// Has the kernel retransmit at least this often, where it has that option (Linux 6.15).
-  void limit_retry_interval(Duration interval);
   /// Changes from BBR, if that is the host's default, to a plain loss-based congestion control.
   void avoid_pacing();
   /// Has the kernel probe the peer whenever the connection is idle for this long.
