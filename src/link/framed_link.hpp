@@ -18,6 +18,7 @@ class FramedLink : public Link {
   std::span<std::byte> reserve() final;
   void send(std::size_t bytes) final { send_frame(bytes, /*has_more=*/false); }
   void send_with_more(std::size_t bytes) final { send_frame(bytes, /*has_more=*/true); }
+  bool is_holding_back() const final { return held_bytes_ > 0; }
   bool drain() final;
   std::span<const std::byte> peek() final;
   bool has_more() const final { return has_more_; }

@@ -64,6 +64,8 @@ class Link {
   virtual void send(std::size_t bytes) = 0;
   /// The same, for a sender that already has more for this link. The peer may then wait for that.
   virtual void send_with_more(std::size_t bytes) { send(bytes); }
+  /// Whether what was sent with more is being kept here until that has been sent too, or drain().
+  virtual bool is_holding_back() const { return false; }
   /// Carries on with earlier sends. Returns whether they have all left this process.
   virtual bool drain() { return true; }
 

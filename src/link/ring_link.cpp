@@ -79,8 +79,12 @@ void RingLink::send(std::size_t bytes) {
 }
 
 void RingLink::send_with_more(std::size_t bytes) {
+  // Each may have been long in filling, so P8 allows no more, however large the ring.
+  constexpr int buffers_per_batch = 4;
   publish(bytes, /*has_more=*/true);
-  if (!sends_in_batches_ || is_nearly_full()) press_peer();
+  if (!sends_in_batches_ || ++unpressed_buffers_ == buffers_per_batch || is_nearly_full()) {
+    press_peer();
+  }
 }
 
 void RingLink::publish(std::size_t bytes, bool has_more) {
@@ -144,6 +148,7 @@ bool RingLink::is_nearly_full() {
 }
 
 void RingLink::press_peer() {
+  unpressed_buffers_ = 0;
   // Pairs with the load in is_pressing(), and with the peer's arming of its doorbell.
   out_.counters->pressing.store(out_.own_count);
   wake_peer();

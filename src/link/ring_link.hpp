@@ -25,7 +25,8 @@ class RingLink final : public Link {
   explicit RingLink(const BufferSizes& sizes);
   ~RingLink() override;
 
-  /// From now on send_with_more() neither presses nor wakes the peer until the ring is nearly full.
+  /// From now on send_with_more() neither presses nor wakes the peer until a few buffers are
+  /// waiting, or the ring is nearly full.
   void send_in_batches() { sends_in_batches_ = true; }
 
   void begin(const Cargo& cargo) override;
@@ -73,6 +74,7 @@ class RingLink final : public Link {
   std::size_t guard_records_ = 0;
   bool has_announced_cargo_ = false;
   bool sends_in_batches_ = false;
+  int unpressed_buffers_ = 0;
   bool has_more_ = false;
 };
 

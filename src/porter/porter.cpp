@@ -195,7 +195,9 @@ void Porter::send_window(std::size_t link, bool has_more) {
     loads_[link].sent_bytes += bytes;
   }
   windows_[link] = {};
-  outgoing_[link] = {};
+  // What the link holds back leaves with the next window, which must therefore inherit its age.
+  const bool is_held = links_[link]->is_holding_back();
+  outgoing_[link] = {.waiting_since = is_held ? outgoing_[link].waiting_since : never};
 }
 
 template <std::size_t ItemBytes>

@@ -81,7 +81,7 @@ class Porter {
  private:
   struct Outgoing {
     std::byte* window_start = nullptr;
-    /// When flush() first saw something in the window.
+    /// When flush() first saw something in the window, or in those that the link holds back.
     Time waiting_since = never;
     /// Set while the window is on the link's stage.
     Stage* stage = nullptr;

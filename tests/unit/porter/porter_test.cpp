@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "../sockets.hpp"
 #include "link/ring_link.hpp"
+#include "link/tcp_link.hpp"
 
 namespace relay {
 namespace {
@@ -10,10 +12,11 @@ namespace {
 constexpr Time start = Time{} + 1h;
 
 /// Two links that both lead back to the porter itself. Link 0 forwards onto link 1, and back.
-Porter make_porter(int crowding = 1) {
+Porter make_porter(int crowding = 1, std::size_t ring_bytes = 64) {
   std::vector<std::unique_ptr<Link>> links;
   for (int link = 0; link < 2; ++link) {
-    auto ring = std::make_unique<RingLink>(BufferSizes{.ring_bytes = 64, .block_bytes = 16});
+    auto ring =
+        std::make_unique<RingLink>(BufferSizes{.ring_bytes = ring_bytes, .block_bytes = 16});
     if (crowding > 1) ring->send_in_batches();
     links.push_back(std::move(ring));
   }
@@ -116,6 +119,33 @@ TEST(Porter, OnASharedCoreItemsPileUpUntilARingIsNearlyFullOrIsFlushed) {
                : static_cast<void>(fill(porter, 0));
     EXPECT_EQ(pull(porter, state), 0);
   }
+}
+
+TEST(Porter, OnASharedCoreAnItemWaitsForFourBuffersAtMostHoweverLargeTheRing) {
+  constexpr int items_per_buffer = 4;
+  Porter porter = make_porter(/*crowding=*/2, /*ring_bytes=*/1024);
+  detail::PullState state;
+  for (int item = 0; item <= 4 * items_per_buffer; ++item) ASSERT_TRUE(push(porter, 0, item));
+  EXPECT_EQ(pull(porter, state), 0);
+}
+
+// Items that are all alike pack so well that dozens of windows would fit into one frame's room.
+TEST(Porter, AnItemInAPackedFrameWaitsNoLongerThanOneInAWindow) {
+  os::Socket listener = test::listen_on_loopback();
+  os::Poller poller;
+  std::vector<std::unique_ptr<Link>> links;
+  links.push_back(
+      std::make_unique<TcpLink>(Channel::Remains{test::connect_to(listener.own_address()), {}},
+                                poller, BufferSizes{.frame_bytes = 4096}, /*may_pack=*/true));
+  Porter porter{{.peers = {1}}, std::move(links)};
+  porter.begin(1, sizeof(int));
+
+  // No window is as much as 50 ms old when it is full.
+  for (Time now = start; now <= start + 100ms; now += 10ms) {
+    for (int item = 0; item < 300; ++item) ASSERT_TRUE(push(porter, 0, 7));
+    porter.flush(now, Haste::more_coming);
+  }
+  EXPECT_GT(porter.links().front()->traffic().wire_bytes, 0U);
 }
 
 TEST(Porter, ForwardsInOrderAndLosesNothingWhileTheNextHopIsFull) {
