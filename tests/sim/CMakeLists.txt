@@ -9,6 +9,8 @@ function(add_sim_test name labels)
 endfunction()
 
 add_sim_test(fixed_seeds sim --seed 1 --runs 12000)
+add_sim_test(silent_cuts sim --seed 1 --runs 12000 --silent-cuts)
+add_sim_test(batches sim --seed 1 --runs 6000 --batches)
 add_sim_test(fresh_seeds sim --runs 3000)
 add_sim_test(crash_at_every_step sim --seed 1 --runs 300  --scale small --exhaustive)
 add_sim_test(large_jobs sim --seed 1 --runs 40 --scale large)

@@ -37,7 +37,7 @@ std::span<std::byte> FakeLink::reserve() {
   return std::span{room_}.first(bytes);
 }
 
-void FakeLink::send(std::size_t bytes) {
+void FakeLink::send_buffer(std::size_t bytes, bool has_more) {
   stage_.on_moment(Moment::step, self_.id);
   if (!self_.is_alive() || out_.ending != LinkFault::none) return;
   const Time departure = self_.application.runs_at();
@@ -56,8 +56,17 @@ void FakeLink::send(std::size_t bytes) {
   }
   const Time arrival = stage_.network.arrival(self_.host, peer_.host, departure);
   out_.last_arrival = std::max({out_.last_arrival, arrival, drained_at_});
-  out_.buffers.push_back({cargo_, out_.last_arrival, std::move(records)});
-  wake_peer_at(out_.last_arrival);
+  const bool is_full = std::ssize(out_.buffers) + 1 >= stage_.scenario.buffers_per_link;
+  const bool presses = !has_more || is_full || is_remote() || stage_.scenario.crowding == 1;
+  out_.buffers.push_back({cargo_, out_.last_arrival, std::move(records), has_more, presses});
+  if (presses) wake_peer_at(out_.last_arrival);
+}
+
+bool FakeLink::is_pressing() const {
+  const auto presses = [&](const Pipe::Buffer& buffer) {
+    return buffer.is_pressing && buffer.arrival <= stage_.now();
+  };
+  return is_remote() || stage_.now() >= in_.ends_at || std::ranges::any_of(in_.buffers, presses);
 }
 
 std::span<const std::byte> FakeLink::peek() {

@@ -18,6 +18,9 @@ struct Pipe {
     Time arrival;
     /// The records, and then the slack.
     std::vector<std::byte> bytes;
+    bool has_more = false;
+    /// It and those before it are to be read without waiting for more.
+    bool is_pressing = true;
     std::size_t released = 0;
   };
 
@@ -36,15 +39,21 @@ class FakeLink final : public Link {
 
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
   std::span<std::byte> reserve() override;
-  void send(std::size_t bytes) override;
+  void send(std::size_t bytes) override { send_buffer(bytes, /*has_more=*/false); }
+  void send_with_more(std::size_t bytes) override {
+    send_buffer(bytes, stage_.scenario.makes_promises);
+  }
   bool drain() override { return stage_.now() >= drained_at_; }
+  bool is_pressing() const override;
   std::span<const std::byte> peek() override;
+  bool has_more() const override { return in_.buffers.front().has_more; }
   void release(std::size_t bytes) override;
 
   bool is_connected() const { return in_.has_writer; }
 
  private:
   bool is_remote() const { return self_.host != peer_.host; }
+  void send_buffer(std::size_t bytes, bool has_more);
   void end(LinkFault ending, Time departure);
   void wake_peer_at(Time time);
   void apply_plant(std::vector<std::byte>& records);

@@ -13,6 +13,7 @@ Lane::Lane(const Post& post)
               tree_position(post.cohort.shape, post.rank),
               [this](LinkId id) { return make_link(id); }) {
   engine_.attach(push_, pull_);
+  engine_.set_crowding(post.stage.scenario.crowding);
   post.ledger.await(epoch_.conveyor, 1);
 }
 

@@ -25,6 +25,8 @@ struct Settings {
   Plant plant = Plant::none;
   bool is_exhaustive = false;
   bool is_traced = false;
+  bool has_batches = false;
+  bool has_silent_cuts = false;
   /// A rank, and one of its steps.
   std::vector<int> crash;
 };
@@ -65,6 +67,9 @@ class Sweep {
   Result run_one(std::uint64_t seed, const std::vector<int>& crash) {
     Scenario scenario = draw_scenario(seed, settings_.scale);
     scenario.plant = settings_.plant;
+    scenario.has_firewalls = !settings_.has_silent_cuts;
+    scenario.makes_promises = settings_.has_batches;
+    if (settings_.has_batches) scenario.crowding = Random{seed}.pick({1, 2, 16});
     if (!crash.empty()) {
       scenario.faults.push_back({.moment = Moment::step, .count = crash[1], .victim = crash[0]});
     }
@@ -73,7 +78,7 @@ class Sweep {
     const std::scoped_lock lock{mutex_};
     total_.add(result.coverage);
     if (result.violations.empty() || ++broken_runs_ > most_runs_shown) return result;
-    fmt::print("Replay with --trace --seed {}{} and the same --scale: {}\n", seed,
+    fmt::print("Replay with --trace --seed {}{} and the same options: {}\n", seed,
                crash.empty() ? "" : fmt::format(" --crash {} {}", crash[0], crash[1]),
                describe(scenario));
     const std::size_t shown = std::min(most_violations_shown, result.violations.size());
@@ -104,6 +109,9 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--trace", settings.is_traced, "Print what happens. Best with one run");
   app.add_flag("--exhaustive", settings.is_exhaustive,
                "Repeat each seed with a crash of each rank before each thing that it sends");
+  app.add_flag("--batches", settings.has_batches,
+               "Full buffers promise more, and in two runs of three the cores are shared");
+  app.add_flag("--silent-cuts", settings.has_silent_cuts, "No cut is a firewall that answers");
   app.add_option("--crash", settings.crash, "RANK STEP: replay one run of --exhaustive")
       ->expected(2);
   add_choice(app, "--scale", settings.scale,

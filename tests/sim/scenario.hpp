@@ -73,6 +73,10 @@ struct Scenario {
 
   int records_per_buffer = 1;
   int buffers_per_link = 1;
+  /// Whether full buffers promise more, as those of real links do.
+  bool makes_promises = false;
+  /// Above 1, links within a host wake their reader only when they are full or flushed.
+  int crowding = 1;
   Duration longest_transit{};
   /// From when a thread has cause to run until it does.
   Duration longest_wake_up{};
@@ -80,6 +84,7 @@ struct Scenario {
   Duration longest_exit{};
 
   std::vector<Fault> faults;
+  bool has_firewalls = true;
   Plant plant = Plant::none;
 
   int size() const { return static_cast<int>(host_of_rank.size()); }

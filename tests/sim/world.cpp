@@ -161,8 +161,8 @@ void World::cut(const Fault& fault, int host) {
   const bool is_any_call_first =
       scenario_.spares > 0 || scenario_.restarts_the_crashed ||
       !std::ranges::all_of(population_.cohorts.front().records, &MemberRecord::was_connected);
-  const Cut::Manner manner =
-      is_any_call_first ? silent : stage_.random.pick({silent, refuses, resets});
+  const bool is_silent = is_any_call_first || !scenario_.has_firewalls;
+  const Cut::Manner manner = is_silent ? silent : stage_.random.pick({silent, refuses, resets});
   stage_.trace("the hosts' sides are {}, in manner {}", sides, static_cast<int>(manner));
   const Time end = fault.length ? stage_.now() + *fault.length : never;
   stage_.network.add({stage_.now(), end, sides, manner});
