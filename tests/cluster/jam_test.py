@@ -23,6 +23,8 @@ SKIPPED = 77
 OWN_NETWORK = ["unshare", "--map-root-user", "--net"]
 # With this setting a window shrinks whenever memory is short, and not only now and then.
 SET_UP = "ip link set lo up mtu 1500 && echo 1 >/proc/sys/net/ipv4/tcp_shrink_window"
+# These take more memory than the windows on offer allow for.
+SMALL_PACKETS = "ip link set lo mtu 576 gso_max_segs 1"
 CUT = ("nft add table inet cut && "
        "nft add chain inet cut arrivals '{ type filter hook input priority 0; policy drop; }'")
 HEAL = "nft delete table inet cut"
@@ -45,7 +47,7 @@ class CutInAJam(unittest.TestCase):
             with programs.started(command, MEETING_DIR=directory, **options) as job:
                 while job.poll() is None and len(list(meeting.glob("*.bound"))) < PROCESSES:
                     time.sleep(0.02)
-                time.sleep(1)
+                shell(SMALL_PACKETS)
                 (meeting / "jam").touch()
                 time.sleep(JAM_S)
                 print(shell("ss -tonH").count("timer:(on"), "connections are retransmitting")
