@@ -135,3 +135,32 @@ generation's watches open until the new ones stand would supply the missing proo
 
 Over those last thousand runs, survivors were told of a crash after 0.31 s (worst 0.37 s), and of a cut
 0.34 s after the timeout (worst 1.28 s).
+
+## A review of the changes since 7f15aca
+
+By someone who wrote none of them. Where a test was corrected before it was committed, the old form is
+known only from its author's account.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `SegmentsFitASmallBuffer...` looks at received segments | It tested a means, the MSS option, which is no longer used. | Yes. Its limit rose from a quarter of the buffer to under half, which is what the hang needs, and it now moves data both ways. It fails 10 of 10 without `MSG_EOR`, and 10 of 10 without the limit on writes. |
+| relay-chaos: sets of bits, and lineups in runs | No, only slow. | Yes. No rule changed, runs lose nothing, and seeds draw as before. Lineups are compared by address, which can only err toward a finding. |
+| `--targets`, `--hot-percent` | No. | The defaults are the old workload. But the runs at scale have no hot target and use a sample of the pairs, so they say nothing of faults in a jam at that size. |
+| `newcomers_to_a_rival` | Yes. A newcomer that joined the other side of a cut is on that side, and each side names the other. | Yes. It excuses only a newcomer whose own record shows another lineup of that generation, and two planted faults hold it to that. The rival must still pass the quorum check. |
+| Simulator: `share_a_side` | No, only slow. | Yes: the same predicate, without building the union. |
+| Simulator: firewalls | No. | **Not quite.** No check was eased, but two thirds of the eligible cuts, not one, stopped being silent, and the extra draw changed the rest of those runs. `sim.silent_cuts` runs the 12,000 fixed seeds without it again. They pass. |
+| Audit: `Job.running()` waits for every member | Yes. It read the records twice, and could return a view that lacked a member. | Yes: one more condition. |
+| `convey_failure_test.py`: the expected message | The contract asks for a clear error, and fixes no words. | Yes. Every survivor must exit with 1 and give the reason, and after a kill name the victim and no list of ranks. |
+| The two C tests of sized items send 38 and 51 | Too weak: the last item was small. | Stricter. Both now end on the largest, so the close comes while it is unsent. |
+| Slurm's stale file: rank 0 is killed directly | Yes. If rank 0 sees another die it removes the file, and nothing stale is left. | Stricter: it waits to see the file. No test uses `scancel` now. |
+| MPICH without `UCX_TLS` | Yes. It hung in `MPI_Finalize` without Relay too (journal 50). | Yes. The setting steered only MPI's own traffic. |
+| Python: a replacement follows SIGKILL | Yes. `--restart` replaces only a process that dies of a signal. | Yes. Death by an exception has its own test, in five places. |
+| Python: status 1 after an abort or an early `break` | Yes. `relay run` gives 0 only if nobody was left with a failed job. | Yes: an exact status, and every rank's reason. |
+| Python: Ctrl-C goes to rank 1 | Yes. Rank 0's constructor waits for nobody, so there was no wait to interrupt. | Yes. All seven calls must raise, and another test interrupts rank 0. |
+| UCX: a dead fabric, through the whole link | Too narrow: it missed a link that does not pass on its counts or its fault. | Stricter: the same two outcomes over the same hundred rounds. |
+
+The same review read the data path; see [18](18-packets-and-wake-ups.md#what-a-review-found).
+
+Simulator seed 36718 broke P4 at 018cb8e. A firewall that refuses went up just after a crash, and healed 1.8 s
+later. The lone survivor behind it named a healthy rank that had refused it. At eaae5f3 the same faults give
+the right list, and seeds 1 to 40,000 pass with and without `--batches`.

@@ -77,5 +77,36 @@ since only networks as costly as this one would gain.
 ## A stall after a long pause
 
 A paused process's kernel may drop a segment that its own window allowed. The sender then backs off for up to
-two minutes ([40-scale.md](40-scale.md)). Data links now cap the back-off at a quarter of the timeout, on
-kernels that have the option. Fifteen such retries still outlast twice the timeout, so a cut gets its time.
+two minutes ([40-scale.md](40-scale.md)). We capped the back-off at a quarter of the timeout
+(`TCP_RTO_MAX_MS`), reckoning that fifteen retries would still outlast a cut. That was wrong, and the cap is gone.
+Once the window has shrunk to nothing, Linux does not count retries. It gives up after a silence of twice the cap.
+
+| On Linux 6.18, in that state | With the cap | Without |
+|---|---|---|
+| Two bare sockets, a cap of 7.5 s, a cut of 20 s | timed out | survived |
+| The same, a cut of 9 s | timed out | not run |
+| A jammed job of 12, a timeout of 10 s, a cut of 6 s (`tests/cluster/jam_test.py`) | `broken_link`, 4 of 4 | done, 3 of 3 |
+
+So the stall is back: it only delays, which P5 allows. By the same rule the kernel's own cap of two minutes
+should break a connection that loses a retry after four minutes in that state; we did not wait to see it.
+Credit in Relay's own frames would cure both.
+
+## What a review found
+
+Two waits outgrew P8. A held frame waited for each later window to fill, and each of those had its own
+100 ms. In a steady stream of 16-byte items to three nodes, the first took 409 ms to arrive if one byte
+varied. If none did, it came with the close, after 4 s. A window now inherits the age of what is held: 103
+and 111 ms. And a ring on a shared core woke its reader only when nearly full, which under a large memory
+bound is many more than four buffers. It now counts them.
+
+P9 held. Twelve nodes were jammed with unpacked items, and `ss -m` was read 24 times. The table has the
+most that any socket held, in KiB, at the buffer sizes of two large jobs.
+
+| Packets | 256 x 16: received, to send | 1,000 x 16: received, to send |
+|---|---|---|
+| Counted in the bound | 181, 118 | 49, 33 |
+| Loopback's own | 128, 104 | 34, 29 |
+| MTU 1500 | 125, 104 | 33, 30 |
+| MTU 1500, without segmentation offload | 127, 66 | 35, 18 |
+
+No process passed 75% of its bound.
