@@ -10,6 +10,8 @@ function(add_packaging_test name python)
                                                     ENVIRONMENT "${environment}")
 endfunction()
 
+add_packaging_test(packages Python3::Interpreter)
+set_tests_properties(packaging.packages PROPERTIES PROCESSORS 1)
 add_packaging_test(install Python3::Interpreter)
 add_packaging_test(subdirectory Python3::Interpreter)
 if(RELAY_BUILD_PYTHON)
