@@ -60,6 +60,10 @@ class Installed(unittest.TestCase):
         self.user.run(self.launcher, "run", "-n", "2", self.prefix / "bin/relay-bench",
                       "--items", "1000")
 
+    def test_the_launcher_tells_its_version(self):
+        [version] = self.pkg_config("--modversion", "relay")
+        self.assertEqual(self.user.run(self.launcher, "--version"), f"relay {version}\n")
+
     def test_nothing_refers_to_where_it_was_built_or_installed(self):
         descriptions = [path.read_text() for pattern in ["*.cmake", "*.pc"]
                         for path in self.prefix.rglob(pattern)]

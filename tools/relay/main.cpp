@@ -13,6 +13,7 @@
 
 int main(int argc, char** argv) {
   CLI::App app{"Starts, watches and explains jobs that use Relay.", "relay"};
+  app.set_version_flag("--version", "relay " RELAY_VERSION);
   app.require_subcommand(1);
   int exit_code = EXIT_SUCCESS;
   add_run_command(app, exit_code, {argv, argv + argc});
