@@ -52,6 +52,7 @@ class Statistics(SubjectTest):
             share = stats["traffic"]["bytes"][node][0] / ITEM_BYTES / pushed
             self.assertAlmostEqual(share, 5 / 6, delta=0.05)
         self.assertRegex(self.report(), r"Rank 1 \(on .*\) is hot")
+        self.assertIn("Counted before packing", self.report())
 
     def test_a_pause_is_a_stall_with_its_rank(self):
         job = self.start_recorded_job(4, 2, "--memory", "1M")

@@ -159,7 +159,7 @@ class Page {
   }
 
   std::string traffic() const {
-    return fmt::format("<h2>Traffic between {}</h2>\n<p>{}</p>\n{}\n",
+    return fmt::format("<h2>Traffic between {}</h2>\n<p>{} Counted before packing.</p>\n{}\n",
                        stats_.traffic.is_between_ranks ? "ranks" : "nodes",
                        describe_traffic(stats_.traffic), traffic_map(stats_.traffic));
   }
