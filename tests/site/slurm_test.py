@@ -3,10 +3,12 @@
 import os
 import re
 import shlex
+import shutil
 import signal
 import subprocess
 from pathlib import Path
 
+from losses import ENDLESS, LossTest
 from mpi import OVER_TCP, TEAMS, teams_in
 from site_harness import BENCH, BRIEFLY, SiteTest, main, on_host, wait_until, with_last_rank_held
 from slurm import SRUN, AsSlurmUser, start_slurm
@@ -48,6 +50,16 @@ class Starting(AsSlurmUser, SiteTest):
     def test_relay_run_keeps_its_own_job_inside_a_step(self):
         run = self.start("srun", "-N2", "-n2", "relay", "run", "-n", 3, *BRIEFLY)
         self.check_verified(run, (3, 1), (3, 1))
+
+    def test_one_relay_run_to_a_node_makes_one_job(self):
+        (self.home / "job.secret").touch(0o600)
+        (self.home / "job.secret").write_text(os.urandom(24).hex())
+        shutil.chown(self.home / "job.secret", self.user)
+        script = f"""first=$(scontrol show hostnames | head -n 1)
+            srun --ntasks-per-node=1 --no-kill --kill-on-bad-exit=0 --wait=0 \\
+              sh -c 'exec relay run --nodes $SLURM_NNODES --node-rank $SLURM_NODEID "$@"' - \\
+              -n 2 --restart --rendezvous $first:7000 --secret-file job.secret {BRIEFLY_IN_SHELL}"""
+        self.check_verified(self.start("salloc", "-N3", "--exclusive", "sh", "-c", script), (6, 3))
 
     def test_either_mpi_launcher_works_inside_an_allocation(self):
         for launcher in ("mpirun.openmpi", "mpiexec.mpich"):
@@ -134,6 +146,21 @@ class TheNetwork(AsSlurmUser, SiteTest):
         run = self.start(*SRUN, BENCH, RELAY_INTERFACE="ib7").finish()
         self.assertIn("ib0 (10.2.0.1)", run.output)
         self.assertNotEqual(run.code, 0)
+
+
+class Status(AsSlurmUser, LossTest):
+    rank_variable = "SLURM_PROCID"
+
+    def test_an_overlapping_step_sees_the_whole_job(self):
+        self.start(*SRUN, *ENDLESS)
+        pids = self.wait_for_traffic()
+        squeue = self.start("squeue", "--noheader", "--states=running", "--format=%i")
+        job = self.succeed(squeue).output.strip()
+        # Unlike real hosts, these see each other's processes, so name one that is on this host.
+        run = self.start("srun", "--jobid", job, "--overlap", "-N1", "-n1", "--nodelist=node2",
+                         "relay", "status", "--json", "--wait", 60, "--pid", pids[2])
+        [status] = self.succeed(run).results()
+        self.assertEqual((status["answered"], status["nodes"]), (6, 3), run.output)
 
 
 main(start_slurm)
