@@ -62,3 +62,49 @@ kernel had dropped a spoilt copy, as in [the audit](16-review-of-fault-tests.md)
 probes off, and demands the same.
 
 Afterwards 1,000 of 1,000 fresh random runs passed, from seed 300216949.
+
+## In the simulator
+
+Before this work, 6 of 350,000 fresh seeds broke a promise, beside those that
+[17](17-witnesses.md) and [41](41-gossip-at-scale.md) left open. Afterwards none of 900,000 did, in three
+runs, of which the last was on the final code. Two known seeds still fail; see below.
+
+### Fixed
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 531501503, 531525146, 4178600096, 116864620 | A farewell is said once. A firewall's reset lost it, or it was not said to a host that had been silent a moment before. | A leaver first gossips its outcome, and waits up to the timeout until its successors' kernels have acknowledged that. |
+| 2916347166 | A firewall reset all of a process's connections, and then it was paused. The only one calling it was not its usual caller, and left. | Whoever calls a disputed refuser waits for it, as for a successor. |
+| 116778896 (the kind of 2254510203) | An excluded process handed on a list that no roll call had confirmed. | A list of the lost is not adopted from a process that is on it. |
+| 4178560282 | A firewall lifted, the last answer completed the roll call, and the list beat the refuser's own objection by a hop. | A list that rests on refusals waits 200 ms from the end of the roll call. That mostly falls within the settling time. |
+| 116762150 (the kind of 2851343640) | Watches that a firewall reset just before a regroup were forgotten, so nobody disputed its refusals. | The next generation inherits every watch that was dialled, open or not. |
+| 2584001729 | A lost process that kept running was accepted, hung up on, and called again without a pause. It broke no promise, but 300,000 runs took a third more events than usual. | A lost caller is told the gossip and not accepted, so it backs off. |
+
+The first has a price: a process that finishes during a cut may take the timeout to exit, where it took
+2 s. Sending the farewell itself early was rejected on paper. The others would name a leaver that waits
+for a sleeper, and it would then stop waiting.
+
+We had blamed 2254506661 on the checker. Its trace shows farewells lost to a firewall, which a later cut
+only made the checker describe wrongly. That check is unchanged.
+
+### Two changes to the checker
+
+- **An abandoned dispute** (2254489892, 531476711, 4178614066). A process is refused before the close of its
+  watch arrives, objects, and is paused or killed. What it knew is just what a firewall would have shown,
+  and so is what the rest know. They must wait, or name healthy processes in the other case. The news
+  may now take the timeout longer, but only if no running survivor had a watch of its own on the refuser
+  or shared its host. A grace before objecting would only swap the late list for a wrong one.
+- **Stranded** (3960657260). A process paused before it had any connection was excused if a dead link at
+  its caller's host got it named lost. Now that link may be at its own host too. Nobody waits for a
+  process that is lost.
+
+### Not fixed, and not excused
+
+Both are in the guarantees, and a better protocol is possible for each.
+
+- 2532222854: each end of a dead link names the other while the third host sleeps, and the sleepers adopt
+  different lists. The ends can't do otherwise. The sleepers could, with a roll call of their own
+  before they adopt one.
+- 2916407027: a firewall resets the watch on a process, which then crashes while its only node-mate is
+  paused. Its refusals time out, and the whole host is named. A fresh call to the node-mate would show
+  that the host is not at fault.

@@ -83,9 +83,12 @@ Six seeds in 180,000 broke a promise. All six do so on the code from before this
 - Two were one bug, now fixed. A process paused before its first call woke into a short cut, and counted its
   own pause as the other hosts' silence.
 - A process objects to a refusal, and is paused before it sees the connection close. The news of the crash
-  then waits for the timeout (2254489892). Open.
+  then waits for the timeout (2254489892). Now a stated limit.
 - A crash and a firewall, both in the first instant of a new generation, get healthy processes named
-  (2851343640). Open.
+  (2851343640). A later seed of this kind is fixed.
 - A process that names itself for a dead link hands on a list that no second roll call has confirmed, and
-  that lacks a process that crashed during the cut (2254510203, on the older code only). Open.
-- The checker holds a list against a cut that began after the list was drawn (2254506661). Open.
+  that lacks a process that crashed during the cut (2254510203, on the older code only). Fixed.
+- The checker seemed to hold a list against a cut that began after the list was drawn (2254506661). The
+  list was wrong all the same, for farewells lost to a firewall. Fixed.
+
+[19-what-fresh-seeds-found.md](19-what-fresh-seeds-found.md) has the fixes, and what is still open.

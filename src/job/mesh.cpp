@@ -30,7 +30,8 @@ Mesh::Mesh(Switchboard& switchboard, Generation& generation, const Attendance& a
 }
 
 void Mesh::welcome(Rank rank, Purpose purpose, std::unique_ptr<Channel> channel) {
-  tell(*channel, Accepted{});
+  // A lost one gets only the gossip. If accepted, it would call again at once, and for ever.
+  if (!membership_.is_lost(rank)) tell(*channel, Accepted{});
   if (purpose == Purpose::watch) membership_.note_guests_watch(rank);
   guests_[{rank, purpose}] = {std::move(channel), {}};
 }

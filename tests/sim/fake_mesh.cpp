@@ -24,7 +24,7 @@ void FakeMesh::answer(Call call) {
   // A caller that has hung up can't finish the handshake, so nothing is learnt from it.
   if (call.socket.receive()) return;
   if (call.cohort == &post_.cohort) {
-    call.socket.send(Accepted{});
+    if (!membership_.is_lost(call.from)) call.socket.send(Accepted{});
     if (is_remote(call.from)) membership_.note_guests_watch(call.from);
     guests_.push_back(std::move(call));
     return;

@@ -147,6 +147,22 @@ TEST_F(ControlPlaneTest, DoesNotLeaveWithAFailureThatANeighbourHasHadNoChanceToH
   EXPECT_TRUE(plane.may_leave(now));
 }
 
+TEST_F(ControlPlaneTest, ACallerThatIsLostIsToldSoAndNotAccepted) {
+  plane.enter(roster, now);
+  plane.mesh().membership().give_up_on(1, "was paused", now);
+  run();
+  const auto caller = Channel::dial(switchboard.poller, address, switchboard.secret);
+  tell(*caller, Hello{.from = roster.members[1].incarnation,
+                      .to = roster.members[0].incarnation,
+                      .roster_id = roster.id});
+  std::optional<Message> answer;
+  for (int round = 0; round < 10 && !answer; ++round) {
+    run();
+    answer = caller->receive_as<Message>();
+  }
+  EXPECT_TRUE(std::holds_alternative<Gossip>(answer.value()));
+}
+
 TEST_F(ControlPlaneTest, WaitsUpToTheTimeoutForAnotherNodeToBeToldThatAnEpochIsDone) {
   neighbour = test::listen_on_loopback();
   roster.members[1].node_key = 1;
