@@ -51,8 +51,9 @@ members that were refused after it took the list. The checker judges each such r
 **510147661.** A replacement applied, its host was cut off for 3.8 s with a timeout of 2 s, and it was
 admitted meanwhile. `regroup()` waits for newcomers, and returned 38 ms after the cut healed. That host
 was lost by the contract, but the checker saw no cut in a generation that it dated from that return. It
-now lets a newcomer be named, and nobody else, if a cut parted it from a veteran for the whole timeout and
-healed at most 0.5 s before the return, and the generation never finished an epoch.
+now lets the ends of such a cut be named, as it does for any cut that has healed. The generation must have
+newcomers and never finish an epoch. The cut must part two of its members, last the timeout less a second of
+keepalive, and heal at most 0.5 s before the return.
 
 **`damaged-frame`.** In the failed run 22.7 billion items arrived intact, so nothing damaged was
 delivered. We had the router note the length of the packet that it spoilt. All 192 packets of several
@@ -61,7 +62,15 @@ probe is. With probes off, no single segment was hit in 151 runs, and every run 
 kernel had dropped a spoilt copy, as in [the audit](16-review-of-fault-tests.md). The scenario now turns
 probes off, and demands the same.
 
-Afterwards 1,000 of 1,000 fresh random runs passed, from seed 300216949.
+### Afterwards
+
+Two thousand fresh random runs passed, from seeds 300216949 and 281070790. With the simulator's fixes as
+well, 999 of 1,000 did, from 717730050. The one, 717730679, was the checker again. A one-way cut fell in a
+regroup, and each side entered a generation 1 of its own, as the guarantees allow. The two processes behind
+the cut returned from `regroup()` 0.12 s after it healed, and named the rest, which had gone on without them.
+Each side names the other, so the checker now allows naming those in a rival generation that left the
+observer out. Whether that rival had the right to is judged as before. Replays of that seed, 44 of 60 of
+which failed, also showed veterans named after such a cut. The rule for 510147661 had covered only newcomers.
 
 ## In the simulator
 

@@ -247,7 +247,23 @@ TEST_F(PlantedInFailure, OfTheNewcomersOnlyOneThatJoinedARivalMayBeNamed) {
   EXPECT_THAT(job.check_after_leaving({}), Finds("P4", "but 2 was not lost"));
 }
 
-TEST_F(PlantedInFailure, OnlyANewcomerBehindALongCutThatHasJustHealedMayBeNamed) {
+TEST_F(PlantedInFailure, OfTheVeteransOnlyThoseThatWentOnWithoutTheObserverMayBeNamed) {
+  job.log_fault("cut 2-3", PretendJob::timeout + 1);
+  job.tell_failed({0, 1}, {2, 3});
+  job.regroup({0, 1});
+  job.log_fault("heal");
+  job.advance({});
+  Lineup rival;
+  rival.generation = 1;
+  rival.launch_ranks = rival.previous_ranks = {0, 1, 2, 3};
+  rival.hosts = {"host0", "host1", "host2", "host3"};
+  job[3].note_joined(rival, 3);
+  job[3].begin_epoch();
+  job.tell_failed({3}, {0, 1, 2});
+  EXPECT_THAT(job.check_after_leaving({}), Finds("P4", "but 2 was not lost"));
+}
+
+TEST_F(PlantedInFailure, OnlyALongCutThatHasJustHealedCountsAgainstAGenerationWithNewcomers) {
   struct Case {
     Seconds cut_age;
     Seconds heal_age;
@@ -255,10 +271,10 @@ TEST_F(PlantedInFailure, OnlyANewcomerBehindALongCutThatHasJustHealedMayBeNamed)
   };
   constexpr Seconds timeout = PretendJob::timeout;
   for (const Case& test :
-       {Case{timeout + 1, 0, "but 2 was not lost"}, Case{timeout - 1, 0, "but 2-3 was not lost"},
+       {Case{timeout + 1, 0, "but 2 was not lost"}, Case{timeout - 2, 0, "but 2-3 was not lost"},
         Case{timeout + 3, 2, "but 2-3 was not lost"}}) {
     PretendJob healed;
-    healed.log_fault("cut 3", test.cut_age);
+    healed.log_fault("cut 3 0-1", test.cut_age);
     healed.log_fault("heal", test.heal_age);
     healed.replace_all_but_rank_0();
     healed.tell_failed({0, 1}, {2, 3});

@@ -11,6 +11,8 @@ constexpr double harmless_share_of_timeout = 1.0 / 3;
 constexpr double harmless_share_of_pause_limit = 0.5;
 /// A host that has answered again is not accused any later than this.
 constexpr Seconds time_to_notice_healing = 0.5;
+/// The timeout runs from a host's last answer, which may be this long before a cut.
+constexpr Seconds keepalive_interval = 1;
 
 }  // namespace
 
@@ -52,7 +54,7 @@ void Losses::add_blows_of(Rank rank) {
 }
 
 Ranks Losses::nameable(Rank observer, Seconds time) const {
-  Ranks ranks = newcomers_to_a_rival() | newcomers_behind_a_cut();
+  Ranks ranks = newcomers_to_a_rival() | cut_apart_while_gathering() | gone_on_without(observer);
   for (const Blow* const blow : blows_by(time)) {
     if (blow->alarm > time) continue;
     const bool spares_own_side = blow->cut != nullptr && is_partition(*blow->cut, time);
@@ -187,31 +189,42 @@ Ranks Losses::newcomers_to_a_rival() const {
   return ranks;
 }
 
-/// A regroup waits for its newcomers, so their generation is older than any record of it. One whose
-/// host was silent for the timeout is lost, though the cut healed just before that wait ended.
-Ranks Losses::newcomers_behind_a_cut() const {
-  Ranks newcomers;
-  Ranks veterans;
-  for (Rank rank = 0; rank < generation_.size(); ++rank) {
-    const Stint* const stint = generation_.members[rank].stint;
-    if (stint != nullptr && stint->has_finished_an_epoch) return {};
-    const bool is_newcomer = generation_.lineup.previous_ranks[rank] == Lineup::newcomer;
-    (is_newcomer ? newcomers : veterans).insert(rank);
-  }
+/// Those in a rival that left `observer` out are another side. Whether they had the right to do so
+/// is judged in the generation before.
+Ranks Losses::gone_on_without(Rank observer) const {
+  const auto is_rival = [&](const Stint& stint) {
+    return stint.lineup->generation == generation_.lineup.generation &&
+           std::ranges::count(stint.lineup->launch_ranks, launch_rank(observer)) == 0;
+  };
   Ranks ranks;
-  for (const Cut& cut : history_.cuts()) {
-    const Seconds noticed_by = cut.end.latest + time_to_notice_healing + history_.clock_skew();
-    const bool has_just_healed =
-        cut.end.latest < generation_.formed_at && generation_.formed_at <= noticed_by;
-    if (!has_just_healed || cut.longest_by(never) < history_.timeout()) continue;
-    for (const Rank newcomer : newcomers) {
-      const auto is_across = [&](Rank veteran) {
-        return cut.separates(launch_rank(newcomer), launch_rank(veteran));
-      };
-      if (std::ranges::any_of(veterans, is_across)) ranks.insert(newcomer);
-    }
+  for (Rank rank = 0; rank < generation_.size(); ++rank) {
+    const Process* const process = generation_.members[rank].process;
+    if (process != nullptr && std::ranges::any_of(process->stints, is_rival)) ranks.insert(rank);
   }
   return ranks;
+}
+
+/// A regroup waits for its newcomers, so their generation is older than any record of it. A cut may
+/// have parted its members for the timeout, and healed just before that wait ended.
+Ranks Losses::cut_apart_while_gathering() const {
+  const auto has_worked = [](const Member& member) {
+    return member.stint != nullptr && member.stint->has_finished_an_epoch;
+  };
+  if (std::ranges::count(generation_.lineup.previous_ranks, Lineup::newcomer) == 0 ||
+      generation_.lineup.generation == 0 || std::ranges::any_of(generation_.members, has_worked)) {
+    return {};
+  }
+  for (const Cut& cut : history_.cuts()) {
+    const Seconds healed_for = generation_.formed_at - cut.end.latest;
+    if (healed_for < 0 || healed_for > time_to_notice_healing + history_.clock_skew()) continue;
+    if (cut.longest_by(never) + keepalive_interval < history_.timeout()) continue;
+    const auto has_member = [&](const Ranks& side) {
+      return std::ranges::any_of(generation_.lineup.launch_ranks,
+                                 [&](Rank rank) { return side.contains(rank); });
+    };
+    if (has_member(cut.one_side) && has_member(cut.other_side)) return ranks_touched_by(cut);
+  }
+  return {};
 }
 
 Ranks Losses::ranks_touched_by(const Cut& cut) const {
