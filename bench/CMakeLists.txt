@@ -3,7 +3,8 @@ add_executable(relay-bench ${relay_bench_sources})
 target_include_directories(relay-bench PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(relay-bench PRIVATE relay_program)
 
-add_executable(relay-updates-cost updates_cost/main.cpp)
+file(GLOB updates_cost_sources CONFIGURE_DEPENDS updates_cost/*.cpp)
+add_executable(relay-updates-cost ${updates_cost_sources})
 target_include_directories(relay-updates-cost PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(relay-updates-cost PRIVATE relay_program)
 
