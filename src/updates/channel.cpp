@@ -91,8 +91,12 @@ void Channel::update_clearance() {
               !is_program_midway_ && updates_.may_send_on(*this);
 }
 
-Holder::Holder(Updates& updates) : updates_(updates) {
+Holder::Holder(Updates& updates, std::ptrdiff_t capacity) : updates_(updates), capacity_(capacity) {
   updates_.holders_.push_back(this);
+}
+
+void Holder::update_room() {
+  room_ = updates_.state_ == Updates::State::in_phase ? capacity_ : 0;
 }
 
 Holder::~Holder() {

@@ -74,8 +74,7 @@ void Updates::begin_phase_if_needed() {
 
 void Updates::end_phase() {
   if (owner_of_open_phase == this) owner_of_open_phase = nullptr;
-  state_ = State::between_phases;
-  for (Channel* const channel : channels_) channel->update_clearance();
+  enter(State::between_phases);
 }
 
 void Updates::reject_if_in_handler(const char* call) const {
@@ -146,8 +145,13 @@ void Updates::run_handler_of(Channel& channel) {
 
 void Updates::set_handling(const Channel* channel) {
   handling_ = channel;
-  state_ = channel == nullptr ? State::in_phase : State::in_handler;
-  for (Channel* const each : channels_) each->update_clearance();
+  enter(channel == nullptr ? State::in_phase : State::in_handler);
+}
+
+void Updates::enter(State state) {
+  state_ = state;
+  for (Channel* const channel : channels_) channel->update_clearance();
+  for (detail::Holder* const holder : holders_) holder->update_room();
 }
 
 bool Updates::may_send_on(const Channel& channel) const {

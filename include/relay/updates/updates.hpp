@@ -64,6 +64,7 @@ class Updates {
   bool take_turn(bool is_finishing);
   void run_handler_of(detail::Channel& channel);
   void set_handling(const detail::Channel* channel);
+  void enter(State state);
   bool may_send_on(const detail::Channel& channel) const;
   void give_up(Reason reason, const std::string& what);
 

@@ -34,8 +34,8 @@ class Channel {
 
   /// Whether a send may go straight to the conveyor.
   bool is_clear() const { return is_clear_; }
-  /// Ask between two deliveries, and stop delivering if so.
-  bool should_yield() const { return updates_.should_handler_yield_; }
+  /// Ask between two deliveries, and stop delivering if so. A loop may keep the reference.
+  const bool& should_yield() const { return updates_.should_handler_yield_; }
   /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.
   void send_bytes(Rank target, std::span<const std::byte> item);
 
@@ -74,19 +74,23 @@ class Holder {
   virtual std::size_t memory_bound_bytes() const = 0;
 
  protected:
-  explicit Holder(Updates& updates);
+  Holder(Updates& updates, std::ptrdiff_t capacity);
   ~Holder();
 
   Updates& updates() const { return updates_; }
-  /// Not in a handler, since those still run after the release, nor before the phase has begun.
-  bool may_hold() const { return updates_.state_ == Updates::State::in_phase; }
+  /// The capacity, or zero while nothing may be held: in a handler, since those still run after the
+  /// release, and before the phase has begun. One comparison with it tests both.
+  std::ptrdiff_t room() const { return room_; }
 
  private:
   friend class relay::Updates;
 
   virtual void release() = 0;
+  void update_room();
 
   Updates& updates_;
+  std::ptrdiff_t capacity_;
+  std::ptrdiff_t room_ = 0;
 };
 
 }  // namespace relay::detail

@@ -1,0 +1,107 @@
+// The keys whose updates are being merged, each in a seat with its value so far. A key can be in
+// only one seat, which follows from its hash, so a lookup needs no branch.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "relay/updates/detail/survey.hpp"
+
+namespace relay::detail {
+
+template <KeyType Key, Item Value>
+class HotKeys {
+ public:
+  using Seat = KeyedValue<Key, Value>;
+  using Finding = typename Survey<Key, Value>::Finding;
+
+  /// What a lookup needs, small enough to stay in registers. Only while some key is seated.
+  struct Finder {
+    Seat* seats;
+    const std::uint8_t* numbers;
+    std::uint64_t multiplier;
+
+    /// The seat that holds the key, if any does. Otherwise that of some other key.
+    Seat& seat_for(const Key& key) const { return seats[numbers[index_of(key, multiplier)]]; }
+  };
+
+  HotKeys() { seats_.reserve(most_keys); }
+
+  /// Seats the keys that came often, and calls let_go(key, value) for the others. Only if empty().
+  void seat(std::span<Finding> findings, auto let_go) {
+    const auto is_hot = [](const Finding& finding) { return finding.updates >= hot_updates; };
+    std::span<Finding> hot{findings.begin(), std::ranges::partition(findings, is_hot).begin()};
+    std::ranges::sort(hot, std::greater{}, &Finding::updates);
+    hot = hot.first(std::min(hot.size(), most_keys));
+    for (const Finding& cold : findings.subspan(hot.size())) let_go(cold);
+    if (hot.empty()) return;
+
+    choose_multiplier(hot);
+    numbers_.fill(0);
+    for (const Finding& finding : hot) {
+      const std::size_t index = index_of(finding.key, multiplier_);
+      if (!seats_.empty() && index_of(seats_[numbers_[index]].key, multiplier_) == index) {
+        let_go(finding);
+      } else {
+        numbers_[index] = static_cast<std::uint8_t>(seats_.size());
+        seats_.push_back(finding);
+      }
+    }
+  }
+
+  Finder finder() { return {seats_.data(), numbers_.data(), multiplier_}; }
+  std::span<const Seat> seats() const { return seats_; }
+  bool empty() const { return seats_.empty(); }
+  void clear() { seats_.clear(); }
+
+  std::size_t memory_bytes() const { return seats_.capacity() * sizeof(Seat); }
+
+ private:
+  /// A key is hot if a survey meets it this often.
+  static constexpr std::uint32_t hot_updates = 3;
+  static constexpr std::size_t most_keys = 256;
+  static constexpr int index_bits = 12;
+  static constexpr std::size_t index_count = std::size_t{1} << index_bits;
+
+  static std::size_t index_of(const Key& key, std::uint64_t multiplier) {
+    return fold_key(key, multiplier) >> (64 - index_bits);
+  }
+
+  /// How many of the surveyed updates belong to keys that a hotter one would keep from a seat.
+  static std::uint32_t updates_left_out(std::span<const Finding> hot, std::uint64_t multiplier) {
+    std::array<bool, index_count> is_taken{};
+    std::uint32_t updates = 0;
+    for (const Finding& finding : hot) {
+      bool& taken = is_taken[index_of(finding.key, multiplier)];
+      if (taken) updates += finding.updates;
+      taken = true;
+    }
+    return updates;
+  }
+
+  /// With 64 keys, more than every second multiplier leaves none out.
+  void choose_multiplier(std::span<const Finding> hot) {
+    constexpr int attempts = 16;
+    std::uint64_t candidate = multiplier_;
+    std::uint32_t fewest = std::numeric_limits<std::uint32_t>::max();
+    for (int attempt = 1; attempt <= attempts && fewest > 0; ++attempt) {
+      if (const std::uint32_t left_out = updates_left_out(hot, candidate); left_out < fewest) {
+        fewest = left_out;
+        multiplier_ = candidate;
+      }
+      candidate = hash_key(candidate + attempt) | 1;
+    }
+  }
+
+  std::vector<Seat> seats_;
+  std::uint64_t multiplier_ = 0x9e3779b97f4a7c15;
+  /// Of seats, by hash. A byte each, since every cold key reads one and the cache is in demand.
+  std::array<std::uint8_t, index_count> numbers_{};
+};
+
+}  // namespace relay::detail
