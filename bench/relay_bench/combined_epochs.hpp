@@ -40,8 +40,8 @@ class CombinedEpochs {
                    work.apply(update.key(), update.value());
                  },
                  {.conveyor = options, .overflow_bytes = 0}),
-        combiner_(updates_, [this, pattern](std::uint64_t key, std::uint64_t value) {
-          mailbox_.send(pattern.owner(key), {{key, value}});
+        combiner_(updates_, [this](std::uint64_t key, std::uint64_t value) {
+          mailbox_.send(pattern_.owner(key), {{key, value}});
         }) {}
 
   /// Returns the count and the key sum of the updates that came here. Throws JobFailed.
@@ -70,13 +70,8 @@ class CombinedEpochs {
     const Pattern pattern = pattern_;
     for (; !keys.empty(); keys.pop()) {
       const auto update = CountedUpdate::from_key(key_under(pattern, keys.front()));
-#if RELAY_COMBINER == 2
-      const bool is_absorbed = combiner_.absorb(update.key(), update.value());
-      mailbox_.send_unless(is_absorbed, pattern.owner(update.key()), update);
-#else
       if (combiner_.absorb(update.key(), update.value())) continue;
       mailbox_.send(pattern.owner(update.key()), update);
-#endif
     }
   }
 

@@ -50,11 +50,6 @@ class Conveyor : public ConveyorBase {
     return push_item(target, &item, sizeof(T));
   }
 
-  /// Writes the item in any case, and keeps it unless told to skip it.
-  [[nodiscard, gnu::always_inline]] bool push_unless(bool skips, Rank target, const T& item) {
-    return push_item(target, &item, sizeof(T), std::size_t{skips} - 1);
-  }
-
   /// Pushes items to one target until one is refused, and returns how many were accepted.
   [[nodiscard]] std::size_t push(Rank target, std::span<const T> items) {
     std::size_t accepted = 0;

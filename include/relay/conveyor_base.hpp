@@ -44,8 +44,7 @@ class ConveyorBase {
   void begin_epoch(std::size_t item_bytes, Ending ending);
 
   // Compilers stop inlining in a large source file, and a call an item halves the speed.
-  [[gnu::always_inline]] bool push_item(Rank target, const void* item, std::size_t item_bytes,
-                                        std::size_t keep_mask = ~std::size_t{0}) {
+  [[gnu::always_inline]] bool push_item(Rank target, const void* item, std::size_t item_bytes) {
     const auto index = static_cast<unsigned>(target);
     if (index >= push_.targets) [[unlikely]] {
       if (!admit_push(target)) return false;
@@ -55,7 +54,7 @@ class ConveyorBase {
     if (window.next == window.end) [[unlikely]] {
       if (!renew_window(window)) return false;
     }
-    detail::write_record(window, item, item_bytes, turn.tag, push_.record_bytes & keep_mask);
+    detail::write_record(window, item, item_bytes, turn.tag, push_.record_bytes);
     return true;
   }
 

@@ -1,6 +1,7 @@
 #include "relay/updates/detail/channel.hpp"
 
 #include <string>
+#include <utility>
 
 namespace relay::detail {
 namespace {
@@ -91,16 +92,21 @@ void Channel::update_clearance() {
               !is_program_midway_ && updates_.may_send_on(*this);
 }
 
-Holder::Holder(Updates& updates, std::ptrdiff_t capacity) : updates_(updates), capacity_(capacity) {
+Holder::Holder(Updates& updates) : updates_(updates) {
   updates_.holders_.push_back(this);
-}
-
-void Holder::update_room() {
-  room_ = updates_.state_ == Updates::State::in_phase ? capacity_ : 0;
 }
 
 Holder::~Holder() {
   std::erase(updates_.holders_, this);
+}
+
+void Holder::update_allowance(bool could_hold) {
+  if (may_hold() == could_hold) return;
+  if (could_hold) {
+    allowance_set_aside_ = std::exchange(allowance_, 0);
+  } else {
+    allowance_ = allowance_set_aside_;
+  }
 }
 
 }  // namespace relay::detail

@@ -149,9 +149,10 @@ void Updates::set_handling(const Channel* channel) {
 }
 
 void Updates::enter(State state) {
+  const bool was_in_phase = state_ == State::in_phase;
   state_ = state;
   for (Channel* const channel : channels_) channel->update_clearance();
-  for (detail::Holder* const holder : holders_) holder->update_room();
+  for (detail::Holder* const holder : holders_) holder->update_allowance(was_in_phase);
 }
 
 bool Updates::may_send_on(const Channel& channel) const {

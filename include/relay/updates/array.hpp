@@ -1,6 +1,7 @@
 // An array that is spread over the job, and remote lists, which are an array of vectors.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "relay/updates/container.hpp"
+#include "relay/updates/detail/divisor.hpp"
 
 namespace relay {
 
@@ -24,11 +26,14 @@ class ArrayPart {
       : array_size_(array_size),
         ranks_(job.size()),
         rank_(job.rank()),
-        values_(array_size / ranks_ + (rank_ < array_size % ranks_ ? 1 : 0)) {}
+        by_ranks_(ranks_),
+        quick_indices_(std::min(array_size, by_ranks_.dividend_limit())),
+        size_(array_size / ranks_ + (rank_ < array_size % ranks_ ? 1 : 0)),
+        values_(size_) {}
 
   std::span<Value> values() { return values_; }
   std::span<const Value> values() const { return values_; }
-  std::size_t size() const { return values_.size(); }
+  std::size_t size() const { return size_; }
 
   /// Calls visit(index, value) for each element, with its index in the whole array.
   void for_each(std::invocable<Key, const Value&> auto visit) const {
@@ -46,15 +51,30 @@ class ArrayPart {
 
   // For Container and Gather.
   detail::Place<Key> place_of(Key index) const {
-    if (index >= array_size_) [[unlikely]] {
-      reject(index);
+    if (index >= quick_indices_) [[unlikely]] {
+      if (index >= array_size_) reject(index);
+      return {static_cast<Rank>(index % ranks_), index / ranks_};
     }
-    return {static_cast<Rank>(index % ranks_), index / ranks_};
+    const Key local = by_ranks_.quotient_of(index);
+    return {static_cast<Rank>(index - local * ranks_), local};
   }
-  Value& value_at(Key local) { return values_.at(local); }
-  const Value& answer_at(Key local) const { return values_.at(local); }
+  Value& value_at(Key local) { return values_[checked(local)]; }
+  const Value& answer_at(Key local) const { return values_[checked(local)]; }
 
  private:
+  Key checked(Key local) const {
+    if (local >= size_) [[unlikely]] {
+      reject_arrival(local);
+    }
+    return local;
+  }
+
+  [[noreturn, gnu::noinline]] void reject_arrival(Key local) const {
+    throw MisuseError("rank " + std::to_string(rank_) + " was sent index " +
+                      std::to_string(local * ranks_ + rank_) + " of an array of " +
+                      std::to_string(array_size_) + ". Give it the same size in every process");
+  }
+
   [[noreturn, gnu::noinline]] void reject(Key index) const {
     throw MisuseError("rank " + std::to_string(rank_) + " used index " + std::to_string(index) +
                       " of an array of " + std::to_string(array_size_));
@@ -63,6 +83,11 @@ class ArrayPart {
   std::uint64_t array_size_;
   std::uint64_t ranks_;
   std::uint64_t rank_;
+  detail::Divisor by_ranks_;
+  /// All of them, unless the array's size times the job's exceeds 64 bits.
+  std::uint64_t quick_indices_;
+  /// Of values_, which would work it out anew for every update.
+  std::size_t size_;
   std::vector<Value> values_;
 };
 

@@ -53,12 +53,7 @@ class Container {
     // First, so that a bad key is rejected here and not when the combiner lets go of it.
     const detail::Place<Key> place = part_.place_of(key);
     if constexpr (detail::is_combining<Operation>) {
-#if RELAY_COMBINER == 2
-      const bool is_absorbed = combiner_->absorb(key, argument);
-      return channel_.send_unless(is_absorbed, place.owner, {place.local_key, argument});
-#else
       if (combiner_->absorb(key, argument)) return;
-#endif
     }
     send(place, argument);
   }

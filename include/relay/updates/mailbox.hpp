@@ -25,10 +25,6 @@ class Mailbox {
   /// Items from one process to one target are handled in the order sent.
   [[gnu::always_inline]] void send(Rank target, const T& item) { channel_.send(target, item); }
 
-  [[gnu::always_inline]] void send_unless(bool skips, Rank target, const T& item) {
-    channel_.send_unless(skips, target, item);
-  }
-
   /// The conveyor's bound and the overflow cap.
   std::size_t memory_bound_bytes() const { return channel_.memory_bound_bytes(); }
   /// Of the conveyor underneath.

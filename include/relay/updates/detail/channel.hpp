@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 
 #include "relay/updates/detail/backlog.hpp"
@@ -34,8 +35,8 @@ class Channel {
 
   /// Whether a send may go straight to the conveyor.
   bool is_clear() const { return is_clear_; }
-  /// Ask between two deliveries, and stop delivering if so. A loop may keep the reference.
-  const bool& should_yield() const { return updates_.should_handler_yield_; }
+  /// Ask between two deliveries, and stop delivering if so.
+  bool should_yield() const { return updates_.should_handler_yield_; }
   /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.
   void send_bytes(Rank target, std::span<const std::byte> item);
 
@@ -74,23 +75,27 @@ class Holder {
   virtual std::size_t memory_bound_bytes() const = 0;
 
  protected:
-  Holder(Updates& updates, std::ptrdiff_t capacity);
+  explicit Holder(Updates& updates);
   ~Holder();
 
   Updates& updates() const { return updates_; }
-  /// The capacity, or zero while nothing may be held: in a handler, since those still run after the
-  /// release, and before the phase has begun. One comparison with it tests both.
-  std::ptrdiff_t room() const { return room_; }
+  /// Not in a handler, since those still run after the release, nor before the phase has begun.
+  bool may_hold() const { return updates_.state_ == Updates::State::in_phase; }
+
+  /// A countdown that is set aside while may_hold() is false, so that a fast path tests only this.
+  bool spend_allowance() { return --allowance_ >= 0; }
+  void allow(std::int64_t count) { (may_hold() ? allowance_ : allowance_set_aside_) = count; }
 
  private:
   friend class relay::Updates;
 
   virtual void release() = 0;
-  void update_room();
+  /// Call after each change of state.
+  void update_allowance(bool could_hold);
 
   Updates& updates_;
-  std::ptrdiff_t capacity_;
-  std::ptrdiff_t room_ = 0;
+  std::int64_t allowance_ = 0;
+  std::int64_t allowance_set_aside_ = 0;
 };
 
 }  // namespace relay::detail

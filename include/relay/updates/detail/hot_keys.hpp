@@ -1,11 +1,12 @@
 // The keys whose updates are being merged, each in a seat with its value so far. A key can be in
-// only one seat, which follows from its hash, so a lookup needs no branch.
+// only one seat, which follows from its hash, so a lookup is one comparison.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <span>
 #include <vector>
@@ -20,41 +21,39 @@ class HotKeys {
   using Seat = KeyedValue<Key, Value>;
   using Finding = typename Survey<Key, Value>::Finding;
 
-  /// What a lookup needs, small enough to stay in registers. Only while some key is seated.
-  struct Finder {
-    Seat* seats;
-    const std::uint8_t* numbers;
-    std::uint64_t multiplier;
-
-    /// The seat that holds the key, if any does. Otherwise that of some other key.
-    Seat& seat_for(const Key& key) const { return seats[numbers[index_of(key, multiplier)]]; }
-  };
-
   HotKeys() { seats_.reserve(most_keys); }
 
   /// Seats the keys that came often, and calls let_go(key, value) for the others. Only if empty().
-  void seat(std::span<Finding> findings, auto let_go) {
+  /// Returns how many of the seated updates are more than chance would explain.
+  std::uint32_t seat(std::span<Finding> findings, const auto& let_go) {
     const auto is_hot = [](const Finding& finding) { return finding.updates >= hot_updates; };
     std::span<Finding> hot{findings.begin(), std::ranges::partition(findings, is_hot).begin()};
     std::ranges::sort(hot, std::greater{}, &Finding::updates);
     hot = hot.first(std::min(hot.size(), most_keys));
-    for (const Finding& cold : findings.subspan(hot.size())) let_go(cold);
-    if (hot.empty()) return;
+    for (const Finding& cold : findings.subspan(hot.size())) let_go(cold.key, cold.value);
+    if (hot.empty()) return 0;
 
     choose_multiplier(hot);
     numbers_.fill(0);
+    // Where more keys repeat than can be seated, the coolest one shows what luck alone can do.
+    const std::uint32_t chance_updates = hot.size() == most_keys ? hot.back().updates : hot_updates;
+    std::uint32_t sure_updates = 0;
     for (const Finding& finding : hot) {
       const std::size_t index = index_of(finding.key, multiplier_);
       if (!seats_.empty() && index_of(seats_[numbers_[index]].key, multiplier_) == index) {
-        let_go(finding);
+        let_go(finding.key, finding.value);
       } else {
         numbers_[index] = static_cast<std::uint8_t>(seats_.size());
         seats_.push_back(finding);
+        sure_updates += finding.updates - chance_updates;
       }
     }
+    return sure_updates;
   }
 
-  Finder finder() { return {seats_.data(), numbers_.data(), multiplier_}; }
+  /// The seat that holds the key, if any does, and otherwise that of another. Not if empty().
+  Seat& seat_for(const Key& key) { return seats_[numbers_[index_of(key, multiplier_)]]; }
+
   std::span<const Seat> seats() const { return seats_; }
   bool empty() const { return seats_.empty(); }
   void clear() { seats_.clear(); }

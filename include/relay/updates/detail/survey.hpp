@@ -46,6 +46,7 @@ class Survey {
     return updates_ >= long_updates || (updates_ >= short_updates && pairs_ < many_pairs);
   }
 
+  std::uint32_t updates() const { return updates_; }
   /// The caller may reorder them, if it calls clear() next.
   std::span<Finding> findings() { return findings_; }
 
@@ -60,10 +61,9 @@ class Survey {
     return findings_.capacity() * sizeof(Finding) + numbers_.capacity() * sizeof(std::uint16_t);
   }
 
+ private:
   static constexpr std::uint32_t short_updates = 1024;
   static constexpr std::uint32_t long_updates = 4096;
-
- private:
   static constexpr std::uint32_t many_pairs = 16;
   static constexpr std::size_t index_count = 2 * long_updates;
 

@@ -28,16 +28,12 @@ class TypedChannel final : public Channel {
     send_copy(target, item);
   }
 
-  [[gnu::always_inline]] void send_unless(bool skips, Rank target, const T& item) {
-    if (is_clear() && conveyor_.push_unless(skips, target, item)) [[likely]] {
-      return;
-    }
-    if (!skips) send_copy(target, item);
-  }
-
   /// False where send() would have had to wait, or to begin the phase.
   [[gnu::always_inline]] bool try_send(Rank target, const T& item) {
-    return is_clear() && push(target, item);
+    if (!is_clear()) [[unlikely]] {
+      return false;
+    }
+    return push(target, item);
   }
 
   Statistics statistics() const { return conveyor_.statistics(); }
@@ -48,10 +44,9 @@ class TypedChannel final : public Channel {
   [[gnu::flatten]] bool push(Rank target, const T& item) { return conveyor_.push(target, item); }
 
   [[gnu::flatten]] void deliver_to(auto& handle) {
-    const bool& yields = should_yield();
     while (const auto arrival = conveyor_.pull()) {
       handle(arrival->item, arrival->from);
-      if (yields) [[unlikely]] {
+      if (should_yield()) [[unlikely]] {
         break;
       }
     }
