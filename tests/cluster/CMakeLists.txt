@@ -117,6 +117,9 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.MisuseIsRejectedAndThePhaseGoesOn
   Combining.IsExactWhileHotKeysComeAndGo
   Combining.HotKeysHardlyTravel
+  Combining.FollowsHotKeysThatChange
+  Combining.FindsManyKeysThatAreOnlyWarm
+  Containers.ArraysOfDifferentSizesFailThePhase
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
   Handlers.SendingToALaterContainerFailsThePhase)
 

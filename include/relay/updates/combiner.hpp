@@ -47,9 +47,9 @@ class Combiner final : public detail::Holder {
   static constexpr std::int64_t stretch_watches = 64;
 
   [[gnu::always_inline]] bool merge_if_hot(const Key& key, const Value& value) {
-    auto& seat = hot_keys_.seat_for(key);
-    if (!detail::is_same_key(seat.key, key)) return false;
-    operation_(seat.value, value);
+    auto* const seat = hot_keys_.find(key);
+    if (seat == nullptr) return false;
+    operation_(seat->value, value);
     ++merged_in_watch_;
     return true;
   }

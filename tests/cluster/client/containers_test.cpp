@@ -154,6 +154,17 @@ TEST_F(Containers, MisuseIsRejectedAndThePhaseGoesOn) {
   EXPECT_EQ(gather.take_answers().size(), 1);
 }
 
+TEST_F(Containers, ArraysOfDifferentSizesFailThePhase) {
+  relay::Array<Word> array{updates, self == 0 ? ranks : 2 * ranks};
+  if (self == 1) array.add(ranks, 1);
+  if (self == 0) {
+    EXPECT_THROW((void)updates.finish(), relay::MisuseError);
+  }
+  ASSERT_EQ(updates.finish(), relay::Status::failed);
+  EXPECT_THAT(updates.failure()->message, testing::HasSubstr("the same size in every process"));
+  expect_recovery(ranks);
+}
+
 // The hot keys change every 300,000 updates, and every fourth run has none.
 TEST_F(Combining, IsExactWhileHotKeysComeAndGo) {
   constexpr Word size = 100'003;
@@ -189,6 +200,31 @@ TEST_F(Combining, HotKeysHardlyTravel) {
   for (Word step = 0; step < count; ++step) counts.add(keys[step % hot_keys], 1);
   finish();
   EXPECT_LT(counts.statistics().pushed, 10 * hot_keys);
+}
+
+/// Adds to `hot_keys` keys in 30% of the steps, to others after every `run_steps`, and otherwise to
+/// keys that never repeat. Returns the share of the hot updates that still travelled.
+double share_not_merged(relay::Updates& updates, Word hot_keys, Word run_steps) {
+  constexpr Word steps = 600'000;
+  relay::HashMap<Word, Word, relay::Combining<relay::Add>> counts{updates};
+  std::mt19937_64 random{1};
+  Word cold_steps = 0;
+  for (Word step = 0; step < steps; ++step) {
+    const bool is_hot = random() % 10 < 3;
+    counts.add(is_hot ? step / run_steps * hot_keys + random() % hot_keys : random(), 1);
+    cold_steps += is_hot ? 0 : 1;
+  }
+  EXPECT_EQ(updates.finish(), relay::Status::done);
+  return static_cast<double>(counts.statistics().pushed - cold_steps) /
+         static_cast<double>(steps - cold_steps);
+}
+
+TEST_F(Combining, FollowsHotKeysThatChange) {
+  EXPECT_LT(share_not_merged(updates, /*hot_keys=*/16, /*run_steps=*/100'000), 0.1);
+}
+
+TEST_F(Combining, FindsManyKeysThatAreOnlyWarm) {
+  EXPECT_LT(share_not_merged(updates, /*hot_keys=*/200, /*run_steps=*/600'000), 0.2);
 }
 
 TEST_F(Combining, CountsWhatHandlersAddDuringTheFinish) {

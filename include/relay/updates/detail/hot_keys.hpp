@@ -39,20 +39,29 @@ class HotKeys {
     const std::uint32_t chance_updates = hot.size() == most_keys ? hot.back().updates : hot_updates;
     std::uint32_t sure_updates = 0;
     for (const Finding& finding : hot) {
-      const std::size_t index = index_of(finding.key, multiplier_);
-      if (!seats_.empty() && index_of(seats_[numbers_[index]].key, multiplier_) == index) {
+      std::uint8_t& number = numbers_[index_of(finding.key, multiplier_)];
+      if (number != 0) {
         let_go(finding.key, finding.value);
       } else {
-        numbers_[index] = static_cast<std::uint8_t>(seats_.size());
         seats_.push_back(finding);
+        number = static_cast<std::uint8_t>(seats_.size());
         sure_updates += finding.updates - chance_updates;
       }
     }
     return sure_updates;
   }
 
-  /// The seat that holds the key, if any does, and otherwise that of another. Not if empty().
-  Seat& seat_for(const Key& key) { return seats_[numbers_[index_of(key, multiplier_)]]; }
+  /// Null unless the key is seated. Not if empty().
+  Seat* find(const Key& key) {
+    // No predictor can foresee this branch, so it should at least be settled early.
+    const std::size_t number = numbers_[index_of(key, multiplier_)];
+    if (number == 0) return nullptr;
+    Seat& seat = seats_[number - 1];
+    if (!is_same_key(seat.key, key)) [[unlikely]] {
+      return nullptr;
+    }
+    return &seat;
+  }
 
   std::span<const Seat> seats() const { return seats_; }
   bool empty() const { return seats_.empty(); }
@@ -63,7 +72,7 @@ class HotKeys {
  private:
   /// A key is hot if a survey meets it this often.
   static constexpr std::uint32_t hot_updates = 3;
-  static constexpr std::size_t most_keys = 256;
+  static constexpr std::size_t most_keys = std::numeric_limits<std::uint8_t>::max();
   static constexpr int index_bits = 12;
   static constexpr std::size_t index_count = std::size_t{1} << index_bits;
 
@@ -99,7 +108,7 @@ class HotKeys {
 
   std::vector<Seat> seats_;
   std::uint64_t multiplier_ = 0x9e3779b97f4a7c15;
-  /// Of seats, by hash. A byte each, since every cold key reads one and the cache is in demand.
+  /// Of seats, counted from one, by hash. A byte each, since every update reads one at random.
   std::array<std::uint8_t, index_count> numbers_{};
 };
 
