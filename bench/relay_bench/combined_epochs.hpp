@@ -40,8 +40,8 @@ class CombinedEpochs {
                    work.apply(update.key(), update.value());
                  },
                  {.conveyor = options, .overflow_bytes = 0}),
-        combiner_(updates_, [this, pattern](std::uint64_t key, std::uint64_t value) {
-          mailbox_.send(pattern.owner(key), {{key, value}});
+        combiner_(updates_, [this](std::uint64_t key, std::uint64_t value) {
+          mailbox_.send(pattern_.owner(key), {{key, value}});
         }) {}
 
   /// Returns the count and the key sum of the updates that came here. Throws JobFailed.

@@ -84,7 +84,6 @@ class Holder {
 
   /// A countdown that is set aside while may_hold() is false, so that a fast path tests only this.
   bool spend_allowance() { return --allowance_ >= 0; }
-  std::int64_t allowance() const { return allowance_; }
   void allow(std::int64_t count) { (may_hold() ? allowance_ : allowance_set_aside_) = count; }
 
  private:

@@ -51,8 +51,6 @@ class HotKeys {
     return sure_updates;
   }
 
-  bool is_surely_cold(const Key& key) const { return numbers_[index_of(key, multiplier_)] == 0; }
-
   /// Null unless the key is seated. Not if empty().
   Seat* find(const Key& key) {
     // No predictor can foresee this branch, so it should at least be settled early.
