@@ -111,6 +111,9 @@ set(container_scenarios
 add_scenarios(light SHAPES 1:1:1 5:2:2 7:3:3 SCENARIOS ${container_scenarios})
 add_scenarios(heavy SHAPES 16:1:1 24:8:3 SCENARIOS ${container_scenarios}
   SizedItems.AllSendTheLargestToOneTargetWithinTheBound)
+add_scenarios(heavy SHAPES 256:16:3 SCENARIOS
+  Handlers.OrderHoldsThroughOverflowMemory
+  SizedItems.HandlersPassLargeItemsRoundARing)
 
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.ProgressAloneDeliversBeforeTheFinish
