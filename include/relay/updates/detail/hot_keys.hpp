@@ -27,7 +27,8 @@ class HotKeys {
   /// Returns how many of the seated updates are more than chance would explain.
   std::uint32_t seat(std::span<Finding> findings, const auto& let_go) {
     const auto is_hot = [](const Finding& finding) { return finding.updates >= hot_updates; };
-    std::span<Finding> hot{findings.begin(), std::ranges::partition(findings, is_hot).begin()};
+    std::span<Finding> hot{findings.begin(),
+                           std::partition(findings.begin(), findings.end(), is_hot)};
     std::ranges::sort(hot, std::greater{}, &Finding::updates);
     hot = hot.first(std::min(hot.size(), most_keys));
     for (const Finding& cold : findings.subspan(hot.size())) let_go(cold.key, cold.value);
