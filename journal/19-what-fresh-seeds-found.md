@@ -72,6 +72,9 @@ Each side names the other, so the checker now allows naming those in a rival gen
 observer out. Whether that rival had the right to is judged as before. Replays of that seed, 44 of 60 of
 which failed, also showed veterans named after such a cut. The rule for 510147661 had covered only newcomers.
 
+Then 20 of 20 replays passed, and 1,000 of 1,000 fresh runs from seed 873391800. The corrected checker
+still rejects the old records of seed 424546829.
+
 ## In the simulator
 
 Before this work, 6 of 350,000 fresh seeds broke a promise, beside those that
