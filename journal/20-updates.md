@@ -38,7 +38,16 @@ is 1.15.
 | 1 x 32 | 0.77 (0.61 to 0.99) | 1.01 (0.87 to 1.11) |
 | 8 x 4 | 0.98 (0.67 to 1.99) | 1.03 (0.93 to 1.14) |
 
-Why the histogram beats the hand-written loop on one node was not looked into.
+The busy machine flattered the histogram. On an idle one (AMD EPYC, 32 hardware threads), with 8 million
+items and a faster conveyor, it missed the target: 1.36 and 1.22 in two series at 1 x 32, and 1.26 at 8 x 4.
+The compiled loops showed a division for every update, and a size worked out anew for every arrival.
+An array now multiplies by a reciprocal and keeps its size. The hand-written loop still divides, as a
+user's would. At 97c2c14:
+
+| Shape | Histogram | Gather |
+|---|---|---|
+| 1 x 32 | 1.09 (1.06 to 1.17) | 1.05 (0.51 to 1.09) |
+| 8 x 4 | 1.12 (1.09 to 1.19) | 1.06 (1.05 to 1.09) |
 
 ## What the tests found
 

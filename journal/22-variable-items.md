@@ -34,5 +34,26 @@ show the noise.
 
 We had expected a round trip to be the cost of asking. The rate of the first version works out at 10 ms
 an item, which is how long a stream's part-filled buffer waits: an item's last cells sit there, and keep
-its hall. Fitted halls let many such items wait at once. A step of 3.5 to 5 times remains at the limit.
-A way to flush a conveyor should remove much of it.
+its hall. Fitted halls let many such items wait at once. A step of 3.5 to 5 times remained at the limit.
+
+## Measured again
+
+`relay-updates-cost --part sizes` on an idle AMD EPYC machine with 32 hardware threads, in GB/s. The first
+two columns are medians of three runs of 32 MB a process, at 3622361. The others are single runs of
+2 MiB a process, at b04c766, with eight processes to a thread and a limit of 8 KiB.
+
+| Item | 1 x 32 | 8 x 4 | 16 x 16, two hops | 16 x 16, three hops |
+|---|---|---|---|---|
+| 256 bytes | 13.3 | 11.3 | 5.1 | 6.8 |
+| The most that need not ask | 18.2 | 11.3 | 4.1 | 7.5 |
+| One byte more | 15.1 | 10.2 | 1.5 | 1.5 |
+| 1 MiB | 15.1 | 8.1 | 1.9 | 6.2 |
+
+With a thread for each process the step is now 10 to 17%, so no way to flush was added. The porter's timing
+has changed since the first table, and so has the machine's load; we did not separate the two. With
+256 processes a step of 3 to 5 times remains. That is 1.4 ms an item, for a request and a grant between
+processes that must each wait for their turn on a core.
+
+The seven scenarios for sized items and handlers passed on 256 processes as 16 nodes in three hops. In
+two hops six passed; the seventh's bound of 1 MiB is too small for that grid, and was refused with the
+size needed. Two quick ones stay in the tests at that size.
