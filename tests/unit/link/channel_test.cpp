@@ -1,6 +1,8 @@
 #include "link/channel.hpp"
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "../sockets.hpp"
 #include "os/mapping.hpp"
@@ -86,6 +88,17 @@ TEST_F(ChannelTest, TellsAnOrderlyEndFromAReset) {
     ASSERT_TRUE(run_until_closed());
     EXPECT_EQ(acceptor->state(), is_reset ? broken : finished);
   }
+}
+
+TEST_F(ChannelTest, AWindowCanUseAllOfABufferOfUnder128KiB) {
+  os::Socket listener = test::listen_on_loopback();
+  dialler = Channel::dial(poller, listener.own_address(), Secret{"sesame"}, 120 << 10);
+  ASSERT_TRUE(eventually(poller, [&] { return listener.accept().has_value(); }));
+  tcp_info facts{};
+  socklen_t size = sizeof facts;
+  const int descriptor = dialler->socket().descriptor().number();
+  ASSERT_EQ(::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &facts, &size), 0);
+  EXPECT_GT(int{facts.tcpi_rcv_wscale}, 0);
 }
 
 TEST_F(ChannelTest, StrayBytesBreakIt) {
