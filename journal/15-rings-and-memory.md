@@ -43,7 +43,18 @@ against the trial's 27, on cores that each run two threads. A fixed prefetch dis
 | 1 x 8 | 936 | 874 | 938 |
 | 16 x 16 | 332 | 361 | 378 |
 
-With fewer than four links the rings stay in the cache, and are written directly.
+On that machine a stage cost nothing in a small job, so at first every job had them. On an Intel machine
+with a far larger shared cache it did cost, as a new user's trial showed. Medians of five in turn, beside
+other work:
+
+| Processes | `baseline` | With stages | Without |
+|---|---|---|---|
+| 4 | 697 | 687 | 830 |
+| 8 | 1,184 | 1,172 | 1,353 |
+| 15 | 1,959 | 2,084 | 2,326 |
+
+So rings are written directly on a machine with fewer than 16 processes, and by a porter with fewer than
+four links.
 
 ## Taking turns
 

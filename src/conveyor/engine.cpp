@@ -151,6 +151,8 @@ std::uint64_t Engine::activity() const {
   for (const Porter& porter : std::span{porters_}.first(porters_.size() - 1)) {
     count += porter.passed_on();
   }
+  // A window that leaves for this very process rings no doorbell.
+  for (const Porter& porter : porters_) count += porter.sent_bytes();
   return count;
 }
 

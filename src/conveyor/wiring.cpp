@@ -1,5 +1,6 @@
 #include "conveyor/wiring.hpp"
 
+#include "conveyor/tuning.hpp"
 #include "link/footprint.hpp"
 #include "link/ring_link.hpp"
 #include "link/tcp_link.hpp"
@@ -42,6 +43,12 @@ std::unique_ptr<Link> Wiring::make_link(LinkId id) {
   const BufferSizes& buffers = buffers_of(id);
   const auto paced = [&](std::unique_ptr<RingLink> ring) {
     if (id.hop != LinkId::tree && process_.waiter().crowding() > 1) ring->send_in_batches();
+    const Shape& shape = generation_.shape;
+    const auto node_width = static_cast<int>(shape.ranks_on(shape.node_of(id.peer)).size());
+    if (id.hop != LinkId::tree && std::max(node_width, process_.core_sharers()) >=
+                                      tuning::fewest_processes_to_outgrow_the_cache) {
+      ring->expect_cold_caches();
+    }
     return ring;
   };
   if (id.peer == generation_.self) return paced(std::make_unique<RingLink>(buffers));

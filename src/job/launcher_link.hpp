@@ -41,6 +41,8 @@ class LauncherLink {
   const std::string& suggested_ip() const;
   /// How many of the job's processes share a core on this host, rounded up.
   int crowding() const;
+  /// How many processes share this one's cores, on whichever emulated nodes.
+  int core_sharers() const { return ticket_ ? ticket_->core_sharers : 1; }
 
   /// Waits until the job has formed. Throws StartupError if it does not. The launcher supplies the
   /// rest of this process's Member.

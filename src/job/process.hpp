@@ -33,6 +33,7 @@ class Process {
   /// The application has been told that this generation failed.
   void note_failure(const Generation& generation);
 
+  int core_sharers() const { return launcher_.core_sharers(); }
   Waiter& waiter() { return waiter_; }
   insight::Logbook& logbook() { return observer_.logbook(); }
   const Timeouts& timeouts() const { return timeouts_; }

@@ -56,8 +56,9 @@ class Link {
   /// earlier or later: what it sends is held back until this end is in the same epoch.
   virtual void begin(const Cargo& cargo) = 0;
 
-  /// Whether the peer reads the very room that this end fills.
-  virtual bool is_in_memory() const { return false; }
+  /// Whether the peer reads the very room that this end fills, and only after it has left the
+  /// cache.
+  virtual bool outlasts_the_cache() const { return false; }
   /// Room to fill in place, or none for now.
   virtual std::span<std::byte> reserve() = 0;
   /// Sends the front of the room last reserved, and gives up the rest.

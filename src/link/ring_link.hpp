@@ -28,9 +28,11 @@ class RingLink final : public Link {
   /// From now on send_with_more() neither presses nor wakes the peer until a few buffers are
   /// waiting, or the ring is nearly full.
   void send_in_batches() { sends_in_batches_ = true; }
+  /// It is one of too many on this machine for the caches to hold.
+  void expect_cold_caches() { outlasts_the_cache_ = true; }
 
   void begin(const Cargo& cargo) override;
-  bool is_in_memory() const override { return true; }
+  bool outlasts_the_cache() const override { return outlasts_the_cache_; }
   std::span<std::byte> reserve() override;
   void send(std::size_t bytes) override;
   void send_with_more(std::size_t bytes) override;
@@ -74,6 +76,7 @@ class RingLink final : public Link {
   std::size_t guard_records_ = 0;
   bool has_announced_cargo_ = false;
   bool sends_in_batches_ = false;
+  bool outlasts_the_cache_ = false;
   int unpressed_buffers_ = 0;
   bool has_more_ = false;
 };

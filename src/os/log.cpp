@@ -12,6 +12,10 @@ LogLevel chosen_level() {
   if (name == "off") return LogLevel::off;
   if (name == "info") return LogLevel::info;
   if (name == "debug") return LogLevel::debug;
+  if (name != "warn") {
+    write_log_line("RELAY_LOG is \"" + name +
+                   "\", but must be off, warn, info or debug. Using warn");
+  }
   return LogLevel::warn;
 }
 

@@ -30,7 +30,7 @@ Porter::Porter(HopRoutes routes, std::vector<std::unique_ptr<Link>> links)
       loads_(links_.size()),
       promises_(links_.size()) {
   for (const auto& link : links_) {
-    const bool is_staged = link->is_in_memory() && links_.size() >= fewest_staged_links;
+    const bool is_staged = link->outlasts_the_cache() && links_.size() >= fewest_staged_links;
     stages_.push_back(is_staged ? std::make_unique<Stage>() : nullptr);
   }
 }

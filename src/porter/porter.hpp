@@ -53,6 +53,8 @@ class Porter {
   Time flush(Time now, Haste haste);
   /// Items written to this porter, over all epochs.
   std::uint64_t taken() const;
+  /// In this epoch.
+  std::uint64_t sent_bytes() const { return sent_bytes_; }
 
   // Receiving.
 
