@@ -87,9 +87,57 @@ Once the window has shrunk to nothing, Linux does not count retries. It gives up
 | The same, a cut of 9 s | timed out | not run |
 | A jammed job of 12, a timeout of 10 s, a cut of 6 s (`tests/cluster/jam_test.py`) | `broken_link`, 4 of 4 | done, 3 of 3 |
 
-So the stall is back: it only delays, which P5 allows. By the same rule the kernel's own cap of two minutes
-should break a connection that loses a retry after four minutes in that state; we did not wait to see it.
-Credit in Relay's own frames would cure both.
+The same rule holds for the kernel's own cap of two minutes, so a lost retry after four minutes should
+break the connection. We have not seen it happen.
+
+### Steady retries
+
+On Linux 6.18 we found two ways to the drop. Packets may turn smaller than those by which the window was
+reckoned. And a listener promises every new connection 64 KiB, before Relay has limited the socket: with the
+34 KiB of 1,000 x 16, a pause at the very start is enough. A steady stream into a jam dropped next to nothing.
+
+| Option | Trial | Result |
+|---|---|---|
+| `TCP_WINDOW_CLAMP` at 3/4, 1/2 and 1/4 of the buffer | Bare sockets of 128 KiB whose packets shrink to 576 bytes | 4 of 4 dropped, each time. It limits a promise, and not their sum |
+| Credit: stop at a share of the buffer | The same | 0 of 4 dropped at 20% to 80%, and 4 of 4 at 90% |
+| A kick on waking: read, send a byte, set the sender's options again | The same, just after the sixth retry | The retry came after 14 s all the same |
+| A finer window scale on the listener | 8 jammed processes, sockets of 8 to 128 KiB | Fewer drops only at 8 KiB |
+| **`TCP_THIN_LINEAR_TIMEOUTS`** | See below | No back-off while under four packets are unacknowledged |
+
+The last is one socket option. It spares a sender the back-off for its first six retries, and since retries
+into a shrunk window are not counted, those never run out. It sends nothing unless a packet was lost. A stuck
+connection then sends one packet every 0.2 s for as long as the pause lasts.
+
+Six processes with sockets of 34 KiB were jammed, and three of them stopped. These are single runs.
+
+| Pause | MTU | From waking to `done`, before | After |
+|---|---|---|---|
+| 90 s | 60,000 | 20.1 s | 0.2 s |
+| 60 s | 60,000 | 50.0 s | 0.2 s |
+| 60 s | 9,000 | 50.1 s | 0.2 s |
+| 60 s | 1,500 | 48.0 s | **48.0 s** |
+| 345 s, with a cut of 20 s | 60,000 | ended unfinished after about 75 s | 0.2 s |
+
+Speed is the same within the noise. On ten cores the medians of seven runs were 258 million updates a second
+before and 269 after at 8 x 4, and 233 and 241 at 16 x 16.
+
+**So this is not the whole cure.** With small packets a drop often takes four or more, and that connection
+backs off as before. We have not run it on Linux 7.3.
+
+Credit would do better, and was not built. 80% of a socket is two frames, so nearly every frame would need its
+credit back at once, in a bare packet whenever no frame was about to go the other way. That credit would also
+wait behind unread frames, so a jam in one direction would stop the other. And 80% is only what one kernel
+managed in one trial. A sender could instead leave the end of TCP's window unused (`tcpi_snd_wnd`), but nothing
+would wake it when the window opened. A smaller first promise (`SO_RCVBUF` and `SO_BUF_LOCK` on the listener)
+would remove one cause. It was not tried, since the control connections share that listener.
+
+### A jam alone broke connections
+
+These trials showed a worse fault. When both ends of a connection have taken back some window, each may discard
+the other's acknowledgements. Relay saw six unanswered retries and a long silence, and gave the connection
+up: 3 runs of 3 in `LongJam` (`tests/cluster/jam_test.py`), with no fault but small packets. A link now excuses
+the retries that left while it had bytes to read, and 7 of 7 finished. One connection that is really cut, in
+one direction or both, was found after 14.3 s before and after, with a timeout of 2 s.
 
 ## What a review found
 

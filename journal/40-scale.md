@@ -41,9 +41,8 @@ and drops the last segment. The sender is then retransmitting, not probing a clo
 off (`rto:63488 backoff:8`), and a window that opens does not wake it. A pause can so cost about as long
 again, up to TCP's limit of two minutes.
 
-Not fixed. `TCP_RTO_MAX_MS` would shorten the wait, but as we read the kernel, it would then also
-give up on a connection after a few seconds of loss, which breaks P5. Credit in Relay's own frames,
-so that a sender never fills the socket, should cure it.
+It has since been cured for large packets, though not run again on these machines:
+[18-packets-and-wake-ups.md](18-packets-and-wake-ups.md) has the options and what is left.
 
 ## The fault checker was cubic
 

@@ -1,5 +1,8 @@
 #include "link/tcp_link.hpp"
 
+#include <algorithm>
+#include <utility>
+
 #include "link/footprint.hpp"
 
 namespace relay {
@@ -25,7 +28,14 @@ void TcpLink::examine(Duration patience) {
   // Probes of a full window are minutes apart, so on a lossy network the time alone proves nothing.
   constexpr int most_unanswered = 6;
   const os::PeerSigns signs = socket_.peer_signs();
-  if (signs.unanswered >= most_unanswered && signs.silence >= patience) {
+  // A full socket that has taken back some of its window discards the peer's answers too. So a
+  // retry counts as lost only if it left after this end had caught up, and another has followed.
+  const bool has_read = std::exchange(has_read_since_examined_, false);
+  if (signs.unanswered <= excused_retries_ || has_read || socket_.has_unread()) {
+    excused_retries_ = signs.unanswered;
+  }
+  if (signs.unanswered >= std::max(most_unanswered, excused_retries_ + 2) &&
+      signs.silence >= patience) {
     fault_ = LinkFault::reset;
   }
 }
@@ -40,6 +50,7 @@ std::size_t TcpLink::write_stream(std::span<const std::byte> bytes) {
 
 std::size_t TcpLink::read_stream(std::span<std::byte> room) {
   const os::Transfer transfer = socket_.receive(room);
+  if (transfer.bytes > 0) has_read_since_examined_ = true;
   if (transfer.result == Result::finished) fault_ = LinkFault::closed;
   if (transfer.result == Result::broken) fault_ = LinkFault::reset;
   // A short read has emptied the socket, and the poller will report whatever comes next.

@@ -20,6 +20,9 @@ class TcpLink final : public FramedLink {
 
   os::Socket socket_;
   os::Readiness readiness_;
+  bool has_read_since_examined_ = false;
+  /// How many of the unanswered retries may have been answered while this end was full.
+  int excused_retries_ = 0;
 };
 
 }  // namespace relay

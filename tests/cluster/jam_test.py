@@ -1,11 +1,14 @@
-"""A cut that heals within the timeout only delays (P5), even if it strikes a jammed conveyor.
+"""A pause, or a cut that heals within the timeout, only delays (P5), even in a jammed conveyor.
 
 A receiver that is short of memory takes back some of its window. Its sender then retransmits, and
 Linux gives such a connection up after a silence of twice the longest interval between retries.
 """
 
+import contextlib
 import os
 import pathlib
+import re
+import signal
 import subprocess
 import sys
 import tempfile
@@ -57,6 +60,88 @@ class CutInAJam(unittest.TestCase):
                 (meeting / "stop").touch()
                 result = programs.finish(job)
         self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+
+
+def retransmitting():
+    """For each such connection: its retries, and how often its wait has doubled."""
+    def number(pattern, line):
+        found = re.search(pattern, line)
+        return int(found[1]) if found else 0
+
+    return [(number(r" retrans:\d+/(\d+)", line), number(r" backoff:(\d+)", line))
+            for line in shell("ss -toniHO").splitlines() if "timer:(on" in line]
+
+
+@contextlib.contextmanager
+def started_load(processes, meeting, **options):
+    """Runs the load of memory_test.py, and waits until every process has its conveyor."""
+    command = programs.launcher(processes, nodes=processes)
+    command += [programs.program("cluster-client"), "Memory.HotTargetFallsBehind"]
+    (meeting / "start").touch()
+    with programs.started(command, MEETING_DIR=str(meeting), RELAY_HOPS="1", RELAY_PACKING="off",
+                          **options) as job:
+        while job.poll() is None and len(list(meeting.glob("*.bound"))) < processes:
+            time.sleep(0.02)
+        yield job
+
+
+class Jam(unittest.TestCase):
+    def setUp(self):
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        self.meeting = pathlib.Path(directory.name)
+
+    def assert_finishes(self, job):
+        (self.meeting / "stop").touch()
+        result = programs.finish(job)
+        self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+
+
+class LongJam(Jam):
+    """If both ends of a connection drop packets, each may discard the other's answers."""
+
+    # Enough for a silent connection to be given up, with a timeout of 2 s.
+    JAM_S = 18
+
+    def test_breaks_no_connection(self):
+        shell("ip link set lo up mtu 1500")
+        with started_load(16, self.meeting, RELAY_SOCKET_BYTES="128K", RELAY_TIMEOUT_S="2") as job:
+            shell(SMALL_PACKETS)
+            (self.meeting / "jam").touch()
+            time.sleep(self.JAM_S)
+            self.assert_finishes(job)
+
+
+class PauseInAJam(Jam):
+    """A new connection is promised 64 KiB, so sockets that are smaller must drop packets."""
+
+    # Linux grants a silent peer six retries without backing off.
+    MANY_RETRIES = 12
+
+    def test_no_connection_backs_off(self):
+        shell("ip link set lo up mtu 60000")
+        (self.meeting / "jam").touch()
+        with started_load(PROCESSES, self.meeting, RELAY_SOCKET_BYTES="34K") as job:
+            sleepers = [int((self.meeting / f"{rank}.pid").read_text())
+                        for rank in range(0, PROCESSES, 2)]
+            for sleeper in sleepers:
+                os.kill(sleeper, signal.SIGSTOP)
+            connections = self.wait_for_many_retries()
+            for sleeper in sleepers:
+                os.kill(sleeper, signal.SIGCONT)
+            self.assert_finishes(job)
+        self.assertTrue(connections, "no packet was dropped, so nothing was tested")
+        self.assertEqual([doublings for _, doublings in connections if doublings], [])
+
+    def wait_for_many_retries(self):
+        deadline = time.monotonic() + programs.TIMEOUT_S / 4
+        while True:
+            connections = retransmitting()
+            has_settled = all(retries >= self.MANY_RETRIES or doublings > 2
+                              for retries, doublings in connections)
+            if (connections and has_settled) or time.monotonic() > deadline:
+                return connections
+            time.sleep(0.2)
 
 
 def enter_own_network():
