@@ -282,6 +282,14 @@ TEST_F(PlantedInFailure, OnlyALongCutThatHasJustHealedCountsAgainstAGenerationWi
   }
 }
 
+TEST_F(PlantedInFailure, PartitionThatHasJustHealedDoesNotExcuseNamingBothSides) {
+  job.log_fault("cut 3", PretendJob::timeout + 1);
+  job.log_fault("heal");
+  job.replace_all_but_rank_0();
+  job.tell_failed({0, 1}, {2, 3});
+  EXPECT_THAT(job.check_after_leaving({}), Finds("P4", "but 2 was not lost"));
+}
+
 TEST_F(PlantedInFailure, FaultNotedLateIsExcusedOnlyByClockSkew) {
   job.tell_failed({0, 1, 2}, {3});
   job.log_fault("kill 3");

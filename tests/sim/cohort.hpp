@@ -43,6 +43,8 @@ struct MemberRecord {
   RankSet lost;
   /// Disputed refusers on which it had a watch of its own.
   RankSet disputed;
+  /// When the last dispute that it knew of was taken back; `never` while one stands.
+  Time doubted_until{};
   /// As its ledger stood when it halted.
   EpochByConveyor possible;
 };

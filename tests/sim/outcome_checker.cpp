@@ -150,16 +150,21 @@ class EpochChecker {
   void check_promptness(const Told& told) {
     if (troubles_.has_cuts || troubles_.first_loss == never || cohort_.roster.generation > 0)
       return;
-    const Duration doubt = troubles_.has_abandoned_dispute ? timeout : Duration{};
     if (!troubles_.has_freezes) {
       const bool is_by_leaving = std::ranges::any_of(
           told.named().ranks(), [&](Rank rank) { return !cohort_.body_of(rank).has_crashed; });
       const Time loss = std::max(troubles_.last_loss, is_by_leaving ? troubles_.first_alarm : dawn);
-      check_deadline(told, loss, doubt + news_of_a_crash);
+      check_deadline(told, end_of_doubt(told, loss), news_of_a_crash);
     } else if (first_witness_ != never && !have_all_witnesses_voted_) {
-      check_deadline(told, std::max(first_witness_, troubles_.last_loss),
-                     doubt + news_despite_a_freeze);
+      const Time loss = std::max(first_witness_, troubles_.last_loss);
+      check_deadline(told, end_of_doubt(told, loss), news_despite_a_freeze);
     }
+  }
+
+  /// An abandoned dispute holds up those who hear of it, until it is taken back or times out.
+  Time end_of_doubt(const Told& told, Time loss) const {
+    if (!troubles_.has_abandoned_dispute) return loss;
+    return std::clamp(told.record.doubted_until, loss, loss + timeout);
   }
 
   void check_deadline(const Told& told, Time loss, Duration allowed) {

@@ -161,10 +161,13 @@ void Process::keep_record() {
   Membership& membership = generation_->mesh.membership();
   if (!membership.is_alarmed()) return;
   MemberRecord& record = generation_->post.record();
-  record.lost = membership.gossip().view.lost;
-  for (const Rank rank : membership.gossip().view.disputed.ranks()) {
+  const View& view = membership.gossip().view;
+  record.lost = view.lost;
+  for (const Rank rank : view.disputed.ranks()) {
     if (membership.witness().has_watched(rank)) record.disputed.insert(rank);
   }
+  const bool is_in_doubt = !view.exited.includes(view.disputed);
+  record.doubted_until = is_in_doubt ? never : std::min(record.doubted_until, stage_.now());
   if (record.alarmed_at != never) return;
   record.alarmed_at = stage_.now();
   record.possible = generation_->ledger.possible();

@@ -54,7 +54,8 @@ void Losses::add_blows_of(Rank rank) {
 }
 
 Ranks Losses::nameable(Rank observer, Seconds time) const {
-  Ranks ranks = newcomers_to_a_rival() | cut_apart_while_gathering() | gone_on_without(observer);
+  Ranks ranks =
+      newcomers_to_a_rival() | cut_apart_while_gathering(observer) | gone_on_without(observer);
   for (const Blow* const blow : blows_by(time)) {
     if (blow->alarm > time) continue;
     const bool spares_own_side = blow->cut != nullptr && is_partition(*blow->cut, time);
@@ -206,7 +207,7 @@ Ranks Losses::gone_on_without(Rank observer) const {
 
 /// A regroup waits for its newcomers, so their generation is older than any record of it. A cut may
 /// have parted its members for the timeout, and healed just before that wait ended.
-Ranks Losses::cut_apart_while_gathering() const {
+Ranks Losses::cut_apart_while_gathering(Rank observer) const {
   const auto has_worked = [](const Member& member) {
     return member.stint != nullptr && member.stint->has_finished_an_epoch;
   };
@@ -222,9 +223,23 @@ Ranks Losses::cut_apart_while_gathering() const {
       return std::ranges::any_of(generation_.lineup.launch_ranks,
                                  [&](Rank rank) { return side.contains(rank); });
     };
-    if (has_member(cut.one_side) && has_member(cut.other_side)) return ranks_touched_by(cut);
+    if (has_member(cut.one_side) && has_member(cut.other_side)) return blamed_for(cut, observer);
   }
   return {};
+}
+
+/// A cut that heals may pass for dead links, of which either end may be named. But a survivor that
+/// names the whole other side of a partition must not be swayed by that side when it comes back.
+Ranks Losses::blamed_for(const Cut& cut, Rank observer) const {
+  const Ranks both_ends = ranks_touched_by(cut);
+  const Stint* const stint = generation_.members[observer].stint;
+  if (stint == nullptr || !stint->failure || !is_partition(cut, cut.end.earliest)) return both_ends;
+  Ranks other_side;
+  for (const Rank rank : both_ends) {
+    if (cut.separates(launch_rank(observer), launch_rank(rank))) other_side.insert(rank);
+  }
+  const Ranks& named = stint->failure->lost;
+  return (other_side - named).empty() && !named.contains(observer) ? other_side : both_ends;
 }
 
 Ranks Losses::ranks_touched_by(const Cut& cut) const {

@@ -56,7 +56,8 @@ class Losses {
   void add_blows_of(Rank rank);
   Ranks newcomers_to_a_rival() const;
   Ranks gone_on_without(Rank observer) const;
-  Ranks cut_apart_while_gathering() const;
+  Ranks cut_apart_while_gathering(Rank observer) const;
+  Ranks blamed_for(const Cut& cut, Rank observer) const;
   Ranks ranks_touched_by(const Cut& cut) const;
   Seconds alarm_of(const Cut& cut) const;
   /// Whether it splits the whole generation in two, and still does at that time.
