@@ -18,7 +18,7 @@ HANG_S = 45
 # As in client/control.hpp.
 Mode = enum.IntEnum("Mode", "mixed brief flood stop", start=0)
 Order = enum.IntEnum("Order", "leave exit abort abandon regroup wrong_size die_when_done "
-                              "pause_when_done drop_an_item crawl_to_the_end")
+                              "pause_when_done drop_an_item crawl_to_the_end compute")
 MODE_WORD, ORDER_WORD, ADDRESSEE_WORD = range(3)
 
 

@@ -184,6 +184,20 @@ def cut_of_24_s(trial):
     trial.job.set_mode(Mode.mixed)
 
 
+def cut_in_a_jam(trial):
+    """A pause fills every buffer and outlasts the timeout. Then a short cut falls within it."""
+    trial.job.shape.timeout_s = 10
+    trial.expect_only_delay("P5")
+    view = trial.start()
+    trial.load(view, [Mode.flood])
+    paused = trial.pick(view.ranks, 2)
+    trial.send(SIGSTOP, view, paused)
+    time.sleep(trial.job.shape.timeout_s + 2)
+    cut_for(trial, trial.random.uniform(2, 5))
+    time.sleep(trial.random.uniform(0, 2))
+    trial.send(SIGCONT, view, paused)
+
+
 def cut_for(trial, seconds):
     hosts = some_hosts(trial)
     trial.job.network.split(hosts)
@@ -279,4 +293,4 @@ def impostor(trial):
 
 SCENARIOS = (cut_of_24_s, partition, unplugged, partition_during_pause, heal_at_the_timeout,
              dead_link, short_cuts, crash_during_cut, packet_loss, reset_connection, damaged_frame,
-             strangers, impostor, rejecting_host, shatter)
+             strangers, impostor, rejecting_host, shatter, cut_in_a_jam)

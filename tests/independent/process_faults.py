@@ -206,6 +206,21 @@ def pause_past_the_timeout(trial, mode):
     trial.check_naps([view.pids[rank] for rank in view.without(paused)])
 
 
+def long_computation(trial):
+    """A process runs on in an open epoch, but makes no call of Relay for three timeouts."""
+    job = trial.job
+    job.shape.timeout_s = 3
+    trial.expect_only_delay("P5")
+    view = trial.start()
+    trial.load(view, UNDER_WAY)
+    [busy] = trial.pick(view.ranks, 1)
+    job.order(view, busy, Order.compute)
+    trial.step(f"rank {busy} computes")
+    time.sleep(3 * job.shape.timeout_s)
+    logged = {int(rank) for rank in re.findall(r"waiting for ranks? (\d+)", job.logs())}
+    trial.require("wait log", busy in logged, f"{busy} is computing; the logs name {logged}")
+
+
 def stutter(trial):
     """Many short pauses, which reorder every race of the endgame."""
     trial.expect_only_delay("P5")
@@ -256,4 +271,4 @@ def own_accord(trial):
 
 SCENARIOS = (calm, crashes, crash_at_done, pause_at_done_then_crash, crash_during_pause, cascade,
              launcher_crash, replacements, spares, long_pause, stutter, pause_limit, own_accord,
-             long_wait, storm, slow_goodbye)
+             long_wait, storm, slow_goodbye, long_computation)

@@ -22,6 +22,7 @@ enum class Order : Word {
   pause_when_done,
   drop_an_item,
   crawl_to_the_end,
+  compute,
 };
 
 class Control {

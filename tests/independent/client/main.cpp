@@ -11,6 +11,9 @@
 namespace audit {
 namespace {
 
+/// Three timeouts of the scenario that orders it.
+constexpr std::chrono::seconds long_computation{9};
+
 struct Settings {
   std::string folder;
   Word seed = 0;
@@ -77,6 +80,7 @@ class Member {
     if (order == Order::abort) job_.abort("the audit's own message");
     if (order == Order::crawl_to_the_end) control_.want(Mode::stop);
     if (order == Order::drop_an_item) epochs.front().drop_an_item();
+    if (order == Order::compute) std::this_thread::sleep_for(long_computation);
 
     // P7: the first conveyor must finish even while this process neglects the second.
     const bool neglects = mode != Mode::flood && mix(key, job_.rank()) % 4 == 0;
