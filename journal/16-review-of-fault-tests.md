@@ -164,3 +164,37 @@ The same review read the data path; see [18](18-packets-and-wake-ups.md#what-a-r
 Simulator seed 36718 broke P4 at 018cb8e. A firewall that refuses went up just after a crash, and healed 1.8 s
 later. The lone survivor behind it named a healthy rank that had refused it. At eaae5f3 the same faults give
 the right list, and seeds 1 to 40,000 pass with and without `--batches`.
+
+## A review of the changes in [19](19-what-fresh-seeds-found.md)
+
+By someone who wrote none of them. The two that were too wide are narrowed. Nobody else has read that.
+
+| Change | Was the old rule wrong? | Is the new one as strict? |
+|---|---|---|
+| `Trial::has_carried_on` | Yes. A launcher whose processes were all cast out was never promised status 0. | Yes. Only a recorded refusal excuses, and the checker judges each refusal. |
+| `cut_apart_while_gathering` | Yes. A host that was silent for the timeout is lost, whenever `regroup()` returns. | **No.** It let a survivor name the whole other side of a partition and its own side too. The planted fault that showed this had been changed to a dead link. Both are now planted, and caught. Seeds 510147661 and 717730679 pass 8 of 8 each. |
+| `gone_on_without` | Yes. Each side names the other. | Yes. It needs that process's own record of a rival without the observer, and leaving out a healthy observer is a finding in the generation before. |
+| `damaged-frame` without loss probes | Yes. A spoilt copy that the kernel drops need fail nothing. | Yes. No demand changed, and no other scenario loses its probes. |
+| Simulator: an abandoned dispute | Yes. The contract lets news wait while every witness is paused. For witnesses that were killed it sets no time. | **No.** Everyone got a whole timeout more, even if the dispute was taken back at once. Now the clock starts when it is taken back, or after the timeout. In 320,000 seeds the old excuse covered 518 outcomes, and the new one gives more than 0.5 s to 13. The three seeds still pass. |
+| Simulator: stranded by a dead link at its own host | Yes. A process that was named lost is promised only `failed`. | Yes. It must never have had a connection, and every caller that could reach it must hold it lost. |
+| The jam test sends small packets | Too weak: 4, 0 and 1 connections were retransmitting at the cut. | Stricter: 30, 34 and 33, with the same times and demand. It prints that number and does not assert it. |
+
+The audit lacked two cases of P5, and now has them: a long computation without `advance`, and a short cut
+within a long jam. [Its README](../tests/independent/README.md) lists what it still leaves out.
+
+### Limits that fall short of the contract
+
+The other limits in [the guarantees](../docs/guarantees.md#limits) are within it. None touches P1 to P3.
+
+| Limit | Falls short of |
+|---|---|
+| Behind a firewall, a side whose contacts all exit may regroup beside the rest | The quorum. This is the only one that lets two sides go on. |
+| A firewall that refuses a new process's first calls fails the epoch at once | P4 and P5 |
+| Paused processes are named beside a crash that a firewall hides | P4 and P5 |
+| Under a pause limit, lost packets get a running process named | P4 |
+| Sleepers may get either list after a dead link | P4: one list |
+| A leaver is named if its farewell can't arrive, and the rest may fail an epoch that it had `done` | The rule for leaving, and P6 |
+| A conveyor is destroyed and the farewell is late: `broken_link`, and no list | The rule that a later epoch names a leaver |
+| A jam of minutes may break a connection | P5 |
+| A pause may fill a mailbox's overflow memory, or a short queue of new connections | P5 |
+| Over UCX, the bound on memory and the checks on traffic are weaker | P9 and P10 |
