@@ -120,3 +120,26 @@ Both are in the guarantees, and a better protocol is possible for each.
 - 2916407027: a firewall resets the watch on a process, which then crashes while its only node-mate is
   paused. Its refusals time out, and the whole host is named. A fresh call to the node-mate would show
   that the host is not at fault.
+
+## The last runs
+
+On dd9a82d, after the last fix to TCP links, by someone who wrote none of it. Other work kept the load of
+the 32 cores near 45. Each was run once.
+
+| What | First seed | Result |
+|---|---|---|
+| The whole independent audit | 689455145 | 224 runs, 10.9 billion items, no finding |
+| `relay-chaos run`, in five lots of 200 | 534025174 | 1,000 of 1,000 passed: 1,845 regroups, 92.7 billion items |
+| `relay-sim --runs 100000` | 3626188228 | None broke a promise |
+
+In `relay-chaos`, survivors were told of a crash after a median 0.30 s, and at worst 1.32 s (7,382 told).
+They were told of a cut a median 0.37 s after the timeout, and at worst 1.37 s (2,296 told).
+
+Two things are **not fixed**:
+
+- The 1.32 s, in seed 534025296, would have failed `--time-limits`. No other run took over 0.4 s. Its record
+  was not kept, and one replay took 0.30 s, so the cause is unknown.
+- Simulator seed 644175836, one of 320,000 run just before, leaves a healthy process out of a regroup, on
+  dd9a82d too. A link dies between two of three hosts, and processes leave while that is being settled. The
+  third host's last process sides with one end, and the other end goes on without it. Only one side goes
+  on, but P4 spares a process that both ends can reach. The guarantees do not list this.
