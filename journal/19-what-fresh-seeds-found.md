@@ -138,7 +138,8 @@ They were told of a cut a median 0.37 s after the timeout, and at worst 1.37 s (
 Two things are **not fixed**:
 
 - The 1.32 s, in seed 534025296, would have failed `--time-limits`. No other run took over 0.4 s. Its record
-  was not kept, and one replay took 0.30 s, so the cause is unknown.
+  was not kept, and one replay took 0.30 s, so the cause is not proven. That seed's last crash falls amid
+  5% packet loss, and a call that is lost once is repeated after 1 s.
 - Simulator seed 644175836, one of 320,000 run just before, leaves a healthy process out of a regroup, on
   dd9a82d too. A link dies between two of three hosts, and processes leave while that is being settled. The
   third host's last process sides with one end, and the other end goes on without it. Only one side goes
