@@ -49,7 +49,4 @@ inline constexpr std::size_t max_ring_bytes = 128 * kib;
 inline constexpr std::size_t max_socket_bytes = 1 * mib;
 inline constexpr std::size_t max_buffer_bytes = 1024 * mib - kib;
 
-/// With this many processes on a machine, rings are written past the cache (porter/stage.hpp).
-inline constexpr int fewest_processes_to_outgrow_the_cache = 16;
-
 }  // namespace relay::tuning

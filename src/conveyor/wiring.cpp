@@ -1,9 +1,9 @@
 #include "conveyor/wiring.hpp"
 
-#include "conveyor/tuning.hpp"
 #include "link/footprint.hpp"
 #include "link/ring_link.hpp"
 #include "link/tcp_link.hpp"
+#include "os/cores.hpp"
 
 namespace relay {
 namespace {
@@ -17,11 +17,26 @@ class DeadLink final : public Link {
   void release(std::size_t) override {}
 };
 
+/// Whether the rings of all the processes on this machine would take over half of its largest
+/// cache. Where they fit, a stage only costs time (porter/stage.hpp).
+bool do_rings_outgrow_cache(const Process& process, const Generation& generation,
+                            const Plan& plan) {
+  const Shape& shape = generation.shape;
+  const std::size_t processes = std::max<std::size_t>(
+      shape.ranks_on(shape.node_of(generation.self)).size(), process.core_sharers());
+  const std::size_t rings = processes * plan.demand_of(generation.self).ring_links;
+  return rings * plan.buffers().ring_bytes > os::largest_cache_bytes() / 2;
+}
+
 }  // namespace
 
 Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, const Plan& plan,
                const Routes& routes, const TreePosition& tree, std::unique_ptr<Adapter>& adapter)
-    : process_(process), generation_(generation), plan_(plan), adapter_(adapter) {
+    : process_(process),
+      generation_(generation),
+      plan_(plan),
+      adapter_(adapter),
+      do_rings_outgrow_cache_(do_rings_outgrow_cache(process, generation, plan)) {
   check_built(plan.fabric());
   std::vector<LinkOrder> orders;
   const auto order = [&](LinkId id) {
@@ -43,12 +58,7 @@ std::unique_ptr<Link> Wiring::make_link(LinkId id) {
   const BufferSizes& buffers = buffers_of(id);
   const auto paced = [&](std::unique_ptr<RingLink> ring) {
     if (id.hop != LinkId::tree && process_.waiter().crowding() > 1) ring->send_in_batches();
-    const Shape& shape = generation_.shape;
-    const auto node_width = static_cast<int>(shape.ranks_on(shape.node_of(id.peer)).size());
-    if (id.hop != LinkId::tree && std::max(node_width, process_.core_sharers()) >=
-                                      tuning::fewest_processes_to_outgrow_the_cache) {
-      ring->expect_cold_caches();
-    }
+    if (id.hop != LinkId::tree && do_rings_outgrow_cache_) ring->expect_cold_caches();
     return ring;
   };
   if (id.peer == generation_.self) return paced(std::make_unique<RingLink>(buffers));

@@ -32,6 +32,7 @@ class Wiring {
   const Generation& generation_;
   const Plan& plan_;
   std::unique_ptr<Adapter>& adapter_;
+  bool do_rings_outgrow_cache_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   bool has_sockets_ = false;
 };

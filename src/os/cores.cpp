@@ -34,6 +34,12 @@ int online_cores() {
   return static_cast<int>(::sysconf(_SC_NPROCESSORS_ONLN));
 }
 
+std::size_t largest_cache_bytes() {
+  constexpr std::size_t usual_bytes = 32 << 20;
+  static const long bytes = ::sysconf(_SC_LEVEL3_CACHE_SIZE);
+  return bytes > 0 ? static_cast<std::size_t>(bytes) : usual_bytes;
+}
+
 void pin_to_core(int core) {
   CoreSet set{};
   CPU_SET_S(core, sizeof set, set.data());

@@ -1,6 +1,7 @@
 // The cores that this process may run on, as taskset and cpusets leave them.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 
@@ -10,6 +11,8 @@ namespace relay::os {
 std::vector<int> allowed_cores();
 /// Of the whole machine, whichever of them are allowed.
 int online_cores();
+/// A usual size if the system does not say.
+std::size_t largest_cache_bytes();
 /// Does nothing if the system refuses.
 void pin_to_core(int core);
 /// Equal in processes that are allowed the same cores of the same machine.
