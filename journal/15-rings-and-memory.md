@@ -53,8 +53,11 @@ other work:
 | 8 | 1,184 | 1,172 | 1,353 |
 | 15 | 1,959 | 2,084 | 2,326 |
 
-So rings are written directly on a machine with fewer than 16 processes, and by a porter with fewer than
-four links.
+The first remedy was to stage only from 16 processes on (1046240). That was the wrong measure: with all 32,
+stages still lost 16% there, because that machine's 260 MiB of cache hold all the rings. Now rings are staged
+where the machine's rings would take over half of its largest cache, and a porter has four links or more
+(7d2338d). On the Intel machine 1 x 32 went from 3,241 to 3,839, and 8 x 4 from 1,655 to 1,800 (medians of five
+in turn). The half is a guess between two machines.
 
 ## Taking turns
 

@@ -65,3 +65,42 @@ each link, and not for the job, would mend both. That is not done.
 
 The last eight rehearsal runs failed at once: a build had stopped halfway, and the launcher refused
 programs of another version, as it should.
+
+## At 256 machines
+
+Nothing broke. Start-up took 2 s, every fault was told in time, and the whole phase verified in 452.5 s.
+But the rate was 0.39 to 0.51 of raw TCP, where 64 machines had given 0.69. Single runs of 2 million items
+a process, in MB/s a node:
+
+| Guess | Test | Result |
+|---|---|---|
+| | As it was | 33 to 40 |
+| | Raw TCP, writing to 16 peers at a time | 84 to 89 |
+| | Raw TCP, writing to all at once | 43 and 65 |
+| Small sockets are the limit | Raw TCP with the same sockets | 74: not by themselves |
+| Keepalives cost too many packets | A timeout of 300 s, so far fewer of them | 38.5 and 38.4: no |
+| Frames are too small | 56 KiB and not 51 | 37 and 38: no |
+| Half the frames travel as two packets | True, and mended (below) | 38.3 and 36.8: no gain |
+| Rings are too small | 110 KB and not 28, beyond the bound | 45 |
+| Memory in general | 16 MiB; 32 MiB | 47; 63.5 |
+
+The run with 32 MiB flatters, since so short a phase then nearly fits the buffers.
+
+`ss` on the slowest machine showed a window scale of 0 on every link that it had dialled. Linux picks the
+scale from half the buffer, and ours were just under 128 KiB, so the window was 64 KiB and packets 32. The
+buffer is now set after the first packet has left (6ffafa6). Retransmissions fell to a third and the median
+machine had more idle time, yet the phase was no faster. We had been sure that it would be.
+
+The median machine was idle for 40% of a phase, and the slowest never. There the job had a fifth to a third
+of the core, with the benchmark's table as its largest part, and the tunnel had the rest. Raw TCP always has
+several packets ready for a peer, and the tunnel moves those together. We have one, since 8 MiB is shared by
+16 links that all fill at once. The slowest machine also took in three times what it sent, and so had its own
+pushes left for the end.
+
+One design might close part of the gap, and was not built: give most of the memory to outgoing frames, and
+let the receiver grant its socket memory to a few links at a time, so that frames travel in bursts. It needs
+credit in Relay's own frames, which would also end the [stall after a long jam](../docs/guarantees.md#long-jams).
+Two crossings with large buffers would halve a rate that was only 90 MB/s on 16 machines.
+
+A hot node took in a third of what raw TCP did. Its one core receives, sorts and pulls everything, and was
+never idle.

@@ -4,11 +4,11 @@
 namespace relay::tool::fitted {
 
 /// For one item at one stop on its route, the sender and the target included.
-inline constexpr double cpu_s_per_stop = 1.68e-08;
+inline constexpr double cpu_s_per_stop = 1.28e-08;
 /// What is left of a phase without that work, over the time that raw TCP takes.
-inline constexpr double network_factor = 1.36;
+inline constexpr double network_factor = 1.41;
 /// An empty epoch: a line over the logarithm of the number of nodes.
-inline constexpr double epoch_round_trips = -7.19;
-inline constexpr double epoch_round_trips_per_doubling = 4.29;
+inline constexpr double epoch_round_trips = -5.76;
+inline constexpr double epoch_round_trips_per_doubling = 3.76;
 
 }  // namespace relay::tool::fitted
