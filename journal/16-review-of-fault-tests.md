@@ -167,7 +167,7 @@ the right list, and seeds 1 to 40,000 pass with and without `--batches`.
 
 ## A review of the changes in [19](19-what-fresh-seeds-found.md)
 
-By someone who wrote none of them. The two that were too wide are narrowed. Nobody else has read that.
+By someone who wrote none of them. The two that were too wide are narrowed; a check of that is at the end.
 
 | Change | Was the old rule wrong? | Is the new one as strict? |
 |---|---|---|
@@ -198,3 +198,26 @@ The other limits in [the guarantees](../docs/guarantees.md#limits) are within it
 | A jam of minutes may break a connection | P5 |
 | A pause may fill a mailbox's overflow memory, or a short queue of new connections | P5 |
 | Over UCX, the bound on memory and the checks on traffic are weaker | P9 and P10 |
+
+## A check of the two narrowed rules, and of 935e6d3
+
+By someone who wrote none of them, from reading alone. Nothing was run.
+
+**`cut_apart_while_gathering` is at least as strict as before cd20883, and right.** It returns the old set
+or a part of it, and the restored planted fault is the first one, with the same finding. What it now
+forbids, P4 forbids. A list that names only part of the other side may still name the observer's own, as
+after any cut that has healed. The planted short cut stays at 2 s under the timeout, not 1 s. That is
+right, since the timeout runs from the last keepalive.
+
+**The abandoned dispute's excuse is at least as strict, and right.** It needs the same condition, and no
+deadline is later than it was. A process that never heard of the dispute gets no extra time. One gap
+remains: the end of the doubt is read from Relay's own view. If a witness woke and failed to take its
+dispute back, that would pass for up to the timeout, though the contract excuses only the pause.
+
+**`TcpLink::examine` can't hide a dead connection for ever.** Only a finite number of bytes can be read
+from one, and two retries after the last of them the old rule applies. Bytes stay unread only while the
+program does not pull or a later hop is blocked, and each hop has its own socket, so a dead link can't
+keep itself excused. While they do, or while the window has shrunk to nothing and Linux counts no
+retries, the kernel's own limits end the connection. By Linux's defaults that takes about 4 minutes with
+a shrunk window, 15 with other data in flight, and 127 timeouts when idle. So the news can be far later
+than twice the timeout, and the guarantees give no time for it. A silent host is still the watches' business.
