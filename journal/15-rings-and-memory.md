@@ -57,7 +57,8 @@ The first remedy was to stage only from 16 processes on (1046240). That was the 
 stages still lost 16% there, because that machine's 260 MiB of cache hold all the rings. Now rings are staged
 where the machine's rings would take over half of its largest cache, and a porter has four links or more
 (7d2338d). On the Intel machine 1 x 32 went from 3,241 to 3,839, and 8 x 4 from 1,655 to 1,800 (medians of five
-in turn). The half is a guess between two machines.
+in turn). The half is a guess between two machines. That commit asked `sysconf`, which on the AMD machine
+says 256 MiB where a core sees 32, and so it lost the whole gain there: 2,073. The size now comes from sysfs.
 
 ## Taking turns
 

@@ -36,8 +36,10 @@ int online_cores() {
 
 std::size_t largest_cache_bytes() {
   constexpr std::size_t usual_bytes = 32 << 20;
-  static const long bytes = ::sysconf(_SC_LEVEL3_CACHE_SIZE);
-  return bytes > 0 ? static_cast<std::size_t>(bytes) : usual_bytes;
+  // Not sysconf(), which on AMD processors adds up the separate caches of the whole socket.
+  std::ifstream file{"/sys/devices/system/cpu/cpu0/cache/index3/size"};
+  std::size_t kib = 0;
+  return file >> kib && kib > 0 ? kib << 10 : usual_bytes;
 }
 
 void pin_to_core(int core) {

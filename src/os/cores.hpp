@@ -11,7 +11,7 @@ namespace relay::os {
 std::vector<int> allowed_cores();
 /// Of the whole machine, whichever of them are allowed.
 int online_cores();
-/// A usual size if the system does not say.
+/// That one core can use. A usual size if the system does not say.
 std::size_t largest_cache_bytes();
 /// Does nothing if the system refuses.
 void pin_to_core(int core);
