@@ -221,3 +221,12 @@ keep itself excused. While they do, or while the window has shrunk to nothing an
 retries, the kernel's own limits end the connection. By Linux's defaults that takes about 4 minutes with
 a shrunk window, 15 with other data in flight, and 127 timeouts when idle. So the news can be far later
 than twice the timeout, and the guarantees give no time for it. A silent host is still the watches' business.
+
+## The leak check's crash, and e1d7705
+
+The fault was the sanitizer's, says a check by someone who did not write the change. All 22 logged crashes
+scanned a thread-local range of 0x2400001102 bytes, where UCX's block has 0x24, and a small clang 14 program
+without Relay crashes in the same way once a loaded library's block lies 16 bytes into a page. With
+`intercept_tls_get_addr=0` that program does not crash, and the check is as strict in every case tried: it
+reports leaks in the program, in a loaded library and from that library's thread-local pointer, and misses
+with or without the option only a block left in such a pointer by a thread that has ended.

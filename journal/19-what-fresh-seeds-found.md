@@ -144,3 +144,9 @@ Two things are **not fixed**:
   dd9a82d too. A link dies between two of three hosts, and processes leave while that is being settled. The
   third host's last process sides with one end, and the other end goes on without it. Only one side goes
   on, but P4 spares a process that both ends can reach. The guarantees do not list this.
+
+### The audit once more
+
+On 6b1bc55, someone who wrote none of it ran the whole independent audit once, from the fresh seed 605276872,
+while the load of the 32 cores went from 38 to 50. It made 167 runs of 72 scenarios, with
+45,684 epochs and 4.1 billion items. There was no finding, in outcomes or in times.
