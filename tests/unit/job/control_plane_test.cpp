@@ -36,6 +36,13 @@ class ControlPlaneTest : public testing::Test {
     }
   }
 
+  void move_neighbour_to_another_node() {
+    neighbour = test::listen_on_loopback();
+    roster.members[1].node_key = 1;
+    roster.members[1].ip = "127.0.0.1";
+    roster.members[1].port = neighbour.own_address().port();
+  }
+
   void expect_abort_for_lack_of_descriptors() {
     const Gossip& gossip = plane.mesh().membership().gossip();
     EXPECT_EQ(gossip.cause.reason, Reason::aborted);
@@ -111,10 +118,7 @@ TEST_F(ControlPlaneTest, AMemberWithNoUsableAddressIsLost) {
 }
 
 TEST_F(ControlPlaneTest, APeerThatDiesBeforeItAnswersIsLostWithoutItsHostBeingAccused) {
-  neighbour = test::listen_on_loopback();
-  roster.members[1].node_key = 1;
-  roster.members[1].ip = "127.0.0.1";
-  roster.members[1].port = neighbour.own_address().port();
+  move_neighbour_to_another_node();
   plane.enter(roster, now);
   run();
   neighbour = {};
@@ -164,10 +168,7 @@ TEST_F(ControlPlaneTest, ACallerThatIsLostIsToldSoAndNotAccepted) {
 }
 
 TEST_F(ControlPlaneTest, WaitsUpToTheTimeoutForAnotherNodeToBeToldThatAnEpochIsDone) {
-  neighbour = test::listen_on_loopback();
-  roster.members[1].node_key = 1;
-  roster.members[1].ip = "127.0.0.1";
-  roster.members[1].port = neighbour.own_address().port();
+  move_neighbour_to_another_node();
   plane.enter(roster, now);
   run();
   EXPECT_TRUE(plane.may_leave(now));
