@@ -10,6 +10,23 @@ import unittest
 from harness import PATIENCE_S, RELAY, clean_environment
 from subjects import SUBJECT, SubjectTest, reasons, relay
 
+# Prints the status as each of two hosts sees it.
+TWO_HOSTS = """
+launch="run -n 2 --nodes 2 --rendezvous 192.0.2.1:7000"
+ip link set lo up
+ip link add near type veth peer name far
+ip address add 192.0.2.1/24 dev near && ip link set near up
+unshare --net sh -c 'until ip address add 192.0.2.2/24 dev far; do sleep 0.05; done
+                     ip link set lo up && ip link set far up && exec "$@"' \
+  sh "$0" $launch --node-rank 1 "$1" "$2" >/dev/null &
+until [ "$(readlink /proc/$!/ns/net)" != "$(readlink /proc/$$/ns/net)" ]; do sleep 0.05; done
+far=$!; ip link set far netns $far
+"$0" $launch --node-rank 0 "$1" "$2" >/dev/null &
+until "$0" status --json; do sleep 0.1; done
+nsenter --net --target $far "$0" status --json
+touch "$2/close"; wait
+"""
+
 
 class Status(SubjectTest):
     def wait_until_waiting_for(self, job, expected):
@@ -123,6 +140,18 @@ class Status(SubjectTest):
         answer = subprocess.run([*apart, "sh", "-c", script, RELAY, SUBJECT, self.folder],
                                 env=clean_environment(), capture_output=True, timeout=PATIENCE_S)
         self.assertEqual(json.loads(answer.stdout)["processes"], 3)
+
+    def test_reaches_a_host_that_shares_proc_but_not_the_network(self):
+        apart = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--mount-proc",
+                 "--kill-child"]
+        trial = subprocess.run([*apart, "ip", "link", "add", "type", "veth"], capture_output=True)
+        if trial.returncode != 0:
+            self.skip_loudly("it needs network and PID namespaces")
+        answer = subprocess.run([*apart, "sh", "-c", TWO_HOSTS, RELAY, SUBJECT, self.folder],
+                                env=clean_environment(RELAY_SECRET="two hosts under one /proc"),
+                                capture_output=True, timeout=PATIENCE_S)
+        absent = [json.loads(line)["not_answering"] for line in answer.stdout.splitlines()]
+        self.assertEqual(absent, [[], []], answer.stderr)
 
     def test_another_user_is_told_nothing(self):
         if os.geteuid() != 0:

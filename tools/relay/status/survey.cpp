@@ -47,28 +47,36 @@ class Surveyor {
   }
 
   Addressee addressee(const Member& member) const {
-    return {member.incarnation, address_of(member, job_.members.front())};
+    return {member.incarnation, address_of(member, node_mate_)};
   }
 
+  struct Answer {
+    std::size_t addressee = 0;
+    Roster roster;
+  };
+
   /// From whichever of them is the first to give one.
-  std::optional<Roster> roster_from(std::span<const Addressee> addressees) const {
-    std::optional<Roster> found;
-    canvass(job_.secret, addressees, AskRoster{}, patience(), [&](std::size_t, Reply reply) {
+  std::optional<Answer> roster_from(std::span<const Addressee> addressees) const {
+    std::optional<Answer> found;
+    canvass(job_.secret, addressees, AskRoster{}, patience(), [&](std::size_t index, Reply reply) {
       auto* const roster = std::get_if<Roster>(&reply);
-      if (roster != nullptr && roster->is_well_formed()) found = std::move(*roster);
+      if (roster != nullptr && roster->is_well_formed()) found = Answer{index, std::move(*roster)};
       return !found;
     });
     return found;
   }
 
-  Roster roster_from_this_host() const {
+  Roster roster_from_this_host() {
     std::vector<Addressee> addressees;
     std::vector<Rank> launch_ranks;
     for (const Member& member : job_.members) {
       addressees.push_back({member.incarnation, local_address_of(member.incarnation)});
       launch_ranks.push_back(member.launch_rank);
     }
-    if (auto roster = roster_from(addressees)) return std::move(*roster);
+    if (auto answer = roster_from(addressees)) {
+      node_mate_ = job_.members[answer->addressee];
+      return std::move(answer->roster);
+    }
     std::ranges::sort(launch_ranks);
     throw Error(fmt::format(
         "no answer from {} of {}, which is all of the job on this host. It is paused here, has "
@@ -101,14 +109,16 @@ class Surveyor {
     if (generation_of(*latest) <= survey_.roster.generation) return false;
     const Addressee source =
         addressee(survey_.roster.members[latest - survey_.observations.begin()]);
-    auto roster = roster_from({&source, 1});
-    if (!roster || roster->generation <= survey_.roster.generation) return false;
-    survey_.roster = std::move(*roster);
+    auto answer = roster_from({&source, 1});
+    if (!answer || answer->roster.generation <= survey_.roster.generation) return false;
+    survey_.roster = std::move(answer->roster);
     return true;
   }
 
   const LocalJob& job_;
   const SurveyTerms& terms_;
+  /// One that has answered here. Others in /proc may be in a container with a network of its own.
+  Member node_mate_;
   Survey survey_;
 };
 
