@@ -92,17 +92,16 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
   const RankSet& lost = gossip.view.lost;
   const bool is_from_another_side =
       lost.contains(self_) || lost.contains(from) || names_the_reachable(gossip.view, within_reach);
-  // One that has been given up on takes no side: it accepts its loss, and its word counts for
-  // nothing. Otherwise it would name those that named it, and be believed by their own side.
-  const RankSet& gone = gossip_.view.gone;
-  const bool is_loss_expected = lost.contains(self_) && gone.contains(self_);
+  // One that its own evidence condemns takes no side, and accepts its loss. Otherwise it would name
+  // those that named it, and be believed by their own side.
+  const bool is_loss_expected = lost.contains(self_) && does_own_evidence_condemn_self();
   if (is_from_another_side && !is_loss_expected && !has_quorum_in(gossip)) {
     // A minority that has cut itself off must not take anyone with it.
     give_up_on(from, "was cut off, and has given up on the rest", now);
   } else if (lost.contains(self_)) {
     ledger_.learn_done(gossip.done);
     be_excluded(lost, now);
-  } else if (!gone.contains(from)) {
+  } else if (!gossip_.view.gone.contains(from)) {
     merge(from, gossip, now);
   }
 }
@@ -249,6 +248,14 @@ bool Membership::names_the_reachable(const View& view, const RankSet& within_rea
         !(view.refused.contains(rank) && view.are_refusals_believed());
     return is_named_for_silence && !is_absent(rank);
   });
+}
+
+bool Membership::does_own_evidence_condemn_self() const {
+  const View& view = gossip_.view;
+  // A refusal does not count, since this process is about to dispute it.
+  const RankSet at_dead_links =
+      name_the_lost(view, shape_, gossip_.roll_call.present) - view.condemned();
+  return view.gone.contains(self_) || at_dead_links.contains(self_);
 }
 
 bool Membership::has_quorum_in(const Gossip& gossip) const {

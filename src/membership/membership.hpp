@@ -118,6 +118,7 @@ class Membership {
   bool has_settled(Time now) const { return now >= view_changed_at_ + settling_time; }
   bool covers_everyone(const RankSet& ranks) const { return ranks.count() == shape_.size(); }
   bool names_the_reachable(const View& view, const RankSet& within_reach) const;
+  bool does_own_evidence_condemn_self() const;
   bool has_quorum_in(const Gossip& gossip) const;
   /// Whether `lost` says all that the evidence does.
   bool is_judged() const { return written_off_ == gossip_.view.lost; }

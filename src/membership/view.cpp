@@ -44,8 +44,9 @@ void drop_spare_accusers(std::vector<Complaint>& complaints, const RankSet& lost
   complaints = std::move(kept);
 }
 
-/// The node with the most dead links; among equals the narrowest, and then the last.
-int worst_node(const std::vector<Complaint>& complaints, const Shape& shape) {
+/// The node with the most dead links. Among equals it is the one that a quorum can best spare: with
+/// the fewest survivors, and then without the lowest of them.
+int worst_node(const std::vector<Complaint>& complaints, const RankSet& lost, const Shape& shape) {
   std::set<std::pair<int, int>> dead_links;
   for (const Complaint& complaint : complaints) {
     dead_links.insert(std::minmax(complaint.accuser, complaint.accused));
@@ -56,7 +57,11 @@ int worst_node(const std::vector<Complaint>& complaints, const Shape& shape) {
     ++dead_links_of[other];
   }
   const auto badness = [&](int node) {
-    return std::pair{dead_links_of[node], -std::ssize(shape.ranks_on(node))};
+    const auto survives = [&](Rank rank) { return !lost.contains(rank); };
+    const auto ranks = shape.ranks_on(node);
+    const auto lowest = std::ranges::find_if(ranks, survives);
+    return std::tuple{dead_links_of[node], -std::ranges::count_if(ranks, survives),
+                      lowest == ranks.end() ? 0 : *lowest};
   };
   int worst = 0;
   for (int node = 1; node < shape.node_count(); ++node) {
@@ -167,7 +172,7 @@ RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& prese
   while (true) {
     judged.complaints = open_complaints(judged, shape);
     if (judged.complaints.empty()) return judged.lost;
-    insert_node(judged.lost, shape, worst_node(judged.complaints, shape));
+    insert_node(judged.lost, shape, worst_node(judged.complaints, judged.lost, shape));
   }
 }
 

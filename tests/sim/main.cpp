@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "stories.hpp"
 #include "world.hpp"
 
 namespace relay::sim {
@@ -22,6 +23,7 @@ struct Settings {
   std::uint64_t runs = 1;
   unsigned threads = std::max(1u, std::thread::hardware_concurrency());
   Scale scale = Scale::mixed;
+  Story story = nullptr;
   Plant plant = Plant::none;
   bool is_exhaustive = false;
   bool is_traced = false;
@@ -65,7 +67,8 @@ class Sweep {
   }
 
   Result run_one(std::uint64_t seed, const std::vector<int>& crash) {
-    Scenario scenario = draw_scenario(seed, settings_.scale);
+    Scenario scenario =
+        settings_.story ? settings_.story(seed) : draw_scenario(seed, settings_.scale);
     scenario.plant = settings_.plant;
     scenario.has_firewalls = !settings_.has_silent_cuts;
     scenario.makes_promises = settings_.has_batches;
@@ -122,6 +125,8 @@ void add_options(CLI::App& app, Settings& settings) {
               {"big-split", Scale::big_split},
               {"huge", Scale::huge},
               {"huge-split", Scale::huge_split}});
+  add_choice(app, "--story", settings.story,
+             "A scenario written by hand. The seed varies its delays", stories());
   add_choice(app, "--plant", settings.plant, "Put a bug into the fakes, which must be caught",
              {{"dropped-item", Plant::dropped_item},
               {"repeated-item", Plant::repeated_item},

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "network.hpp"
 #include "os/clock.hpp"
 #include "relay/base/rank.hpp"
 
@@ -48,6 +49,9 @@ struct Fault {
   std::optional<Rank> victim;
   /// Of a pause or a cut. A cut without one is for good.
   std::optional<Duration> length;
+  /// Of a cut, as in Cut. Both are drawn when it strikes, unless there are sides.
+  std::vector<int> side_of_host;
+  Cut::Manner manner = Cut::Manner::silent;
 };
 
 /// A bug put into the fakes on purpose, to show that the checkers notice.

@@ -32,6 +32,7 @@ class World {
   void strike(const Fault& fault, Process& victim);
   void strike_process(const Fault& fault, Process& victim);
   void cut(const Fault& fault, int host);
+  Fault draw_cut(Fault fault, int host);
   void check();
   void count(const Cohort& cohort);
 
@@ -147,9 +148,19 @@ void World::strike_process(const Fault& fault, Process& victim) {
 }
 
 void World::cut(const Fault& fault, int host) {
+  if (scenario_.host_count == 1) return;
+  const Fault drawn = fault.side_of_host.empty() ? draw_cut(fault, host) : fault;
+  stage_.trace("the hosts' sides are {}, in manner {}", drawn.side_of_host,
+               static_cast<int>(drawn.manner));
+  const Time end = fault.length ? stage_.now() + *fault.length : never;
+  stage_.network.add({stage_.now(), end, drawn.side_of_host, drawn.manner});
+  for (const auto& process : population_.processes) process->body().control.wake();
+}
+
+Fault World::draw_cut(Fault fault, int host) {
   const int hosts = scenario_.host_count;
-  if (hosts == 1) return;
-  std::vector<int> sides(hosts);
+  std::vector<int>& sides = fault.side_of_host;
+  sides.resize(hosts);
   if (fault.kind == Kind::partition) {
     const int odds = stage_.random.pick({2, 2, hosts});
     for (int& side : sides) side = stage_.random.one_in(odds) ? 1 : -1;
@@ -162,11 +173,8 @@ void World::cut(const Fault& fault, int host) {
       scenario_.spares > 0 || scenario_.restarts_the_crashed ||
       !std::ranges::all_of(population_.cohorts.front().records, &MemberRecord::was_connected);
   const bool is_silent = is_any_call_first || !scenario_.has_firewalls;
-  const Cut::Manner manner = is_silent ? silent : stage_.random.pick({silent, refuses, resets});
-  stage_.trace("the hosts' sides are {}, in manner {}", sides, static_cast<int>(manner));
-  const Time end = fault.length ? stage_.now() + *fault.length : never;
-  stage_.network.add({stage_.now(), end, sides, manner});
-  for (const auto& process : population_.processes) process->body().control.wake();
+  fault.manner = is_silent ? silent : stage_.random.pick({silent, refuses, resets});
+  return fault;
 }
 
 void World::check() {

@@ -118,6 +118,20 @@ TEST_F(LastOfThree, OneThatKnowsItWasGivenUpOnAcceptsEvenAMinoritysList) {
   EXPECT_EQ(ledger.verdict().value().lost, set_of({1, 2}));
 }
 
+TEST(Membership, TheEndOfADeadLinkAcceptsItsLossEvenIfTheRestHaveNoQuorum) {
+  const Roster roster = spread_roster(4);
+  const Shape shape = roster.shape();
+  Ledger ledger;
+  Membership membership{roster, shape, 3, ledger};
+  Gossip gossip{.view = {.gone = set_of({0}), .complaints = {{2, 3}}},
+                .roll_call = {.present = set_of({1, 2, 3})}};
+  membership.hear(1, gossip, Time{});
+  gossip.view.lost = set_of({0, 3});
+  membership.hear(1, gossip, Time{});
+  EXPECT_TRUE(membership.is_lost(3));
+  EXPECT_FALSE(membership.is_absent(1));
+}
+
 TEST_F(LastOfThree, TheListWaitsForACloseThatWasLostTwiceIfTheQuorumNeedsIt) {
   membership.witness().note_guests_watch(0);
   membership.witness_exit(1, now);

@@ -1,0 +1,92 @@
+#include "stories.hpp"
+
+#include <utility>
+
+#include "random.hpp"
+
+namespace relay::sim {
+namespace {
+
+using Kind = Fault::Kind;
+
+/// A job that is still at work when its faults strike, and whose survivors all regroup.
+Scenario job_on(std::vector<int> host_of_rank, std::uint64_t seed) {
+  const int host_count = std::ranges::max(host_of_rank) + 1;
+  Random random{seed};
+  return {.seed = seed,
+          .host_of_rank = std::move(host_of_rank),
+          .host_count = host_count,
+          .epochs = 4,
+          .most_items = 2,
+          .regrouping_percent = 100,
+          .longest_transit = random.pick<Duration>({20us, 1ms, 20ms}),
+          .longest_wake_up = random.pick<Duration>({5us, 200us, 5ms}),
+          .longest_exit = 10ms};
+}
+
+/// It strikes when rank 0 has its first epoch done.
+Fault cut_between(std::vector<int> side_of_host, Cut::Manner manner) {
+  return {.kind = Kind::dead_link,
+          .moment = Moment::done,
+          .victim = 0,
+          .side_of_host = std::move(side_of_host),
+          .manner = manner};
+}
+
+Fault after_first_epoch(Kind kind, Rank victim, std::optional<Duration> length = {}) {
+  return {.kind = kind, .moment = Moment::done, .victim = victim, .length = length};
+}
+
+/// Hosts 1 and 2 started with three processes each. What is left of host 1 has no quorum even with
+/// rank 0, which both ends can reach, and which puts the regroup off until the link has timed out.
+Scenario dead_link_after_exits(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 1, 1, 1, 2, 2, 2}, seed);
+  scenario.faults = {cut_between({0, 1, -1}, Cut::Manner::silent),
+                     after_first_epoch(Kind::crash, 1), after_first_epoch(Kind::crash, 2),
+                     after_first_epoch(Kind::stall, 0, 2 * timeout)};
+  return scenario;
+}
+
+/// Each end names the other, and the sleepers wake to both lists.
+Scenario dead_link_beside_sleepers(std::uint64_t seed) {
+  Scenario scenario = job_on({1, 0, 1, 2, 2, 0, 2, 0}, seed);
+  scenario.faults = {{.kind = Kind::freeze_node, .victim = 7, .length = 3 * timeout},
+                     {.kind = Kind::dead_link, .delay = 100ms, .side_of_host = {0, 1, -1}}};
+  return scenario;
+}
+
+/// The same on more hosts than a process has neighbours, and the sleepers wake at different times.
+Scenario dead_link_beside_late_sleepers(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 0, 1, 2, 3, 4, 5, 6, 7, 7}, seed);
+  scenario.faults = {cut_between({1, 0, 0, 0, 0, 0, 0, -1}, Cut::Manner::silent)};
+  Random random{seed + 1};
+  for (Rank sleeper = 2; sleeper < 8; ++sleeper) {
+    scenario.faults.push_back(
+        after_first_epoch(Kind::freeze, sleeper, 3 * timeout + random.up_to(1s)));
+  }
+  return scenario;
+}
+
+/// Rank 1 dies while a short-lived firewall has reset every watch on it, and its node-mate sleeps.
+Scenario crash_hidden_beside_a_sleeper(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 1, 1}, seed);
+  Fault firewall = cut_between({1, -1}, Cut::Manner::resets);
+  firewall.length = 1s;
+  Fault crash = after_first_epoch(Kind::crash, 1);
+  crash.delay = 500ms;
+  scenario.faults = {firewall, after_first_epoch(Kind::freeze, 2, 3 * timeout), crash};
+  return scenario;
+}
+
+}  // namespace
+
+const std::map<std::string, Story>& stories() {
+  static const std::map<std::string, Story> by_name{
+      {"dead-link-after-exits", dead_link_after_exits},
+      {"dead-link-beside-sleepers", dead_link_beside_sleepers},
+      {"dead-link-beside-late-sleepers", dead_link_beside_late_sleepers},
+      {"crash-hidden-beside-a-sleeper", crash_hidden_beside_a_sleeper}};
+  return by_name;
+}
+
+}  // namespace relay::sim

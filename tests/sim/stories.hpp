@@ -1,0 +1,17 @@
+// Scenarios written by hand, each for a race that random ones meet once in 100,000 runs or less.
+// The hosts and the faults are fixed, and the seed varies only the delays.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "scenario.hpp"
+
+namespace relay::sim {
+
+using Story = Scenario (*)(std::uint64_t seed);
+
+/// By name.
+const std::map<std::string, Story>& stories();
+
+}  // namespace relay::sim
