@@ -54,6 +54,7 @@ void Lookout::call_back(Rank rank, Time now) {
 }
 
 void Lookout::step(Time now) {
+  is_inquiring_ = false;
   for (auto& [rank, peer] : peers_) {
     if (std::ranges::any_of(peer.lines(), &Line::is_refused)) {
       membership_.note_refusal(rank, /*is_call_needed=*/!peer.is_scouted, now);
@@ -66,8 +67,11 @@ void Lookout::step(Time now) {
     peer.watch->look(now);
     if (is_present_behind_a_firewall(rank, peer))
       peer.excused_until = now + switchboard_.timeouts.timeout;
-    if (peer.watch->has_timed_out() && now >= peer.excused_until)
-      membership_.complain_of(generation_.shape.node_of(rank), now);
+    if (peer.watch->has_timed_out() && now >= peer.excused_until) {
+      report_timeout(rank, peer, now);
+    } else {
+      peer.inquiry.reset();
+    }
   }
   if (const auto since = membership_.attestation_since(now)) attest(*since, now);
   seek(now);
@@ -145,6 +149,25 @@ bool Lookout::is_present_behind_a_firewall(Rank rank, const Peer& peer) const {
   const Gossip& gossip = membership_.gossip();
   return gossip.view.is_firewall_sighted && !gossip.view.exited.empty() &&
          peer.watch->line().is_refused() && gossip.roll_call.present.contains(rank);
+}
+
+/// Inquiries take turns, and stop at the first accusation, or a firewall across a large job would
+/// have every process call every other.
+void Lookout::report_timeout(Rank rank, Peer& peer, Time now) {
+  const int node = generation_.shape.node_of(rank);
+  if (!peer.inquiry && peer.watch->line().is_refused() && !membership_.is_any_accused()) {
+    if (is_inquiring_) return;
+    peer.inquiry.emplace(switchboard_, generation_, rank, membership_.remaining_on(node), now);
+  }
+  switch (peer.inquiry ? peer.inquiry->step(now) : Inquiry::Finding::host_is_cut_off) {
+    case Inquiry::Finding::none_yet:
+      is_inquiring_ = true;
+      return;
+    case Inquiry::Finding::process_is_gone:
+      return membership_.give_up_on_refuser(rank, now);
+    case Inquiry::Finding::host_is_cut_off:
+      return membership_.complain_of(node, now);
+  }
 }
 
 void Lookout::attest(Time since, Time now) {

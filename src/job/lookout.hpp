@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "job/generation.hpp"
+#include "job/inquiry.hpp"
 #include "job/sounding.hpp"
 #include "job/watch.hpp"
 #include "membership/membership.hpp"
@@ -24,6 +25,8 @@ class Lookout {
     std::optional<Watch> watch;
     /// For a scout's successor on its first ring.
     std::optional<Sounding> sounding;
+    /// For as long as its watch has timed out, if that was for refusals.
+    std::optional<Inquiry> inquiry;
     /// The last roll call for which its kernel was made to answer.
     Time prodded_for{};
     /// Its watch's silence is no cause for complaint before then.
@@ -61,6 +64,7 @@ class Lookout {
   void add_watch(Rank rank, Watch::Pace pace, Time now);
   void add_control(Rank rank, Time now);
   bool is_present_behind_a_firewall(Rank rank, const Peer& peer) const;
+  void report_timeout(Rank rank, Peer& peer, Time now);
   void attest(Time since, Time now);
   static bool can_vouch_for(Peer& peer, Time since, Time now);
   void seek(Time now);
@@ -71,6 +75,8 @@ class Lookout {
   Membership& membership_;
   Overlay overlay_;
   std::map<Rank, Peer> peers_;
+  /// An inquiry has been left unfinished in this step.
+  bool is_inquiring_ = false;
 };
 
 }  // namespace relay

@@ -69,9 +69,7 @@ void Membership::give_up_on(Rank rank, const std::string& why, Time now) {
 }
 
 void Membership::complain_of(int node, Time now) {
-  if (std::ranges::all_of(shape_.ranks_on(node), [&](Rank rank) { return is_absent(rank); }))
-    return;
-  if (has_enough_accusers(gossip_.view, shape_, node)) return;
+  if (has_enough_accusers(gossip_.view, shape_, node) || remaining_on(node).empty()) return;
   alarm(silence_cause, now);
   note_view(gossip_.view.add(Complaint{shape_.node_of(self_), node}), now);
 }
@@ -211,6 +209,14 @@ bool Membership::is_surely_absent(Rank rank) const {
          leavers_.contains(rank);
 }
 
+std::vector<Rank> Membership::remaining_on(int node) const {
+  std::vector<Rank> ranks;
+  for (const Rank rank : shape_.ranks_on(node)) {
+    if (!is_absent(rank)) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
 std::vector<Rank> Membership::ranks_to_seek(Time now) const {
   if (!is_alarmed() || is_excluded() || (tempo_.is_large() && now < search_start())) return {};
   const auto steps = (now - search_start()) / tempo_.stretch(search_step);
@@ -218,9 +224,8 @@ std::vector<Rank> Membership::ranks_to_seek(Time now) const {
       search_for_the_missing(gossip_.roll_call, written_off_, shape_.size(), self_, steps);
   if (!gossip_.view.is_firewall_sighted || !has_settled(now)) return sought;
   // Refusals now count only on their own host, which would be accused for an exit that it missed.
-  for (const Rank rank : shape_.ranks_on(shape_.node_of(self_))) {
-    const bool is_missing = !gossip_.roll_call.present.contains(rank) && !is_absent(rank);
-    if (is_missing && rank != self_) sought.push_back(rank);
+  for (const Rank rank : remaining_on(shape_.node_of(self_))) {
+    if (!gossip_.roll_call.present.contains(rank) && rank != self_) sought.push_back(rank);
   }
   return sought;
 }

@@ -53,6 +53,10 @@ class Membership {
   void note_refusal(Rank rank, bool is_call_needed, Time now);
   void witness_exit(Rank rank, Time now);
   void give_up_on(Rank rank, const std::string& why, Time now);
+  /// Calls to it have been refused for the timeout, while its host takes calls to others.
+  void give_up_on_refuser(Rank rank, Time now) {
+    give_up_on(rank, "refused every call for the timeout", now);
+  }
   /// That node's kernel has not answered for the timeout. Repeat for as long as that holds.
   void complain_of(int node, Time now);
   /// A call was refused for a process that has since proved alive. That alone raises no alarm.
@@ -103,6 +107,9 @@ class Membership {
   bool is_absent(Rank rank) const;
   /// The same, on more than a refusal that may yet be disputed.
   bool is_surely_absent(Rank rank) const;
+  /// That node's ranks that are not absent.
+  std::vector<Rank> remaining_on(int node) const;
+  bool is_any_accused() const { return is_any_accused_; }
   /// Ranks to make neighbours of, because they may be out of everyone else's reach.
   std::vector<Rank> ranks_to_seek(Time now) const;
   /// When it is time to vouch for neighbours that have not answered: how fresh the evidence must

@@ -34,7 +34,7 @@ void FakeLookout::step() {
     if (peer.line.is_refused()) report_refusal(rank, peer);
     if (!peer.watch || membership_.is_absent(rank)) continue;
     look(rank, peer);
-    if (peer.watch->has_timed_out) membership_.complain_of(shape_.node_of(rank), now);
+    if (peer.watch->has_timed_out) report_timeout(rank, peer);
   }
   if (const auto since = membership_.attestation_since(now)) attest(*since);
   seek();
@@ -111,9 +111,7 @@ void FakeLookout::add_control(Rank rank) {
 void FakeLookout::look(Rank rank, Peer& peer) {
   Watch& watch = *peer.watch;
   const Time now = post_.stage.now();
-  const Body& watched = post_.cohort.body_of(rank);
-  const bool would_answer =
-      watched.is_alive() && post_.stage.network.is_open(post_.body.host, watched.host, now);
+  const bool would_answer = takes_calls(rank);
   if (!watch.last_answer) watch.last_answer = peer.line.last_answer();
   if (now >= watch.next_look) {
     if (!watch.last_answer && watch.looks_in_silence == 0) watch.start += now - watch.next_look;
@@ -133,6 +131,24 @@ void FakeLookout::look(Rank rank, Peer& peer) {
                           now >= watch.last_answer.value_or(watch.start) + timeout;
   }
   if (!would_answer || watch.looks_in_silence > 0) post_.body.control.wake_by(watch.next_look);
+}
+
+bool FakeLookout::takes_calls(Rank rank) const {
+  const Body& callee = post_.cohort.body_of(rank);
+  return callee.is_alive() &&
+         post_.stage.network.is_open(post_.body.host, callee.host, post_.stage.now());
+}
+
+/// An inquiry takes no time here.
+void FakeLookout::report_timeout(Rank rank, const Peer& peer) {
+  const int node = shape_.node_of(rank);
+  const auto answers = [&](Rank callee) { return takes_calls(callee); };
+  if (peer.line.is_refused() && !membership_.is_any_accused() && !answers(rank) &&
+      std::ranges::any_of(membership_.remaining_on(node), answers)) {
+    membership_.give_up_on_refuser(rank, post_.stage.now());
+  } else {
+    membership_.complain_of(node, post_.stage.now());
+  }
 }
 
 void FakeLookout::report_refusal(Rank rank, const Peer& peer) {

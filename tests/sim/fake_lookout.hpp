@@ -1,4 +1,4 @@
-// Plays the part of job/lookout.hpp and job/watch.hpp: it follows their rules for what counts as
+// Plays the part of job/{lookout,watch,inquiry}.hpp: it follows their rules for what counts as
 // evidence, and takes the kernels' answers from the simulated network. It makes no soundings,
 // because every simulated firewall stops old connections too.
 #pragma once
@@ -50,6 +50,8 @@ class FakeLookout {
   void add_watch(Rank rank, bool is_scouting);
   void add_control(Rank rank);
   void look(Rank rank, Peer& peer);
+  bool takes_calls(Rank rank) const;
+  void report_timeout(Rank rank, const Peer& peer);
   void report_refusal(Rank rank, const Peer& peer);
   void attest(Time since);
   void seek();

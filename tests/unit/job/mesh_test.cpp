@@ -62,6 +62,19 @@ class MeshTest : public testing::Test {
     ASSERT_TRUE(is_neighbour_told<Knock>());
   }
 
+  void refuse_for_the_timeout(Rank rank) {
+    mesh.membership().witness().note_own_watch(rank);
+    mesh.lookout().watch(rank, now);
+    const auto is_refused = [&] {
+      return mesh.lookout().peers().at(rank).watch->line().is_refused();
+    };
+    ASSERT_TRUE(run_until(is_refused));
+    ASSERT_TRUE(run_until([&] {
+      now += timeout / 4;
+      return mesh.membership().is_alarmed();
+    }));
+  }
+
   const Gossip& gossip() { return mesh.membership().gossip(); }
 
   Time now = Clock::now();
@@ -138,6 +151,19 @@ TEST_F(MeshTest, BehindAFirewallARefuserIsAccusedOnlyIfItIsMissingFromTheRollCal
   membership.sponsor({.incarnation = 9}, now);
   for (int round = 0; round < 20; ++round) mesh.step(now += timeout / 4);
   EXPECT_TRUE(membership.is_lost(2));
+}
+
+TEST_F(MeshTest, ARefuserIsBlamedAloneIfItsNodeMateTakesACall) {
+  refuse_for_the_timeout(2);
+  EXPECT_EQ(gossip().view.gone, test::set_of({2}));
+  EXPECT_TRUE(gossip().view.complaints.empty());
+}
+
+TEST_F(MeshTest, ARefusersHostIsAccusedIfItTakesNoCalls) {
+  reception.reset();
+  refuse_for_the_timeout(2);
+  EXPECT_TRUE(gossip().view.gone.empty());
+  EXPECT_FALSE(gossip().view.complaints.empty());
 }
 
 TEST_F(MeshTest, APausedNeighbourIsNotSounded) {

@@ -1,0 +1,42 @@
+// Tells whom to blame when calls to one process have been refused for the whole timeout: that
+// process, or the path to its host. A firewall may have hidden its exit and gone since. So it and
+// its node-mates each get one bare call, which a kernel takes even for a process that is paused.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "job/generation.hpp"
+#include "job/switchboard.hpp"
+
+namespace relay {
+
+class Inquiry {
+ public:
+  enum class Finding { none_yet, process_is_gone, host_is_cut_off };
+
+  /// `on_its_node` are the ranks to call, and include the refuser.
+  Inquiry(Switchboard& switchboard, const Generation& generation, Rank refuser,
+          const std::vector<Rank>& on_its_node, Time now);
+
+  /// Call at every step. A finding is final.
+  Finding step(Time now);
+
+ private:
+  struct Call {
+    os::Address address;
+    os::Socket socket;
+  };
+
+  void follow_calls();
+
+  Switchboard& switchboard_;
+  Rank refuser_;
+  Time deadline_;
+  /// Those still in progress.
+  std::map<Rank, Call> calls_;
+  bool is_still_refused_ = false;
+  bool has_a_mate_answered_ = false;
+};
+
+}  // namespace relay
