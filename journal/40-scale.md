@@ -104,3 +104,14 @@ Two crossings with large buffers would halve a rate that was only 90 MB/s on 16 
 
 A hot node took in a third of what raw TCP did. Its one core receives, sorts and pulls everything, and was
 never idle.
+
+## At 1,000 machines
+
+**This was not run.** We asked once for 1,000 one-core machines. After 20 minutes the answer was that none
+could be started, and to try later with fewer. That cost 33 core-hours.
+
+What is known of that size comes from one machine. 1,000 processes, emulated as 1,000 nodes, verified a phase
+of a million updates each, with two crossings and 62 neighbours. The simulator keeps every promise through a
+crash and a split of 16,384 ([41-gossip-at-scale.md](41-gossip-at-scale.md)). For 1,000 x 16, `relay plan`
+gives 78 neighbours and frames of 13 KiB, a quarter of those at 256 x 16, so expect a lower rate wherever
+packets cost CPU. 16,000 real processes have never been started.
