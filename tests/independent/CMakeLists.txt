@@ -1,10 +1,26 @@
-# The independent audit; see README.md. Only a short run on emulated nodes is a test here.
+# The independent audit and soak; see README.md. Only short runs are tests here.
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
-add_executable(audit-client client/main.cpp client/epoch.cpp client/phases.cpp)
-target_link_libraries(audit-client PRIVATE relay_program)
+add_library(audit-traffic OBJECT client/epoch.cpp client/phases.cpp)
+target_link_libraries(audit-traffic PUBLIC relay_program)
+
+add_executable(audit-client client/main.cpp)
+target_link_libraries(audit-client PRIVATE audit-traffic)
+
+add_executable(soak-client soak/client/main.cpp soak/client/diary.cpp soak/client/phases.cpp
+                           soak/client/planted.cpp)
+target_link_libraries(soak-client PRIVATE audit-traffic)
 
 add_test(NAME independent.smoke
   COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/audit.py --smoke
           --bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 set_tests_properties(independent.smoke PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 300)
+
+# The rehearsal needs root, and is reported as skipped without it.
+foreach(case PlantedItems Rehearsal)
+  add_test(NAME independent.soak.${case}
+    COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/soak/soak_test.py ${case}
+            --bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+  set_tests_properties(independent.soak.${case} PROPERTIES LABELS fault PROCESSORS 4 TIMEOUT 300
+                                                           SKIP_RETURN_CODE 77)
+endforeach()

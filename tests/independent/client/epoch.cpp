@@ -33,7 +33,7 @@ EpochPlan EpochPlan::draw(Word key, Mode mode, int job_size, std::size_t max_ite
   return {key, mode, traffic, item_bytes, most_items, relay::Rank(random() % job_size)};
 }
 
-Epoch::Epoch(relay::ByteConveyor& conveyor, const EpochPlan& plan, Ledger ledger, Record& record)
+Epoch::Epoch(relay::ByteConveyor& conveyor, const EpochPlan& plan, Ledger ledger, Books& record)
     : conveyor_(conveyor),
       plan_(plan),
       ledger_(ledger),

@@ -34,7 +34,7 @@ Word mix(Word first, Word second);
 
 class Epoch {
  public:
-  Epoch(relay::ByteConveyor& conveyor, const EpochPlan& plan, Ledger ledger, Record& record);
+  Epoch(relay::ByteConveyor& conveyor, const EpochPlan& plan, Ledger ledger, Books& record);
 
   /// One turn of the usual loop. A flood goes on while `flooding` is set.
   void turn(bool flooding);
@@ -42,6 +42,11 @@ class Epoch {
 
   /// Books the next item as accepted without pushing it, to show that the checker notices.
   void drop_an_item() { ++ledger_.accepted[next_target_]; }
+
+  /// Pushes any item of a stream without booking it, to the same end.
+  bool push_unbooked(relay::Rank target, Word position) {
+    return conveyor_.push(target, make_item(rank_, target, position));
+  }
 
  private:
   void push_some();
@@ -56,7 +61,7 @@ class Epoch {
   relay::ByteConveyor& conveyor_;
   EpochPlan plan_;
   Ledger ledger_;
-  Record& record_;
+  Books& record_;
   relay::Rank rank_;
   int job_size_;
   std::mt19937_64 random_;

@@ -1,5 +1,7 @@
 // Runs phases of updates on every kind of container at once, with a ledger for each. Keys and
 // elements name their sender, so what a container holds can be set against what each one gave.
+#include "phases.hpp"
+
 #include <algorithm>
 #include <array>
 #include <functional>
@@ -65,37 +67,17 @@ relay::UpdateOptions scarce_assembly() {
   return options;
 }
 
-class Phases {
+class AllContainers : public Containers {
  public:
-  Phases(const relay::Job& job, Word seed, Control& control, Record& record)
-      : job_(job), control_(control), record_(record), random_(mix(seed, job.rank())) {
+  AllContainers(const relay::Job& job, Word seed, Books& record)
+      : job_(job), record_(record), random_(mix(seed, job.rank())) {
     table_.local().fill([](Word index) { return mix(index, 2); });
   }
 
-  bool run() {
-    for (round_ = 1;; ++round_) {
-      Order order = round_ > 1 ? control_.take_order() : Order::none;
-      if (order != Order::none) note("obeyed");
-      const Mode mode = control_.mode_of_round(job_.generation(), round_);
-      if (mode == Mode::stop) return false;
-      if (run_phase(mode) == relay::Status::failed) break;
-      race_the_announcement(order);
-      if (round_ == 1) note("running");
-    }
-    note_failure(job_, updates_.failure().value(), record_);
-    array_.add(0, 1);
-    if (updates_.finish() != relay::Status::failed) {
-      record_.complain("updates", "a phase was done after one had failed");
-    }
-    return true;
-  }
-
- private:
-  relay::Status run_phase(Mode mode) {
+  relay::Status run_phase(Word round, Mode mode, const std::function<bool()>& floods) override {
+    round_ = round;
     open_ledgers();
-    if (mode == Mode::flood) note("flooding");
     const Word quota = random_() % 4 == 0 ? 0 : random_() % (mode == Mode::brief ? 10 : 5000);
-    const auto floods = [&] { return mode == Mode::flood && control_.wanted_mode() == mode; };
     for (Word turn = 0; (turn < quota || floods()) && !updates_.failure(); ++turn) update(turn);
 
     const relay::Status status = updates_.finish();
@@ -115,6 +97,16 @@ class Phases {
     return status;
   }
 
+  relay::Failure confirm_failure() override {
+    relay::Failure failure = updates_.failure().value();
+    array_.add(0, 1);
+    if (updates_.finish() != relay::Status::failed) {
+      record_.complain("updates", "a phase was done after one had failed");
+    }
+    return failure;
+  }
+
+ private:
   void open_ledgers() {
     for (Word kind = 0; kind < kind_count; ++kind) {
       ledgers_[kind] = record_.open_ledger({size_, Word(job_.generation()), round_, kind});
@@ -214,11 +206,8 @@ class Phases {
     return {static_cast<std::uint32_t>(job_.rank()), static_cast<std::uint32_t>(round_), sequence};
   }
 
-  void note(const std::string& kind) { record_.note(kind, {{"generation", job_.generation()}}); }
-
   const relay::Job& job_;
-  Control& control_;
-  Record& record_;
+  Books& record_;
   std::mt19937_64 random_;
   const Word size_ = job_.size();
   Word round_ = 0;
@@ -236,15 +225,36 @@ class Phases {
   relay::Array<Word> table_{updates_, table_size};
   relay::Gather<relay::ArrayPart<Word>> gather_{updates_, table_};
   relay::Mailbox<Step> walks_{updates_, [this](const Step& step, Rank) { walk_on(step); }};
-  relay::Mailbox<Numbered> letters_{updates_, std::bind_front(&Phases::take_letter, this)};
+  relay::Mailbox<Numbered> letters_{updates_, std::bind_front(&AllContainers::take_letter, this)};
   relay::ByteMailbox parcels_{updates_, max_parcel_bytes,
-                              std::bind_front(&Phases::take_parcel, this), scarce_assembly()};
+                              std::bind_front(&AllContainers::take_parcel, this),
+                              scarce_assembly()};
 };
 
 }  // namespace
 
+std::unique_ptr<Containers> make_containers(const relay::Job& job, Word seed, Books& record) {
+  return std::make_unique<AllContainers>(job, seed, record);
+}
+
 bool run_phases(const relay::Job& job, Word seed, Control& control, Record& record) {
-  return Phases{job, seed, control, record}.run();
+  const auto containers = make_containers(job, seed, record);
+  const auto note = [&](const char* kind) {
+    record.note(kind, {{"generation", job.generation()}});
+  };
+  for (Word round = 1;; ++round) {
+    Order order = round > 1 ? control.take_order() : Order::none;
+    if (order != Order::none) note("obeyed");
+    const Mode mode = control.mode_of_round(job.generation(), round);
+    if (mode == Mode::stop) return false;
+    if (mode == Mode::flood) note("flooding");
+    const auto floods = [&] { return mode == Mode::flood && control.wanted_mode() == mode; };
+    if (containers->run_phase(round, mode, floods) == relay::Status::failed) break;
+    race_the_announcement(order);
+    if (round == 1) note("running");
+  }
+  note_failure(job, containers->confirm_failure(), record);
+  return true;
 }
 
 }  // namespace audit

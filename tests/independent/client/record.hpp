@@ -18,7 +18,7 @@ namespace audit {
 
 using Word = std::uint64_t;
 
-/// All hosts of a run share one kernel, so their times can be compared.
+/// Comparable between all processes that share a kernel.
 inline Word now_ns() {
   return std::chrono::nanoseconds{std::chrono::steady_clock::now().time_since_epoch()}.count();
 }
@@ -68,7 +68,17 @@ struct Ledger {
   std::span<Word> delivered;  ///< By sender.
 };
 
-class Record {
+/// Where the traffic of an epoch is accounted for.
+class Books {
+ public:
+  virtual ~Books() = default;
+
+  /// For what one process can judge alone. The promise is a key of promises.py.
+  virtual void complain(const std::string& promise, const std::string& text) = 0;
+  virtual Ledger open_ledger(const LedgerHead& head) = 0;
+};
+
+class Record : public Books {
  public:
   explicit Record(const std::string& folder)
       : stem_(folder + "/" + std::to_string(getpid())),
@@ -82,12 +92,11 @@ class Record {
     events_ << fields.dump() + "\n" << std::flush;
   }
 
-  /// For what one process can judge alone. The promise is a key of promises.py.
-  void complain(const std::string& promise, const std::string& text) {
+  void complain(const std::string& promise, const std::string& text) override {
     if (++complaints_ <= max_complaints) note("complaint", {{"promise", promise}, {"text", text}});
   }
 
-  Ledger open_ledger(const LedgerHead& head) {
+  Ledger open_ledger(const LedgerHead& head) override {
     Ledger ledger{reinterpret_cast<LedgerHead*>(take(sizeof head / sizeof(Word)).data()),
                   take(head.job_size), take(head.job_size)};
     *ledger.head = head;

@@ -1,0 +1,225 @@
+"""Reads the hosts' records, and finds who was in which generation. README.md has the format."""
+
+import dataclasses
+import functools
+import lzma
+import typing
+
+OWN_ENDINGS = ("leaving", "refused", "unadmitted", "error")
+BLOWS = ("killed", "dying")
+
+
+class Account(typing.NamedTuple):
+    """One process's account of one epoch."""
+    time: float
+    done: bool
+    pushed: int
+    delivered: int
+    last_delivery: float
+    balances: tuple
+
+
+class Failure(typing.NamedTuple):
+    time: float
+    reason: str
+    lost: tuple
+    message: str
+
+
+class Ending(typing.NamedTuple):
+    time: float
+    kind: str
+    message: str
+
+
+@dataclasses.dataclass(eq=False, repr=False)
+class Process:
+    host: int
+    pid: int
+    launch_rank: int
+    started: float
+    signs: list  # When it showed that it was alive.
+    stints: list = dataclasses.field(default_factory=list)
+    pauses: list = dataclasses.field(default_factory=list)
+    ending: Ending = None
+    gone: float = None
+
+    def __repr__(self):
+        return f"pid {self.pid} on host {self.host}"
+
+
+@dataclasses.dataclass(eq=False, repr=False)
+class Stint:
+    """One process's life in one generation."""
+    process: Process
+    entered: float
+    rank: int
+    lineup: tuple  # The generation, its launch ranks, the previous ranks kept, and its newcomers.
+    accounts: dict = dataclasses.field(default_factory=dict)  # By (round, lane).
+    failure: Failure = None
+    view: "View" = None
+    next_view: "View" = None
+
+    def __repr__(self):
+        return f"rank {self.rank} ({self.process})"
+
+
+@dataclasses.dataclass(eq=False, repr=False)
+class View:
+    """A generation as some processes saw it. A cut can leave two views of one generation."""
+    job: int
+    generation: int
+    launch_ranks: tuple
+    kept: tuple
+    newcomers: tuple
+    stints: list = dataclasses.field(default_factory=list)
+    parents: set = dataclasses.field(default_factory=set)
+
+    def __repr__(self):
+        return f"job {self.job}, generation {self.generation} (of {self.size})"
+
+    @property
+    def size(self):
+        return len(self.launch_ranks)
+
+    @property
+    def parent(self):
+        return next(iter(self.parents), None)
+
+    @functools.cached_property
+    def by_rank(self):
+        return {stint.rank: stint for stint in self.stints}
+
+    @functools.cached_property
+    def previous_ranks(self):
+        """By rank, without the newcomers."""
+        return dict(zip(sorted(set(range(self.size)) - set(self.newcomers)), self.kept))
+
+    @functools.cached_property
+    def entered(self):
+        return min(stint.entered for stint in self.stints)
+
+    @functools.cached_property
+    def told(self):
+        return [stint for stint in self.stints if stint.failure]
+
+    @functools.cached_property
+    def conceived(self):
+        """When the regroup that led here began."""
+        told = self.parent.told if self.parent else ()
+        return min((stint.failure.time for stint in told), default=self.entered)
+
+    @functools.cached_property
+    def epochs(self):
+        """Maps (round, lane) to each stint's account."""
+        epochs = {}
+        for stint in self.stints:
+            for epoch, account in stint.accounts.items():
+                epochs.setdefault(epoch, {})[stint] = account
+        return epochs
+
+    @functools.cached_property
+    def finished_an_epoch(self):
+        return any(account.done for stint in self.stints for account in stint.accounts.values())
+
+
+@functools.cache
+def parse_ranges(text):
+    bounds = [part.split("-") for part in text.split(",") if text != "-"]
+    return tuple(number for ends in bounds for number in range(int(ends[0]), int(ends[-1]) + 1))
+
+
+def parse_account(time, words):
+    number, lane, status, pushed, delivered, idle_s, *balances = words
+    last_delivery = 0 if idle_s == "-" else time - float(idle_s)
+    return (int(number), int(lane)), Account(time, status == "done", int(pushed), int(delivered),
+                                             last_delivery, tuple(map(int, balances)))
+
+
+def read_records(folder):
+    """Maps each host to its whole lines. Of two copies of a record, the longer counts."""
+    records = {}
+    for path in [*folder.rglob("host*.record"), *folder.rglob("host*.record.xz")]:
+        content = lzma.decompress(path.read_bytes()) if path.suffix == ".xz" else path.read_bytes()
+        lines = content.decode(errors="replace").split("\n")[:-1]
+        host = int(path.name.split(".")[0].removeprefix("host"))
+        records[host] = max(records.get(host, []), lines, key=len)
+    return records
+
+
+class History:
+    def __init__(self, records):
+        self.recorded_hosts = set(records)
+        self.processes = []
+        self.complaints = []
+        self.launches = []  # (host, time)
+        for host, lines in records.items():
+            self.read_host(host, lines)
+        self.views = self.gather_views()
+
+    def read_host(self, host, lines):
+        by_pid = {}
+        for line in lines:
+            time, pid, kind, *words = line.split()
+            time, pid = float(time), int(pid)
+            if kind == "soak":
+                self.host_count, self.per_host = int(words[0]), int(words[1])
+                self.timeout_s = float(words[2])
+            elif kind == "launched":
+                self.launches.append((host, time))
+            elif kind == "started":
+                by_pid[pid] = Process(host, pid, int(words[0]), time, [time])
+                self.processes.append(by_pid[pid])
+            elif pid != 0:
+                self.read_event(by_pid[pid], time, kind, words)
+
+    def read_event(self, process, time, kind, words):
+        if kind == "epoch":
+            epoch, account = parse_account(time, words)
+            process.stints[-1].accounts[epoch] = account
+        elif kind == "member":
+            lineup = int(words[0]), *words[2:]
+            process.stints.append(Stint(process, time, int(words[1]), lineup))
+        elif kind == "failed":
+            stint = process.stints[-1]
+            heard = [account.time for account in stint.accounts.values() if not account.done]
+            stint.failure = Failure(min(heard, default=time), words[0], parse_ranges(words[1]),
+                                    " ".join(words[2:]))
+        elif kind == "complaint":
+            self.complaints.append((process, words[0], " ".join(words[1:])))
+        elif kind == "paused":
+            process.pauses.append([time, float("inf")])
+        elif kind == "resumed":
+            for pause in process.pauses:
+                pause[1] = min(pause[1], time)
+        elif kind == "gone":
+            process.gone = time
+        elif kind in (*OWN_ENDINGS, *BLOWS, "overdue"):
+            process.ending = process.ending or Ending(time, kind, " ".join(words))
+        else:
+            raise ValueError(f"{process} recorded '{kind}', which the format does not have")
+        if kind in ("epoch", "member", "failed", *OWN_ENDINGS):
+            process.signs.append(time)
+
+    def gather_views(self):
+        """If every host is cast out or restarted, a new job forms: then a founder's rank recurs."""
+        views = {}
+        job, founders = 0, set()
+        members = [process for process in self.processes if process.stints]
+        for process in sorted(members, key=lambda process: process.stints[0].entered):
+            if process.stints[0].lineup[0] == 0:
+                if process.launch_rank in founders:
+                    job, founders = job + 1, set()
+                founders.add(process.launch_rank)
+            for before, stint in zip([None, *process.stints], process.stints):
+                generation, *lists = stint.lineup
+                stint.view = views.setdefault((job, stint.lineup),
+                                              View(job, generation, *map(parse_ranges, lists)))
+                stint.view.stints.append(stint)
+                if before:
+                    before.next_view = stint.view
+                    stint.view.parents.add(before.view)
+        return sorted(views.values(), key=lambda view: (view.job, view.generation))
+
+    def host_of(self, view, rank):
+        return view.launch_ranks[rank] // self.per_host

@@ -1,0 +1,189 @@
+#!/usr/bin/env python3
+"""A short rehearsal keeps every promise, and the checker notices each fault that is planted."""
+
+import argparse
+import json
+import os
+import pathlib
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import unittest
+
+sys.dont_write_bytecode = True
+
+import check
+import local
+from history import Account, History, Stint, read_records
+
+SKIPPED = 77
+
+
+def can_make_namespaces():
+    if os.geteuid() != 0 or not all(map(shutil.which, ("ip", "nft"))):
+        return False
+    return subprocess.run(["unshare", "--net", "true"]).returncode == 0
+
+
+class PlantedItems(unittest.TestCase):
+    """Three hosts on the loopback address, whose rank 0 acts as client/planted.cpp says."""
+
+    @classmethod
+    def setUpClass(cls):
+        with tempfile.TemporaryDirectory() as folder, socket.socket() as reservation:
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            flags = ["--port", reservation.getsockname()[1], "--bin", BIN, "--fault-gap", 1e9,
+                     "--client", f"{BIN / 'soak-client'} --plant"]
+            commands = [[sys.executable, local.HERE / "host.py", index, 3, "127.0.0.1", 2, 0.1,
+                         folder, 1, *flags] for index in range(3)]
+            for host in [subprocess.Popen(list(map(str, command))) for command in commands]:
+                host.wait()
+            cls.records = read_records(pathlib.Path(folder))
+
+    def findings(self, records, faults=()):
+        return check.Report(History(records), faults, skew_s=0).wrong_outcomes()
+
+    def assert_noticed(self, findings, promise, number):
+        texts = [text for found, text in findings if found == promise]
+        self.assertRegex("\n".join(texts), rf"round {number}\b")
+
+    def test_each_mishandled_item_is_noticed_and_nothing_else(self):
+        findings = self.findings(self.records)
+        for number, promise in enumerate(("P3", "P1", "P2", "P1"), start=1):
+            self.assert_noticed(findings, promise, number)
+        for _, text in findings:
+            self.assertRegex(text, r"round [1-4]\b")
+
+    def test_a_dropped_item_is_noticed_without_the_record_of_a_third_host(self):
+        records = {host: lines for host, lines in self.records.items() if host != 1}
+        destroyed = {"kind": "destroy", "hosts": [1], "start": 4e9}
+        self.assert_noticed(self.findings(records, [destroyed]), "P3", 1)
+
+    def test_a_missing_record_needs_a_reason(self):
+        self.assertIn("checker", dict(self.findings({0: self.records[0]})))
+
+
+class Rehearsal(unittest.TestCase):
+    """Real records, as they are and with one lie each."""
+
+    @classmethod
+    def setUpClass(cls):
+        options = local.parse_options([
+            "--hosts=5", "--per-host=2", "--seconds=26", "--timeout=2", "--seed=1", f"--bin={BIN}",
+            "--fault-gap=6", "--faults", "power_loss", "long_cut", "freeze", "destroy"])
+        local.rehearse(options)
+        cls.folder = options.folder
+        cls.records = read_records(cls.folder)
+        cls.faults = json.loads((cls.folder / "faults.json").read_text())
+
+    def noticed(self, lie):
+        history = History(self.records)
+        lie(history)
+        findings = check.Report(history, self.faults, skew_s=0).findings
+        return "\n".join(f"{promise}: {text}" for promise, text in findings)
+
+    def test_no_promise_is_broken(self):
+        report = check.Report(History(self.records), self.faults, skew_s=0)
+        report.print(check.SHOWN_FINDINGS)
+        self.assertEqual(report.wrong_outcomes(), [], f"the records are in {self.folder}")
+        shutil.rmtree(self.folder)
+
+    def test_each_lie_is_noticed(self):
+        for lie, finding in LIES.items():
+            with self.subTest(lie=lie.__name__):
+                self.assertRegex(self.noticed(lie), finding)
+
+    def test_a_loss_needs_a_fault(self):
+        faults = [fault for fault in self.faults if fault["kind"] != "partition"]
+        report = check.Report(History(self.records), faults, skew_s=0)
+        self.assertLessEqual({"P4", "regroup"}, set(dict(report.findings)))
+
+
+def survivor(history):
+    """One that finished its first epoch of a generation, was told of a loss, and went on."""
+    return next(stint for view in history.views for stint in view.stints
+                if stint.next_view and stint.accounts[1, 0].done)
+
+
+def change_account(history, **changes):
+    accounts = survivor(history).accounts
+    accounts[1, 0] = accounts[1, 0]._replace(**changes)
+
+
+def early_done(history):
+    account = survivor(history).accounts[1, 0]
+    change_account(history, last_delivery=account.time + 0.002)
+
+
+def lost_item(history):
+    account = survivor(history).accounts[1, 0]
+    change_account(history, balances=tuple(balance + 1000**power
+                                           for power, balance in enumerate(account.balances)))
+
+
+def split_outcome(history):
+    change_account(history, done=False)
+
+
+def healthy_rank_named(history):
+    stint = survivor(history)
+    peer = next(peer for peer in stint.view.stints
+                if peer is not stint and peer.next_view is stint.next_view)
+    stint.failure = stint.failure._replace(lost=tuple(sorted((*stint.failure.lost, peer.rank))))
+
+
+def cast_out(history):
+    return next(process for process in history.processes
+                if process.ending and process.ending.kind == "refused")
+
+
+def lost_rank_not_named(history):
+    omitted = cast_out(history).stints[-1]
+    for stint in omitted.view.told:
+        lost = tuple(rank for rank in stint.failure.lost if rank != omitted.rank)
+        stint.failure = stint.failure._replace(lost=lost)
+
+
+def both_sides_go_on(history):
+    """The side that was refused gets a generation of its own, beside the majority's."""
+    process = cast_out(history)
+    last, time = process.stints[-1], process.ending.time
+    lineup = last.view.generation + 1, str(process.launch_rank), str(last.rank), "-"
+    done = {(1, 0): Account(time, True, 0, 0, 0, (0, 0, 0))}
+    process.stints.append(Stint(process, time, 0, lineup, done))
+    history.views = history.gather_views()
+
+
+def hang(history):
+    survivor(history).process.signs[-1] += 1000
+
+
+def death_unbidden(history):
+    next(process for process in history.processes
+         if process.ending and process.ending.kind == "leaving").ending = None
+
+
+LIES = {
+    early_done: "P3: .* before the last delivery",
+    lost_item: "P1: .* don't balance",
+    split_outcome: "P6: .* had done",
+    healthy_rank_named: "P4: .* were not lost",
+    lost_rank_not_named: "P4: .* were lost too",
+    both_sides_go_on: "regroup: two sides finished",
+    hang: "P7: .* stood still",
+    death_unbidden: "P7: .* (died unbidden|just stops)",
+}
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--bin", type=pathlib.Path, required=True)
+    parser.add_argument("case", choices=("PlantedItems", "Rehearsal"))
+    arguments = parser.parse_args()
+    BIN = arguments.bin
+    if arguments.case == "Rehearsal" and not can_make_namespaces():
+        print("SKIPPED: the rehearsal of a soak needs root, iproute2 and nftables")
+        sys.exit(SKIPPED)
+    unittest.main(argv=[sys.argv[0], arguments.case])

@@ -1,0 +1,123 @@
+"""P4 to P6: what each process was told when a generation failed, against what had happened."""
+
+import collections
+import dataclasses
+import functools
+
+from history import Failure
+
+
+@dataclasses.dataclass
+class Verdict:
+    """One reason and list, as told on one host."""
+    view: object
+    failure: Failure  # As first told on any host, since a paused process hears late.
+    stints: list
+    losses: dict  # By rank, the reasons to name it.
+
+    @functools.cached_property
+    def trigger(self):
+        """The first loss that the list reports."""
+        named = [loss for rank in self.failure.lost for loss in self.losses.get(rank, ())]
+        return min(named, key=lambda loss: loss.earliest, default=None)
+
+    def __str__(self):
+        return (f"{self.view}: {self.stints[0]} was told {self.failure.reason} "
+                f"{as_ranges(self.failure.lost)} at {self.failure.time:.2f}")
+
+
+def as_ranges(ranks):
+    ranks = set(ranks)
+    firsts = sorted(rank for rank in ranks if rank - 1 not in ranks)
+    lasts = sorted(rank for rank in ranks if rank + 1 not in ranks)
+    ranges = (f"{first}-{last}" if first < last else str(first)
+              for first, last in zip(firsts, lasts))
+    return f"[{','.join(ranges)}]"
+
+
+def gather(world, view):
+    first_told, groups = {}, collections.defaultdict(list)
+    for stint in sorted(view.told, key=lambda stint: stint.failure.time):
+        failure = first_told.setdefault((stint.failure.reason, stint.failure.lost), stint.failure)
+        groups[failure, stint.process.host].append(stint)
+    return [Verdict(view, failure, stints,
+                    world.losses(view, host, failure.time, failure.reason == "excluded"))
+            for (failure, host), stints in groups.items()]
+
+
+def check(world, view, verdicts):
+    """Hosts that were told the same wrong thing make one finding."""
+    problems = {}
+    for verdict in verdicts:
+        for promise, text in (*check_reason(verdict), *check_list(world, verdict)):
+            problems.setdefault((promise, text, verdict.failure), verdict)
+    for (promise, text, failure), verdict in problems.items():
+        yield promise, f"{verdict}, {text} ({failure.message})"
+    yield from check_one_list(verdicts)
+    yield from check_one_outcome(view, verdicts)
+
+
+def check_reason(verdict):
+    """Nothing in a soak resets a connection, aborts or misuses, so only losses may fail a job."""
+    reason, lost = verdict.failure.reason, verdict.failure.lost
+    if reason not in ("lost", "excluded") or not lost:
+        yield "P4" if verdict.losses else "P5", "which no fault calls for"
+    elif any((stint.rank in lost) != (reason == "excluded") for stint in verdict.stints):
+        yield "P4", "though `excluded` is for just those on the list"
+    if list(lost) != sorted(set(lost)) or any(rank >= verdict.view.size for rank in lost):
+        yield "P4", "which are not ranks in ascending order"
+
+
+def check_list(world, verdict):
+    """A list may lack a later loss, but not an earlier one, nor part of a host or of a side."""
+    lost, trigger = set(verdict.failure.lost), verdict.trigger
+    if healthy := lost - set(verdict.losses):
+        text = f"but {as_ranges(healthy)} were not lost"
+        yield "P4", text
+        if not trigger and world.causes_between(verdict.view.entered, verdict.failure.time):
+            yield "P5", text
+    if not trigger:
+        return
+    sole_reasons = (losses[0] for rank, losses in verdict.losses.items()
+                    if rank in lost and len(losses) == 1)
+    reported = {trigger.cause, *(loss.cause for loss in sole_reasons if loss.kind != "crash")}
+    due = {rank for rank, losses in verdict.losses.items() for loss in losses
+           if loss.certain and (loss.cause in reported or loss.latest < trigger.earliest)}
+    if due - lost:
+        yield "P4", f"but {as_ranges(due - lost)} were lost too"
+
+
+def check_one_list(verdicts):
+    """Those that go on together were a side. Their lists may differ only by a later loss."""
+    sides = collections.defaultdict(dict)
+    for verdict in verdicts:
+        for next_view in {stint.next_view for stint in verdict.stints} - {None}:
+            sides[next_view].setdefault(verdict.failure.lost, verdict)
+    for side in sides.values():
+        for verdict in side.values():
+            if not (trigger := verdict.trigger) or trigger.kind == "unknown":
+                continue
+            first_losses = {rank for rank in verdict.failure.lost if rank in verdict.losses
+                            and all(loss.cause == trigger.cause for loss in verdict.losses[rank])}
+            for other in side.values():
+                is_same_loss = other.trigger and other.trigger.cause == trigger.cause
+                if is_same_loss and first_losses - set(other.failure.lost):
+                    yield "P4", f"one side got two lists. {verdict}, and {other}"
+
+
+def check_one_outcome(view, verdicts):
+    """One that had `done` where another failed must be on another side, or lost."""
+    for verdict in verdicts:
+        next_views = {stint.next_view for stint in verdict.stints} - {None}
+        for epoch, peer in outcomes_that_differ(view, verdict):
+            is_apart = peer.rank in verdict.losses or verdict.failure.reason == "excluded"
+            if peer.next_view in next_views or not is_apart:
+                yield "P6", f"{verdict}, but {peer} had done in round {epoch[0]}, lane {epoch[1]}"
+                return
+
+
+def outcomes_that_differ(view, verdict):
+    failed = {epoch for stint in verdict.stints
+              for epoch, account in stint.accounts.items() if not account.done}
+    return [(epoch, peer) for epoch in failed
+            for peer, account in view.epochs[epoch].items() if account.done]
