@@ -61,16 +61,19 @@ std::vector<std::byte> make_parcel(Word round, Rank sender, Word sequence) {
 }
 
 /// So little that large parcels have to ask for room.
-relay::UpdateOptions scarce_assembly() {
+relay::UpdateOptions scarce_assembly(Word parcels) {
   relay::UpdateOptions options;
-  options.assembly_bytes = 3 * max_parcel_bytes;
+  options.assembly_bytes = parcels * max_parcel_bytes;
   return options;
 }
 
 class AllContainers : public Containers {
  public:
-  AllContainers(const relay::Job& job, Word seed, Books& record)
-      : job_(job), record_(record), random_(mix(seed, job.rank())) {
+  AllContainers(const relay::Job& job, Word seed, Word assembly_parcels, Books& record)
+      : job_(job),
+        record_(record),
+        random_(mix(seed, job.rank())),
+        assembly_parcels_(assembly_parcels) {
     table_.local().fill([](Word index) { return mix(index, 2); });
   }
 
@@ -209,6 +212,7 @@ class AllContainers : public Containers {
   const relay::Job& job_;
   Books& record_;
   std::mt19937_64 random_;
+  const Word assembly_parcels_;
   const Word size_ = job_.size();
   Word round_ = 0;
   std::array<Ledger, kind_count> ledgers_{};
@@ -228,17 +232,18 @@ class AllContainers : public Containers {
   relay::Mailbox<Numbered> letters_{updates_, std::bind_front(&AllContainers::take_letter, this)};
   relay::ByteMailbox parcels_{updates_, max_parcel_bytes,
                               std::bind_front(&AllContainers::take_parcel, this),
-                              scarce_assembly()};
+                              scarce_assembly(assembly_parcels_)};
 };
 
 }  // namespace
 
-std::unique_ptr<Containers> make_containers(const relay::Job& job, Word seed, Books& record) {
-  return std::make_unique<AllContainers>(job, seed, record);
+std::unique_ptr<Containers> make_containers(const relay::Job& job, Word seed, Word assembly_parcels,
+                                            Books& record) {
+  return std::make_unique<AllContainers>(job, seed, assembly_parcels, record);
 }
 
 bool run_phases(const relay::Job& job, Word seed, Control& control, Record& record) {
-  const auto containers = make_containers(job, seed, record);
+  const auto containers = make_containers(job, seed, least_assembly_parcels, record);
   const auto note = [&](const char* kind) {
     record.note(kind, {{"generation", job.generation()}});
   };

@@ -19,6 +19,11 @@ class Containers {
   virtual relay::Failure confirm_failure() = 0;
 };
 
-std::unique_ptr<Containers> make_containers(const relay::Job& job, Word seed, Books& record);
+/// With this much, a target takes large parcels one at a time.
+constexpr Word least_assembly_parcels = 3;
+
+/// The mailbox for items of variable size gets memory for `assembly_parcels` of the largest.
+std::unique_ptr<Containers> make_containers(const relay::Job& job, Word seed, Word assembly_parcels,
+                                            Books& record);
 
 }  // namespace audit

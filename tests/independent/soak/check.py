@@ -54,7 +54,7 @@ class Report:
         history, counts = self.history, collections.Counter()
         counts["jobs"] = len({view.job for view in history.views})
         counts["generations"] = len(history.views)
-        counts["launchers started again"] = len(history.launches) - len(history.recorded_hosts)
+        counts["launchers started again"] = history.launch_count - len(history.recorded_hosts)
         for process in history.processes:
             ending = process.ending.kind if process.ending else "lost with their host"
             counts[f"processes: {ending}"] += 1
@@ -69,7 +69,7 @@ class Report:
         for what, number in sorted(self.count().items()):
             print(f"{number:>10,}  {what}")
         sizes = [view.size for view in history.views if view.finished_an_epoch] or [0]
-        print(f"Epochs were done by {min(sizes)} to {max(sizes)} processes, at last by {sizes[-1]}.")
+        print(f"{min(sizes)} to {max(sizes)} processes finished epochs, and at last {sizes[-1]}.")
         print(f"\n{'Seconds until the last was told':<40}{'cases':>6}{'median':>8}{'worst':>8}")
         for what, times in sorted(self.times.items()):
             print(f"{what:<40}{len(times):>6}{statistics.median(times):>8.2f}{max(times):>8.2f}")

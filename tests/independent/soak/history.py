@@ -152,13 +152,15 @@ class History:
         self.recorded_hosts = set(records)
         self.processes = []
         self.complaints = []
-        self.launches = []  # (host, time)
+        self.launch_count = 0
         for host, lines in records.items():
             self.read_host(host, lines)
         self.views = self.gather_views()
 
     def read_host(self, host, lines):
         by_pid = {}
+        crews = []  # For each launcher, its processes.
+        blows = {}  # By index in crews, if that launcher was killed.
         for line in lines:
             time, pid, kind, *words = line.split()
             time, pid = float(time), int(pid)
@@ -166,12 +168,20 @@ class History:
                 self.host_count, self.per_host = int(words[0]), int(words[1])
                 self.timeout_s = float(words[2])
             elif kind == "launched":
-                self.launches.append((host, time))
+                self.launch_count += 1
+                crews.append([])
+            elif kind == "killed" and pid == 0:
+                blows[len(crews) - 1] = Ending(time, kind, "with its launcher")
             elif kind == "started":
                 by_pid[pid] = Process(host, pid, int(words[0]), time, [time])
-                self.processes.append(by_pid[pid])
+                crews[-1].append(by_pid[pid])
             elif pid != 0:
                 self.read_event(by_pid[pid], time, kind, words)
+        for index, crew in enumerate(crews):
+            self.processes += crew
+            for process in crew if index in blows else ():
+                if not process.gone or process.gone > blows[index].time:
+                    process.ending = process.ending or blows[index]
 
     def read_event(self, process, time, kind, words):
         if kind == "epoch":

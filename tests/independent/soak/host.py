@@ -21,7 +21,7 @@ TICK_S = 0.05
 # Waits are counted in ticks, which stand still while this host is frozen.
 RELAUNCH_TICKS = 20
 SHORT_HANDED_TICKS = 60
-DEFAULT_BIN = pathlib.Path(__file__).resolve().parents[3] / "build" / "bin"
+DEFAULT_BIN = pathlib.Path(__file__).resolve().parent / "../../../build/bin"
 
 
 class Host:
@@ -78,14 +78,15 @@ class Host:
         ticks_short_handed = 0
         while self.launcher.poll() is None:
             time.sleep(TICK_S)
+            crew = set(self.handles)
             self.follow_processes()
             now = time.time()
             self.resume([pid for pid, due in self.resumptions.items() if due < now])
             if next_fault < now:
                 self.strike()
                 next_fault = self.draw_next_fault()
-            is_short_handed = len(self.handles) < self.options.per_host
-            ticks_short_handed = ticks_short_handed + 1 if is_short_handed else 0
+            stays_short = crew == set(self.handles) and len(crew) < self.options.per_host
+            ticks_short_handed = ticks_short_handed + 1 if stays_short else 0
             # Those that were cast out are not replaced, and a waiting replacement keeps the
             # launcher alive. One without processes is looking for the job: futile after the end.
             is_useless = bool(self.handles) if now < self.until else not self.handles
@@ -147,8 +148,6 @@ class Host:
             self.resumptions.update(dict.fromkeys(victims, time.time() + length_s))
 
     def kill_launcher(self):
-        for pid in self.handles:
-            self.note(pid, "killed")
         self.note(0, "killed")
         self.launcher.kill()
         self.launcher.wait()

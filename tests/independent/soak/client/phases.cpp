@@ -81,7 +81,11 @@ void death_at_done(Round& round) {
 
 template <Mode mode>
 void containers(Round& round) {
-  if (!round.containers) round.containers = make_containers(round.job, round.key, round.diary);
+  if (!round.containers) {
+    // All send large parcels to one hot target. One at a time, a large job would take minutes.
+    const Word parcels = std::max<Word>(least_assembly_parcels, round.job.size() / 16);
+    round.containers = make_containers(round.job, round.key, parcels, round.diary);
+  }
   const Word end_ns = draw_end_of_flood_ns(round);
   const auto floods = [&] { return mode == Mode::flood && now_ns() < end_ns; };
   round.containers->run_phase(round.number, mode, floods);
