@@ -58,6 +58,7 @@ bool ControlPlane::may_leave(Time now) {
   if (!mesh_ || first_shortage_) return true;
   const Membership& membership = mesh_->membership();
   if (membership.is_lost(generation_->self)) return true;
+  if (membership.must_stay_for_sleepers()) return false;
   if (membership.is_alarmed() && !mesh_->lookout().has_reached_successors()) return false;
   return !membership.must_hand_on_outcome() || mesh_->hand_on_outcome(now);
 }

@@ -166,7 +166,7 @@ void Mesh::handle(Rank rank, const Message& message, Channel* channel, Conversat
   if (const auto* const gossip = std::get_if<Gossip>(&message)) {
     const bool names_anyone = !gossip->view.lost.empty();
     membership_.hear(rank, *gossip, now, names_anyone ? lookout_.answering_peers(now) : RankSet{});
-    if (*gossip == membership_.gossip()) conversation.version_told = membership_.version();
+    if (*gossip == membership_.news()) conversation.version_told = membership_.version();
     if (channel && ++conversation.heard % gossips_per_receipt == 0) tell(*channel, Receipt{});
   } else if (const auto* const farewell = std::get_if<Farewell>(&message)) {
     membership_.hear(rank, *farewell, now);
@@ -234,7 +234,7 @@ void Mesh::spread_gossip(Time now) {
       return;
     }
     if (!pacer_.admit(rank, conversation.version_told != 0, now)) return;
-    if (encoded.empty()) encoded = wire::encode(Message{membership_.gossip()});
+    if (encoded.empty()) encoded = wire::encode(Message{membership_.news()});
     channel->send(encoded);
     conversation.version_told = membership_.version();
     ++conversation.told_since_receipt;

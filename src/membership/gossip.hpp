@@ -41,6 +41,8 @@ struct Gossip {
   bool is_calm = false;
   /// A process of this side has been refused a regroup, for want of a quorum.
   bool was_anyone_refused = false;
+  /// It is another's gossip, which the teller has not taken yet. See hearsay.hpp.
+  bool is_hearsay = false;
 
   bool is_well_formed(const Shape& shape) const {
     const auto fits = [&](const RankSet& set) { return set.fits(shape.size()); };
@@ -51,7 +53,7 @@ struct Gossip {
   bool operator==(const Gossip&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.view, self.roll_call, self.cause, self.verdict, self.done, self.possible,
-                    self.entered, self.is_calm, self.was_anyone_refused);
+                    self.entered, self.is_calm, self.was_anyone_refused, self.is_hearsay);
   }
 };
 

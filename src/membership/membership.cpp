@@ -3,14 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "membership/search.hpp"
-
 namespace relay {
 namespace {
-
-constexpr Duration search_step = 50ms;
-/// A roll call that has not grown for this long has stopped by itself.
-constexpr Duration lull = 120ms;
 
 /// Nobody waits for an accused node, but whether it is present decides who is named. If it is
 /// paused, the word of its kernel needs this long to reach everyone.
@@ -38,7 +32,8 @@ Membership::Membership(const Roster& roster, const Shape& shape, Rank self, Ledg
 }
 
 void Membership::note_refusal(Rank rank, bool is_call_needed, Time now) {
-  if (is_surely_absent(rank)) return;
+  // An exit must not count before the list that may name it.
+  if (is_surely_absent(rank) || hearsay_) return;
   if (witness_.can_confirm_exit_of(rank)) {
     const bool may_be_lost = witness_.may_be_lost(std::min(alarmed_at_, now));
     return may_be_lost ? give_up_on(rank, exit_cause.detail, now) : witness_exit(rank, now);
@@ -93,13 +88,22 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
   // One that its own evidence condemns takes no side, and accepts its loss. Otherwise it would name
   // those that named it, and be believed by their own side.
   const bool is_loss_expected = lost.contains(self_) && does_own_evidence_condemn_self();
-  if (is_from_another_side && !is_loss_expected && !has_quorum_in(gossip)) {
-    // A minority that has cut itself off must not take anyone with it.
+  const bool is_from_a_minority =
+      is_from_another_side && !is_loss_expected && !has_quorum_in(gossip);
+  const bool is_credible =
+      !is_from_a_minority && !lost.contains(self_) && !gossip_.view.gone.contains(from);
+  note_running(now);
+  if (is_credible && may_have_a_rival(gossip, now)) weigh(from, gossip, now);
+  if (gossip.is_hearsay) return;
+  if (hearsay_) {
+    hearsay_->put_aside({from, gossip, within_reach});
+  } else if (is_from_a_minority) {
+    // One that has cut itself off must not take anyone with it.
     give_up_on(from, "was cut off, and has given up on the rest", now);
   } else if (lost.contains(self_)) {
     ledger_.learn_done(gossip.done);
     be_excluded(lost, now);
-  } else if (!gossip_.view.gone.contains(from)) {
+  } else if (is_credible) {
     merge(from, gossip, now);
   }
 }
@@ -107,6 +111,7 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
 void Membership::hear(Rank from, const Farewell& farewell, Time now) {
   if (ignored_.contains(from)) return;
   if (farewell.gossip) hear(from, *farewell.gossip, now);
+  if (hearsay_) return hearsay_->put_aside({from, Farewell{farewell.done}});
   if (is_excluded()) return;
   ledger_.note_leaver(farewell.done);
   // One that was already written off belongs to another side, whose exits leave the quorum as it
@@ -143,6 +148,12 @@ void Membership::resign(const Cause& cause, Time now) {
 void Membership::tick(Time now) {
   if (const auto cause = ledger_.take_cause()) alarm(*cause, now);
   if (!is_alarmed() || successor_) return;
+  note_running(now);
+  if (hearsay_) {
+    // The next tick answers the roll call, once the last words of the lost have been heard.
+    if (is_excluded() || now >= hearsay_->due_at()) take_favourite(now);
+    return;
+  }
 
   note(raise_to(gossip_.done, ledger_.done()));
   if (!is_excluded()) {
@@ -156,9 +167,11 @@ void Membership::tick(Time now) {
   }
   update_ledger();
   consider_regroup(now);
+  next_tick_ = deadline(now);
 }
 
 Time Membership::deadline(Time now) const {
+  if (hearsay_) return std::min(hearsay_->due_at(), now + search_step);
   if (!is_alarmed() || is_excluded() || successor_) return never;
   if (!gossip_.roll_call.answered.contains(self_)) return now;
   Time deadline = regroup_terms_ && now < replacements_due_ ? replacements_due_ : never;
@@ -217,25 +230,6 @@ std::vector<Rank> Membership::remaining_on(int node) const {
   return ranks;
 }
 
-std::vector<Rank> Membership::ranks_to_seek(Time now) const {
-  if (!is_alarmed() || is_excluded() || (tempo_.is_large() && now < search_start())) return {};
-  const auto steps = (now - search_start()) / tempo_.stretch(search_step);
-  std::vector<Rank> sought =
-      search_for_the_missing(gossip_.roll_call, written_off_, shape_.size(), self_, steps);
-  if (!gossip_.view.is_firewall_sighted || !has_settled(now)) return sought;
-  // Refusals now count only on their own host, which would be accused for an exit that it missed.
-  for (const Rank rank : remaining_on(shape_.node_of(self_))) {
-    if (!gossip_.roll_call.present.contains(rank) && rank != self_) sought.push_back(rank);
-  }
-  return sought;
-}
-
-/// In a large job, every call made for a rank that is merely slow would slow the roll call further.
-Time Membership::search_start() const {
-  return tempo_.is_large() ? progressed_at_ + tempo_.stretch(lull)
-                           : view_changed_at_ + settling_time;
-}
-
 bool Membership::have_the_accused_had_their_chance(Time now) const {
   return has_settled(now - tempo_.stretch(time_to_vouch)) && now >= search_start();
 }
@@ -247,12 +241,9 @@ std::optional<Time> Membership::attestation_since(Time now) const {
 
 /// So it is with a list that was drawn just as a cut healed, when only some hosts were back.
 bool Membership::names_the_reachable(const View& view, const RankSet& within_reach) const {
-  return std::ranges::any_of(within_reach.ranks(), [&](Rank rank) {
-    const bool is_named_for_silence =
-        view.lost.contains(rank) && !view.exited.contains(rank) && !view.gone.contains(rank) &&
-        !(view.refused.contains(rank) && view.are_refusals_believed());
-    return is_named_for_silence && !is_absent(rank);
-  });
+  const RankSet named = view.named_for_silence();
+  return std::ranges::any_of(within_reach.ranks(),
+                             [&](Rank rank) { return named.contains(rank) && !is_absent(rank); });
 }
 
 bool Membership::does_own_evidence_condemn_self() const {
@@ -286,6 +277,8 @@ void Membership::note_view(bool has_grown, Time now) {
   gossip_.roll_call = {};
   written_off_ = written_off(gossip_.view, shape_);
   is_any_accused_ = !open_complaints(gossip_.view, shape_).empty();
+  has_taken_a_side_ |= is_any_complaint_settled(gossip_.view, shape_);
+  if (is_any_accused_) attentive_since_ = std::min(attentive_since_, now);
   view_changed_at_ = progressed_at_ = now;
   roll_complete_at_ = never;
   is_confirming_ = false;

@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "membership/gossip.hpp"
+#include "membership/hearsay.hpp"
 #include "membership/tempo.hpp"
 #include "membership/witness.hpp"
 #include "os/clock.hpp"
@@ -89,13 +90,17 @@ class Membership {
   /// true the program must not be given the generation, or it could work without that protection.
   bool is_gathering() const;
   bool is_settling_a_crash() const;
-  /// Send it to every neighbour whenever version() has changed from 0, and one last time to each
-  /// that is lost.
+  /// All that this process holds. Send it one last time to each neighbour that is lost.
   const Gossip& gossip() const { return gossip_; }
+  /// Send it to every neighbour whenever version() has changed from 0.
+  const Gossip& news() const;
   std::uint64_t version() const { return version_; }
   /// Whether a process that is about to leave should first see its outcome arrive. Not while a link
   /// is being blamed: that may be over this very departure, which only the farewell can tell.
   bool must_hand_on_outcome() const;
+  /// Whether it has chosen a list for others that have yet to wake. If it left, they might find
+  /// only the other end's.
+  bool must_stay_for_sleepers() const;
   /// For a process that is about to leave: its gossip, with the epochs that it has done.
   Gossip outcome() const;
   Farewell farewell() const;
@@ -121,6 +126,8 @@ class Membership {
   const std::optional<std::string>& refusal() const { return refusal_; }
 
  private:
+  static constexpr Duration search_step = 50ms;
+
   bool is_excluded() const { return is_lost(self_); }
   bool has_settled(Time now) const { return now >= view_changed_at_ + settling_time; }
   bool covers_everyone(const RankSet& ranks) const { return ranks.count() == shape_.size(); }
@@ -136,6 +143,10 @@ class Membership {
   void note(bool has_changed) { version_ += has_changed ? 1 : 0; }
   void note_view(bool has_grown, Time now);
   void merge(Rank from, const Gossip& gossip, Time now);
+  void note_running(Time now);
+  bool may_have_a_rival(const Gossip& gossip, Time now) const;
+  void weigh(Rank from, const Gossip& gossip, Time now);
+  void take_favourite(Time now);
   void be_excluded(const RankSet& lost, Time now);
   void answer_roll_call();
   void judge(Time now);
@@ -168,6 +179,14 @@ class Membership {
   RankSet ignored_;
   /// Leaving is no cause for alarm, so these count as exited only once there is one.
   RankSet leavers_;
+
+  /// Since when this process has known of an accusation, and has not been paused.
+  Time attentive_since_ = never;
+  Time next_tick_ = never;
+  std::optional<Hearsay> hearsay_;
+  /// It has named somebody for silence, or has had its one choice of lists.
+  bool has_taken_a_side_ = false;
+  bool has_chosen_for_others_ = false;
 
   std::optional<RegroupTerms> regroup_terms_;
   Time replacements_due_ = never;

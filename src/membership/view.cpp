@@ -127,6 +127,10 @@ RankSet View::condemned() const {
   return exited | gone | lost | (are_refusals_believed() ? refused : RankSet{});
 }
 
+RankSet View::named_for_silence() const {
+  return lost - exited - gone - (are_refusals_believed() ? refused : RankSet{});
+}
+
 bool View::is_well_formed(const Shape& shape) const {
   const auto is_node = [&](int node) { return node >= 0 && node < shape.node_count(); };
   const auto is_between_nodes = [&](const Complaint& complaint) {

@@ -54,6 +54,8 @@ struct View {
   bool are_refusals_believed() const { return !is_firewall_sighted && exited.includes(disputed); }
   /// No use to this side, whatever the roll call shows.
   RankSet condemned() const;
+  /// The lost against whom there is nothing but a complaint.
+  RankSet named_for_silence() const;
   /// Whether it condemns anyone not yet lost for a refusal alone.
   bool rests_on_refusals() const { return condemned() != (exited | gone | lost); }
   bool is_well_formed(const Shape& shape) const;

@@ -147,7 +147,7 @@ void FakeMesh::handle(Rank rank, const Message& message, Socket* socket) {
   if (const auto* const gossip = std::get_if<std::shared_ptr<const Gossip>>(&message)) {
     const bool names_anyone = !(*gossip)->view.lost.empty();
     membership_.hear(rank, **gossip, now, names_anyone ? lookout_.answering_peers() : RankSet{});
-    if (socket && **gossip == membership_.gossip()) socket->note_known(membership_.version());
+    if (socket && **gossip == membership_.news()) socket->note_known(membership_.version());
   } else if (const auto* const farewell = std::get_if<std::shared_ptr<const Farewell>>(&message)) {
     post_.stage.trace("process {} hears the farewell of rank {}", post_.body.id, rank);
     membership_.hear(rank, **farewell, now);
@@ -190,7 +190,7 @@ void FakeMesh::spread_gossip() {
     if (socket == nullptr || !socket->lacks(membership_.version())) return;
     if (!pacer_.admit(rank, socket->was_ever_told(), now)) return;
     post_.stage.gossips_across_nodes += is_remote(rank) ? 1 : 0;
-    if (!gossip) gossip = std::make_shared<const Gossip>(membership_.gossip());
+    if (!gossip) gossip = std::make_shared<const Gossip>(membership_.news());
     socket->tell(gossip, membership_.version());
   };
   for (auto& [rank, peer] : lookout_.peers()) offer(rank, peer.line.socket());
@@ -199,7 +199,7 @@ void FakeMesh::spread_gossip() {
 }
 
 void FakeMesh::trace_gossip() const {
-  const Gossip& gossip = membership_.gossip();
+  const Gossip& gossip = membership_.news();
   std::vector<std::pair<int, int>> complaints;
   for (const auto& [accuser, accused] : gossip.view.complaints) {
     complaints.emplace_back(accuser, accused);
@@ -207,14 +207,15 @@ void FakeMesh::trace_gossip() const {
   post_.stage.trace(
       "process {} (rank {} of {:x}): exited {} gone {} refused {} disputed {} unproven {} "
       "complaints {} lost {} applicants {} | "
-      "answered {} present {} ready {} | done {} possible {}{}",
+      "answered {} present {} ready {} | done {} possible {}{}{}",
       post_.body.id, post_.rank, post_.cohort.roster.id, gossip.view.exited.ranks(),
       gossip.view.gone.ranks(), gossip.view.refused.ranks(), gossip.view.disputed.ranks(),
       gossip.view.unproven.ranks(), complaints, gossip.view.lost.ranks(),
       gossip.view.applicants.size(), gossip.roll_call.answered.ranks(),
       gossip.roll_call.present.ranks(), gossip.roll_call.ready.ranks(), gossip.done,
       gossip.possible,
-      gossip.verdict ? fmt::format(" | verdict {}", gossip.verdict->lost.ranks()) : "");
+      gossip.verdict ? fmt::format(" | verdict {}", gossip.verdict->lost.ranks()) : "",
+      gossip.is_hearsay ? " | hearsay" : "");
 }
 
 }  // namespace relay::sim

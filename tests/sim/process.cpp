@@ -143,6 +143,7 @@ void Process::try_to_leave() {
   const Membership& membership = mesh.membership();
   generation_->post.record().was_refused = membership.refusal().has_value();
   if (!membership.is_lost(generation_->post.rank)) {
+    if (membership.must_stay_for_sleepers()) return;
     if (membership.is_alarmed() && !mesh.lookout().has_reached_successors()) return;
     if (membership.must_hand_on_outcome() && !mesh.hand_on_outcome()) return;
     if (!body_.is_alive()) return;

@@ -67,6 +67,29 @@ Scenario dead_link_beside_late_sleepers(std::uint64_t seed) {
   return scenario;
 }
 
+/// A random job, with its own first fault, where a link dies and all the other hosts sleep.
+Scenario dead_link_beside_random_sleepers(std::uint64_t seed) {
+  Scenario scenario = draw_scenario(seed, Scale::mixed);
+  if (scenario.host_count < 3) return dead_link_beside_sleepers(seed);
+  Random random{seed + 1};
+  scenario.faults.resize(std::min<std::size_t>(scenario.faults.size(), random.below(2)));
+  std::vector<int> sides(scenario.host_count);
+  const int end = random.below(scenario.host_count);
+  sides[end] = 1;
+  sides[(end + random.between(1, scenario.host_count - 1)) % scenario.host_count] = -1;
+  const Duration start = random.pick<Duration>({0s, random.up_to(timeout + 1s)});
+  const Duration spread = random.pick<Duration>({1ms, 1s, timeout});
+  for (Rank rank = 0; rank < scenario.size(); ++rank) {
+    if (sides[scenario.host_of_rank[rank]] != 0) continue;
+    scenario.faults.push_back({.kind = Kind::freeze,
+                               .delay = start,
+                               .victim = rank,
+                               .length = 2 * timeout + random.up_to(spread)});
+  }
+  scenario.faults.push_back({.kind = Kind::dead_link, .delay = 1ms, .side_of_host = sides});
+  return scenario;
+}
+
 /// Rank 1 dies while a short-lived firewall has reset every watch on it, and its node-mate sleeps.
 Scenario crash_hidden_beside_a_sleeper(std::uint64_t seed) {
   Scenario scenario = job_on({0, 1, 1}, seed);
@@ -85,6 +108,7 @@ const std::map<std::string, Story>& stories() {
       {"dead-link-after-exits", dead_link_after_exits},
       {"dead-link-beside-sleepers", dead_link_beside_sleepers},
       {"dead-link-beside-late-sleepers", dead_link_beside_late_sleepers},
+      {"dead-link-beside-random-sleepers", dead_link_beside_random_sleepers},
       {"crash-hidden-beside-a-sleeper", crash_hidden_beside_a_sleeper}};
   return by_name;
 }
