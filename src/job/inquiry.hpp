@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "job/generation.hpp"
@@ -37,6 +38,17 @@ class Inquiry {
   std::map<Rank, Call> calls_;
   bool is_still_refused_ = false;
   bool has_a_mate_answered_ = false;
+};
+
+/// Ends a process's inquiries once a few hosts have proved cut off, or a firewall across a large
+/// job would have every process call every other.
+class InquiryLog {
+ public:
+  bool is_worth_asking(int node) const { return cut_off_.size() < 3 && !cut_off_.contains(node); }
+  void note_cut_off(int node) { cut_off_.insert(node); }
+
+ private:
+  std::set<int> cut_off_;
 };
 
 }  // namespace relay

@@ -151,11 +151,10 @@ bool Lookout::is_present_behind_a_firewall(Rank rank, const Peer& peer) const {
          peer.watch->line().is_refused() && gossip.roll_call.present.contains(rank);
 }
 
-/// Inquiries take turns, and stop at the first accusation, or a firewall across a large job would
-/// have every process call every other.
+/// Inquiries take turns, so that the next knows what the last has found.
 void Lookout::report_timeout(Rank rank, Peer& peer, Time now) {
   const int node = generation_.shape.node_of(rank);
-  if (!peer.inquiry && peer.watch->line().is_refused() && !membership_.is_any_accused()) {
+  if (!peer.inquiry && peer.watch->line().is_refused() && inquiries_.is_worth_asking(node)) {
     if (is_inquiring_) return;
     peer.inquiry.emplace(switchboard_, generation_, rank, membership_.remaining_on(node), now);
   }
@@ -166,6 +165,7 @@ void Lookout::report_timeout(Rank rank, Peer& peer, Time now) {
     case Inquiry::Finding::process_is_gone:
       return membership_.give_up_on_refuser(rank, now);
     case Inquiry::Finding::host_is_cut_off:
+      if (peer.inquiry) inquiries_.note_cut_off(node);
       return membership_.complain_of(node, now);
   }
 }

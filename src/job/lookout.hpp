@@ -75,6 +75,7 @@ class Lookout {
   Membership& membership_;
   Overlay overlay_;
   std::map<Rank, Peer> peers_;
+  InquiryLog inquiries_;
   /// An inquiry has been left unfinished in this step.
   bool is_inquiring_ = false;
 };

@@ -114,7 +114,6 @@ class Membership {
   bool is_surely_absent(Rank rank) const;
   /// That node's ranks that are not absent.
   std::vector<Rank> remaining_on(int node) const;
-  bool is_any_accused() const { return is_any_accused_; }
   /// Ranks to make neighbours of, because they may be out of everyone else's reach.
   std::vector<Rank> ranks_to_seek(Time now) const;
   /// When it is time to vouch for neighbours that have not answered: how fresh the evidence must

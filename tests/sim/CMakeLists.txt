@@ -29,6 +29,7 @@ add_planted_bug(early-done "P3: rank [0-9]+ got done with [1-9]")
 add_planted_bug(wrong-list "P4: rank [^\n]* which is healthy")
 
 foreach(story dead-link-after-exits crash-hidden-beside-a-sleeper
-        dead-link-beside-sleepers dead-link-beside-late-sleepers)
+        crash-hidden-beside-a-dead-link dead-link-beside-sleepers
+        dead-link-beside-late-sleepers)
   add_sim_test(${story} sim --seed 1 --runs 500 --story ${story})
 endforeach()

@@ -143,12 +143,13 @@ bool FakeLookout::takes_calls(Rank rank) const {
 void FakeLookout::report_timeout(Rank rank, const Peer& peer) {
   const int node = shape_.node_of(rank);
   const auto answers = [&](Rank callee) { return takes_calls(callee); };
-  if (peer.line.is_refused() && !membership_.is_any_accused() && !answers(rank) &&
-      std::ranges::any_of(membership_.remaining_on(node), answers)) {
-    membership_.give_up_on_refuser(rank, post_.stage.now());
-  } else {
-    membership_.complain_of(node, post_.stage.now());
+  if (peer.line.is_refused() && inquiries_.is_worth_asking(node)) {
+    if (!answers(rank) && std::ranges::any_of(membership_.remaining_on(node), answers)) {
+      return membership_.give_up_on_refuser(rank, post_.stage.now());
+    }
+    inquiries_.note_cut_off(node);
   }
+  membership_.complain_of(node, post_.stage.now());
 }
 
 void FakeLookout::report_refusal(Rank rank, const Peer& peer) {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "fake_line.hpp"
+#include "job/inquiry.hpp"
 #include "lane.hpp"
 #include "membership/membership.hpp"
 #include "membership/overlay.hpp"
@@ -63,6 +64,7 @@ class FakeLookout {
   Membership& membership_;
   Overlay overlay_;
   std::map<Rank, Peer> peers_;
+  InquiryLog inquiries_;
 };
 
 }  // namespace relay::sim

@@ -101,6 +101,19 @@ Scenario crash_hidden_beside_a_sleeper(std::uint64_t seed) {
   return scenario;
 }
 
+/// The same for rank 3, just after a link between two other hosts has died.
+Scenario crash_hidden_beside_a_dead_link(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 1, 2, 3, 3}, seed);
+  Fault firewall = cut_between({-1, -1, -1, 1}, Cut::Manner::resets);
+  firewall.length = 1s;
+  firewall.delay = 300ms;
+  Fault crash = after_first_epoch(Kind::crash, 3);
+  crash.delay = 800ms;
+  scenario.faults = {cut_between({1, -1, 0, 0}, Cut::Manner::silent), firewall,
+                     after_first_epoch(Kind::freeze, 4, 3 * timeout), crash};
+  return scenario;
+}
+
 }  // namespace
 
 const std::map<std::string, Story>& stories() {
@@ -109,6 +122,7 @@ const std::map<std::string, Story>& stories() {
       {"dead-link-beside-sleepers", dead_link_beside_sleepers},
       {"dead-link-beside-late-sleepers", dead_link_beside_late_sleepers},
       {"dead-link-beside-random-sleepers", dead_link_beside_random_sleepers},
+      {"crash-hidden-beside-a-dead-link", crash_hidden_beside_a_dead_link},
       {"crash-hidden-beside-a-sleeper", crash_hidden_beside_a_sleeper}};
   return by_name;
 }
