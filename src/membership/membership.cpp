@@ -85,9 +85,10 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
   const RankSet& lost = gossip.view.lost;
   const bool is_from_another_side =
       lost.contains(self_) || lost.contains(from) || names_the_reachable(gossip.view, within_reach);
-  // One that its own evidence condemns takes no side, and accepts its loss. Otherwise it would name
+  // One that its own evidence or a quorum has condemned takes no side. Otherwise it would name
   // those that named it, and be believed by their own side.
-  const bool is_loss_expected = lost.contains(self_) && does_own_evidence_condemn_self();
+  const bool is_loss_expected =
+      lost.contains(self_) && (does_own_evidence_condemn_self() || was_named_by_a_quorum(gossip));
   const bool is_from_a_minority =
       is_from_another_side && !is_loss_expected && !has_quorum_in(gossip);
   const bool is_credible =
@@ -252,6 +253,12 @@ bool Membership::does_own_evidence_condemn_self() const {
   const RankSet at_dead_links =
       name_the_lost(view, shape_, gossip_.roll_call.present) - view.condemned();
   return view.gone.contains(self_) || at_dead_links.contains(self_);
+}
+
+/// That stands even if so many of the quorum have left since that the rest are none.
+bool Membership::was_named_by_a_quorum(const Gossip& gossip) const {
+  return gossip.verdict && gossip.verdict->lost.contains(self_) &&
+         has_quorum({.lost = gossip.verdict->lost}, roster_, covers_everyone(gossip.entered));
 }
 
 bool Membership::has_quorum_in(const Gossip& gossip) const {

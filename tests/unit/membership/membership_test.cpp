@@ -132,6 +132,18 @@ TEST(Membership, TheEndOfADeadLinkAcceptsItsLossEvenIfTheRestHaveNoQuorum) {
   EXPECT_FALSE(membership.is_absent(1));
 }
 
+TEST(Membership, OneThatAQuorumNamedAcceptsItsLossAfterSomeOfThemHaveLeft) {
+  const Roster roster = spread_roster(4);
+  const Shape shape = roster.shape();
+  Ledger ledger;
+  Membership membership{roster, shape, 3, ledger};
+  const RankSet named = set_of({2, 3});
+  membership.hear(
+      1, Gossip{.view = {.exited = set_of({0}), .lost = named}, .verdict = Verdict{{}, named}},
+      Time{});
+  EXPECT_TRUE(membership.is_lost(3));
+}
+
 TEST_F(LastOfThree, TheListWaitsForACloseThatWasLostTwiceIfTheQuorumNeedsIt) {
   membership.witness().note_guests_watch(0);
   membership.witness_exit(1, now);
