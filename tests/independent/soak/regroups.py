@@ -76,17 +76,20 @@ def check_majority(world, view):
 
 
 def check_refusals(world):
-    """Only those may be refused who can have been named, or who can reach no majority."""
+    """Only those may be refused who reach no majority, or were named by others that went on."""
     refused = collections.defaultdict(list)
     for process in world.history.processes:
         if process.ending and process.ending.kind == "refused":
             refused[process.stints[-1].view, process.host].append(process)
+    wronged = set()
     for (view, host), processes in refused.items():
         process = min(processes, key=lambda process: process.ending.time)
-        losses = world.losses(view, host, process.ending.time, excluded=True)
+        others_went_on = any(stint.next_view for stint in view.stints)
+        losses = world.losses(view, host, process.ending.time, excluded=others_went_on)
         # Others' refusals can't justify this one, or a side would excuse itself.
         gone = {rank for rank in losses if any(loss.kind != "exit" for loss in losses[rank])}
-        if process.stints[-1].rank not in gone and has_quorum(view, gone):
+        if view not in wronged and process.stints[-1].rank not in gone and has_quorum(view, gone):
+            wronged.add(view)
             yield "regroup", (f"{view}: {process.stints[-1]} was refused, though only "
                               f"{as_ranges(gone)} were lost ({process.ending.message})")
 
