@@ -71,6 +71,12 @@ class Network:
     def plug(self, host, state):
         shell("ip", "-n", self.names[host], "link", "set", "eth0", state)
 
+    def connections(self, host):
+        """Maps each one's (own end, other end) to its pid, and whether keepalive probes it."""
+        lines = shell(*self.on(host), "ss", "-tonpH", "state", "established").splitlines()
+        return {tuple(line.split()[2:4]): (int(pid[1]), "keepalive" in line)
+                for line in lines if (pid := re.search(r"pid=(\d+)", line))}
+
     def socket_bytes(self, host):
         listing = shell(*self.on(host), "ss", "-tmnH")
         queues = re.findall(r"skmem:\(r(\d+),.*?,w(\d+),", listing)

@@ -303,6 +303,31 @@ def mass_crash_beside_a_firewall(trial):
     settle(trial, view, [pids_of(view, [rank]) for rank in survivors])
 
 
+def neighbours_of(trial, host):
+    """The pids elsewhere that have a connection with this host which either end probes."""
+    inside = trial.job.network.connections(host)
+    outside = {ends: owner for other in all_hosts(trial) if other != host
+               for ends, owner in trial.job.network.connections(other).items()}
+    return {pid for (own, far), (pid, is_probed) in outside.items()
+            if (far, own) in inside and (is_probed or inside[far, own][1])}
+
+
+def firewall_as_all_neighbours_die(trial):
+    """One host is walled off just as all die that it watches, or that watch it."""
+    shape = trial.job.shape
+    shape.per_host, shape.hops, shape.conveyors, shape.max_item_bytes = [4] * 20, 3, 1, 16
+    shape.memory_bytes, shape.max_nap_s, shape.timeout_s = 8 << 20, 0.25, 10
+    view = trial.start()
+    prepare_firewall(trial, REFUSES_CALLS)
+    trial.load(view, (Mode.brief, Mode.flood))
+    host = trial.random.choice(all_hosts(trial))
+    neighbours = neighbours_of(trial, host)
+    lost = [rank for rank in view.ranks if view.pids[rank] in neighbours]
+    raise_firewall(trial, [host])
+    trial.crash(view, lost)
+    settle_split(trial, view, [host], lost)
+
+
 def outlive_the_majority(trial, view, sleepers):
     """The rest regroup without the sleepers, and then finish or mostly die. Sleepers must stop."""
     job = trial.job
@@ -389,4 +414,5 @@ SCENARIOS = (mass_crash, mass_crash_with_restarts, mass_crash_around_sleepers,
              mass_crash_after_regroup, dwindle, firewall, firewall_and_crashes,
              firewall_against_calls, crash_behind_a_brief_firewall, mass_crash_during_cut,
              mass_crash_beside_a_firewall, sleepers_past_the_limit, sleepers_behind_a_cut,
-             mass_crash_after_a_pause, sleepers_and_one_survivor, firewall_during_regroup)
+             mass_crash_after_a_pause, sleepers_and_one_survivor, firewall_during_regroup,
+             firewall_as_all_neighbours_die)

@@ -14,6 +14,7 @@ add_sim_test(batches sim --seed 1 --runs 6000 --batches)
 add_sim_test(fresh_seeds sim --runs 3000)
 add_sim_test(crash_at_every_step sim --seed 1 --runs 300  --scale small --exhaustive)
 add_sim_test(large_jobs sim --seed 1 --runs 40 --scale large)
+add_sim_test(ambushes sim --seed 1 --runs 60 --scale ambush)
 add_sim_test(few_seeds "sim;sanitize" --seed 1 --runs 150)
 
 # Each planted bug must be caught, and by the checker whose business it is.

@@ -75,6 +75,12 @@ void Process::let_go() {
   population_.backlogs.erase(body_.id);
 }
 
+bool Process::watches(const Process& other) const {
+  if (!generation_) return false;
+  const Rank rank = generation_->post.cohort.roster.rank_of(other.member_.incarnation);
+  return generation_->mesh.lookout().peers().contains(rank);
+}
+
 const char* Process::occupation() const {
   constexpr std::array names{"applying", "connecting", "in an epoch", "regrouping", "leaving"};
   return names[static_cast<int>(phase_)];

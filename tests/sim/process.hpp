@@ -37,6 +37,8 @@ class Process {
 
   Body& body() { return body_; }
   const Member& member() const { return member_; }
+  /// Whether its lookout keeps an eye on that process.
+  bool watches(const Process& other) const;
   /// For the report of a hang.
   const char* occupation() const;
 

@@ -111,10 +111,30 @@ Scenario split_scenario(std::uint64_t seed, Random& random, int hosts) {
   return scenario;
 }
 
+/// Sparse enough that most processes have no watch with any one host.
+Scenario ambush_scenario(std::uint64_t seed, Random& random) {
+  constexpr int width = 4;
+  Scenario scenario{.seed = seed, .host_count = random.between(16, 24), .hops = 3};
+  for (int host = 0; host < scenario.host_count; ++host) {
+    scenario.host_of_rank.insert(scenario.host_of_rank.end(), width, host);
+  }
+  draw_speeds(scenario, random);
+  scenario.longest_exit = {};
+  scenario.epochs = 4;
+  scenario.most_items = 2;
+  scenario.regrouping_percent = 100;
+  scenario.faults.push_back({.kind = Kind::ambush,
+                             .moment = Moment::done,
+                             .count = 2,
+                             .victim = random.below(scenario.size())});
+  return scenario;
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed, Scale scale) {
   Random random{seed};
+  if (scale == Scale::ambush) return ambush_scenario(seed, random);
   if (scale == Scale::huge) return huge_scenario(seed, random, 1024);
   if (scale == Scale::huge_split) return split_scenario(seed, random, 1024);
   if (scale == Scale::big_split) return split_scenario(seed, random, 256);
@@ -135,7 +155,7 @@ Scenario draw_scenario(std::uint64_t seed, Scale scale) {
 
 std::string describe(const Fault& fault) {
   constexpr std::array kinds{"crash",     "crash_node", "freeze",     "freeze_node", "stall",
-                             "partition", "dead_link",  "reset_link", "leave"};
+                             "partition", "dead_link",  "reset_link", "leave",       "ambush"};
   constexpr std::array moments{"start", "step",   "vote",    "done",
                                "alarm", "failed", "regroup", "new_generation"};
   std::string text =

@@ -38,6 +38,7 @@ struct Fault {
     dead_link,
     reset_link,  ///< One data connection breaks between two live processes.
     leave,       ///< The process leaves in good order when its epoch ends.
+    ambush,      ///< All die that a host has a watch with, and then a firewall shuts it in.
   };
 
   Kind kind = Kind::crash;
@@ -57,7 +58,7 @@ struct Fault {
 /// A bug put into the fakes on purpose, to show that the checkers notice.
 enum class Plant { none, dropped_item, repeated_item, reordered_item, early_done, wrong_list };
 
-enum class Scale { small, mixed, large, big_split, huge, huge_split };
+enum class Scale { small, mixed, large, ambush, big_split, huge, huge_split };
 
 struct Scenario {
   std::uint64_t seed = 0;

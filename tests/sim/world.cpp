@@ -33,6 +33,7 @@ class World {
   void strike_process(const Fault& fault, Process& victim);
   void cut(const Fault& fault, int host);
   Fault draw_cut(Fault fault, int host);
+  void ambush(int host);
   void check();
   void count(const Cohort& cohort);
 
@@ -112,6 +113,7 @@ void World::strike(const Fault& fault, Process& victim) {
   ++result_.coverage.faults;
   calm_from_ = std::max(calm_from_, stage_.now() + fault.length.value_or(0s));
   if (fault.kind == Kind::partition || fault.kind == Kind::dead_link) return cut(fault, host);
+  if (fault.kind == Kind::ambush) return ambush(host);
   if (fault.kind != Kind::crash_node && fault.kind != Kind::freeze_node) {
     return strike_process(fault, victim);
   }
@@ -175,6 +177,23 @@ Fault World::draw_cut(Fault fault, int host) {
   const bool is_silent = is_any_call_first || !scenario_.has_firewalls;
   fault.manner = is_silent ? silent : stage_.random.pick({silent, refuses, resets});
   return fault;
+}
+
+/// The firewall goes up as soon as the closes have left.
+void World::ambush(int host) {
+  for (const auto& inside : population_.processes) {
+    if (inside->body().host != host) continue;
+    for (const auto& outside : population_.processes) {
+      if (outside->body().host == host) continue;
+      if (inside->watches(*outside) || outside->watches(*inside)) outside->crash();
+    }
+  }
+  std::vector<int> sides(scenario_.host_count, -1);
+  sides[host] = 1;
+  stage_.timeline.at(stage_.now() + 1ns, [this, sides] {
+    stage_.network.add({stage_.now(), never, sides, Cut::Manner::refuses});
+    for (const auto& process : population_.processes) process->body().control.wake();
+  });
 }
 
 void World::check() {
