@@ -75,7 +75,7 @@ void ControlPlane::leave(Time now) {
   application_.reset();
   applicants_.clear();
   if (!mesh_) return;
-  mesh_->close(mesh_->membership().farewell(), now);
+  mesh_->say_farewell(now);
   link_broker_.reset();
   mesh_.reset();
   generation_->ledger.halt();
@@ -146,7 +146,8 @@ void ControlPlane::answer(Caller caller, Time now) {
   if (rank == Roster::newcomer || rank == generation_->self) return;
   if (hello->purpose == Purpose::link && hello->link) {
     link_broker_->welcome(rank, *hello->link, std::move(caller.channel));
-  } else if (hello->purpose == Purpose::control || hello->purpose == Purpose::watch) {
+  } else if (hello->purpose == Purpose::control || hello->purpose == Purpose::watch ||
+             hello->purpose == Purpose::tether) {
     mesh_->welcome(rank, hello->purpose, std::move(caller.channel));
   }
 }

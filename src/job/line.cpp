@@ -17,6 +17,10 @@ constexpr int impatient_attempts = 8;
 Line::Line(Switchboard& switchboard, const os::Address& address, const Hello& hello, Extras extras)
     : switchboard_(switchboard), address_(address), hello_(hello), extras_(std::move(extras)) {}
 
+Line::~Line() {
+  if (channel_) channel_->socket().reset_on_close();
+}
+
 std::optional<Message> Line::receive(Time now) {
   if (!channel_ && now >= next_dial_) dial(now);
   std::optional<Message> message = channel_ ? read(now) : std::nullopt;

@@ -20,6 +20,9 @@ class Line {
   };
 
   Line(Switchboard& switchboard, const os::Address& address, const Hello& hello, Extras extras);
+  Line(Line&&) = default;
+  /// Resets the connection even if bytes are on their way: an orderly close would show an exit.
+  ~Line();
 
   /// Call at every step until it returns nothing. Each Accepted starts a new conversation.
   std::optional<Message> receive(Time now);

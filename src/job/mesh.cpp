@@ -21,18 +21,19 @@ Mesh::Mesh(Switchboard& switchboard, Generation& generation, const Attendance& a
       attendance_(attendance),
       membership_(generation.roster, generation.shape, generation.self, generation.ledger),
       lookout_(switchboard, generation, membership_, now),
+      tethers_(switchboard, generation, membership_, std::move(old_watches.tethers), now),
       vigil_(switchboard.timeouts, attendance),
       pacer_(generation.shape, generation.self),
       old_watches_(std::move(old_watches)),
       started_at_(now) {
-  membership_.witness().inherit(old_watches_.acquaintances, old_watches_.own);
+  membership_.witness().inherit(old_watches_.own);
   if (old_watches_.was_firewall_sighted) membership_.witness().inherit_sighting();
 }
 
 void Mesh::welcome(Rank rank, Purpose purpose, std::unique_ptr<Channel> channel) {
   // A lost one gets only the gossip. If accepted, it would call again at once, and for ever.
   if (!membership_.is_lost(rank)) tell(*channel, Accepted{});
-  if (purpose == Purpose::watch) membership_.note_guests_watch(rank);
+  if (purpose == Purpose::tether) return tethers_.welcome(rank, std::move(channel));
   guests_[{rank, purpose}] = {std::move(channel), {}};
 }
 
@@ -42,6 +43,7 @@ void Mesh::step(Time now) {
   lookout_.step(now);
   keep_vigil(now);
   part_from_the_absent(now);
+  tethers_.disown_the_lost(now);
   const std::uint64_t version_before = membership_.version();
   membership_.tick(now);
   spread_gossip(now);
@@ -64,6 +66,12 @@ bool Mesh::hand_on_outcome(Time now) {
   }
   if (!have_all_heard) switchboard_.wake_by(now + acknowledgement_poll);
   return have_all_heard;
+}
+
+void Mesh::say_farewell(Time now) {
+  const Farewell farewell = membership_.farewell();
+  close(farewell, now);
+  tethers_.say_farewell(farewell, now);
 }
 
 void Mesh::close(const Message& last_words, Time now) {
@@ -94,13 +102,14 @@ OldWatches Mesh::hand_over_to(const Roster& next, const Succession& succession, 
   const auto stays = [&](Rank rank) { return next_rank_of[rank] != Roster::newcomer; };
 
   OldWatches kept{.was_firewall_sighted = membership_.gossip().view.is_firewall_sighted};
-  const RankSet acquaintances = membership_.witness().acquaintances(membership_.is_an_epoch_done());
   const RankSet watched = membership_.witness().watched(membership_.is_an_epoch_done());
-  for (const Rank rank : acquaintances.ranks()) {
+  for (Rank rank = 0; rank < generation_.roster.size(); ++rank) {
     if (!stays(rank)) continue;
-    kept.acquaintances.insert(next_rank_of[rank]);
     if (watched.contains(rank)) kept.own.insert(next_rank_of[rank]);
     if (membership_.witness().has_seen_close_of(rank)) kept.closers.push_back(next_rank_of[rank]);
+  }
+  for (auto& [rank, channel] : tethers_.release()) {
+    if (stays(rank)) kept.tethers.emplace(next_rank_of[rank], std::move(channel));
   }
   for (auto& [rank, channel] : old_watches_.channels) {
     if (stays(rank)) kept.channels.emplace(next_rank_of[rank], std::move(channel));
@@ -159,6 +168,7 @@ void Mesh::listen(Time now) {
     }
   }
   sweep(guests_, [](const auto& entry) { return entry.second.channel->is_closed(); });
+  tethers_.listen(now);
 }
 
 void Mesh::handle(Rank rank, const Message& message, Channel* channel, Conversation& conversation,

@@ -17,15 +17,17 @@ class Mesh {
   Mesh(Switchboard& switchboard, Generation& generation, const Attendance& attendance,
        OldWatches old_watches, Time now);
 
-  /// Takes a control or watch connection that a member has made.
+  /// Takes a control connection, watch or tether that a member has made.
   void welcome(Rank rank, Purpose purpose, std::unique_ptr<Channel> channel);
   void step(Time now);
+  /// Whether the connections that this process makes from the start are up.
+  bool is_established() { return lookout_.is_established() && tethers_.are_established(); }
   /// For a process that is about to leave. Call at every step, until it returns true: the kernel of
   /// each successor on another node has then acknowledged the outcome.
   bool hand_on_outcome(Time now);
-  /// Says the same last words on every connection, and hangs up.
-  void close(const Message& last_words, Time now);
-  /// Closes for the sake of the next generation, but for the watches with its members.
+  /// Says it on every connection, and hangs up.
+  void say_farewell(Time now);
+  /// Closes for the sake of the next generation, but for the watches and tethers with its members.
   OldWatches hand_over_to(const Roster& next, const Succession& succession, Time now);
 
   Membership& membership() { return membership_; }
@@ -47,6 +49,8 @@ class Mesh {
     Conversation conversation;
   };
 
+  /// Says the same last words on every connection but the tethers, and hangs up.
+  void close(const Message& last_words, Time now);
   void listen(Time now);
   void look_after_old_watches(Time now);
   void handle(Rank rank, const Message& message, Channel* channel, Conversation& conversation,
@@ -61,6 +65,7 @@ class Mesh {
   const Attendance& attendance_;
   Membership membership_;
   Lookout lookout_;
+  Tethers tethers_;
   Vigil vigil_;
   Pacer pacer_;
   OldWatches old_watches_;

@@ -18,6 +18,7 @@ enum class Purpose : std::uint8_t {
   watch,    ///< Nothing but last words, so that the kernels' keepalive never stops.
   link,     ///< One of a conveyor's links.
   apply,    ///< A spare or a replacement asks to be admitted at the next regroup.
+  tether,   ///< Idle, until its end shows an exit. See tethers.hpp.
 };
 
 struct LinkRequest {

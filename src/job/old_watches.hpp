@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "job/tethers.hpp"
 #include "link/channel.hpp"
 #include "membership/rank_set.hpp"
 
@@ -13,13 +14,12 @@ namespace relay {
 
 /// What a process takes from one generation into the next, by the ranks of the next.
 struct OldWatches {
-  /// It had a watch with each of these, whether or not that is still open.
-  RankSet acquaintances;
-  /// It dialled these itself.
+  /// It dialled watches to these, whether or not they are still open.
   RankSet own;
   /// Those whose kernels have closed one in good order, and that are yet to be collected.
   std::vector<Rank> closers;
   std::multimap<Rank, std::unique_ptr<Channel>> channels;
+  Tethers::Channels tethers;
   bool was_firewall_sighted = false;
 
   /// Drops those that have ended, and returns the ranks whose kernels closed one in good order.

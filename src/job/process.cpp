@@ -129,8 +129,8 @@ std::optional<std::map<LinkId, LinkParts>> Process::connect_links(
   });
   control_->run([&](ControlPlane& plane, Time) {
     if (generation.ledger.is_halted()) return true;
-    // With the lookout's lines up before any epoch, whoever leaves has someone to tell.
-    if (plane.mesh().lookout().is_established()) parts = plane.link_broker().collect();
+    // With the mesh's lines up before any epoch, whoever leaves has someone to tell.
+    if (plane.mesh().is_established()) parts = plane.link_broker().collect();
     return parts.has_value();
   });
   generation.ledger.await(conveyor, 0);

@@ -9,8 +9,6 @@ namespace {
 /// Nobody waits for an accused node, but whether it is present decides who is named. If it is
 /// paused, the word of its kernel needs this long to reach everyone.
 constexpr Duration time_to_vouch = 150ms;
-/// The kernel sends a lost close again after 0.2 s and 0.6 s. One after the list proves nothing.
-constexpr Duration time_for_late_closes = 700ms;
 /// Nor does anybody wait for a refuser. If it is alive, it may hear that from the last to answer.
 constexpr Duration time_to_object = 200ms;
 
@@ -27,7 +25,7 @@ Membership::Membership(const Roster& roster, const Shape& shape, Rank self, Ledg
       self_(self),
       ledger_(ledger),
       tempo_(shape),
-      witness_(roster, shape, self) {
+      witness_(shape, self) {
   if (roster.mixes_veterans_and_newcomers()) note(gossip_.entered.insert(self));
 }
 
@@ -340,7 +338,6 @@ void Membership::draw_list(Time now) {
   roll_complete_at_ = std::min(roll_complete_at_, now);
   if (!is_confirming_ && !is_due) return;
   if (view.rests_on_refusals() && now < roll_complete_at_ + time_to_object) return;
-  if (now < alarmed_at_ + time_for_late_closes && does_quorum_need_closes(view, roster_)) return;
 
   note_view(view.lost.merge(name_the_lost(view, shape_, present)), now);
   // Whom an accusation condemns depends on who was present, which others may have seen otherwise.

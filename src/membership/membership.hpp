@@ -44,11 +44,6 @@ class Membership {
 
   /// It must be told of every watch, before any refusal from the same rank.
   Witness& witness() { return witness_; }
-  /// A watch made for a roll call is not needed to cover the job, and a caller that dies before it
-  /// has read the answer resets it. So the witness is not to expect its close.
-  void note_guests_watch(Rank rank) {
-    if (!is_alarmed() || !is_an_epoch_done()) witness_.note_guests_watch(rank);
-  }
   /// Nobody listens at that rank's address. Repeat for as long as that holds. A call that is not
   /// needed is one that the job can work without.
   void note_refusal(Rank rank, bool is_call_needed, Time now);

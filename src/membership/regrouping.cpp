@@ -36,7 +36,9 @@ void Membership::consider_regroup(Time now) {
   const bool may_refuse = gossip_.was_anyone_refused || (is_side_known && has_settled(now));
   if (!is_side_known && !may_refuse) return;
   if (!is_ready && !regroup_terms_->allow_minority && !has_quorum_in(gossip_)) {
-    if (may_refuse) refuse_for_want_of_a_quorum();
+    // A close that lost packets have held back may yet make a quorum.
+    const bool may_gain_quorum = !gossip_.was_anyone_refused && witness_.expects_a_close(view);
+    if (may_refuse && !may_gain_quorum) refuse_for_want_of_a_quorum();
     return;
   }
   if (!is_side_known) return;

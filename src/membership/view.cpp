@@ -77,13 +77,6 @@ bool is_quorum_among(const std::vector<Rank>& counted, const RankSet& lost) {
   return !counted.empty() && !lost.contains(counted.front());
 }
 
-/// Those that can't be carrying on as another side, and never have.
-RankSet witnessed_exits(const View& view) {
-  const bool is_every_path_open = view.are_refusals_believed() &&
-                                  view.exited.includes(view.unproven) && view.complaints.empty();
-  return (view.exited | (is_every_path_open ? view.refused : RankSet{})) - view.gone;
-}
-
 }  // namespace
 
 bool View::merge(const View& other, const Shape& shape) {
@@ -91,7 +84,6 @@ bool View::merge(const View& other, const Shape& shape) {
   has_grown |= gone.merge(other.gone);
   has_grown |= refused.merge(other.refused);
   has_grown |= disputed.merge(other.disputed);
-  has_grown |= unproven.merge(other.unproven);
   has_grown |= lost.merge(other.lost);
   if (other.is_firewall_sighted) has_grown |= add_sighting();
   if (other.complaints != complaints) {
@@ -138,8 +130,7 @@ bool View::is_well_formed(const Shape& shape) const {
            complaint.accuser != complaint.accused;
   };
   const auto fits = [&](const RankSet* set) { return set->fits(shape.size()); };
-  return std::ranges::all_of(std::array{&exited, &gone, &refused, &disputed, &unproven, &lost},
-                             fits) &&
+  return std::ranges::all_of(std::array{&exited, &gone, &refused, &disputed, &lost}, fits) &&
          std::ranges::all_of(complaints, is_between_nodes) &&
          std::ranges::adjacent_find(complaints, std::greater_equal{}) == complaints.end();
 }
@@ -181,7 +172,8 @@ RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& prese
 }
 
 bool has_quorum(const View& view, const Roster& roster, bool have_all_entered) {
-  const RankSet uncounted = witnessed_exits(view);
+  // Those that can't be carrying on as another side, and never have.
+  const RankSet uncounted = view.exited - view.gone;
   std::vector<Rank> counted;
   std::vector<Rank> veterans;
   for (Rank rank = 0; rank < roster.size(); ++rank) {
@@ -191,13 +183,6 @@ bool has_quorum(const View& view, const Roster& roster, bool have_all_entered) {
   }
   if (!is_quorum_among(counted, view.lost)) return false;
   return have_all_entered || veterans.empty() || is_quorum_among(veterans, view.lost);
-}
-
-bool does_quorum_need_closes(const View& view, const Roster& roster) {
-  if ((view.exited | view.lost).includes(view.unproven)) return false;
-  View judged = view;
-  judged.lost = view.condemned();
-  return !has_quorum(judged, roster, /*have_all_entered=*/true);
 }
 
 Roster successor_of(const Roster& roster, const View& view) {

@@ -28,13 +28,11 @@ struct View {
   RankSet exited;
   /// Certainly no use to this side, but perhaps alive, or of use to another side before they ended.
   RankSet gone;
-  /// Their hosts refuse calls to them, or a firewall does. See witness.hpp.
+  /// Their hosts refuse calls to them, or a firewall does. So they are a loss, but they still
+  /// count towards a quorum. See witness.hpp.
   RankSet refused;
   /// Refusers that may well be alive. Until each has exited, refusals count as mere silence.
   RankSet disputed;
-  /// Refusers whose exit should have been seen. Until each has exited, refusals count as a loss
-  /// but not as a witnessed exit.
-  RankSet unproven;
   /// Sorted. Of the open ones against a node, merging keeps only the first few: in a split every
   /// node accuses every other at once, before any has heard that there are enough.
   std::vector<Complaint> complaints;
@@ -62,8 +60,8 @@ struct View {
 
   bool operator==(const View&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.exited, self.gone, self.refused, self.disputed, self.unproven,
-                    self.complaints, self.lost, self.applicants, self.is_firewall_sighted);
+    return std::tie(self.exited, self.gone, self.refused, self.disputed, self.complaints, self.lost,
+                    self.applicants, self.is_firewall_sighted);
   }
 };
 
@@ -85,10 +83,6 @@ RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& prese
 /// could tip the scale twice: a side then needs a quorum without them as well. It needs one with
 /// them in any case, because the other side may know that all have entered.
 bool has_quorum(const View& view, const Roster& roster, bool have_all_entered);
-
-/// Whether the survivors would have no quorum if the list were drawn now, while the close of a
-/// watch that might give them one is still expected.
-bool does_quorum_need_closes(const View& view, const Roster& roster);
 
 /// The next generation: the survivors, and the applicants that there is room for.
 Roster successor_of(const Roster& roster, const View& view);

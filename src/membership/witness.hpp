@@ -4,8 +4,12 @@
 // tell which: an exit closes them in good order, and a firewall resets them or leaves them hanging.
 // Some watch crosses any line that a firewall draws, so refusals are believed unless a process
 // objects that one of its watches has not closed.
+//
+// That is enough for a list, but not for a quorum: the watches that cross the line may all have
+// closed. An exit is witnessed only on its own node, or by the close of a watch or a tether.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "membership/view.hpp"
@@ -13,23 +17,33 @@
 
 namespace relay {
 
+/// The state of the idle connection with one process. See job/tethers.hpp.
+enum class Tether {
+  none,
+  open,
+  /// In good order, so the process has exited or left without having named this one lost.
+  closed,
+};
+
+/// Whether there is to be a tether between the two, which `self` dials.
+bool dials_tether(const Roster& roster, Rank self, Rank other);
+
 class Witness {
  public:
   /// The shape must outlive it.
-  Witness(const Roster& roster, const Shape& shape, Rank self);
+  Witness(const Shape& shape, Rank self) : shape_(shape), self_(self) {}
 
   /// That rank has accepted this process's watch.
   void note_own_watch(Rank rank);
-  /// This process has accepted that rank's watch.
-  void note_guests_watch(Rank rank);
-  /// There were watches with these ranks in the generation before. They stand in for this one's
-  /// until an epoch is done, by when everyone's are up. `own` are those that this process dialled.
-  void inherit(const RankSet& ranks, const RankSet& own = {});
+  /// It dialled watches to these ranks in the generation before. They stand in for this one's until
+  /// an epoch is done, by when everyone's are up.
+  void inherit(const RankSet& watched) { inherited_ = watched; }
   /// A firewall was sighted in the generation before. It may still be there until an epoch is done,
   /// by when calls have crossed every line.
   void inherit_sighting() { has_inherited_sighting_ = true; }
   /// That rank's kernel has closed a watch in good order.
   void note_orderly_close(Rank rank) { closed_.insert(rank); }
+  void note_tether(Rank rank, Tether state) { tethers_[rank] = state; }
   /// This process was stopped for so long that it may have passed the pause limit. The others may
   /// then have gone on without it and ended, and their exits would look like crashes.
   void note_long_absence(Time now);
@@ -41,25 +55,24 @@ class Witness {
   bool can_confirm_exit_of(Rank rank) const;
   /// Whether trouble that began then may be this process's own loss.
   bool may_be_lost(Time trouble_began) const { return trouble_began < absence_matters_until_; }
-  /// Those that it has had a watch with, in either direction.
-  RankSet acquaintances(bool is_an_epoch_done) const;
-  /// Those of them that it dialled, whether or not the watch has been reset since.
+  /// Those that it dialled a watch to, whether or not that has been reset since.
   RankSet watched(bool is_an_epoch_done) const;
+  /// Whether it has a tether that should close, if the view's refusals are indeed exits.
+  bool expects_a_close(const View& view) const;
 
   /// Confirms or objects to each of the view's refusals. Returns whether the view grew.
   bool testify(View& view, bool is_an_epoch_done, Time trouble_began) const;
 
  private:
+  Tether tether_with(Rank rank) const;
+
   const Shape& shape_;
   Rank self_;
   RankSet own_watches_;
-  RankSet guests_watches_;
   RankSet inherited_;
-  RankSet inherited_own_;
-  /// For a process with no generation before: those whose watches it can't do without.
-  RankSet indispensable_;
   bool has_inherited_sighting_ = false;
   std::set<Rank> closed_;
+  std::map<Rank, Tether> tethers_;
   Time absence_matters_until_{};
 };
 

@@ -24,7 +24,8 @@ Socket::~Socket() {
   connection_->inboxes[1 - end_].letters.remove_if(
       [&](const Letter& letter) { return letter.departure > stage.now(); });
   const Duration delay = self().has_crashed ? stage.scenario.longest_exit : Duration{};
-  post(Closed{self().has_crashed}, stage.now() + stage.random.skewed_up_to(delay));
+  post(Closed{self().has_crashed && !resets_on_close_},
+       stage.now() + stage.random.skewed_up_to(delay));
 }
 
 void Socket::send(Message message) {
@@ -32,6 +33,10 @@ void Socket::send(Message message) {
   if (!self().is_alive()) return;
   last_sent_at_ = self().control.runs_at();
   post(std::move(message), last_sent_at_);
+}
+
+void Socket::accept_tether() {
+  if (self().is_alive()) post(Accepted{}, self().control.runs_at());
 }
 
 std::optional<Message> Socket::receive() {
@@ -79,8 +84,14 @@ void Socket::post(Message message, Time departure) {
   stage.timeline.at(arrival, [&thread = peer().control] { thread.wake(); });
 }
 
-FakeLine::FakeLine(Stage& stage, Backlogs& backlogs, const Cohort& cohort, Rank self, Rank peer)
-    : stage_(stage), backlogs_(backlogs), cohort_(cohort), self_(self), peer_(peer) {}
+FakeLine::FakeLine(Stage& stage, Backlogs& backlogs, const Cohort& cohort, Rank self, Rank peer,
+                   bool is_tether)
+    : stage_(stage),
+      backlogs_(backlogs),
+      cohort_(cohort),
+      self_(self),
+      peer_(peer),
+      is_tether_(is_tether) {}
 
 std::optional<Message> FakeLine::receive() {
   const Cut* const firewall = firewall_in_the_way();
@@ -137,7 +148,7 @@ void FakeLine::dial() {
   auto [own_end, other_end] = Socket::connect(stage_, caller, callee);
   socket_.emplace(std::move(own_end));
   if (carries_gossip_) socket_->carry_gossip();
-  backlogs_[callee.id].push_back({std::move(other_end), &cohort_, self_});
+  backlogs_[callee.id].push_back({std::move(other_end), &cohort_, self_, is_tether_});
   callee.control.wake();
 }
 

@@ -18,14 +18,18 @@ struct Later {};
 struct Elsewhere {
   const Cohort* cohort;
 };
+struct Parting {
+  const Cohort* cohort;
+  std::shared_ptr<const Farewell> farewell;
+};
 /// From the peer's kernel.
 struct Closed {
   /// So it is if the peer ended with the connection open. Otherwise it was reset.
   bool is_orderly;
 };
 
-using Message = std::variant<Accepted, Later, Elsewhere, Closed, std::shared_ptr<const Gossip>,
-                             std::shared_ptr<const Farewell>>;
+using Message = std::variant<Accepted, Later, Elsewhere, Parting, Closed,
+                             std::shared_ptr<const Gossip>, std::shared_ptr<const Farewell>>;
 
 /// One end of a connection. Destroying it closes the connection, behind what it has sent.
 class Socket {
@@ -37,7 +41,11 @@ class Socket {
   ~Socket();
 
   void send(Message message);
+  /// Sends Accepted without making a step of it. Tethers are so many that they would draw most of
+  /// the faults to the start.
+  void accept_tether();
   std::optional<Message> receive();
+  void reset_on_close() { resets_on_close_ = true; }
 
   /// Whether gossip flows on it, or only last words.
   bool carries_gossip() const { return connection_->carries_gossip; }
@@ -83,6 +91,7 @@ class Socket {
 
   std::shared_ptr<Connection> connection_;
   int end_;
+  bool resets_on_close_ = false;
   std::uint64_t version_told_ = 0;
   Time last_sent_at_{};
   Time outcome_told_at_ = never;
@@ -93,6 +102,7 @@ struct Call {
   Socket socket;
   const Cohort* cohort;
   Rank from;
+  bool is_tether;
 };
 
 /// By process.
@@ -100,7 +110,8 @@ using Backlogs = std::map<int, std::list<Call>>;
 
 class FakeLine {
  public:
-  FakeLine(Stage& stage, Backlogs& backlogs, const Cohort& cohort, Rank self, Rank peer);
+  FakeLine(Stage& stage, Backlogs& backlogs, const Cohort& cohort, Rank self, Rank peer,
+           bool is_tether = false);
 
   /// Call at every step until it returns nothing.
   std::optional<Message> receive();
@@ -126,6 +137,7 @@ class FakeLine {
   const Cohort& cohort_;
   Rank self_;
   Rank peer_;
+  bool is_tether_;
 
   std::optional<Socket> socket_;
   /// A real watch looks every second, and so remembers this.

@@ -15,17 +15,21 @@ FakeMesh::FakeMesh(const Post& post, Backlogs& backlogs, OldWatches old_watches)
     : post_(post),
       membership_(post.cohort.roster, post.cohort.shape, post.rank, post.ledger),
       lookout_(post, backlogs, membership_),
+      tethers_(post, backlogs, membership_, std::move(old_watches.tethers)),
       pacer_(post.cohort.shape, post.rank),
       old_watches_(std::move(old_watches)) {
-  membership_.witness().inherit(old_watches_.acquaintances, old_watches_.own);
+  membership_.witness().inherit(old_watches_.own);
 }
 
 void FakeMesh::answer(Call call) {
   // A caller that has hung up can't finish the handshake, so nothing is learnt from it.
   if (call.socket.receive()) return;
+  if (call.cohort == &post_.cohort && call.is_tether) {
+    if (!membership_.is_lost(call.from)) call.socket.accept_tether();
+    return tethers_.welcome(call.from, std::move(call.socket));
+  }
   if (call.cohort == &post_.cohort) {
     if (!membership_.is_lost(call.from)) call.socket.send(Accepted{});
-    if (is_remote(call.from)) membership_.note_guests_watch(call.from);
     guests_.push_back(std::move(call));
     return;
   }
@@ -44,6 +48,7 @@ void FakeMesh::step() {
   listen();
   lookout_.step();
   part_from_the_absent();
+  tethers_.disown_the_lost();
   const std::uint64_t version_before_tick = membership_.version();
   membership_.tick(now);
   if (post_.stage.is_traced && membership_.version() != version_at_start) trace_gossip();
@@ -66,6 +71,12 @@ bool FakeMesh::hand_on_outcome() {
   return have_all_heard;
 }
 
+void FakeMesh::say_farewell() {
+  const auto farewell = std::make_shared<const Farewell>(membership_.farewell());
+  close(farewell);
+  tethers_.say_farewell(farewell);
+}
+
 void FakeMesh::close(const Message& last_words) {
   for (auto& [rank, peer] : lookout_.peers()) {
     if (peer.watch && peer.watch->is_silent()) continue;
@@ -85,13 +96,15 @@ OldWatches FakeMesh::hand_over_to(const Cohort& next) {
     if (next_rank_of(rank) != Roster::newcomer)
       kept.sockets.emplace(next_rank_of(rank), std::move(socket));
   };
-  const RankSet acquaintances = membership_.witness().acquaintances(membership_.is_an_epoch_done());
   const RankSet watched = membership_.witness().watched(membership_.is_an_epoch_done());
-  for (const Rank rank : acquaintances.ranks()) {
+  for (Rank rank = 0; rank < post_.cohort.roster.size(); ++rank) {
     if (next_rank_of(rank) == Roster::newcomer) continue;
-    kept.acquaintances.insert(next_rank_of(rank));
     if (watched.contains(rank)) kept.own.insert(next_rank_of(rank));
     if (membership_.witness().has_seen_close_of(rank)) kept.closers.push_back(next_rank_of(rank));
+  }
+  for (auto& [rank, socket] : tethers_.release()) {
+    if (next_rank_of(rank) == Roster::newcomer) continue;
+    kept.tethers.emplace(next_rank_of(rank), std::move(socket));
   }
   for (auto& [rank, socket] : old_watches_.sockets) keep(rank, std::move(socket));
   for (auto& [rank, peer] : lookout_.peers()) {
@@ -140,6 +153,7 @@ void FakeMesh::listen() {
     }
     return false;
   });
+  tethers_.listen();
 }
 
 void FakeMesh::handle(Rank rank, const Message& message, Socket* socket) {
@@ -205,15 +219,14 @@ void FakeMesh::trace_gossip() const {
     complaints.emplace_back(accuser, accused);
   }
   post_.stage.trace(
-      "process {} (rank {} of {:x}): exited {} gone {} refused {} disputed {} unproven {} "
+      "process {} (rank {} of {:x}): exited {} gone {} refused {} disputed {} "
       "complaints {} lost {} applicants {} | "
       "answered {} present {} ready {} | done {} possible {}{}{}",
       post_.body.id, post_.rank, post_.cohort.roster.id, gossip.view.exited.ranks(),
       gossip.view.gone.ranks(), gossip.view.refused.ranks(), gossip.view.disputed.ranks(),
-      gossip.view.unproven.ranks(), complaints, gossip.view.lost.ranks(),
-      gossip.view.applicants.size(), gossip.roll_call.answered.ranks(),
-      gossip.roll_call.present.ranks(), gossip.roll_call.ready.ranks(), gossip.done,
-      gossip.possible,
+      complaints, gossip.view.lost.ranks(), gossip.view.applicants.size(),
+      gossip.roll_call.answered.ranks(), gossip.roll_call.present.ranks(),
+      gossip.roll_call.ready.ranks(), gossip.done, gossip.possible,
       gossip.verdict ? fmt::format(" | verdict {}", gossip.verdict->lost.ranks()) : "",
       gossip.is_hearsay ? " | hearsay" : "");
 }

@@ -5,15 +5,16 @@
 #include <map>
 
 #include "fake_lookout.hpp"
+#include "fake_tethers.hpp"
 
 namespace relay::sim {
 
 /// As in job/old_watches.hpp.
 struct OldWatches {
-  RankSet acquaintances;
   RankSet own;
   std::vector<Rank> closers;
   std::multimap<Rank, Socket> sockets;
+  FakeTethers::Sockets tethers;
 };
 
 class FakeMesh {
@@ -23,8 +24,9 @@ class FakeMesh {
   /// Welcomes a member of this generation, and turns any other caller away.
   void answer(Call call);
   void step();
+  bool is_established() const { return lookout_.is_established() && tethers_.are_established(); }
   bool hand_on_outcome();
-  void close(const Message& last_words);
+  void say_farewell();
   OldWatches hand_over_to(const Cohort& next);
 
   Membership& membership() { return membership_; }
@@ -32,6 +34,7 @@ class FakeMesh {
 
  private:
   bool is_remote(Rank rank) const { return !post_.cohort.shape.share_node(rank, post_.rank); }
+  void close(const Message& last_words);
   void look_after_old_watches();
   void listen();
   void handle(Rank rank, const Message& message, Socket* socket);
@@ -42,6 +45,7 @@ class FakeMesh {
   Post post_;
   Membership membership_;
   FakeLookout lookout_;
+  FakeTethers tethers_;
   std::list<Call> guests_;
   Pacer pacer_;
   OldWatches old_watches_;

@@ -97,7 +97,7 @@ void Process::step_application() {
   }
   if (phase_ == Phase::connecting) {
     const bool is_halted = generation_->ledger.is_halted();
-    if (!is_halted && !(lookout.is_established() && program->is_connected())) return;
+    if (!is_halted && !(generation_->mesh.is_established() && program->is_connected())) return;
     generation_->post.record().was_connected = !is_halted;
     phase_ = Phase::running;
   }
@@ -160,7 +160,7 @@ void Process::try_to_leave() {
   }
   stage_.trace("process {} leaves. {}", body_.id, membership.refusal().value_or(""));
   body_.gone_at = std::min(body_.gone_at, stage_.now());
-  mesh.close(std::make_shared<const Farewell>(membership.farewell()));
+  mesh.say_farewell();
   stage_.timeline.at(body_.control.runs_at(), [this] { end(); });
 }
 

@@ -87,7 +87,7 @@ class MeshTest : public testing::Test {
 };
 
 TEST_F(MeshTest, SaysFarewellOnItsOwnWatchesToo) {
-  mesh.close(Farewell{}, now);
+  mesh.say_farewell(now);
   EXPECT_TRUE(test::eventually(switchboard.poller, [&] {
     const auto message = neighbour.at(Purpose::watch)->receive_as<Message>();
     return message && std::holds_alternative<Farewell>(*message);

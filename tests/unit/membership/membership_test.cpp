@@ -144,15 +144,16 @@ TEST(Membership, OneThatAQuorumNamedAcceptsItsLossAfterSomeOfThemHaveLeft) {
   EXPECT_TRUE(membership.is_lost(3));
 }
 
-TEST_F(LastOfThree, TheListWaitsForACloseThatWasLostTwiceIfTheQuorumNeedsIt) {
-  membership.witness().note_guests_watch(0);
+TEST_F(LastOfThree, TheRegroupWaitsForACloseThatWasLostIfTheQuorumNeedsIt) {
+  membership.witness().note_tether(0, Tether::open);
   membership.witness_exit(1, now);
   membership.note_refusal(0, /*is_call_needed=*/true, now);
   membership.ask_to_regroup({}, now);
   membership.tick(now);
   membership.tick(now += 600ms);
-  ASSERT_FALSE(membership.is_lost(0));
-  membership.witness().note_orderly_close(0);
+  settle();
+  ASSERT_FALSE(membership.refusal() || membership.successor());
+  membership.witness().note_tether(0, Tether::closed);
   settle();
   EXPECT_TRUE(membership.successor());
 }

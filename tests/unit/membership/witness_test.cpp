@@ -10,11 +10,18 @@ namespace relay::test {
 namespace {
 
 /// Rank 0 of eight, all veterans. It has seen rank 1 exit, and all the rest now refuse its calls.
+/// Their tethers have closed, unless a test says otherwise.
 struct LoneSurvivor : testing::Test {
   static Roster veterans() {
     Roster roster = spread_roster(8);
     for (Rank rank = 0; rank < roster.size(); ++rank) roster.previous_ranks[rank] = rank;
     return roster;
+  }
+
+  LoneSurvivor() { set_tethers(Tether::closed); }
+
+  void set_tethers(Tether state) {
+    for (Rank rank = 1; rank < roster.size(); ++rank) witness.note_tether(rank, state);
   }
 
   void see_close_of(Rank rank) {
@@ -47,7 +54,27 @@ TEST_F(LoneSurvivor, GoesOnIfEveryWatchHasClosedInGoodOrder) {
   EXPECT_TRUE(membership.successor());
 }
 
+TEST_F(LoneSurvivor, GetsItsListButIsRefusedIfOnlyRefusalsShowTheOtherExits) {
+  set_tethers(Tether::none);
+  see_close_of(2);
+  be_refused_by_all();
+  EXPECT_EQ(ledger.verdict().value().lost.count(), 7);
+  EXPECT_TRUE(membership.refusal());
+}
+
+TEST_F(LoneSurvivor, GetsItsListAtOnceButIsRefusedOnlyWhenOpenTethersAreGivenUp) {
+  set_tethers(Tether::open);
+  be_refused_by_all();
+  EXPECT_EQ(ledger.verdict().value().lost.count(), 7);
+  EXPECT_FALSE(membership.refusal() || membership.successor());
+
+  set_tethers(Tether::none);
+  settle();
+  EXPECT_TRUE(membership.refusal());
+}
+
 TEST_F(LoneSurvivor, NamesNobodyWhileItsOwnWatchOnARefuserHasNotClosed) {
+  witness.note_tether(2, Tether::open);
   witness.note_own_watch(2);
   be_refused_by_all();
   EXPECT_FALSE(ledger.verdict());
@@ -57,41 +84,22 @@ TEST_F(LoneSurvivor, NamesNobodyWhileItsOwnWatchOnARefuserHasNotClosed) {
   EXPECT_TRUE(membership.successor());
 }
 
-TEST_F(LoneSurvivor, GetsItsListButIsRefusedIfAGuestsWatchHasNotClosed) {
-  witness.note_guests_watch(2);
-  be_refused_by_all();
-  EXPECT_EQ(ledger.verdict().value().lost.count(), 7);
-  EXPECT_TRUE(membership.refusal());
-}
-
-TEST_F(LoneSurvivor, GoesOnIfOnlyAWatchMadeForTheRollCallHasNotClosed) {
-  ledger.learn_done({1});
-  membership.witness_exit(1, now);
-  membership.note_guests_watch(2);
-  be_refused_by_all();
-  EXPECT_TRUE(membership.successor());
-}
-
-TEST_F(LoneSurvivor, IsRefusedIfAWatchOfTheGenerationBeforeHasNotClosed) {
-  witness.inherit(set_of({2}));
-  be_refused_by_all();
-  EXPECT_TRUE(membership.refusal());
-}
-
 TEST_F(LoneSurvivor, NamesNobodyWhileItsOwnWatchOfTheGenerationBeforeHasNotClosed) {
-  witness.inherit(set_of({2}), /*own=*/set_of({2}));
+  witness.note_tether(2, Tether::open);
+  witness.inherit(set_of({2}));
   be_refused_by_all();
   EXPECT_FALSE(ledger.verdict());
 }
 
 TEST_F(LoneSurvivor, PassesOnEveryWatchThatItDialledSinceAnEpochWasDone) {
-  witness.inherit(set_of({2, 3}), /*own=*/set_of({2}));
+  witness.inherit(set_of({2}));
   witness.note_own_watch(4);
   EXPECT_EQ(witness.watched(/*is_an_epoch_done=*/false), set_of({2, 4}));
   EXPECT_EQ(witness.watched(/*is_an_epoch_done=*/true), set_of({4}));
 }
 
 TEST_F(LoneSurvivor, ForgetsTheGenerationBeforeOnceAnEpochIsDone) {
+  witness.note_tether(2, Tether::open);
   witness.inherit(set_of({2}));
   ledger.learn_done({1});
   be_refused_by_all();
@@ -111,6 +119,7 @@ TEST_F(LoneSurvivor, GoesOnIfItsLongPauseWasOverWellBeforeTheTrouble) {
 }
 
 TEST_F(LoneSurvivor, BelievesNoRefusalOnceItHasHeardOfAFirewall) {
+  set_tethers(Tether::open);
   membership.hear(1, Gossip{.view = {.is_firewall_sighted = true}, .is_calm = true}, now);
   EXPECT_FALSE(membership.is_alarmed());
   be_refused_by_all();
@@ -122,12 +131,14 @@ TEST_F(LoneSurvivor, BelievesNoRefusalOnceItHasHeardOfAFirewall) {
 }
 
 TEST_F(LoneSurvivor, BelievesNoRefusalIfAFirewallWasSightedInTheGenerationBefore) {
+  set_tethers(Tether::open);
   witness.inherit_sighting();
   be_refused_by_all();
   EXPECT_FALSE(ledger.verdict());
 }
 
 TEST_F(LoneSurvivor, ForgetsAnEarlierFirewallOnceAnEpochIsDone) {
+  witness.note_tether(2, Tether::open);
   witness.inherit_sighting();
   ledger.learn_done({1});
   be_refused_by_all();
@@ -143,10 +154,19 @@ TEST(Witness, ANewcomerThatNeverReachedItsSuccessorsProvesNothingByRefusals) {
   const Roster roster = spread_roster(3);
   const Shape shape = roster.shape();
   View view{.refused = set_of({1, 2})};
-  Witness{roster, shape, 0}.testify(view, /*is_an_epoch_done=*/false, Time{});
+  Witness{shape, 0}.testify(view, /*is_an_epoch_done=*/false, Time{});
   view.lost = view.condemned();
   EXPECT_EQ(view.lost, set_of({1, 2}));
   EXPECT_FALSE(has_quorum(view, roster, /*have_all_entered=*/true));
+}
+
+TEST(Witness, ExactlyOneOfAnyTwoHostsProcessesDialsTheirTether) {
+  const Roster roster = spread_roster(9);
+  for (Rank one = 0; one < roster.size(); ++one) {
+    for (Rank other = 0; other < one; ++other) {
+      EXPECT_NE(dials_tether(roster, one, other), dials_tether(roster, other, one));
+    }
+  }
 }
 
 }  // namespace
