@@ -85,7 +85,8 @@ std::optional<Message> Line::read(Time now) {
   if (!message) {
     const bool is_overdue = now >= attempt_deadline();
     if (!channel_->is_closed() && !is_overdue) return std::nullopt;
-    saw_orderly_close_ |= state == State::finished;
+    // Until it has accepted, the peer does not know whose call to reset if it names this one lost.
+    saw_orderly_close_ |= is_accepted_ && state == State::finished;
     // Whoever fails the handshake at that address is not the process that was called.
     is_refused_ = state == State::refused || state == State::denied;
     drop(now);

@@ -39,7 +39,7 @@ class Line {
   bool was_ever_accepted() const { return was_ever_accepted_; }
   /// The last attempt found no such process at the address.
   bool is_refused() const { return is_refused_; }
-  /// The peer's kernel has closed a connection in good order since the line was last up. It does
+  /// The peer's kernel has closed the line in good order, and it has not been up since. It does
   /// that when a process exits, and firewalls that forge resets and refusals do not.
   bool saw_orderly_close() const { return saw_orderly_close_; }
   /// When the peer's kernel last showed that the connection stands.

@@ -195,6 +195,8 @@ void FakeMesh::part_from_the_absent() {
     if (membership_.is_lost(guest.from)) part(guest.socket);
     return membership_.is_lost(guest.from);
   });
+  std::erase_if(old_watches_.sockets,
+                [&](const auto& entry) { return membership_.is_lost(entry.first); });
 }
 
 void FakeMesh::spread_gossip() {
