@@ -62,6 +62,7 @@ It had no firewalls. With them, 80 of the first 6,000 runs broke a promise.
 
 One case can't be closed by any rule: a firewall that goes up just as every process that a side is
 connected to exits. That side sees exactly what the last survivors of a large crash would.
+([23-tethers.md](23-tethers.md) closes it with more evidence, and no longer counts any refusal.)
 
 ## What the real processes found
 

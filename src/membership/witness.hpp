@@ -3,10 +3,10 @@
 // A refused call shows that a process has exited or that a firewall answers for it. The watches
 // tell which: an exit closes them in good order, and a firewall resets them or leaves them hanging.
 // Some watch crosses any line that a firewall draws, so refusals are believed unless a process
-// objects that one of its watches has not closed.
+// objects that one of its watches or tethers has not closed.
 //
-// That is enough for a list, but not for a quorum: the watches that cross the line may all have
-// closed. An exit is witnessed only on its own node, or by the close of a watch or a tether.
+// That is enough for a list, but not for a quorum: the connections that cross the line may all
+// have closed. An exit is witnessed only on its own node, or by the close of a watch or a tether.
 #pragma once
 
 #include <map>
@@ -30,8 +30,9 @@ bool dials_tether(const Roster& roster, Rank self, Rank other);
 
 class Witness {
  public:
-  /// The shape must outlive it.
-  Witness(const Shape& shape, Rank self) : shape_(shape), self_(self) {}
+  /// The roster and the shape must outlive it.
+  Witness(const Roster& roster, const Shape& shape, Rank self)
+      : roster_(roster), shape_(shape), self_(self) {}
 
   /// That rank has accepted this process's watch.
   void note_own_watch(Rank rank);
@@ -66,6 +67,7 @@ class Witness {
  private:
   Tether tether_with(Rank rank) const;
 
+  const Roster& roster_;
   const Shape& shape_;
   Rank self_;
   RankSet own_watches_;

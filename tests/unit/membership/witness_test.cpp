@@ -62,8 +62,15 @@ TEST_F(LoneSurvivor, GetsItsListButIsRefusedIfOnlyRefusalsShowTheOtherExits) {
   EXPECT_TRUE(membership.refusal());
 }
 
-TEST_F(LoneSurvivor, GetsItsListAtOnceButIsRefusedOnlyWhenOpenTethersAreGivenUp) {
-  set_tethers(Tether::open);
+TEST_F(LoneSurvivor, NamesNobodyWhileATetherThatItDialledIsOpen) {
+  ASSERT_TRUE(dials_tether(roster, 0, 2));
+  witness.note_tether(2, Tether::open);
+  be_refused_by_all();
+  EXPECT_FALSE(ledger.verdict());
+}
+
+TEST_F(LoneSurvivor, GetsItsListAtOnceButIsRefusedOnlyWhenOtherOpenTethersAreGivenUp) {
+  for (const Rank rank : {3, 5, 7}) witness.note_tether(rank, Tether::open);
   be_refused_by_all();
   EXPECT_EQ(ledger.verdict().value().lost.count(), 7);
   EXPECT_FALSE(membership.refusal() || membership.successor());
@@ -74,7 +81,7 @@ TEST_F(LoneSurvivor, GetsItsListAtOnceButIsRefusedOnlyWhenOpenTethersAreGivenUp)
 }
 
 TEST_F(LoneSurvivor, NamesNobodyWhileItsOwnWatchOnARefuserHasNotClosed) {
-  witness.note_tether(2, Tether::open);
+  witness.note_tether(2, Tether::none);
   witness.note_own_watch(2);
   be_refused_by_all();
   EXPECT_FALSE(ledger.verdict());
@@ -85,7 +92,7 @@ TEST_F(LoneSurvivor, NamesNobodyWhileItsOwnWatchOnARefuserHasNotClosed) {
 }
 
 TEST_F(LoneSurvivor, NamesNobodyWhileItsOwnWatchOfTheGenerationBeforeHasNotClosed) {
-  witness.note_tether(2, Tether::open);
+  witness.note_tether(2, Tether::none);
   witness.inherit(set_of({2}));
   be_refused_by_all();
   EXPECT_FALSE(ledger.verdict());
@@ -99,7 +106,7 @@ TEST_F(LoneSurvivor, PassesOnEveryWatchThatItDialledSinceAnEpochWasDone) {
 }
 
 TEST_F(LoneSurvivor, ForgetsTheGenerationBeforeOnceAnEpochIsDone) {
-  witness.note_tether(2, Tether::open);
+  witness.note_tether(2, Tether::none);
   witness.inherit(set_of({2}));
   ledger.learn_done({1});
   be_refused_by_all();
@@ -119,7 +126,7 @@ TEST_F(LoneSurvivor, GoesOnIfItsLongPauseWasOverWellBeforeTheTrouble) {
 }
 
 TEST_F(LoneSurvivor, BelievesNoRefusalOnceItHasHeardOfAFirewall) {
-  set_tethers(Tether::open);
+  set_tethers(Tether::none);
   membership.hear(1, Gossip{.view = {.is_firewall_sighted = true}, .is_calm = true}, now);
   EXPECT_FALSE(membership.is_alarmed());
   be_refused_by_all();
@@ -131,14 +138,14 @@ TEST_F(LoneSurvivor, BelievesNoRefusalOnceItHasHeardOfAFirewall) {
 }
 
 TEST_F(LoneSurvivor, BelievesNoRefusalIfAFirewallWasSightedInTheGenerationBefore) {
-  set_tethers(Tether::open);
+  set_tethers(Tether::none);
   witness.inherit_sighting();
   be_refused_by_all();
   EXPECT_FALSE(ledger.verdict());
 }
 
 TEST_F(LoneSurvivor, ForgetsAnEarlierFirewallOnceAnEpochIsDone) {
-  witness.note_tether(2, Tether::open);
+  witness.note_tether(2, Tether::none);
   witness.inherit_sighting();
   ledger.learn_done({1});
   be_refused_by_all();
@@ -154,7 +161,7 @@ TEST(Witness, ANewcomerThatNeverReachedItsSuccessorsProvesNothingByRefusals) {
   const Roster roster = spread_roster(3);
   const Shape shape = roster.shape();
   View view{.refused = set_of({1, 2})};
-  Witness{shape, 0}.testify(view, /*is_an_epoch_done=*/false, Time{});
+  Witness{roster, shape, 0}.testify(view, /*is_an_epoch_done=*/false, Time{});
   view.lost = view.condemned();
   EXPECT_EQ(view.lost, set_of({1, 2}));
   EXPECT_FALSE(has_quorum(view, roster, /*have_all_entered=*/true));
