@@ -17,14 +17,20 @@ constexpr Duration review_interval = 1s;
 Application::Application(Switchboard& switchboard, Member self, Roster latest)
     : switchboard_(switchboard), self_(std::move(self)), latest_(std::move(latest)) {}
 
-std::optional<Roster> Application::step(Time now) {
+std::optional<Application::Grant> Application::step(Time now) {
+  std::optional<Grant> grant;
   std::optional<Roster> newer;
   std::size_t accepted = 0;
   sweep(sponsors_, [&](Sponsor& sponsor) {
     while (auto message = sponsor.line.receive(now)) {
       auto* const elsewhere = std::get_if<Elsewhere>(&*message);
       if (elsewhere == nullptr || !elsewhere->roster.is_well_formed()) continue;
-      if (elsewhere->roster.generation > latest_.generation) newer = std::move(elsewhere->roster);
+      if (elsewhere->roster.generation <= latest_.generation) continue;
+      if (elsewhere->roster.rank_of(self_.incarnation) != Roster::newcomer) {
+        grant = {std::move(elsewhere->roster), sponsor.incarnation, sponsor.line.release()};
+        return true;
+      }
+      newer = std::move(elsewhere->roster);
     }
     sponsor.last_answer = sponsor.line.last_answer(now).value_or(sponsor.last_answer);
     if (sponsor.line.channel() != nullptr && now < sponsor.last_answer + 2 * review_interval) {
@@ -34,8 +40,8 @@ std::optional<Roster> Application::step(Time now) {
            now >= sponsor.last_answer + switchboard_.timeouts.for_one_connection();
   });
 
+  if (grant) return grant;
   if (newer) {
-    if (newer->rank_of(self_.incarnation) != Roster::newcomer) return newer;
     latest_ = std::move(*newer);
     sponsors_.clear();
     members_approached_ = 0;
@@ -61,7 +67,9 @@ void Application::approach_next_member(Time now) {
                     .roster_id = latest_.id,
                     .generation = latest_.generation,
                     .applicant = self_};
-  sponsors_.push_back({{switchboard_, address_of(member, self_), hello, {.keepalive = 1s}}, now});
+  sponsors_.push_back({member.incarnation,
+                       {switchboard_, address_of(member, self_), hello, {.keepalive = 1s}},
+                       now});
   next_approach_ = now + approach_interval;
   switchboard_.wake_by(now);
 }

@@ -11,15 +11,23 @@ namespace relay {
 
 class Application {
  public:
+  /// A generation with this process in it, and the connection with the member that told of it.
+  struct Grant {
+    Roster roster;
+    std::uint64_t sponsor = 0;
+    std::unique_ptr<Channel> channel;
+  };
+
   Application(Switchboard& switchboard, Member self, Roster latest);
 
   /// Returns the generation that has admitted this process, once there is one.
-  std::optional<Roster> step(Time now);
+  std::optional<Grant> step(Time now);
   /// No member is left to ask.
   bool is_hopeless() const { return sponsors_.empty() && members_approached_ == latest_.size(); }
 
  private:
   struct Sponsor {
+    std::uint64_t incarnation;
     Line line;
     Time last_answer;
   };

@@ -93,9 +93,11 @@ void ControlPlane::step(Time now) {
   // The listeners stay open until the farewells are out, or a refusal could get there first.
   if (!has_left_) {
     const std::optional<std::string> shortage_for_callers = answer_callers(now);
-    if (auto roster = application_ ? application_->step(now) : std::nullopt) {
+    if (auto grant = application_ ? application_->step(now) : std::nullopt) {
       application_.reset();
-      enter(std::move(*roster), now);
+      enter(std::move(grant->roster), now);
+      const Rank sponsor = generation_->rank_of(grant->sponsor);
+      if (sponsor != Roster::newcomer) mesh_->keep_as_old_watch(sponsor, std::move(grant->channel));
     }
     if (mesh_) step_generation(now);
 
@@ -129,6 +131,8 @@ void ControlPlane::answer(Caller caller, Time now) {
 
   const bool is_for_a_member = mesh_ && hello->to == self_.incarnation;
   if (is_for_a_member && hello->purpose == Purpose::apply && hello->applicant) {
+    // It would take an orderly close for an exit that lowers its quorum.
+    if (has_named_lost(hello->from)) caller.channel->socket().reset_on_close();
     tell(*caller.channel, Accepted{});
     if (hello->roster_id != generation_->roster.id) {
       tell(*caller.channel, Elsewhere{generation_->roster});
@@ -166,17 +170,26 @@ Message ControlPlane::refusal_of(const Hello& hello) {
   const Roster& roster = generation_->roster;
   if (succession_ && hello.roster_id == roster.previous_id) return *succession_;
   const Membership& membership = mesh_->membership();
-  const Rank rank = generation_->rank_of(hello.from);
-  const bool will_never_follow = membership.refusal() || membership.is_lost(generation_->self) ||
-                                 (rank != Roster::newcomer && membership.is_lost(rank));
+  const bool will_never_follow =
+      membership.refusal() || membership.is_lost(generation_->self) || has_named_lost(hello.from);
   if (hello.generation > roster.generation && !will_never_follow) return Later{};
   return Elsewhere{roster};
 }
 
+bool ControlPlane::has_named_lost(std::uint64_t incarnation) {
+  const Rank rank = generation_->rank_of(incarnation);
+  return rank != Roster::newcomer && mesh_->membership().is_lost(rank);
+}
+
 void ControlPlane::look_after_applicants(Time now) {
   sweep(applicants_, [&](Applicant& applicant) {
-    if (generation_->rank_of(applicant.member.incarnation) != Roster::newcomer) {
+    if (has_named_lost(applicant.member.incarnation)) {
       switchboard_.hang_up(std::move(applicant.channel), now);
+      return true;
+    }
+    if (const Rank rank = generation_->rank_of(applicant.member.incarnation);
+        rank != Roster::newcomer) {
+      mesh_->keep_as_old_watch(rank, std::move(applicant.channel));
       return true;
     }
     applicant.channel->receive();

@@ -56,6 +56,7 @@ class ControlPlane {
   void answer(Caller caller, Time now);
   void answer_enquiry(Caller caller, Time now);
   Message refusal_of(const Hello& hello);
+  bool has_named_lost(std::uint64_t incarnation);
   void look_after_applicants(Time now);
   void weigh_last_pause();
   void step_generation(Time now);

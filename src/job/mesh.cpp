@@ -234,7 +234,10 @@ void Mesh::part_from_the_absent(Time now) {
     part(std::move(entry.second.channel));
     return true;
   });
-  std::erase_if(old_watches_.channels, [&](const auto& entry) { return is_lost(entry.first); });
+  sweep(old_watches_.channels, [&](auto& entry) {
+    if (is_lost(entry.first)) entry.second->socket().reset_on_close();
+    return is_lost(entry.first);
+  });
 }
 
 void Mesh::spread_gossip(Time now) {

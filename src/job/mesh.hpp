@@ -19,6 +19,11 @@ class Mesh {
 
   /// Takes a control connection, watch or tether that a member has made.
   void welcome(Rank rank, Purpose purpose, std::unique_ptr<Channel> channel);
+  /// Takes either end of the connection by which a newcomer was admitted. Until they have watches,
+  /// nothing else would show the one that the other has exited.
+  void keep_as_old_watch(Rank rank, std::unique_ptr<Channel> channel) {
+    old_watches_.channels.emplace(rank, std::move(channel));
+  }
   void step(Time now);
   /// Whether the connections that this process makes from the start are up.
   bool is_established() { return lookout_.is_established() && tethers_.are_established(); }
