@@ -44,8 +44,8 @@ split a job, and none counts now:
 - a watch of the generation before, from a process that had named this one lost.
 
 Tethers have no keepalive, and are made once and handed from generation to generation. A call that is not
-answered holds up the first conveyor for the timeout at most. An open tether disputes a refusal as a watch
-does, so the walled-off host now waits the timeout before it names anyone, as behind any firewall.
+answered holds up the first conveyor for the timeout at most. Once an epoch is done, an open tether disputes
+a refusal as a watch does. So the walled-off host waits the timeout before it names anyone.
 
 The set `unproven` is gone, with the three records of watches that fed it and the list's wait of 0.7 s for
 late closes. Only a refusal to regroup waits for those now, for up to the timeout. Soundings stay: no
@@ -66,6 +66,14 @@ crashed before they passed the word on. What is left can't be closed by any prot
 If nothing that the leaver sent arrives, the others see the same as if it had crashed just before sending.
 P4 makes them name it in that case, so they do in this one. The leaver could wait for an answer, but a cut
 may last for ever.
+
+## What fresh runs found
+
+| Found | Cause | Fix |
+|---|---|---|
+| `relay-chaos` seed 265054407: a replacement is refused. 23 of 96 replays, and 8 of 96 before tethers | The only other member died just after admitting it, before they had a watch. | Both keep the connection of the application as an old watch. 0 of 96. |
+| Simulator seed 393836228: a crash at the start took the timeout | The only process with a tether to the victim disputed a refusal, and was paused. | Tethers dispute only once an epoch is done, when everyone has them. |
+| `cut-heals-just-too-late`, once: two hosts of the majority accepted a minority's list | Inferred from the record, and shown in a unit test. A process whose roll call had just started afresh took its own host for absent. | It counts itself as present. |
 
 ## Wrong guesses
 

@@ -25,7 +25,7 @@ Membership::Membership(const Roster& roster, const Shape& shape, Rank self, Ledg
       self_(self),
       ledger_(ledger),
       tempo_(shape),
-      witness_(roster, shape, self) {
+      witness_(shape, self) {
   if (roster.mixes_veterans_and_newcomers()) note(gossip_.entered.insert(self));
 }
 

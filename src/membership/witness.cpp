@@ -50,9 +50,8 @@ bool Witness::testify(View& view, bool is_an_epoch_done, Time trouble_began) con
   const RankSet never_reset_by_an_exit = watched(is_an_epoch_done);
   const bool is_unreliable = may_be_lost(trouble_began);
   for (const Rank rank : (view.refused - view.exited).ranks()) {
-    // A dialler that dies before it has read the answer resets its tether, so only diallers object.
-    const bool is_tethered =
-        tether_with(rank) == Tether::open && dials_tether(roster_, self_, rank);
+    // Until an epoch is done, this process may be the only one that could take a dispute back.
+    const bool is_tethered = is_an_epoch_done && tether_with(rank) == Tether::open;
     if (closed_.contains(rank) || tether_with(rank) == Tether::closed) {
       if (!is_unreliable) has_grown |= view.exited.insert(rank);
     } else if (rank == self_ || is_tethered || never_reset_by_an_exit.contains(rank)) {

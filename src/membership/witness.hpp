@@ -30,9 +30,8 @@ bool dials_tether(const Roster& roster, Rank self, Rank other);
 
 class Witness {
  public:
-  /// The roster and the shape must outlive it.
-  Witness(const Roster& roster, const Shape& shape, Rank self)
-      : roster_(roster), shape_(shape), self_(self) {}
+  /// The shape must outlive it.
+  Witness(const Shape& shape, Rank self) : shape_(shape), self_(self) {}
 
   /// That rank has accepted this process's watch.
   void note_own_watch(Rank rank);
@@ -67,7 +66,6 @@ class Witness {
  private:
   Tether tether_with(Rank rank) const;
 
-  const Roster& roster_;
   const Shape& shape_;
   Rank self_;
   RankSet own_watches_;

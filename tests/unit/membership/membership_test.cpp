@@ -132,6 +132,18 @@ TEST(Membership, TheEndOfADeadLinkAcceptsItsLossEvenIfTheRestHaveNoQuorum) {
   EXPECT_FALSE(membership.is_absent(1));
 }
 
+TEST(Membership, OneThatHasYetToAnswerAnAccusationDoesNotAcceptAMinoritysList) {
+  const Roster roster = spread_roster(4);
+  const Shape shape = roster.shape();
+  Ledger ledger;
+  Membership membership{roster, shape, 0, ledger};
+  Gossip gossip{.view = {.complaints = {{3, 0}, {3, 2}}}};
+  membership.hear(3, gossip, Time{});
+  gossip.view.lost = set_of({0, 2});
+  membership.hear(3, gossip, Time{});
+  EXPECT_FALSE(membership.is_lost(0));
+}
+
 TEST(Membership, OneThatAQuorumNamedAcceptsItsLossAfterSomeOfThemHaveLeft) {
   const Roster roster = spread_roster(4);
   const Shape shape = roster.shape();

@@ -62,15 +62,15 @@ TEST_F(LoneSurvivor, GetsItsListButIsRefusedIfOnlyRefusalsShowTheOtherExits) {
   EXPECT_TRUE(membership.refusal());
 }
 
-TEST_F(LoneSurvivor, NamesNobodyWhileATetherThatItDialledIsOpen) {
-  ASSERT_TRUE(dials_tether(roster, 0, 2));
+TEST_F(LoneSurvivor, NamesNobodyWhileATetherIsOpenOnceAnEpochIsDone) {
+  ledger.learn_done({1});
   witness.note_tether(2, Tether::open);
   be_refused_by_all();
   EXPECT_FALSE(ledger.verdict());
 }
 
-TEST_F(LoneSurvivor, GetsItsListAtOnceButIsRefusedOnlyWhenOtherOpenTethersAreGivenUp) {
-  for (const Rank rank : {3, 5, 7}) witness.note_tether(rank, Tether::open);
+TEST_F(LoneSurvivor, GetsItsListAtOnceButIsRefusedOnlyWhenOpenTethersAreGivenUp) {
+  set_tethers(Tether::open);
   be_refused_by_all();
   EXPECT_EQ(ledger.verdict().value().lost.count(), 7);
   EXPECT_FALSE(membership.refusal() || membership.successor());
@@ -161,7 +161,7 @@ TEST(Witness, ANewcomerThatNeverReachedItsSuccessorsProvesNothingByRefusals) {
   const Roster roster = spread_roster(3);
   const Shape shape = roster.shape();
   View view{.refused = set_of({1, 2})};
-  Witness{roster, shape, 0}.testify(view, /*is_an_epoch_done=*/false, Time{});
+  Witness{shape, 0}.testify(view, /*is_an_epoch_done=*/false, Time{});
   view.lost = view.condemned();
   EXPECT_EQ(view.lost, set_of({1, 2}));
   EXPECT_FALSE(has_quorum(view, roster, /*have_all_entered=*/true));
