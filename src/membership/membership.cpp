@@ -247,9 +247,11 @@ bool Membership::names_the_reachable(const View& view, const RankSet& within_rea
 
 bool Membership::does_own_evidence_condemn_self() const {
   const View& view = gossip_.view;
+  // It may not have answered since the roll call started afresh.
+  RankSet present = gossip_.roll_call.present;
+  present.insert(self_);
   // A refusal does not count, since this process is about to dispute it.
-  const RankSet at_dead_links =
-      name_the_lost(view, shape_, gossip_.roll_call.present) - view.condemned();
+  const RankSet at_dead_links = name_the_lost(view, shape_, present) - view.condemned();
   return view.gone.contains(self_) || at_dead_links.contains(self_);
 }
 
