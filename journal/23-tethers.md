@@ -53,7 +53,10 @@ quorum needs them, but above 256 they keep an old firewall from getting healthy 
 
 ## The price
 
-COST
+The worst case is 256 processes, each with up to 255 more descriptors. As 16 emulated nodes on one machine
+of 32 cores, a whole job of ten items a process took 0.49 s, against 0.32 s before (medians of five). In
+one run each, the worst time to be told of a crash was 0.37 s, against 0.33 s. Nothing is sent on a tether
+while a job runs. Start-up on real machines was not measured again.
 
 Above 256, survivors that are less than about a quarter of the job are now refused where they used to go
 on. That is a rough count from six watches a process, and was not measured. There safety and availability
@@ -74,6 +77,9 @@ may last for ever.
 | `relay-chaos` seed 265054407: a replacement is refused. 23 of 96 replays, and 8 of 96 before tethers | The only other member died just after admitting it, before they had a watch. | Both keep the connection of the application as an old watch. 0 of 96. |
 | Simulator seed 393836228: a crash at the start took the timeout | The only process with a tether to the victim disputed a refusal, and was paused. | Tethers dispute only once an epoch is done, when everyone has them. |
 | `cut-heals-just-too-late`, once: two hosts of the majority accepted a minority's list | Inferred from the record, and shown in a unit test. A process whose roll call had just started afresh took its own host for absent. | It counts itself as present. |
+
+After those fixes, 200,000 fresh simulated runs, 200 fresh random runs on real processes and 24 of the
+audit's scenarios of quorums and newcomers all passed.
 
 ## Wrong guesses
 
