@@ -100,10 +100,16 @@ RankSet Lookout::answering_peers(Time now) const {
 }
 
 std::vector<Rank> Lookout::remote_successors() const {
-  std::vector<Rank> ranks = overlay_.successors();
-  std::erase_if(ranks, [&](Rank rank) {
+  const auto is_no_use = [&](Rank rank) {
     return membership_.is_absent(rank) || generation_.shape.share_node(rank, generation_.self);
-  });
+  };
+  std::vector<Rank> ranks = overlay_.successors();
+  std::erase_if(ranks, is_no_use);
+  if (!ranks.empty()) return ranks;
+  for (const auto& [rank, peer] : peers_) {
+    const bool has_answered = membership_.gossip().roll_call.answered.contains(rank);
+    if (peer.control && !is_no_use(rank) && (ranks.empty() || has_answered)) ranks = {rank};
+  }
   return ranks;
 }
 

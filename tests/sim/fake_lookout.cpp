@@ -60,10 +60,17 @@ RankSet FakeLookout::answering_peers() const {
 }
 
 std::vector<Rank> FakeLookout::remote_successors() const {
-  std::vector<Rank> ranks = overlay_.successors();
-  std::erase_if(ranks, [&](Rank rank) {
+  const auto is_no_use = [&](Rank rank) {
     return membership_.is_absent(rank) || shape_.share_node(rank, post_.rank);
-  });
+  };
+  std::vector<Rank> ranks = overlay_.successors();
+  std::erase_if(ranks, is_no_use);
+  if (!ranks.empty()) return ranks;
+  for (const auto& [rank, peer] : peers_) {
+    const bool has_answered = membership_.gossip().roll_call.answered.contains(rank);
+    if (peer.line.carries_gossip() && !is_no_use(rank) && (ranks.empty() || has_answered))
+      ranks = {rank};
+  }
   return ranks;
 }
 

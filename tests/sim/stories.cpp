@@ -101,16 +101,27 @@ Scenario crash_hidden_beside_a_sleeper(std::uint64_t seed) {
   return scenario;
 }
 
-/// The same for rank 3, just after a link between two other hosts has died.
+/// Rank 7 dies before it has any watch, and only the ends of a dead link are awake to be refused.
 Scenario crash_hidden_beside_a_dead_link(std::uint64_t seed) {
-  Scenario scenario = job_on({0, 1, 2, 3, 3}, seed);
-  Fault firewall = cut_between({-1, -1, -1, 1}, Cut::Manner::resets);
-  firewall.length = 1s;
-  firewall.delay = 300ms;
-  Fault crash = after_first_epoch(Kind::crash, 3);
-  crash.delay = 800ms;
-  scenario.faults = {cut_between({1, -1, 0, 0}, Cut::Manner::silent), firewall,
-                     after_first_epoch(Kind::freeze, 4, 3 * timeout), crash};
+  Scenario scenario = job_on({0, 0, 1, 2, 3, 3, 4, 5, 5}, seed);
+  scenario.hops = 3;
+  scenario.faults = {{.kind = Kind::dead_link, .delay = 1ms, .side_of_host = {0, 0, 0, -1, 1, 0}},
+                     {.kind = Kind::crash, .delay = 2ms, .victim = 7}};
+  for (const Rank sleeper : {0, 1, 2, 3, 7, 8}) {
+    scenario.faults.push_back({.kind = Kind::freeze, .victim = sleeper, .length = 3 * timeout});
+  }
+  return scenario;
+}
+
+/// Rank 4 is alone on its host, and its one successor has crashed. It leaves during a short cut.
+Scenario leaver_without_successors(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 0, 0, 0, 1}, seed);
+  scenario.regrouping_percent = 0;
+  scenario.longest_transit = 20us;
+  scenario.longest_wake_up = 5ms;
+  scenario.faults = {
+      {.kind = Kind::crash, .victim = 0},
+      {.kind = Kind::partition, .delay = 200us, .length = 1500ms, .side_of_host = {1, -1}}};
   return scenario;
 }
 
@@ -122,6 +133,7 @@ const std::map<std::string, Story>& stories() {
       {"dead-link-beside-sleepers", dead_link_beside_sleepers},
       {"dead-link-beside-late-sleepers", dead_link_beside_late_sleepers},
       {"dead-link-beside-random-sleepers", dead_link_beside_random_sleepers},
+      {"leaver-without-successors", leaver_without_successors},
       {"crash-hidden-beside-a-dead-link", crash_hidden_beside_a_dead_link},
       {"crash-hidden-beside-a-sleeper", crash_hidden_beside_a_sleeper}};
   return by_name;
