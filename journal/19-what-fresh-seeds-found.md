@@ -112,7 +112,7 @@ only made the checker describe wrongly. That check is unchanged.
 
 ### Not fixed, and not excused
 
-Both are in the guarantees, and a better protocol is possible for each.
+Both were in the guarantees, and have been fixed since: see [42](42-three-rare-seeds.md).
 
 - 2532222854: each end of a dead link names the other while the third host sleeps, and the sleepers adopt
   different lists. The ends can't do otherwise. The sleepers could, with a roll call of their own
@@ -143,7 +143,7 @@ Two things are **not fixed**:
 - Simulator seed 644175836, one of 320,000 run just before, leaves a healthy process out of a regroup, on
   dd9a82d too. A link dies between two of three hosts, and processes leave while that is being settled. The
   third host's last process sides with one end, and the other end goes on without it. Only one side goes
-  on, but P4 spares a process that both ends can reach. The guarantees do not list this.
+  on, but P4 spares a process that both ends can reach. It has been fixed since: see [42](42-three-rare-seeds.md).
 
 ### The audit once more
 
