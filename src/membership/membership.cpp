@@ -81,12 +81,13 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
   if (gossip.view.is_firewall_sighted) sight_firewall(now);
   if (gossip.is_calm) return ledger_.learn_done(gossip.done);
   const RankSet& lost = gossip.view.lost;
-  const bool is_from_another_side =
-      lost.contains(self_) || lost.contains(from) || names_the_reachable(gossip.view, within_reach);
+  const RankSet beyond_dispute = named_by_a_quorum(gossip);
+  const bool is_from_another_side = lost.contains(self_) || lost.contains(from) ||
+                                    names_the_reachable(gossip.view, within_reach - beyond_dispute);
   // One that its own evidence or a quorum has condemned takes no side. Otherwise it would name
   // those that named it, and be believed by their own side.
   const bool is_loss_expected =
-      lost.contains(self_) && (does_own_evidence_condemn_self() || was_named_by_a_quorum(gossip));
+      lost.contains(self_) && (does_own_evidence_condemn_self() || beyond_dispute.contains(self_));
   const bool is_from_a_minority =
       is_from_another_side && !is_loss_expected && !has_quorum_in(gossip);
   const bool is_credible =
@@ -256,9 +257,10 @@ bool Membership::does_own_evidence_condemn_self() const {
 }
 
 /// That stands even if so many of the quorum have left since that the rest are none.
-bool Membership::was_named_by_a_quorum(const Gossip& gossip) const {
-  return gossip.verdict && gossip.verdict->lost.contains(self_) &&
-         has_quorum({.lost = gossip.verdict->lost}, roster_, covers_everyone(gossip.entered));
+RankSet Membership::named_by_a_quorum(const Gossip& gossip) const {
+  if (!gossip.verdict) return {};
+  const View first{.lost = gossip.verdict->lost};
+  return has_quorum(first, roster_, covers_everyone(gossip.entered)) ? first.lost : RankSet{};
 }
 
 bool Membership::has_quorum_in(const Gossip& gossip) const {

@@ -127,7 +127,7 @@ class Membership {
   bool covers_everyone(const RankSet& ranks) const { return ranks.count() == shape_.size(); }
   bool names_the_reachable(const View& view, const RankSet& within_reach) const;
   bool does_own_evidence_condemn_self() const;
-  bool was_named_by_a_quorum(const Gossip& gossip) const;
+  RankSet named_by_a_quorum(const Gossip& gossip) const;
   bool has_quorum_in(const Gossip& gossip) const;
   /// Whether `lost` says all that the evidence does.
   bool is_judged() const { return written_off_ == gossip_.view.lost; }
