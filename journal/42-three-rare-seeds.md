@@ -74,3 +74,27 @@ cut, and was named. Another process that it has called now stands in.
 
 ## The last runs
 
+Each row is 300,000 fresh seeds, then 40,000 of `dead-link-beside-random-sleepers`. Each time the Spin
+model, the release fault tests and 200 fresh runs of `relay-chaos run` all passed, at a load of 90 to 550.
+
+| Code | Random seeds that broke a promise | Of the story |
+|---|---|---|
+| ef50ee8 | 1512728760, fixed above | None |
+| With the stand-in | 1147914988 | 4096337345 |
+| 0279526, with [tethers](23-tethers.md) | None | 2387304849 |
+| A quorum's list is followed against hosts that answer | 3503318797, 826618514 | 3261848962, 3261860563 |
+
+The last change cured 4096337345 and 2387304849. In both, a sleeper woke to its own side's list, could reach
+the hosts on it, and broke with that side. The four seeds of the last row also fail without that change.
+
+**Not fixed, and not excused:**
+
+- 3503318797 and 826618514. A link dies in a generation whose newcomers do not count yet, so the list leaves no
+  quorum. A bystander that can reach the named end gives up on another bystander that has taken the list.
+  Sparing a list that its own roll call bears out did not help, and was dropped. The fault is in giving up on
+  whoever passes a list on, and not only on those who drew it.
+- 3261848962 is the case above: the first sleeper is paused again just as it takes a list.
+- 3261860563 names a healthy process. Its trace has not been read.
+- 1147914988 also fails on the code from before this work. A firewall goes up just after a crash, and the only
+  process that watches a refuser is paused before it objects. It passes with tethers, which should cover it once an epoch is
+  done in a job of up to 256, but they also moved every delay.

@@ -156,6 +156,18 @@ TEST(Membership, OneThatAQuorumNamedAcceptsItsLossAfterSomeOfThemHaveLeft) {
   EXPECT_TRUE(membership.is_lost(3));
 }
 
+TEST(Membership, AQuorumsListIsFollowedAgainstHostsThatAnswerAfterSomeOfItHaveLeft) {
+  const Roster roster = spread_roster(3);
+  const Shape shape = roster.shape();
+  Ledger ledger;
+  Membership membership{roster, shape, 2, ledger};
+  const RankSet named = set_of({0});
+  const Gossip gossip{.view = {.exited = set_of({1}), .lost = named},
+                      .verdict = Verdict{{}, named}};
+  membership.hear(1, gossip, Time{}, /*within_reach=*/named);
+  EXPECT_TRUE(membership.is_lost(0));
+}
+
 TEST_F(LastOfThree, TheRegroupWaitsForACloseThatWasLostIfTheQuorumNeedsIt) {
   membership.witness().note_tether(0, Tether::open);
   membership.witness_exit(1, now);
