@@ -108,7 +108,8 @@ never idle.
 ## At 1,000 machines
 
 **This was not run.** We asked once for 1,000 one-core machines. After 20 minutes the answer was that none
-could be started, and to try later with fewer. That cost 33 core-hours.
+could be started, and to try later with fewer. Ten minutes later we asked for 512, and after 15 minutes
+got the same answer. So the verified phases, the crash and the partition at that size are all still to do.
 
 What is known of that size comes from one machine. 1,000 processes, emulated as 1,000 nodes, verified a phase
 of a million updates each, with two crossings and 62 neighbours. The simulator keeps every promise through a
