@@ -76,6 +76,7 @@ std::span<const std::byte> FramedLink::peek() {
   if (!checked_.empty() || fault_ != LinkFault::none) return checked_;
   if (!is_unpacking()) open_next_frame();
   if (is_unpacking()) checked_ = unpacker_->unpack(incoming_.data());
+  if (fault_ == LinkFault::none) tend_stream(/*has_caught_up=*/checked_.empty());
   return checked_;
 }
 

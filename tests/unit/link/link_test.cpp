@@ -11,7 +11,8 @@
 namespace relay::test {
 namespace {
 
-constexpr BufferSizes sizes{.ring_bytes = 256, .block_bytes = 64, .frame_bytes = 64};
+constexpr BufferSizes sizes{
+    .ring_bytes = 256, .block_bytes = 64, .frame_bytes = 64, .socket_bytes = 8192};
 constexpr std::uint64_t frame_key = 42;
 
 Cargo cargo(std::uint64_t epoch, std::size_t item_bytes) {
@@ -62,7 +63,11 @@ struct EveryLink : testing::TestWithParam<std::string> {
   }
 
   std::byte await_record() {
-    if (eventually(poller, [&] { return !receiver->peek().empty(); })) return receiver->peek()[0];
+    const auto has_arrived = [&] {
+      if (sender) sender->drain();
+      return !receiver->peek().empty();
+    };
+    if (eventually(poller, has_arrived)) return receiver->peek()[0];
     ADD_FAILURE() << "nothing arrived";
     return {};
   }
