@@ -17,7 +17,9 @@ class Credit {
  public:
   explicit Credit(const BufferSizes& sizes)
       : window_bytes_(credit_window_bytes(sizes)),
-        largest_charge_bytes_(charge_for(frame_header_bytes + sizes.frame_bytes)) {}
+        patience_bytes_(
+            std::min(window_bytes_ / 2,
+                     window_bytes_ - charge_for(frame_header_bytes + sizes.frame_bytes))) {}
 
   // As a sender.
 
@@ -45,18 +47,15 @@ class Credit {
   void free(std::size_t bytes) { freed_ += static_cast<std::uint32_t>(bytes); }
 
   /// Whether credit is worth a packet of its own. A sender that is out of credit is always owed
-  /// some once its reader has caught up. A window of many frames is kept from running dry.
-  bool is_owed(bool has_caught_up) const {
-    const std::size_t owed_bytes = freed_ - announced_;
-    if (has_caught_up && owed_bytes + largest_charge_bytes_ > window_bytes_) return true;
-    return owed_bytes > std::max(window_bytes_ / 2, 2 * largest_charge_bytes_);
-  }
+  /// some once its reader has caught up.
+  bool is_owed() const { return freed_ - announced_ > patience_bytes_; }
 
   CreditNote announce() { return {.freed_bytes = announced_ = freed_}; }
 
  private:
   std::size_t window_bytes_;
-  std::size_t largest_charge_bytes_;
+  /// How much may be freed without telling the sender.
+  std::size_t patience_bytes_;
   std::uint32_t spent_ = 0;
   std::uint32_t repaid_ = 0;
   std::uint32_t freed_ = 0;

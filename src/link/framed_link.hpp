@@ -36,10 +36,12 @@ class FramedLink : public Link {
   virtual bool is_stream_readable() const = 0;
   /// The room is a header larger than what is needed.
   virtual std::size_t read_stream(std::span<std::byte> room) = 0;
-  /// Follows each look for the next frame.
-  virtual void tend_stream(bool /*has_caught_up*/) {}
+  /// Follows drain(), when no more frames are about to be offered.
+  virtual void tend_stream() {}
 
   void send_frame(std::size_t bytes, bool has_more);
+  /// Returns whether all frames have left.
+  bool write_frames();
   bool is_unpacking() const { return unpacker_ && !unpacker_->is_finished(); }
   void open_next_frame();
   bool read_header();

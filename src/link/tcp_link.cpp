@@ -1,5 +1,6 @@
 #include "link/tcp_link.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "link/footprint.hpp"
@@ -57,11 +58,12 @@ std::size_t TcpLink::read_stream(std::span<std::byte> room) {
   return bytes;
 }
 
-void TcpLink::tend_stream(bool has_caught_up) {
-  if (!finish_bare_credit() || !credit_.is_owed(has_caught_up)) return;
-  // A frame that was waiting for credit itself may now carry this end's.
-  if (!is_holding_back()) drain();
-  if (paid_bytes_ > 0 || !credit_.is_owed(has_caught_up)) return;
+bool TcpLink::owes_credit() const {
+  return credit_.is_owed() || !unsent_credit_.empty();
+}
+
+void TcpLink::tend_stream() {
+  if (!finish_bare_credit() || paid_bytes_ > 0 || !credit_.is_owed()) return;
   bare_credit_ = {};
   stamping_.stamp(bare_credit_, credit_.announce());
   unsent_credit_ = bare_credit_;
@@ -81,12 +83,17 @@ bool TcpLink::pay_for(std::span<std::byte> frames) {
 
 /// Credit may lie behind frames that nobody is reading, and they must not hold this direction up.
 void TcpLink::look_for_credit(std::size_t bytes) {
+  if (credit_.covers(bytes)) return;
+  // The frame whose turn it is need not pass through the spill.
+  peek();
   while (!credit_.covers(bytes) && can_receive_into(spill_.room())) {
-    const std::optional<std::size_t> received_bytes = receive_some(spill_.room());
+    const std::span<std::byte> room = spill_.room();
+    const std::optional<std::size_t> received_bytes =
+        receive_some(room.first(std::min(room.size(), os::largest_packet_bytes)));
     if (!received_bytes) break;
     spill_.add(*received_bytes);
   }
-  if (!credit_.covers(bytes)) fault_ = ending_;
+  if (!credit_.covers(bytes) && fault_ == LinkFault::none) fault_ = ending_;
 }
 
 bool TcpLink::finish_bare_credit() {

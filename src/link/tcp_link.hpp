@@ -17,13 +17,14 @@ class TcpLink final : public FramedLink {
  public:
   TcpLink(Channel::Remains connection, os::Poller& poller, const BufferSizes& sizes, bool may_pack);
 
+  bool owes_credit() const override;
   void examine(Duration patience) override;
 
  private:
   std::size_t write_stream(std::span<std::byte> bytes) override;
   bool is_stream_readable() const override;
   std::size_t read_stream(std::span<std::byte> room) override;
-  void tend_stream(bool has_caught_up) override;
+  void tend_stream() override;
 
   /// Returns whether there was credit for all of the frames. None starts without, because a bare
   /// credit can't pass half a frame.

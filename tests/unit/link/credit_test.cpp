@@ -22,6 +22,7 @@ class CreditedLink : public testing::Test {
   CreditedLink() {
     std::array<int, 2> numbers{};
     EXPECT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, numbers.data()), 0);
+    first_descriptor_ = numbers[0];
     for (std::size_t end = 0; end < 2; ++end) {
       ends_[end].emplace(Channel::Remains{os::Socket{os::Descriptor{numbers[end]}}, {}}, poller_,
                          sizes, /*may_pack=*/false);
@@ -44,15 +45,17 @@ class CreditedLink : public testing::Test {
     poller_.wait(0s);
     for (int frame = 0; frame < most; ++frame) {
       const std::span<const std::byte> records = ends_[end]->peek();
-      if (records.empty()) return;
+      if (records.empty()) break;
       for (const std::byte byte : records) ASSERT_EQ(byte, byte_at(received_[end]++));
       ends_[end]->release(records.size());
     }
+    ends_[end]->drain();
   }
 
   static std::byte byte_at(std::size_t place) { return static_cast<std::byte>(place % 251); }
 
   os::Poller poller_;
+  int first_descriptor_ = -1;
   std::array<std::optional<TcpLink>, 2> ends_;
   std::array<std::size_t, 2> sent_{};
   std::array<std::size_t, 2> received_{};
@@ -84,13 +87,26 @@ TEST_F(CreditedLink, DeliversAllInOrderBetweenTwoEndsThatAreAlwaysBehind) {
     fill(round % 2, 1 + round * 37 % sizes.frame_bytes);
     read_frames(round % 2, /*most=*/1);
   }
-  for (std::size_t round = 0; round < 6; ++round) {
-    read_frames(round % 2);
-    ends_[round % 2]->drain();
-  }
+  for (std::size_t round = 0; round < 6; ++round) read_frames(round % 2);
   EXPECT_GT(sent_[0], 50 * window_bytes);
   EXPECT_EQ(received_[1], sent_[0]);
   EXPECT_EQ(received_[0], sent_[1]);
+}
+
+TEST_F(CreditedLink, SendsABareCreditLaterIfTheSocketIsFull) {
+  fill(1, sizes.frame_bytes);
+  for (int frame = 0; frame < 2; ++frame) {
+    ends_[0]->reserve();
+    ends_[0]->send(sizes.frame_bytes);
+  }
+  const int least = 1;
+  ASSERT_EQ(::setsockopt(first_descriptor_, SOL_SOCKET, SO_SNDBUF, &least, sizeof least), 0);
+  read_frames(0);
+  ASSERT_TRUE(ends_[0]->owes_credit());
+
+  EXPECT_FALSE(ends_[1]->drain());
+  read_frames(0);
+  EXPECT_GT(fill(1, sizes.frame_bytes), 0U);
 }
 
 TEST(CreditSieve, RemovesBareCreditsWhereverTheStreamIsCut) {

@@ -64,6 +64,7 @@ struct EveryLink : testing::TestWithParam<std::string> {
 
   std::byte await_record() {
     const auto has_arrived = [&] {
+      receiver->drain();
       if (sender) sender->drain();
       return !receiver->peek().empty();
     };
