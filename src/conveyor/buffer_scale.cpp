@@ -40,16 +40,12 @@ BufferScale::BufferScale(std::size_t bound_bytes, std::size_t max_item_bytes,
 
 BufferSizes BufferScale::at(std::size_t unit_bytes) const {
   const std::size_t socket = unless_overridden(
-      std::max(
-          std::clamp(unit_bytes * half_units_per_socket / 2, min_socket_bytes, max_socket_bytes_),
-          socket_bytes_for(std::max(record_bytes_, overrides_.frame_bytes))),
+      std::clamp(unit_bytes * half_units_per_socket / 2, min_socket_bytes, max_socket_bytes_),
       overrides_.socket_bytes);
-  // One frame travels while the credit for another comes back.
-  const std::size_t half_window = usable_bytes(socket) / 2;
-  const std::size_t frame =
-      unless_overridden(std::min(std::clamp(unit_bytes, min_frame_bytes, max_frame_bytes),
-                                 std::max(half_window, frame_header_bytes) - frame_header_bytes),
-                        overrides_.frame_bytes);
+  const std::size_t frame = unless_overridden(
+      std::min(std::clamp(unit_bytes, min_frame_bytes, max_frame_bytes),
+               std::max(os::packet_bytes(socket), frame_header_bytes) - frame_header_bytes),
+      overrides_.frame_bytes);
   const std::size_t ring_share = unit_bytes - std::min(unit_bytes, max_frame_bytes) / 2;
   const std::size_t ring = unless_overridden(
       fill_pages(std::clamp(ring_share, min_ring_bytes, max_ring_bytes_)), overrides_.ring_bytes);

@@ -75,6 +75,9 @@ std::unique_ptr<Link> Wiring::make_link(LinkId id) {
   os::Socket& socket = parts.connection->socket;
   // Links send in bursts, within a window that is already small. Pacing those only costs timers.
   socket.avoid_pacing();
+  // A paused peer's kernel may drop a packet that it had invited. Retries would grow to minutes
+  // apart, and the end of the pause does not hasten them.
+  socket.retry_steadily();
   // An end that only waits would never find out that the other end has been reset.
   socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout));
   // A link of the tree may close with `done` still on its way. No other has anything left to say.

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstddef>
 
-#include "link/frame.hpp"
 #include "os/socket.hpp"
 #include "relay/base/options.hpp"
 
@@ -52,39 +51,10 @@ constexpr std::size_t socket_queues_bytes(const BufferSizes& sizes) {
   return sizes.socket_bytes + os::send_buffer_bytes(sizes.socket_bytes) + 2 * excess_bytes;
 }
 
-/// The credit that one write takes. A small packet costs the kernel much more than its bytes.
-constexpr std::size_t charge_for(std::size_t written_bytes) {
-  return std::max<std::size_t>(written_bytes, 1024);
-}
-
-/// How much of a socket credit may fill. The rest is for the kernel's own bookkeeping.
-constexpr std::size_t usable_bytes(std::size_t socket_bytes) {
-  return socket_bytes / 4 * 3;
-}
-
-/// The smallest socket that has room for a frame.
-constexpr std::size_t socket_bytes_for(std::size_t frame_bytes) {
-  return round_up(charge_for(frame_header_bytes + frame_bytes), 3) / 3 * 4;
-}
-
-/// How far a TCP link's sender may be ahead of its reader: a frame, even if the socket was made too
-/// small for one.
-constexpr std::size_t credit_window_bytes(const BufferSizes& sizes) {
-  return usable_bytes(std::max(sizes.socket_bytes, socket_bytes_for(sizes.frame_bytes)));
-}
-
-/// Lets a header be read however full a spill is, and wherever in its ring.
-inline constexpr std::size_t spill_margin_bytes = 2 * frame_header_bytes;
-
-constexpr std::size_t spill_bytes(std::size_t window_bytes) {
-  return window_bytes + 2 * spill_margin_bytes;
-}
-
 inline constexpr std::size_t tcp_link_object_bytes = 1024;
 
 constexpr std::size_t tcp_link_footprint(const BufferSizes& sizes) {
-  return 2 * frame_buffer_bytes(sizes) + spill_bytes(credit_window_bytes(sizes)) +
-         socket_queues_bytes(sizes) + tcp_link_object_bytes;
+  return 2 * frame_buffer_bytes(sizes) + socket_queues_bytes(sizes) + tcp_link_object_bytes;
 }
 
 // A UCX link has the frame buffers of a TCP link, and spends the rest of that link's footprint on

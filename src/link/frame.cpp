@@ -20,15 +20,6 @@ void FrameSequence::seal(std::span<std::byte> frame, std::uint32_t epoch, std::u
   ++seed_;
 }
 
-std::size_t FrameSequence::stamp(std::span<std::byte> bytes, const CreditNote& credit) const {
-  FrameHeader header;
-  std::memcpy(&header, bytes.data(), sizeof header);
-  header.credit = credit;
-  header.header_checksum = checksum_of(header);
-  std::memcpy(bytes.data(), &header, sizeof header);
-  return frame_header_bytes + header.payload_bytes;
-}
-
 std::optional<FrameHeader> FrameSequence::check_header(std::span<const std::byte> bytes) const {
   FrameHeader header;
   std::memcpy(&header, bytes.data(), sizeof header);

@@ -12,14 +12,6 @@
 
 namespace relay {
 
-/// See credit.hpp. Zero except on a TCP link.
-struct CreditNote {
-  /// All that the frame's sender has ever freed of the other direction.
-  std::uint32_t freed_bytes = 0;
-  /// What the sender was charged beyond the size of the frames.
-  std::uint32_t surcharge_bytes = 0;
-};
-
 struct FrameHeader {
   std::uint64_t payload_checksum = 0;
   std::uint32_t payload_bytes = 0;
@@ -30,16 +22,12 @@ struct FrameHeader {
   std::uint32_t has_more : 1 = 0;
   /// The payload is in the form of packing.hpp. Its size and checksum are of that form.
   std::uint32_t is_packed : 1 = 0;
-  CreditNote credit;
   /// The header is checked by itself, or a damaged length would leave its reader waiting for ever.
   std::uint32_t header_checksum = 0;
-
-  /// Such a header bears the next frame's number, and does not use it up.
-  bool is_bare_credit() const { return item_bytes == 0 && payload_bytes == 0; }
 };
 
 inline constexpr std::size_t frame_header_bytes = sizeof(FrameHeader);
-static_assert(frame_header_bytes == 32);
+static_assert(frame_header_bytes == 24);
 
 /// One direction of a connection. The writer seals frames with one copy, and the reader checks them
 /// with another.
@@ -51,11 +39,6 @@ class FrameSequence {
   /// Fills in the header at the front of `frame`; the rest of it is the payload.
   void seal(std::span<std::byte> frame, std::uint32_t epoch = 0, std::uint32_t item_bytes = 0,
             bool is_packed = false, bool has_more = false);
-  /// Changes the credit in the next frame's header, at the front of `bytes`. Returns its frame's
-  /// size.
-  std::size_t stamp(std::span<std::byte> bytes, const CreditNote& credit) const;
-  /// Moves on to the next frame, for a copy that deals only with headers.
-  void skip() { ++seed_; }
 
   /// The next frame's header, from the front of `bytes`, or nothing if it is damaged.
   std::optional<FrameHeader> check_header(std::span<const std::byte> bytes) const;

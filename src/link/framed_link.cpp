@@ -29,7 +29,7 @@ void FramedLink::begin(const Cargo& cargo) {
 }
 
 std::span<std::byte> FramedLink::reserve() {
-  if ((held_bytes_ == 0 && !write_frames()) || fault_ != LinkFault::none) return {};
+  if ((held_bytes_ == 0 && !drain()) || fault_ != LinkFault::none) return {};
   const std::size_t records = (max_payload_bytes_ - held_bytes_) / cargo_.record_bytes;
   return std::span{outgoing_}.subspan(held_bytes_ + outgoing_records_offset,
                                       records * cargo_.record_bytes);
@@ -58,16 +58,10 @@ void FramedLink::send_frame(std::size_t bytes, bool has_more) {
     const std::size_t useful_bytes = std::max(max_payload_bytes_ / 6, cargo_.record_bytes);
     if (has_more && held_bytes_ + useful_bytes <= max_payload_bytes_) return;
   }
-  write_frames();
+  drain();
 }
 
 bool FramedLink::drain() {
-  const bool have_all_left = write_frames();
-  if (fault_ == LinkFault::none) tend_stream();
-  return have_all_left;
-}
-
-bool FramedLink::write_frames() {
   if (held_bytes_ > 0) unsent_ = std::span{outgoing_}.first(std::exchange(held_bytes_, 0));
   while (!unsent_.empty() && fault_ == LinkFault::none) {
     const std::size_t bytes = write_stream(unsent_);

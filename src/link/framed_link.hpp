@@ -31,17 +31,12 @@ class FramedLink : public Link {
  private:
   // The stream. Writing and reading return how many bytes they moved, and may set the fault.
 
-  /// Is offered whole frames. What it does not take stays in place, and is offered again.
-  virtual std::size_t write_stream(std::span<std::byte> bytes) = 0;
+  /// What it does not take stays in place, and is offered again.
+  virtual std::size_t write_stream(std::span<const std::byte> bytes) = 0;
   virtual bool is_stream_readable() const = 0;
-  /// The room is a header larger than what is needed.
   virtual std::size_t read_stream(std::span<std::byte> room) = 0;
-  /// Follows drain(), when no more frames are about to be offered.
-  virtual void tend_stream() {}
 
   void send_frame(std::size_t bytes, bool has_more);
-  /// Returns whether all frames have left.
-  bool write_frames();
   bool is_unpacking() const { return unpacker_ && !unpacker_->is_finished(); }
   void open_next_frame();
   bool read_header();
@@ -59,7 +54,7 @@ class FramedLink : public Link {
   /// records start at a fixed distance, and it starts further forward if they are packed.
   std::vector<std::byte> outgoing_;
   std::size_t held_bytes_ = 0;
-  std::span<std::byte> unsent_;
+  std::span<const std::byte> unsent_;
 
   /// From the front: bytes that are finished with, checked records, and bytes not yet checked.
   std::vector<std::byte> incoming_;

@@ -67,8 +67,6 @@ class Link {
   virtual void send_with_more(std::size_t bytes) { send(bytes); }
   /// Whether what was sent with more is being kept here until that has been sent too, or drain().
   virtual bool is_holding_back() const { return false; }
-  /// Whether the peer needs to hear what has been read. The next send tells it, or else drain().
-  virtual bool owes_credit() const { return false; }
   /// Carries on with earlier sends. Returns whether they have all left this process.
   virtual bool drain() { return true; }
 

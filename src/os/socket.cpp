@@ -153,6 +153,10 @@ void Socket::limit_buffers(std::size_t bytes) {
   }
 }
 
+void Socket::retry_steadily() {
+  set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+}
+
 void Socket::avoid_pacing() {
   const int number = descriptor_.number();
   std::array<char, 16> current{};
@@ -187,13 +191,20 @@ PeerSigns Socket::peer_signs() const {
   tcp_info info{};
   socklen_t length = sizeof info;
   if (::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return {};
+  // Steady retries come so fast that their number says little.
+  const auto slowing_retries = std::min(info.tcpi_retransmits, info.tcpi_backoff);
   return {.silence = std::chrono::milliseconds{info.tcpi_last_ack_recv},
-          .unanswered = std::max(info.tcpi_retransmits, info.tcpi_probes)};
+          .unanswered = std::max(slowing_retries, info.tcpi_probes)};
 }
 
 bool Socket::is_acknowledged() const {
   int waiting = 0;
   return is_local_ || ::ioctl(descriptor_.number(), SIOCOUTQ, &waiting) != 0 || waiting == 0;
+}
+
+bool Socket::has_unread() const {
+  int waiting = 0;
+  return ::ioctl(descriptor_.number(), SIOCINQ, &waiting) == 0 && waiting > 0;
 }
 
 Address Socket::own_address() const {

@@ -38,7 +38,7 @@ enum class Connecting {
 struct PeerSigns {
   /// Since the peer's kernel last acknowledged anything, keepalive probes included.
   Duration silence{};
-  /// Retransmissions and probes in a row that have had no answer.
+  /// Retransmissions and probes in a row that have had no answer, not counting steady retries.
   int unanswered = 0;
 };
 
@@ -78,6 +78,9 @@ class Socket {
   /// Fixes the kernel's buffers: for receiving at this size, as `ss -m` shows it, and for sending
   /// at send_buffer_bytes() of it. The peer must do the same.
   void limit_buffers(std::size_t bytes);
+  /// Keeps the kernel from backing off while fewer than four packets are unacknowledged: for six
+  /// retries if the peer is silent, and for as long as it answers that it has no room.
+  void retry_steadily();
   /// Changes from BBR, if that is the host's default, to a plain loss-based congestion control.
   void avoid_pacing();
   /// Has the kernel probe the peer whenever the connection is idle for this long.
@@ -89,6 +92,7 @@ class Socket {
   PeerSigns peer_signs() const;
   /// Whether a TCP peer's kernel has acknowledged all that was sent.
   bool is_acknowledged() const;
+  bool has_unread() const;
 
   bool is_local() const { return is_local_; }
   Address own_address() const;

@@ -74,8 +74,6 @@ Time Porter::flush(Time now, Haste haste) {
   promises_.review(now, flush_timer_.patience());
   Time next_flush = never;
   for (std::size_t link = 0; link < links_.size(); ++link) {
-    // A packet has to go anyway, and a bare one costs nearly as much as a full one.
-    if (links_[link]->owes_credit()) send_window(link, /*has_more=*/false);
     if (filled_bytes(link) == 0) {
       links_[link]->drain();
       continue;

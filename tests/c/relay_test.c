@@ -26,9 +26,7 @@ static bool error_mentions(const char* text) {
 
 // An elastic one has so little room that the larger of the varied sizes must ask for it.
 static relay_conveyor* make_conveyor(bool is_elastic) {
-  // On three hops, some ranks would send nothing between nodes.
-  const relay_conveyor_options options = {
-      .hops = 2, .memory_bytes = 1 << 20, .assembly_bytes = 1 << 16};
+  const relay_conveyor_options options = {.memory_bytes = 1 << 20, .assembly_bytes = 1 << 16};
   relay_conveyor* conveyor = NULL;
   CHECK((is_elastic ? relay_conveyor_new_elastic(job, largest_item_bytes, &options, &conveyor)
                     : relay_conveyor_new(job, most_fixed_bytes, &options, &conveyor)) == RELAY_OK);

@@ -61,7 +61,7 @@ void UcxLink::tend() {
   if (endpoint_ && endpoint_->has_failed()) note_fault(LinkFault::reset);
 }
 
-std::size_t UcxLink::write_stream(std::span<std::byte> bytes) {
+std::size_t UcxLink::write_stream(std::span<const std::byte> bytes) {
   if (piece_bytes_ == 0 && can_send()) {
     const std::size_t credit_bytes = read_by_peer_bytes_ + window_bytes_ - sent_bytes_;
     piece_bytes_ = std::min({bytes.size(), credit_bytes, worker_.max_piece_bytes()});

@@ -28,7 +28,7 @@ class UcxLink final : public FramedLink {
   void tend();
 
  private:
-  std::size_t write_stream(std::span<std::byte> bytes) override;
+  std::size_t write_stream(std::span<const std::byte> bytes) override;
   bool is_stream_readable() const override { return !inbox_.is_empty(); }
   std::size_t read_stream(std::span<std::byte> room) override;
 

@@ -11,8 +11,7 @@
 namespace relay::test {
 namespace {
 
-constexpr BufferSizes sizes{
-    .ring_bytes = 256, .block_bytes = 64, .frame_bytes = 64, .socket_bytes = 8192};
+constexpr BufferSizes sizes{.ring_bytes = 256, .block_bytes = 64, .frame_bytes = 64};
 constexpr std::uint64_t frame_key = 42;
 
 Cargo cargo(std::uint64_t epoch, std::size_t item_bytes) {
@@ -63,12 +62,7 @@ struct EveryLink : testing::TestWithParam<std::string> {
   }
 
   std::byte await_record() {
-    const auto has_arrived = [&] {
-      receiver->drain();
-      if (sender) sender->drain();
-      return !receiver->peek().empty();
-    };
-    if (eventually(poller, has_arrived)) return receiver->peek()[0];
+    if (eventually(poller, [&] { return !receiver->peek().empty(); })) return receiver->peek()[0];
     ADD_FAILURE() << "nothing arrived";
     return {};
   }

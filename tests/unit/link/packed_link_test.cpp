@@ -68,7 +68,6 @@ TEST_F(PackedLink, DeliversAnyMixOfPlainAndPackedFramesHoweverFarBehindItsReader
     for (int burst = 0; burst < 30; ++burst) {
       for (int frame = 0; frame <= burst % 6; ++frame) send_some(sender, record_bytes);
       ASSERT_TRUE(test::eventually(poller_, [&] {
-        receiver_->drain();
         sender.drain();
         while (!receiver_->peek().empty()) receive_some(record_bytes);
         return received_.size() >= sent_.size() || receiver_->fault() != LinkFault::none;
