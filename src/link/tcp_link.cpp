@@ -18,7 +18,8 @@ TcpLink::TcpLink(Channel::Remains connection, os::Poller& poller, const BufferSi
                  bool may_pack)
     : FramedLink(connection.sequences, sizes, may_pack),
       socket_(std::move(connection.socket)),
-      readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing) {
+      readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing),
+      margin_(sizes.socket_bytes) {
   readiness_.readable = true;
   readiness_.writable = true;
 }
@@ -41,11 +42,23 @@ void TcpLink::examine(Duration patience) {
 }
 
 std::size_t TcpLink::write_stream(std::span<const std::byte> bytes) {
-  if (!readiness_.writable) return 0;
-  const os::Transfer transfer = socket_.send(bytes);
+  const std::size_t admitted = admit(bytes.size());
+  if (admitted == 0) return 0;
+  const os::Transfer transfer = socket_.send(bytes.first(admitted));
+  margin_.note_written(transfer.bytes);
   if (transfer.result == Result::would_block) readiness_.writable = false;
   if (transfer.result == Result::broken) fault_ = LinkFault::reset;
   return transfer.bytes;
+}
+
+std::size_t TcpLink::admit(std::size_t wanted) {
+  if (!readiness_.writable) return 0;
+  if (margin_.is_clear_for(wanted)) return wanted;
+  const std::optional<os::SendWindow> window = socket_.send_window();
+  if (!window) return wanted;
+  const std::size_t admitted = margin_.admit(wanted, *window);
+  if (admitted == 0) readiness_.put_off_writing(Clock::now() + margin_.pause());
+  return admitted;
 }
 
 std::size_t TcpLink::read_stream(std::span<std::byte> room) {

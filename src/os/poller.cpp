@@ -39,6 +39,16 @@ Poller::Poller() : epoll_(Descriptor::checked(::epoll_create1(EPOLL_CLOEXEC), "c
 }
 
 bool Poller::wait(Duration limit) {
+  if (reminders_.empty()) return wait_for_descriptors(limit);
+  const Time first_due = std::ranges::min(reminders_, {}, &Reminder::due).due;
+  const bool has_event = wait_for_descriptors(std::min(limit, first_due - Clock::now()));
+  const Time now = Clock::now();
+  for (const Reminder& reminder : reminders_) reminder.readiness->writable |= reminder.due <= now;
+  const auto is_over = [](const Reminder& reminder) { return reminder.readiness->writable; };
+  return std::erase_if(reminders_, is_over) > 0 || has_event;
+}
+
+bool Poller::wait_for_descriptors(Duration limit) {
   limit = std::clamp<Duration>(limit, 0s, 1h);
   std::array<epoll_event, 256> events;
   int count = -1;
@@ -56,7 +66,7 @@ bool Poller::wait(Duration limit) {
     readiness.readable |= ended || (event.events & EPOLLIN) != 0;
     readiness.writable |= ended || (event.events & EPOLLOUT) != 0;
   }
-  if (count == static_cast<int>(events.size())) wait(0s);
+  if (count == static_cast<int>(events.size())) wait_for_descriptors(0s);
   return count > 0;
 }
 
@@ -66,16 +76,22 @@ bool Poller::wait_until(Time deadline) {
 }
 
 Readiness::Readiness(Poller& poller, const Descriptor& descriptor, Interest interest)
-    : epoll_(poller.epoll_.number()), watched_(descriptor.number()) {
+    : poller_(poller), watched_(descriptor.number()) {
   epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = this}};
   if (interest == Interest::reading_and_writing) event.events |= EPOLLOUT;
-  if (::epoll_ctl(epoll_, EPOLL_CTL_ADD, watched_, &event) != 0) {
+  if (::epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_ADD, watched_, &event) != 0) {
     throw_system_error("watch a descriptor");
   }
 }
 
 Readiness::~Readiness() {
-  ::epoll_ctl(epoll_, EPOLL_CTL_DEL, watched_, nullptr);
+  std::erase_if(poller_.reminders_, [&](auto& reminder) { return reminder.readiness == this; });
+  ::epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_DEL, watched_, nullptr);
+}
+
+void Readiness::put_off_writing(Time until) {
+  writable = false;
+  poller_.reminders_.push_back({until, this});
 }
 
 Bell::Bell()

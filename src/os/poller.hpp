@@ -3,10 +3,14 @@
 // that of a stalled conveyor, keeps nobody awake.
 #pragma once
 
+#include <vector>
+
 #include "os/clock.hpp"
 #include "os/descriptor.hpp"
 
 namespace relay::os {
+
+class Readiness;
 
 class Poller {
  public:
@@ -19,8 +23,16 @@ class Poller {
  private:
   friend class Readiness;
 
+  struct Reminder {
+    Time due;
+    Readiness* readiness = nullptr;
+  };
+
+  bool wait_for_descriptors(Duration limit);
+
   Descriptor epoll_;
   bool has_fine_timeouts_ = true;
+  std::vector<Reminder> reminders_;
 };
 
 /// One descriptor's flags. It must not outlive the descriptor or the poller. The end of a stream
@@ -34,13 +46,16 @@ class Readiness {
   Readiness& operator=(const Readiness&) = delete;
   ~Readiness();
 
+  /// Clears `writable` until then at the latest, for a wait that the kernel will not end.
+  void put_off_writing(Time until);
+
   bool readable = false;
   bool writable = false;
   /// The peer has closed, so a short read does not mean that there is nothing more to learn.
   bool hung_up = false;
 
  private:
-  int epoll_;
+  Poller& poller_;
   int watched_;
 };
 

@@ -1,8 +1,8 @@
 #include "os/socket.hpp"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -39,7 +39,13 @@ Socket::Socket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {
 
 Socket Socket::open(const Address& kind) {
   const int number = ::socket(kind.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  return Socket{Descriptor::checked(number, "open a socket")};
+  Socket socket{Descriptor::checked(number, "open a socket")};
+  // This has windows counted in steps of 16 bytes, where Linux would choose up to 1,024. A sender
+  // overlooks a window that shrinks by less than a step, and its peer then discards all its
+  // packets, acknowledgements included.
+  constexpr int widest_window_bytes = 65535 * 16;
+  if (!kind.is_local()) socket.set_option(IPPROTO_TCP, TCP_WINDOW_CLAMP, widest_window_bytes);
+  return socket;
 }
 
 std::optional<Socket> Socket::listen(const Address& address) {
@@ -195,6 +201,25 @@ PeerSigns Socket::peer_signs() const {
   const auto slowing_retries = std::min(info.tcpi_retransmits, info.tcpi_backoff);
   return {.silence = std::chrono::milliseconds{info.tcpi_last_ack_recv},
           .unanswered = std::max(slowing_retries, info.tcpi_probes)};
+}
+
+std::optional<SendWindow> Socket::send_window() const {
+  // In this order, an acknowledgement between the two calls can only make the room look smaller.
+  int queued_bytes = 0;
+  ::ioctl(descriptor_.number(), SIOCOUTQ, &queued_bytes);
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  ::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  constexpr int established = 1;
+  const bool has_window = length >= offsetof(tcp_info, tcpi_snd_wnd) + sizeof info.tcpi_snd_wnd;
+  if (info.tcpi_state != established || !has_window) return std::nullopt;
+
+  const std::size_t packet_bytes = info.tcpi_snd_mss;
+  const std::size_t unsent_packets = (info.tcpi_notsent_bytes + packet_bytes - 1) / packet_bytes;
+  return SendWindow{.bytes = info.tcpi_snd_wnd,
+                    .queued_bytes = static_cast<std::size_t>(queued_bytes),
+                    .queued_packets = info.tcpi_unacked + unsent_packets,
+                    .packet_bytes = packet_bytes};
 }
 
 bool Socket::is_acknowledged() const {

@@ -42,6 +42,17 @@ struct PeerSigns {
   int unanswered = 0;
 };
 
+/// What a TCP peer has invited, and how much of that is spoken for.
+struct SendWindow {
+  /// From the first byte that is not acknowledged.
+  std::size_t bytes = 0;
+  /// Written and not yet acknowledged, whether sent or not.
+  std::size_t queued_bytes = 0;
+  std::size_t queued_packets = 0;
+  /// The most that one packet on the network carries.
+  std::size_t packet_bytes = 0;
+};
+
 /// A packet can be no larger than half the receiver's window, so a small allowance is best spent on
 /// receiving. The sender needs room only for two packets.
 constexpr std::size_t send_buffer_bytes(std::size_t receive_buffer_bytes) {
@@ -90,6 +101,8 @@ class Socket {
   /// Sends the acknowledgement that the kernel may be holding back for a reply to carry.
   void acknowledge_now();
   PeerSigns peer_signs() const;
+  /// Nothing if the connection has ended, or before Linux 5.4.
+  std::optional<SendWindow> send_window() const;
   /// Whether a TCP peer's kernel has acknowledged all that was sent.
   bool is_acknowledged() const;
   bool has_unread() const;

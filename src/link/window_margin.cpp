@@ -1,0 +1,37 @@
+#include "link/window_margin.hpp"
+
+#include <algorithm>
+
+namespace relay {
+namespace {
+
+constexpr std::size_t steady_packets = 3;
+constexpr Duration shortest_pause = 100us;
+constexpr Duration longest_pause = 100ms;
+
+std::size_t minus(std::size_t whole, std::size_t part) {
+  return whole - std::min(whole, part);
+}
+
+}  // namespace
+
+std::size_t WindowMargin::admit(std::size_t wanted, const os::SendWindow& window) {
+  if (!doubtful_bytes_) doubtful_bytes_ = window.bytes > socket_bytes_ ? window.bytes : 0;
+  widest_window_bytes_ = std::max(widest_window_bytes_, std::min(window.bytes, socket_bytes_));
+  const std::size_t margin_bytes = *doubtful_bytes_ > 0 ? window.bytes : widest_window_bytes_ / 4;
+  clear_bytes_ = minus(window.bytes, window.queued_bytes + margin_bytes);
+
+  const std::size_t packets =
+      std::max(clear_bytes_ / window.packet_bytes, minus(steady_packets, window.queued_packets));
+  const std::size_t admitted =
+      is_clear_for(wanted) ? wanted : std::min(wanted, packets * window.packet_bytes);
+  pause_ = admitted > 0 ? 0s : std::clamp(pause_ * 3 / 2, shortest_pause, longest_pause);
+  return admitted;
+}
+
+void WindowMargin::note_written(std::size_t bytes) {
+  clear_bytes_ = minus(clear_bytes_, bytes);
+  if (doubtful_bytes_) doubtful_bytes_ = minus(*doubtful_bytes_, bytes);
+}
+
+}  // namespace relay
