@@ -84,9 +84,9 @@ add_drivers(heavy memory
   Memory.test_one_node Memory.test_three_hops Memory.test_sockets_only Memory.test_tight_bound
   Unpacked.test_three_hops Unpacked.test_sockets_only Unpacked.test_tight_bound)
 
-add_drivers(heavy jam CutInAJam LongJam PauseInAJam)
+add_drivers(heavy jam CutInAJam LongJam PauseInAJam PauseInAJamOnEthernet)
 set_tests_properties(cluster.jam.CutInAJam cluster.jam.LongJam cluster.jam.PauseInAJam
-  PROPERTIES SKIP_RETURN_CODE 77)
+  cluster.jam.PauseInAJamOnEthernet PROPERTIES SKIP_RETURN_CODE 77)
 
 add_drivers(light bench
   Shapes.test_no_launcher Shapes.test_one_node Shapes.test_primes Shapes.test_one_process_a_node

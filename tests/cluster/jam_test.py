@@ -117,9 +117,10 @@ class PauseInAJam(Jam):
 
     # Linux grants a silent peer six retries without backing off.
     MANY_RETRIES = 12
+    MTU = 60000
 
     def test_no_connection_backs_off(self):
-        shell("ip link set lo up mtu 60000")
+        shell(f"ip link set lo up mtu {self.MTU}")
         (self.meeting / "jam").touch()
         with started_load(PROCESSES, self.meeting, RELAY_SOCKET_BYTES="34K") as job:
             sleepers = [int((self.meeting / f"{rank}.pid").read_text())
@@ -142,6 +143,12 @@ class PauseInAJam(Jam):
             if (connections and has_settled) or time.monotonic() > deadline:
                 return connections
             time.sleep(0.2)
+
+
+class PauseInAJamOnEthernet(PauseInAJam):
+    """Here what is dropped would be dozens of packets, if the sender did not slow down."""
+
+    MTU = 1500
 
 
 def enter_own_network():

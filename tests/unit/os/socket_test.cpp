@@ -78,6 +78,17 @@ TEST(Socket, SegmentsFitASmallBufferThatIsSetOnlyAfterAccepting) {
   }
 }
 
+// See Socket::open.
+TEST(Socket, WindowsAreCountedInStepsSmallerThanAnyFrame) {
+  Socket listener = test::listen_on_loopback();
+  const Socket caller = test::connect_to(listener.own_address());
+  tcp_info facts{};
+  socklen_t size = sizeof facts;
+  ASSERT_EQ(::getsockopt(caller.descriptor().number(), IPPROTO_TCP, TCP_INFO, &facts, &size), 0);
+  EXPECT_LE(1 << facts.tcpi_snd_wscale, 16);
+  EXPECT_LE(1 << facts.tcpi_rcv_wscale, 16);
+}
+
 TEST(Socket, ReportsARefusal) {
   // The port of a connection's calling end is taken, yet nobody listens there.
   const Socket listener = test::listen_on_loopback();

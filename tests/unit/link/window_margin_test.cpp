@@ -1,0 +1,59 @@
+#include "link/window_margin.hpp"
+
+#include <gtest/gtest.h>
+
+namespace relay {
+namespace {
+
+constexpr std::size_t socket_bytes = 100'000;
+constexpr std::size_t packet_bytes = 1'000;
+constexpr std::size_t frame_bytes = 40'000;
+
+os::SendWindow window_of(std::size_t bytes, std::size_t queued_packets = 0) {
+  return {bytes, queued_packets * packet_bytes, queued_packets, packet_bytes};
+}
+
+TEST(WindowMargin, ThreeQuartersOfAWindowNeedNoSecondLook) {
+  WindowMargin margin{socket_bytes};
+  EXPECT_EQ(margin.admit(frame_bytes, window_of(socket_bytes)), frame_bytes);
+  margin.note_written(frame_bytes);
+  EXPECT_TRUE(margin.is_clear_for(35'000));
+  EXPECT_FALSE(margin.is_clear_for(35'001));
+}
+
+TEST(WindowMargin, TheLastQuarterIsEnteredThreePacketsAtATime) {
+  WindowMargin margin{socket_bytes};
+  EXPECT_EQ(margin.admit(frame_bytes, window_of(socket_bytes, 60)), 15 * packet_bytes);
+  EXPECT_EQ(margin.admit(frame_bytes, window_of(25'000)), 3 * packet_bytes);
+  EXPECT_EQ(margin.admit(frame_bytes, window_of(25'000, 2)), packet_bytes);
+  EXPECT_EQ(margin.admit(frame_bytes, window_of(25'000, 3)), 0);
+}
+
+// The kernel probes a closed window only if it has something to send.
+TEST(WindowMargin, AClosedWindowStillGetsPacketsToWaitWith) {
+  EXPECT_EQ(WindowMargin{socket_bytes}.admit(frame_bytes, window_of(0)), 3 * packet_bytes);
+}
+
+TEST(WindowMargin, AFirstWindowThatIsLargerThanTheSocketIsAllMargin) {
+  WindowMargin margin{frame_bytes};
+  EXPECT_EQ(margin.admit(frame_bytes, window_of(65'000)), 3 * packet_bytes);
+  margin.note_written(64'000);
+  EXPECT_EQ(margin.admit(frame_bytes, window_of(frame_bytes)), 3 * packet_bytes);
+  margin.note_written(3 * packet_bytes);
+  EXPECT_EQ(margin.admit(frame_bytes, window_of(frame_bytes)), 30 * packet_bytes);
+}
+
+TEST(WindowMargin, LooksGrowRareInALongWaitAndStartAfreshAfterIt) {
+  WindowMargin margin{socket_bytes};
+  const auto pause_after = [&](int looks) {
+    for (int look = 0; look < looks; ++look) margin.admit(frame_bytes, window_of(0, 3));
+    return margin.pause();
+  };
+  const Duration first = pause_after(1);
+  EXPECT_EQ(pause_after(100), 100ms);
+  margin.admit(frame_bytes, window_of(socket_bytes));
+  EXPECT_EQ(pause_after(1), first);
+}
+
+}  // namespace
+}  // namespace relay
