@@ -122,14 +122,7 @@ Speed is the same within the noise. On ten cores the medians of seven runs were 
 before and 269 after at 8 x 4, and 233 and 241 at 16 x 16.
 
 **So this is not the whole cure.** With small packets a drop often takes four or more, and that connection
-backs off as before. We have not run it on Linux 7.3.
-
-Credit would do better, and was not built. 80% of a socket is two frames, so nearly every frame would need its
-credit back at once, in a bare packet whenever no frame was about to go the other way. That credit would also
-wait behind unread frames, so a jam in one direction would stop the other. And 80% is only what one kernel
-managed in one trial. A sender could instead leave the end of TCP's window unused (`tcpi_snd_wnd`), but nothing
-would wake it when the window opened. A smaller first promise (`SO_RCVBUF` and `SO_BUF_LOCK` on the listener)
-would remove one cause. It was not tried, since the control connections share that listener.
+backs off as before. [24-the-end-of-the-window.md](24-the-end-of-the-window.md) has the rest.
 
 ### A jam alone broke connections
 

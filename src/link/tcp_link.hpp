@@ -1,5 +1,5 @@
 // A link between nodes: frames on a connection of its own. The kernel's bounded buffers and TCP's
-// window are all the flow control there is, so a full link holds up no other.
+// window are its flow control, so a full link holds up no other.
 #pragma once
 
 #include "link/channel.hpp"

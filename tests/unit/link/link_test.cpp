@@ -11,7 +11,8 @@
 namespace relay::test {
 namespace {
 
-constexpr BufferSizes sizes{.ring_bytes = 256, .block_bytes = 64, .frame_bytes = 64};
+constexpr BufferSizes sizes{
+    .ring_bytes = 256, .block_bytes = 64, .frame_bytes = 64, .socket_bytes = 1 << 20};
 constexpr std::uint64_t frame_key = 42;
 
 Cargo cargo(std::uint64_t epoch, std::size_t item_bytes) {
