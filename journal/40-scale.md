@@ -99,7 +99,8 @@ pushes left for the end.
 
 One design might close part of the gap, and was not built: give most of the memory to outgoing frames, and
 let the receiver grant its socket memory to a few links at a time, so that frames travel in bursts. It needs
-credit in Relay's own frames, which would also end the [stall after a long jam](../docs/guarantees.md#long-jams).
+credit in Relay's own frames. That has since been [built](24-the-end-of-the-window.md), and by itself cost
+three tenths of the rate on one machine.
 Two crossings with large buffers would halve a rate that was only 90 MB/s on 16 machines.
 
 A hot node took in a third of what raw TCP did. Its one core receives, sorts and pulls everything, and was
