@@ -13,8 +13,8 @@ dozens. A pause of 30 s then cost 24 s more, and one of four minutes could break
 | Unlock the receive buffer, so that the kernel grows it | P9 would have no bound. |
 | Never use the last quarter of the window | A sender can't tell a full buffer from a small window, so it could wait for ever. |
 | Credit on a second connection | Twice the connections, and a bare packet for each credit. |
-| Credit in Relay's own frames | Built. See below. |
-| **Enter the last quarter of the window three packets at a time** | |
+| Credit in Relay's own frames (ce8d918) | Built. See below. |
+| **Enter the last quarter of the window three packets at a time** (3b07da3) | |
 
 We had twice written that credit was the cure. It must not wait behind unread frames, or a jam in one
 direction stops the other. So a receiver needs room in its own memory for all that it has granted, and the
