@@ -130,6 +130,10 @@ void LauncherLink::report_failure(int generation) {
   report(rendezvous::Failed{generation}, std::nullopt);
 }
 
+void LauncherLink::report_intent(bool is_carrying_on) {
+  report(rendezvous::Intent{is_carrying_on}, std::nullopt);
+}
+
 rendezvous::Formed LauncherLink::enrol_with_launcher(const rendezvous::Enrolment& enrolment) {
   auto answer = call_launcher(enrolment);
   for (Duration interval = first_call_interval; !answer;

@@ -56,6 +56,8 @@ class LauncherLink {
   void report_regroup(const Roster& roster);
   /// This process's generation has failed.
   void report_failure(int generation);
+  /// Whether this process means to go on with the job: it does if it regroups, not if it leaves.
+  void report_intent(bool is_carrying_on);
 
  private:
   rendezvous::Formed enrol_with_launcher(const rendezvous::Enrolment& enrolment);

@@ -92,6 +92,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
     plane.mesh().membership().ask_to_regroup(terms, now);
     return true;
   });
+  launcher_.report_intent(/*is_carrying_on=*/true);
 
   std::shared_ptr<Generation> next;
   std::optional<std::string> refusal;
@@ -103,6 +104,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
   });
   if (refusal) {
     note_failure(generation);
+    launcher_.report_intent(/*is_carrying_on=*/false);
     throw RegroupRefused(concat("rank ", generation.self, " can't regroup: ", *refusal));
   }
   launcher_.report_regroup(next->roster);
@@ -111,7 +113,9 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
 }
 
 void Process::leave() {
-  if (control_) observer_.close();
+  if (!control_) return;
+  launcher_.report_intent(/*is_carrying_on=*/false);
+  observer_.close();
   control_.reset();
 }
 

@@ -12,7 +12,7 @@ namespace relay {
 namespace {
 
 /// The digits are the version of everything on the wire.
-constexpr std::string_view protocol_name = "RELAY005";
+constexpr std::string_view protocol_name = "RELAY006";
 
 constexpr char diallers_proof = 'D';
 constexpr char acceptors_proof = 'A';

@@ -28,6 +28,16 @@ bool fits(const Placement& placement, const Announcement& node) {
 
 }  // namespace
 
+std::unique_ptr<Channel> call_meeting(os::Poller& poller, const os::Address& address,
+                                      const Secret& secret) {
+  auto channel = Channel::dial(poller, address, secret);
+  if (!address.is_local() && channel->socket().own_address().to_string() == address.to_string()) {
+    channel->socket().reset_on_close();
+    return nullptr;
+  }
+  return channel;
+}
+
 Delegate::Delegate(os::Poller& poller, Config config, Time now)
     : poller_(poller),
       config_(std::move(config)),
@@ -72,14 +82,8 @@ void Delegate::send(const ToMeeting& message) {
 
 void Delegate::dial(Time now) {
   try {
-    const os::Address address = config_.venue.resolve();
-    channel_ = Channel::dial(poller_, address, Secret{config_.secret});
-    // A call to a free port of this host may be given that very port, and so answer itself.
-    if (!address.is_local() &&
-        channel_->socket().own_address().to_string() == address.to_string()) {
-      channel_->socket().reset_on_close();
-      channel_.reset();
-    }
+    meeting_address_ = config_.venue.resolve();
+    channel_ = call_meeting(poller_, meeting_address_, Secret{config_.secret});
   } catch (const Error& error) {
     last_obstacle_ = error.what();
   }
@@ -115,11 +119,15 @@ bool Delegate::handle(FromMeeting message) {
     fail(std::move(*failure));
     return true;
   }
-  std::optional<Roster> roster = std::get<PackedRoster>(message).unpack();
-  if (!placement_ || !roster || roster->launch_size != placement_->job_size) {
-    return false;
-  }
-  roster_ = std::move(roster);
+  auto* const charter = std::get_if<Charter>(&message);
+  return charter != nullptr && accept_charter(std::move(*charter));
+}
+
+bool Delegate::accept_charter(Charter charter) {
+  std::optional<Roster> roster = charter.roster.unpack();
+  if (!placement_ || !roster || roster->launch_size != placement_->job_size) return false;
+  outcome_ = {std::move(*roster), std::move(charter.seating), meeting_address_,
+              std::move(channel_)};
   is_settled_ = true;
   return true;
 }

@@ -5,13 +5,19 @@
 //                      Announcement      ->
 //                                        <-     Placement, once every node has announced itself
 //   Enrolment    ->    Enrolments        ->
-//   Formed       <-                      <-     Roster, once every process has enrolled
-//   Regrouped, Failed
+//   Formed       <-                      <-     Charter, once every process has enrolled
+//   Regrouped, Failed, Intent
 //
-// A StartFailure may take the place of either answer.
+// A StartFailure may take the place of either answer. An agent that has lost the meeting point
+// while its job runs calls again:
+//
+//                      Announcement      ->     with a RunningJob
+//                                        <-     CharterWanted, unless it knows as much
+//                      Charter           ->
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <variant>
@@ -20,11 +26,17 @@
 #include "membership/roster.hpp"
 #include "os/text.hpp"
 #include "rendezvous/packed_roster.hpp"
+#include "rendezvous/seating.hpp"
 
 namespace relay::rendezvous {
 
-/// Bounds every count that is received, so that no sum of them overflows.
-inline constexpr int max_processes = 1 << 20;
+/// What a launcher says of the job that its processes are still in.
+struct RunningJob {
+  std::uint64_t run_id = 0;
+  int generation = 0;
+
+  static auto fields(auto& self) { return std::tie(self.run_id, self.generation); }
+};
 
 struct Announcement {
   int node_rank = 0;
@@ -34,32 +46,12 @@ struct Announcement {
   std::string host;
   /// Equal for launchers whose processes compete for the same cores.
   std::uint64_t cores_key = 0;
+  /// Nothing from a launcher that has just started.
+  std::optional<RunningJob> job;
 
   static auto fields(auto& self) {
     return std::tie(self.node_rank, self.node_count, self.process_count, self.spare_count,
-                    self.host, self.cores_key);
-  }
-};
-
-struct Placement {
-  std::uint64_t run_id = 0;
-  int job_size = 0;
-  Rank first_rank = 0;
-  Rank first_spare_rank = 0;
-  /// The ranks below this go missing with the meeting point.
-  int ranks_on_node_zero = 0;
-  /// The processes of the job that share this node's cores, and how many come before its own.
-  int core_sharers = 0;
-  int earlier_core_sharers = 0;
-  /// Where other hosts reached the meeting point. Empty if all came by loopback.
-  std::string meeting_ip;
-  /// The job formed with an earlier launcher in this place, so these processes must apply.
-  bool is_late = false;
-
-  static auto fields(auto& self) {
-    return std::tie(self.run_id, self.job_size, self.first_rank, self.first_spare_rank,
-                    self.ranks_on_node_zero, self.core_sharers, self.earlier_core_sharers,
-                    self.meeting_ip, self.is_late);
+                    self.host, self.cores_key, self.job);
   }
 };
 
@@ -84,7 +76,19 @@ struct GivingUp {
   static auto fields(auto&) { return std::tie(); }
 };
 
-/// The job ended well on this node, so the next launcher to call in its place is of another job.
+/// All that a meeting point needs to give restarted launchers their places back.
+struct Charter {
+  Seating seating;
+  PackedRoster roster;
+
+  static auto fields(auto& self) { return std::tie(self.seating, self.roster); }
+};
+
+struct CharterWanted {
+  static auto fields(auto&) { return std::tie(); }
+};
+
+/// The job ended well on the sender's node, so the next launcher in its place is of another job.
 struct Farewell {
   static auto fields(auto&) { return std::tie(); }
 };
@@ -104,8 +108,8 @@ inline std::string explain(const StartFailure& failure) {
   return concat("the job did not start", names, ": ", failure.message);
 }
 
-using ToMeeting = std::variant<Announcement, Enrolments, Absence, GivingUp, Farewell>;
-using FromMeeting = std::variant<Placement, PackedRoster, StartFailure>;
+using ToMeeting = std::variant<Announcement, Enrolments, Absence, GivingUp, Farewell, Charter>;
+using FromMeeting = std::variant<Placement, Charter, StartFailure, CharterWanted, Farewell>;
 
 struct Enrolment {
   /// From the process's ticket.
@@ -141,7 +145,14 @@ struct Failed {
   static auto fields(auto& self) { return std::tie(self.generation); }
 };
 
-using ToAgent = std::variant<Enrolment, Regrouped, Failed>;
+/// A process has begun to regroup; or it has been refused, or is leaving.
+struct Intent {
+  bool is_carrying_on = false;
+
+  static auto fields(auto& self) { return std::tie(self.is_carrying_on); }
+};
+
+using ToAgent = std::variant<Enrolment, Regrouped, Failed, Intent>;
 using FromAgent = std::variant<Formed, StartFailure>;
 
 }  // namespace relay::rendezvous

@@ -16,7 +16,7 @@ constexpr Duration retry_interval = 5ms;
 NodeAgent::NodeAgent(os::Poller& poller, const Delegate::Config& config, Time now)
     : poller_(poller),
       secret_(config.secret),
-      host_(config.node.host),
+      node_(config.node),
       socket_name_(concat("relay-agent-", std::hex, random_number())),
       delegate_(poller, config, now) {}
 
@@ -32,7 +32,13 @@ void NodeAgent::step(Time now) {
 
   delegate_.step(now);
   if (placement() && !reception_) open_reception();
-  if (auto roster = delegate_.take_roster()) adopt(std::move(*roster));
+  if (auto outcome = delegate_.take_outcome()) {
+    liaison_.emplace(
+        poller_,
+        Liaison::Config{outcome->meeting_address, Secret{secret_}, node_, outcome->seating},
+        std::move(outcome->channel));
+    adopt(std::move(outcome->roster));
+  }
 
   next_retry_ = never;
   for (Guest& guest : guests_) {
@@ -40,14 +46,21 @@ void NodeAgent::step(Time now) {
     if (guest.channel) listen_to(guest);
     if (guest.channel && guest.channel->needs_retry()) next_retry_ = now + retry_interval;
   }
+  if (liaison_) liaison_->step(now, running_roster());
 }
 
 Time NodeAgent::deadline() const {
-  return std::min({delegate_.deadline(), reception_ ? reception_->deadline() : never, next_retry_});
+  return std::min({delegate_.deadline(), reception_ ? reception_->deadline() : never,
+                   liaison_ ? liaison_->deadline() : never, next_retry_});
+}
+
+void NodeAgent::say_farewell() {
+  if (liaison_) return liaison_->say_farewell();
+  delegate_.send(Farewell{});
 }
 
 Ticket NodeAgent::expect(Rank launch_rank, std::uint64_t node_key, bool is_applicant) {
-  const Member member{.launch_rank = launch_rank, .node_key = node_key, .host = host_};
+  const Member member{.launch_rank = launch_rank, .node_key = node_key, .host = node_.host};
   guests_.push_back({.standing = {.member = member, .is_applicant = is_applicant}});
   return {.launch_rank = launch_rank,
           .job_size = placement()->job_size,
@@ -88,13 +101,13 @@ const NodeAgent::Guest* NodeAgent::greet(Caller caller) {
   const Enrolment* const enrolment = message ? std::get_if<Enrolment>(&*message) : nullptr;
   if (enrolment == nullptr || enrolment->serial < 0 || enrolment->serial >= std::ssize(guests_) ||
       enrolment->incarnation == 0 || !os::Address::parse(enrolment->ip, enrolment->port)) {
-    return refuse(concat("the launcher on ", host_, " could make no sense of an enrolment"));
+    return refuse(concat("the launcher on ", node_.host, " could make no sense of an enrolment"));
   }
 
   Guest& guest = guests_[enrolment->serial];
   Member& member = guest.standing.member;
   if (member.incarnation != 0 || guest.has_exited) {
-    return refuse(concat("rank ", member.launch_rank, " on ", host_,
+    return refuse(concat("rank ", member.launch_rank, " on ", node_.host,
                          " has already joined or "
                          "ended. Each process that `relay run` starts may join once"));
   }
@@ -125,6 +138,9 @@ void NodeAgent::listen_to(Guest& guest) {
     } else if (const auto* const failed = std::get_if<Failed>(&*message)) {
       auto& latest = guest.standing.failed_generation;
       latest = std::max(latest.value_or(0), failed->generation);
+      if (failed->generation >= guest.standing.generation) guest.is_carrying_on = false;
+    } else if (const auto* const intent = std::get_if<Intent>(&*message)) {
+      guest.is_carrying_on = intent->is_carrying_on;
     }
   }
   if (guest.channel->is_flushed()) guest.roster_in_transit.reset();
@@ -134,6 +150,7 @@ void NodeAgent::listen_to(Guest& guest) {
 void NodeAgent::note_regroup(Guest& guest, const Regrouped& report) {
   const std::vector<os::Descriptor> descriptors = guest.channel->take_descriptors();
   if (!roster_) return;
+  guest.is_carrying_on = true;
   guest.standing.is_applicant = false;
   guest.standing.generation = std::max(guest.standing.generation, report.generation);
   if (report.generation <= roster_->generation) return;
@@ -152,6 +169,13 @@ void NodeAgent::adopt(Roster roster) {
   shared_roster_.reset();
   // A stranger's call must not end a running job.
   reception_->tolerate_shortage();
+}
+
+const Roster* NodeAgent::running_roster() const {
+  const bool is_running = std::ranges::any_of(guests_, [](const Guest& guest) {
+    return guest.channel && guest.is_carrying_on && !guest.standing.is_applicant;
+  });
+  return is_running ? &*roster_ : nullptr;
 }
 
 }  // namespace relay::rendezvous

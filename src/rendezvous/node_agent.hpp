@@ -9,6 +9,7 @@
 
 #include "link/reception.hpp"
 #include "rendezvous/delegate.hpp"
+#include "rendezvous/liaison.hpp"
 #include "rendezvous/shared_roster.hpp"
 #include "rendezvous/ticket.hpp"
 
@@ -46,7 +47,7 @@ class NodeAgent {
   /// Hears the process's last words. `how` is such as "exited with code 3".
   void note_exit(int serial, const std::string& how);
   /// The job ended well here.
-  void say_farewell() { delegate_.send(Farewell{}); }
+  void say_farewell();
 
  private:
   struct Guest {
@@ -54,6 +55,8 @@ class NodeAgent {
     std::unique_ptr<Channel> channel;
     bool is_answered = false;
     bool has_exited = false;
+    /// Not once it has left, nor from a failure until it begins to regroup.
+    bool is_carrying_on = true;
     /// Keeps the descriptor open until the answer has left.
     std::shared_ptr<const SharedRoster> roster_in_transit;
   };
@@ -65,12 +68,16 @@ class NodeAgent {
   void listen_to(Guest& guest);
   void note_regroup(Guest& guest, const Regrouped& report);
   void adopt(Roster roster);
+  /// Null unless some process of this host is carrying on with the job.
+  const Roster* running_roster() const;
 
   os::Poller& poller_;
   std::string secret_;
-  std::string host_;
+  Announcement node_;
   std::string socket_name_;
   Delegate delegate_;
+  /// Takes over from the delegate once the job has formed.
+  std::optional<Liaison> liaison_;
   std::optional<Reception> reception_;
   /// By serial.
   std::vector<Guest> guests_;

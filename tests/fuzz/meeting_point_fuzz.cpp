@@ -16,25 +16,27 @@ constexpr int launcher_count = 3;
 /// Added to a launcher's number: it hangs up and calls again first.
 constexpr int afresh = launcher_count;
 
-void check(const FromMeeting& answer) {
-  if (const auto* const packed = std::get_if<PackedRoster>(&answer)) {
-    const std::optional<Roster> roster = packed->unpack();
+/// A roster that a survivor handed in may be of any generation, in any order.
+void check(const FromMeeting& answer, bool has_asked_a_survivor) {
+  if (const auto* const charter = std::get_if<Charter>(&answer)) {
+    require(charter->seating.is_well_formed(), "the seating is well formed");
+    const std::optional<Roster> roster = charter->roster.unpack();
     require(roster.has_value(), "the roster is well formed");
     require_usable(*roster);
-    for (Rank rank = 0; rank < roster->size(); ++rank) {
+    for (Rank rank = 0; rank < roster->size() && !has_asked_a_survivor; ++rank) {
       require(roster->members[rank].launch_rank == rank, "everyone has enrolled, in its own place");
     }
   } else if (const auto* const placement = std::get_if<Placement>(&answer)) {
     require(placement->first_rank >= 0 && placement->first_rank < placement->job_size &&
                 placement->job_size <= max_processes,
             "a node's ranks are within the job");
-  } else {
-    require(std::ranges::is_sorted(std::get<StartFailure>(answer).missing), "the missing ascend");
+  } else if (const auto* const failure = std::get_if<StartFailure>(&answer)) {
+    require(std::ranges::is_sorted(failure->missing), "the missing ascend");
   }
 }
 
-Step announce(int launcher, int node_rank) {
-  return step_of(launcher, ToMeeting{Announcement{node_rank, 2, 1, 0, "host"}});
+Step announce(int launcher, int node_rank, std::optional<RunningJob> job = std::nullopt) {
+  return step_of(launcher, ToMeeting{Announcement{node_rank, 2, 1, 0, "host", 0, job}});
 }
 
 Step enrol(int launcher) {
@@ -44,7 +46,11 @@ Step enrol(int launcher) {
 }  // namespace
 
 std::vector<Script> seeds() {
-  return {{announce(0, 0), announce(1, 1), enrol(0), enrol(1), announce(1 + afresh, 1),
+  const Step charter =
+      step_of(1, ToMeeting{Charter{{7, "::1", {{1}, {1}}}, PackedRoster{sample_roster(2, 1)}}});
+  return {{announce(0, 0), announce(1, 1, RunningJob{7, 0}), charter,
+           announce(1 + afresh, 1, RunningJob{7, 1}), charter, announce(2, 1)},
+          {announce(0, 0), announce(1, 1), enrol(0), enrol(1), announce(1 + afresh, 1),
            step_of(1, ToMeeting{Farewell{}}), announce(2, 0)},
           {announce(0, 0), announce(1, 1), enrol(0), step_of(1, ToMeeting{Absence{1, "exited"}})},
           {announce(0, 0), step_of(0, ToMeeting{GivingUp{}})}};
@@ -55,6 +61,8 @@ void play(Script script) {
   os::Poller poller;
   MeetingPoint point{poller, listen_locally(), secret, 2};
   std::array<std::unique_ptr<Channel>, launcher_count> launchers;
+  Time now{1h};
+  bool has_asked_a_survivor = false;
 
   for (Step& step : script) {
     std::unique_ptr<Channel>& speaker = launchers[step.choose(launcher_count)];
@@ -62,10 +70,13 @@ void play(Script script) {
     speaker->send(step.bytes);
     for (int round = 0; round < rounds_to_rest; ++round) {
       poller.wait(0s);
-      point.step(Time{1h});
+      now += 50ms;
+      point.step(now);
       for (const auto& launcher : launchers) {
         while (const auto answer = launcher ? launcher->receive() : std::nullopt) {
-          check(wire::decode<FromMeeting>(*answer).value());
+          const auto message = wire::decode<FromMeeting>(*answer).value();
+          has_asked_a_survivor |= std::holds_alternative<CharterWanted>(message);
+          check(message, has_asked_a_survivor);
         }
       }
     }

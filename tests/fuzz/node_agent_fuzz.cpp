@@ -88,13 +88,19 @@ std::vector<Script> seeds() {
   const Step placed = step_of(from_meeting, FromMeeting{Placement{7, 4, 0, 4, 2, 2, 0, "::1"}});
   const Step first = step_of(from_first, ToAgent{Enrolment{0, 1, "192.0.2.1", 9}});
   const Step second = step_of(from_second, ToAgent{Enrolment{1, 2, "192.0.2.1", 9}});
+  const Charter charter{{7, "::1", {{2}, {2}}}, PackedRoster{sample_roster(4, 2)}};
   Roster next = sample_roster(3, 2);
   next.generation = 1;
   return {{placed,
            first,
            second,
-           step_of(from_meeting, FromMeeting{PackedRoster{sample_roster(4, 2)}}),
+           step_of(from_meeting, FromMeeting{charter}),
+           step_of(from_meeting, FromMeeting{CharterWanted{}}),
            step_of(from_first, ToAgent{Failed{0}}),
+           step_of(from_first, ToAgent{Intent{true}}),
+           step_of(from_meeting, FromMeeting{StartFailure{"taken"}}),
+           {wait},
+           step_of(from_meeting, FromMeeting{Farewell{}}),
            step_of(share_memory, next),
            step_of(from_first, ToAgent{Regrouped{1, wire::encode(next).size()}}),
            {end_process}},

@@ -1,7 +1,7 @@
 // A process for the launcher's tests. It enrols, prints what it was told as a line of JSON, and
 // then exits, or with a folder as its argument obeys the lines added to FOLDER/PID:
 //
-//   regroup GENERATION INCARNATION...    fail GENERATION    exit CODE
+//   regroup GENERATION INCARNATION...    fail GENERATION    intend 0|1    exit CODE
 #include <unistd.h>
 
 #include <algorithm>
@@ -70,6 +70,7 @@ int obey(const std::string& path, LauncherLink& link, const Roster& first) {
     if (verb == "regroup") link.report_regroup(read_roster(words, first, link.self()));
     words >> number;
     if (verb == "fail") link.report_failure(number);
+    if (verb == "intend") link.report_intent(number != 0);
     if (verb == "exit") return number;
     print({{"event", "obeyed"}});
   }

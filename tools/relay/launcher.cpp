@@ -44,6 +44,7 @@ int Launcher::run() {
   }
   const int code = exit_code();
   if (code == 0) agent_.say_farewell();
+  if (code == 0 && meeting_) meeting_->say_farewell();
   linger();
   return code;
 }

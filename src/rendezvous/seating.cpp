@@ -1,0 +1,48 @@
+#include "rendezvous/seating.hpp"
+
+#include <unordered_map>
+
+#include "os/address.hpp"
+
+namespace relay::rendezvous {
+
+bool Seating::Share::is_well_formed() const {
+  return process_count > 0 && process_count <= max_processes && spare_count >= 0 &&
+         spare_count <= max_processes;
+}
+
+bool Seating::is_well_formed() const {
+  std::int64_t total = 0;
+  for (const Share& share : shares) {
+    if (!share.is_well_formed()) return false;
+    total += share.process_count + share.spare_count;
+  }
+  return total > 0 && total <= max_processes &&
+         (meeting_ip.empty() || os::Address::parse(meeting_ip, 0));
+}
+
+std::vector<Placement> Seating::placements() const {
+  Placement next{.run_id = run_id,
+                 .ranks_on_node_zero = shares.front().process_count,
+                 .meeting_ip = meeting_ip};
+  std::unordered_map<std::uint64_t, int> core_sharers;
+  for (const Share& share : shares) {
+    next.job_size += share.process_count;
+    core_sharers[share.cores_key] += share.process_count;
+  }
+  next.first_spare_rank = next.job_size;
+
+  std::vector<Placement> placements;
+  std::unordered_map<std::uint64_t, int> earlier_core_sharers;
+  for (const Share& share : shares) {
+    next.core_sharers = core_sharers[share.cores_key];
+    next.earlier_core_sharers = earlier_core_sharers[share.cores_key];
+    placements.push_back(next);
+    earlier_core_sharers[share.cores_key] += share.process_count;
+    next.first_rank += share.process_count;
+    next.first_spare_rank += share.spare_count;
+  }
+  return placements;
+}
+
+}  // namespace relay::rendezvous

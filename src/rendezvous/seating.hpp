@@ -1,0 +1,64 @@
+// Which ranks each node of a job has. Every launcher keeps a copy, so that any one of them can
+// tell a meeting point that has started again.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "relay/base/rank.hpp"
+
+namespace relay::rendezvous {
+
+/// Bounds every count that is received, so that no sum of them overflows.
+inline constexpr int max_processes = 1 << 20;
+
+struct Placement {
+  std::uint64_t run_id = 0;
+  int job_size = 0;
+  Rank first_rank = 0;
+  Rank first_spare_rank = 0;
+  /// The ranks below this go missing with the meeting point.
+  int ranks_on_node_zero = 0;
+  /// The processes of the job that share this node's cores, and how many come before its own.
+  int core_sharers = 0;
+  int earlier_core_sharers = 0;
+  /// Where other hosts reached the meeting point. Empty if all came by loopback.
+  std::string meeting_ip;
+  /// The job formed with an earlier launcher in this place, so these processes must apply.
+  bool is_late = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.run_id, self.job_size, self.first_rank, self.first_spare_rank,
+                    self.ranks_on_node_zero, self.core_sharers, self.earlier_core_sharers,
+                    self.meeting_ip, self.is_late);
+  }
+};
+
+struct Seating {
+  struct Share {
+    int process_count = 1;
+    int spare_count = 0;
+    std::uint64_t cores_key = 0;
+
+    bool is_well_formed() const;
+    static auto fields(auto& self) {
+      return std::tie(self.process_count, self.spare_count, self.cores_key);
+    }
+  };
+
+  std::uint64_t run_id = 0;
+  std::string meeting_ip;
+  /// By node rank.
+  std::vector<Share> shares;
+
+  /// Check this before asking for the placements.
+  bool is_well_formed() const;
+  /// By node rank.
+  std::vector<Placement> placements() const;
+
+  static auto fields(auto& self) { return std::tie(self.run_id, self.meeting_ip, self.shares); }
+};
+
+}  // namespace relay::rendezvous

@@ -1,0 +1,161 @@
+"""Launchers that come back to a running job: node rank 0's, and those whose hosts lost power."""
+
+import socket
+import sys
+import time
+import unittest
+from pathlib import Path
+
+from harness import ENDLESS, LauncherTest, values
+
+sys.path.append(str(Path(__file__).resolve().parent / "../independent/soak"))
+from local import Machines, address
+from soak_test import can_make_namespaces
+
+# A survivor of a small job calls the rendezvous at least this often.
+CALL_INTERVAL_S = 0.75
+
+
+class ThreePairs(LauncherTest):
+    def start_job(self):
+        self.launchers = [self.launch(node) for node in range(3)]
+        self.puppets = [launcher.events("joined", 2) for launcher in self.launchers]
+
+    def launch(self, node, count=2, **place):
+        return self.start_node(node, 3, "-n", count, *self.obedient_puppet, **place)
+
+    def kill_launcher(self, node):
+        self.launchers[node].process.kill()
+        self.launchers[node].finish()
+
+    def tell(self, nodes, line):
+        for node in nodes:
+            self.order(self.launchers[node], self.puppets[node], line)
+
+    def regroup_nodes(self, nodes, generation):
+        for node in nodes:
+            others = [puppet for other in nodes if other != node for puppet in self.puppets[other]]
+            self.regroup(self.launchers[node], self.puppets[node], generation, elsewhere=others)
+
+    def assert_applies(self, launcher, node, generation):
+        applicants = launcher.events("joined", 2)
+        self.assertEqual(values(applicants, "launch_rank"), [2 * node, 2 * node + 1])
+        self.assertEqual(values(applicants, "must_apply"), [True, True])
+        self.assertEqual(values(applicants, "generation"), [generation] * 2)
+        self.assertEqual(applicants[0]["signature"], self.puppets[node][0]["signature"])
+        self.launchers[node], self.puppets[node] = launcher, applicants
+
+
+class NodeZero(ThreePairs):
+    def setUp(self):
+        super().setUp()
+        self.start_job()
+
+    def test_it_rejoins_and_then_others_rejoin_through_it(self):
+        self.kill_launcher(0)
+        self.regroup_nodes([1, 2], 1)
+        self.assert_applies(self.launch(0), 0, generation=1)
+        self.regroup_nodes([0, 1, 2], 2)
+        self.kill_launcher(2)
+        self.assert_applies(self.launch(2), 2, generation=2)
+
+    def test_a_launcher_that_came_back_first_rejoins_too_and_can_tell_of_the_job_in_turn(self):
+        self.kill_launcher(0)
+        self.kill_launcher(1)
+        early = self.launch(1)
+        self.assert_applies(self.launch(0), 0, generation=0)
+        self.assert_applies(early, 1, generation=0)
+        self.regroup_nodes([0, 1, 2], 1)
+        self.kill_launcher(0)
+        self.kill_launcher(2)
+        self.assert_applies(self.launch(0), 0, generation=1)
+
+    def test_it_rejoins_survivors_that_are_regrouping(self):
+        self.tell([1, 2], "fail 0")
+        self.kill_launcher(0)
+        restarted = self.launch(0)
+        self.tell([1], "intend 1")
+        self.assert_applies(restarted, 0, generation=0)
+
+    def test_it_is_refused_with_another_count_and_can_try_again(self):
+        self.kill_launcher(0)
+        mistaken = self.launch(0, count=3)
+        self.assertEqual(mistaken.finish(), 1)
+        self.assertIn("joined it with -n 2", mistaken.errors)
+        self.assert_applies(self.launch(0), 0, generation=0)
+
+    def test_a_survivors_twin_is_refused(self):
+        self.kill_launcher(0)
+        self.kill_launcher(2)
+        self.assert_applies(self.launch(0), 0, generation=0)
+        twin = self.launch(1)
+        self.assertEqual(twin.finish(), 1)
+        self.assertIn("already taken", twin.errors)
+
+    def test_survivors_call_gently(self):
+        self.kill_launcher(0)
+        with socket.create_server(("127.0.0.1", self.port)) as stranger:
+            stranger.settimeout(60)
+            began = time.monotonic()
+            for _ in range(8):
+                stranger.accept()[0].close()
+        self.assertGreater(time.monotonic() - began, 0.7)
+
+
+class TheNextJob(ThreePairs):
+    """The old job's processes on nodes 1 and 2 are still there when it starts."""
+
+    def setUp(self):
+        super().setUp()
+        self.start_job()
+
+    def assert_a_new_job_forms(self):
+        first = self.start_node(0, 3, "-n", 2, *ENDLESS, *self.obedient_puppet)
+        time.sleep(2 * CALL_INTERVAL_S)
+        for launcher in [first, self.launch(1), self.launch(2)]:
+            joined = launcher.events("joined", 2)
+            self.assertEqual(values(joined, "must_apply"), [False, False])
+            self.assertNotEqual(joined[0]["signature"], self.puppets[0][0]["signature"])
+
+    def test_is_not_drawn_into_one_that_ended_well_on_node_0(self):
+        self.tell([0], "exit 0")
+        self.assertEqual(self.launchers[0].finish(), 0)
+        self.assert_a_new_job_forms()
+
+    def test_is_not_drawn_into_one_that_failed_and_is_not_regrouping(self):
+        self.tell([1, 2], "fail 0")
+        self.kill_launcher(0)
+        self.assert_a_new_job_forms()
+
+    def test_is_not_drawn_into_one_that_its_processes_have_left(self):
+        self.tell([1, 2], "intend 0")
+        self.kill_launcher(0)
+        self.assert_a_new_job_forms()
+
+
+@unittest.skipUnless(can_make_namespaces(), "POWER LOSS IS NOT TESTED: it needs root, ip and nft")
+class PowerLoss(ThreePairs):
+    def setUp(self):
+        super().setUp()
+        self.machines = self.enterContext(Machines(3))
+        self.start_job()
+
+    def launch(self, node):
+        return super().launch(node, host=address(0), prefix=self.machines.on(node))
+
+    def assert_comes_straight_back(self, node):
+        self.machines.power_off(node)
+        self.machines.power_on(node)
+        self.assert_applies(self.launch(node), node, generation=0)
+
+    def test_a_launcher_takes_over_from_one_that_closed_nothing(self):
+        for _ in range(3):
+            self.assert_comes_straight_back(2)
+
+    def test_survivors_find_a_node_0_that_closed_nothing(self):
+        self.assert_comes_straight_back(0)
+        self.assert_comes_straight_back(1)
+
+
+if __name__ == "__main__":
+    unittest.main()
