@@ -64,10 +64,46 @@ host or the last member ended well. Otherwise the job may be alive elsewhere, as
 processes are killed. They then get the start-up timeout, plus the job's timeout, plus the wait for
 replacements: time to start, for the others to notice, and for the regroup.
 
+## When node rank 0 comes back
+
+The soak showed that once node rank 0's launcher had gone, a job could only shrink: its successor
+waited for a new job, and so did everyone who called it. A restarted launcher knows only the address
+and the secret, so the job must find it.
+
+| Option | Verdict |
+|---|---|
+| A file on node 0's disk | The disk may go with the host, and a file can't say whether the job still runs. |
+| Every launcher listens, and `--rendezvous` may name any | It outlives a host that is gone for good, but needs a port on every host and a changed command, and does not help node 0's own. Not built. |
+| **Survivors keep calling the address** | Chosen: `src/rendezvous/liaison.hpp`. |
+
+Every launcher gets the *seating* (each node's counts, about 12 bytes a node) along with the roster.
+So one survivor can restore the whole meeting point, the seats of absent hosts included. A caller says
+only its run and generation, and is asked for the rest if that is news: otherwise 1,000 hosts would
+each send a roster of 285 KB.
+
+- **No second job.** A job forms only when every seat holds a launcher that has just started. A
+  running job has a launcher left, whose seat stays empty or is its own. This needs no timer.
+- **No capture of the next job.** A launcher calls only while one of its processes is carrying on: it
+  has not left, and has not failed or else is inside `regroup()`. That a process is alive is not enough,
+  for a failed one may take long to exit while a script starts the job again. A node 0 that ends well
+  also tells all the others never to call. With either guard taken out, its tests fail.
+- **Cost.** Each waits a random 0.5 to 1.5 times 20 ms for each node of the job, or 500 ms if that is
+  more, before the first call too. That is at most 50 calls a second in all, by arithmetic: we have not
+  run it on 1,000 hosts. A call to a silent host is dropped before the kernel repeats it, and names are
+  not looked up again. Keepalive probes, at a like interval, find a host that lost power and closed
+  nothing.
+
+The soak also had a launcher turned away as a twin just after its host lost power, since its old
+connection had been silent for under 5 s. A claim to a taken seat now waits for the next keepalive
+probe: an answer refuses it, and a reset or 5 s of silence lets it in. A real twin is thus told
+about a second later than before.
+
 ## Limits
 
-- A restarted launcher finds the job through node rank 0's launcher. If that has gone, the job runs
-  on and `--restart` still works, but no launcher can come back, node rank 0's included.
+- A restarted launcher finds the job through node rank 0's launcher, at its old IP address. While that
+  is gone, the job runs on and `--restart` still works, but no other launcher can come back.
+- A job whose processes on one host are stopped has not ended, and draws in a new one with the same
+  address and secret.
 - A launcher that ends well says so, and its successor waits for the next job at that address. After
   a *failed* job, a successor that calls while the old meeting point is still open is taken for a
   restart. None of its processes is admitted, and it exits with 1 and says so.

@@ -90,17 +90,13 @@ class Host:
             # Those that were cast out are not replaced, and a waiting replacement keeps the
             # launcher alive. One without processes is looking for the job: futile after the end.
             is_useless = bool(self.handles) if now < self.until else not self.handles
-            if ticks_short_handed > SHORT_HANDED_TICKS and is_useless and self.can_come_back(now):
+            if ticks_short_handed > SHORT_HANDED_TICKS and is_useless:
                 break
             if now > self.until + self.options.grace:
                 for pid in self.handles:
                     self.note(pid, "overdue")
                 return False
         return True
-
-    def can_come_back(self, now):
-        """Host 0's launcher is the rendezvous, so it is worth more than a full set of processes."""
-        return self.options.index > 0 or now > self.until
 
     def follow_processes(self):
         *lines, self.unread = (self.unread + self.news.read()).split(b"\n")
@@ -138,7 +134,7 @@ class Host:
         count = self.random.choice((1, 1, 1, self.random.randint(1, len(pids)), len(pids)))
         victims = self.random.sample(pids, count)
         draw = self.random.random()
-        if draw < 0.05 and self.can_come_back(time.time()):
+        if draw < 0.05:
             self.kill_launcher()
         elif draw < 0.6:
             self.send(signal.SIGKILL, "killed", victims)

@@ -135,7 +135,7 @@ class Rehearsal:
         self.faults.append({**fault, "start": start, "end": ending, "uncertainty_s": uncertainty_s})
 
     def draw_hosts(self, most=1):
-        """Host 0 is the rendezvous, without which no host can come back. So it is struck late."""
+        """No host can come back while host 0, the rendezvous, is away. So it is drawn late."""
         hosts = [host for host in self.soaks if host > 0 or self.share_left() < 0.35]
         return sorted(self.random.sample(hosts, self.random.randint(1, min(most, len(hosts)))))
 
@@ -146,8 +146,8 @@ class Rehearsal:
                      self.options.timeout * self.random.uniform(0.2, 2.5),
                      lambda: self.machines.send(signal.SIGCONT, host))
 
-    def power_loss(self):
-        [host] = hosts = self.draw_hosts()
+    def power_loss(self, hosts=None):
+        [host] = hosts = hosts or self.draw_hosts()
         self.inflict({"kind": "power_loss", "hosts": hosts}, lambda: self.machines.power_off(host),
                      self.options.timeout * self.random.choice((0, 0, 0.5, 1.5)),
                      lambda: self.machines.power_on(host))
@@ -177,6 +177,7 @@ class Rehearsal:
 FAULTS = {
     "freeze": Rehearsal.freeze,
     "power_loss": Rehearsal.power_loss,
+    "power_loss_of_host_0": lambda rehearsal: rehearsal.power_loss([0]),
     "packet_loss": Rehearsal.packet_loss,
     "short_cut": lambda rehearsal: rehearsal.partition((0.1, 0.4)),
     "marginal_cut": lambda rehearsal: rehearsal.partition((0.8, 1.2)),
