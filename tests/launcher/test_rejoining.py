@@ -6,7 +6,7 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import ENDLESS, LauncherTest, values
+from harness import ENDLESS, RELAY, LauncherTest, values, wait_until
 
 sys.path.append(str(Path(__file__).resolve().parent / "../independent/soak"))
 from local import Machines, address
@@ -100,6 +100,27 @@ class NodeZero(ThreePairs):
             for _ in range(8):
                 stranger.accept()[0].close()
         self.assertGreater(time.monotonic() - began, 0.7)
+
+
+class RealProgram(LauncherTest):
+    def launch(self, node):
+        client = [Path(RELAY).with_name("soak-client"), "--record", self.folder / "record",
+                  "--per-host", 1, "--until", time.time() + 10000, "--seed", 1]
+        return self.start_node(node, 3, "-n", 1, "--restart", *ENDLESS, *client,
+                               RELAY_REPLACEMENT_WAIT_S="10000")
+
+    def wait_for_lines(self, count, text):
+        record = self.folder / "record"
+        wait_until(lambda: record.exists() and record.read_text().count(text) >= count,
+                   f"{count} processes have recorded {text!r}")
+
+    def test_node_0_is_admitted_by_a_regroup_that_was_waiting_for_it(self):
+        first, _, _ = [self.launch(node) for node in range(3)]
+        self.wait_for_lines(3, " member 0 ")
+        first.process.kill()
+        self.wait_for_lines(2, " failed lost ")
+        self.launch(0)
+        self.wait_for_lines(3, " member 1 ")
 
 
 class TheNextJob(ThreePairs):
