@@ -93,6 +93,10 @@ each send a roster of 285 KB.
   not looked up again. Keepalive probes, at a like interval, find a host that lost power and closed
   nothing.
 
+In five soaks on namespaces, of 5 or 6 hosts with 2 processes each, host 0 lost power 17 times and was
+told of the job every time. In one that we looked at, its processes started 0.7 to 0.9 s after its
+launcher. With a timeout of 2 s that can miss the regroup, and they then wait for the next.
+
 The soak also had a launcher turned away as a twin just after its host lost power, since its old
 connection had been silent for under 5 s. A claim to a taken seat now waits for the next keepalive
 probe: an answer refuses it, and a reset or 5 s of silence lets it in. A real twin is thus told
