@@ -36,7 +36,7 @@ def write_reads(path, reads, copies, random):
     else:
         records = [f">read\n{textwrap.fill(read, 60)}\n" for read in reads]
     content = "".join(records).replace("\n", random.choice(("\n", "\r\n"))).encode() * copies
-    path.write_bytes(gzip.compress(content, 1) if random.random() < 0.4 else content)
+    path.write_bytes(gzip.compress(content, 1, mtime=0) if random.random() < 0.4 else content)
 
 
 def count_kmers(reads, k, copies=1):

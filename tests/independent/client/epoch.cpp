@@ -13,6 +13,8 @@ namespace {
 
 constexpr Word items_per_turn = 2000;
 constexpr Word token_laps = 2;
+/// Among items that pack, one in so many differs in every byte, so its frame must travel whole.
+constexpr Word odds_of_a_spoiler = 20'000;
 
 }  // namespace
 
@@ -79,8 +81,10 @@ relay::Rank Epoch::draw_target() {
 
 std::span<const std::byte> Epoch::make_item(relay::Rank sender, relay::Rank target, Word position) {
   const Word item_key = mix(mix(plan_.key, Word(sender) * job_size_ + target), position);
+  const bool packs = plan_.packs && item_key % odds_of_a_spoiler != 0;
+  const Word varying_bits = packs ? Word{0xff} << 8 * (plan_.key % sizeof(Word)) : ~Word{0};
   for (std::size_t index = 0; index < scratch_.size(); ++index) {
-    scratch_[index] = item_key * (2 * index + 1);
+    scratch_[index] = (item_key * (2 * index + 1) & varying_bits) | (plan_.key & ~varying_bits);
   }
   return std::as_bytes(std::span{scratch_}).first(plan_.item_bytes);
 }

@@ -26,6 +26,7 @@ struct EpochPlan {
   std::size_t item_bytes;
   Word most_items;
   relay::Rank hot_rank;
+  bool packs = false;  ///< Nearly all items differ in only one byte of each word.
 
   static EpochPlan draw(Word key, Mode mode, int job_size, std::size_t max_item_bytes);
 };

@@ -55,6 +55,8 @@ class Report:
         counts["jobs"] = len({view.job for view in history.views})
         counts["generations"] = len(history.views)
         counts["launchers started again"] = history.launch_count - len(history.recorded_hosts)
+        counts["packing: MB pushed to other hosts"] = history.packable_bytes // 10**6
+        counts["packing: MB on the wire"] = history.packed_bytes // 10**6
         for process in history.processes:
             ending = process.ending.kind if process.ending else "lost with their host"
             counts[f"processes: {ending}"] += 1

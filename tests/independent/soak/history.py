@@ -153,6 +153,7 @@ class History:
         self.processes = []
         self.complaints = []
         self.launch_count = 0
+        self.packable_bytes = self.packed_bytes = 0
         for host, lines in records.items():
             self.read_host(host, lines)
         self.views = self.gather_views()
@@ -197,6 +198,9 @@ class History:
                                     " ".join(words[2:]))
         elif kind == "complaint":
             self.complaints.append((process, words[0], " ".join(words[1:])))
+        elif kind == "packed":
+            self.packable_bytes += int(words[0])
+            self.packed_bytes += int(words[1])
         elif kind == "paused":
             process.pauses.append([time, float("inf")])
         elif kind == "resumed":

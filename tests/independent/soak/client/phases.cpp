@@ -1,5 +1,7 @@
 // The kinds of phase. To add one, write a function that keeps a ledger for each of its epochs and
 // runs them to their end, and give it a line in the table.
+#include <fmt/format.h>
+
 #include <csignal>
 #include <thread>
 
@@ -48,6 +50,29 @@ void plain(Round& round) {
   const Word end_of_flood_ns = draw_end_of_flood_ns(round);
   Epoch epoch = begin(round, 0, traffic, mode);
   while (is_working(epoch)) epoch.turn(now_ns() < end_of_flood_ns);
+}
+
+/// Notes what was pushed to other hosts and what sockets carried, which shows that frames packed.
+void packed(Round& round) {
+  constexpr std::array<std::size_t, 4> sizes{16, 24, 61, 200};
+  relay::ByteConveyor& conveyor = round.conveyors[0];
+  EpochPlan plan = EpochPlan::draw(mix(round.key, 0), Mode::flood, round.job.size(), 1);
+  plan.item_bytes = sizes[mix(round.key, 1) % sizes.size()];
+  plan.packs = true;
+  const Word wire_bytes_before = conveyor.statistics().wire_bytes;
+  const Word end_of_flood_ns = draw_end_of_flood_ns(round);
+  const Ledger ledger = round.open_ledger(0);
+  Epoch epoch{conveyor, plan, ledger, round.diary};
+  while (is_working(epoch)) epoch.turn(now_ns() < end_of_flood_ns);
+  if (epoch.status() != relay::Status::done) return;
+
+  Word far_items = 0;
+  for (relay::Rank target = 0; target < round.job.size(); ++target) {
+    const bool is_far = round.job.node_of(target) != round.job.node_of(round.job.rank());
+    if (is_far) far_items += ledger.accepted[target];
+  }
+  round.diary.note(fmt::format("packed {} {}", far_items * plan.item_bytes,
+                               conveyor.statistics().wire_bytes - wire_bytes_before));
 }
 
 /// P7: the first conveyor must finish even while some processes neglect the second.
@@ -105,6 +130,7 @@ constexpr Kind kinds[] = {
     {plain<Traffic::uniform, Mode::brief>, 12},
     {plain<Traffic::uniform, Mode::flood>, 10},
     {plain<Traffic::hot, Mode::flood>, 10},
+    {packed, 12},
     {two_conveyors, 8},
     {straggler, 6},
     {death_at_done, 1},
