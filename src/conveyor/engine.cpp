@@ -147,12 +147,10 @@ bool Engine::expects_more() const {
 }
 
 std::uint64_t Engine::activity() const {
-  std::uint64_t count = porters_.front().taken() + pulled() + waves_.messages() + epochs_done_;
-  for (const Porter& porter : std::span{porters_}.first(porters_.size() - 1)) {
-    count += porter.passed_on();
-  }
-  // A window that leaves for this very process rings no doorbell.
-  for (const Porter& porter : porters_) count += porter.sent_bytes();
+  std::uint64_t count = porters_.front().taken() + porters_.back().pulled_from(*pull_) +
+                        waves_.messages() + epochs_done_;
+  // Sent bytes count too, since a window that leaves for this very process rings no doorbell.
+  for (const Porter& porter : porters_) count += porter.passed_on() + porter.sent_bytes();
   return count;
 }
 
@@ -161,8 +159,9 @@ Statistics Engine::statistics() const {
                         .pushed = porters_.front().taken(),
                         .refused = refused_,
                         .pulled = pulled()};
-  for (const Porter& porter : std::span{porters_}.subspan(1))
+  for (const Porter& porter : std::span{porters_}.subspan(1)) {
     statistics.forwarded += porter.taken();
+  }
   for (const Link* const link : links()) {
     statistics.frames_sent += link->traffic().frames_sent;
     statistics.wire_bytes += link->traffic().wire_bytes;

@@ -44,8 +44,7 @@ class Engine {
   bool has_failed() const { return phase_ == Phase::failed; }
   /// Whether a push was refused between the last two calls of advance().
   bool is_congested() const { return is_congested_; }
-  /// Whether a neighbour is in the middle of a stream to this process, so that the end is not yet
-  /// near.
+  /// Whether a neighbour is in the middle of a stream to this process, so the end is not near.
   bool expects_more() const;
   /// Whether the caller has just put an item back.
   bool has_unpulled() const { return pulled() == pulled_after_unpull_; }

@@ -46,18 +46,18 @@ void Probe::begin(Time now) {
   page_.set_position(++epoch_, Phase::open);
 }
 
-void Probe::look(const Turn& turn) {
+void Probe::look(const Call& call) {
   if (!is_running_) return;
-  is_running_ = turn.status == Status::working;
-  if (turn.now >= next_sample_ || turn.now >= begun_ + short_epoch || logbook_.keeps_history()) {
-    sample(turn);
+  is_running_ = call.status == Status::working;
+  if (call.now >= next_sample_ || call.now >= begun_ + short_epoch || logbook_.keeps_history()) {
+    sample(call);
   }
-  const Phase running = turn.is_closed ? Phase::closed : Phase::open;
-  const Phase ended = turn.status == Status::done ? Phase::done : Phase::failed;
+  const Phase running = call.is_closed ? Phase::closed : Phase::open;
+  const Phase ended = call.status == Status::done ? Phase::done : Phase::failed;
   page_.set_position(epoch_, is_running_ ? running : ended);
 }
 
-void Probe::sample(const Turn& turn) {
+void Probe::sample(const Call& call) {
   auto link = links_.begin();
   for (Porter& porter : engine_->porters()) {
     for (LinkLoad& load : porter.loads()) {
@@ -69,14 +69,14 @@ void Probe::sample(const Turn& turn) {
   const Statistics statistics = engine_->statistics();
   const insight::Counts counts{statistics.pushed, statistics.pulled, statistics.wire_bytes};
   logbook_.record(page_, {.from = since_,
-                          .to = turn.now,
-                          .was_away = turn.now - since_ > absence_,
+                          .to = call.now,
+                          .was_away = call.now - since_ > absence_,
                           .idleness = std::exchange(idleness_, {}),
                           .counts = counts - recorded_,
                           .links = links_});
   recorded_ = counts;
-  since_ = turn.now;
-  next_sample_ = turn.now + sample_interval;
+  since_ = call.now;
+  next_sample_ = call.now + sample_interval;
 }
 
 }  // namespace relay

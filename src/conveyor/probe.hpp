@@ -14,7 +14,7 @@ namespace relay {
 class Probe {
  public:
   /// One call of advance().
-  struct Turn {
+  struct Call {
     Time now;
     Status status = Status::working;
     bool is_closed = false;
@@ -30,13 +30,13 @@ class Probe {
   /// The engine must outlive the probe.
   void attach(Engine& engine);
   void begin(Time now);
-  void observe(const Turn& turn) {
-    if (turn.now >= next_sample_ || turn.status != Status::working) look(turn);
+  void observe(const Call& call) {
+    if (call.now >= next_sample_ || call.status != Status::working) look(call);
   }
 
  private:
-  void look(const Turn& turn);
-  void sample(const Turn& turn);
+  void look(const Call& call);
+  void sample(const Call& call);
 
   insight::Logbook& logbook_;
   insight::Logbook::Page& page_;

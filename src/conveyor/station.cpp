@@ -87,8 +87,8 @@ Status Station::advance(bool no_more_pushes) {
   if (adapter_ && waiter.is_armed() && !adapter_->arm()) waiter.disarm();
   const bool is_ending = no_more_pushes && !engine_->expects_more();
   const bool is_held_up = no_more_pushes || engine_->is_congested();
-  const Waiter::Turn turn{now, is_ending, is_held_up, has_unpulled, max_nap_};
-  if (waiter.rest(*this, turn)) ++own_statistics_.naps;
+  const Waiter::Call call{now, is_ending, is_held_up, has_unpulled, max_nap_};
+  if (waiter.rest(*this, call)) ++own_statistics_.naps;
   return Status::working;
 }
 

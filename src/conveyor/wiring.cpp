@@ -17,15 +17,22 @@ class DeadLink final : public Link {
   void release(std::size_t) override {}
 };
 
-/// Whether the rings of all the processes on this machine would take over half of its largest
-/// cache. Where they fit, a stage only costs time (porter/stage.hpp).
-bool do_rings_outgrow_cache(const Process& process, const Generation& generation,
-                            const Plan& plan) {
+/// By hop: whether its rings leave the cache before they are read. Where they stay, a stage only
+/// costs time (porter/stage.hpp). They stay if the rings of all the processes on this machine fit
+/// half of its largest cache, or if the hop has so few that each is soon written again.
+std::vector<bool> find_cold_hops(const Process& process, const Generation& generation,
+                                 const Plan& plan, const Routes& routes) {
+  constexpr std::size_t fewest_links = 4;
   const Shape& shape = generation.shape;
   const std::size_t processes = std::max<std::size_t>(
       shape.ranks_on(shape.node_of(generation.self)).size(), process.core_sharers());
   const std::size_t rings = processes * plan.demand_of(generation.self).ring_links;
-  return rings * plan.buffers().ring_bytes > os::largest_cache_bytes() / 2;
+  const bool do_all_fit = rings * plan.buffers().ring_bytes <= os::largest_cache_bytes() / 2;
+  std::vector<bool> is_cold;
+  for (const HopRoutes& hop : routes.hops) {
+    is_cold.push_back(!do_all_fit && hop.peers.size() >= fewest_links);
+  }
+  return is_cold;
 }
 
 }  // namespace
@@ -36,7 +43,7 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       generation_(generation),
       plan_(plan),
       adapter_(adapter),
-      do_rings_outgrow_cache_(do_rings_outgrow_cache(process, generation, plan)) {
+      is_hop_cold_(find_cold_hops(process, generation, plan, routes)) {
   check_built(plan.fabric());
   std::vector<LinkOrder> orders;
   const auto order = [&](LinkId id) {
@@ -58,7 +65,7 @@ std::unique_ptr<Link> Wiring::make_link(LinkId id) {
   const BufferSizes& buffers = buffers_of(id);
   const auto paced = [&](std::unique_ptr<RingLink> ring) {
     if (id.hop != LinkId::tree && process_.waiter().crowding() > 1) ring->send_in_batches();
-    if (id.hop != LinkId::tree && do_rings_outgrow_cache_) ring->expect_cold_caches();
+    if (id.hop != LinkId::tree && is_hop_cold_[id.hop]) ring->expect_cold_caches();
     return ring;
   };
   if (id.peer == generation_.self) return paced(std::make_unique<RingLink>(buffers));

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "conveyor/engine.hpp"
 #include "conveyor/plan.hpp"
@@ -32,7 +33,7 @@ class Wiring {
   const Generation& generation_;
   const Plan& plan_;
   std::unique_ptr<Adapter>& adapter_;
-  bool do_rings_outgrow_cache_;
+  std::vector<bool> is_hop_cold_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   bool has_sockets_ = false;
 };

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
-#include <iomanip>
 
 #include "os/mapping.hpp"
 #include "os/text.hpp"
@@ -68,13 +67,8 @@ std::optional<Card> read_card_of(int process_id) {
 }
 
 std::string job_name(const Secret& secret) {
-  constexpr char naming = 'J';
-  const Secret::Digest digest = secret.sign(naming, {});
-  std::string name;
-  for (const std::byte byte : std::span{digest}.first(6)) {
-    name += concat(std::hex, std::setw(2), std::setfill('0'), std::to_integer<int>(byte));
-  }
-  return name;
+  constexpr std::size_t digits = 12;
+  return secret.fingerprint().substr(0, digits);
 }
 
 }  // namespace relay::insight

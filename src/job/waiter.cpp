@@ -41,40 +41,40 @@ void Waiter::poll() {
   if (poller_.wait(0s)) disarm();
 }
 
-bool Waiter::rest(Client& client, const Turn& turn) {
-  const Manner manner = turn.is_ending    ? when_ending
-                        : turn.is_held_up ? when_held_up
+bool Waiter::rest(Client& client, const Call& call) {
+  const Manner manner = call.is_ending    ? when_ending
+                        : call.is_held_up ? when_held_up
                                           : when_free_to_push;
   const bool is_crowded = crowding_ > 1;
-  attendance_.last_call.store(turn.now, std::memory_order_relaxed);
+  attendance_.last_call.store(call.now, std::memory_order_relaxed);
 
   bool has_napped = false;
   const bool is_idle = !has_moved(client);
-  if (!is_idle || turn.now > last_return_ + manner.absence || turn.max_nap == 0s) {
-    stay_awake(turn.now);
-  } else if (turn.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
-    const Manner& napping = turn.has_unpulled ? when_free_to_push : manner;
-    has_napped = prepare_or_nap(client, turn, napping.shortest_nap);
-  } else if (is_crowded || turn.now >= idle_since_ + selfish_spin) {
+  if (!is_idle || call.now > last_return_ + manner.absence || call.max_nap == 0s) {
+    stay_awake(call.now);
+  } else if (call.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
+    const Manner& napping = call.has_unpulled ? when_free_to_push : manner;
+    has_napped = prepare_or_nap(client, call, napping.shortest_nap);
+  } else if (is_crowded || call.now >= idle_since_ + selfish_spin) {
     std::this_thread::yield();
   }
   const Time turn_start = std::exchange(last_return_, Clock::now());
   if (is_idle && turn_start != Time{}) {
-    (turn.is_held_up ? idleness_.blocked : idleness_.waiting) += last_return_ - turn_start;
+    (call.is_held_up ? idleness_.blocked : idleness_.waiting) += last_return_ - turn_start;
   }
   return has_napped;
 }
 
-bool Waiter::prepare_or_nap(Client& client, const Turn& turn, Duration shortest_nap) {
+bool Waiter::prepare_or_nap(Client& client, const Call& call, Duration shortest_nap) {
   if (!is_armed_ || !doorbell_.is_armed()) {
     doorbell_.arm();
     is_armed_ = true;
     ++arming_;
-    armed_at_ = turn.now;
+    armed_at_ = call.now;
     shortest_nap_ = Duration::max();
   }
   shortest_nap_ = std::min(shortest_nap_, shortest_nap);
-  return std::exchange(client.arming_seen_, arming_) == arming_ && nap(turn);
+  return std::exchange(client.arming_seen_, arming_) == arming_ && nap(call);
 }
 
 bool Waiter::has_moved(Client& client) {
@@ -91,23 +91,23 @@ void Waiter::disarm() {
   if (std::exchange(is_armed_, false)) doorbell_.disarm();
 }
 
-bool Waiter::nap(const Turn& turn) {
-  Time until = turn.now + std::min(std::max(turn.now - idle_since_, shortest_nap_), turn.max_nap);
+bool Waiter::nap(const Call& call) {
+  Time until = call.now + std::min(std::max(call.now - idle_since_, shortest_nap_), call.max_nap);
   for (Client* const client : clients_) {
     if (has_moved(*client)) {
-      stay_awake(turn.now);
+      stay_awake(call.now);
       return false;
     }
     // One that was due before the arming, and still is, is not being advanced at all.
     if (client->deadline() >= armed_at_) until = std::min(until, client->deadline());
   }
-  if (until <= turn.now) {
+  if (until <= call.now) {
     disarm();
     return false;
   }
   // A nap is not an absence, however long the user allows it to be.
   attendance_.last_call.store(until, std::memory_order_relaxed);
-  poller_.wait(until - turn.now);
+  poller_.wait(until - call.now);
   attendance_.last_call.store(Clock::now(), std::memory_order_relaxed);
   disarm();
   return true;

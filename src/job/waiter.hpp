@@ -36,8 +36,9 @@ class Waiter {
     std::uint64_t arming_seen_ = 0;
   };
 
-  struct Turn {
-    /// When this call of advance() began.
+  /// One call of advance().
+  struct Call {
+    /// When it began.
     Time now;
     /// The caller has closed, and the traffic has died down.
     bool is_ending = false;
@@ -63,15 +64,15 @@ class Waiter {
   /// Something has happened that the next turn must see, so no nap may follow this one.
   void disarm();
   /// Call at the end of every advance() that returns `working`. Returns whether it napped.
-  bool rest(Client& client, const Turn& turn);
+  bool rest(Client& client, const Call& call);
   /// Whoever samples this clears it.
   insight::Idleness& idleness() { return idleness_; }
 
  private:
   bool has_moved(Client& client);
   void stay_awake(Time now);
-  bool prepare_or_nap(Client& client, const Turn& turn, Duration shortest_nap);
-  bool nap(const Turn& turn);
+  bool prepare_or_nap(Client& client, const Call& call, Duration shortest_nap);
+  bool nap(const Call& call);
 
   Doorbell& doorbell_;
   Attendance& attendance_;

@@ -9,42 +9,14 @@
 
 #include <array>
 #include <cstddef>
-#include <cstdint>
 #include <span>
-#include <string>
 #include <utility>
 
 #include "link/frame.hpp"
+#include "link/secret.hpp"
 #include "link/wire.hpp"
 
 namespace relay {
-
-/// Unpredictable, from the kernel.
-std::uint64_t random_number();
-/// Text that will do as a job's secret.
-std::string random_secret();
-
-class Secret {
- public:
-  using Digest = std::array<std::byte, 32>;
-
-  explicit Secret(const std::string& text);
-
-  /// The inverse of key().
-  static Secret with_key(const Digest& key);
-  const Digest& key() const { return key_; }
-
-  /// A different secret for each context, such as one run of a job.
-  Secret narrowed(std::uint64_t context) const;
-  Digest sign(char purpose, std::span<const std::byte> message) const;
-  /// Hexadecimal digits that name the secret and give nothing of it away.
-  std::string fingerprint() const;
-
- private:
-  Secret() = default;
-
-  Digest key_{};
-};
 
 class Handshake {
  public:
@@ -68,7 +40,6 @@ class Handshake {
 
   void answer_challenge(std::span<const std::byte> challenge);
   void judge_answer(std::span<const std::byte> answer);
-  bool is_signed(char purpose, std::span<const std::byte> signature) const;
   void emit(std::span<const std::byte> bytes);
   std::span<std::byte> nonce_of(Role role);
 

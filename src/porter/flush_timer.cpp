@@ -21,8 +21,7 @@ constexpr Duration stream_lull_per_process = 500us;
 constexpr Duration longest_stream_lull = 10ms;
 
 // In a jam, or on a slow network, items trickle. Sending each trickle on costs a packet or a
-// wake-up for next to nothing, and on a shared core that time is taken from whoever could move
-// more.
+// wake-up for next to nothing, and on a shared core that time is taken from the busy.
 constexpr Duration patience_per_process = 64ms;
 constexpr Duration longest_patience = 1s;
 

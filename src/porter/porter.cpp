@@ -8,14 +8,11 @@ namespace {
 /// How many buffers one link may supply before the caller gets its turn again: about a ring's
 /// worth.
 constexpr std::size_t buffers_per_turn = 4;
-/// With fewer links than this, the rings stay in the cache and are best written directly.
-constexpr std::size_t fewest_staged_links = 4;
 
 /// Starts on the lines that the reader's own prefetch, some way ahead of it, will not ask for.
 void read_ahead(std::span<const std::byte> records) {
-  constexpr std::size_t line_bytes = 64;
   const std::size_t bytes = std::min(records.size(), detail::read_ahead_bytes);
-  for (std::size_t offset = 0; offset < bytes; offset += line_bytes) {
+  for (std::size_t offset = 0; offset < bytes; offset += Stage::line_bytes) {
     __builtin_prefetch(&records[offset]);
   }
 }
@@ -30,8 +27,7 @@ Porter::Porter(HopRoutes routes, std::vector<std::unique_ptr<Link>> links)
       loads_(links_.size()),
       promises_(links_.size()) {
   for (const auto& link : links_) {
-    const bool is_staged = link->outlasts_the_cache() && links_.size() >= fewest_staged_links;
-    stages_.push_back(is_staged ? std::make_unique<Stage>() : nullptr);
+    stages_.push_back(link->outlasts_the_cache() ? std::make_unique<Stage>() : nullptr);
   }
 }
 
@@ -173,8 +169,9 @@ bool Porter::is_time_to_read() {
 }
 
 std::size_t Porter::filled_bytes(std::size_t link) const {
-  if (const Stage* const stage = outgoing_[link].stage)
+  if (const Stage* const stage = outgoing_[link].stage) {
     return stage->filled_bytes(windows_[link].next);
+  }
   return static_cast<std::size_t>(windows_[link].next - outgoing_[link].window_start);
 }
 

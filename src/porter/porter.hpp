@@ -48,8 +48,7 @@ class Porter {
   /// Whether so much has been written since the last flush() that the neighbours may be waiting for
   /// this process to read. On a shared core they have other things to do.
   bool has_had_its_turn() const;
-  /// Sends the windows that have waited enough. Returns when to call again at the
-  /// latest.
+  /// Sends the windows that have waited enough. Returns when to call again at the latest.
   Time flush(Time now, Haste haste);
   /// Items written to this porter, over all epochs.
   std::uint64_t taken() const;
@@ -94,8 +93,7 @@ class Porter {
   bool refill_window(std::size_t link);
   void send_window(std::size_t link, bool has_more);
   bool is_time_to_read();
-  /// Returns how many bytes of `records` it moved. ItemBytes is 0 for a size known only at run
-  /// time.
+  /// Returns how many bytes it moved. ItemBytes is 0 for a size known only at run time.
   template <std::size_t ItemBytes>
   std::size_t sort_onto(Porter& next, std::span<const std::byte> records,
                         std::span<const detail::Turn> turns) const;

@@ -16,6 +16,7 @@ namespace relay {
 
 class Stage {
  public:
+  static constexpr std::size_t line_bytes = 64;
   /// The stages of a porter's links should all fit the first-level cache.
   static constexpr std::size_t window_bytes = 1024;
 
@@ -35,8 +36,6 @@ class Stage {
   }
 
  private:
-  static constexpr std::size_t line_bytes = 64;
-
   detail::WriteWindow window_from(std::byte* next) const;
 
   /// A byte has the same place in its line here as it will have in the room.

@@ -1,19 +1,19 @@
-// ByteMailbox, and the channel behind it, which sends each item as a run of cells.
+// ByteMailbox, and the chute behind it, which sends each item as a run of cells.
 #include "relay/updates/byte_mailbox.hpp"
 
 #include <string>
 #include <utility>
 
-#include "relay/updates/detail/channel.hpp"
+#include "relay/updates/detail/chute.hpp"
 #include "updates/sized_conveyor.hpp"
 
 namespace relay {
 
-class SizedChannel final : public detail::Channel {
+class SizedChute final : public detail::Chute {
  public:
-  SizedChannel(Updates& updates, std::size_t max_item_bytes, ByteMailbox::Handler handler,
-               const UpdateOptions& options)
-      : Channel(updates, detail::Reach::own_and_earlier, options),
+  SizedChute(Updates& updates, std::size_t max_item_bytes, ByteMailbox::Handler handler,
+             const UpdateOptions& options)
+      : Chute(updates, detail::Reach::own_and_earlier, options),
         handler_(std::move(handler)),
         items_(updates.job(), max_item_bytes, options.conveyor, options.assembly_bytes) {}
 
@@ -53,21 +53,20 @@ class SizedChannel final : public detail::Channel {
 
 ByteMailbox::ByteMailbox(Updates& updates, std::size_t max_item_bytes, Handler handler,
                          const UpdateOptions& options)
-    : channel_(
-          std::make_unique<SizedChannel>(updates, max_item_bytes, std::move(handler), options)) {}
+    : chute_(std::make_unique<SizedChute>(updates, max_item_bytes, std::move(handler), options)) {}
 
 ByteMailbox::~ByteMailbox() = default;
 
 void ByteMailbox::send(Rank target, std::span<const std::byte> item) {
-  channel_->send(target, item);
+  chute_->send(target, item);
 }
 
 std::size_t ByteMailbox::max_unasked_bytes() const {
-  return channel_->room_bytes();
+  return chute_->room_bytes();
 }
 
 std::size_t ByteMailbox::memory_bound_bytes() const {
-  return channel_->memory_bound_bytes();
+  return chute_->memory_bound_bytes();
 }
 
 }  // namespace relay

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "relay/conveyor.hpp"
-#include "relay/updates/detail/channel.hpp"
+#include "relay/updates/detail/chute.hpp"
 #include "updates/assembly.hpp"
 #include "updates/hall_desk.hpp"
 

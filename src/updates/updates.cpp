@@ -5,11 +5,12 @@
 #include <exception>
 #include <new>
 
-#include "relay/updates/detail/channel.hpp"
+#include "relay/updates/detail/chute.hpp"
+#include "relay/updates/detail/holder.hpp"
 
 namespace relay {
 
-using detail::Channel;
+using detail::Chute;
 using detail::Reach;
 
 namespace {
@@ -31,7 +32,7 @@ Status Updates::finish() {
   }
   end_phase();
   // Without a container there is no epoch to bring the news.
-  if (!failure_ && channels_.empty()) failure_ = job_.failure();
+  if (!failure_ && chutes_.empty()) failure_ = job_.failure();
   return failure_ ? Status::failed : Status::done;
 }
 
@@ -43,17 +44,17 @@ void Updates::progress() {
 
 std::size_t Updates::memory_bound_bytes() const {
   std::size_t bytes = 0;
-  for (const Channel* const channel : channels_) bytes += channel->memory_bound_bytes();
+  for (const Chute* const chute : chutes_) bytes += chute->memory_bound_bytes();
   for (const detail::Holder* const holder : holders_) bytes += holder->memory_bound_bytes();
   return bytes;
 }
 
-void Updates::add(Channel& channel) {
+void Updates::add(Chute& chute) {
   if (owner_of_open_phase != nullptr) {
     throw MisuseError("a container can't be made during a phase. Call finish() first");
   }
-  channel.number_ = channels_.empty() ? 0 : channels_.back()->number_ + 1;
-  channels_.push_back(&channel);
+  chute.number_ = chutes_.empty() ? 0 : chutes_.back()->number_ + 1;
+  chutes_.push_back(&chute);
 }
 
 void Updates::begin_phase_if_needed() {
@@ -64,10 +65,10 @@ void Updates::begin_phase_if_needed() {
         "with one Updates");
   }
   owner_of_open_phase = this;
-  for (Channel* const channel : channels_) {
-    channel->begin(channel->reach_ == Reach::own_and_earlier ? Ending::when_quiet
-                                                             : Ending::when_closed);
-    channel->status_ = Status::working;
+  for (Chute* const chute : chutes_) {
+    chute->begin(chute->reach_ == Reach::own_and_earlier ? Ending::when_quiet
+                                                         : Ending::when_closed);
+    chute->status_ = Status::working;
   }
   set_handling(nullptr);
 }
@@ -85,41 +86,41 @@ void Updates::reject_if_in_handler(const char* call) const {
 
 bool Updates::take_turn(bool is_finishing) {
   if (failure_) return false;
-  // From the last to the first: a channel may close once no handler of a later one can send to it.
+  // From the last to the first: a chute may close once no handler of a later one can send to it.
   bool may_close = is_finishing;
   bool is_any_working = false;
-  for (auto place = channels_.rbegin(); place != channels_.rend(); ++place) {
-    Channel& channel = **place;
-    if (channel.status_ != Status::working) continue;
-    channel.status_ = channel.advance(may_close && channel.backlog_.empty());
-    if (channel.status_ == Status::failed) {
+  for (auto place = chutes_.rbegin(); place != chutes_.rend(); ++place) {
+    Chute& chute = **place;
+    if (chute.status_ != Status::working) continue;
+    chute.status_ = chute.advance(may_close && chute.backlog_.empty());
+    if (chute.status_ == Status::failed) {
       failure_ = job_.failure().value();
       has_given_up_ = true;
       end_phase();
       return false;
     }
-    if (channel.status_ == Status::done) continue;
+    if (chute.status_ == Status::done) continue;
 
     is_any_working = true;
-    may_close = may_close && channel.reach_ == Reach::nowhere;
+    may_close = may_close && chute.reach_ == Reach::nowhere;
     if (has_given_up_) continue;
-    channel.drain_backlog();
-    run_handler_of(channel);
+    chute.drain_backlog();
+    run_handler_of(chute);
   }
   set_handling(nullptr);
-  // With all its channels gone, a phase that was given up has only the job to ask.
+  // With all its chutes gone, a phase that was given up has only the job to ask.
   if (has_given_up_ && !is_any_working) failure_ = job_.failure();
   return is_any_working || (has_given_up_ && !failure_);
 }
 
-void Updates::run_handler_of(Channel& channel) {
-  // An earlier channel drains without this one's help, so waiting for it is safe.
-  const auto is_in_the_way = [&](const Channel* other) {
-    return other->number_ < channel.number_ && !other->backlog_.empty();
+void Updates::run_handler_of(Chute& chute) {
+  // An earlier chute drains without this one's help, so waiting for it is safe.
+  const auto is_in_the_way = [&](const Chute* other) {
+    return other->number_ < chute.number_ && !other->backlog_.empty();
   };
-  if (channel.reach_ != Reach::nowhere && std::ranges::any_of(channels_, is_in_the_way)) return;
+  if (chute.reach_ != Reach::nowhere && std::ranges::any_of(chutes_, is_in_the_way)) return;
 
-  set_handling(&channel);
+  set_handling(&chute);
   should_handler_yield_ = false;
   // The item that a handler throws on is lost, so the phase must not be done, even if the program
   // catches the exception.
@@ -128,7 +129,7 @@ void Updates::run_handler_of(Channel& channel) {
     set_handling(nullptr);
   };
   try {
-    channel.deliver();
+    chute.deliver();
   } catch (const std::bad_alloc&) {
     give_up(Reason::aborted,
             "has too little memory: the system refused an allocation for an update");
@@ -143,22 +144,22 @@ void Updates::run_handler_of(Channel& channel) {
   }
 }
 
-void Updates::set_handling(const Channel* channel) {
-  handling_ = channel;
-  enter(channel == nullptr ? State::in_phase : State::in_handler);
+void Updates::set_handling(const Chute* chute) {
+  handling_ = chute;
+  enter(chute == nullptr ? State::in_phase : State::in_handler);
 }
 
 void Updates::enter(State state) {
   const bool was_in_phase = state_ == State::in_phase;
   state_ = state;
-  for (Channel* const channel : channels_) channel->update_clearance();
+  for (Chute* const chute : chutes_) chute->update_clearance();
   for (detail::Holder* const holder : holders_) holder->update_allowance(was_in_phase);
 }
 
-bool Updates::may_send_on(const Channel& channel) const {
+bool Updates::may_send_on(const Chute& chute) const {
   if (handling_ == nullptr) return true;
-  if (handling_ == &channel) return channel.reach_ == Reach::own_and_earlier;
-  return handling_->reach_ != Reach::nowhere && channel.number_ < handling_->number_;
+  if (handling_ == &chute) return chute.reach_ == Reach::own_and_earlier;
+  return handling_->reach_ != Reach::nowhere && chute.number_ < handling_->number_;
 }
 
 void Updates::give_up(Reason reason, const std::string& what) {

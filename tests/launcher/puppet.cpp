@@ -38,7 +38,7 @@ nlohmann::json describe(const LauncherLink& link, const Admission& admission) {
           {"size", roster.size()},
           {"ip", link.suggested_ip()},
           {"crowded", link.crowding() > 1},
-          {"signature", link.secret().sign('T', {})}};
+          {"signature", link.secret().fingerprint()}};
 }
 
 /// Members that the first roster does not know are taken to be on nodes of their own.

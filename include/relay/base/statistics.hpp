@@ -9,7 +9,7 @@ namespace relay {
 struct Statistics {
   std::uint64_t epochs_done = 0;
   std::uint64_t pushed = 0;     ///< Items accepted.
-  std::uint64_t refused = 0;    ///< Pushes that returned false.
+  std::uint64_t refused = 0;    ///< Pushes refused for lack of room.
   std::uint64_t pulled = 0;     ///< Items pulled and not unpulled.
   std::uint64_t forwarded = 0;  ///< Items moved from one hop to the next.
   std::uint64_t frames_sent = 0;

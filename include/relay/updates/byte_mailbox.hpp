@@ -11,7 +11,7 @@
 
 namespace relay {
 
-class SizedChannel;
+class SizedChute;
 
 class ByteMailbox {
  public:
@@ -33,7 +33,7 @@ class ByteMailbox {
   std::size_t memory_bound_bytes() const;
 
  private:
-  std::unique_ptr<SizedChannel> channel_;
+  std::unique_ptr<SizedChute> chute_;
 };
 
 }  // namespace relay

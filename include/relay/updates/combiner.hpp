@@ -11,7 +11,7 @@
 #include <functional>
 #include <utility>
 
-#include "relay/updates/detail/channel.hpp"
+#include "relay/updates/detail/holder.hpp"
 #include "relay/updates/detail/hot_keys.hpp"
 #include "relay/updates/detail/survey.hpp"
 #include "relay/updates/key.hpp"

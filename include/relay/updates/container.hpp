@@ -10,7 +10,7 @@
 #include <variant>
 
 #include "relay/updates/combiner.hpp"
-#include "relay/updates/detail/typed_channel.hpp"
+#include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/operations.hpp"
 
 namespace relay {
@@ -62,7 +62,7 @@ class Container {
   /// update was not taken: call Updates::progress(), look at its failure(), and try again.
   [[nodiscard, gnu::always_inline]] bool try_update(const Key& key, const Argument& argument) {
     const detail::Place<Key> place = part_.place_of(key);
-    return channel_.try_send(place.owner, {place.local_key, argument});
+    return chute_.try_send(place.owner, {place.local_key, argument});
   }
 
   [[gnu::always_inline]] void add(
@@ -83,21 +83,21 @@ class Container {
 
   /// The conveyor's bound, the overflow cap and the combiner. The contents come on top.
   std::size_t memory_bound_bytes() const {
-    std::size_t bytes = channel_.memory_bound_bytes();
+    std::size_t bytes = chute_.memory_bound_bytes();
     if constexpr (detail::is_combining<Operation>) bytes += combiner_->memory_bound_bytes();
     return bytes;
   }
 
   /// Of the conveyor underneath.
-  Statistics statistics() const { return channel_.statistics(); }
+  Statistics statistics() const { return chute_.statistics(); }
 
  protected:
   Container(Updates& updates, Part part, Operation operation, const UpdateOptions& options)
       : part_(std::move(part)),
-        channel_(updates, detail::Reach::nowhere, options,
-                 [this, operation](const Update& arrived, Rank /*from*/) mutable {
-                   operation(part_.value_at(arrived.local_key), arrived.argument);
-                 }) {
+        chute_(updates, detail::Reach::nowhere, options,
+               [this, operation](const Update& arrived, Rank /*from*/) mutable {
+                 operation(part_.value_at(arrived.local_key), arrived.argument);
+               }) {
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {
         send(part_.place_of(key), merged);
@@ -113,11 +113,11 @@ class Container {
   };
 
   [[gnu::always_inline]] void send(const detail::Place<Key>& place, const Argument& argument) {
-    channel_.send(place.owner, {place.local_key, argument});
+    chute_.send(place.owner, {place.local_key, argument});
   }
 
   Part part_;
-  detail::TypedChannel<Update> channel_;
+  detail::TypedChute<Update> chute_;
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
 };
 

@@ -83,8 +83,8 @@ class Gather {
   std::vector<Value> answers_;
   std::size_t answered_ = 0;
   // In this order, because a handler may send only to what was made before it.
-  detail::TypedChannel<Reply> replies_;
-  detail::TypedChannel<Question> questions_;
+  detail::TypedChute<Reply> replies_;
+  detail::TypedChute<Question> questions_;
 };
 
 }  // namespace relay

@@ -9,7 +9,7 @@
 #include <cstddef>
 #include <utility>
 
-#include "relay/updates/detail/typed_channel.hpp"
+#include "relay/updates/detail/typed_chute.hpp"
 
 namespace relay {
 
@@ -20,18 +20,18 @@ class Mailbox {
   /// process's own updates, progress() and finish(), and never inside another handler.
   template <std::invocable<const T&, Rank> Handler>
   Mailbox(Updates& updates, Handler handler, const UpdateOptions& options = {})
-      : channel_(updates, detail::Reach::own_and_earlier, options, std::move(handler)) {}
+      : chute_(updates, detail::Reach::own_and_earlier, options, std::move(handler)) {}
 
   /// Items from one process to one target are handled in the order sent.
-  [[gnu::always_inline]] void send(Rank target, const T& item) { channel_.send(target, item); }
+  [[gnu::always_inline]] void send(Rank target, const T& item) { chute_.send(target, item); }
 
   /// The conveyor's bound and the overflow cap.
-  std::size_t memory_bound_bytes() const { return channel_.memory_bound_bytes(); }
+  std::size_t memory_bound_bytes() const { return chute_.memory_bound_bytes(); }
   /// Of the conveyor underneath.
-  Statistics statistics() const { return channel_.statistics(); }
+  Statistics statistics() const { return chute_.statistics(); }
 
  private:
-  detail::TypedChannel<T> channel_;
+  detail::TypedChute<T> chute_;
 };
 
 }  // namespace relay

@@ -19,7 +19,7 @@
 namespace relay {
 
 namespace detail {
-class Channel;
+class Chute;
 class Holder;
 }  // namespace detail
 
@@ -50,32 +50,32 @@ class Updates {
   const Job& job() const { return job_; }
 
  private:
-  friend class detail::Channel;
+  friend class detail::Chute;
   friend class detail::Holder;
 
   enum class State { between_phases, in_phase, in_handler };
 
-  void add(detail::Channel& channel);
+  void add(detail::Chute& chute);
   void begin_phase_if_needed();
   void end_phase();
   void reject_if_in_handler(const char* call) const;
 
-  /// Serves every channel once, and returns whether any is still working.
+  /// Serves every chute once, and returns whether any is still working.
   bool take_turn(bool is_finishing);
-  void run_handler_of(detail::Channel& channel);
-  void set_handling(const detail::Channel* channel);
+  void run_handler_of(detail::Chute& chute);
+  void set_handling(const detail::Chute* chute);
   void enter(State state);
-  bool may_send_on(const detail::Channel& channel) const;
+  bool may_send_on(const detail::Chute& chute) const;
   void give_up(Reason reason, const std::string& what);
 
   Job job_;
   /// In the order in which they were made.
-  std::vector<detail::Channel*> channels_;
+  std::vector<detail::Chute*> chutes_;
   std::vector<detail::Holder*> holders_;
 
   State state_ = State::between_phases;
-  /// The channel whose handler is running, if any.
-  const detail::Channel* handling_ = nullptr;
+  /// The chute whose handler is running, if any.
+  const detail::Chute* handling_ = nullptr;
   /// The running handler has had to leave items in overflow memory, and should get no more for now.
   bool should_handler_yield_ = false;
   /// Nothing more is sent or delivered. The verdict in failure_ may take a little longer.

@@ -1,9 +1,9 @@
-// What Updates drives: one stream of items with its handler, and its overflow memory. The rules for
-// waiting, overflowing and closing are here; how items travel is left to the derived class.
+// A chute is what Updates drives: one stream of items, its handler and its overflow memory. The
+// rules for waiting, overflowing and closing are here; how items travel is left to the derived
+// class.
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 #include <span>
 
 #include "relay/updates/detail/backlog.hpp"
@@ -18,20 +18,20 @@ enum class Offer {
   started,  ///< The same item must be offered again, before any other, until it is taken.
 };
 
-/// Where a channel's handler may send. Never to a channel made later, so that channels can close
+/// Where a chute's handler may send. Never to a chute made later, so that chutes can close
 /// from the last to the first, and waits between them point one way.
 enum class Reach { nowhere, earlier, own_and_earlier };
 
-class Channel {
+class Chute {
  public:
-  Channel(const Channel&) = delete;
-  Channel& operator=(const Channel&) = delete;
+  Chute(const Chute&) = delete;
+  Chute& operator=(const Chute&) = delete;
 
   std::size_t memory_bound_bytes() const { return transport_bytes() + backlog_.capacity_bytes(); }
 
  protected:
-  Channel(Updates& updates, Reach reach, const UpdateOptions& options);
-  ~Channel();
+  Chute(Updates& updates, Reach reach, const UpdateOptions& options);
+  ~Chute();
 
   /// Whether a send may go straight to the conveyor.
   bool is_clear() const { return is_clear_; }
@@ -59,43 +59,11 @@ class Channel {
   bool is_clear_ = false;
   Reach reach_;
   Backlog backlog_;
-  /// Grows with the order in which channels were made.
+  /// Grows with the order in which chutes were made.
   std::size_t number_ = 0;
   Status status_ = Status::done;
   /// An item of the program's is Offer::started, so the backlog has to wait.
   bool is_program_midway_ = false;
-};
-
-/// Something that holds updates back, and must let go of them before a phase can end.
-class Holder {
- public:
-  Holder(const Holder&) = delete;
-  Holder& operator=(const Holder&) = delete;
-
-  virtual std::size_t memory_bound_bytes() const = 0;
-
- protected:
-  explicit Holder(Updates& updates);
-  ~Holder();
-
-  Updates& updates() const { return updates_; }
-  /// Not in a handler, since those still run after the release, nor before the phase has begun.
-  bool may_hold() const { return updates_.state_ == Updates::State::in_phase; }
-
-  /// A countdown that is set aside while may_hold() is false, so that a fast path tests only this.
-  bool spend_allowance() { return --allowance_ >= 0; }
-  void allow(std::int64_t count) { (may_hold() ? allowance_ : allowance_set_aside_) = count; }
-
- private:
-  friend class relay::Updates;
-
-  virtual void release() = 0;
-  /// Call after each change of state.
-  void update_allowance(bool could_hold);
-
-  Updates& updates_;
-  std::int64_t allowance_ = 0;
-  std::int64_t allowance_set_aside_ = 0;
 };
 
 }  // namespace relay::detail

@@ -1,12 +1,11 @@
-#include "relay/updates/detail/channel.hpp"
+#include "relay/updates/detail/chute.hpp"
 
 #include <string>
-#include <utility>
 
 namespace relay::detail {
 namespace {
 
-/// A handler that feeds its own channel has to keep taking items. Any other channel holds what one
+/// A handler that feeds its own chute has to keep taking items. Any other chute holds what one
 /// call of a handler sends, since that handler then waits.
 std::size_t default_overflow_bytes(Reach reach) {
   return reach == Reach::own_and_earlier ? std::size_t{4} << 20 : std::size_t{64} << 10;
@@ -14,20 +13,20 @@ std::size_t default_overflow_bytes(Reach reach) {
 
 }  // namespace
 
-Channel::Channel(Updates& updates, Reach reach, const UpdateOptions& options)
+Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
     : updates_(updates),
       reach_(reach),
       backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach))) {
   updates_.add(*this);
 }
 
-Channel::~Channel() {
-  std::erase(updates_.channels_, this);
+Chute::~Chute() {
+  std::erase(updates_.chutes_, this);
   // Its conveyor has failed the job by now. A handler that is left might still refer to it.
   if (status_ == Status::working) updates_.has_given_up_ = true;
 }
 
-void Channel::send_bytes(Rank target, std::span<const std::byte> item) {
+void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
   const Job& job = updates_.job();
   if (target < 0 || target >= job.size()) {
     throw MisuseError("send: rank " + std::to_string(job.rank()) + " sent to rank " +
@@ -42,7 +41,7 @@ void Channel::send_bytes(Rank target, std::span<const std::byte> item) {
 }
 
 /// The backlog goes first. That keeps the order, and admits new work only as old work leaves.
-void Channel::send_from_program(Rank target, std::span<const std::byte> item) {
+void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
   updates_.begin_phase_if_needed();
   while (!updates_.failure()) {
     if (!updates_.has_given_up_ && (is_program_midway_ || backlog_.empty())) {
@@ -55,7 +54,7 @@ void Channel::send_from_program(Rank target, std::span<const std::byte> item) {
   update_clearance();
 }
 
-void Channel::send_from_handler(Rank target, std::span<const std::byte> item) {
+void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
   if (!updates_.may_send_on(*this)) {
     throw MisuseError(
         "a handler may update only its own mailbox and containers made before that, and an "
@@ -71,7 +70,7 @@ void Channel::send_from_handler(Rank target, std::span<const std::byte> item) {
                                            " bytes of overflow memory. Raise overflow_bytes");
     return;
   }
-  // A handler that feeds its own channel can't stop: all might then wait for each other. Past half
+  // A handler that feeds its own chute can't stop: all might then wait for each other. Past half
   // of the cap it slows to an item a turn, which holds back those who send to it.
   const bool is_own = updates_.handling_ == this;
   if (!is_own || backlog_.used_bytes() > backlog_.capacity_bytes() / 2) {
@@ -79,7 +78,7 @@ void Channel::send_from_handler(Rank target, std::span<const std::byte> item) {
   }
 }
 
-void Channel::drain_backlog() {
+void Chute::drain_backlog() {
   if (is_program_midway_) return;
   for (; !backlog_.empty(); backlog_.pop()) {
     const Backlog::Entry entry = backlog_.front();
@@ -87,26 +86,9 @@ void Channel::drain_backlog() {
   }
 }
 
-void Channel::update_clearance() {
+void Chute::update_clearance() {
   is_clear_ = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
               !is_program_midway_ && updates_.may_send_on(*this);
-}
-
-Holder::Holder(Updates& updates) : updates_(updates) {
-  updates_.holders_.push_back(this);
-}
-
-Holder::~Holder() {
-  std::erase(updates_.holders_, this);
-}
-
-void Holder::update_allowance(bool could_hold) {
-  if (may_hold() == could_hold) return;
-  if (could_hold) {
-    allowance_set_aside_ = std::exchange(allowance_, 0);
-  } else {
-    allowance_ = allowance_set_aside_;
-  }
 }
 
 }  // namespace relay::detail

@@ -1,4 +1,4 @@
-// A channel for items of one type, on a conveyor of its own.
+// A chute for items of one type, on a conveyor of its own.
 #pragma once
 
 #include <cstring>
@@ -7,17 +7,17 @@
 #include <utility>
 
 #include "relay/conveyor.hpp"
-#include "relay/updates/detail/channel.hpp"
+#include "relay/updates/detail/chute.hpp"
 
 namespace relay::detail {
 
 template <Item T>
-class TypedChannel final : public Channel {
+class TypedChute final : public Chute {
  public:
   /// The handler's type is erased around the whole loop, so that it is inlined into it.
   template <typename Handler>
-  TypedChannel(Updates& updates, Reach reach, const UpdateOptions& options, Handler handler)
-      : Channel(updates, reach, options),
+  TypedChute(Updates& updates, Reach reach, const UpdateOptions& options, Handler handler)
+      : Chute(updates, reach, options),
         conveyor_(updates.job(), options.conveyor),
         deliver_([this, handle = std::move(handler)]() mutable { deliver_to(handle); }) {}
 

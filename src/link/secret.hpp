@@ -1,0 +1,51 @@
+// A job's secret, and the random numbers that secrets, names and nonces are made of.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+
+namespace relay {
+
+/// Unpredictable, from the kernel.
+void fill_randomly(std::span<std::byte> bytes);
+std::uint64_t random_number();
+/// Text that will do as a job's secret.
+std::string random_secret();
+
+class Secret {
+ public:
+  using Digest = std::array<std::byte, 32>;
+  /// Part of what is signed, so that no signature can serve for anything else.
+  enum class Use : char {
+    diallers_proof = 'D',
+    acceptors_proof = 'A',
+    frame_keys = 'K',
+    narrowing = 'N',
+    fingerprint = 'F',
+  };
+
+  explicit Secret(const std::string& text);
+
+  /// The inverse of key().
+  static Secret with_key(const Digest& key);
+  const Digest& key() const { return key_; }
+
+  /// A different secret for each context, such as one run of a job.
+  Secret narrowed(std::uint64_t context) const;
+  Digest sign(Use use, std::span<const std::byte> message) const;
+  /// Takes the same time wherever the signature is wrong. It must have a digest's size.
+  bool has_signed(Use use, std::span<const std::byte> message,
+                  std::span<const std::byte> signature) const;
+  /// Hexadecimal digits that name the secret and give nothing of it away.
+  std::string fingerprint() const;
+
+ private:
+  Secret() = default;
+
+  Digest key_{};
+};
+
+}  // namespace relay

@@ -1,0 +1,24 @@
+#include "relay/updates/detail/holder.hpp"
+
+#include <utility>
+
+namespace relay::detail {
+
+Holder::Holder(Updates& updates) : updates_(updates) {
+  updates_.holders_.push_back(this);
+}
+
+Holder::~Holder() {
+  std::erase(updates_.holders_, this);
+}
+
+void Holder::update_allowance(bool could_hold) {
+  if (may_hold() == could_hold) return;
+  if (could_hold) {
+    allowance_set_aside_ = std::exchange(allowance_, 0);
+  } else {
+    allowance_ = allowance_set_aside_;
+  }
+}
+
+}  // namespace relay::detail
