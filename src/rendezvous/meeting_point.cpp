@@ -205,8 +205,9 @@ bool MeetingPoint::note_charter(const Seat& seat, Charter charter) {
     roster_ = std::move(*roster);
     return true;
   }
-  if (seating.run_id != seating_->run_id || roster->launch_size != roster_.launch_size)
+  if (seating.run_id != seating_->run_id || roster->launch_size != roster_.launch_size) {
     return false;
+  }
   note_roster(*roster);
   return true;
 }
