@@ -13,6 +13,7 @@
 #include "output/graph_text.hpp"
 #include "output/outputs.hpp"
 #include "output/wording.hpp"
+#include "system/host.hpp"
 #include "team/collectives.hpp"
 
 namespace kmer {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "dna/hash.hpp"
 #include "dna/kmer.hpp"
 
 namespace kmer {

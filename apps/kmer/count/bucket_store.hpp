@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "system/memory.hpp"
+#include "system/pages.hpp"
 
 namespace kmer {
 

@@ -6,8 +6,9 @@
 #include <utility>
 #include <vector>
 
+#include "dna/hash.hpp"
 #include "dna/kmer.hpp"
-#include "system/memory.hpp"
+#include "system/pages.hpp"
 
 namespace kmer {
 

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <limits>
 
+#include "dna/hash.hpp"
 #include "dna/kmer.hpp"
 #include "relay/base/rank.hpp"
 

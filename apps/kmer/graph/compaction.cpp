@@ -4,6 +4,7 @@
 #include <utility>
 #include <variant>
 
+#include "dna/hash.hpp"
 #include "graph/chains.hpp"
 #include "graph/meeting.hpp"
 #include "graph/shipping.hpp"

@@ -8,6 +8,7 @@
 #include <limits>
 #include <string>
 
+#include "dna/hash.hpp"
 #include "graph/junction.hpp"
 #include "team/epoch.hpp"
 

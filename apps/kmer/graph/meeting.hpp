@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "dna/hash.hpp"
 #include "graph/junction.hpp"
 #include "team/epoch.hpp"
 

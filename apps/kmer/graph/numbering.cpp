@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "dna/hash.hpp"
 #include "graph/meeting.hpp"
 #include "graph/shipping.hpp"
 #include "team/collectives.hpp"

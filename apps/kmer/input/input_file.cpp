@@ -4,7 +4,7 @@
 
 #include <stdexcept>
 
-#include "dna/kmer.hpp"
+#include "dna/hash.hpp"
 #include "input/inflater.hpp"
 
 namespace kmer {

@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "input/gzip_split.hpp"
+#include "system/host.hpp"
 #include "team/collectives.hpp"
 
 namespace kmer {

@@ -5,12 +5,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <array>
 #include <cerrno>
-#include <climits>
 #include <cstring>
 #include <stdexcept>
 #include <utility>
+#include "system/host.hpp"
 
 namespace kmer {
 namespace {
@@ -22,12 +21,6 @@ struct stat status_of(const File& file) {
 }
 
 }  // namespace
-
-std::string host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  ::gethostname(name.data(), name.size() - 1);
-  return name.data();
-}
 
 void throw_file_error(std::string_view action, std::string_view name) {
   const int error = errno;

@@ -8,8 +8,6 @@
 
 namespace kmer {
 
-std::string host_name();
-
 /// Throws "cannot ACTION NAME on HOST: the text of errno", with advice where there is some.
 [[noreturn]] void throw_file_error(std::string_view action, std::string_view name);
 

@@ -1,16 +1,14 @@
 #include "system/memory.hpp"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <array>
 #include <fstream>
 #include <limits>
-#include <new>
 #include <stdexcept>
 
-#include "system/file.hpp"
+#include "system/host.hpp"
 
 namespace kmer {
 
@@ -115,22 +113,11 @@ void MemoryGuard::check() const {
   }
   for (const LimitedGroup& group : groups_) {
     std::uint64_t used_bytes = 0;
-    for (const char* const key : group.layout->used_keys)
+    for (const char* const key : group.layout->used_keys) {
       used_bytes += read_figure(group.figures, key).value_or(0);
+    }
     require_reserve(used_bytes, group.limit_bytes, "the job's control group");
   }
-}
-
-Pages::Pages(std::size_t bytes) : memory_(nullptr, Unmap{bytes}) {
-  void* const memory =
-      ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) throw std::bad_alloc{};
-  memory_.reset(memory);
-  ::madvise(memory, bytes, MADV_HUGEPAGE);
-}
-
-void Pages::Unmap::operator()(void* memory) const {
-  ::munmap(memory, bytes);
 }
 
 }  // namespace kmer

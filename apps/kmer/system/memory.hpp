@@ -1,10 +1,8 @@
-// How much memory this process uses and how much is left, and large allocations.
+// How much memory this process uses and how much is left.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <filesystem>
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -43,26 +41,6 @@ class MemoryGuard {
   std::optional<std::uint64_t> limit_bytes_;
   std::uint64_t host_bytes_;
   std::vector<LimitedGroup> groups_;
-};
-
-/// Zeroed memory, on huge pages where the kernel has them: first touches then cost far less.
-class Pages {
- public:
-  /// Throws std::bad_alloc.
-  explicit Pages(std::size_t bytes);
-
-  template <typename T>
-  T* as() const {
-    return static_cast<T*>(memory_.get());
-  }
-
- private:
-  struct Unmap {
-    std::size_t bytes;
-    void operator()(void* memory) const;
-  };
-
-  std::unique_ptr<void, Unmap> memory_;
 };
 
 }  // namespace kmer

@@ -1,0 +1,38 @@
+// Hashes that are the same on every host: for tables, for choosing a rank, and for fingerprints.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "dna/kmer.hpp"
+
+namespace kmer {
+
+/// The high bits are the best.
+constexpr std::uint64_t hash_of(Narrow word) {
+  return (word ^ word >> 31) * 0x9e3779b97f4a7c15;
+}
+
+constexpr std::uint64_t hash_of(Wide word) {
+  return hash_of(hash_of(static_cast<Narrow>(word >> 64)) + static_cast<Narrow>(word));
+}
+
+constexpr std::uint64_t hash_text(std::string_view text) {
+  std::uint64_t hash = text.size();
+  for (const char character : text) hash = hash_of(hash + static_cast<std::uint8_t>(character));
+  return hash;
+}
+
+/// Independent of hash_of(), so that the words of one rank still fill a table evenly.
+template <KmerWord Word>
+constexpr std::uint64_t spreading_hash(Word word) {
+  return hash_of(hash_of(word)) >> 32;
+}
+
+/// Spreads words evenly over the ranks, in the order of their spreading hashes.
+template <KmerWord Word>
+constexpr int spread(Word word, int ranks) {
+  return static_cast<int>(spreading_hash(word) * ranks >> 32);
+}
+
+}  // namespace kmer
