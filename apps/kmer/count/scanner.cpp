@@ -77,7 +77,7 @@ VECTORIZED void mark_changes(const Minimizers& minimizers, Bytes& __restrict is_
   }
 }
 
-/// 64 bytes of zero or one, as bits.
+/// 64 bytes of zero or one, as bits. The product gathers eight of them in its top byte.
 std::uint64_t to_bits(const std::uint8_t* marks) {
   std::uint64_t bits = 0;
   for (int group = 0; group < 64; group += 8) {

@@ -1,6 +1,5 @@
 // The local half of compaction. Neighbouring k-mers mostly share a minimizer, and so a bucket,
-// where they are glued into fragments without any traffic. That leaves a ninth as many pieces to
-// join.
+// where they are glued into fragments without any traffic. A ninth as many pieces are left.
 #pragma once
 
 #include <vector>

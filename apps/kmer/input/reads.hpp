@@ -28,8 +28,8 @@ class Reads {
   /// Reads this process's shares. Every k-mer of the input is in one block of one process.
   void scan(const std::function<void(const TextBlock&)>& scan_block);
 
-  /// Collective, after scan(). Throws if a split gzipped file was damaged. The lead gets the
-  /// result.
+  /// Collective, after scan(). The lead gets the result.
+  /// Throws if a split gzipped file was damaged.
   Intake conclude() const;
 
  private:

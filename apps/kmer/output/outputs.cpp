@@ -28,6 +28,7 @@ std::vector<std::string> Outputs::publish(const Spectrum& spectrum) {
 
   std::vector<std::string> names;
   if (result_) names.push_back(result_->publish());
+  // Half way, so a drill strikes with some files published and others not.
   team_.report(1, 2);
   if (histogram_) {
     histogram_->publish();

@@ -18,6 +18,8 @@ constexpr double bottom = height - 60;
 
 constexpr const char* kept_colour = "#2a6fb0";
 constexpr const char* dropped_colour = "#b4b9c0";
+constexpr const char* grid_colour = "#e4e6ea";
+constexpr const char* axis_colour = "#6a7078";
 
 /// Far enough to show 99.5% of the repeated k-mers, so that a few repeats don't squeeze the peak.
 std::uint64_t last_count_shown(const Spectrum& spectrum) {
@@ -103,14 +105,14 @@ class Plot {
 
   void draw_axes() {
     for (std::uint64_t kmers = 0; kmers <= ceiling_; kmers += tick_step(ceiling_)) {
-      add_line(left, y_of(kmers), right, y_of(kmers), "#e4e6ea");
+      add_line(left, y_of(kmers), right, y_of(kmers), grid_colour);
       add_text(left - 8, y_of(kmers) + 4, "text-anchor='end' font-size='11'", with_commas(kmers));
     }
-    add_line(left, bottom, right, bottom, "#6a7078");
+    add_line(left, bottom, right, bottom, axis_colour);
     const std::uint64_t step = tick_step(last_count_);
     for (std::uint64_t times = step; times <= last_count_; times += step) {
       const double x = x_of(static_cast<double>(times));
-      add_line(x, bottom, x, bottom + 5, "#6a7078");
+      add_line(x, bottom, x, bottom + 5, axis_colour);
       add_text(x, bottom + 20, "text-anchor='middle' font-size='11'", with_commas(times));
     }
   }

@@ -63,10 +63,9 @@ void StagedFile::sync() const {
 void StagedFile::publish() {
   if (!has_staging_name_) {
     const std::string handle = fmt::format("/proc/self/fd/{}", file_.descriptor());
-    if (::linkat(AT_FDCWD, handle.c_str(), AT_FDCWD, staging_path_.c_str(), AT_SYMLINK_FOLLOW) <
-        0) {
-      throw_file_error("create", file_.name());
-    }
+    const int result =
+        ::linkat(AT_FDCWD, handle.c_str(), AT_FDCWD, staging_path_.c_str(), AT_SYMLINK_FOLLOW);
+    if (result != 0) throw_file_error("create", file_.name());
     has_staging_name_ = true;
   }
   if (::rename(staging_path_.c_str(), path_.c_str()) != 0) throw_file_error("create", file_.name());
