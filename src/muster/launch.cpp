@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "os/environment.hpp"
+#include "os/process_status.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
 
@@ -29,19 +30,10 @@ std::string open_mpi_job_name() {
   return values_of({"PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"});
 }
 
-/// Zero if that can't be told.
-int parent_of(int process) {
-  std::ifstream status{concat("/proc/", process, "/status")};
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("PPid:")) return std::stoi(line.substr(line.find(':') + 1));
-  }
-  return 0;
-}
-
 /// MPICH puts no name in the environment. Its proxy on each host is an ancestor of the processes,
 /// and has the address of mpiexec on its command line.
 std::string mpich_job_name() {
-  for (int process = ::getppid(); process > 0; process = parent_of(process)) {
+  for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
     std::ifstream arguments{concat("/proc/", process, "/cmdline")};
     std::string word;
     if (!std::getline(arguments, word, '\0') || !word.ends_with("hydra_pmi_proxy")) continue;

@@ -6,28 +6,17 @@
 
 #include <cstdlib>
 #include <filesystem>
-#include <fstream>
 #include <map>
 
 #include "os/address.hpp"
+#include "os/process_status.hpp"
 #include "quantities.hpp"
 
 namespace relay::tool {
 namespace {
 
-/// The rest of the line that starts with `label`. Empty if the process has gone.
-std::string status_field(int process_id, const std::string& label) {
-  std::ifstream file{fmt::format("/proc/{}/status", process_id)};
-  for (std::string line; std::getline(file, line);) {
-    if (line.starts_with(label)) return line.substr(label.size());
-  }
-  return {};
-}
-
 bool is_at_or_below(int process_id, int ancestor) {
-  while (process_id > 0 && process_id != ancestor) {
-    process_id = std::atoi(status_field(process_id, "PPid:\t").c_str());
-  }
+  while (process_id > 0 && process_id != ancestor) process_id = os::parent_of(process_id);
   return process_id > 0;
 }
 
@@ -47,8 +36,7 @@ std::map<std::string, LocalJob> local_jobs(std::optional<int> ancestor) {
     if (!card) continue;
     const std::string name = insight::job_name(card->secret);
     if (!jobs.contains(name)) {
-      jobs.emplace(name,
-                   LocalJob{name, status_field(process_id, "Name:\t"), process_id, card->secret});
+      jobs.emplace(name, LocalJob{name, os::program_of(process_id), process_id, card->secret});
     }
     jobs.at(name).members.push_back(std::move(card->member));
   }

@@ -19,8 +19,7 @@ struct LocalJob {
   std::vector<Member> members;
 };
 
-/// The user's only job, or the one at or below that process. Throws Error unless there is exactly
-/// one.
+/// The user's only job, or the one at or below that process. Throws Error if none or several.
 LocalJob find_local_job(std::optional<int> process_id);
 
 }  // namespace relay::tool

@@ -1,0 +1,14 @@
+// What /proc says of any process on this host.
+#pragma once
+
+#include <string>
+
+namespace relay::os {
+
+/// Zero if it has no parent here, or has gone.
+int parent_of(int process_id);
+
+/// The first few letters of its program's name. Empty if it has gone.
+std::string program_of(int process_id);
+
+}  // namespace relay::os
