@@ -36,8 +36,7 @@ class FixedConveyor : public ByteConveyor {
     return true;
   }
 
-  // These two give up wherever they would have to make a call, so their caller needs no stack
-  // frame.
+  // These two give up where they would have to make a call, so their caller needs no stack frame.
   bool push_at_once(Rank target, const void* item) {
     return with_item_bytes([&](auto bytes) {
       return is_constant(bytes) && has_room_for(target) && push(target, item, bytes);

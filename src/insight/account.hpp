@@ -1,5 +1,4 @@
-// One process's contribution to the statistics file. Its size does not grow with the length of a
-// run.
+// One process's contribution to the statistics file. It does not grow as a run goes on.
 #pragma once
 
 #include <algorithm>

@@ -16,7 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 /// A JSON string. A message may hold any bytes, and the file must stay valid.
-auto as_json(std::string text) {
+std::string as_json(std::string text) {
   const auto is_unprintable = [](char letter) { return letter < ' ' || letter > '~'; };
   std::ranges::replace_if(text, is_unprintable, '?');
   std::ostringstream quoted;

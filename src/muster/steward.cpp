@@ -16,6 +16,11 @@ os::Address convener_of(const Invitation& invitation) {
   return os::Address::resolve(is_here ? "127.0.0.1" : invitation.host, invitation.port);
 }
 
+const char* obstacle_in(Channel::State state) {
+  if (state == Channel::State::refused) return "nobody listens";
+  return state == Channel::State::denied ? "another program listens" : "no answer";
+}
+
 }  // namespace
 
 os::Address Steward::address_for(const Invitation& invitation) {
@@ -30,13 +35,11 @@ Steward::Steward(os::Poller& poller, os::Socket listener, Invitation invitation,
 
 void Steward::keep_calling(Time now) {
   if (is_noted_) return;
-  if (convener_ && !convener_->is_closed()) {
-    obstacle_ = "no answer";
-    if (convener_->state() != Channel::State::connecting || now < call_expiry_) return;
-  } else if (convener_) {
-    obstacle_ = convener_->state() == Channel::State::refused  ? "nobody listens"
-                : convener_->state() == Channel::State::denied ? "another program listens"
-                                                               : "no answer";
+  if (convener_) {
+    obstacle_ = obstacle_in(convener_->state());
+    const bool has_expired =
+        convener_->state() == Channel::State::connecting && now >= call_expiry_;
+    if (!convener_->is_closed() && !has_expired) return;
   }
   try {
     convener_ = Channel::dial(poller_, convener_of(invitation_), Secret{invitation_.secret});
