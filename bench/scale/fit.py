@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Fits the cost model of `relay plan` to the kept runs, and writes tools/relay/fitted_costs.hpp."""
+"""Fits the cost model of `relay plan` to the kept runs, and writes its fitted_costs.hpp."""
 
 import math
 import statistics
@@ -59,7 +59,7 @@ def main():
     epoch = statistics.linear_regression(list(map(math.log2, trips)), list(trips.values()))
     text = HEADER.format(cpu_s_per_stop=stop_s, network_factor=statistics.mean(factors.values()),
                          epoch=epoch)
-    (measures.ROOT / "tools/relay/fitted_costs.hpp").write_text(text)
+    (measures.ROOT / "tools/relay/plan/fitted_costs.hpp").write_text(text)
     print(text)
 
 

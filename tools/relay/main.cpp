@@ -1,4 +1,5 @@
-// The `relay` program. Each subcommand lives in a file of its own, and sets the exit code.
+// The `relay` program. Each subcommand starts in its *_command.cpp, and throws if it fails. Only
+// `relay run` has an exit code to pass on.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -6,7 +7,7 @@
 #include <cstdlib>
 #include <exception>
 
-#include "plan_command.hpp"
+#include "plan/plan_command.hpp"
 #include "report/report_command.hpp"
 #include "run_command.hpp"
 #include "status/status_command.hpp"
@@ -16,10 +17,10 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "relay " RELAY_VERSION);
   app.require_subcommand(1);
   int exit_code = EXIT_SUCCESS;
-  add_run_command(app, exit_code, {argv, argv + argc});
-  add_plan_command(app, exit_code);
-  add_status_command(app);
-  add_report_command(app);
+  relay::tool::add_run_command(app, exit_code, {argv, argv + argc});
+  relay::tool::add_plan_command(app);
+  relay::tool::add_status_command(app);
+  relay::tool::add_report_command(app);
 
   try {
     app.parse(argc, argv);

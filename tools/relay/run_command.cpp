@@ -170,10 +170,8 @@ int run(RunOptions options) {
 }
 
 }  // namespace
-}  // namespace relay::tool
 
 void add_run_command(CLI::App& app, int& exit_code, std::span<char* const> arguments) {
-  using namespace relay::tool;
   CLI::App* const command = app.add_subcommand("run", "Start a job, or this host's share of one");
   command->footer(examples)->positionals_at_end();
   const auto flags = std::make_shared<Flags>();
@@ -190,3 +188,5 @@ void add_run_command(CLI::App& app, int& exit_code, std::span<char* const> argum
     exit_code = run(settle(*flags, command->count("--node-rank") > 0));
   });
 }
+
+}  // namespace relay::tool

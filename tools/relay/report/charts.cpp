@@ -159,8 +159,9 @@ std::string activity_chart(const Stats& stats) {
       std::pair{"away", &Activity::away_s}, std::pair{"waiting", &Activity::waiting_s},
       std::pair{"blocked", &Activity::blocked_s}, std::pair{"working", &Activity::working_s}};
   std::vector<double> heights;
-  for (const Activity& slice : stats.timeline)
+  for (const Activity& slice : stats.timeline) {
     heights.push_back(slice.in_epochs_s() / stats.slice_s);
+  }
   Plot plot{{full_width, 170}, stats.seconds(), 1.001 * largest(heights)};
   plot.add_grid([](double processes) { return fmt::format("{:g}", processes); });
   add_time_axis(plot, stats.seconds());
@@ -185,16 +186,18 @@ std::string intake_chart(const Stats& stats) {
   double most = 0;
   for (const Stats::Process& process : stats.processes) {
     const Stats::Process*& known = busiest[process.rank / ranks_per_bar];
-    if (known == nullptr || process.activity.delivered > known->activity.delivered)
+    if (known == nullptr || process.activity.delivered > known->activity.delivered) {
       known = &process;
+    }
     most = std::max(most, process.activity.delivered);
   }
 
   Plot plot{{full_width / 2, 190}, static_cast<double>(ranks), 1.05 * most};
   plot.add_grid(plain_quantity);
   const int step = static_cast<int>(round_step(std::max(1.0, ranks / 8.0)));
-  for (int rank = 0; rank < ranks; rank += step)
+  for (int rank = 0; rank < ranks; rank += step) {
     plot.add_label_below(rank + 0.5, std::to_string(rank));
+  }
   const double gap = ranks <= 64 ? 0.1 : 0;
   for (const Stats::Process* const process : busiest) {
     if (process == nullptr) continue;

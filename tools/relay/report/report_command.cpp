@@ -9,20 +9,19 @@
 #include "os/descriptor.hpp"
 #include "report/page.hpp"
 
+namespace relay::tool {
 namespace {
-
-using namespace relay;
 
 struct Request {
   std::string stats_path;
   std::string page_path;
 };
 
-tool::Stats load(const std::string& path) {
+Stats load(const std::string& path) {
   std::ifstream file{path};
   if (!file) os::throw_system_error("read " + path);
   try {
-    return tool::read_stats(file);
+    return read_stats(file);
   } catch (const Error& error) {
     throw Error(fmt::format("{} is not a file that `relay run --stats` or RELAY_STATS wrote: {}",
                             path, error.what()));
@@ -30,7 +29,7 @@ tool::Stats load(const std::string& path) {
 }
 
 void write_report(const Request& request) {
-  const std::string page = tool::render_page(load(request.stats_path));
+  const std::string page = render_page(load(request.stats_path));
   std::filesystem::path path = request.page_path;
   if (path.empty()) path = std::filesystem::path{request.stats_path}.replace_extension(".html");
   if (std::error_code absent; std::filesystem::equivalent(path, request.stats_path, absent)) {
@@ -52,3 +51,5 @@ void add_report_command(CLI::App& app) {
       ->type_name("PAGE");
   command->callback([request] { write_report(*request); });
 }
+
+}  // namespace relay::tool

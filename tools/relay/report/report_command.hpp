@@ -3,4 +3,8 @@
 
 #include <CLI/CLI.hpp>
 
+namespace relay::tool {
+
 void add_report_command(CLI::App& app);
+
+}  // namespace relay::tool

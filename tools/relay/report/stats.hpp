@@ -1,5 +1,4 @@
-// A statistics file, read and checked. Times are seconds from the start, and ranks are launch
-// ranks.
+// A statistics file, read and checked. Times are seconds from the start. Ranks are launch ranks.
 #pragma once
 
 #include <istream>
@@ -17,8 +16,7 @@ struct Activity {
   double waiting_s = 0;
   double away_s = 0;
 
-  double idle_s() const { return blocked_s + waiting_s + away_s; }
-  double in_epochs_s() const { return working_s + idle_s(); }
+  double in_epochs_s() const { return working_s + blocked_s + waiting_s + away_s; }
 };
 
 struct Stats {

@@ -7,9 +7,8 @@
 #include "status/digest.hpp"
 #include "status/status_text.hpp"
 
+namespace relay::tool {
 namespace {
-
-using namespace relay;
 
 constexpr const char* footer =
     "Run it on any host of the job, as the user who started the job. It calls every process\n"
@@ -29,15 +28,15 @@ Duration duration_of(double seconds) {
 
 void show_status(const Request& request) {
   os::raise_descriptor_limit();
-  const tool::LocalJob job = tool::find_local_job(request.process_id);
-  tool::SurveyTerms terms{.interval = duration_of(request.interval_s)};
+  const LocalJob job = find_local_job(request.process_id);
+  SurveyTerms terms{.interval = duration_of(request.interval_s)};
   if (request.wait_s) terms.patience = duration_of(*request.wait_s);
 
-  tool::Json status{{"job", job.name}, {"program", job.program}};
-  status.update(tool::digest(tool::survey(job, terms), request.top));
-  constexpr auto lenient = tool::Json::error_handler_t::replace;
-  fmt::print(
-      "{}", request.json ? status.dump(-1, ' ', false, lenient) + '\n' : tool::status_text(status));
+  Json status{{"job", job.name}, {"program", job.program}};
+  status.update(digest(survey(job, terms), request.top));
+  constexpr auto lenient = Json::error_handler_t::replace;
+  fmt::print("{}",
+             request.json ? status.dump(-1, ' ', false, lenient) + '\n' : status_text(status));
 }
 
 }  // namespace
@@ -64,3 +63,5 @@ void add_status_command(CLI::App& app) {
   command->add_flag("--json", request->json, "Print one line of JSON");
   command->callback([request] { show_status(*request); });
 }
+
+}  // namespace relay::tool

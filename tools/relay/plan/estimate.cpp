@@ -1,9 +1,9 @@
-#include "estimate.hpp"
+#include "plan/estimate.hpp"
 
 #include <algorithm>
 #include <cmath>
 
-#include "fitted_costs.hpp"
+#include "plan/fitted_costs.hpp"
 
 namespace relay::tool {
 namespace {

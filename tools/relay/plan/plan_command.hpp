@@ -3,4 +3,8 @@
 
 #include <CLI/CLI.hpp>
 
-void add_plan_command(CLI::App& app, int& exit_code);
+namespace relay::tool {
+
+void add_plan_command(CLI::App& app);
+
+}  // namespace relay::tool
