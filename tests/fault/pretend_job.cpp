@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "check/check.hpp"
+#include "system_error.hpp"
 
 namespace chaos {
 namespace {

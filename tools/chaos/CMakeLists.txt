@@ -1,5 +1,5 @@
 # The records and the checker are a library, so that tests can plant faults in a record.
-file(GLOB checker_sources CONFIGURE_DEPENDS basics.cpp ranks.cpp record/*.cpp check/*.cpp)
+file(GLOB checker_sources CONFIGURE_DEPENDS ranks.cpp record/*.cpp check/*.cpp)
 add_library(chaos_checker STATIC ${checker_sources})
 target_include_directories(chaos_checker PUBLIC .)
 target_link_libraries(chaos_checker PUBLIC relay_program)

@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "basics.hpp"
+#include "system_error.hpp"
 
 namespace chaos {
 

@@ -11,6 +11,7 @@
 #include "check/check.hpp"
 #include "client/client.hpp"
 #include "run/campaign.hpp"
+#include "system_error.hpp"
 
 namespace chaos {
 namespace {

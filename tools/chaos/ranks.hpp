@@ -8,6 +8,9 @@
 #include <iterator>
 #include <vector>
 
+#include <optional>
+#include <string>
+#include <string_view>
 #include "relay/base/rank.hpp"
 
 namespace chaos {
@@ -78,5 +81,10 @@ class Ranks {
   /// The last is never zero, so equal sets have equal words.
   std::vector<Word> words_;
 };
+
+/// "0,4-7", or "nobody".
+std::string to_text(const Ranks& ranks);
+/// One rank, or a range such as "4-7". Nothing if the text is neither.
+std::optional<Ranks> parse_range(std::string_view text);
 
 }  // namespace chaos

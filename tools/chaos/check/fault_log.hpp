@@ -17,7 +17,8 @@
 #include <string>
 #include <vector>
 
-#include "basics.hpp"
+#include "clock.hpp"
+#include "ranks.hpp"
 
 namespace chaos {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "basics.hpp"
+#include "clock.hpp"
 
 namespace chaos {
 

@@ -6,6 +6,7 @@
 
 #include "client/orders.hpp"
 #include "relay/relay.hpp"
+#include "system_error.hpp"
 
 namespace chaos {
 namespace {

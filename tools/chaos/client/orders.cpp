@@ -10,6 +10,7 @@
 #include <fstream>
 #include <stdexcept>
 #include <utility>
+#include "system_error.hpp"
 
 namespace chaos {
 namespace {

@@ -5,7 +5,8 @@
 #include <optional>
 #include <string_view>
 
-#include "basics.hpp"
+#include "clock.hpp"
+#include "ranks.hpp"
 #include "record/item.hpp"
 
 namespace chaos {

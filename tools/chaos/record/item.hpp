@@ -4,7 +4,7 @@
 
 #include <cstdint>
 
-#include "basics.hpp"
+#include "ranks.hpp"
 
 namespace chaos {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "basics.hpp"
+#include "ranks.hpp"
 
 namespace chaos {
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
+#include "system_error.hpp"
 
 namespace chaos {
 namespace {

@@ -14,7 +14,8 @@
 #include <string>
 #include <vector>
 
-#include "basics.hpp"
+#include "clock.hpp"
+#include "ranks.hpp"
 #include "record/item.hpp"
 #include "record/lineup.hpp"
 #include "relay/base/outcome.hpp"

@@ -8,6 +8,7 @@
 #include <new>
 #include <nlohmann/json.hpp>
 #include <random>
+#include "system_error.hpp"
 
 namespace chaos {
 namespace {

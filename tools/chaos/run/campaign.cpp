@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "check/check.hpp"
+#include "system_error.hpp"
 
 namespace chaos {
 namespace {

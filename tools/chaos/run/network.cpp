@@ -11,6 +11,7 @@
 #include <stdexcept>
 
 #include "run/processes.hpp"
+#include "system_error.hpp"
 
 namespace chaos {
 namespace {

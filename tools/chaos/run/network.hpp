@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "descriptor.hpp"
+#include "ranks.hpp"
 
 namespace chaos {
 

@@ -12,7 +12,7 @@
 #include <ctime>
 #include <fstream>
 #include <random>
-#include <thread>
+#include "system_error.hpp"
 
 namespace chaos {
 namespace {
@@ -125,10 +125,6 @@ void keep_to_cores(int count) {
 int count_cores() {
   const cpu_set_t cores = allowed_cores();
   return CPU_COUNT(&cores);
-}
-
-void sleep_for(Seconds duration) {
-  std::this_thread::sleep_for(std::chrono::duration<Seconds>{duration});
 }
 
 }  // namespace chaos

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "clock.hpp"
 #include "descriptor.hpp"
 
 namespace chaos {
@@ -55,7 +56,5 @@ class ProcessHandle {
 /// Confines this process, and those that it starts, to a few of the cores that it may use.
 void keep_to_cores(int count);
 int count_cores();
-
-void sleep_for(Seconds duration);
 
 }  // namespace chaos
