@@ -1,5 +1,4 @@
-// One process of a job under test: it runs epochs, regroups after every failure, and records it
-// all.
+// One process of a job under test: it runs epochs, regroups after each failure, and records it all.
 #pragma once
 
 #include <filesystem>

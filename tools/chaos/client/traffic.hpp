@@ -31,7 +31,7 @@ struct Workload {
 
 class Traffic {
  public:
-  /// The last rank takes 30% of the items, and some processes push nothing.
+  /// In a long epoch too, some processes have only a few items.
   Traffic(const Workload& workload, int epoch, Rank self, int job_size, Seconds start);
 
   /// Where the next item goes. It stays the same until it is accepted.

@@ -5,8 +5,6 @@
 namespace chaos {
 namespace {
 
-/// For buffers to fill.
-constexpr Seconds run_up = 0.3;
 /// Enough tries for a crash to land on both sides of the announcement that an epoch is done.
 constexpr int endgame_rounds = 6;
 

@@ -6,18 +6,10 @@
 namespace chaos {
 namespace {
 
-/// For buffers to fill.
-constexpr Seconds run_up = 0.3;
-
 Nodes nodes_from(int first, int last) {
   Nodes nodes;
   for (int node = first; node <= last; ++node) nodes.insert(node);
   return nodes;
-}
-
-void start_under_load(Trial& trial) {
-  trial.start();
-  sleep_for(run_up);
 }
 
 void expect_refused(const std::vector<const ClientView*>& clients) {
@@ -206,7 +198,8 @@ auto break_connection(void (Trial::*fault)()) {
 
 void damage_frame(Trial& trial) {
   trial.cluster().network().stop_loss_probes();
-  break_connection (&Trial::damage_one_packet)(trial);
+  const auto script = break_connection(&Trial::damage_one_packet);
+  script(trial);
 }
 
 void lose_packets(Trial& trial) {

@@ -11,8 +11,6 @@ namespace {
 
 constexpr int timeouts_paused = 10;
 constexpr double most_share_of_a_core = 0.05;
-/// For buffers to fill.
-constexpr Seconds run_up = 0.3;
 
 /// Every rank that the log says was waited for.
 Ranks ranks_waited_for(const std::filesystem::path& output) {
@@ -55,8 +53,7 @@ void watch_the_others_wait(Trial& trial, const Ranks& paused) {
 
 auto stop_for_long(Ranks paused) {
   return [paused](Trial& trial) {
-    trial.start();
-    sleep_for(run_up);
+    start_under_load(trial);
     trial.stop(paused);
     watch_the_others_wait(trial, paused);
     trial.resume(paused);
@@ -65,8 +62,7 @@ auto stop_for_long(Ranks paused) {
 }
 
 void compute_for_long(Trial& trial) {
-  trial.start();
-  sleep_for(run_up);
+  start_under_load(trial);
   trial.order_to_compute(7, (timeouts_paused + 1) * trial.timeout());
   watch_the_others_wait(trial, {7});
   trial.expect_no_failure();

@@ -7,9 +7,6 @@
 namespace chaos {
 namespace {
 
-/// For buffers to fill.
-constexpr Seconds run_up = 0.3;
-
 /// For processes of generation 0.
 void expect_refusal_of(Trial& trial, const std::vector<const ClientView*>& minority) {
   const auto has_gone_on = [](const ClientView* client) {
@@ -31,8 +28,7 @@ void expect_refusal_of(Trial& trial, const std::vector<const ClientView*>& minor
 auto firewall_after_crash(bool with_resets) {
   return [=](Trial& trial) {
     trial.cluster().network().refuse_without_limit();
-    trial.start();
-    sleep_for(run_up);
+    start_under_load(trial);
     const auto minority = trial.clients({0, 1});
     // The paused hold the others in the regroup until the firewall is in place. Only a new
     // connection heeds "port unreachable", and rank 1 makes one to look for rank 2.
@@ -46,8 +42,7 @@ auto firewall_after_crash(bool with_resets) {
   };
 }
 
-/// With no connection, the sleeper can be told nothing. All that it finds is that the rest are
-/// gone.
+/// With no connection, the sleeper can be told nothing. It finds only that the rest are gone.
 void sleep_through_the_job(Trial& trial) {
   constexpr Seconds time_to_enrol = 2;
   const Ranks others{1, 2, 3};

@@ -101,8 +101,7 @@ class Round {
   }
 
   void kill_launcher() {
-    // A launcher's death also takes the replacements, and the survivors would wait for them in
-    // vain.
+    // A launcher's death takes the replacements too, for which the survivors would wait in vain.
     if (trial_.cluster().setup().restarts) return kill_node();
     trial_.kill_launcher(dice_.one_of(nodes_));
   }

@@ -22,6 +22,14 @@ struct Scenario {
 inline constexpr Workload endless_push{EpochMix::long_only, 1e6};
 inline constexpr Workload short_epochs{EpochMix::short_only};
 
+/// For buffers to fill.
+inline constexpr Seconds run_up = 0.3;
+
+inline void start_under_load(Trial& trial) {
+  trial.start();
+  sleep_for(run_up);
+}
+
 std::vector<Scenario> crash_scenarios();
 std::vector<Scenario> pause_scenarios();
 std::vector<Scenario> network_scenarios();
