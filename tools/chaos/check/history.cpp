@@ -13,6 +13,12 @@ const Lineup* lineup_of(const Generation& generation) {
 
 }  // namespace
 
+bool Generation::has_worked() const {
+  return std::ranges::any_of(members, [](const Member& member) {
+    return member.stint != nullptr && member.stint->has_finished_an_epoch;
+  });
+}
+
 History::History(std::vector<Record> records, std::istream& fault_log, Seconds clock_skew)
     : clock_skew_(clock_skew) {
   if (records.empty()) throw std::runtime_error("found no records (.events files) to check");
@@ -131,8 +137,8 @@ void History::find_generations() {
 /// For a member that never recorded joining. A veteran is the process that was in the generation
 /// before, and a newcomer the oldest that was in none.
 void History::find_absentee(const Generation& generation, Member& member) const {
-  const auto rank = &member - generation.members.data();
-  const bool is_newcomer = generation.lineup.previous_ranks[rank] == Lineup::newcomer;
+  const auto rank = static_cast<Rank>(&member - generation.members.data());
+  const bool is_newcomer = generation.lineup.is_newcomer(rank);
   const auto is_earlier = [&](const Stint& stint) {
     return stint.lineup->generation < generation.lineup.generation;
   };

@@ -64,6 +64,8 @@ struct Generation {
   Seconds formed_at = never;
 
   int size() const { return static_cast<int>(members.size()); }
+  /// Whether any member has finished an epoch in it.
+  bool has_worked() const;
 };
 
 class History {

@@ -180,7 +180,7 @@ Ranks Losses::newcomers_to_a_rival() const {
   Ranks ranks;
   for (Rank rank = 0; rank < generation_.size(); ++rank) {
     const Member& member = generation_.members[rank];
-    const bool is_newcomer = generation_.lineup.previous_ranks[rank] == Lineup::newcomer;
+    const bool is_newcomer = generation_.lineup.is_newcomer(rank);
     if (!is_newcomer || member.stint != nullptr || member.process == nullptr) continue;
     const auto& stints = member.process->stints;
     if (!stints.empty() && stints.front().lineup->generation == generation_.lineup.generation) {
@@ -208,11 +208,8 @@ Ranks Losses::gone_on_without(Rank observer) const {
 /// A regroup waits for its newcomers, so their generation is older than any record of it. A cut may
 /// have parted its members for the timeout, and healed just before that wait ended.
 Ranks Losses::cut_apart_while_gathering(Rank observer) const {
-  const auto has_worked = [](const Member& member) {
-    return member.stint != nullptr && member.stint->has_finished_an_epoch;
-  };
   if (std::ranges::count(generation_.lineup.previous_ranks, Lineup::newcomer) == 0 ||
-      generation_.lineup.generation == 0 || std::ranges::any_of(generation_.members, has_worked)) {
+      generation_.lineup.generation == 0 || generation_.has_worked()) {
     return {};
   }
   for (const Cut& cut : history_.cuts()) {

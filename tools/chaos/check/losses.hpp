@@ -1,5 +1,5 @@
 // What the faults allow and oblige one member of a generation to be told. This is the contract's
-// definition of "lost", and the only place where the checker interprets the fault log.
+// definition of "lost".
 #pragma once
 
 #include <optional>

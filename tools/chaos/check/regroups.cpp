@@ -62,17 +62,11 @@ class RegroupCheck {
   }
 
  private:
-  static bool has_worked(const Generation& generation) {
-    return std::ranges::any_of(generation.members, [](const Member& member) {
-      return member.stint != nullptr && member.stint->has_finished_an_epoch;
-    });
-  }
-
   void check_is_the_only_job() {
     for (const Generation& other : history_.generations()) {
       if (&other == &generation_) return;
-      if (other.lineup.generation == generation_.lineup.generation && has_worked(other) &&
-          has_worked(generation_)) {
+      if (other.lineup.generation == generation_.lineup.generation && other.has_worked() &&
+          generation_.has_worked()) {
         report_.add("regroup", fmt::format("two sides both went on as generation {}",
                                            other.lineup.generation));
       }
@@ -150,7 +144,7 @@ class RegroupCheck {
   Ranks veterans() const {
     Ranks ranks;
     for (const Rank rank : everyone_) {
-      if (generation_.lineup.previous_ranks[rank] != Lineup::newcomer) ranks.insert(rank);
+      if (!generation_.lineup.is_newcomer(rank)) ranks.insert(rank);
     }
     return ranks;
   }

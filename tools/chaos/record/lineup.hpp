@@ -17,6 +17,8 @@ struct Lineup {
   std::vector<Rank> previous_ranks;
   std::vector<std::string> hosts;
 
+  bool is_newcomer(Rank rank) const { return previous_ranks[rank] == newcomer; }
+
   auto operator<=>(const Lineup&) const = default;
 };
 
