@@ -1,3 +1,4 @@
+# The examples that need only Relay. tests/site/ builds those that need MPI.
 add_executable(histogram histogram.cpp)
 target_link_libraries(histogram PRIVATE Relay::relay)
 

@@ -1,6 +1,6 @@
-/* A Relay job of an MPI communicator, from C.
- *
- *   mpirun -n 6 mpi-join-c */
+// A Relay job of an MPI communicator, from C.
+//
+//   mpirun -n 6 mpi-join-c
 #include <mpi.h>
 #include <relay.h>
 #include <stdio.h>

@@ -1,3 +1,4 @@
+# The C++ library, librelay++.
 find_package(Threads REQUIRED)
 find_path(SODIUM_INCLUDE_DIR sodium.h REQUIRED)
 find_library(SODIUM_LIBRARY sodium REQUIRED)
@@ -37,7 +38,7 @@ if(RELAY_WITH_UCX)
                               COMPILE_DEFINITIONS RELAY_UCX_LIBRARY="${UCX_LIBRARY}")
 endif()
 
-# For the launcher and the tests, which reach below the public headers.
+# For `relay`, the C library and the tests, which reach below the public headers.
 add_library(relay_internals INTERFACE)
 target_include_directories(relay_internals INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(relay_internals INTERFACE relay)
