@@ -1,5 +1,5 @@
-// The `relay` program. Each subcommand starts in its *_command.cpp, and throws if it fails. Only
-// `relay run` has an exit code to pass on.
+// The `relay` program. Each subcommand has a folder, starts in its *_command.cpp, and throws if it
+// fails. Only `relay run` has an exit code to pass on.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -9,7 +9,7 @@
 
 #include "plan/plan_command.hpp"
 #include "report/report_command.hpp"
-#include "run_command.hpp"
+#include "run/run_command.hpp"
 #include "status/status_command.hpp"
 
 int main(int argc, char** argv) {

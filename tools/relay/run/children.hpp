@@ -13,7 +13,7 @@
 
 #include "os/lifeline.hpp"
 #include "rendezvous/ticket.hpp"
-#include "signals.hpp"
+#include "run/signals.hpp"
 
 namespace relay::tool {
 

@@ -1,4 +1,4 @@
-#include "children.hpp"
+#include "run/children.hpp"
 
 #include <fcntl.h>
 #include <sys/prctl.h>

@@ -1,4 +1,4 @@
-#include "launcher.hpp"
+#include "run/launcher.hpp"
 
 #include <algorithm>
 #include <map>

@@ -5,11 +5,11 @@
 #include <optional>
 #include <vector>
 
-#include "children.hpp"
 #include "rendezvous/meeting_point.hpp"
 #include "rendezvous/node_agent.hpp"
-#include "run_options.hpp"
-#include "signals.hpp"
+#include "run/children.hpp"
+#include "run/run_options.hpp"
+#include "run/signals.hpp"
 
 namespace relay::tool {
 

@@ -1,4 +1,4 @@
-#include "run_command.hpp"
+#include "run/run_command.hpp"
 
 #include <unistd.h>
 
@@ -8,9 +8,9 @@
 #include <iterator>
 #include <memory>
 
-#include "launcher.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
+#include "run/launcher.hpp"
 
 namespace relay::tool {
 namespace {
