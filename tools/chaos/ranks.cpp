@@ -90,7 +90,7 @@ std::string to_text(const Ranks& ranks) {
 std::optional<Ranks> parse_range(std::string_view text) {
   const std::size_t dash = text.find('-');
   const auto first = parse_rank(text.substr(0, dash));
-  const auto last = dash == text.npos ? first : parse_rank(text.substr(dash + 1));
+  const auto last = dash == std::string_view::npos ? first : parse_rank(text.substr(dash + 1));
   if (!first || !last || *first > *last) return std::nullopt;
   Ranks ranks;
   for (Rank rank = *first; rank <= *last; ++rank) ranks.insert(rank);

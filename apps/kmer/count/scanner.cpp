@@ -109,7 +109,7 @@ void Scanner::blank_broken_kmers(std::size_t letters) {
     std::fill(minimizers_.begin() + begin, minimizers_.begin() + end, no_minimizer);
   };
   const std::string_view marks{reinterpret_cast<const char*>(is_other_letter_.data()), letters};
-  for (std::size_t at = marks.find(1); at != marks.npos; at = marks.find(1, at + 1)) {
+  for (std::size_t at = marks.find(1); at != std::string_view::npos; at = marks.find(1, at + 1)) {
     blank(at, at + 1);
   }
   blank(letters, positions);

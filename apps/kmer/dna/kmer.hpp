@@ -28,6 +28,7 @@ constexpr char letter_of(unsigned code) {
   return "ACGT"[code & 3];
 }
 
+/// With | and not ||, so that a loop over letters has no branch and can be vectorized.
 constexpr bool is_base(char letter) {
   const char lower = static_cast<char>(letter | 0x20);
   return (lower == 'a') | (lower == 'c') | (lower == 'g') | (lower == 't');

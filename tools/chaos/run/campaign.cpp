@@ -146,7 +146,7 @@ class Campaign {
 };
 
 std::vector<Scenario> scenarios_named(const std::vector<std::string>& names) {
-  const std::vector<Scenario> known = named_scenarios();
+  std::vector<Scenario> known = named_scenarios();
   if (names == std::vector<std::string>{"all"}) return known;
   std::vector<Scenario> scenarios;
   for (const std::string& name : names) {
