@@ -1,9 +1,28 @@
+# README.md is a map of these folders.
 find_package(GTest REQUIRED)
 include(GoogleTest)
+
+set(bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
+# Runs a script, which can import support/programs.py and the modules of the folders in IMPORTS.
+# PYTHON names another interpreter than the first that was found.
+function(add_python_test name script)
+  cmake_parse_arguments(PARSE_ARGV 2 arg "" "PYTHON;TIMEOUT;PROCESSORS"
+                        "ARGS;LABELS;IMPORTS;ENVIRONMENT")
+  if(NOT arg_PYTHON)
+    set(arg_PYTHON Python3::Interpreter)
+  endif()
+  add_test(NAME ${name} COMMAND ${arg_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${arg_ARGS})
+  string(JOIN ":" imports ${PROJECT_SOURCE_DIR}/tests/support ${arg_IMPORTS})
+  set(environment RELAY_BIN=${bin} PYTHONPATH=${imports} ${arg_ENVIRONMENT})
+  set_tests_properties(${name} PROPERTIES LABELS "${arg_LABELS}" TIMEOUT ${arg_TIMEOUT}
+    PROCESSORS ${arg_PROCESSORS} SKIP_RETURN_CODE 77 ENVIRONMENT "${environment}")
+endfunction()
 
 add_subdirectory(unit)
 add_subdirectory(model)
 if(RELAY_BUILD_PROGRAMS)
+  find_package(Python3 REQUIRED COMPONENTS Interpreter)
   add_subdirectory(plan)
   add_subdirectory(launcher)
   add_subdirectory(cluster)

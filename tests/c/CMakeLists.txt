@@ -1,7 +1,5 @@
 # relay.h and convey.h, used from strict C99 by real processes.
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
-set(bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 set(CMAKE_C_STANDARD 99)
 set(CMAKE_C_EXTENSIONS OFF)
 add_compile_options(-Wpedantic -Wstrict-prototypes)
@@ -16,8 +14,11 @@ target_link_libraries(convey-victim PRIVATE Relay::convey)
 
 function(add_c_test name)
   add_test(NAME c.${name} COMMAND ${ARGN})
-  set_tests_properties(c.${name} PROPERTIES TIMEOUT 300 LABELS "c;sanitize" PROCESSORS 4
-    ENVIRONMENT "RELAY_BIN=${bin};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cluster")
+  set_tests_properties(c.${name} PROPERTIES TIMEOUT 300 LABELS "c;sanitize" PROCESSORS 4)
+endfunction()
+
+function(add_c_script name script)
+  add_python_test(c.${name} ${script} ARGS ${ARGN} TIMEOUT 300 LABELS c sanitize PROCESSORS 4)
 endfunction()
 
 # Runs each of the program's SCENARIOS on each of the SHAPES, given as PROCESSES:NODES.
@@ -55,8 +56,7 @@ add_c_scenarios(convey SHAPES 1:1 6:3 SCENARIOS
   a_lone_item_arrives_without_a_close
   begin_and_reset_wait_for_everyone)
 
-add_c_test(convey.failure
-  ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/convey_failure_test.py)
+add_c_script(convey.failure convey_failure_test.py)
 
 foreach(example c-histogram convey-gather)
   add_c_test(${example} ${bin}/relay run -n 6 --emulate-nodes 2 ${bin}/${example})
@@ -79,7 +79,6 @@ elseif(NOT RELAY_SANITIZE)
     --mca memory ^patcher -n 4 ${bin}/convey-shmem)
 endif()
 
-set(check_exports ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/exports_test.py)
 set(headers ${PROJECT_SOURCE_DIR}/include)
-add_c_test(relay.exports ${check_exports} $<TARGET_FILE:relay_c> ${headers}/relay.h relay_)
-add_c_test(convey.exports ${check_exports} $<TARGET_FILE:relay_convey> ${headers}/convey.h convey_)
+add_c_script(relay.exports exports_test.py $<TARGET_FILE:relay_c> ${headers}/relay.h relay_)
+add_c_script(convey.exports exports_test.py $<TARGET_FILE:relay_convey> ${headers}/convey.h convey_)

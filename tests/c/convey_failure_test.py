@@ -33,19 +33,19 @@ class Failure(unittest.TestCase):
     def test_a_kill_in_the_loop_ends_every_survivor(self):
         self.assert_only_the_victim_is_named("killed_in_the_loop")
 
-    def test_so_does_one_in_an_elastic_loop(self):
+    def test_a_kill_in_an_elastic_loop_ends_every_survivor(self):
         self.assert_only_the_victim_is_named("killed_in_an_elastic_loop")
 
-    def test_so_does_one_before_begin(self):
+    def test_a_kill_before_begin_ends_every_survivor(self):
         self.assert_only_the_victim_is_named("killed_before_begin")
 
-    def test_so_does_an_exit_in_the_loop(self):
+    def test_an_exit_in_the_loop_ends_every_survivor(self):
         self.assert_survivors_give_up("exits_in_the_loop", rf"\brank {VICTIM}\b")
 
-    def test_so_do_item_sizes_that_differ(self):
+    def test_item_sizes_that_differ_end_the_job(self):
         self.assert_survivors_give_up("begins_with_another_size", "16-byte items")
 
-    def test_so_does_a_rank_that_is_not_the_pe_number(self):
+    def test_a_rank_that_is_not_the_pe_number_ends_the_job(self):
         self.assert_survivors_give_up("has_another_number_in_shmem", "OpenSHMEM")
 
     def test_a_program_that_asks_for_the_error_and_misses_it_does_not_spin(self):

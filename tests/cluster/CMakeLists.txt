@@ -1,22 +1,20 @@
 # Tests on real processes and sockets, under `relay run`. All have the label `cluster`; those that
 # are light enough for a build with sanitizers also have `sanitize`.
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 file(GLOB client_sources CONFIGURE_DEPENDS client/*.cpp)
 add_executable(cluster-client ${client_sources})
 target_link_libraries(cluster-client PRIVATE relay_internals GTest::gmock)
 
-set(bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-
 # A light test's processes mostly wait. A heavy one keeps about eight cores busy.
+set(light_labels cluster sanitize)
+set(light_processors 4)
+set(heavy_labels cluster)
+set(heavy_processors 8)
+
 function(add_cluster_test name weight)
   add_test(NAME cluster.${name} COMMAND ${ARGN})
-  set_tests_properties(cluster.${name} PROPERTIES TIMEOUT 300)
-  if(weight STREQUAL "light")
-    set_tests_properties(cluster.${name} PROPERTIES LABELS "cluster;sanitize" PROCESSORS 4)
-  else()
-    set_tests_properties(cluster.${name} PROPERTIES LABELS cluster PROCESSORS 8)
-  endif()
+  set_tests_properties(cluster.${name} PROPERTIES TIMEOUT 300 LABELS "${${weight}_labels}"
+                       PROCESSORS ${${weight}_processors})
 endfunction()
 
 # Runs each of cluster-client's SCENARIOS on each of the SHAPES, given as PROCESSES:NODES:HOPS.
@@ -36,8 +34,8 @@ endfunction()
 # Runs each of the named classes or methods of a Python file as a test of its own.
 function(add_drivers weight file)
   foreach(case IN LISTS ARGN)
-    add_cluster_test(${file}.${case} ${weight} ${CMAKE_COMMAND} -E env RELAY_BIN=${bin}
-      ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file}_test.py ${case})
+    add_python_test(cluster.${file}.${case} ${file}_test.py ARGS ${case} TIMEOUT 300
+                    LABELS ${${weight}_labels} PROCESSORS ${${weight}_processors})
   endforeach()
 endfunction()
 
@@ -85,8 +83,6 @@ add_drivers(heavy memory
   Unpacked.test_three_hops Unpacked.test_sockets_only Unpacked.test_tight_bound)
 
 add_drivers(heavy jam CutInAJam LongJam PauseInAJam PauseInAJamOnEthernet)
-set_tests_properties(cluster.jam.CutInAJam cluster.jam.LongJam cluster.jam.PauseInAJam
-  cluster.jam.PauseInAJamOnEthernet PROPERTIES SKIP_RETURN_CODE 77)
 
 add_drivers(light bench
   Shapes.test_no_launcher Shapes.test_one_node Shapes.test_primes Shapes.test_one_process_a_node

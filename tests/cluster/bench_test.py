@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import json
 import pathlib
-import socket
 import tempfile
 import unittest
 
@@ -12,7 +11,7 @@ import programs
 
 
 def bench(*options):
-    return [programs.program("relay-bench"), "--json", *map(str, options)]
+    return [programs.program("relay-bench"), "--json", *options]
 
 
 class BenchCase(unittest.TestCase):
@@ -51,17 +50,16 @@ class Shapes(BenchCase):
 
     def test_unequal_nodes(self):
         sizes = (1, 6, 2, 4)
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            rendezvous = f"127.0.0.1:{probe.getsockname()[1]}"
+        rendezvous = f"127.0.0.1:{programs.free_port()}"
         options = bench("--items", 50000, "--hops", 3, "--pattern", "zipf", "--check-order")
         with contextlib.ExitStack() as stack:
             launchers = []
             for node, size in enumerate(sizes):
-                command = [programs.program("relay"), "run", "-n", str(size),
-                           "--nodes", str(len(sizes)), "--node-rank", str(node),
+                command = [programs.program("relay"), "run", "-n", size,
+                           "--nodes", len(sizes), "--node-rank", node,
                            "--rendezvous", rendezvous, *options]
                 launchers.append(stack.enter_context(
-                    programs.started(command, RELAY_SECRET=f"the secret of {rendezvous}")))
+                    programs.started(command, {"RELAY_SECRET": f"the secret of {rendezvous}"})))
             results = [programs.finish(launcher) for launcher in launchers]
         self.assertEqual(self.verified(results[0])["updates"], sum(sizes) * 50000)
         for result in results[1:]:
@@ -118,7 +116,7 @@ class Packing(BenchCase):
     def bytes_an_item(self, packing, *options):
         """For each item that leaves its node, which two thirds do."""
         command = programs.launcher(6, 3) + bench("--items", 300000, "--check-order", *options)
-        figures = self.verified(programs.run(command, RELAY_PACKING=packing))
+        figures = self.verified(programs.run(command, {"RELAY_PACKING": packing}))
         return figures["wire_bytes"] / (figures["updates"] * 2 / 3)
 
     def test_counts_of_one_cross_the_network_at_about_half_size(self):
@@ -135,16 +133,16 @@ class Packing(BenchCase):
 
 
 class Output(BenchCase):
-    def run_with_reports(self, **environment):
+    def run_with_reports(self, variables=None):
         with tempfile.TemporaryDirectory() as directory:
             command = programs.launcher(4, 2) + bench("--items", 1000, "--report-dir", directory)
-            result = programs.run(command, **environment)
+            result = programs.run(command, variables)
             reports = {path.name: json.loads(path.read_text())
                        for path in pathlib.Path(directory).iterdir()}
         self.assertEqual(sorted(reports), [f"{rank}.json" for rank in range(4)], result.stderr)
         return result, reports.values()
 
-    def test_done_run(self):
+    def test_every_rank_reports_done_and_the_same_seed(self):
         result, reports = self.run_with_reports()
         figures = self.verified(result)
         self.assertAlmostEqual(figures["updates_per_s"] * figures["seconds"], 4000)
@@ -152,8 +150,8 @@ class Output(BenchCase):
             self.assertEqual((report["outcome"], report["lost"]), ("done", []))
             self.assertEqual(report["seed"], figures["seed"])
 
-    def test_failed_run(self):
-        result, reports = self.run_with_reports(RELAY_MEMORY_BYTES="1000")
+    def test_every_rank_reports_why_the_run_failed(self):
+        result, reports = self.run_with_reports({"RELAY_MEMORY_BYTES": "1000"})
         self.assertNotEqual(result.returncode, 0)
         self.assertIs(json.loads(result.stdout)["verified"], False)
         for report in reports:

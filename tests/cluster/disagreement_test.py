@@ -14,7 +14,7 @@ class Disagreement(unittest.TestCase):
         for processes, nodes, hops in ((2, 1, "1"), (4, 2, "1"), (8, 4, "3")):
             with self.subTest(processes=processes, nodes=nodes, hops=hops):
                 command = programs.launcher(processes, nodes) + client + [f"Misuse.{scenario}"]
-                result = programs.run(command, RELAY_HOPS=hops)
+                result = programs.run(command, {"RELAY_HOPS": hops})
                 self.assertEqual(result.stdout.split(), ["passed"] * processes, result.stderr)
                 self.assertEqual(result.returncode, 1)
                 self.assertIn("the job failed", result.stderr)

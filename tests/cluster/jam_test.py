@@ -4,24 +4,21 @@ A receiver that is short of memory takes back some of its window. Its sender the
 Linux gives such a connection up after a silence of twice the longest interval between retries.
 """
 
-import contextlib
 import os
-import pathlib
 import re
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 import unittest
 
+import hot_target
 import programs
 
 PROCESSES = 12
 TIMEOUT_S = 10
 JAM_S = 6
 CUT_S = 6
-SKIPPED = 77
 
 OWN_NETWORK = ["unshare", "--map-root-user", "--net"]
 # With this setting a window shrinks whenever memory is short, and not only now and then.
@@ -37,31 +34,6 @@ def shell(command):
     return subprocess.run(command, shell=True, check=True, capture_output=True, text=True).stdout
 
 
-class CutInAJam(unittest.TestCase):
-    def test_only_delays(self):
-        shell(SET_UP)
-        command = programs.launcher(PROCESSES, nodes=PROCESSES)
-        command += [programs.program("cluster-client"), "Memory.HotTargetFallsBehind"]
-        options = {"RELAY_HOPS": "1", "RELAY_PACKING": "off", "RELAY_SOCKET_BYTES": "128K",
-                   "RELAY_TIMEOUT_S": str(TIMEOUT_S)}
-        with tempfile.TemporaryDirectory() as directory:
-            meeting = pathlib.Path(directory)
-            (meeting / "start").touch()
-            with programs.started(command, MEETING_DIR=directory, **options) as job:
-                while job.poll() is None and len(list(meeting.glob("*.bound"))) < PROCESSES:
-                    time.sleep(0.02)
-                shell(SMALL_PACKETS)
-                (meeting / "jam").touch()
-                time.sleep(JAM_S)
-                print(shell("ss -tonH").count("timer:(on"), "connections are retransmitting")
-                shell(CUT)
-                time.sleep(CUT_S)
-                shell(HEAL)
-                (meeting / "stop").touch()
-                result = programs.finish(job)
-        self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
-
-
 def retransmitting():
     """For each such connection: its retries, and how often its wait has doubled."""
     def number(pattern, line):
@@ -72,29 +44,32 @@ def retransmitting():
             for line in shell("ss -toniHO").splitlines() if "timer:(on" in line]
 
 
-@contextlib.contextmanager
-def started_load(processes, meeting, **options):
-    """Runs the load of memory_test.py, and waits until every process has its conveyor."""
-    command = programs.launcher(processes, nodes=processes)
-    command += [programs.program("cluster-client"), "Memory.HotTargetFallsBehind"]
-    (meeting / "start").touch()
-    with programs.started(command, MEETING_DIR=str(meeting), RELAY_HOPS="1", RELAY_PACKING="off",
-                          **options) as job:
-        while job.poll() is None and len(list(meeting.glob("*.bound"))) < processes:
-            time.sleep(0.02)
-        yield job
-
-
 class Jam(unittest.TestCase):
-    def setUp(self):
-        directory = tempfile.TemporaryDirectory()
-        self.addCleanup(directory.cleanup)
-        self.meeting = pathlib.Path(directory.name)
+    def start_load(self, processes, orders=(), **variables):
+        """Each process is a node. Returns once all have their conveyors."""
+        variables |= {"RELAY_HOPS": "1", "RELAY_PACKING": "off"}
+        load = self.enterContext(
+            hot_target.started(processes, processes, variables, orders=["start", *orders]))
+        load.hear("bound")
+        return load
 
-    def assert_finishes(self, job):
-        (self.meeting / "stop").touch()
-        result = programs.finish(job)
+    def assert_finishes(self, load):
+        result = load.finish()
         self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+
+
+class CutInAJam(Jam):
+    def test_only_delays(self):
+        shell(SET_UP)
+        load = self.start_load(PROCESSES, RELAY_SOCKET_BYTES="128K", RELAY_TIMEOUT_S=str(TIMEOUT_S))
+        shell(SMALL_PACKETS)
+        load.order("jam")
+        time.sleep(JAM_S)
+        print(shell("ss -tonH").count("timer:(on"), "connections are retransmitting")
+        shell(CUT)
+        time.sleep(CUT_S)
+        shell(HEAL)
+        self.assert_finishes(load)
 
 
 class LongJam(Jam):
@@ -105,11 +80,11 @@ class LongJam(Jam):
 
     def test_breaks_no_connection(self):
         shell("ip link set lo up mtu 1500")
-        with started_load(16, self.meeting, RELAY_SOCKET_BYTES="128K", RELAY_TIMEOUT_S="2") as job:
-            shell(SMALL_PACKETS)
-            (self.meeting / "jam").touch()
-            time.sleep(self.JAM_S)
-            self.assert_finishes(job)
+        load = self.start_load(16, RELAY_SOCKET_BYTES="128K", RELAY_TIMEOUT_S="2")
+        shell(SMALL_PACKETS)
+        load.order("jam")
+        time.sleep(self.JAM_S)
+        self.assert_finishes(load)
 
 
 class PauseInAJam(Jam):
@@ -121,16 +96,14 @@ class PauseInAJam(Jam):
 
     def test_no_connection_backs_off(self):
         shell(f"ip link set lo up mtu {self.MTU}")
-        (self.meeting / "jam").touch()
-        with started_load(PROCESSES, self.meeting, RELAY_SOCKET_BYTES="34K") as job:
-            sleepers = [int((self.meeting / f"{rank}.pid").read_text())
-                        for rank in range(0, PROCESSES, 2)]
-            for sleeper in sleepers:
-                os.kill(sleeper, signal.SIGSTOP)
-            connections = self.wait_for_many_retries()
-            for sleeper in sleepers:
-                os.kill(sleeper, signal.SIGCONT)
-            self.assert_finishes(job)
+        load = self.start_load(PROCESSES, orders=["jam"], RELAY_SOCKET_BYTES="34K")
+        sleepers = load.hear("pid")[::2]
+        for sleeper in sleepers:
+            os.kill(sleeper, signal.SIGSTOP)
+        connections = self.wait_for_many_retries()
+        for sleeper in sleepers:
+            os.kill(sleeper, signal.SIGCONT)
+        self.assert_finishes(load)
         self.assertTrue(connections, "no packet was dropped, so nothing was tested")
         self.assertEqual([doublings for _, doublings in connections if doublings], [])
 
@@ -154,8 +127,7 @@ class PauseInAJamOnEthernet(PauseInAJam):
 def enter_own_network():
     trial = [*OWN_NETWORK, "sh", "-c", f"{SET_UP} && {CUT}"]
     if subprocess.run(trial, check=False).returncode != 0:
-        print("SKIPPED: this needs a network namespace, nft, and Linux 6.5 or later")
-        sys.exit(SKIPPED)
+        programs.skip_script("this needs a network namespace, nft, and Linux 6.5 or later")
     os.execvpe(OWN_NETWORK[0], [*OWN_NETWORK, sys.executable, "-B", *sys.argv],
                {**os.environ, "HAS_OWN_NETWORK": "1"})
 

@@ -1,17 +1,16 @@
-"""The brief's memory failure: under a hot target, a conveyor stays within its bound (P9).
+"""Under a hot target, a conveyor stays within its bound (P9).
 
 All is measured from outside: private and shared pages from /proc, socket buffers from `ss -m`.
 """
 
-import os
 import pathlib
 import re
 import subprocess
-import tempfile
 import time
 import unittest
 
-import programs
+import hot_target
+from programs import socket_inodes
 
 SAMPLES_A_STAGE = 8
 
@@ -22,16 +21,6 @@ def page_bytes(pid):
     sizes = re.findall(r"^(?:Pss_Anon|Pss_Shmem|SwapPss): +(\d+) kB", rollup, re.MULTILINE)
     assert len(sizes) == 3, f"this kernel's smaps_rollup lacks a field:\n{rollup}"
     return 1024 * sum(map(int, sizes))
-
-
-def socket_inodes(pid):
-    inodes = set()
-    for descriptor in pathlib.Path(f"/proc/{pid}/fd").iterdir():
-        try:
-            inodes.update(re.findall(r"^socket:\[(\d+)\]", os.readlink(descriptor)))
-        except FileNotFoundError:
-            continue  # It was closed just now.
-    return inodes
 
 
 def queued_bytes_by_inode():
@@ -60,35 +49,23 @@ class Watched:
 class Memory(unittest.TestCase):
     """The scenario's items are all alike, so they travel packed between nodes."""
 
-    def hear(self, job, meeting, fact, processes):
-        """Waits until every process has told this fact, and returns the values by rank."""
-        paths = [meeting / f"{rank}.{fact}" for rank in range(processes)]
-        while not all(path.exists() and path.read_text().endswith("\n") for path in paths):
-            if job.poll() is not None:
-                self.fail(programs.finish(job).stderr)
-            time.sleep(0.02)
-        return [int(path.read_text()) for path in paths]
-
-    def measure(self, job, meeting, processes):
-        watched = [Watched(pid) for pid in self.hear(job, meeting, "pid", processes)]
-        (meeting / "start").touch()
-        bounds = self.hear(job, meeting, "bound", processes)
+    def measure(self, load):
+        watched = [Watched(pid) for pid in load.hear("pid")]
+        load.order("start")
+        bounds = load.hear("bound")
         for next_stage in ("jam", "stop"):
             for _ in range(SAMPLES_A_STAGE):
                 time.sleep(0.15)
                 queued = queued_bytes_by_inode()
                 for process in watched:
                     process.sample(queued)
-            (meeting / next_stage).touch()
+            load.order(next_stage)
         return watched, bounds
 
     def check(self, processes, nodes, limit_bytes, **environment):
-        command = programs.launcher(processes, nodes)
-        command += [programs.program("cluster-client"), "Memory.HotTargetFallsBehind"]
-        with tempfile.TemporaryDirectory() as meeting:
-            with programs.started(command, MEETING_DIR=meeting, **environment) as job:
-                watched, bounds = self.measure(job, pathlib.Path(meeting), processes)
-                result = programs.finish(job)
+        with hot_target.started(processes, nodes, environment) as load:
+            watched, bounds = self.measure(load)
+            result = load.finish()
         self.assertEqual(result.returncode, 0, result.stderr)
 
         fullest = max(process.peak_bytes / bound for process, bound in zip(watched, bounds))

@@ -1,5 +1,4 @@
 # The documents: each page's samples are one test. CONTRIBUTING.md says how blocks are marked.
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 set(python Python3::Interpreter)
 if(RELAY_BUILD_PYTHON)
@@ -7,18 +6,15 @@ if(RELAY_BUILD_PYTHON)
   set(python Python::Interpreter)
 endif()
 
-function(add_docs_test name script)
-  add_test(NAME docs.${name} COMMAND ${python} -B ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${ARGN})
-  set(environment RELAY_BUILD=${PROJECT_BINARY_DIR}
-                  PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/packaging)
-  set_tests_properties(docs.${name} PROPERTIES LABELS docs TIMEOUT 600 SKIP_RETURN_CODE 77
-                                               ENVIRONMENT "${environment}")
+function(add_docs_test name processors script)
+  add_python_test(docs.${name} ${script} ARGS ${ARGN} PYTHON ${python}
+    LABELS docs TIMEOUT 600 PROCESSORS ${processors}
+    IMPORTS ${PROJECT_SOURCE_DIR}/tests/packaging ENVIRONMENT RELAY_BUILD=${PROJECT_BINARY_DIR})
 endfunction()
 
-add_docs_test(text text_test.py -v)
+add_docs_test(text 1 text_test.py -v)
 
 file(GLOB pages CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/docs/*.md)
 foreach(page README.md ${pages})
-  add_docs_test(samples.${page} samples_test.py ${page})
-  set_tests_properties(docs.samples.${page} PROPERTIES PROCESSORS 4)
+  add_docs_test(samples.${page} 4 samples_test.py ${page})
 endforeach()

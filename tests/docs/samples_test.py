@@ -6,15 +6,14 @@
 import contextlib
 import re
 import shutil
-import socket
 import subprocess
 import sys
 
 from markdown import Page
-from user import BUILD, SOURCE, User
+from programs import SOURCE, free_port, skip_script
+from user import BUILD, User
 
 FRAMES = SOURCE / "tests/docs/frames"
-SKIPPED = 77
 SHOWN_ONLY = {"text", "json"}
 OUTSIDE_PROGRAMS = ["mpicxx", "mpirun", "oshcc", "oshrun"]
 LAUNCH = "relay run -n 4 --emulate-nodes 2"
@@ -26,11 +25,6 @@ export PATH=~/.local/bin:$PATH
 export PKG_CONFIG_PATH=$(dirname "$(find ~/.local -name relay.pc)")
 export PYTHONPATH=~/python OPENBLAS_NUM_THREADS=1 OMPI_MCA_rmaps_base_oversubscribe=1
 """
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 class Reading:
@@ -89,8 +83,7 @@ def skip_if_something_is_missing(reading):
     if reading.needs("python") and not (BUILD / "python/relay").exists():
         missing.append("a build with RELAY_BUILD_PYTHON")
     if missing:
-        print(f"SKIPPED: the samples of {reading.page.path} need {', '.join(missing)}")
-        sys.exit(SKIPPED)
+        skip_script(f"the samples of {reading.page.path} need {', '.join(missing)}")
 
 
 def furnish(user, reading):

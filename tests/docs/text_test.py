@@ -6,7 +6,8 @@ import subprocess
 import unittest
 
 from markdown import Page
-from user import BUILD, SOURCE
+from programs import SOURCE
+from user import BUILD
 
 PROGRAMS = ["relay run", "relay plan", "relay status", "relay report", "relay-bench",
             "relay-chaos run", "relay-chaos client", "relay-chaos check",

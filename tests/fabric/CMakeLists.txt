@@ -1,25 +1,21 @@
 # The promises over UCX, on its TCP transport, with names that start with `fabric.`: the scenarios of
 # tests/cluster/ and relay-chaos as they are, and tests of what only UCX has.
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
-set(bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 
-function(add_fabric_test name processors)
-  add_test(NAME fabric.${name} COMMAND ${CMAKE_COMMAND} -E env RELAY_FABRIC=ucx-tcp RELAY_BIN=${bin}
-           PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cluster ${ARGN})
-  set_tests_properties(fabric.${name} PROPERTIES LABELS fabric TIMEOUT 900 PROCESSORS ${processors})
-endfunction()
-
-function(add_fabric_drivers processors file)
+function(add_fabric_drivers processors script)
   foreach(case IN LISTS ARGN)
-    add_fabric_test(${case} ${processors} ${Python3_EXECUTABLE} -B
-                    ${CMAKE_CURRENT_SOURCE_DIR}/${file} ${case})
+    add_python_test(fabric.${case} ${script} ARGS ${case} LABELS fabric TIMEOUT 900
+      PROCESSORS ${processors} IMPORTS ${PROJECT_SOURCE_DIR}/tests/cluster
+      ENVIRONMENT RELAY_FABRIC=ucx-tcp)
   endforeach()
 endfunction()
 
 function(add_fabric_scenarios processes nodes hops)
   foreach(scenario IN LISTS ARGN)
-    add_fabric_test(${scenario}/${processes}_on_${nodes}_in_${hops}_hops 4 RELAY_HOPS=${hops}
+    set(name fabric.${scenario}/${processes}_on_${nodes}_in_${hops}_hops)
+    add_test(NAME ${name} COMMAND
       ${bin}/relay run -n ${processes} --emulate-nodes ${nodes} ${bin}/cluster-client ${scenario})
+    set_tests_properties(${name} PROPERTIES LABELS fabric TIMEOUT 900 PROCESSORS 4
+                         ENVIRONMENT "RELAY_FABRIC=ucx-tcp;RELAY_HOPS=${hops}")
   endforeach()
 endfunction()
 
@@ -38,8 +34,8 @@ gtest_discover_tests(ucx-tests TEST_PREFIX fabric. DISCOVERY_MODE PRE_TEST
 add_fabric_drivers(4 ucx_test.py FromOutside Errors)
 add_fabric_drivers(8 ../cluster/memory_test.py Memory.test_three_hops Memory.test_sockets_only)
 # Packed, that scenario's items would take so little room that UCX's buffers would never fill.
-set_tests_properties(fabric.Memory.test_three_hops fabric.Memory.test_sockets_only
-                     PROPERTIES ENVIRONMENT RELAY_PACKING=off)
+set_property(TEST fabric.Memory.test_three_hops fabric.Memory.test_sockets_only
+             APPEND PROPERTY ENVIRONMENT RELAY_PACKING=off)
 
 add_fabric_scenarios(7 3 3
   Delivery.ItemSizeChangesBetweenEpochs

@@ -1,16 +1,14 @@
 """What can be seen of UCX from outside a job, and what a user is told who can't have it."""
 
-import contextlib
 import pathlib
 import random
 import re
 import signal
 import socket
 import subprocess
-import tempfile
-import time
 import unittest
 
+import hot_target
 import programs
 
 
@@ -37,35 +35,21 @@ def signal_set(task, field):
 class FromOutside(unittest.TestCase):
     PROCESSES = 3
 
-    def hear(self, fact):
-        paths = [self.meeting / f"{rank}.{fact}" for rank in range(self.PROCESSES)]
-        while not all(path.exists() and path.read_text().endswith("\n") for path in paths):
-            if self.job.poll() is not None:
-                self.fail(programs.finish(self.job).stderr)
-            time.sleep(0.02)
-        return [int(path.read_text()) for path in paths]
-
     def setUp(self):
         """Starts a job, and notes how it was before it made its conveyor."""
-        stack = contextlib.ExitStack()
-        self.addCleanup(stack.close)
-        self.meeting = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        command = programs.launcher(self.PROCESSES, self.PROCESSES)
-        command += [programs.program("cluster-client"), "Memory.HotTargetFallsBehind"]
-        self.job = stack.enter_context(
-            programs.started(command, MEETING_DIR=str(self.meeting), RELAY_PACKING="off"))
-        self.pids = self.hear("pid")
+        self.load = self.enterContext(
+            hot_target.started(self.PROCESSES, self.PROCESSES, {"RELAY_PACKING": "off"}))
+        self.pids = self.load.hear("pid")
         self.process = pathlib.Path(f"/proc/{self.pids[0]}")
         self.maps_before = (self.process / "maps").read_text()
         self.caught_before = signal_set(self.process, "SigCgt")
         relays_listeners = listeners_of(self.pids)
-        (self.meeting / "start").touch()
-        self.hear("bound")
+        self.load.order("start")
+        self.load.hear("bound")
         self.ucx_listeners = listeners_of(self.pids) - relays_listeners
 
     def tearDown(self):
-        (self.meeting / "stop").touch()
-        result = programs.finish(self.job)
+        result = self.load.finish()
         self.assertEqual((result.returncode, result.stdout, result.stderr), (0, "", ""))
 
     def received_bytes(self):
@@ -81,7 +65,7 @@ class FromOutside(unittest.TestCase):
 
     def test_items_go_through_ucx(self):
         while sum(self.received_bytes()) < 20 << 20:
-            self.assertIsNone(self.job.poll())
+            self.assertIsNone(self.load.launcher.poll())
         by_ucx, by_relay = self.received_bytes()
         self.assertGreater(by_ucx, 100 * by_relay)
 
@@ -107,7 +91,7 @@ class Failing(unittest.TestCase):
     def expect_error(self, text, setup="true", **environment):
         """`setup` is a shell command that each process runs first."""
         command = programs.launcher(4, 2) + ["sh", "-c", setup + '; exec "$0" --items 1000']
-        result = programs.run(command + [programs.program("relay-bench")], **environment)
+        result = programs.run(command + [programs.program("relay-bench")], environment)
         self.assertNotEqual(result.returncode, 0)
         self.assertIn(text, result.stderr)
 

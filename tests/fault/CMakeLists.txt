@@ -1,6 +1,5 @@
 # Real faults on real processes, under the label `fault`: each scenario of relay-chaos, some random
 # runs, and tests that the checker catches what is planted in a record.
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 add_executable(checker-tests checker_test.cpp pretend_job.cpp)
 target_link_libraries(checker-tests PRIVATE chaos_checker GTest::gmock GTest::gtest_main)
@@ -8,14 +7,11 @@ gtest_discover_tests(checker-tests TEST_PREFIX fault. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS fault)
 
 foreach(case Recover Outside Interrupted Unprivileged)
-  add_test(NAME fault.${case}
-           COMMAND ${CMAKE_COMMAND} -E env RELAY_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}
-                   ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/programs_test.py ${case})
-  set_tests_properties(fault.${case} PROPERTIES LABELS fault TIMEOUT 600 PROCESSORS 2)
+  add_python_test(fault.${case} programs_test.py ARGS ${case} LABELS fault TIMEOUT 600 PROCESSORS 2)
 endforeach()
 
 # The program itself has the list of scenarios, so it is asked when ctest starts.
-set(chaos ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/relay-chaos)
+set(chaos ${bin}/relay-chaos)
 configure_file(scenarios.cmake.in scenarios.cmake @ONLY)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
              ${CMAKE_CURRENT_BINARY_DIR}/scenarios.cmake)

@@ -3,48 +3,30 @@
 import json
 import os
 import re
-import shutil
 import signal
-import subprocess
-import tempfile
 import time
 import unittest
-from pathlib import Path
 
-BIN = Path(os.environ["RELAY_BIN"])
-CHAOS = BIN / "relay-chaos"
-HANG_LIMIT_S = 240
+import programs
+from programs import TIMEOUT_S, is_alive, launcher, program
+
+CHAOS = program("relay-chaos")
 
 
 def wait_until(has_happened, what):
-    limit = time.monotonic() + HANG_LIMIT_S
-    while not has_happened():
-        assert time.monotonic() < limit, f"waited in vain until {what}"
-        time.sleep(0.01)
-
-
-def is_alive(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
+    programs.wait_until(has_happened, what, patience_s=TIMEOUT_S)
 
 
 class ProgramTest(unittest.TestCase):
     def setUp(self):
-        self.directory = Path(tempfile.mkdtemp(prefix="relay-fault-"))
-        self.addCleanup(shutil.rmtree, self.directory)
+        self.directory = programs.temporary_folder(self)
 
-    def start(self, *command, **options):
-        process = subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE,
-                                   text=True, **options)
-        self.addCleanup(process.communicate)
-        self.addCleanup(process.kill)
-        return process
+    def start(self, *command, variables=None, stderr=None):
+        return self.enterContext(programs.started(command, variables, stderr=stderr))
 
     def finish(self, process):
-        output = process.communicate(timeout=HANG_LIMIT_S)[0]
-        return process.returncode, output
+        result = programs.finish(process)
+        return result.returncode, result.stdout
 
     def events(self, kind):
         lines = [line for path in self.directory.rglob("*.events")
@@ -57,13 +39,13 @@ class Recover(ProgramTest):
         log, pid_file = self.directory / "log", self.directory / "pid"
         note_pid = f'[ $RELAY_RANK = {rank} ] && echo $$ >{pid_file}; exec "$@"'
         with log.open("w") as errors:
-            launcher = self.start(
-                BIN / "relay", "run", "-n", 6, "--emulate-nodes", 3, *flags, "sh", "-c", note_pid,
-                "sh", BIN / "relay-bench", "--items", 60_000_000, "--recover", "--json",
-                stderr=errors, env={**os.environ, "RELAY_LOG": "debug"})
+            job = self.start(
+                *launcher(6, 3), *flags, "sh", "-c", note_pid,
+                "sh", program("relay-bench"), "--items", 60_000_000, "--recover", "--json",
+                stderr=errors, variables={"RELAY_LOG": "debug"})
         wait_until(lambda: len(re.findall("in generation 0", log.read_text())) == 6, "all joined")
         os.kill(int(pid_file.read_text()), signal.SIGKILL)
-        code, output = self.finish(launcher)
+        code, output = self.finish(job)
         self.assertEqual(code, 0, log.read_text())
         figures = json.loads(output)
         self.assertTrue(figures["verified"])
@@ -79,8 +61,7 @@ class Recover(ProgramTest):
 
 class Outside(ProgramTest):
     def test_a_fault_from_outside_passes_only_once_it_is_in_the_log(self):
-        launcher = self.start(BIN / "relay", "run", "-n", 4, "--emulate-nodes", 2, CHAOS, "client",
-                              self.directory, "--seconds", HANG_LIMIT_S)
+        job = self.start(*launcher(4, 2), CHAOS, "client", self.directory, "--seconds", TIMEOUT_S)
         wait_until(lambda: len(self.events("first_done")) == 4, "the job works")
         [victim] = [event for event in self.events("started") if event["launch_rank"] == 2]
         before = time.time()
@@ -89,7 +70,7 @@ class Outside(ProgramTest):
         faults.write_text(f"# by hand\n{before:.1f}..{time.time():.1f} kill 2\n")
         wait_until(lambda: len(self.events("first_done")) == 7, "the job works again")
         (self.directory / "finish").touch()
-        self.assertEqual(self.finish(launcher)[0], 0)
+        self.assertEqual(self.finish(job)[0], 0)
 
         code, output = self.finish(self.start(CHAOS, "check", self.directory))
         self.assertEqual(code, 1)
@@ -102,7 +83,7 @@ class Outside(ProgramTest):
 class Interrupted(ProgramTest):
     def interrupt_with(self, number):
         driver = self.start(CHAOS, "run", "pause-process",
-                            env={**os.environ, "TMPDIR": str(self.directory)})
+                            variables={"TMPDIR": str(self.directory)})
         wait_until(lambda: any(" stop " in path.read_text()
                                for path in self.directory.rglob("faults.txt")), "one is stopped")
         clients = [event["pid"] for event in self.events("started")]
@@ -122,7 +103,7 @@ class Unprivileged(ProgramTest):
     def test_a_fault_that_can_not_be_made_is_skipped_loudly(self):
         without_privilege = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
         code, output = self.finish(self.start(*without_privilege, CHAOS, "run", "partition-even"))
-        self.assertEqual(code, 77)
+        self.assertEqual(code, programs.SKIPPED)
         self.assertIn("SKIPPED", output)
 
 

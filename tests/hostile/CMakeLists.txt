@@ -1,5 +1,4 @@
 # Strangers and shortages, against real processes (P10).
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 add_executable(hostile-victim victim.cpp)
 target_link_libraries(hostile-victim PRIVATE Relay::relay)
@@ -7,10 +6,8 @@ target_link_libraries(hostile-victim PRIVATE Relay::relay)
 # Runs each of the named classes or methods of a Python file as a test of its own.
 function(add_hostile_tests labels file)
   foreach(case IN LISTS ARGN)
-    add_test(NAME hostile.${case}
-             COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${file}_test.py ${case})
-    set_tests_properties(hostile.${case} PROPERTIES LABELS "${labels}" TIMEOUT 900 PROCESSORS 2
-                         ENVIRONMENT PROGRAM_FOLDER=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+    add_python_test(hostile.${case} ${file}_test.py ARGS ${case}
+                    LABELS ${labels} TIMEOUT 900 PROCESSORS 2)
   endforeach()
 endfunction()
 

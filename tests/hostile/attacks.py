@@ -9,7 +9,8 @@ import struct
 import subprocess
 import uuid
 
-from victims import PATIENCE_S, environment_with
+from programs import PATIENCE_S
+from victims import environment_with
 
 # The three messages of src/link/handshake.hpp.
 CHALLENGE_BYTES = 24

@@ -3,7 +3,8 @@
 import random
 import unittest
 
-from victims import VictimTest, listeners_of, on_one_host
+from programs import launcher
+from victims import VictimTest, listeners_of
 
 
 class Listening(VictimTest):
@@ -14,7 +15,7 @@ class Listening(VictimTest):
 
     def start_job(self, **environment):
         environment.setdefault("RELAY_LISTEN_ADDRESS", self.ip)
-        return self.start(on_one_host(4, 2) + self.victim("epochs"), **environment)
+        return self.start(launcher(4, 2) + self.victim("epochs"), **environment)
 
     def assert_fails_with(self, job, message):
         self.assertNotEqual(job.finish(), [0])

@@ -7,7 +7,8 @@ import signal
 import unittest
 
 import attacks
-from victims import VictimTest, limited, listeners_of, on_one_host
+from programs import launcher
+from victims import VictimTest, limited, listeners_of
 
 RANKS = 6
 NODES = 2
@@ -60,7 +61,7 @@ class Descriptors(Shortage):
         self.stop_file.touch()
         self.sweep(self.limits, lambda limit: self.assert_ends_clearly(
             self.start_job(
-                on_one_host(RANKS, NODES) + limited("-n", limit, rank) + self.victim("epochs")),
+                launcher(RANKS, NODES) + limited("-n", limit, rank) + self.victim("epochs")),
             "ulimit -n", rank))
 
     def test_first_rank(self):
@@ -78,14 +79,14 @@ class Descriptors(Shortage):
     def test_launcher(self):
         self.stop_file.touch()
         self.sweep(self.limits, lambda limit: self.assert_ends_clearly(
-            self.start_job(limited("-n", limit) + on_one_host(RANKS, NODES) + self.victim("epochs")),
+            self.start_job(limited("-n", limit) + launcher(RANKS, NODES) + self.victim("epochs")),
             "ulimit -n"))
 
     def test_during_regroups(self):
         def regroup_with(limit):
             self.stop_file.unlink(missing_ok=True)
             job = self.start_job(
-                on_one_host(RANKS, NODES) + limited("-n", limit, 1) + self.victim("regroups"))
+                launcher(RANKS, NODES) + limited("-n", limit, 1) + self.victim("regroups"))
             job.wait_until(lambda: job.details("error") or job.details("failed") or
                            sum(event.kind == "verified" for event in job.events) > RANKS)
             self.stop_file.touch()
@@ -94,7 +95,7 @@ class Descriptors(Shortage):
         self.sweep(self.limits, regroup_with)
 
     def start_hoarding(self):
-        job = self.start_job(on_one_host(RANKS, NODES) + limited("-n", 200) + self.victim("hoard"))
+        job = self.start_job(launcher(RANKS, NODES) + limited("-n", 200) + self.victim("hoard"))
         job.wait_for("hoarding", 1)
         return job
 
@@ -124,7 +125,7 @@ class SharedMemory(Shortage):
         limits = itertools.chain([0], (2**power for power in range(20)))
         self.sweep(limits, lambda limit: self.assert_ends_clearly(
             self.start_job(
-                on_one_host(RANKS, NODES) + limited("-f", limit, rank) + self.victim("epochs")),
+                launcher(RANKS, NODES) + limited("-f", limit, rank) + self.victim("epochs")),
             "bytes of shared memory", rank))
 
     def test_one_rank(self):

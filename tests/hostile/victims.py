@@ -1,22 +1,17 @@
 """Runs jobs of victim.cpp, follows what they say, and finds their listening sockets."""
 
 import collections
-import contextlib
 import os
 import resource
 import socket
 import subprocess
-import tempfile
 import threading
 import time
 import unittest
-from pathlib import Path
 
-RELAY = str(Path(os.environ["PROGRAM_FOLDER"], "relay"))
-VICTIM = str(Path(os.environ["PROGRAM_FOLDER"], "hostile-victim"))
+from programs import PATIENCE_S, program, socket_inodes, temporary_folder
+
 SECRET = "sesame"
-# Only a hang takes this long.
-PATIENCE_S = 120
 
 Event = collections.namedtuple("Event", "rank kind detail")
 
@@ -40,21 +35,13 @@ def reserve_port():
     return reservation
 
 
-def sockets_of(pid):
-    held = set()
-    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            held.add(os.readlink(descriptor))
-    return held
-
-
 def listed_among(held):
     for options in ("-Hlent", "-Hlenx"):
         table = subprocess.run(["ss", options], check=True, capture_output=True, text=True).stdout
         for row in map(str.split, table.splitlines()):
-            if row[0] == "u_str" and f"socket:[{row[5]}]" in held:
+            if row[0] == "u_str" and row[5] in held:
                 yield row[4].replace("@", "\0", 1)
-            elif any(f"socket:[{word[4:]}]" in held for word in row if word.startswith("ino:")):
+            elif any(word[4:] in held for word in row if word.startswith("ino:")):
                 ip, _, port = row[3].rpartition(":")
                 yield ip, int(port)
 
@@ -64,7 +51,7 @@ def listeners_of(pids, count):
 
     There must be exactly `count`. The kernel's list skips rows while other sockets come and go,
     so it is read until they have all appeared."""
-    held = set().union(*map(sockets_of, pids))
+    held = set().union(*map(socket_inodes, pids))
     found = set()
     deadline = time.monotonic() + PATIENCE_S
     while len(found) < count and time.monotonic() < deadline:
@@ -139,12 +126,10 @@ class VictimTest(unittest.TestCase):
     def setUp(self):
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-        folder = tempfile.TemporaryDirectory()
-        self.addCleanup(folder.cleanup)
-        self.stop_file = Path(folder.name, "stop")
+        self.stop_file = temporary_folder(self) / "stop"
 
     def victim(self, mode):
-        return [VICTIM, mode, str(self.stop_file)]
+        return [program("hostile-victim"), mode, str(self.stop_file)]
 
     def start(self, *commands, **environment):
         job = Job(commands, environment_with(**environment))
@@ -157,11 +142,7 @@ class VictimTest(unittest.TestCase):
         self.assertEqual(len(job.details("finished")), ranks, job.story())
 
 
-def on_one_host(processes, nodes):
-    return [RELAY, "run", "-n", str(processes), "--emulate-nodes", str(nodes)]
-
-
 def as_node(node_rank, port):
     """One of two launchers, with two processes each."""
-    return [RELAY, "run", "-n", "2", "--nodes", "2", "--node-rank", str(node_rank),
+    return [program("relay"), "run", "-n", "2", "--nodes", "2", "--node-rank", str(node_rank),
             "--rendezvous", f"127.0.0.1:{port}"]

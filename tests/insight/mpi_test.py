@@ -3,10 +3,10 @@
 import json
 import shutil
 import subprocess
-import sys
 import unittest
 
 from harness import PATIENCE_S, clean_environment
+from programs import skip_script
 from subjects import SUBJECT, SubjectTest
 
 OPEN_MPI = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"]
@@ -36,6 +36,5 @@ class OtherLaunchers(SubjectTest):
 
 if __name__ == "__main__":
     if not all(shutil.which(launcher[0]) for launcher in (OPEN_MPI, MPICH)):
-        print("SKIPPED: this needs Open MPI and MPICH", file=sys.stderr)
-        sys.exit(77)
+        skip_script("this needs Open MPI and MPICH")
     unittest.main()

@@ -4,10 +4,10 @@ import json
 import os
 import shutil
 import subprocess
-import sys
 import unittest
 
 from harness import PATIENCE_S, RELAY, clean_environment
+from programs import skip_case
 from subjects import SUBJECT, SubjectTest, reasons, relay
 
 # Prints the status as each of two hosts sees it.
@@ -134,7 +134,7 @@ class Status(SubjectTest):
     def test_finds_the_only_job_without_arguments(self):
         apart = ["unshare", "--map-root-user", "--pid", "--fork", "--mount-proc", "--kill-child"]
         if subprocess.run([*apart, "true"], capture_output=True).returncode != 0:
-            self.skip_loudly("it needs a PID namespace, to hide the other tests' jobs")
+            skip_case(self, "it needs a PID namespace, to hide the other tests' jobs")
         script = ('"$0" run -n 3 "$1" "$2" >/dev/null & until "$0" status --json; do sleep 0.1; done;'
                   'touch "$2/close"; wait')
         answer = subprocess.run([*apart, "sh", "-c", script, RELAY, SUBJECT, self.folder],
@@ -146,7 +146,7 @@ class Status(SubjectTest):
                  "--kill-child"]
         trial = subprocess.run([*apart, "ip", "link", "add", "type", "veth"], capture_output=True)
         if trial.returncode != 0:
-            self.skip_loudly("it needs network and PID namespaces")
+            skip_case(self, "it needs network and PID namespaces")
         answer = subprocess.run([*apart, "sh", "-c", TWO_HOSTS, RELAY, SUBJECT, self.folder],
                                 env=clean_environment(RELAY_SECRET="two hosts under one /proc"),
                                 capture_output=True, timeout=PATIENCE_S)
@@ -155,7 +155,7 @@ class Status(SubjectTest):
 
     def test_another_user_is_told_nothing(self):
         if os.geteuid() != 0:
-            self.skip_loudly("it needs root, to act as another user")
+            skip_case(self, "it needs root, to act as another user")
         job = self.start_job(2, 1)
         self.wait_for_traffic(job)
         self.folder.chmod(0o755)
@@ -164,10 +164,6 @@ class Status(SubjectTest):
                                 user=65534, group=65534, env={}, capture_output=True, text=True)
         self.assertEqual((answer.returncode, answer.stdout), (1, ""))
         self.assertIn("found no job of yours", answer.stderr)
-
-    def skip_loudly(self, why):
-        print(f"SKIPPED {self.id()}: {why}", file=sys.stderr)
-        self.skipTest(why)
 
 
 if __name__ == "__main__":

@@ -5,16 +5,16 @@ import os
 import signal
 import subprocess
 import time
-from pathlib import Path
 
 from harness import PATIENCE_S, RELAY, LauncherTest, clean_environment, state_of, wait_until
+from programs import program
 
-SUBJECT = str(Path(os.environ["PROGRAM_FOLDER"], "insight-subject"))
+SUBJECT = program("insight-subject")
 
 
-def relay(*arguments, prefix=(), **options):
-    return subprocess.run([*prefix, RELAY, *map(str, arguments)], env=clean_environment(),
-                          capture_output=True, text=True, timeout=PATIENCE_S, **options)
+def relay(*arguments):
+    return subprocess.run([RELAY, *map(str, arguments)], env=clean_environment(),
+                          capture_output=True, text=True, timeout=PATIENCE_S)
 
 
 def reasons(groups):

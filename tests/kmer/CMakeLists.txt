@@ -1,15 +1,11 @@
 # relay-kmer on real processes, against Jellyfish, bcalm and a serial reference. All have the label
 # `kmer`; those that are light enough for a build with sanitizers also have `sanitize`.
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 # Runs each of the named classes of a Python file as a test of its own.
 function(add_kmer_tests labels file)
   foreach(case IN LISTS ARGN)
-    add_test(NAME kmer.${file}.${case}
-             COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file}_test.py ${case})
-    set_tests_properties(kmer.${file}.${case} PROPERTIES
-      LABELS "${labels}" TIMEOUT 600 PROCESSORS 4
-      ENVIRONMENT RELAY_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+    add_python_test(kmer.${file}.${case} ${file}_test.py ARGS ${case}
+                    LABELS ${labels} TIMEOUT 600 PROCESSORS 4)
   endforeach()
 endfunction()
 

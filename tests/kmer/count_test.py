@@ -10,7 +10,8 @@ import unittest
 import zlib
 
 import reference
-from harness import REAL_READS, KmerTest, fasta, fastq, random_bases
+from harness import KmerTest
+from reads import REAL_READS, fasta, fastq, random_bases
 
 
 class AgainstJellyfish(KmerTest):

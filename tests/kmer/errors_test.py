@@ -7,7 +7,9 @@ import random
 import resource
 import unittest
 
-from harness import KMER, REAL_READS, KmerTest, fasta, fastq, launcher, random_bases
+from harness import KMER, KmerTest
+from programs import launcher, skip_case
+from reads import REAL_READS, fasta, fastq, random_bases
 
 
 class ErrorTest(KmerTest):
@@ -100,7 +102,7 @@ class Exhaustion(ErrorTest):
     def with_own_mounts(self, script, *arguments):
         """Runs a script in a mount namespace of its own, with the job's command as "$@"."""
         if self.attempt(["unshare", "-rm", "true"]).returncode != 0:
-            self.skipTest("mount namespaces are not allowed here")
+            skip_case(self, "mount namespaces are not allowed here")
         return self.attempt(["unshare", "-rm", "sh", "-c", script, "sh", *launcher(4, 2), KMER,
                              *arguments])
 

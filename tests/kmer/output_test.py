@@ -8,7 +8,9 @@ import shutil
 import unittest
 from xml.etree import ElementTree
 
-from harness import KMER, REAL_READS, KmerTest, launcher
+from harness import KMER, KmerTest
+from programs import finish, launcher
+from reads import REAL_READS
 
 
 class Parts(KmerTest):
@@ -93,7 +95,7 @@ class Presentation(KmerTest):
             with contextlib.suppress(OSError):
                 while chunk := os.read(screen, 4096):
                     shown += chunk
-            self.assertEqual(self.finish(process).returncode, 0)
+            self.assertEqual(finish(process).returncode, 0)
         self.assertRegex(shown.decode(), r"counting +\[[= ]+\] +\d+% +\d+ s left")
 
     def test_the_plot_is_svg_with_the_figures(self):

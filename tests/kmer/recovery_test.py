@@ -8,7 +8,9 @@ import signal
 import time
 import unittest
 
-from harness import KMER, REAL_READS, TIMEOUT_S, KmerTest, launcher
+from harness import KMER, KmerTest
+from programs import TIMEOUT_S, finish, launcher
+from reads import REAL_READS
 
 UNITIGS = ["unitigs", "--min-count", 3, "--clean", REAL_READS, "-o", "out.gfa", "--histo", "histo"]
 
@@ -92,7 +94,7 @@ class Outside(RecoveryTest):
                     self.addCleanup(os.close, handle)
                     time.sleep(delay_s)
                     signal.pidfd_send_signal(handle, signal.SIGKILL)
-                regroups += "after 1 regroup" in self.finish(job).stderr
+                regroups += "after 1 regroup" in finish(job).stderr
             self.assert_same(self.take_output(), self.expected)
         self.assertGreater(regroups, 0)
 
@@ -104,7 +106,7 @@ class Outside(RecoveryTest):
             while "histo" not in self.files() and time.monotonic() < deadline:
                 time.sleep(0.05)
             os.kill(writer, signal.SIGCONT)
-            result = self.finish(job)
+            result = finish(job)
         self.assertIn("3 processes on 2 nodes, after 1 regroup", result.stderr)
         self.assertEqual(result.returncode, 0, result.stderr)
         self.assert_same(self.take_output(), self.expected)

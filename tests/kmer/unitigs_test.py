@@ -5,7 +5,8 @@ import re
 import unittest
 
 import reference
-from harness import REAL_READS, KmerTest, fasta, random_bases, sequence_with_errors
+from harness import KmerTest
+from reads import REAL_READS, fasta, random_bases, sequence_with_errors
 from reference import canonical, flip
 
 

@@ -1,13 +1,10 @@
 # Every way of getting Relay into another project, tried by a user without root.
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 # Most of these compile the whole library again, with as many compilers as they have processors.
 function(add_packaging_test name python)
-  add_test(NAME packaging.${name}
-           COMMAND ${python} -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py -v)
-  set(environment RELAY_BUILD=${PROJECT_BINARY_DIR} CMAKE_BUILD_PARALLEL_LEVEL=8)
-  set_tests_properties(packaging.${name} PROPERTIES LABELS packaging TIMEOUT 1800 PROCESSORS 8
-                                                    ENVIRONMENT "${environment}")
+  add_python_test(packaging.${name} ${name}_test.py ARGS -v PYTHON ${python}
+    LABELS packaging TIMEOUT 1800 PROCESSORS 8
+    ENVIRONMENT RELAY_BUILD=${PROJECT_BINARY_DIR} CMAKE_BUILD_PARALLEL_LEVEL=8)
 endfunction()
 
 add_packaging_test(packages Python3::Interpreter)

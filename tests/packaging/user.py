@@ -7,7 +7,8 @@ import shutil
 import subprocess
 import tempfile
 
-SOURCE = pathlib.Path(__file__).resolve().parents[2]
+from programs import SOURCE
+
 BUILD = pathlib.Path(os.environ["RELAY_BUILD"])
 TIMEOUT_S = 1500
 

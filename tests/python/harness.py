@@ -5,16 +5,13 @@ The function is run from its source, so it sees only its arguments and the names
 
 import inspect
 import json
-import os
 import pathlib
-import subprocess
 import sys
 import tempfile
 import textwrap
 from typing import NamedTuple
 
-SOURCE = pathlib.Path(__file__).resolve().parents[2]
-TIMEOUT_S = 120
+import programs
 
 PRELUDE = '''
 import contextlib, json, os, pathlib, signal, sys, threading, time, unittest
@@ -42,10 +39,8 @@ class Outcome(NamedTuple):
 
 
 def launch(arguments, processes, nodes=1, flags=()):
-    command = [pathlib.Path(os.environ["RELAY_BIN"], "relay"), "run", "-n", str(processes),
-               "--emulate-nodes", str(nodes), *flags, sys.executable, "-B", *arguments]
-    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S,
-                          env={**os.environ, "OPENBLAS_NUM_THREADS": "1"})
+    command = [*programs.launcher(processes, nodes), *flags, sys.executable, "-B", *arguments]
+    return programs.run(command, {"OPENBLAS_NUM_THREADS": "1"}, timeout_s=programs.PATIENCE_S)
 
 
 def run(program, *arguments, processes=4, nodes=2, flags=()):

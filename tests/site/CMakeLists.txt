@@ -1,5 +1,4 @@
 # Real launchers on a small site made of namespaces: Slurm, Open MPI and MPICH. It takes root.
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 find_package(PkgConfig REQUIRED)
 
 set(programs $<TARGET_FILE:relay-bench> $<TARGET_FILE:relay-launcher>
@@ -20,8 +19,6 @@ endif()
 list(JOIN programs ":" programs)
 
 foreach(name slurm slurm_losses mpi mpi_losses)
-  add_test(NAME site.${name}
-           COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
-  set_tests_properties(site.${name} PROPERTIES LABELS site TIMEOUT 900 PROCESSORS 4
-                       SKIP_RETURN_CODE 77 ENVIRONMENT "SITE_PROGRAMS=${programs}")
+  add_python_test(site.${name} ${name}_test.py LABELS site TIMEOUT 900 PROCESSORS 4
+                  ENVIRONMENT SITE_PROGRAMS=${programs})
 endforeach()

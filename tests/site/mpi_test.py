@@ -1,6 +1,7 @@
 """Jobs under Open MPI's mpirun and MPICH's mpiexec, with and without MPI in the program."""
 
 from mpi import MPIEXEC, MPIRUN, OVER_TCP, TEAMS, teams_in
+from programs import skip_case
 from site_harness import BIN, BRIEFLY, SiteTest, main, with_last_rank_held
 
 
@@ -41,7 +42,7 @@ class Mpich(EitherMpi, SiteTest):
 
     def test_a_c_program_joins_a_communicator(self):
         if not (BIN / "mpi-join-c").exists():
-            self.skipTest("the C interface is not built")
+            skip_case(self, "the C interface is not built")
         run = self.start(*MPIEXEC, "mpi-join-c", LD_LIBRARY_PATH=str(BIN))
         self.assertEqual(sorted(self.succeed(run).output.splitlines()),
                          [f"MPI's rank {rank} is Relay's {rank} of 6" for rank in range(6)])

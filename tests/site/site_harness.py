@@ -10,9 +10,10 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import time
 import unittest
 from pathlib import Path
+
+import programs
 
 HOSTS = ["node1", "node2", "node3"]
 # Host names resolve to the first network. The second stands for a fast fabric.
@@ -23,9 +24,6 @@ BIN = SHARED / "bin"
 BENCH = BIN / "relay-bench"
 BRIEFLY = [BENCH, "--items", 100_000, "--json"]
 REMOTE_SHELL = BIN / "remote-shell"
-# Only a hang takes this long.
-PATIENCE_S = 120
-SKIPPED = 77
 NAMESPACES = ["unshare", "--net", "--mount", "--uts", "--pid", "--fork", "--kill-child",
               "--mount-proc"]
 
@@ -35,11 +33,7 @@ def shell(script):
 
 
 def wait_until(condition, what):
-    deadline = time.monotonic() + PATIENCE_S
-    while not (result := condition()):
-        assert time.monotonic() < deadline, f"gave up waiting until {what}"
-        time.sleep(0.02)
-    return result
+    programs.wait_until(condition, what, interval_s=0.02)
 
 
 def on_host(host):
@@ -83,8 +77,7 @@ def main(prepare=lambda: None):
     """Runs the caller's tests inside a new site, after `prepare`."""
     if os.getpid() != 1:
         if subprocess.run([*NAMESPACES, "true"]).returncode != 0:
-            print("SKIPPED, SO THIS LAUNCHER IS UNTESTED: making hosts needs root")
-            sys.exit(SKIPPED)
+            programs.skip_script("making hosts needs root, SO THIS LAUNCHER IS UNTESTED")
         os.execvp("unshare", [*NAMESPACES, sys.executable, "-B", *sys.argv])
     # Process 1 must reap orphans, so the tests run in a child.
     if tester := os.fork():
@@ -116,7 +109,7 @@ class Run:
         self.output = ""
 
     def finish(self):
-        self.code = self.process.wait(PATIENCE_S)
+        self.code = self.process.wait(programs.PATIENCE_S)
         self.log.seek(0)
         self.output = self.log.read()
         return self

@@ -1,17 +1,12 @@
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
+# The yardsticks of bench/, and the scripts that run them in turn with relay-bench.
+function(add_yardstick_test name script)
+  add_python_test(yardsticks.${name} ${script} ARGS ${name}
+                  LABELS yardsticks TIMEOUT 300 PROCESSORS 4)
+endfunction()
 
-set(groups RawTcp Compare)
+add_yardstick_test(RawTcp yardsticks_test.py)
+add_yardstick_test(Compare yardsticks_test.py)
 if(RELAY_BUILD_MPI_YARDSTICKS)
-  list(APPEND groups Mpi)
+  add_yardstick_test(Mpi yardsticks_test.py)
 endif()
-foreach(group IN LISTS groups)
-  add_test(NAME yardsticks.${group}
-           COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/yardsticks_test.py ${group})
-  set_tests_properties(yardsticks.${group} PROPERTIES TIMEOUT 300 PROCESSORS 4 ENVIRONMENT
-    "RELAY_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cluster")
-endforeach()
-
-add_test(NAME yardsticks.Scale
-         COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/scale_test.py)
-set_tests_properties(yardsticks.Scale PROPERTIES TIMEOUT 300 PROCESSORS 4 ENVIRONMENT
-  "RELAY_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/cluster")
+add_yardstick_test(Scale scale_test.py)

@@ -1,35 +1,32 @@
 """bench/scale, with several "machines" on this one."""
 
-import contextlib
 import json
 import pathlib
 import random
 import subprocess
 import sys
-import tempfile
 import time
 import unittest
 
 import programs
 
-SCRIPTS = pathlib.Path(__file__).resolve().parents[2] / "bench/scale"
+SCRIPTS = programs.SOURCE / "bench/scale"
 BIN = pathlib.Path(programs.program("relay")).parent
 SMALL = "per=2,items=100k"
 
 
 class Scale(unittest.TestCase):
     def setUp(self):
-        self.stack = self.enterContext(contextlib.ExitStack())
-        self.out = pathlib.Path(self.stack.enter_context(tempfile.TemporaryDirectory()))
+        self.out = programs.temporary_folder(self)
 
     def start(self, *arguments):
         # Below the ports that the kernel hands out.
         port = random.randrange(20000, 30000)
-        return [self.stack.enter_context(programs.started(
-            [sys.executable, "-B", SCRIPTS / "run.py", "--index", str(index), "--machines", "4",
-             "--hosts", "127.0.0.1", "--port", str(port), "--bin", BIN, "--out", self.out,
+        return [self.enterContext(programs.started(
+            [sys.executable, "-B", SCRIPTS / "run.py", "--index", index, "--machines", "4",
+             "--hosts", "127.0.0.1", "--port", port, "--bin", BIN, "--out", self.out,
              "--series", "test", *arguments],
-            RELAY_SECRET="a secret for the scale test", TMPDIR=str(self.out)))
+            {"RELAY_SECRET": "a secret for the scale test", "TMPDIR": str(self.out)}))
             for index in range(4)]
 
     def collect(self, machines):

@@ -8,9 +8,9 @@ import sys
 import tempfile
 import unittest
 
-from programs import launcher, program, run
+from programs import SOURCE, launcher, program, run
 
-COMPARE = pathlib.Path(__file__).resolve().parents[2] / "bench/compare/main.py"
+COMPARE = SOURCE / "bench/compare/main.py"
 
 
 class YardstickTest(unittest.TestCase):

@@ -7,7 +7,8 @@ import shutil
 import sys
 import unittest
 
-from user import SOURCE, User
+from programs import SOURCE
+from user import User
 
 
 class Pip(unittest.TestCase):

@@ -6,7 +6,8 @@ import shlex
 import subprocess
 import unittest
 
-from user import BUILD, COMPILERS, PROGRAMS, SOURCE, User
+from programs import SOURCE
+from user import BUILD, COMPILERS, PROGRAMS, User
 
 STRICT = ["-Wall", "-Wextra", "-Werror"]
 

@@ -1,5 +1,5 @@
-// The load that ../memory_test.py measures from outside. The two take turns through files in the
-// directory that MEETING_DIR names.
+// A load that tests measure and disturb from outside. ../hot_target.py takes turns with it, through
+// files in the directory that MEETING_DIR names.
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -22,7 +22,7 @@ class Memory : public testing::Test {
  protected:
   static std::filesystem::path meeting_dir() {
     const char* const directory = std::getenv("MEETING_DIR");
-    if (directory == nullptr) throw std::runtime_error("run this scenario through memory_test.py");
+    if (directory == nullptr) throw std::runtime_error("run this scenario through hot_target.py");
     return directory;
   }
 

@@ -1,10 +1,10 @@
 """Conveyors deliver NumPy's items exactly once and in order, and refuse what they can't carry."""
 
 import json
-import re
 import unittest
 
-from harness import SOURCE, launch, run_alone, run_cleanly
+from harness import launch, run_alone, run_cleanly
+from programs import SOURCE
 
 
 class Delivery(unittest.TestCase):
@@ -152,12 +152,6 @@ class Programs(unittest.TestCase):
         ended = launch([SOURCE / "examples/histogram.py"], processes=3)
         self.assertEqual((ended.returncode, ended.stdout),
                          (0, "3 processes counted 1600000 samples\n"), ended.stderr)
-
-    def test_the_samples_in_the_document_run(self):
-        samples = re.findall(r"```python\n(.*?)```", (SOURCE / "docs/python.md").read_text(), re.S)
-        self.assertTrue(samples)
-        ended = launch(["-c", "\n".join(samples)], processes=4, nodes=2)
-        self.assertEqual(ended.returncode, 0, ended.stderr)
 
     def test_the_main_job_verifies(self):
         for way in ["conveyor", "array"]:

@@ -5,7 +5,8 @@ import shlex
 import shutil
 import unittest
 
-from user import BUILD, COMPILERS, PROGRAMS, SOURCE, User
+from programs import SOURCE
+from user import BUILD, COMPILERS, PROGRAMS, User
 
 PROGRAMS_ONLY = ["CLI11", "fmt", "nlohmann_json", "GTest", "Python", "Python3", "pybind11"]
 

@@ -2,7 +2,8 @@
 
 import unittest
 
-from user import SOURCE, User
+from programs import SOURCE
+from user import User
 
 STAND_INS = {"dpkg-query": "exit 1", "apt-get": 'echo "$@" >>"$HOME/asked"'}
 

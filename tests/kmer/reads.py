@@ -1,0 +1,32 @@
+"""Reads for the tests: real ones, random ones, and the formats that they come in."""
+
+# 100,000 Illumina reads of honey bee viruses, from Debian's gasic-examples.
+REAL_READS = "/usr/share/doc/gasic/examples/reads/SRR059298_subset.fastq.gz"
+
+
+def fasta(reads, width=None):
+    return "".join(f">read {n}\n{wrap(read, width)}\n" for n, read in enumerate(reads))
+
+
+def fastq(reads, width=None, quality="I"):
+    """`quality` is repeated to the length of each read."""
+    return "".join(
+        f"@read {n}\n{wrap(read, width)}\n+\n{wrap((quality * len(read))[:len(read)], width)}\n"
+        for n, read in enumerate(reads))
+
+
+def wrap(text, width):
+    return "\n".join(text[at:at + width] for at in range(0, len(text), width)) if width else text
+
+
+def random_bases(rng, length):
+    return "".join(rng.choices("ACGT", k=length))
+
+
+def sequence_with_errors(rng, genome, coverage, length, error_rate):
+    reads = []
+    for _ in range(len(genome) * coverage // length):
+        start = rng.randrange(len(genome) - length + 1)
+        reads.append("".join(rng.choice("ACGT") if rng.random() < error_rate else base
+                             for base in genome[start:start + length]))
+    return reads
