@@ -1,5 +1,7 @@
 // How a jammed target's intake is shared among its senders. Every process pushes to rank 0 for as
 // long as it is let, and rank 0, which takes its time over each item, counts whose they are.
+//
+//   relay run -n 32 relay-fairness
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

@@ -6,9 +6,9 @@
 #include <utility>
 #include <vector>
 
-#include "relay_bench/exchange.hpp"
+#include "common/exchange.hpp"
+#include "common/job_failed.hpp"
 #include "relay_bench/figures.hpp"
-#include "relay_bench/job_failed.hpp"
 #include "relay_bench/output.hpp"
 #include "relay_bench/timed_run.hpp"
 

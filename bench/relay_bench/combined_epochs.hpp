@@ -4,9 +4,9 @@
 #include <cstdint>
 #include <utility>
 
+#include "common/job_failed.hpp"
 #include "relay/updates/combiner.hpp"
 #include "relay/updates/mailbox.hpp"
-#include "relay_bench/job_failed.hpp"
 #include "relay_bench/progress.hpp"
 #include "workload/patterns.hpp"
 #include "workload/stream.hpp"

@@ -9,9 +9,9 @@
 #include <cstddef>
 #include <span>
 
+#include "common/clock.hpp"
+#include "common/job_failed.hpp"
 #include "relay/conveyor.hpp"
-#include "relay_bench/clock.hpp"
-#include "relay_bench/job_failed.hpp"
 #include "relay_bench/probes.hpp"
 #include "relay_bench/progress.hpp"
 #include "workload/stream.hpp"

@@ -50,8 +50,9 @@ std::vector<Seconds> durations_by_clock(const std::vector<Account>& accounts) {
     interval.end = std::max(interval.end, account.last_done);
   }
   std::vector<Seconds> durations;
-  for (const auto& [clock, interval] : intervals)
+  for (const auto& [clock, interval] : intervals) {
     durations.push_back(interval.end - interval.start);
+  }
   return durations;
 }
 

@@ -4,8 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "relay_bench/clock.hpp"
-#include "relay_bench/exchange.hpp"
+#include "common/clock.hpp"
+#include "common/exchange.hpp"
 #include "relay_bench/settings.hpp"
 #include "relay_bench/timed_run.hpp"
 #include "workload/wait_histogram.hpp"

@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "common/clock.hpp"
 #include "relay/base/rank.hpp"
-#include "relay_bench/clock.hpp"
 #include "relay_bench/settings.hpp"
 #include "workload/tally.hpp"
 #include "workload/wait_histogram.hpp"

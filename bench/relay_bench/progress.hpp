@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "relay_bench/clock.hpp"
+#include "common/clock.hpp"
 
 namespace bench {
 

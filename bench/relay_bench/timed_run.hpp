@@ -5,9 +5,9 @@
 #include <optional>
 #include <vector>
 
+#include "common/clock.hpp"
 #include "relay/base/statistics.hpp"
 #include "relay/job.hpp"
-#include "relay_bench/clock.hpp"
 #include "relay_bench/settings.hpp"
 #include "workload/tally.hpp"
 #include "workload/wait_histogram.hpp"

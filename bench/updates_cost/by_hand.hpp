@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "common/job_failed.hpp"
 #include "relay/conveyor.hpp"
-#include "relay_bench/job_failed.hpp"
 
 namespace bench {
 

@@ -7,9 +7,9 @@
 #include <string_view>
 #include <vector>
 
+#include "common/clock.hpp"
+#include "common/job_failed.hpp"
 #include "relay/relay.hpp"
-#include "relay_bench/clock.hpp"
-#include "relay_bench/job_failed.hpp"
 
 namespace bench {
 

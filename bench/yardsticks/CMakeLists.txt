@@ -1,9 +1,8 @@
 option(RELAY_BUILD_MPI_YARDSTICKS "Build the yardsticks that need MPI" OFF)
 
-add_executable(yardstick-tcp tcp/connections.cpp tcp/flows.cpp tcp/main.cpp tcp/pump.cpp)
-target_include_directories(yardstick-tcp PRIVATE ..)
+add_bench_program(yardstick-tcp tcp)
 # Of the internals it uses the socket wrappers, and the address that the launcher suggests.
-target_link_libraries(yardstick-tcp PRIVATE relay_program relay_internals)
+target_link_libraries(yardstick-tcp PRIVATE relay_internals)
 
 if(RELAY_BUILD_MPI_YARDSTICKS)
   set(MPI_CXX_SKIP_MPICXX ON)

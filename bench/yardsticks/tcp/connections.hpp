@@ -5,9 +5,9 @@
 #include <deque>
 #include <vector>
 
+#include "common/exchange.hpp"
 #include "os/poller.hpp"
 #include "os/socket.hpp"
-#include "relay_bench/exchange.hpp"
 #include "yardsticks/tcp/flows.hpp"
 
 namespace bench {

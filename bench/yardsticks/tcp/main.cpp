@@ -5,7 +5,7 @@
 #include <random>
 #include <stdexcept>
 
-#include "relay_bench/clock.hpp"
+#include "common/clock.hpp"
 #include "yardsticks/program.hpp"
 #include "yardsticks/tcp/pump.hpp"
 

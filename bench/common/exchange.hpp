@@ -1,4 +1,4 @@
-// The collective steps that follow the timed epochs, each an epoch on a conveyor of their own.
+// The collective steps around the timed epochs, each an epoch on a conveyor of their own.
 // Every process makes the same calls in the same order. All throw JobFailed.
 #pragma once
 
@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "common/job_failed.hpp"
 #include "relay/byte_conveyor.hpp"
-#include "relay_bench/job_failed.hpp"
 
 namespace bench {
 
