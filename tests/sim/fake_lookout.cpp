@@ -68,8 +68,9 @@ std::vector<Rank> FakeLookout::remote_successors() const {
   if (!ranks.empty()) return ranks;
   for (const auto& [rank, peer] : peers_) {
     const bool has_answered = membership_.gossip().roll_call.answered.contains(rank);
-    if (peer.line.carries_gossip() && !is_no_use(rank) && (ranks.empty() || has_answered))
+    if (peer.line.carries_gossip() && !is_no_use(rank) && (ranks.empty() || has_answered)) {
       ranks = {rank};
+    }
   }
   return ranks;
 }

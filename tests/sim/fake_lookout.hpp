@@ -8,9 +8,9 @@
 
 #include "fake_line.hpp"
 #include "job/inquiry.hpp"
-#include "lane.hpp"
 #include "membership/membership.hpp"
 #include "membership/overlay.hpp"
+#include "post.hpp"
 
 namespace relay::sim {
 

@@ -93,8 +93,9 @@ OldWatches FakeMesh::hand_over_to(const Cohort& next) {
                            : Roster::newcomer;
   };
   const auto keep = [&](Rank rank, Socket socket) {
-    if (next_rank_of(rank) != Roster::newcomer)
+    if (next_rank_of(rank) != Roster::newcomer) {
       kept.sockets.emplace(next_rank_of(rank), std::move(socket));
+    }
   };
   const RankSet watched = membership_.witness().watched(membership_.is_an_epoch_done());
   for (Rank rank = 0; rank < post_.cohort.roster.size(); ++rank) {
@@ -136,8 +137,9 @@ void FakeMesh::listen() {
   Witness& witness = membership_.witness();
   for (auto& [rank, peer] : lookout_.peers()) {
     while (const auto message = peer.line.receive()) {
-      if (is_remote(rank) && std::holds_alternative<Accepted>(*message))
+      if (is_remote(rank) && std::holds_alternative<Accepted>(*message)) {
         witness.note_own_watch(rank);
+      }
       handle(rank, *message, peer.line.socket());
     }
     if (peer.line.saw_orderly_close()) witness.note_orderly_close(rank);

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "fake_line.hpp"
-#include "lane.hpp"
 #include "membership/membership.hpp"
+#include "post.hpp"
 
 namespace relay::sim {
 

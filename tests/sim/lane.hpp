@@ -5,21 +5,10 @@
 #include <optional>
 #include <vector>
 
-#include "cohort.hpp"
 #include "conveyor/engine.hpp"
+#include "post.hpp"
 
 namespace relay::sim {
-
-/// A process's place in one generation.
-struct Post {
-  Stage& stage;
-  Body& body;
-  Cohort& cohort;
-  Rank rank;
-  Ledger& ledger;
-
-  MemberRecord& record() const { return cohort.records[rank]; }
-};
 
 class Lane {
  public:

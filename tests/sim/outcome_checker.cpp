@@ -69,8 +69,9 @@ class EpochChecker {
       const MemberRecord& named = cohort_.records[rank];
       if (troubles_.is_at_a_long_cut(named.body->host) || named.entered_at == never) continue;
       // Each side names the other, also where the sides were drawn around a dead link.
-      if (named.lost.contains(told.rank) && troubles_.is_at_a_long_cut(told.record.body->host))
+      if (named.lost.contains(told.rank) && troubles_.is_at_a_long_cut(told.record.body->host)) {
         continue;
+      }
       if (named.body->gone_at > told.outcome.ended_at) {
         stage_.report("P4", "rank {} names rank {}, which is healthy", told.rank, rank);
       } else if (!named.body->has_crashed && named.outcomes.contains(epoch_) &&
@@ -99,8 +100,9 @@ class EpochChecker {
     if (troubles_.stranded.contains(told.rank)) return;
     RankSet other_side;
     for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
-      if (cut->separates(told.record.body->host, cohort_.body_of(rank).host))
+      if (cut->separates(told.record.body->host, cohort_.body_of(rank).host)) {
         other_side.insert(rank);
+      }
     }
     if (told.named() != other_side) {
       stage_.report("P4", "rank {} names {}, but the other side is {}", told.rank,
@@ -146,10 +148,11 @@ class EpochChecker {
                   done.rank, failed.rank, epoch_.epoch, epoch_.conveyor);
   }
 
-  /// News of a crash is not held back by a pause, but for the contract's two exceptions.
+  /// News of a crash is not held back by a pause, but for P4's two exceptions.
   void check_promptness(const Told& told) {
-    if (troubles_.has_cuts || troubles_.first_loss == never || cohort_.roster.generation > 0)
+    if (troubles_.has_cuts || troubles_.first_loss == never || cohort_.roster.generation > 0) {
       return;
+    }
     if (!troubles_.has_freezes) {
       const bool is_by_leaving = std::ranges::any_of(
           told.named().ranks(), [&](Rank rank) { return !cohort_.body_of(rank).has_crashed; });

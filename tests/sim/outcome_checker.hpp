@@ -1,4 +1,4 @@
-// Holds what one generation's processes were told against P4, P5, P6 and the contract's edges.
+// Holds what one generation's processes were told against P4, P5, P6 and their exceptions.
 #pragma once
 
 #include "cohort.hpp"

@@ -33,8 +33,9 @@ bool has_finished_an_epoch(const Cohort& cohort) {
 /// Ranks are dense and mapped from the old ones, and the job does not outgrow its launch.
 void check_seats(Stage& stage, const Cohort& cohort, const Cohort& parent) {
   const Roster& roster = cohort.roster;
-  if (roster.size() > roster.launch_size)
+  if (roster.size() > roster.launch_size) {
     stage.report("regroup", "the job has outgrown its launch");
+  }
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];
     if (rank > 0 && roster.members[rank - 1].launch_rank >= member.launch_rank) {

@@ -1,4 +1,4 @@
-// Holds the line of generations against what the contract says of regrouping.
+// Holds the line of generations against what docs/guarantees.md says of regrouping.
 #pragma once
 
 #include <list>
