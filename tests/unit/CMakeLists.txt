@@ -1,4 +1,4 @@
-# One folder for each folder of src/.
+# The folders mirror those of src/, and bench/ tries the workload of the benchmarks.
 file(GLOB_RECURSE unit_sources CONFIGURE_DEPENDS *.cpp)
 add_executable(unit-tests ${unit_sources})
 target_include_directories(unit-tests PRIVATE ${PROJECT_SOURCE_DIR}/bench)

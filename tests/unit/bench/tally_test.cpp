@@ -1,3 +1,4 @@
+// The verification of the benchmarks catches each way in which a delivery can be wrong.
 #include "workload/tally.hpp"
 
 #include <gmock/gmock.h>

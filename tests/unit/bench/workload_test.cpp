@@ -1,3 +1,4 @@
+// The keys, traffic patterns and quantiles of the benchmarks are what they are said to be.
 #include <gtest/gtest.h>
 
 #include <chrono>

@@ -1,3 +1,4 @@
+// Which waves end an epoch, and which messages a root and a leaf must ignore.
 #include "endgame/endgame.hpp"
 
 #include <gtest/gtest.h>

@@ -1,3 +1,4 @@
+// The sum of the processes' accounts counts each once, and stays small.
 #include "insight/summary.hpp"
 
 #include <gtest/gtest.h>

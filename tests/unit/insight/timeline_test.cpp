@@ -1,3 +1,4 @@
+// A timeline stays bounded, and keeps amounts at their times.
 #include "insight/timeline.hpp"
 
 #include <gtest/gtest.h>

@@ -1,3 +1,4 @@
+// A channel on real sockets: its messages, its descriptors and each way it can end.
 #include "link/channel.hpp"
 
 #include <gtest/gtest.h>

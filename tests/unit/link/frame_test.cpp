@@ -1,3 +1,4 @@
+// A frame is accepted only whole, once, and in its turn.
 #include "link/frame.hpp"
 
 #include <gtest/gtest.h>

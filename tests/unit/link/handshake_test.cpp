@@ -1,3 +1,4 @@
+// The handshake succeeds only between two live holders of one secret.
 #include "link/handshake.hpp"
 
 #include <gtest/gtest.h>

@@ -83,8 +83,9 @@ struct EveryLink : testing::TestWithParam<std::string> {
       await_record();
       const std::span<const std::byte> records = receiver->peek();
       ASSERT_TRUE(!records.empty() && records.size() % record_bytes == 0);
-      for (std::size_t at = 0; at < record_bytes; ++at)
+      for (std::size_t at = 0; at < record_bytes; ++at) {
         ASSERT_EQ(records[at], byte_at(received + at));
+      }
       receiver->release(record_bytes);
     }
   }
@@ -121,7 +122,11 @@ TEST_P(EveryLink, SaysWhetherMoreFollows) {
   receiver->begin(cargo(1, 8));
   for (const bool has_more : {true, false, true}) {
     ASSERT_FALSE(sender->reserve().empty());
-    has_more ? sender->send_with_more(8) : sender->send(8);
+    if (has_more) {
+      sender->send_with_more(8);
+    } else {
+      sender->send(8);
+    }
     await_record();
     EXPECT_EQ(receiver->has_more(), has_more);
     receiver->release(8);

@@ -1,3 +1,4 @@
+// A TCP link that packs its frames still delivers the same bytes.
 #include "link/tcp_link.hpp"
 
 #include <gtest/gtest.h>

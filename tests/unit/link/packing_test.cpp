@@ -1,3 +1,4 @@
+// Packing restores every record, and refuses what is malformed or would not shrink.
 #include "link/packing.hpp"
 
 #include <gtest/gtest.h>

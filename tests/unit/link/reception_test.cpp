@@ -1,3 +1,4 @@
+// A reception lets in holders of the secret, whatever strangers and shortages it meets.
 #include "link/reception.hpp"
 
 #include <gtest/gtest.h>

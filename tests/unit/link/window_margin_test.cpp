@@ -1,3 +1,4 @@
+// How much a sender may write as its peer's window closes.
 #include "link/window_margin.hpp"
 
 #include <gtest/gtest.h>

@@ -1,3 +1,4 @@
+// The encoding of messages reads back, and rejects all that it did not write.
 #include "link/wire.hpp"
 
 #include <gtest/gtest.h>

@@ -1,3 +1,4 @@
+// What a process learns from the variables of Slurm and of MPI's launchers.
 #include "muster/launch.hpp"
 
 #include <gtest/gtest.h>

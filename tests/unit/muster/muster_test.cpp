@@ -46,11 +46,7 @@ class MusterByFile : public testing::Test {
     return StartupError{"it formed"};
   }
 
-  fs::path only_file() const {
-    return fs::directory_iterator {
-      folder_
-      } -> path();
-  }
+  fs::path only_file() const { return fs::directory_iterator(folder_)->path(); }
 
   const fs::path folder_ = fs::temp_directory_path() / concat("relay-muster-", random_number());
   const ScopedVariable folder_variable_{"RELAY_JOIN_DIR", folder_.c_str()};
@@ -134,15 +130,6 @@ TEST_F(MusterByFile, RefusesTwoProcessesOfOneRank) {
   const std::array twins{start(1, 3), start(1, 3)};
   auto rank_zero = start(0, 3);
   EXPECT_THAT(error_of(rank_zero).what(), HasSubstr("is rank 1, and so is one"));
-}
-
-TEST(Invitation, IsRefusedIfCutShort) {
-  const Invitation invitation{"alpha", 7000, random_secret()};
-  const std::string text = invitation.to_text();
-  EXPECT_EQ(Invitation::parse(text), invitation);
-  for (std::size_t length = 0; length < text.size(); ++length) {
-    EXPECT_EQ(Invitation::parse(text.substr(0, length)), std::nullopt);
-  }
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+// Who owns a descriptor, who inherits it, and the error when there are none.
 #include "os/descriptor.hpp"
 
 #include <fcntl.h>

@@ -1,3 +1,4 @@
+// Which values of a variable are read, and which are refused by name.
 #include "os/environment.hpp"
 
 #include <gmock/gmock.h>

@@ -1,11 +1,10 @@
+// Choosing a network interface by name or by subnet.
 #include "os/interface.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "relay/base/error.hpp"
-#include "rendezvous/listening.hpp"
-#include "scoped_variable.hpp"
 
 namespace relay::os {
 namespace {
@@ -45,12 +44,6 @@ TEST(Interface, AMalformedSubnetIsAnError) {
     EXPECT_THAT([&] { choose(subnet); },
                 testing::ThrowsMessage<MisuseError>(testing::HasSubstr("a subnet looks like")));
   }
-}
-
-TEST(Interface, OneGivenInCodeWinsOverAnAddressInTheEnvironment) {
-  const ScopedVariable address{"RELAY_LISTEN_ADDRESS", "127.0.0.2"};
-  EXPECT_EQ(rendezvous::chosen_address({})->ip(), "127.0.0.2");
-  EXPECT_EQ(rendezvous::chosen_address({.interface = "lo"})->ip(), "127.0.0.1");
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+// Shared memory, and the errors that stand in for signals.
 #include "os/mapping.hpp"
 
 #include <gtest/gtest.h>

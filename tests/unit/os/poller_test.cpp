@@ -1,3 +1,4 @@
+// What wakes a poller, and what must not.
 #include "os/poller.hpp"
 
 #include <gtest/gtest.h>

@@ -1,3 +1,4 @@
+// A socket never blocks or raises a signal, and its windows suit small buffers.
 #include "os/socket.hpp"
 
 #include <gtest/gtest.h>

@@ -1,3 +1,4 @@
+// Lists of numbers as messages show them.
 #include "os/text.hpp"
 
 #include <gtest/gtest.h>

@@ -1,3 +1,4 @@
+// How long a part-filled window may wait.
 #include "porter/flush_timer.hpp"
 
 #include <gtest/gtest.h>

@@ -1,3 +1,4 @@
+// One hop: refusing, flushing, forwarding and putting back.
 #include "porter/porter.hpp"
 
 #include <gtest/gtest.h>
@@ -58,8 +59,9 @@ TEST(Porter, AFullLinkRefusesAndLeavesTheOthersOpen) {
 TEST(Porter, ALoneItemHasLeftByTheTimeThatFlushAskedFor) {
   Porter porter = make_porter();
   ASSERT_TRUE(push(porter, 0, 7));
-  if (const Time due = porter.flush(start, Haste::none); due != never)
+  if (const Time due = porter.flush(start, Haste::none); due != never) {
     porter.flush(due, Haste::none);
+  }
   detail::PullState state;
   EXPECT_EQ(pull(porter, state), 7);
 }
@@ -115,8 +117,11 @@ TEST(Porter, OnASharedCoreItemsPileUpUntilARingIsNearlyFullOrIsFlushed) {
     detail::PullState state;
     for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(porter, 0, item));
     EXPECT_FALSE(pull(porter, state));
-    is_flushed ? static_cast<void>(porter.flush(start, Haste::finished))
-               : static_cast<void>(fill(porter, 0));
+    if (is_flushed) {
+      porter.flush(start, Haste::finished);
+    } else {
+      fill(porter, 0);
+    }
     EXPECT_EQ(pull(porter, state), 0);
   }
 }

@@ -1,3 +1,4 @@
+// Records that pass through a stage reach the link's room unaltered.
 #include "porter/stage.hpp"
 
 #include <gtest/gtest.h>

@@ -1,3 +1,4 @@
+// A packed roster reads back, is small, and cannot be made to swell.
 #include "rendezvous/packed_roster.hpp"
 
 #include <gtest/gtest.h>

@@ -1,3 +1,4 @@
+// The endgame's tree reaches every rank, and leaves each node by one edge.
 #include "route/tree.hpp"
 
 #include <gtest/gtest.h>

@@ -1,3 +1,4 @@
+// Items of variable size are put together again within a budget.
 #include "updates/assembly.hpp"
 
 #include <gtest/gtest.h>

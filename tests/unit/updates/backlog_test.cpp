@@ -1,3 +1,4 @@
+// Overflow memory keeps order and bytes, up to its capacity.
 #include "relay/updates/detail/backlog.hpp"
 
 #include <gtest/gtest.h>

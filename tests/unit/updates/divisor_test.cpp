@@ -1,3 +1,4 @@
+// Division by multiplication is exact over its whole range.
 #include "relay/updates/detail/divisor.hpp"
 
 #include <gtest/gtest.h>
