@@ -88,8 +88,9 @@ void PretendJob::replace_all_but_rank_0(bool does_last_join_a_rival) {
   lineup.previous_ranks = {0, Lineup::newcomer, Lineup::newcomer, Lineup::newcomer};
   for (Rank rank = 0; rank < size; ++rank) {
     let_time_pass();
-    if (rank > 0)
+    if (rank > 0) {
       recorders_.emplace_back(directory_, Identity{.launch_rank = rank, .timeout = timeout});
+    }
     if (does_last_join_a_rival && rank == size - 1) {
       Lineup rival = lineup_of(1, {0, rank});
       rival.previous_ranks.back() = Lineup::newcomer;

@@ -84,8 +84,9 @@ class Receiver {
     const Routes routes = Plan{shape, item_bytes, {.hops = hops}}.routes_of(self);
     const auto make_link = [&](LinkId id) -> std::unique_ptr<Link> {
       if (id.peer == self) return std::make_unique<RingLink>(buffers);
-      if (id.hop == LinkId::tree)
+      if (id.hop == LinkId::tree) {
         return connect({1, sizeof(WaveMessage), sizeof(WaveMessage)}, false);
+      }
       return connect({1, item_bytes, item_bytes + routes.hops[id.hop].tag_bytes}, true);
     };
     engine_.emplace(ledger_, ledger_.add_conveyor(), self, routes, tree_position(shape, self),
@@ -99,8 +100,9 @@ class Receiver {
     Sender& sender = senders_[step.action % senders_.size()];
     const Cargo& cargo = sender.cargo;
     wire::Bytes& payload = step.bytes;
-    if (action == whole_records || action == packed_records)
+    if (action == whole_records || action == packed_records) {
       payload.resize(payload.size() - payload.size() % cargo.record_bytes);
+    }
     sender.is_sound &= action <= said_to_be_packed || (action == loose_bytes && payload.empty());
     bool is_packed = action == said_to_be_packed;
     if (sender.is_sound && sender.carries_items) {

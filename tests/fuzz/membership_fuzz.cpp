@@ -19,8 +19,9 @@ class Listener {
       hear_from(peer, *message);
     }
     if (action == wait) now_ += 400ms;
-    if (action == regroup)
+    if (action == regroup) {
       membership_.ask_to_regroup({.allow_minority = step.choose(2) == 1}, now_);
+    }
     if (action == witness_exit) membership_.witness_exit(peer, now_);
     if (action == refuse) membership_.note_refusal(peer, step.choose(2) == 1, now_);
     if (action == complain) membership_.complain_of(1, now_);

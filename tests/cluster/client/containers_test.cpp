@@ -1,4 +1,4 @@
-// Arrays, hash maps, lists, gather and combining give exact results on real processes.
+// Arrays, hash maps, lists and gather give exact results on real processes.
 #include <gmock/gmock.h>
 
 #include <algorithm>
@@ -11,12 +11,7 @@ namespace cluster {
 namespace {
 
 using Containers = UpdatesScenario;
-using Combining = UpdatesScenario;
 using Word = std::uint64_t;
-
-struct KeepLargest {
-  void operator()(Word& kept, Word offered) const { kept = std::max(kept, offered); }
-};
 
 TEST_F(Containers, ArrayIsExactAfterEachPhase) {
   constexpr Word size = 1009;
@@ -163,79 +158,6 @@ TEST_F(Containers, ArraysOfDifferentSizesFailThePhase) {
   ASSERT_EQ(updates.finish(), relay::Status::failed);
   EXPECT_THAT(updates.failure()->message, testing::HasSubstr("the same size in every process"));
   expect_recovery(ranks);
-}
-
-// The hot keys change every 300,000 updates, and every fourth run has none.
-TEST_F(Combining, IsExactWhileHotKeysComeAndGo) {
-  constexpr Word size = 100'003;
-  constexpr Word run_length = 300'000;
-  const std::array<Word, 4> hot_key_counts{16, 0, 200, 1};
-  relay::Array<Word, relay::Combining<relay::Add>> sums{updates, size};
-  relay::HashMap<Word, Word, relay::Combining<KeepLargest>> largest{updates};
-  std::vector<Word> expected_sums(size);
-  std::vector<Word> expected_largest(size);
-
-  std::mt19937_64 random{1};
-  for (Word step = 1; step < 4 * run_length; ++step) {
-    const Word hot_keys = hot_key_counts[step / run_length];
-    const bool is_hot = hot_keys > 0 && random() % 10 < 8;
-    const Word key = is_hot ? random() % hot_keys * 7 : random() % size;
-    sums.add(key, step);
-    largest.update(key, step + self);
-    expected_sums[key] += step * ranks;
-    expected_largest[key] = step + ranks - 1;
-  }
-  finish();
-  sums.local().for_each([&](Word key, Word sum) { ASSERT_EQ(sum, expected_sums[key]); });
-  largest.local().for_each([&](Word key, Word kept) { ASSERT_EQ(kept, expected_largest[key]); });
-}
-
-TEST_F(Combining, HotKeysHardlyTravel) {
-  constexpr Word hot_keys = 50;
-  constexpr Word count = 600'000;
-  relay::Array<Word, relay::Combining<relay::Add>> counts{updates, Word{1} << 20};
-  std::mt19937_64 random{self};
-  std::array<Word, hot_keys> keys;
-  std::ranges::generate(keys, [&] { return random() % (Word{1} << 20); });
-  for (Word step = 0; step < count; ++step) counts.add(keys[step % hot_keys], 1);
-  finish();
-  EXPECT_LT(counts.statistics().pushed, 10 * hot_keys);
-}
-
-/// Adds to `hot_keys` keys in 30% of the steps, to others after every `run_steps`, and otherwise to
-/// keys that never repeat. Returns the share of the hot updates that still travelled.
-double share_not_merged(relay::Updates& updates, Word hot_keys, Word run_steps) {
-  constexpr Word steps = 600'000;
-  relay::HashMap<Word, Word, relay::Combining<relay::Add>> counts{updates};
-  std::mt19937_64 random{1};
-  Word cold_steps = 0;
-  for (Word step = 0; step < steps; ++step) {
-    const bool is_hot = random() % 10 < 3;
-    counts.add(is_hot ? step / run_steps * hot_keys + random() % hot_keys : random(), 1);
-    cold_steps += is_hot ? 0 : 1;
-  }
-  EXPECT_EQ(updates.finish(), relay::Status::done);
-  return static_cast<double>(counts.statistics().pushed - cold_steps) /
-         static_cast<double>(steps - cold_steps);
-}
-
-TEST_F(Combining, FollowsHotKeysThatChange) {
-  EXPECT_LT(share_not_merged(updates, /*hot_keys=*/16, /*run_steps=*/100'000), 0.1);
-}
-
-TEST_F(Combining, FindsManyKeysThatAreOnlyWarm) {
-  EXPECT_LT(share_not_merged(updates, /*hot_keys=*/200, /*run_steps=*/600'000), 0.2);
-}
-
-TEST_F(Combining, CountsWhatHandlersAddDuringTheFinish) {
-  relay::Array<Word, relay::Combining<relay::Add>> total{updates, 1, tight};
-  relay::Mailbox<Word> adder{updates, [&](Word amount, relay::Rank) { total.add(0, amount); }};
-  for (int step = 0; step < 5000; ++step) {
-    total.add(0, 1);
-    adder.send(next_rank(), 2);
-  }
-  finish();
-  for (const Word sum : total.local().values()) EXPECT_EQ(sum, 15'000 * ranks);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// The brief's deadlock: every buffer is full, and every process has more to send.
+// No deadlock, although every buffer is full and every process has more to send.
 #include <gtest/gtest.h>
 
 #include "audited_conveyor.hpp"

@@ -1,4 +1,4 @@
-// The brief's endgame: all have closed, 10 million items still sit at intermediate hops behind a
+// The hardest endgame: all have closed, 10 million items still sit at intermediate hops behind a
 // target that takes 30% of the traffic, and nobody may be done until the last has been pulled.
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-// Each misuse that the contract names gets a clear error: never a hang, never a delivery.
+// Each misuse of a conveyor gets a clear error: never a hang, never a delivery.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -40,6 +42,17 @@ class UpdatesScenario : public testing::Test {
   const std::uint64_t self = job.rank();
   relay::Updates updates{job};
 };
+
+struct KeepLargest {
+  void operator()(std::uint64_t& kept, std::uint64_t offered) const {
+    kept = std::max(kept, offered);
+  }
+};
+
+inline std::size_t heap_bytes() {
+  const auto heap = ::mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
 
 /// Bytes that follow from their number and a label, so that a target can check them all.
 inline std::vector<std::byte> labelled_bytes(std::size_t size, std::uint64_t label) {

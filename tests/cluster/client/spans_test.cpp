@@ -1,0 +1,86 @@
+// Items that are pushed and pulled many at a call arrive once and in order.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <vector>
+
+#include "loop.hpp"
+#include "relay/relay.hpp"
+
+namespace cluster {
+namespace {
+
+/// Items for all ranks in turn, numbered within their pair, and a check of what arrives.
+class Spans : public testing::Test {
+ protected:
+  static constexpr std::uint64_t items_a_pair = 5000;
+  static constexpr std::size_t pull_room = 37;
+
+  Spans() {
+    for (std::uint64_t index = 0; index < items_a_pair * job.size(); ++index) {
+      targets.push_back(static_cast<relay::Rank>(index % job.size()));
+      items.push_back(index / job.size());
+    }
+  }
+
+  /// Takes a function that pulls into `arrived` and `senders`.
+  void pull_and_check(auto pull) {
+    while (const std::size_t count = pull()) {
+      for (std::size_t index = 0; index < count; ++index) {
+        ASSERT_EQ(arrived.at(index), pulled.at(senders[index])++) << "from " << senders[index];
+      }
+    }
+  }
+
+  void TearDown() override { EXPECT_EQ(pulled, std::vector(job.size(), items_a_pair)); }
+
+  relay::Job job = relay::Job::join();
+  std::vector<relay::Rank> targets;
+  std::vector<std::uint64_t> items;
+  std::array<std::uint64_t, pull_room> arrived{};
+  std::array<relay::Rank, pull_room> senders{};
+  std::vector<std::uint64_t> pulled = std::vector<std::uint64_t>(job.size());
+};
+
+TEST_F(Spans, ToManyTargets) {
+  relay::Conveyor<std::uint64_t> conveyor{job, tiny_buffers};
+  std::size_t next = 0;
+  conveyor.begin();
+  while (still_working(conveyor, next == items.size())) {
+    next += conveyor.push(std::span(targets).subspan(next), std::span(items).subspan(next));
+    ASSERT_NO_FATAL_FAILURE(pull_and_check([&] { return conveyor.pull(arrived, senders); }));
+  }
+}
+
+TEST_F(Spans, ToOneTargetAtATime) {
+  std::vector<std::uint64_t> numbers(items_a_pair);
+  for (std::size_t index = 0; index < items_a_pair; ++index) numbers[index] = index;
+  std::vector<std::span<const std::uint64_t>> left(job.size(), numbers);
+  relay::Conveyor<std::uint64_t> conveyor{job, tiny_buffers};
+  conveyor.begin();
+  while (still_working(conveyor, std::ranges::all_of(left, std::ranges::empty))) {
+    for (relay::Rank target = 0; target < job.size(); ++target) {
+      left[target] = left[target].subspan(conveyor.push(target, left[target]));
+    }
+    ASSERT_NO_FATAL_FAILURE(pull_and_check([&] { return conveyor.pull(arrived, senders); }));
+  }
+}
+
+TEST_F(Spans, OfBytes) {
+  relay::ByteConveyor conveyor{job};
+  const auto room = std::as_writable_bytes(std::span(arrived));
+  std::size_t next = 0;
+  conveyor.begin(sizeof(std::uint64_t));
+  while (still_working(conveyor, next == items.size())) {
+    if (next < items.size()) {
+      next += conveyor.push_many(std::span(targets).subspan(next),
+                                 std::as_bytes(std::span(items).subspan(next)));
+    }
+    ASSERT_NO_FATAL_FAILURE(pull_and_check([&] { return conveyor.pull_many(room, senders); }));
+  }
+}
+
+}  // namespace
+}  // namespace cluster
