@@ -34,6 +34,11 @@ TEST_F(Combining, IsExactWhileHotKeysComeAndGo) {
   finish();
   sums.local().for_each([&](Word key, Word sum) { ASSERT_EQ(sum, expected_sums[key]); });
   largest.local().for_each([&](Word key, Word kept) { ASSERT_EQ(kept, expected_largest[key]); });
+  std::size_t own_keys = 0;
+  for (Word key = 0; key < size; ++key) {
+    own_keys += expected_largest[key] > 0 && largest.owner(key) == job.rank();
+  }
+  EXPECT_EQ(largest.local().size(), own_keys);
 }
 
 TEST_F(Combining, HotKeysHardlyTravel) {

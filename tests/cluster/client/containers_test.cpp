@@ -54,6 +54,7 @@ TEST_F(Containers, HashMapAppliesTheUsersOperationOnceAtTheOwner) {
   std::size_t visited = 0;
   counts.local().for_each([&](std::uint32_t, std::uint32_t count) { visited += count == ranks; });
   EXPECT_EQ(visited, counts.local().size());
+  EXPECT_EQ(visited, count_own(counts, keys));
 }
 
 TEST_F(Containers, ListsKeepEachSendersOrder) {
@@ -80,6 +81,7 @@ TEST_F(Containers, ListsKeepEachSendersOrder) {
   };
   lists.local().for_each(check);
   keyed.local().for_each(check);
+  EXPECT_EQ(keyed.local().size(), count_own(keyed, list_count));
 }
 
 TEST_F(Containers, GatherAnswersInTheOrderAsked) {

@@ -35,6 +35,14 @@ class UpdatesScenario : public testing::Test {
     for (const std::uint64_t count : head_count.local().values()) EXPECT_EQ(count, survivor_count);
   }
 
+  /// Of the keys below `end`, how many this process owns.
+  template <typename Key>
+  std::size_t count_own(const auto& container, Key end) const {
+    std::size_t count = 0;
+    for (Key key = 0; key < end; ++key) count += container.owner(key) == job.rank();
+    return count;
+  }
+
   relay::Rank next_rank() const { return (job.rank() + 1) % job.size(); }
 
   relay::Job job = relay::Job::join();
