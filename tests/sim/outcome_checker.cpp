@@ -148,7 +148,7 @@ class EpochChecker {
                   done.rank, failed.rank, epoch_.epoch, epoch_.conveyor);
   }
 
-  /// News of a crash is not held back by a pause, but for P4's two exceptions.
+  /// News of a crash is not held back by a pause, unless there is no witness or all have voted.
   void check_promptness(const Told& told) {
     if (troubles_.has_cuts || troubles_.first_loss == never || cohort_.roster.generation > 0) {
       return;
