@@ -24,3 +24,9 @@ foreach(case PlantedItems Rehearsal)
   set_tests_properties(independent.soak.${case} PROPERTIES LABELS fault PROCESSORS 4 TIMEOUT 300
                                                            SKIP_RETURN_CODE 77)
 endforeach()
+
+if(RELAY_BUILD_C)
+  file(GLOB c_client_sources CONFIGURE_DEPENDS soak/c_client/*.cpp)
+  add_executable(soak-c-client ${c_client_sources} soak/client/diary.cpp)
+  target_link_libraries(soak-c-client PRIVATE audit-traffic Relay::c Relay::convey)
+endif()

@@ -62,6 +62,8 @@ class Report:
             counts[f"processes: {ending}"] += 1
             counts["pauses of a process"] += len(process.pauses)
             counts["newcomers admitted"] += bool(process.stints and process.stints[0].view.parent)
+        counts.update(f"failures on purpose: {reason}"
+                      for view in history.views for reason in view.provoked)
         counts.update(f"outside faults: {fault.kind}" for fault in self.world.faults)
         return counts + self.tally
 

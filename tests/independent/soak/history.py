@@ -5,7 +5,7 @@ import functools
 import lzma
 import typing
 
-OWN_ENDINGS = ("leaving", "refused", "unadmitted", "error")
+OWN_ENDINGS = ("leaving", "refused", "unadmitted", "unformed", "error")
 BLOWS = ("killed", "dying")
 
 
@@ -57,6 +57,7 @@ class Stint:
     lineup: tuple  # The generation, its launch ranks, the previous ranks kept, and its newcomers.
     accounts: dict = dataclasses.field(default_factory=dict)  # By (round, lane).
     failure: Failure = None
+    provoked: str = None  # The reason for which its last round failed the job on purpose.
     view: "View" = None
     next_view: "View" = None
 
@@ -102,6 +103,10 @@ class View:
     @functools.cached_property
     def told(self):
         return [stint for stint in self.stints if stint.failure]
+
+    @functools.cached_property
+    def provoked(self):
+        return {stint.provoked for stint in self.stints} - {None}
 
     @functools.cached_property
     def conceived(self):
@@ -196,6 +201,8 @@ class History:
             heard = [account.time for account in stint.accounts.values() if not account.done]
             stint.failure = Failure(min(heard, default=time), words[0], parse_ranges(words[1]),
                                     " ".join(words[2:]))
+        elif kind == "provoking":
+            process.stints[-1].provoked = words[0]
         elif kind == "complaint":
             self.complaints.append((process, words[0], " ".join(words[1:])))
         elif kind == "packed":

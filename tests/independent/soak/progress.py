@@ -22,6 +22,8 @@ def check_ending(world, process):
     kind = process.ending.kind if process.ending else None
     if kind == "error":
         yield "states", f"got an exception: {process.ending.message}"
+    elif kind == "unformed" and not world.could_keep_apart(process.started, process.ending.time):
+        yield "states", f"could not join, though no fault explains it: {process.ending.message}"
     elif kind == "overdue" and process.stints:
         yield "P7", f"were still in {process.stints[-1].view} long after the end"
     elif kind == "overdue":

@@ -58,10 +58,11 @@ def check(world, view, verdicts):
 
 
 def check_reason(verdict):
-    """Nothing in a soak resets a connection, aborts or misuses, so only losses may fail a job."""
+    """Nothing in a soak resets a connection. Only a loss may fail a job, or a round meant to."""
     reason, lost = verdict.failure.reason, verdict.failure.lost
     if reason not in ("lost", "excluded") or not lost:
-        yield "P4" if verdict.losses else "P5", "which no fault calls for"
+        if reason not in verdict.view.provoked:
+            yield "P4" if verdict.losses else "P5", "which no fault calls for"
     elif any((stint.rank in lost) != (reason == "excluded") for stint in verdict.stints):
         yield "P4", "though `excluded` is for just those on the list"
     if list(lost) != sorted(set(lost)) or any(rank >= verdict.view.size for rank in lost):

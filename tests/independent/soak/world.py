@@ -159,3 +159,8 @@ class World:
             return until + self.timeout_s * is_silent
         return {cause for since, until, cause in self.disturbances
                 if since < end and lasts_until(until, cause) > start}
+
+    def could_keep_apart(self, start, end):
+        """Whether a job may have failed to form then. A destroyed host is missed for good."""
+        is_short = any(self.begun(fault)[0] < end for fault in self.of_kind("destroy"))
+        return is_short or bool(self.causes_between(start, end))

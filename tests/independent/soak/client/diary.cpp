@@ -42,6 +42,13 @@ Word sum_of(const std::vector<Word>& counts) {
 
 }  // namespace
 
+Roster::Roster(const relay::Job& job) : generation(job.generation()), rank(job.rank()) {
+  for (relay::Rank member = 0; member < job.size(); ++member) {
+    launch_ranks.push_back(job.launch_rank(member));
+    previous_ranks.push_back(job.previous_rank(member));
+  }
+}
+
 Diary::Diary(const std::string& path, int processes_per_host)
     : file_(std::fopen(path.c_str(), "ae"), std::fclose),
       processes_per_host_(processes_per_host),
@@ -62,19 +69,17 @@ void Diary::note(const std::string& words, Word steady_ns) {
   }
 }
 
-void Diary::note_membership(const relay::Job& job) {
-  std::vector<int> launch_ranks;
+void Diary::note_membership(const Roster& job) {
   std::vector<int> kept;
   std::vector<int> newcomers;
   for (relay::Rank rank = 0; rank < job.size(); ++rank) {
-    launch_ranks.push_back(job.launch_rank(rank));
-    if (const auto previous = job.previous_rank(rank)) {
+    if (const auto previous = job.previous_ranks[rank]) {
       kept.push_back(*previous);
     } else {
       newcomers.push_back(rank);
     }
   }
-  note(fmt::format("member {} {} {} {} {}", job.generation(), job.rank(), as_ranges(launch_ranks),
+  note(fmt::format("member {} {} {} {} {}", job.generation, job.rank, as_ranges(job.launch_ranks),
                    as_ranges(kept), as_ranges(newcomers)));
 }
 
@@ -95,7 +100,7 @@ Ledger Diary::open_ledger(const LedgerHead& head) {
   return {&account.head, account.accepted, account.delivered};
 }
 
-bool Diary::close_ledgers(const relay::Job& job) {
+bool Diary::close_ledgers(const Roster& job) {
   bool all_done = true;
   for (const Account& account : std::exchange(accounts_, {})) {
     const LedgerHead& head = account.head;
@@ -114,17 +119,17 @@ bool Diary::close_ledgers(const relay::Job& job) {
   return all_done;
 }
 
-std::vector<Word> Diary::balances(const Account& account, const relay::Job& job) const {
+std::vector<Word> Diary::balances(const Account& account, const Roster& job) const {
   const auto weigh = [&](Word count, Word sender, Word target) {
     return count % prime * (1 + sender * job.size() + target) % prime;
   };
   std::vector<Word> sums(balance_count);
   for (relay::Rank peer = 0; peer < job.size(); ++peer) {
-    Word term = weigh(account.accepted[peer], job.rank(), peer) + prime -
-                weigh(account.delivered[peer], peer, job.rank());
+    Word term = weigh(account.accepted[peer], job.rank, peer) + prime -
+                weigh(account.delivered[peer], peer, job.rank);
     for (Word& sum : sums) {
       sum = (sum + term) % prime;
-      term = term * (job.launch_rank(peer) / processes_per_host_) % prime;
+      term = term * (job.launch_ranks[peer] / processes_per_host_) % prime;
     }
   }
   return sums;

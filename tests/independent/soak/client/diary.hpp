@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,19 @@
 
 namespace audit::soak {
 
+/// Who is who in a generation, whichever interface told of it.
+struct Roster {
+  Roster() = default;
+  Roster(const relay::Job& job);
+
+  int size() const { return static_cast<int>(launch_ranks.size()); }
+
+  int generation = 0;
+  relay::Rank rank = 0;
+  std::vector<int> launch_ranks;
+  std::vector<std::optional<relay::Rank>> previous_ranks;
+};
+
 class Diary : public Books {
  public:
   Diary(const std::string& path, int processes_per_host);
@@ -20,13 +34,13 @@ class Diary : public Books {
   double unix_time(Word steady_ns = now_ns()) const;
 
   void note(const std::string& words, Word steady_ns = now_ns());
-  void note_membership(const relay::Job& job);
+  void note_membership(const Roster& job);
   void note_failure(const relay::Failure& failure);
 
   void complain(const std::string& promise, const std::string& text) override;
   Ledger open_ledger(const LedgerHead& head) override;
   /// Boils each open ledger down to a line. Returns whether all of their epochs were done.
-  bool close_ledgers(const relay::Job& job);
+  bool close_ledgers(const Roster& job);
 
  private:
   struct Account {
@@ -35,7 +49,7 @@ class Diary : public Books {
     std::vector<Word> delivered;
   };
 
-  std::vector<Word> balances(const Account& account, const relay::Job& job) const;
+  std::vector<Word> balances(const Account& account, const Roster& job) const;
 
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
   int processes_per_host_;
