@@ -25,8 +25,28 @@ foreach(case PlantedItems Rehearsal)
                                                            SKIP_RETURN_CODE 77)
 endforeach()
 
+function(add_soak_client_test name client)
+  foreach(case Planted Rehearsal)
+    add_test(NAME independent.soak.${name}.${case}
+      COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/soak/clients_test.py ${case}
+              --bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} --client "${client}")
+    set_tests_properties(independent.soak.${name}.${case} PROPERTIES
+      LABELS fault PROCESSORS 4 TIMEOUT 300 SKIP_RETURN_CODE 77
+      ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1")
+  endforeach()
+endfunction()
+
 if(RELAY_BUILD_C)
   file(GLOB c_client_sources CONFIGURE_DEPENDS soak/c_client/*.cpp)
   add_executable(soak-c-client ${c_client_sources} soak/client/diary.cpp)
   target_link_libraries(soak-c-client PRIVATE audit-traffic Relay::c Relay::convey)
+  foreach(interface c convey convey-fatal)
+    add_soak_client_test(${interface} "$<TARGET_FILE:soak-c-client> ${interface}")
+  endforeach()
+endif()
+
+if(RELAY_BUILD_PYTHON)
+  find_package(Python REQUIRED COMPONENTS Interpreter)
+  add_soak_client_test(python
+    "${Python_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/soak/python_client")
 endif()

@@ -27,21 +27,26 @@ def can_make_namespaces():
     return subprocess.run(["unshare", "--net", "true"]).returncode == 0
 
 
+def run_planted(programs, client):
+    """Returns the records of three hosts on the loopback address."""
+    with tempfile.TemporaryDirectory() as folder, socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        flags = ["--port", reservation.getsockname()[1], "--bin", programs, "--fault-gap", 1e9,
+                 "--client", f"{client} --plant"]
+        commands = [[sys.executable, local.HERE / "host.py", index, 3, "127.0.0.1", 2, 0.1,
+                     folder, 1, *flags] for index in range(3)]
+        for host in [subprocess.Popen(list(map(str, command))) for command in commands]:
+            host.wait()
+        return read_records(pathlib.Path(folder))
+
+
 class PlantedItems(unittest.TestCase):
-    """Three hosts on the loopback address, whose rank 0 acts as client/planted.cpp says."""
+    """Rank 0 acts as client/planted.cpp says."""
 
     @classmethod
     def setUpClass(cls):
-        with tempfile.TemporaryDirectory() as folder, socket.socket() as reservation:
-            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            reservation.bind(("127.0.0.1", 0))
-            flags = ["--port", reservation.getsockname()[1], "--bin", BIN, "--fault-gap", 1e9,
-                     "--client", f"{BIN / 'soak-client'} --plant"]
-            commands = [[sys.executable, local.HERE / "host.py", index, 3, "127.0.0.1", 2, 0.1,
-                         folder, 1, *flags] for index in range(3)]
-            for host in [subprocess.Popen(list(map(str, command))) for command in commands]:
-                host.wait()
-            cls.records = read_records(pathlib.Path(folder))
+        cls.records = run_planted(BIN, BIN / "soak-client")
 
     def findings(self, records, faults=()):
         return check.Report(History(records), faults, skew_s=0).wrong_outcomes()

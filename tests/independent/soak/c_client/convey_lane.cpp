@@ -33,6 +33,8 @@ class ConveyLane : public Lane {
 
   bool begin(std::size_t item_bytes, relay::Ending) override {
     item_bytes_ = item_bytes;
+    has_closed_ = false;
+    forgets_close_ = one_in(4);
     expect(convey_item_size(conveyor_) == 0, "a dormant conveyor has no item size");
     expect_rejected(convey_advance(conveyor_, true), "an advance while dormant");
     return !has_failed(convey_begin(conveyor_, item_bytes == any_size ? 8 : item_bytes, 1));
@@ -73,7 +75,9 @@ class ConveyLane : public Lane {
   }
 
   relay::Status advance(bool is_closed) override {
-    const int result = convey_advance(conveyor_, is_closed);
+    // A close "can't be taken back", so it must hold even if it is never repeated.
+    const int result = convey_advance(conveyor_, is_closed && !(has_closed_ && forgets_close_));
+    has_closed_ = is_closed;
     if (has_failed(result)) return relay::Status::failed;
     expect(result != convey_NEAR, "convey_NEAR is never returned");
     return result == convey_DONE ? relay::Status::done : relay::Status::working;
@@ -87,9 +91,7 @@ class ConveyLane : public Lane {
     expect_rejected(convey_epush(conveyor_, wrong_bytes, item, 0), "a size that is not carried");
     expect_rejected(convey_begin(conveyor_, 8, 1), "a begin within an epoch");
     expect_rejected(convey_reset(conveyor_), "a reset within an epoch");
-    if (!refuses_pushes) return;
-    expect_rejected(convey_push(conveyor_, item, 0), "a push after the close");
-    expect_rejected(convey_advance(conveyor_, false), "taking back the close");
+    if (refuses_pushes) expect_rejected(convey_push(conveyor_, item, 0), "a push after the close");
   }
 
   void check_ended(relay::Status outcome, Word accepted, Word delivered) override {
@@ -127,6 +129,8 @@ class ConveyLane : public Lane {
 
   bool survives_;
   convey_t* conveyor_;
+  bool has_closed_ = false;
+  bool forgets_close_ = false;
 };
 
 }  // namespace

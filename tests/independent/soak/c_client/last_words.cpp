@@ -2,6 +2,7 @@
 #include "last_words.hpp"
 
 #include <stdio_ext.h>
+#include <sys/stat.h>
 
 #include <cstdlib>
 #include <regex>
@@ -14,6 +15,14 @@ Diary* armed_diary = nullptr;
 
 void complain_if_armed() {
   if (armed_diary != nullptr) armed_diary->complain("states", "a failure ran the exit handlers");
+}
+
+Word since_written_ns(int file) {
+  struct stat status {};
+  fstat(file, &status);
+  const auto written = std::chrono::seconds{status.st_mtim.tv_sec} +
+                       std::chrono::nanoseconds{status.st_mtim.tv_nsec};
+  return (std::chrono::system_clock::now().time_since_epoch() - written).count();
 }
 
 /// From a list such as "1, 4-6".
@@ -71,9 +80,11 @@ ssize_t LastWords::on_flush(void* self, const char*, std::size_t count) {
 void LastWords::record() {
   std::string printed(lseek(printed_, 0, SEEK_END), '\0');
   if (pread(printed_, printed.data(), printed.size(), 0) < 0) printed.clear();
-  round_.abandon();
+  // The flush may come much later, since leaving takes up to the timeout during a cut.
+  const Word printed_ns = now_ns() - since_written_ns(printed_);
+  round_.abandon(printed_ns);
   round_.diary.note_failure(parse_failure(printed));
-  round_.diary.note("leaving");
+  round_.diary.note("leaving", printed_ns);
 }
 
 }  // namespace audit::soak

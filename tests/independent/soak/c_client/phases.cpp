@@ -126,10 +126,10 @@ void death_at_done(Round& round) {
   std::raise(SIGKILL);
 }
 
-/// Only a launcher's end brings the leaver back, so it is the last rank, far from the rendezvous.
+/// One process leaves in good order, and the next epoch must name it.
 void departure(Round& round) {
   plain<0>(round);
-  if (round.job.rank == round.job.size() - 1 && draw(round, 14, 2) == 0) throw Round::Departure{};
+  if (is_singled_out(round)) throw Round::Departure{};
 }
 
 void chain(Round& round) {

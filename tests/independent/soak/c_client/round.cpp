@@ -77,9 +77,9 @@ bool Round::end() {
   return all_done;
 }
 
-void Round::abandon() {
+void Round::abandon(Word failed_ns) {
   for (LedgerHead* head : open_heads_) {
-    if (head->status == static_cast<Word>(relay::Status::working)) head->ended_ns = now_ns();
+    if (head->status == static_cast<Word>(relay::Status::working)) head->ended_ns = failed_ns;
   }
   close_ledgers();
 }

@@ -23,8 +23,8 @@ class Round {
   Exchange& begin(Word lane, const Plan& plan);
   /// Resets the lanes and writes down the round. Returns whether all of its epochs were done.
   bool end();
-  /// Writes down the round, with each epoch that has not ended as failed just now.
-  void abandon();
+  /// Writes down the round, with each epoch that has not ended as failed at that time.
+  void abandon(Word failed_ns = now_ns());
 
   relay_job* const handle;
   Diary& diary;

@@ -152,9 +152,9 @@ def death_at_done(round_):
 
 
 def script_ends(round_):
-    """Only a launcher's end brings the leaver back, so it is far from the rendezvous."""
+    """One process leaves in good order, and the next epoch must name it."""
     exchange(round_)
-    if round_.job.rank == round_.job.size - 1 and not round_.ledgers[0].failure:
+    if round_.single_out() and not round_.ledgers[0].failure:
         round_.end()
         round_.diary.note("leaving")
         sys.exit()
