@@ -162,11 +162,12 @@ void give_up(Round& round) {
   });
 }
 
+/// Not on the elastic conveyor, where sizes may differ and it is the pull that reports misuse.
 void differ_in_size(Round& round) {
   if (round.job.size() == 1) return plain<0>(round);
   round.diary.note("provoking misuse");
   const Plan plan{round.key, is_singled_out(round) ? 8U : 16U, 100};
-  Exchange& exchange = round.begin(draw_lane(round), plan);
+  Exchange& exchange = round.begin(fixed_lane, plan);
   finish(exchange);
   if (exchange.status() == relay::Status::done) round.diary.complain("states", "two sizes passed");
 }

@@ -28,7 +28,8 @@ class RelayLane : public Lane {
     item_bytes_ = item_bytes;
     before_ = statistics();
     const bool is_quiet = ending == relay::Ending::when_quiet;
-    must(relay_begin(conveyor_, item_bytes, is_quiet ? RELAY_WHEN_QUIET : RELAY_WHEN_CLOSED));
+    declared_bytes_ = item_bytes == any_size && one_in(2) ? 8 : item_bytes;
+    must(relay_begin(conveyor_, declared_bytes_, is_quiet ? RELAY_WHEN_QUIET : RELAY_WHEN_CLOSED));
     return true;
   }
 
@@ -50,6 +51,7 @@ class RelayLane : public Lane {
   }
 
   std::vector<Arrival> pull(std::size_t most) override {
+    if (declared_bytes_ != item_bytes_ && one_in(10)) return pull_of_declared_size();
     if (uses_sized_calls()) {
       relay_item item{};
       if (must(relay_pull_sized(conveyor_, &item)) == 0) return {};
@@ -112,6 +114,20 @@ class RelayLane : public Lane {
   /// An elastic conveyor mixes both kinds of call.
   bool uses_sized_calls() { return item_bytes_ == any_size || (is_elastic_ && one_in(4)); }
 
+  /// An item of another size must be reported, and kept.
+  std::vector<Arrival> pull_of_declared_size() {
+    int from = -1;
+    const int result = relay_pull(conveyor_, scratch_.data(), &from);
+    if (result == RELAY_ERROR_MISUSE) {
+      relay_item item{};
+      expect(relay_pull_sized(conveyor_, &item) == 1 && item.bytes != declared_bytes_,
+             "an item of another size is kept");
+      return {{{static_cast<const std::byte*>(item.data), item.bytes}, item.from}};
+    }
+    if (must(result) == 0) return {};
+    return {{Bytes{scratch_}.first(declared_bytes_), from}};
+  }
+
   int push_one(int target) {
     return item_bytes_ == any_size ? relay_push_sized(conveyor_, target, scratch_.data(), 1)
                                    : relay_push(conveyor_, target, scratch_.data());
@@ -129,6 +145,7 @@ class RelayLane : public Lane {
 
   relay_job* job_;
   relay_conveyor* conveyor_ = nullptr;
+  std::size_t declared_bytes_ = 0;  ///< With items of any size, this may differ between processes.
   relay_statistics before_{};
 };
 
