@@ -80,7 +80,7 @@ class Counters:
     def run_phase(self, round_, until, before_finish=lambda: None):
         """Adds one batch to each, and then more until that time."""
         if any((tally.totals() != tally.settled).any() for tally in self.tallies):
-            round_.diary.complain("updates", f"round {round_.number}: a part changed between phases")
+            round_.diary.complain("updates", f"round {round_.number}: a part changed meanwhile")
         ledgers = [round_.open_ledger() for _ in self.tallies]
         random = np.random.default_rng([round_.random.getrandbits(63), round_.job.rank])
         hot_share = round_.random.choice((0, 0.3))

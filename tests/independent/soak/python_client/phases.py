@@ -85,7 +85,7 @@ def exchange_on_a_new_conveyor(round_):
 
 
 def flood(round_):
-    epoch = round_.draw_epoch([0, 0, 0.3] if round_.job.size <= 256 else [0])
+    epoch = round_.draw_epoch([0, 0, 0.3])
     epoch.flood_until = round_.draw_end_of_flood()
     if round_.random.random() < 0.5:
         epoch.stream()
