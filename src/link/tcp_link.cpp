@@ -57,7 +57,7 @@ std::size_t TcpLink::admit(std::size_t wanted) {
   const std::optional<os::SendWindow> window = socket_.send_window();
   if (!window) return wanted;
   const std::size_t admitted = margin_.admit(wanted, *window);
-  if (admitted == 0) readiness_.put_off_writing(Clock::now() + margin_.pause());
+  if (admitted == 0) readiness_.put_off_writing(margin_.next_look(Clock::now()));
   return admitted;
 }
 

@@ -25,8 +25,14 @@ std::size_t WindowMargin::admit(std::size_t wanted, const os::SendWindow& window
       std::max(clear_bytes_ / window.packet_bytes, minus(steady_packets, window.queued_packets));
   const std::size_t admitted =
       is_clear_for(wanted) ? wanted : std::min(wanted, packets * window.packet_bytes);
-  pause_ = admitted > 0 ? 0s : std::clamp(pause_ * 3 / 2, shortest_pause, longest_pause);
+  if (admitted > 0) held_since_ = never;
   return admitted;
+}
+
+/// By the time waited, and not by the number of looks: every packet that arrives prompts one.
+Time WindowMargin::next_look(Time now) {
+  held_since_ = std::min(held_since_, now);
+  return now + std::clamp((now - held_since_) / 2, shortest_pause, longest_pause);
 }
 
 void WindowMargin::note_written(std::size_t bytes) {

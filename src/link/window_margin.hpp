@@ -24,8 +24,8 @@ class WindowMargin {
   std::size_t admit(std::size_t wanted, const os::SendWindow& window);
   void note_written(std::size_t bytes);
   /// Nothing tells a sender that the window has moved. If none were admitted, it should look again
-  /// after this long.
-  Duration pause() const { return pause_; }
+  /// by then.
+  Time next_look(Time now);
 
  private:
   std::size_t socket_bytes_;
@@ -34,7 +34,7 @@ class WindowMargin {
   /// What is left of the first window, if that was promised before the peer's socket was limited.
   /// All of it is margin.
   std::optional<std::size_t> doubtful_bytes_;
-  Duration pause_{};
+  Time held_since_ = never;
 };
 
 }  // namespace relay

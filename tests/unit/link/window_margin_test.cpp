@@ -14,6 +14,11 @@ os::SendWindow window_of(std::size_t bytes, std::size_t queued_packets = 0) {
   return {bytes, queued_packets * packet_bytes, queued_packets, packet_bytes};
 }
 
+Duration pause_after_a_vain_look(WindowMargin& margin, Time now) {
+  EXPECT_EQ(margin.admit(frame_bytes, window_of(0, 3)), 0);
+  return margin.next_look(now) - now;
+}
+
 TEST(WindowMargin, ThreeQuartersOfAWindowNeedNoSecondLook) {
   WindowMargin margin{socket_bytes};
   EXPECT_EQ(margin.admit(frame_bytes, window_of(socket_bytes)), frame_bytes);
@@ -46,14 +51,16 @@ TEST(WindowMargin, AFirstWindowThatIsLargerThanTheSocketIsAllMargin) {
 
 TEST(WindowMargin, LooksGrowRareInALongWaitAndStartAfreshAfterIt) {
   WindowMargin margin{socket_bytes};
-  const auto pause_after = [&](int looks) {
-    for (int look = 0; look < looks; ++look) margin.admit(frame_bytes, window_of(0, 3));
-    return margin.pause();
-  };
-  const Duration first = pause_after(1);
-  EXPECT_EQ(pause_after(100), 100ms);
+  const Duration first = pause_after_a_vain_look(margin, Time{});
+  EXPECT_EQ(pause_after_a_vain_look(margin, Time{} + 10s), 100ms);
   margin.admit(frame_bytes, window_of(socket_bytes));
-  EXPECT_EQ(pause_after(1), first);
+  EXPECT_EQ(pause_after_a_vain_look(margin, Time{} + 11s), first);
+}
+
+TEST(WindowMargin, ManyLooksInAShortWaitDoNotPutOffTheNext) {
+  WindowMargin margin{socket_bytes};
+  for (int look = 0; look < 100; ++look) pause_after_a_vain_look(margin, Time{} + look * 10us);
+  EXPECT_LE(pause_after_a_vain_look(margin, Time{} + 1ms), 1ms);
 }
 
 }  // namespace
