@@ -170,6 +170,7 @@ class AllContainers : public Containers {
   }
 
   void take_parcel(std::span<const std::byte> parcel, Rank from) {
+    record_.note_progress();
     if (!std::ranges::equal(parcel, make_parcel(round_, from, note_delivery(parcels, from)))) {
       record_.complain("updates", "an item of variable size is not the one that was due");
     }

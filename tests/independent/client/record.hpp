@@ -76,6 +76,8 @@ class Books {
   /// For what one process can judge alone. The promise is a key of promises.py.
   virtual void complain(const std::string& promise, const std::string& text) = 0;
   virtual Ledger open_ledger(const LedgerHead& head) = 0;
+  /// A parcel has been delivered, in a phase that may be slow and must not pass for a hang.
+  virtual void note_progress() {}
 };
 
 class Record : public Books {

@@ -56,6 +56,7 @@ class Stint:
     rank: int
     lineup: tuple  # The generation, its launch ranks, the previous ranks kept, and its newcomers.
     accounts: dict = dataclasses.field(default_factory=dict)  # By (round, lane).
+    progress: list = dataclasses.field(default_factory=list)  # When a long phase delivered to it.
     failure: Failure = None
     provoked: str = None  # The reason for which its last round failed the job on purpose.
     view: "View" = None
@@ -90,6 +91,10 @@ class View:
     @functools.cached_property
     def by_rank(self):
         return {stint.rank: stint for stint in self.stints}
+
+    @functools.cached_property
+    def progress(self):
+        return [time for stint in self.stints for time in stint.progress]
 
     @functools.cached_property
     def previous_ranks(self):
@@ -186,8 +191,9 @@ class History:
         for index, crew in enumerate(crews):
             self.processes += crew
             for process in crew if index in blows else ():
-                if not process.gone or process.gone > blows[index].time:
-                    process.ending = process.ending or blows[index]
+                ended = process.ending.time if process.ending else process.gone
+                if not ended or ended > blows[index].time:
+                    process.ending = blows[index]
 
     def read_event(self, process, time, kind, words):
         if kind == "epoch":
@@ -203,6 +209,8 @@ class History:
                                     " ".join(words[2:]))
         elif kind == "provoking":
             process.stints[-1].provoked = words[0]
+        elif kind == "progress":
+            process.stints[-1].progress.append(time)
         elif kind == "complaint":
             self.complaints.append((process, words[0], " ".join(words[1:])))
         elif kind == "packed":

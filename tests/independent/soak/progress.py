@@ -12,20 +12,23 @@ def check_lives(world, stall_s):
     """Processes that suffer the same make one finding."""
     problems = collections.defaultdict(list)
     for process in world.history.processes:
-        for problem in (*check_ending(world, process), *check_stalls(world, process, stall_s)):
+        for problem in (*check_ending(world, process, stall_s),
+                        *check_stalls(world, process, stall_s)):
             problems[problem].append(process)
     for (promise, text), processes in problems.items():
         yield promise, f"{len(processes)} processes, such as {processes[0]}, {text}"
 
 
-def check_ending(world, process):
+def check_ending(world, process, stall_s):
     kind = process.ending.kind if process.ending else None
     if kind == "error":
         yield "states", f"got an exception: {process.ending.message}"
     elif kind == "unformed" and not world.could_keep_apart(process.started, process.ending.time):
         yield "states", f"could not join, though no fault explains it: {process.ending.message}"
     elif kind == "overdue" and process.stints:
-        yield "P7", f"were still in {process.stints[-1].view} long after the end"
+        view = process.stints[-1].view
+        if max(view.progress, default=0) < process.ending.time - stall_s:
+            yield "P7", f"were still in {view} long after the end"
     elif kind == "overdue":
         yield "newcomers", "were still waiting to join long after the end"
     elif process not in world.deaths:
@@ -33,7 +36,10 @@ def check_ending(world, process):
 
 
 def check_stalls(world, process, stall_s):
-    signs = process.signs[1:]  # A newcomer may wait to join for any time.
+    """A newcomer may wait to join for any time, and a member while its phase delivers to anyone."""
+    progress = [time for stint in process.stints for time in stint.view.progress
+                if stint.entered < time < process.signs[-1]]
+    signs = sorted(process.signs[1:] + progress)
     for start, end in zip(signs, signs[1:]):
         if end - start > stall_s and undisturbed_s(world, start, end) > stall_s:
             yield "P7", f"stood still for over {stall_s} s that no fault explains, before {end:.0f}"

@@ -67,6 +67,20 @@ class PlantedItems(unittest.TestCase):
         destroyed = {"kind": "destroy", "hosts": [1], "start": 4e9}
         self.assert_noticed(self.findings(records, [destroyed]), "P3", 1)
 
+    def test_a_long_phase_is_a_hang_only_if_its_deliveries_stop(self):
+        for deliveries, is_hang in ((range(10, 200, 10), False), (range(10, 100, 10), True)):
+            history = History(self.records)
+            waiter, target = history.views[-1].stints[:2]
+            began = waiter.process.signs[-1]
+            waiter.process.signs[-1] += 200
+            target.progress = [began + seconds for seconds in deliveries]
+            findings = check.Report(history, (), skew_s=0).findings
+            self.assertEqual(any("stood still" in text for _, text in findings), is_hang)
+
+    def test_a_process_that_outlives_its_killed_launcher_still_counts_as_lost(self):
+        lines = ["1 0 soak 1 1 2 9", "1 0 launched", "2 7 started 0", "3 0 killed", "8 7 leaving"]
+        self.assertEqual(History({0: lines}).processes[0].ending[:2], (3, "killed"))
+
     def test_a_missing_record_needs_a_reason(self):
         self.assertIn("checker", dict(self.findings({0: self.records[0]})))
 

@@ -64,6 +64,7 @@ void Diary::note(const std::string& words, Word steady_ns) {
   std::string line = fmt::format("{:.4f} {} {}", unix_time(steady_ns), getpid(), words);
   std::ranges::replace(line, '\n', ' ');
   line += '\n';
+  last_noted_ns_ = steady_ns;
   if (write(fileno(file_.get()), line.data(), line.size()) != std::ssize(line)) {
     throw std::system_error(errno, std::generic_category(), "writing the record");
   }
@@ -98,6 +99,11 @@ Ledger Diary::open_ledger(const LedgerHead& head) {
   accounts_.push_back({head, zeros, zeros});
   Account& account = accounts_.back();
   return {&account.head, account.accepted, account.delivered};
+}
+
+void Diary::note_progress() {
+  constexpr Word interval_ns = 5'000'000'000;
+  if (now_ns() > last_noted_ns_ + interval_ns) note("progress");
 }
 
 bool Diary::close_ledgers(const Roster& job) {

@@ -39,6 +39,7 @@ class Diary : public Books {
 
   void complain(const std::string& promise, const std::string& text) override;
   Ledger open_ledger(const LedgerHead& head) override;
+  void note_progress() override;
   /// Boils each open ledger down to a line. Returns whether all of their epochs were done.
   bool close_ledgers(const Roster& job);
 
@@ -54,6 +55,7 @@ class Diary : public Books {
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
   int processes_per_host_;
   Word unix_minus_steady_ns_;
+  Word last_noted_ns_ = 0;
   std::deque<Account> accounts_;  ///< Ledgers point into these, so they must not move.
   bool has_complained_ = false;   ///< One wrong item upsets all that follow it in its epoch.
 };

@@ -107,8 +107,10 @@ void death_at_done(Round& round) {
 template <Mode mode>
 void containers(Round& round) {
   if (!round.containers) {
-    // All send large parcels to one hot target. One at a time, a large job would take minutes.
-    const Word parcels = std::max<Word>(least_assembly_parcels, round.job.size() / 16);
+    // All send large parcels to one hot target. One at a time is the harder case, but it can take a
+    // large job minutes, so most generations get more room.
+    const Word ample_parcels = mix(round.key, 9) % 4 == 0 ? 0 : round.job.size() / 16;
+    const Word parcels = std::max(least_assembly_parcels, ample_parcels);
     round.containers = make_containers(round.job, round.key, parcels, round.diary);
   }
   const Word end_ns = draw_end_of_flood_ns(round);
