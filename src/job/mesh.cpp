@@ -230,7 +230,10 @@ void Mesh::part_from_the_absent(Time now) {
            (membership_.is_surely_absent(rank) && std::ranges::all_of(peer.lines(), is_down));
   });
   sweep(guests_, [&](auto& entry) {
-    if (!is_lost(entry.first.first)) return false;
+    const auto [rank, purpose] = entry.first;
+    if (!is_lost(rank)) return false;
+    // An orderly close would lower its quorum, though this process may go on with another side.
+    if (purpose == Purpose::watch) entry.second.channel->socket().reset_on_close();
     part(std::move(entry.second.channel));
     return true;
   });

@@ -94,6 +94,28 @@ TEST_F(MeshTest, SaysFarewellOnItsOwnWatchesToo) {
   }));
 }
 
+// The guest may have named this process too. It then ignores the last words, but not the close.
+TEST_F(MeshTest, ALostGuestsWatchNeverSeesThisProcessExit) {
+  os::Socket door = test::listen_on_loopback();
+  const auto guest = Channel::dial(switchboard.poller, door.own_address(), switchboard.secret);
+  std::optional<os::Socket> socket;
+  ASSERT_TRUE(run_until([&] { return (socket = door.accept()).has_value(); }));
+  auto own_end = Channel::accept(switchboard.poller, std::move(*socket), switchboard.secret);
+  os::Socket& own_socket = own_end->socket();
+  mesh.welcome(2, Purpose::watch, std::move(own_end));
+  ASSERT_TRUE(run_until([&] { return guest->receive().has_value(); }));
+
+  mesh.membership().hear(1, Gossip{.view = {.lost = test::set_of({2})}}, now);
+  mesh.step(now);
+  // Only the descriptor is closed, as at an exit.
+  own_socket = test::listen_on_loopback();
+  ASSERT_TRUE(test::eventually(switchboard.poller, [&] {
+    guest->receive();
+    return guest->is_closed();
+  }));
+  EXPECT_EQ(guest->state(), Channel::State::broken);
+}
+
 TEST_F(MeshTest, NoticesTheDeathOfAGuestThatHadAnsweredTheRollCall) {
   mesh.membership().witness_exit(1, now);
   os::Socket door = test::listen_on_loopback();
