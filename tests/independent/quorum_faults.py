@@ -312,10 +312,10 @@ def neighbours_of(trial, host):
             if (far, own) in inside and (is_probed or inside[far, own][1])}
 
 
-def firewall_as_all_neighbours_die(trial):
+def firewall_as_all_neighbours_die(trial, hosts=20):
     """One host is walled off just as all die that it watches, or that watch it."""
     shape = trial.job.shape
-    shape.per_host, shape.hops, shape.conveyors, shape.max_item_bytes = [4] * 20, 3, 1, 16
+    shape.per_host, shape.hops, shape.conveyors, shape.max_item_bytes = [4] * hosts, 3, 1, 16
     shape.memory_bytes, shape.max_nap_s, shape.timeout_s = 8 << 20, 0.25, 10
     view = trial.start()
     prepare_firewall(trial, REFUSES_CALLS)
@@ -323,9 +323,18 @@ def firewall_as_all_neighbours_die(trial):
     host = trial.random.choice(all_hosts(trial))
     neighbours = neighbours_of(trial, host)
     lost = [rank for rank in view.ranks if view.pids[rank] in neighbours]
+    inside = pids_of(view, trial.job.ranks_on(view, [host]))
+    outside = set(view.pids) - inside - neighbours
+    trial.require("checker", lost and len(outside) > len(inside), f"{len(lost)} are neighbours")
     raise_firewall(trial, [host])
     trial.crash(view, lost)
-    settle_split(trial, view, [host], lost)
+    # Those outside are a majority, or else the job is small and they witness every exit.
+    settle(trial, view, [inside, outside], outside)
+
+
+def firewall_as_neighbours_of_many_die(trial):
+    """The same with over 256 processes, where the host has no connection with the rest."""
+    firewall_as_all_neighbours_die(trial, hosts=65)
 
 
 def outlive_the_majority(trial, view, sleepers):
@@ -415,4 +424,4 @@ SCENARIOS = (mass_crash, mass_crash_with_restarts, mass_crash_around_sleepers,
              firewall_against_calls, crash_behind_a_brief_firewall, mass_crash_during_cut,
              mass_crash_beside_a_firewall, sleepers_past_the_limit, sleepers_behind_a_cut,
              mass_crash_after_a_pause, sleepers_and_one_survivor, firewall_during_regroup,
-             firewall_as_all_neighbours_die)
+             firewall_as_all_neighbours_die, firewall_as_neighbours_of_many_die)
