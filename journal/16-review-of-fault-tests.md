@@ -230,3 +230,28 @@ without Relay crashes in the same way once a loaded library's block lies 16 byte
 `intercept_tls_get_addr=0` that program does not crash, and the check is as strict in every case tried: it
 reports leaks in the program, in a loaded library and from that library's thread-local pointer, and misses
 with or without the option only a block left in such a pointer by a thread that has ended.
+
+## A review of the changes since 2b4c9a1
+
+By someone who wrote none of them. What this reviewer changed in turn is marked **changed**, and needs a
+check of its own.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `LoneSurvivor` has closed tethers, three tests of `unproven` went, and the regroup waits for a close | Yes. Going on from refusals alone is what split a job. | Yes. Eight faults were planted in the witness, the quorum and the wait, and each failed a test. Counting refusals failed five. |
+| `firewall_as_all_neighbours_die` is new | | **Not enough.** It fails with tethers off and refusals counted, but passes if only the latter is planted: at 80 processes the tethers hide it. It also demanded a winner only of a majority of the whole job. **Changed:** those outside must always go on, and a second scenario has 260 processes. That one passes, and fails with the planted fault. |
+| Soak: more assembly memory in a large job | The checker was: it took any phase of over 60 s for a hang. 256 processes on 8 cores sent one target as many large parcels as 1,024 would. That took 78.5 s, with never more than 0.04 s between two. So it was a round trip for each, as documented. The run of 1,024 itself was not repeated. | **No.** It eased the workload. **Changed:** one generation in four has the first workload again. A slow phase now records its deliveries, and is a hang when they stop. |
+| Soak: a killed launcher's processes count as killed | Yes. It missed one that had only just started. | **Not quite.** One that outlived its launcher and left in good order no longer had to be named. **Changed** back. |
+| Soak: who may cast out a majority (7ec79fd) | Too lenient. | Stricter. It only repeats a finding less often. |
+| `link_test.cpp` gives `socket_bytes` | Yes. It gave a socket of no bytes, so every window was all margin, and it waits without calling its sender. Relay does call it. | Yes. No stall is hidden: on sockets of 8 to 128 KiB, none of 180,000 lone items took over 13 ms, so none waited for a delayed acknowledgement. |
+
+Reading the new code found two defects. Both are fixed, with a unit test each.
+
+- A link that was held at the [margin](24-the-end-of-the-window.md) looked less often after every look, and each
+  arriving packet prompts one. After a brief jam with traffic the other way, at least 20 of 120
+  links stood for 100 ms more. The pause now follows the time waited, and the worst of 120 was 6 ms.
+- A process could close a lost guest's watch in good order, by exiting or by giving up on its last words. A
+  guest that had named it too ignores those words, and could count the close toward its quorum. Only the
+  close was reproduced, not a split. That watch now ends in a reset, like a [tether](23-tethers.md).
+
+Under a hard `ulimit -n` of 1,024, 256 processes with two mailboxes held at most 468 descriptors each.
