@@ -31,6 +31,9 @@ struct Gossip {
   Cause cause;
   /// The first that anyone reached. Later losses change the view, but not this.
   std::optional<Verdict> verdict;
+  /// The lost that were on a list that left a quorum. They stay beyond dispute when lists merge, or
+  /// so many leave, that the rest are no quorum.
+  RankSet upheld;
   /// Somebody has these epochs done, so everybody shall.
   EpochByConveyor done;
   /// Nobody has or ever will have a later epoch done.
@@ -47,13 +50,15 @@ struct Gossip {
   bool is_well_formed(const Shape& shape) const {
     const auto fits = [&](const RankSet& set) { return set.fits(shape.size()); };
     return view.is_well_formed(shape) && fits(roll_call.answered) && fits(roll_call.present) &&
-           fits(roll_call.ready) && fits(entered) && (!verdict || fits(verdict->lost));
+           fits(roll_call.ready) && fits(upheld) && fits(entered) &&
+           (!verdict || fits(verdict->lost));
   }
 
   bool operator==(const Gossip&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.view, self.roll_call, self.cause, self.verdict, self.done, self.possible,
-                    self.entered, self.is_calm, self.was_anyone_refused, self.is_hearsay);
+    return std::tie(self.view, self.roll_call, self.cause, self.verdict, self.upheld, self.done,
+                    self.possible, self.entered, self.is_calm, self.was_anyone_refused,
+                    self.is_hearsay);
   }
 };
 

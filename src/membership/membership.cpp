@@ -81,13 +81,12 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
   if (gossip.view.is_firewall_sighted) sight_firewall(now);
   if (gossip.is_calm) return ledger_.learn_done(gossip.done);
   const RankSet& lost = gossip.view.lost;
-  const RankSet beyond_dispute = named_by_a_quorum(gossip);
   const bool is_from_another_side = lost.contains(self_) || lost.contains(from) ||
-                                    names_the_reachable(gossip.view, within_reach - beyond_dispute);
+                                    is_from_beyond_a_healed_cut(from, gossip, within_reach);
   // One that its own evidence or a quorum has condemned takes no side. Otherwise it would name
   // those that named it, and be believed by their own side.
   const bool is_loss_expected =
-      lost.contains(self_) && (does_own_evidence_condemn_self() || beyond_dispute.contains(self_));
+      lost.contains(self_) && (does_own_evidence_condemn_self() || gossip.upheld.contains(self_));
   const bool is_from_a_minority =
       is_from_another_side && !is_loss_expected && !has_quorum_in(gossip);
   const bool is_credible =
@@ -102,6 +101,7 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
     give_up_on(from, "was cut off, and has given up on the rest", now);
   } else if (lost.contains(self_)) {
     ledger_.learn_done(gossip.done);
+    gossip_.upheld = gossip.upheld;
     be_excluded(lost, now);
   } else if (is_credible) {
     merge(from, gossip, now);
@@ -239,11 +239,17 @@ std::optional<Time> Membership::attestation_since(Time now) const {
   return view_changed_at_;
 }
 
-/// So it is with a list that was drawn just as a cut healed, when only some hosts were back.
-bool Membership::names_the_reachable(const View& view, const RankSet& within_reach) const {
-  const RankSet named = view.named_for_silence();
-  return std::ranges::any_of(within_reach.ranks(),
-                             [&](Rank rank) { return named.contains(rank) && !is_absent(rank); });
+/// A list that was drawn when only some hosts were back names others that this process can reach.
+/// So does the list for a dead link, but that names one node, and bystanders pass it on too.
+bool Membership::is_from_beyond_a_healed_cut(Rank from, const Gossip& gossip,
+                                             const RankSet& within_reach) const {
+  const RankSet named = gossip.view.named_for_silence() - gossip.upheld;
+  const auto is_named = [&](Rank rank) { return named.contains(rank) && !is_absent(rank); };
+  if (std::ranges::none_of(within_reach.ranks(), is_named)) return false;
+  const std::vector<Rank> ranks = named.ranks();
+  const auto is_elsewhere = [&](Rank rank) { return !shape_.share_node(rank, ranks.front()); };
+  return std::ranges::any_of(ranks, is_elsewhere) ||
+         is_party_to_a_complaint(from, gossip.view, shape_);
 }
 
 bool Membership::does_own_evidence_condemn_self() const {
@@ -254,13 +260,6 @@ bool Membership::does_own_evidence_condemn_self() const {
   // A refusal does not count, since this process is about to dispute it.
   const RankSet at_dead_links = name_the_lost(view, shape_, present) - view.condemned();
   return view.gone.contains(self_) || at_dead_links.contains(self_);
-}
-
-/// That stands even if so many of the quorum have left since that the rest are none.
-RankSet Membership::named_by_a_quorum(const Gossip& gossip) const {
-  if (!gossip.verdict) return {};
-  const View first{.lost = gossip.verdict->lost};
-  return has_quorum(first, roster_, covers_everyone(gossip.entered)) ? first.lost : RankSet{};
 }
 
 bool Membership::has_quorum_in(const Gossip& gossip) const {
@@ -284,6 +283,9 @@ void Membership::alarm(const Cause& cause, Time now) {
 void Membership::note_view(bool has_grown, Time now) {
   if (!has_grown) return;
   gossip_.roll_call = {};
+  if (!gossip_.upheld.includes(gossip_.view.lost) && has_quorum_in(gossip_)) {
+    gossip_.upheld.merge(gossip_.view.lost);
+  }
   written_off_ = written_off(gossip_.view, shape_);
   is_any_accused_ = !open_complaints(gossip_.view, shape_).empty();
   has_taken_a_side_ |= is_any_complaint_settled(gossip_.view, shape_);
@@ -305,6 +307,7 @@ void Membership::merge(Rank from, const Gossip& gossip, Time now) {
     gossip_.verdict = gossip.verdict;
     ++version_;
   }
+  note(gossip_.upheld.merge(gossip.upheld));
   if (gossip.was_anyone_refused) note(!std::exchange(gossip_.was_anyone_refused, true));
   note_view(gossip_.view.merge(gossip.view, shape_), now);
   if (gossip_.view == gossip.view) {

@@ -90,6 +90,41 @@ Scenario dead_link_beside_random_sleepers(std::uint64_t seed) {
   return scenario;
 }
 
+/// Host 0 is all newcomers, and they do not count yet because rank 3 sleeps as it enters. So the
+/// list for the link between hosts 0 and 1 leaves no quorum, and host 2 can reach both ends.
+Scenario dead_link_beside_newcomers(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 1, 0, 1, 2, 2}, seed);
+  scenario.restarts_the_crashed = true;
+  scenario.faults = {
+      after_first_epoch(Kind::crash_node, 0),
+      {.kind = Kind::freeze, .moment = Moment::new_generation, .victim = 3, .length = 3 * timeout},
+      {.kind = Kind::dead_link,
+       .moment = Moment::new_generation,
+       .delay = 100ms,
+       .victim = 1,
+       .side_of_host = {1, -1, 0}}};
+  return scenario;
+}
+
+/// Host 1 loses its links with hosts 0 and 5 while the rest sleep. Each of the two lists leaves a
+/// quorum, and the first to wake merge them into one that does not.
+Scenario two_dead_links_beside_sleepers(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3, 4, 4, 4, 5, 5, 5}, seed);
+  scenario.hops = 2;
+  scenario.regrouping_percent = 0;
+  scenario.faults = {{.kind = Kind::dead_link, .delay = 1ms, .side_of_host = {1, -1, 0, 0, 0, 0}},
+                     {.kind = Kind::dead_link,
+                      .delay = 4ms,
+                      .length = timeout + 800ms,
+                      .side_of_host = {0, 1, 0, 0, 0, -1}}};
+  Random random{seed + 1};
+  for (Rank sleeper = 6; sleeper < scenario.size(); ++sleeper) {
+    scenario.faults.push_back(
+        {.kind = Kind::freeze, .victim = sleeper, .length = 2 * timeout + random.up_to(1s)});
+  }
+  return scenario;
+}
+
 /// Rank 1 dies while a short-lived firewall has reset every watch on it, and its node-mate sleeps.
 Scenario crash_hidden_beside_a_sleeper(std::uint64_t seed) {
   Scenario scenario = job_on({0, 1, 1}, seed);
@@ -133,6 +168,8 @@ const std::map<std::string, Story>& stories() {
       {"dead-link-beside-sleepers", dead_link_beside_sleepers},
       {"dead-link-beside-late-sleepers", dead_link_beside_late_sleepers},
       {"dead-link-beside-random-sleepers", dead_link_beside_random_sleepers},
+      {"dead-link-beside-newcomers", dead_link_beside_newcomers},
+      {"two-dead-links-beside-sleepers", two_dead_links_beside_sleepers},
       {"leaver-without-successors", leaver_without_successors},
       {"crash-hidden-beside-a-dead-link", crash_hidden_beside_a_dead_link},
       {"crash-hidden-beside-a-sleeper", crash_hidden_beside_a_sleeper}};

@@ -150,9 +150,8 @@ TEST(Membership, OneThatAQuorumNamedAcceptsItsLossAfterSomeOfThemHaveLeft) {
   Ledger ledger;
   Membership membership{roster, shape, 3, ledger};
   const RankSet named = set_of({2, 3});
-  membership.hear(
-      1, Gossip{.view = {.exited = set_of({0}), .lost = named}, .verdict = Verdict{{}, named}},
-      Time{});
+  membership.hear(1, Gossip{.view = {.exited = set_of({0}), .lost = named}, .upheld = named},
+                  Time{});
   EXPECT_TRUE(membership.is_lost(3));
 }
 
@@ -162,8 +161,7 @@ TEST(Membership, AQuorumsListIsFollowedAgainstHostsThatAnswerAfterSomeOfItHaveLe
   Ledger ledger;
   Membership membership{roster, shape, 2, ledger};
   const RankSet named = set_of({0});
-  const Gossip gossip{.view = {.exited = set_of({1}), .lost = named},
-                      .verdict = Verdict{{}, named}};
+  const Gossip gossip{.view = {.exited = set_of({1}), .lost = named}, .upheld = named};
   membership.hear(1, gossip, Time{}, /*within_reach=*/named);
   EXPECT_TRUE(membership.is_lost(0));
 }
