@@ -89,6 +89,20 @@ TEST(Membership, AMinorityIsNotFollowedAgainstHostsThatStillAnswer) {
   }
 }
 
+TEST(Membership, ADeadLinksListWithoutAQuorumIsTakenFromABystanderButNotFromAnEnd) {
+  const Roster roster = spread_roster(6);
+  const Shape shape = roster.shape();
+  const Gossip gossip{
+      .view = {.gone = set_of({0, 1}), .complaints = {{3, 2}}, .lost = set_of({0, 1, 2})}};
+  for (const Rank teller : {3, 4}) {
+    Ledger ledger;
+    Membership membership{roster, shape, 5, ledger};
+    membership.hear(teller, gossip, Time{}, /*within_reach=*/set_of({2}));
+    membership.tick(Time{} + Membership::settling_time);
+    EXPECT_EQ(membership.is_absent(teller), teller == 3);
+  }
+}
+
 TEST(Membership, OnceAFirewallIsSightedEachProcessSeeksItsMissingNodeMates) {
   Roster roster = spread_roster(4);
   roster.members[0].node_key = roster.members[1].node_key;
