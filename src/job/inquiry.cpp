@@ -16,7 +16,7 @@ Inquiry::Inquiry(Switchboard& switchboard, const Generation& generation, Rank re
     : switchboard_(switchboard), refuser_(refuser), deadline_(now + longest_inquiry) {
   try {
     for (const Rank rank : on_its_node) {
-      const auto address = address_of(generation.roster.members[rank], generation.own_entry());
+      const auto address = address_of(rank, generation);
       os::Socket socket = os::Socket::open(address);
       socket.reset_on_close();
       calls_.emplace(rank, Call{address, std::move(socket)});

@@ -37,8 +37,7 @@ void LinkBroker::order(ConveyorId conveyor, std::uint64_t plan, const std::vecto
 
     Hello hello = hello_to(peer, Purpose::link, generation_);
     hello.link = {conveyor, link.id.hop, plan, link.socket_bytes};
-    const os::Address address =
-        address_of(generation_.roster.members[peer], generation_.own_entry());
+    const os::Address address = address_of(peer, generation_);
     os::Descriptor memory;
     Line::Extras extras;
     if (address.is_local()) {

@@ -15,14 +15,6 @@ constexpr Duration dying_time = 100ms;
 
 }  // namespace
 
-Hello hello_to(Rank rank, Purpose purpose, const Generation& generation) {
-  return {.purpose = purpose,
-          .from = generation.own_entry().incarnation,
-          .to = generation.roster.members[rank].incarnation,
-          .roster_id = generation.roster.id,
-          .generation = generation.roster.generation};
-}
-
 std::vector<Line*> Lookout::Peer::lines() {
   std::vector<Line*> lines;
   if (control) lines.push_back(&*control);
@@ -39,8 +31,7 @@ Lookout::Lookout(Switchboard& switchboard, const Generation& generation, Members
   for (const Rank rank : overlay_.successors()) add_control(rank, now);
   if (overlay_.is_scout() && overlay_.ring_count() > 0) {
     const Rank rank = overlay_.along_ring(0, 1);
-    peers_.at(rank).sounding.emplace(
-        switchboard, address_of(generation.roster.members[rank], generation.own_entry()), now);
+    peers_.at(rank).sounding.emplace(switchboard, address_of(rank, generation), now);
   }
 }
 
@@ -65,8 +56,9 @@ void Lookout::step(Time now) {
     }
     if (!peer.watch || membership_.is_absent(rank)) continue;
     peer.watch->look(now);
-    if (is_present_behind_a_firewall(rank, peer))
+    if (is_present_behind_a_firewall(rank, peer)) {
       peer.excused_until = now + switchboard_.timeouts.timeout;
+    }
     if (peer.watch->has_timed_out() && now >= peer.excused_until) {
       report_timeout(rank, peer, now);
     } else {
@@ -134,8 +126,7 @@ void Lookout::add_watch(Rank rank, Watch::Pace pace, Time now) {
     return;
   }
   peer.is_scouted = is_scouting;
-  peer.watch.emplace(switchboard_,
-                     address_of(generation_.roster.members[rank], generation_.own_entry()),
+  peer.watch.emplace(switchboard_, address_of(rank, generation_),
                      hello_to(rank, Purpose::watch, generation_), pace, now);
   switchboard_.wake_by(now);
 }
@@ -144,8 +135,7 @@ void Lookout::add_control(Rank rank, Time now) {
   add_watch(rank, Watch::Pace::eager, now);
   Peer& peer = peers_[rank];
   if (peer.control) return;
-  peer.control.emplace(switchboard_,
-                       address_of(generation_.roster.members[rank], generation_.own_entry()),
+  peer.control.emplace(switchboard_, address_of(rank, generation_),
                        hello_to(rank, Purpose::control, generation_), Line::Extras{});
   switchboard_.wake_by(now);
 }
@@ -210,8 +200,9 @@ void Lookout::seek(Time now) {
   for (const auto& [rank, peer] : peers_) {
     const bool is_unanswered =
         peer.watch && (!peer.watch->last_answer() || peer.watch->is_silent());
-    if (is_unanswered && !membership_.is_absent(rank))
+    if (is_unanswered && !membership_.is_absent(rank)) {
       unanswering_nodes.insert(shape.node_of(rank));
+    }
   }
   for (const Rank rank : sought) {
     if (unanswering_nodes.contains(shape.node_of(rank))) continue;

@@ -14,8 +14,6 @@
 
 namespace relay {
 
-Hello hello_to(Rank rank, Purpose purpose, const Generation& generation);
-
 class Lookout {
  public:
   struct Peer {
@@ -57,8 +55,8 @@ class Lookout {
   /// Whether those that this process calls from the start are all connected, or absent. Anyone that
   /// it calls counts as one, if a firewall may have taken all its other connections.
   bool has_reached_successors();
-  /// Those of them that are on other nodes, and not absent. If there are none, one that it has
-  /// called since stands in, and a running one for choice.
+  /// The successors on other nodes that are not absent. If there are none, one that it has called
+  /// since stands in, and a running one for choice.
   std::vector<Rank> remote_successors() const;
 
  private:

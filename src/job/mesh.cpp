@@ -287,8 +287,8 @@ void Mesh::keep_vigil(Time now) {
     }
     const Vigil::Findings findings = vigil_.review(neighbours, now);
     for (const Rank rank : findings.to_ping) {
-      if (Channel* const channel = lookout_.peers()[rank].control->channel())
-        tell(*channel, Ping{});
+      Channel* const channel = lookout_.peers().at(rank).control->channel();
+      if (channel) tell(*channel, Ping{});
     }
     if (!findings.to_report.empty()) {
       os::log(

@@ -13,6 +13,8 @@
 
 namespace relay {
 
+class Generation;
+
 enum class Purpose : std::uint8_t {
   control,  ///< Gossip and questions, both ways.
   watch,    ///< Nothing but last words, so that the kernels' keepalive never stops.
@@ -94,5 +96,9 @@ inline void tell(Channel& channel, const Message& message, std::vector<int> desc
 os::Address local_address_of(std::uint64_t incarnation);
 /// How `caller` reaches `member`.
 os::Address address_of(const Member& member, const Member& caller);
+
+// How this process reaches and greets another of its generation.
+os::Address address_of(Rank rank, const Generation& generation);
+Hello hello_to(Rank rank, Purpose purpose, const Generation& generation);
 
 }  // namespace relay

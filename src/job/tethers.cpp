@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "job/lookout.hpp"
 #include "os/sweep.hpp"
 
 namespace relay {
@@ -78,8 +77,7 @@ Tethers::Channels Tethers::release() {
 
 void Tethers::dial(Rank rank) {
   if (!dials_tether(generation_.roster, generation_.self, rank)) return;
-  calls_.try_emplace(rank, switchboard_,
-                     address_of(generation_.roster.members[rank], generation_.own_entry()),
+  calls_.try_emplace(rank, switchboard_, address_of(rank, generation_),
                      hello_to(rank, Purpose::tether, generation_), Line::Extras{});
   switchboard_.wake_by(Time{});
 }

@@ -1,7 +1,6 @@
 #include "membership/membership.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace relay {
 namespace {
@@ -73,70 +72,6 @@ void Membership::sight_firewall(Time now) {
 
 void Membership::attest(Rank rank) {
   note(gossip_.roll_call.present.insert(rank));
-}
-
-void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& within_reach) {
-  if (is_lost(from) || is_excluded() || successor_ || !gossip.is_well_formed(shape_)) return;
-  note(gossip_.entered.merge(gossip.entered));
-  if (gossip.view.is_firewall_sighted) sight_firewall(now);
-  if (gossip.is_calm) return ledger_.learn_done(gossip.done);
-  const RankSet& lost = gossip.view.lost;
-  const bool is_from_another_side = lost.contains(self_) || lost.contains(from) ||
-                                    is_from_beyond_a_healed_cut(from, gossip, within_reach);
-  // One that its own evidence or a quorum has condemned takes no side. Otherwise it would name
-  // those that named it, and be believed by their own side.
-  const bool is_loss_expected =
-      lost.contains(self_) && (does_own_evidence_condemn_self() || gossip.upheld.contains(self_));
-  const bool is_from_a_minority =
-      is_from_another_side && !is_loss_expected && !has_quorum_in(gossip);
-  const bool is_credible =
-      !is_from_a_minority && !lost.contains(self_) && !gossip_.view.gone.contains(from);
-  note_running(now);
-  if (is_credible && may_have_a_rival(gossip, now)) weigh(from, gossip, now);
-  if (gossip.is_hearsay) return;
-  if (hearsay_) {
-    hearsay_->put_aside({from, gossip, within_reach});
-  } else if (is_from_a_minority) {
-    // One that has cut itself off must not take anyone with it.
-    give_up_on(from, "was cut off, and has given up on the rest", now);
-  } else if (lost.contains(self_)) {
-    ledger_.learn_done(gossip.done);
-    gossip_.upheld = gossip.upheld;
-    be_excluded(lost, now);
-  } else if (is_credible) {
-    merge(from, gossip, now);
-  }
-}
-
-void Membership::hear(Rank from, const Farewell& farewell, Time now) {
-  if (ignored_.contains(from)) return;
-  if (farewell.gossip) hear(from, *farewell.gossip, now);
-  if (hearsay_) return hearsay_->put_aside({from, Farewell{farewell.done}});
-  if (is_excluded()) return;
-  ledger_.note_leaver(farewell.done);
-  // One that was already written off belongs to another side, whose exits leave the quorum as it
-  // is.
-  if (!is_lost(from) && !gossip_.view.gone.contains(from)) leavers_.insert(from);
-}
-
-void Membership::hear(Rank from, const Roster& roster, Time now) {
-  if (is_lost(from) || is_excluded() || successor_ || !roster.is_well_formed()) return;
-  const bool is_member = roster.rank_of(roster_.members[self_].incarnation) != Roster::newcomer;
-  const bool is_next =
-      roster.previous_id == roster_.id && roster.generation - 1 == roster_.generation;
-  if (is_member && is_next && regroup_terms_) {
-    successor_ = roster;
-  } else if (!is_member && roster.generation > roster_.generation) {
-    be_excluded(left_behind(roster_, roster), now);
-  } else {
-    give_up_on(from, "has gone on with another side", now);
-  }
-}
-
-void Membership::hear(Rank from, const Succession& succession, Time now) {
-  // Several neighbours say the same, and a large roster is dear to make.
-  if (is_lost(from) || is_excluded() || successor_) return;
-  hear(from, roster_after(roster_, succession), now);
 }
 
 void Membership::resign(const Cause& cause, Time now) {
@@ -239,29 +174,6 @@ std::optional<Time> Membership::attestation_since(Time now) const {
   return view_changed_at_;
 }
 
-/// A list that was drawn when only some hosts were back names others that this process can reach.
-/// So does the list for a dead link, but that names one node, and bystanders pass it on too.
-bool Membership::is_from_beyond_a_healed_cut(Rank from, const Gossip& gossip,
-                                             const RankSet& within_reach) const {
-  const RankSet named = gossip.view.named_for_silence() - gossip.upheld;
-  const auto is_named = [&](Rank rank) { return named.contains(rank) && !is_absent(rank); };
-  if (std::ranges::none_of(within_reach.ranks(), is_named)) return false;
-  const std::vector<Rank> ranks = named.ranks();
-  const auto is_elsewhere = [&](Rank rank) { return !shape_.share_node(rank, ranks.front()); };
-  return std::ranges::any_of(ranks, is_elsewhere) ||
-         is_party_to_a_complaint(from, gossip.view, shape_);
-}
-
-bool Membership::does_own_evidence_condemn_self() const {
-  const View& view = gossip_.view;
-  // It may not have answered since the roll call started afresh.
-  RankSet present = gossip_.roll_call.present;
-  present.insert(self_);
-  // A refusal does not count, since this process is about to dispute it.
-  const RankSet at_dead_links = name_the_lost(view, shape_, present) - view.condemned();
-  return view.gone.contains(self_) || at_dead_links.contains(self_);
-}
-
 bool Membership::has_quorum_in(const Gossip& gossip) const {
   return has_quorum(gossip.view, roster_, covers_everyone(gossip.entered));
 }
@@ -294,39 +206,6 @@ void Membership::note_view(bool has_grown, Time now) {
   roll_complete_at_ = never;
   is_confirming_ = false;
   ++version_;
-}
-
-void Membership::merge(Rank from, const Gossip& gossip, Time now) {
-  alarm(gossip.cause, now);
-  note(raise_to(gossip_.done, gossip.done));
-  note(lower_to(gossip_.possible, gossip.possible));
-  // One that is on its own list stopped short of the roll call that would have confirmed it.
-  const bool is_unconfirmed = gossip.verdict && gossip.verdict->lost.contains(from) &&
-                              gossip.verdict->cause.reason == Reason::lost;
-  if (!gossip_.verdict && gossip.verdict && !is_unconfirmed) {
-    gossip_.verdict = gossip.verdict;
-    ++version_;
-  }
-  note(gossip_.upheld.merge(gossip.upheld));
-  if (gossip.was_anyone_refused) note(!std::exchange(gossip_.was_anyone_refused, true));
-  note_view(gossip_.view.merge(gossip.view, shape_), now);
-  if (gossip_.view == gossip.view) {
-    bool has_progressed = gossip_.roll_call.answered.merge(gossip.roll_call.answered);
-    has_progressed |= gossip_.roll_call.present.merge(gossip.roll_call.present);
-    if (has_progressed) progressed_at_ = now;
-    note(has_progressed);
-    note(gossip_.roll_call.ready.merge(gossip.roll_call.ready));
-  }
-}
-
-void Membership::be_excluded(const RankSet& lost, Time now) {
-  if (!is_alarmed() || gossip_.cause.reason > Reason::lost) {
-    alarm({Reason::lost, "was cut off from the rest"}, now);
-  }
-  // Only what the others concluded is kept: this process's own evidence counts for nothing now.
-  gossip_.view = {.lost = lost};
-  note_view(true, now);
-  gossip_.verdict = {gossip_.cause, lost};
 }
 
 void Membership::answer_roll_call() {

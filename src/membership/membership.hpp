@@ -111,8 +111,7 @@ class Membership {
   std::vector<Rank> remaining_on(int node) const;
   /// Ranks to make neighbours of, because they may be out of everyone else's reach.
   std::vector<Rank> ranks_to_seek(Time now) const;
-  /// When it is time to vouch for neighbours that have not answered: how fresh the evidence must
-  /// be.
+  /// Once it is time to vouch for neighbours that have not answered: how fresh the proof must be.
   std::optional<Time> attestation_since(Time now) const;
 
   const std::optional<Roster>& successor() const { return successor_; }
