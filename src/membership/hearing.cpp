@@ -13,7 +13,7 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
   if (gossip.is_calm) return ledger_.learn_done(gossip.done);
   const RankSet& lost = gossip.view.lost;
   const bool is_from_another_side = lost.contains(self_) || lost.contains(from) ||
-                                    is_from_beyond_a_healed_cut(from, gossip, within_reach);
+                                    is_from_beyond_a_healed_cut(gossip, within_reach);
   // One that its own evidence or a quorum has condemned takes no side. Otherwise it would name
   // those that named it, and be believed by their own side.
   const bool is_loss_expected =
@@ -70,16 +70,15 @@ void Membership::hear(Rank from, const Succession& succession, Time now) {
 }
 
 /// A list that was drawn when only some hosts were back names others that this process can reach.
-/// So does the list for a dead link, but that names one node, and bystanders pass it on too.
-bool Membership::is_from_beyond_a_healed_cut(Rank from, const Gossip& gossip,
+/// So does the list for a dead link, but that names just one node, and is followed.
+bool Membership::is_from_beyond_a_healed_cut(const Gossip& gossip,
                                              const RankSet& within_reach) const {
-  const RankSet named = gossip.view.named_for_silence() - gossip.upheld;
-  const auto is_named = [&](Rank rank) { return named.contains(rank) && !is_absent(rank); };
-  if (std::ranges::none_of(within_reach.ranks(), is_named)) return false;
-  const std::vector<Rank> ranks = named.ranks();
-  const auto is_elsewhere = [&](Rank rank) { return !shape_.share_node(rank, ranks.front()); };
-  return std::ranges::any_of(ranks, is_elsewhere) ||
-         is_party_to_a_complaint(from, gossip.view, shape_);
+  const std::vector<Rank> named = gossip.view.named_for_silence().ranks();
+  const auto is_with_the_first = [&](Rank rank) { return shape_.share_node(rank, named.front()); };
+  const auto is_wronged = [&](Rank rank) {
+    return within_reach.contains(rank) && !gossip.upheld.contains(rank) && !is_absent(rank);
+  };
+  return !std::ranges::all_of(named, is_with_the_first) && std::ranges::any_of(named, is_wronged);
 }
 
 bool Membership::does_own_evidence_condemn_self() const {

@@ -89,18 +89,17 @@ TEST(Membership, AMinorityIsNotFollowedAgainstHostsThatStillAnswer) {
   }
 }
 
-TEST(Membership, ADeadLinksListWithoutAQuorumIsTakenFromABystanderButNotFromAnEnd) {
+TEST(Membership, ADeadLinksListIsFollowedEvenIfItLeavesNoQuorum) {
   const Roster roster = spread_roster(6);
   const Shape shape = roster.shape();
+  Ledger ledger;
+  Membership membership{roster, shape, 5, ledger};
   const Gossip gossip{
       .view = {.gone = set_of({0, 1}), .complaints = {{3, 2}}, .lost = set_of({0, 1, 2})}};
-  for (const Rank teller : {3, 4}) {
-    Ledger ledger;
-    Membership membership{roster, shape, 5, ledger};
-    membership.hear(teller, gossip, Time{}, /*within_reach=*/set_of({2}));
-    membership.tick(Time{} + Membership::settling_time);
-    EXPECT_EQ(membership.is_absent(teller), teller == 3);
-  }
+  membership.hear(4, gossip, Time{}, /*within_reach=*/set_of({2}));
+  EXPECT_FALSE(membership.is_absent(4));
+  membership.tick(Time{} + Membership::settling_time);
+  EXPECT_TRUE(membership.is_lost(2));
 }
 
 TEST(Membership, OnceAFirewallIsSightedEachProcessSeeksItsMissingNodeMates) {
@@ -178,6 +177,17 @@ TEST(Membership, AQuorumsListIsFollowedAgainstHostsThatAnswerAfterSomeOfItHaveLe
   const Gossip gossip{.view = {.exited = set_of({1}), .lost = named}, .upheld = named};
   membership.hear(1, gossip, Time{}, /*within_reach=*/named);
   EXPECT_TRUE(membership.is_lost(0));
+}
+
+TEST(Membership, AQuorumsListIsFollowedAgainstHostsThatAnswerAfterLaterLosses) {
+  const Roster roster = spread_roster(5);
+  const Shape shape = roster.shape();
+  Ledger ledger;
+  Membership membership{roster, shape, 2, ledger};
+  const RankSet named = set_of({3, 4});
+  const Gossip gossip{.view = {.gone = set_of({0}), .lost = set_of({0, 3, 4})}, .upheld = named};
+  membership.hear(1, gossip, Time{}, /*within_reach=*/named);
+  EXPECT_TRUE(membership.is_lost(3));
 }
 
 TEST_F(LastOfThree, TheRegroupWaitsForACloseThatWasLostIfTheQuorumNeedsIt) {
