@@ -5,6 +5,14 @@
 #include "membership/membership.hpp"
 
 namespace relay {
+namespace {
+
+bool is_within_one_node(const RankSet& set, const Shape& shape) {
+  const std::vector<Rank> ranks = set.ranks();
+  return std::ranges::all_of(ranks, [&](Rank rank) { return shape.share_node(rank, ranks[0]); });
+}
+
+}  // namespace
 
 void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& within_reach) {
   if (is_lost(from) || is_excluded() || successor_ || !gossip.is_well_formed(shape_)) return;
@@ -12,14 +20,7 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
   if (gossip.view.is_firewall_sighted) sight_firewall(now);
   if (gossip.is_calm) return ledger_.learn_done(gossip.done);
   const RankSet& lost = gossip.view.lost;
-  const bool is_from_another_side = lost.contains(self_) || lost.contains(from) ||
-                                    is_from_beyond_a_healed_cut(gossip, within_reach);
-  // One that its own evidence or a quorum has condemned takes no side. Otherwise it would name
-  // those that named it, and be believed by their own side.
-  const bool is_loss_expected =
-      lost.contains(self_) && (does_own_evidence_condemn_self() || gossip.upheld.contains(self_));
-  const bool is_from_a_minority =
-      is_from_another_side && !is_loss_expected && !has_quorum_in(gossip);
+  const bool is_from_a_minority = is_a_minoritys_list(from, gossip, within_reach);
   const bool is_credible =
       !is_from_a_minority && !lost.contains(self_) && !gossip_.view.gone.contains(from);
   note_running(now);
@@ -69,26 +70,39 @@ void Membership::hear(Rank from, const Succession& succession, Time now) {
   hear(from, roster_after(roster_, succession), now);
 }
 
-/// A list that was drawn when only some hosts were back names others that this process can reach.
-/// So does the list for a dead link, but that names just one node, and is followed.
-bool Membership::is_from_beyond_a_healed_cut(const Gossip& gossip,
-                                             const RankSet& within_reach) const {
-  const std::vector<Rank> named = gossip.view.named_for_silence().ranks();
-  const auto is_with_the_first = [&](Rank rank) { return shape_.share_node(rank, named.front()); };
-  const auto is_wronged = [&](Rank rank) {
-    return within_reach.contains(rank) && !gossip.upheld.contains(rank) && !is_absent(rank);
-  };
-  return !std::ranges::all_of(named, is_with_the_first) && std::ranges::any_of(named, is_wronged);
+bool Membership::is_a_minoritys_list(Rank from, const Gossip& gossip,
+                                     const RankSet& within_reach) const {
+  const RankSet& lost = gossip.view.lost;
+  // A dead link costs one node, which the rest can all reach. A list that names more is a side's,
+  // and the roll call that came before it may be that side's too.
+  const bool is_for_a_dead_link = is_within_one_node(gossip.view.named_for_silence(), shape_);
+  if (!lost.contains(self_)) {
+    const bool is_from_another_side =
+        lost.contains(from) || (!is_for_a_dead_link && names_the_reachable(gossip, within_reach));
+    return is_from_another_side && !has_quorum_in(gossip);
+  }
+  // One that its own evidence or a quorum has condemned takes no side. Otherwise it would name
+  // those that named it, and be believed by their own side.
+  const bool is_loss_expected = gossip_.view.gone.contains(self_) ||
+                                gossip.upheld.contains(self_) ||
+                                (is_for_a_dead_link && does_own_roll_call_condemn_self());
+  return !is_loss_expected && !has_quorum_in(gossip);
 }
 
-bool Membership::does_own_evidence_condemn_self() const {
+/// A list that was drawn when only some hosts were back names others that this process can reach.
+bool Membership::names_the_reachable(const Gossip& gossip, const RankSet& within_reach) const {
+  const RankSet named = gossip.view.named_for_silence() - gossip.upheld;
+  return std::ranges::any_of(within_reach.ranks(),
+                             [&](Rank rank) { return named.contains(rank) && !is_absent(rank); });
+}
+
+bool Membership::does_own_roll_call_condemn_self() const {
   const View& view = gossip_.view;
   // It may not have answered since the roll call started afresh.
   RankSet present = gossip_.roll_call.present;
   present.insert(self_);
   // A refusal does not count, since this process is about to dispute it.
-  const RankSet at_dead_links = name_the_lost(view, shape_, present) - view.condemned();
-  return view.gone.contains(self_) || at_dead_links.contains(self_);
+  return (name_the_lost(view, shape_, present) - view.condemned()).contains(self_);
 }
 
 void Membership::merge(Rank from, const Gossip& gossip, Time now) {

@@ -124,8 +124,10 @@ class Membership {
   bool is_excluded() const { return is_lost(self_); }
   bool has_settled(Time now) const { return now >= view_changed_at_ + settling_time; }
   bool covers_everyone(const RankSet& ranks) const { return ranks.count() == shape_.size(); }
-  bool is_from_beyond_a_healed_cut(const Gossip& gossip, const RankSet& within_reach) const;
-  bool does_own_evidence_condemn_self() const;
+  /// Whether the teller has cut itself off, so that its list must not be followed.
+  bool is_a_minoritys_list(Rank from, const Gossip& gossip, const RankSet& within_reach) const;
+  bool names_the_reachable(const Gossip& gossip, const RankSet& within_reach) const;
+  bool does_own_roll_call_condemn_self() const;
   bool has_quorum_in(const Gossip& gossip) const;
   /// Whether `lost` says all that the evidence does.
   bool is_judged() const { return written_off_ == gossip_.view.lost; }

@@ -78,7 +78,7 @@ Time Socket::last_answer() const {
 void Socket::post(Message message, Time departure) {
   Stage& stage = connection_->stage;
   std::list<Letter>& letters = connection_->inboxes[1 - end_].letters;
-  Time arrival = stage.network.arrival(self().host, peer().host, departure);
+  Time arrival = stage.network.message_arrival(self().host, peer().host, departure);
   if (!letters.empty()) arrival = std::max(arrival, letters.back().arrival);
   letters.push_back({departure, arrival, std::move(message)});
   stage.timeline.at(arrival, [&thread = peer().control] { thread.wake(); });

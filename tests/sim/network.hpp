@@ -1,5 +1,6 @@
 // The paths between hosts: how long they take, and when they are cut. Connections are reliable, so
-// a cut only holds bytes back, and one that is open in one direction alone is as good as closed.
+// a cut only holds bytes back. One that is open in one direction lets messages through that way,
+// but no call, no keepalive and no data link, which all need an answer.
 #pragma once
 
 #include <algorithm>
@@ -20,6 +21,8 @@ struct Cut {
   /// By host. Those with 1 can't reach those with -1, and those with 0 reach all.
   std::vector<int> side_of_host;
   Manner manner = Manner::silent;
+  /// Those with -1 still hear those with 1.
+  bool is_one_way = false;
 
   bool separates(int host, int other) const { return side_of_host[host] * side_of_host[other] < 0; }
 };
@@ -56,6 +59,17 @@ class Network {
     const Time opening = opens_at(from_host, to_host, departure);
     if (opening == never) return never;
     if (opening > departure) return opening + random_.up_to(longest_retransmission);
+    return departure + random_.skewed_up_to(longest_transit_);
+  }
+
+  /// Of a message on a connection that stands.
+  Time message_arrival(int from_host, int to_host, Time departure) {
+    const auto holds_it_back = [&](const Cut& cut) {
+      const bool leaks = cut.is_one_way && cut.side_of_host[from_host] == 1;
+      return cut.separates(from_host, to_host) && cut.start <= departure && departure < cut.end &&
+             !leaks;
+    };
+    if (std::ranges::any_of(cuts_, holds_it_back)) return arrival(from_host, to_host, departure);
     return departure + random_.skewed_up_to(longest_transit_);
   }
 

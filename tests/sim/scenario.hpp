@@ -53,6 +53,7 @@ struct Fault {
   /// Of a cut, as in Cut. Both are drawn when it strikes, unless there are sides.
   std::vector<int> side_of_host;
   Cut::Manner manner = Cut::Manner::silent;
+  bool is_one_way = false;
 };
 
 /// A bug put into the fakes on purpose, to show that the checkers notice.

@@ -125,6 +125,18 @@ Scenario two_dead_links_beside_sleepers(std::uint64_t seed) {
   return scenario;
 }
 
+/// The smaller side can still be heard, and one of the larger wakes to its complaints and its list.
+Scenario one_way_cut_beside_a_sleeper(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 8, 8}, seed);
+  Random random{seed + 1};
+  Fault cut = cut_between({-1, 1, 1, 1, 1, -1, -1, -1, -1}, Cut::Manner::silent);
+  cut.kind = Kind::partition;
+  cut.is_one_way = true;
+  const Rank sleeper = random.between(10, 17);
+  scenario.faults = {cut, after_first_epoch(Kind::freeze, sleeper, timeout + random.up_to(2s))};
+  return scenario;
+}
+
 /// Rank 1 dies while a short-lived firewall has reset every watch on it, and its node-mate sleeps.
 Scenario crash_hidden_beside_a_sleeper(std::uint64_t seed) {
   Scenario scenario = job_on({0, 1, 1}, seed);
@@ -170,6 +182,7 @@ const std::map<std::string, Story>& stories() {
       {"dead-link-beside-random-sleepers", dead_link_beside_random_sleepers},
       {"dead-link-beside-newcomers", dead_link_beside_newcomers},
       {"two-dead-links-beside-sleepers", two_dead_links_beside_sleepers},
+      {"one-way-cut-beside-a-sleeper", one_way_cut_beside_a_sleeper},
       {"leaver-without-successors", leaver_without_successors},
       {"crash-hidden-beside-a-dead-link", crash_hidden_beside_a_dead_link},
       {"crash-hidden-beside-a-sleeper", crash_hidden_beside_a_sleeper}};

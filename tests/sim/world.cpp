@@ -155,7 +155,7 @@ void World::cut(const Fault& fault, int host) {
   stage_.trace("the hosts' sides are {}, in manner {}", drawn.side_of_host,
                static_cast<int>(drawn.manner));
   const Time end = fault.length ? stage_.now() + *fault.length : never;
-  stage_.network.add({stage_.now(), end, drawn.side_of_host, drawn.manner});
+  stage_.network.add({stage_.now(), end, drawn.side_of_host, drawn.manner, drawn.is_one_way});
   for (const auto& process : population_.processes) process->body().control.wake();
 }
 

@@ -157,6 +157,20 @@ TEST(Membership, OneThatHasYetToAnswerAnAccusationDoesNotAcceptAMinoritysList) {
   EXPECT_FALSE(membership.is_lost(0));
 }
 
+TEST(Membership, OneThatWakesToTheAccusationsOfAMinorityDoesNotAcceptItsList) {
+  const Roster roster = spread_roster(5);
+  const Shape shape = roster.shape();
+  Ledger ledger;
+  Membership membership{roster, shape, 2, ledger};
+  const RankSet minority = set_of({3, 4});
+  Gossip gossip{.view = {.complaints = {{3, 0}, {3, 1}, {3, 2}, {4, 2}}},
+                .roll_call = {minority, minority}};
+  membership.hear(3, gossip, Time{});
+  gossip.view.lost = set_of({0, 1, 2});
+  membership.hear(3, gossip, Time{});
+  EXPECT_FALSE(membership.is_lost(2));
+}
+
 TEST(Membership, OneThatAQuorumNamedAcceptsItsLossAfterSomeOfThemHaveLeft) {
   const Roster roster = spread_roster(4);
   const Shape shape = roster.shape();
