@@ -87,14 +87,52 @@ model, the release fault tests and 200 fresh runs of `relay-chaos run` all passe
 The last change cured 4096337345 and 2387304849. In both, a sleeper woke to its own side's list, could reach
 the hosts on it, and broke with that side. The four seeds of the last row also fail without that change.
 
-**Not fixed, and not excused:**
+## Whose list is a minority's?
 
-- 3503318797 and 826618514. A link dies in a generation whose newcomers do not count yet, so the list leaves no
-  quorum. A bystander that can reach the named end gives up on another bystander that has taken the list.
-  Sparing a list that its own roll call bears out did not help, and was dropped. The fault is in giving up on
-  whoever passes a list on, and not only on those who drew it.
+A process gives up on the teller of a list that leaves no quorum, if the list names itself or a host that it
+can reach. That keeps a minority from taking the job along when a cut heals. Three seeds of the last row,
+and a soak, showed three ways to get it wrong. The rule is now one function, in `src/membership/hearing.cpp`.
+
+| Story | From | Broken before | After |
+|---|---|---|---|
+| `dead-link-beside-newcomers` | 3503318797, 826618514 | 1,687 of 2,000 | 0 of 20,000 |
+| `two-dead-links-beside-sleepers` | 3261860563 | 12 of 2,000 | 0 of 20,000 |
+| `one-way-cut-beside-a-sleeper` | A local soak, seed 25 | 876 of 2,000 | 0 of 20,000 |
+
+**A dead link's list names one node, and a side's names more.** That settles the first and the third.
+
+- Where newcomers do not count yet, the list for a dead link may leave no quorum. Everyone can reach the
+  named end, so bystanders gave up on each other. Now a list that names one node for silence is followed.
+  The price: if one host is half the job, a neighbour may follow a minority against it as a cut heals.
+- A process of the majority woke in a one-way cut, and read the minority's complaints and roll call first.
+  By that evidence it was the end of a dead link, so it accepted the minority's list and was left out.
+  Now its own roll call counts only for a list that names one node. The simulator had taken a one-way cut
+  for a closed one. It can now let messages through one way, so far only in this story.
+
+**What a quorum has named stays named.** In 3261860563 two links died, and each of two lists left a quorum.
+The first sleepers merged them into one that did not, and a later sleeper took them for a minority. Only the
+first verdict had been beyond dispute. Now gossip carries all who were on any list with a quorum.
+
+Tried and dropped:
+
+| Option | What happened |
+|---|---|
+| Follow a bystander, but give up on the end that tells the same list, as first diagnosed | 21 of 20,000 of the first story broke. Giving up restarts the roll call, and the named end then judged by an empty one. |
+| Follow a list against hosts that have missed one's own roll call | Meant for the split below, it made that worse: 35 of 3,000, against 3 of 12,000. |
+
+RUNS
+
+## Not fixed, and not excused
+
+- A split healed just as both sides drew their lists, and crashes had left neither a quorum (local soak, seed 31).
+  Healthy processes were named by their own side and host. The simulator shows how: each side gives up on the
+  other's tellers one by one, and a process that has yet to hear its own side's list carries that across. Its
+  checker allows naming anyone at a long cut. Made to forbid naming a live node-mate, it failed 3 of 12,000 such
+  splits. That rule and its story are not in the tests, since there is no fix yet.
+- A cut healed as it timed out, and one host of the smaller side was back in time (local soak, seed 22). It
+  stayed in the job, and was told the list of the other three. The soak calls that naming the healthy, since
+  that host never lost them. They were silent to the majority for the timeout, so we see no better list.
 - 3261848962 is the case above: the first sleeper is paused again just as it takes a list.
-- 3261860563 names a healthy process. Its trace has not been read.
 - 1147914988 also fails on the code from before this work. A firewall goes up just after a crash, and the only
   process that watches a refuser is paused before it objects. It passes with tethers, which should cover it once an epoch is
   done in a job of up to 256, but they also moved every delay.
