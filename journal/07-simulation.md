@@ -71,8 +71,8 @@ hangs in the first 20,000 seeds were the simulated program's: it slept after one
   there: see [16-review-of-fault-tests.md](16-review-of-fault-tests.md).
 - No threads: the ledger's lock, the rings' memory orders and the doorbell are left to ThreadSanitizer.
   A process dies only before a send or between steps.
-- Cuts hold bytes back but lose none, are the same in both directions, and forge no resets. Gossip has
-  no receipts. There is no pause limit, `allow_minority`, `abort`, or shortage of descriptors.
+- Cuts hold bytes back but lose none, are the same in both directions but in one story, and forge no resets.
+  Gossip has no receipts. There is no pause limit, `allow_minority`, `abort`, or shortage of descriptors.
 - The deadlines of P4 are checked only in generation 0. P9 and P10 are not checked at all.
 - The 16,384 processes leave after their crash. They do not regroup.
 - The model has one epoch, one crash, and no partitions, leavers or regroups. It was written by hand

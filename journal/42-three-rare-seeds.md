@@ -120,7 +120,11 @@ Tried and dropped:
 | Follow a bystander, but give up on the end that tells the same list, as first diagnosed | 21 of 20,000 of the first story broke. Giving up restarts the roll call, and the named end then judged by an empty one. |
 | Follow a list against hosts that have missed one's own roll call | Meant for the split below, it made that worse: 35 of 3,000, against 3 of 12,000. |
 
-RUNS
+On the last code, at a load of 150 to 400, these passed: 150,000 fresh seeds, 20,000 of
+`dead-link-beside-random-sleepers`, the Spin model, the release fault tests and 100 fresh runs of `relay-chaos run`.
+Twelve local soaks of 130 s, half with one-way cuts and half with cuts that heal at the timeout, broke no promise
+of outcomes. One flagged a time (seed 53): it took a crash that was told in 0.31 s for late news of an earlier cut.
+No checker was changed.
 
 ## Not fixed, and not excused
 
