@@ -17,7 +17,7 @@ add_test(NAME independent.smoke
 set_tests_properties(independent.smoke PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 300)
 
 # The rehearsal needs root, and is reported as skipped without it.
-foreach(case PlantedItems Rehearsal)
+foreach(case PlantedItems Kmer Rehearsal)
   add_test(NAME independent.soak.${case}
     COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/soak/soak_test.py ${case}
             --bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

@@ -89,7 +89,7 @@ class Run:
         return path.name == self.main and kmer_answers.holds_each_kmer_once(text, counts, self.k)
 
 
-def parse_options():
+def parse_options(arguments=None):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("index", type=int, help="of this host, from 0")
     parser.add_argument("hosts", type=int)
@@ -105,7 +105,7 @@ def parse_options():
     parser.add_argument("--launcher-flags", default="", help="more flags for `relay run`")
     parser.add_argument("--bin", type=pathlib.Path, default=HERE / "../../../build/bin",
                         help="the folder of relay and relay-kmer")
-    return parser.parse_args()
+    return parser.parse_args(arguments)
 
 
 if __name__ == "__main__":

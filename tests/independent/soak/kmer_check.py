@@ -29,8 +29,9 @@ class Run:
     def __str__(self):
         kinds = ", ".join(fault.kind for fault in self.faults) or "no fault"
         regrouped = any(record["regrouped"] for record in self.ended.values())
-        return (f"seed {self.first['seed']}, {self.first['command']}: {self.end - self.start:.0f} s, "
-                f"{kinds}, {'a' if regrouped else 'no'} regroup, the answer on {self.answering()}")
+        title = f"seed {self.first['seed']}, {self.first['command']}"
+        return (f"{title}: {self.end - self.start:.0f} s, {kinds}, "
+                f"{'a' if regrouped else 'no'} regroup, the answer on hosts {self.answering()}")
 
     def answering(self):
         return sorted(host for host, record in self.ended.items()

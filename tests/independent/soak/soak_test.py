@@ -2,6 +2,8 @@
 """A short rehearsal keeps every promise, and the checker notices each fault that is planted."""
 
 import argparse
+import concurrent.futures
+import copy
 import json
 import os
 import pathlib
@@ -15,8 +17,11 @@ import unittest
 sys.dont_write_bytecode = True
 
 import check
+import kmer
+import kmer_check
 import local
 from history import Account, History, Stint, read_records
+from world import Fault
 
 SKIPPED = 77
 
@@ -83,6 +88,45 @@ class PlantedItems(unittest.TestCase):
 
     def test_a_missing_record_needs_a_reason(self):
         self.assertIn("checker", dict(self.findings({0: self.records[0]})))
+
+
+class Kmer(unittest.TestCase):
+    """One run of relay-kmer on three hosts on the loopback address, and lies about it."""
+
+    @classmethod
+    def setUpClass(cls):
+        folder = cls.enterClassContext(tempfile.TemporaryDirectory())
+        with socket.socket() as reservation, concurrent.futures.ThreadPoolExecutor(3) as pool:
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            words = ["3", "127.0.0.1", "2", folder, "0", "--megabases=0", f"--bin={BIN}",
+                     f"--port={reservation.getsockname()[1]}"]
+            cls.runs = [kmer.Run(kmer.parse_options([str(index), *words])) for index in range(3)]
+            list(pool.map(kmer.Run.run, cls.runs))
+
+    def setUp(self):
+        self.records = [copy.deepcopy(run.record) for run in self.runs]
+
+    def findings(self, *faults):
+        return "\n".join(kmer_check.Run(self.records, faults).findings())
+
+    def test_the_answer_is_right(self):
+        self.assertEqual(self.findings(), "")
+
+    def test_a_missing_kmer_is_noticed(self):
+        dump = self.runs[0].outputs / "dump"
+        dump.write_text(dump.read_text().partition("\n")[2])
+        self.records[0]["published"] = self.runs[0].judge_outputs()
+        self.assertEqual(self.findings(), "host 0: dump is wrong")
+
+    def test_a_missing_file_is_noticed(self):
+        del self.records[0]["published"]["histo"]
+        self.assertIn("no host has all", self.findings())
+
+    def test_an_answer_from_a_minority_is_noticed(self):
+        started = self.records[0]["started"]
+        cut = Fault("partition", started - 60, started + 60, sides=[[0], [1, 2]])
+        self.assertIn("published by a minority", self.findings(cut))
 
 
 class Rehearsal(unittest.TestCase):
@@ -199,7 +243,7 @@ LIES = {
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin", type=pathlib.Path, required=True)
-    parser.add_argument("case", choices=("PlantedItems", "Rehearsal"))
+    parser.add_argument("case", choices=("PlantedItems", "Kmer", "Rehearsal"))
     arguments = parser.parse_args()
     BIN = arguments.bin
     if arguments.case == "Rehearsal" and not can_make_namespaces():
