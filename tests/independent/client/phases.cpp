@@ -124,7 +124,7 @@ class AllContainers : public Containers {
     add(map, map_, random_() % keys_a_sender);
     const auto target = static_cast<Rank>(turn % 3 == 0 ? round_ % size_ : random_() % size_);
     letters_.send(target, numbered(ledgers_[letters].accepted[target]++));
-    if (turn % 8 == 0) {
+    if (turn % turns_a_parcel_ == 0) {
       parcels_.send(target, make_parcel(round_, job_.rank(), ledgers_[parcels].accepted[target]++));
     }
     if (turn < max_walks) start_walk();
@@ -215,6 +215,8 @@ class AllContainers : public Containers {
   std::mt19937_64 random_;
   const Word assembly_parcels_;
   const Word size_ = job_.size();
+  /// Grows with a large job, whose hot target would otherwise finish no phase between two faults.
+  const Word turns_a_parcel_ = std::max<Word>(8, size_ / 16);
   Word round_ = 0;
   std::array<Ledger, kind_count> ledgers_{};
   std::array<std::vector<Word>, kind_count> earlier_sums_;

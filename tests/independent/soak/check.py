@@ -25,6 +25,7 @@ from world import Fault, World
 CHECKED = ("P1", "P2", "P3", "P4", "P5", "P6", "P7", "regroup", "newcomers", "states", "updates",
            "crash time", "cut time")
 SHOWN_FINDINGS = 8
+LAST_CONTAINER_LANE = 6
 
 
 class Report:
@@ -57,6 +58,9 @@ class Report:
         counts["launchers started again"] = history.launch_count - len(history.recorded_hosts)
         counts["packing: MB pushed to other hosts"] = history.packable_bytes // 10**6
         counts["packing: MB on the wire"] = history.packed_bytes // 10**6
+        counts["phases of the containers done"] = sum(
+            any(account.done for account in accounts.values()) for view in history.views
+            for (_, lane), accounts in view.epochs.items() if lane == LAST_CONTAINER_LANE)
         for process in history.processes:
             ending = process.ending.kind if process.ending else "lost with their host"
             counts[f"processes: {ending}"] += 1
