@@ -4,7 +4,7 @@ import pathlib
 import subprocess
 import sys
 import time
-from signal import SIGCONT, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import network
 from job import Mode
@@ -43,6 +43,21 @@ def partition(trial):
     expect_two_sides(trial, view, hosts, trial.step(f"split off hosts {hosts}"))
     trial.job.network.heal()
     time.sleep(1)
+
+
+def allowed_minority(trial):
+    """The rest die behind a cut, so no exit is witnessed, and only `allow_minority` helps."""
+    job = trial.job
+    job.command_on = lambda host: [*job.client_on(host), "--allow-minority"]
+    view = trial.start()
+    trial.load(view)
+    host = min(reversed(all_hosts(trial)), key=job.shape.per_host.__getitem__)
+    job.network.split([host])
+    trial.step(f"split off host {host}")
+    few = job.ranks_on(view, [host])
+    trial.send(SIGKILL, view, view.without(few))
+    trial.told(view, few, view.without(few))
+    trial.regrouped(view, few)
 
 
 def unplugged(trial):
@@ -293,4 +308,4 @@ def impostor(trial):
 
 SCENARIOS = (cut_of_24_s, partition, unplugged, partition_during_pause, heal_at_the_timeout,
              dead_link, short_cuts, crash_during_cut, packet_loss, reset_connection, damaged_frame,
-             strangers, impostor, rejecting_host, shatter, cut_in_a_jam)
+             strangers, impostor, rejecting_host, shatter, cut_in_a_jam, allowed_minority)

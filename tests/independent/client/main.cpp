@@ -21,6 +21,7 @@ struct Settings {
   int conveyors = 1;
   std::size_t max_item_bytes = 16;
   bool uses_updates = false;
+  relay::RegroupOptions regrouping;
 };
 
 std::string read_memory_use() {
@@ -149,7 +150,7 @@ int run(const Settings& settings) {
       const bool regroups = settings.uses_updates ? run_phases(job, settings.seed, control, record)
                                                   : Member{job, settings, control, record}.run();
       if (!regroups) break;
-      job = job.regroup();
+      job = job.regroup(settings.regrouping);
     }
   } catch (const relay::NotAdmitted&) {
     return 0;
@@ -176,6 +177,7 @@ int main(int argc, char** argv) {
   app.add_option("--conveyors", settings.conveyors, "How many run at once");
   app.add_option("--max-item-bytes", settings.max_item_bytes, "At least 16");
   app.add_flag("--updates", settings.uses_updates, "Update containers instead");
+  app.add_flag("--allow-minority", settings.regrouping.allow_minority, "Regroup on any side");
   CLI11_PARSE(app, argc, argv);
   return audit::run(settings);
 }
