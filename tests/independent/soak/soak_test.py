@@ -210,6 +210,14 @@ def lost_rank_not_named(history):
         stint.failure = stint.failure._replace(lost=lost)
 
 
+def half_a_host_excluded(history):
+    stint = cast_out(history).stints[-1]
+    mate = next(mate for mate in stint.view.told
+                if mate is not stint and mate.process.host == stint.process.host)
+    stint.failure = stint.failure._replace(reason="excluded")
+    mate.failure = mate.failure._replace(reason="lost")
+
+
 def both_sides_go_on(history):
     """The side that was refused gets a generation of its own, beside the majority's."""
     process = cast_out(history)
@@ -235,6 +243,7 @@ LIES = {
     split_outcome: "P6: .* had done",
     healthy_rank_named: "P4: .* were not lost",
     lost_rank_not_named: "P4: .* were lost too",
+    half_a_host_excluded: "P4: .* on its host were told",
     both_sides_go_on: "regroup: two sides finished",
     hang: "P7: .* stood still",
     death_unbidden: "P7: .* (died unbidden|just stops)",

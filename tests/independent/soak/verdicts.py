@@ -54,6 +54,7 @@ def check(world, view, verdicts):
     for (promise, text, failure), verdict in problems.items():
         yield promise, f"{verdict}, {text} ({failure.message})"
     yield from check_one_list(verdicts)
+    yield from check_whole_hosts(verdicts)
     yield from check_one_outcome(view, verdicts)
 
 
@@ -104,6 +105,19 @@ def check_one_list(verdicts):
                 is_same_loss = other.trigger and other.trigger.cause == trigger.cause
                 if is_same_loss and first_losses - set(other.failure.lost):
                     yield "P4", f"one side got two lists. {verdict}, and {other}"
+
+
+def check_whole_hosts(verdicts):
+    """No cut runs through a host, so a process that was cast out alive has its host with it."""
+    cast_out = collections.defaultdict(set)
+    for verdict in verdicts:
+        for stint in verdict.stints if verdict.failure.reason == "excluded" else ():
+            if stint.process.ending and stint.process.ending.kind == "refused":
+                cast_out[stint.process.host].add(stint.rank)
+    for verdict in verdicts:
+        mates = cast_out[verdict.stints[0].process.host]
+        if mates and verdict.failure.reason == "lost":
+            yield "P4", f"{verdict}, while {as_ranges(mates)} on its host were told `excluded`"
 
 
 def check_one_outcome(view, verdicts):
