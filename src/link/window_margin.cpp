@@ -6,6 +6,9 @@ namespace relay {
 namespace {
 
 constexpr std::size_t steady_packets = 3;
+/// One this large takes hardly more memory than its bytes, so it can't outgrow a promise. Such
+/// packets may wait in the send buffer, which spares a shared core many wake-ups.
+constexpr std::size_t large_packet_bytes = 32 << 10;
 constexpr Duration shortest_pause = 100us;
 constexpr Duration longest_pause = 100ms;
 
@@ -23,8 +26,10 @@ std::size_t WindowMargin::admit(std::size_t wanted, const os::SendWindow& window
 
   const std::size_t packets =
       std::max(clear_bytes_ / window.packet_bytes, minus(steady_packets, window.queued_packets));
-  const std::size_t admitted =
-      is_clear_for(wanted) ? wanted : std::min(wanted, packets * window.packet_bytes);
+  const bool is_one_large_packet = wanted >= large_packet_bytes && wanted <= window.packet_bytes;
+  const std::size_t admitted = is_one_large_packet || is_clear_for(wanted)
+                                   ? wanted
+                                   : std::min(wanted, packets * window.packet_bytes);
   if (admitted > 0) held_since_ = never;
   return admitted;
 }

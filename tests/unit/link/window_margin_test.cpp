@@ -35,6 +35,13 @@ TEST(WindowMargin, TheLastQuarterIsEnteredThreePacketsAtATime) {
   EXPECT_EQ(margin.admit(frame_bytes, window_of(25'000, 3)), 0);
 }
 
+TEST(WindowMargin, OnlyAWriteThatIsOneLargePacketIgnoresTheMargin) {
+  const os::SendWindow closed{.queued_bytes = 3, .queued_packets = 3, .packet_bytes = 60'000};
+  WindowMargin margin{socket_bytes};
+  EXPECT_EQ(margin.admit(frame_bytes, closed), frame_bytes);
+  EXPECT_EQ(margin.admit(100, closed), 0);
+}
+
 // The kernel probes a closed window only if it has something to send.
 TEST(WindowMargin, AClosedWindowStillGetsPacketsToWaitWith) {
   EXPECT_EQ(WindowMargin{socket_bytes}.admit(frame_bytes, window_of(0)), 3 * packet_bytes);
