@@ -45,6 +45,12 @@ before each. Sockets of 128 KiB are those of 256 x 16.
 So in the case that is most like the customer's, credit costs 27% to 31%, and the margin 3% to 8%. The worst
 runs were 309 with credit, and 464 with the margin.
 
+Two things were found afterwards. With the default three hops, which we had not timed, 16 x 16 fell from 591
+to 551, and 64 x 16 from 493 to 460 (medians of seven): a crowded core wants the whole send buffer. A frame
+that is one packet of 32 KiB or more can't outgrow a promise, so it now ignores the margin. And the pause
+between looks first grew with each look, but every arriving packet prompts one, so a brief jam could cost
+100 ms. It now grows with the time waited.
+
 ## Stalls
 
 Twelve processes were jammed, and six stopped for 20 to 30 s. "Shrinking" means that the MTU fell to 576, and

@@ -59,8 +59,8 @@ class Job {
   /// Set once the survivors have settled that this job has failed. All its later epochs fail too.
   std::optional<Failure> failure() const;
 
-  /// Fails the job in every process, with this message. Returns at once. The reason is `aborted`
-  /// or `overflow`: the others are for Relay to find.
+  /// Fails the job in every process, with this message. Returns at once. The reason is `aborted`,
+  /// `misuse` or `overflow`: the others are for Relay to find.
   void abort(const std::string& message, Reason reason = Reason::aborted);
 
   /// Returns a new job of the survivors, and of any replacements and spares that are waiting.

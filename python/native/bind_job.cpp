@@ -32,9 +32,9 @@ void abort_job(JobHandle& self, const std::string& message) {
   self.session->call([&] { self.job.abort(message); });
 }
 
-void abort_at_next_call(const JobHandle& self, const std::string& message) {
+void give_up_at_next_call(const JobHandle& self, const std::string& message) {
   self.session->defer([job = self.job, message]() mutable {
-    if (!job.failure()) job.abort(message);
+    if (!job.failure()) job.abort(message, Reason::misuse);
   });
 }
 
@@ -78,7 +78,7 @@ void bind_job(py::module_& module) {
       .def("rank_of_previous", from_roster(&Job::rank_of_previous))
       .def("check", check)
       .def("abort", abort_job)
-      .def("abort_at_next_call", abort_at_next_call)
+      .def("give_up_at_next_call", give_up_at_next_call)
       .def("regroup", regroup)
       .def("leave", [](const JobHandle& self) { self.session->leave(); });
 }

@@ -123,7 +123,7 @@ class Conveyor:
                 pass
         except BaseException as cause:
             # The others would wait for ever. If the job has failed already, this changes nothing.
-            self.job._native.abort_at_next_call(self._describe_giving_up(cause))
+            self.job._native.give_up_at_next_call(self._describe_giving_up(cause))
             raise
 
     def _describe_giving_up(self, cause):

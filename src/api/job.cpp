@@ -91,9 +91,9 @@ std::optional<Failure> Job::failure() const {
 }
 
 void Job::abort(const std::string& message, Reason reason) {
-  if (reason != Reason::aborted && reason != Reason::overflow) {
+  if (reason != Reason::aborted && reason != Reason::misuse && reason != Reason::overflow) {
     throw MisuseError(
-        concat("abort: give aborted or overflow as the reason, not ", to_string(reason)));
+        concat("abort: give aborted, misuse or overflow as the reason, not ", to_string(reason)));
   }
   generation_->ledger.raise_alarm({reason, message});
   process_->note_failure(*generation_);

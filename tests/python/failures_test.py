@@ -133,7 +133,7 @@ class OtherFailures(unittest.TestCase):
             return caught.exception.reason, caught.exception.lost
 
         outcome = run(program)
-        self.assertEqual(outcome.results, dict.fromkeys(range(4), ["aborted", []]))
+        self.assertEqual(outcome.results, dict.fromkeys(range(4), ["misuse", []]))
         self.assertEqual(outcome.status, 1)
 
     def test_an_abort_carries_its_message_to_all(self):
