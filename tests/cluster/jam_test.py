@@ -65,11 +65,13 @@ class CutInAJam(Jam):
         shell(SMALL_PACKETS)
         load.order("jam")
         time.sleep(JAM_S)
-        print(shell("ss -tonH").count("timer:(on"), "connections are retransmitting")
+        connections = retransmitting()
         shell(CUT)
         time.sleep(CUT_S)
         shell(HEAL)
         self.assert_finishes(load)
+        print(len(connections), "connections were retransmitting at the cut")
+        self.assertTrue(connections, "no packet was dropped, so nothing was tested")
 
 
 class LongJam(Jam):
