@@ -171,25 +171,36 @@ TEST(Membership, OneThatWakesToTheAccusationsOfAMinorityDoesNotAcceptItsList) {
   EXPECT_FALSE(membership.is_lost(2));
 }
 
+/// What `teller` says once it has taken a quorum's list from `leaver`, which has since left.
+Gossip list_of_a_shrunken_quorum(const Roster& roster, Rank teller, Rank leaver,
+                                 const RankSet& named) {
+  const Shape shape = roster.shape();
+  Ledger ledger;
+  Membership membership{roster, shape, teller, ledger};
+  membership.hear(leaver, Gossip{.view = {.lost = named}}, Time{});
+  Gossip gossip = membership.gossip();
+  gossip.view.exited.insert(leaver);
+  return gossip;
+}
+
 TEST(Membership, OneThatAQuorumNamedAcceptsItsLossAfterSomeOfThemHaveLeft) {
   const Roster roster = spread_roster(4);
   const Shape shape = roster.shape();
   Ledger ledger;
   Membership membership{roster, shape, 3, ledger};
-  const RankSet named = set_of({2, 3});
-  membership.hear(1, Gossip{.view = {.exited = set_of({0}), .lost = named}, .upheld = named},
-                  Time{});
+  membership.hear(1, list_of_a_shrunken_quorum(roster, 1, 0, set_of({2, 3})), Time{});
   EXPECT_TRUE(membership.is_lost(3));
 }
 
 TEST(Membership, AQuorumsListIsFollowedAgainstHostsThatAnswerAfterSomeOfItHaveLeft) {
-  const Roster roster = spread_roster(3);
+  const Roster roster = spread_roster(5);
   const Shape shape = roster.shape();
   Ledger ledger;
-  Membership membership{roster, shape, 2, ledger};
-  const RankSet named = set_of({0});
-  const Gossip gossip{.view = {.exited = set_of({1}), .lost = named}, .upheld = named};
-  membership.hear(1, gossip, Time{}, /*within_reach=*/named);
+  Membership membership{roster, shape, 4, ledger};
+  // A list of one node would be followed anyway, as a dead link's.
+  const RankSet named = set_of({0, 1});
+  const Gossip gossip = list_of_a_shrunken_quorum(roster, 3, 2, named);
+  membership.hear(3, gossip, Time{}, /*within_reach=*/named);
   EXPECT_TRUE(membership.is_lost(0));
 }
 
