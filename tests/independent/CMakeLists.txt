@@ -16,6 +16,10 @@ add_test(NAME independent.smoke
           --bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 set_tests_properties(independent.smoke PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 300)
 
+add_test(NAME independent.soak.Stories
+  COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/soak/stories_test.py)
+set_tests_properties(independent.soak.Stories PROPERTIES LABELS fault TIMEOUT 300)
+
 # The rehearsal needs root, and is reported as skipped without it.
 foreach(case PlantedItems Kmer Rehearsal)
   add_test(NAME independent.soak.${case}

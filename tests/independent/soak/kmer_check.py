@@ -10,7 +10,7 @@ import sys
 
 sys.dont_write_bytecode = True
 
-from world import Fault
+from world import Fault, harmless_cut_s
 
 # A file may still appear this long after the last epoch, which a cut came too late to fail.
 PUBLISHING_S = 2
@@ -24,7 +24,9 @@ class Run:
         self.end = max((record["ended"] for record in self.ended.values()), default=math.inf)
         self.faults = [fault for fault in faults if fault.start < self.end
                        and (fault.end > self.start or fault.kind == "destroy")]
-        self.cuts = [fault for fault in self.faults if fault.kind == "partition"]
+        harmless_s = harmless_cut_s(self.first["timeout_s"])
+        self.cuts = [fault for fault in self.faults if fault.kind == "partition"
+                     and fault.end + fault.uncertainty_s - fault.start > harmless_s]
 
     def __str__(self):
         kinds = ", ".join(fault.kind for fault in self.faults) or "no fault"
@@ -44,6 +46,8 @@ class Run:
                 for host in fault.hosts}
         if silent := set(range(self.first["hosts"])) - set(self.ended) - dead:
             yield f"hosts {sorted(silent)} recorded no end, yet were not struck"
+        if not dead and not self.cuts and any(end["regrouped"] for end in self.ended.values()):
+            yield "the job regrouped, though no host was lost"
         for host, record in sorted(self.ended.items()):
             yield from (f"host {host}: {text}" for text in self.check_host(host, record))
 

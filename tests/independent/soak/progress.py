@@ -2,8 +2,9 @@
 
 import collections
 
+from world import CUT_BEYOND_TIMEOUT_S
+
 CRASH_S = 1
-CUT_BEYOND_TIMEOUT_S = 2
 # docs/guarantees.md: a jam may take as long again to clear, up to two minutes.
 MAX_CLEARING_S = 120
 
@@ -29,6 +30,8 @@ def check_ending(world, process, stall_s):
         view = process.stints[-1].view
         if max(view.progress, default=0) < process.ending.time - stall_s:
             yield "P7", f"were still in {view} long after the end"
+        else:
+            yield "checker", f"were stopped in a slow phase of {view}: it needs a longer --grace"
     elif kind == "overdue":
         yield "newcomers", "were still waiting to join long after the end"
     elif process not in world.deaths:

@@ -62,9 +62,10 @@ def check_lineup(view):
 def check_majority(world, view):
     """Any exit may have been witnessed, but not the end of a destroyed host."""
     parent, kept = view.parent, set(view.kept)
-    observer = world.history.host_of(parent, view.kept[0])
-    losses = world.losses(parent, observer, view.entered)
     dropped = set(range(parent.size)) - kept
+    hosts = sorted({world.history.host_of(parent, rank) for rank in kept})
+    by_host = (world.losses(parent, host, view.entered) for host in hosts)
+    losses = world.losses_in_company(dropped, view.entered, next(by_host), by_host)
     if healthy := dropped - set(losses):
         yield f"the healthy ranks {as_ranges(healthy)} of the generation before were left out"
     exited = {rank for rank in dropped for loss in losses.get(rank, ())
@@ -86,12 +87,19 @@ def check_refusals(world):
         process = min(processes, key=lambda process: process.ending.time)
         others_went_on = any(stint.next_view for stint in view.stints)
         losses = world.losses(view, host, process.ending.time, excluded=others_went_on)
-        # Others' refusals can't justify this one, or a side would excuse itself.
-        gone = {rank for rank in losses if any(loss.kind != "exit" for loss in losses[rank])}
+        gone = gone_for(process.stints[-1], losses)
         if view not in wronged and process.stints[-1].rank not in gone and has_quorum(view, gone):
             wronged.add(view)
             yield "regroup", (f"{view}: {process.stints[-1]} was refused, though only "
                               f"{as_ranges(gone)} were lost ({process.ending.message})")
+
+
+def gone_for(stint, losses):
+    """Others' refusals can't justify this one, or a side would excuse itself. Nor can a host that
+    was destroyed later, but for those of its processes that this one was told had been lost."""
+    named = stint.failure.lost if stint.failure and stint.failure.reason == "lost" else ()
+    return {rank for rank in losses for loss in losses[rank]
+            if loss.kind != "exit" and (loss.kind != "unknown" or rank in named)}
 
 
 def has_quorum(view, gone):

@@ -123,6 +123,14 @@ class Kmer(unittest.TestCase):
         del self.records[0]["published"]["histo"]
         self.assertIn("no host has all", self.findings())
 
+    def test_a_short_cut_excuses_neither_an_exit_code_nor_a_regroup(self):
+        started = self.records[0]["started"]
+        self.records[2].update(code=1, regrouped=True)
+        short, long = (Fault("partition", started, started + length_s, sides=[[0, 1], [2]])
+                       for length_s in (1, 9))
+        self.assertRegex(self.findings(short), "(?s)regrouped, though.*ended with 1")
+        self.assertEqual(self.findings(long), "")
+
     def test_an_answer_from_a_minority_is_noticed(self):
         started = self.records[0]["started"]
         cut = Fault("partition", started - 60, started + 60, sides=[[0], [1, 2]])

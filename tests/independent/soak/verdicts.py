@@ -21,6 +21,10 @@ class Verdict:
         named = [loss for rank in self.failure.lost for loss in self.losses.get(rank, ())]
         return min(named, key=lambda loss: loss.earliest, default=None)
 
+    @property
+    def next_views(self):
+        return {stint.next_view for stint in self.stints} - {None}
+
     def __str__(self):
         return (f"{self.view}: {self.stints[0]} was told {self.failure.reason} "
                 f"{as_ranges(self.failure.lost)} at {self.failure.time:.2f}")
@@ -40,9 +44,28 @@ def gather(world, view):
     for stint in sorted(view.told, key=lambda stint: stint.failure.time):
         failure = first_told.setdefault((stint.failure.reason, stint.failure.lost), stint.failure)
         groups[failure, stint.process.host].append(stint)
-    return [Verdict(view, failure, stints,
-                    world.losses(view, host, failure.time, failure.reason == "excluded"))
-            for (failure, host), stints in groups.items()]
+    verdicts = [Verdict(view, failure, stints, reasons_to_name(world, view, host, failure))
+                for (failure, host), stints in groups.items()]
+    return [in_its_company(world, verdict, verdicts) for verdict in verdicts]
+
+
+def reasons_to_name(world, view, host, failure):
+    """One that leaves in good order after `failed` is not named, or a wrong list would excuse the
+    next: those that it casts out are refused, and exit."""
+    losses = world.losses(view, host, failure.time, failure.reason == "excluded")
+    for stint in view.told:
+        if reasons := [loss for loss in losses.pop(stint.rank, ()) if loss.kind != "exit"]:
+            losses[stint.rank] = reasons
+    return losses
+
+
+def in_its_company(world, verdict, verdicts):
+    """Its company are the hosts that were told the same, and went on with it."""
+    failure = verdict.failure
+    company = (other.losses for other in verdicts
+               if other.failure == failure and other.next_views & verdict.next_views)
+    losses = world.losses_in_company(failure.lost, failure.time, verdict.losses, company)
+    return dataclasses.replace(verdict, losses=losses)
 
 
 def check(world, view, verdicts):
@@ -93,7 +116,7 @@ def check_one_list(verdicts):
     """Those that go on together were a side. Their lists may differ only by a later loss."""
     sides = collections.defaultdict(dict)
     for verdict in verdicts:
-        for next_view in {stint.next_view for stint in verdict.stints} - {None}:
+        for next_view in verdict.next_views:
             sides[next_view].setdefault(verdict.failure.lost, verdict)
     for side in sides.values():
         for verdict in side.values():
@@ -123,10 +146,9 @@ def check_whole_hosts(verdicts):
 def check_one_outcome(view, verdicts):
     """One that had `done` where another failed must be on another side, or lost."""
     for verdict in verdicts:
-        next_views = {stint.next_view for stint in verdict.stints} - {None}
         for epoch, peer in outcomes_that_differ(view, verdict):
             is_apart = peer.rank in verdict.losses or verdict.failure.reason == "excluded"
-            if peer.next_view in next_views or not is_apart:
+            if peer.next_view in verdict.next_views or not is_apart:
                 yield "P6", f"{verdict}, but {peer} had done in round {epoch[0]}, lane {epoch[1]}"
                 return
 

@@ -9,8 +9,17 @@ import typing
 from history import BLOWS
 
 KINDS = ("freeze", "power_loss", "destroy", "partition", "packet_loss")
+PAUSES = ("pause", "freeze")
 # From noting a kill to its effect; kills that are noted this close together are one blow.
 KILL_S = 0.05
+CUT_BEYOND_TIMEOUT_S = 2
+
+
+def harmless_cut_s(timeout_s):
+    """The timeout may start a second early, a healed cut takes another to be noticed, and the
+    default of 30 s is promised to survive 25."""
+    timeout_s = max(timeout_s, 2)
+    return max(timeout_s / 2, min(timeout_s - 2, timeout_s * 25 / 30))
 
 
 @dataclasses.dataclass(eq=False)
@@ -41,14 +50,17 @@ class Loss(typing.NamedTuple):
     certain: bool
 
 
+def kind_of(cause):
+    """Of a disturbance."""
+    return cause.kind if isinstance(cause, Fault) else "pause" if cause == "pause" else "crash"
+
+
 class World:
     def __init__(self, history, faults, skew_s):
         self.history, self.skew_s = history, skew_s
         self.faults = sorted(faults, key=lambda fault: fault.start)
-        timeout_s = self.timeout_s = max(history.timeout_s, 2)
-        # The timeout may start a second early, a healed cut takes another to be noticed, and the
-        # default of 30 s is promised to survive 25.
-        self.harmless_cut_s = max(timeout_s / 2, min(timeout_s - 2, timeout_s * 25 / 30))
+        self.timeout_s = max(history.timeout_s, 2)
+        self.harmless_cut_s = harmless_cut_s(history.timeout_s)
         self.by_launch_rank = collections.defaultdict(list)
         for process in history.processes:
             self.by_launch_rank[process.launch_rank].append(process)
@@ -123,11 +135,36 @@ class World:
             else:  # The host's record of whom it killed is gone.
                 since = view.conceived - self.timeout_s
                 deaths.append(Loss(since, math.inf, "unknown", host, False))
+                deaths += [Loss(*self.begun(blow), blow.kind, blow, False)
+                           for blow in self.of_kind("power_loss")
+                           if host in blow.hosts and self.begun(blow)[1] > since]
         return [death for death in deaths if death.earliest <= time]
 
     def can_time_out(self, cut, view, time):
         longest_s = min(time, self.over(cut)) - self.begun(cut)[0]
-        return longest_s > self.harmless_cut_s and self.over(cut) > view.conceived
+        first_news = min([time, *(stint.failure.time for stint in view.told)])
+        return (longest_s > self.harmless_cut_s and self.over(cut) > view.conceived
+                and first_news < self.last_news_of(cut, view))
+
+    @functools.cache
+    def last_news_of(self, cut, view):
+        """A generation that has not failed by then has outlived the cut. Sleepers may tell late."""
+        wakings = [until for since, until, cause in self.disturbances
+                   if since < self.over(cut) + CUT_BEYOND_TIMEOUT_S and kind_of(cause) in PAUSES]
+        return max(self.over(cut), view.entered, *wakings) + self.timeout_s + CUT_BEYOND_TIMEOUT_S
+
+    def has_healed(self, cut, time):
+        return cut.end - self.skew_s <= time
+
+    def losses_in_company(self, named, time, own, others):
+        """A host that is back just in time stays in the job, and a side gets one list. So it may be
+        told of those that its new company lost, but not of hosts on both sides of the cut."""
+        unexplained = set(named) - set(own)
+        for theirs in others if unexplained else ():
+            if set(named) <= set(theirs) and all(self.has_healed(loss.cause, time)
+                                                 for rank in unexplained for loss in theirs[rank]):
+                return theirs
+        return own
 
     def cut_losses(self, cut, host, observer, time, excluded):
         """A side names the other, unless it hears that it has been named itself."""
@@ -135,7 +172,7 @@ class World:
             return []
         is_whole = len(cut.side_of) == self.history.host_count
         is_across = cut.side_of[host] != cut.side_of.get(observer)
-        is_clean = is_whole and not cut.one_way and cut.end - self.skew_s > time
+        is_clean = is_whole and not cut.one_way and not self.has_healed(cut, time)
         if is_across or (excluded and not is_clean):
             return [Loss(*self.begun(cut), "one-way cut" if cut.one_way else "cut", cut, is_clean)]
         return []
@@ -155,12 +192,17 @@ class World:
     def causes_between(self, start, end):
         """A silent host goes on delaying the job until it times out."""
         def lasts_until(until, cause):
-            is_silent = isinstance(cause, Fault) and cause.kind in ("power_loss", "destroy")
-            return until + self.timeout_s * is_silent
+            return until + self.timeout_s * (kind_of(cause) in ("power_loss", "destroy"))
         return {cause for since, until, cause in self.disturbances
                 if since < end and lasts_until(until, cause) > start}
 
     def could_keep_apart(self, start, end):
         """Whether a job may have failed to form then. A destroyed host is missed for good."""
         is_short = any(self.begun(fault)[0] < end for fault in self.of_kind("destroy"))
-        return is_short or bool(self.causes_between(start, end))
+        return is_short or not all(map(self.only_delays, self.causes_between(start, end)))
+
+    def only_delays(self, cause):
+        """A soak must keep its pauses shorter than the start-up timeout."""
+        if kind_of(cause) == "partition":
+            return self.over(cause) - self.begun(cause)[0] <= self.harmless_cut_s
+        return kind_of(cause) in (*PAUSES, "packet_loss")

@@ -84,7 +84,7 @@ void LastWords::record() {
   const Word printed_ns = now_ns() - since_written_ns(printed_);
   round_.abandon(printed_ns);
   round_.diary.note_failure(parse_failure(printed));
-  round_.diary.note("leaving", printed_ns);
+  round_.diary.note("leaving");
 }
 
 }  // namespace audit::soak

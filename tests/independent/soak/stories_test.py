@@ -1,0 +1,130 @@
+#!/usr/bin/env python3
+"""Made-up records of races that a rehearsal seldom meets: right ones, and ones to be found."""
+
+import sys
+import unittest
+
+sys.dont_write_bytecode = True
+
+import check
+from history import History
+
+HOSTS, PER_HOST, TIMEOUT_S = 5, 2, 3
+EVERYONE = range(HOSTS * PER_HOST)
+
+
+def listed(ranks):
+    return ",".join(map(str, ranks)) or "-"
+
+
+def cut(hosts, start, end, one_way=False):
+    return {"kind": "partition", "sides": [hosts, sorted(set(range(HOSTS)) - set(hosts))],
+            "start": start, "end": end, "uncertainty_s": 0.05, "one_way": one_way}
+
+
+class Story(unittest.TestCase):
+    """A job of five hosts of two, which has finished an epoch at 2 s."""
+
+    def setUp(self):
+        self.records = {host: [f"0 0 soak {HOSTS} {PER_HOST} {TIMEOUT_S} 999", "0 0 launched"]
+                        for host in range(HOSTS)}
+        for rank in EVERYONE:
+            self.note(0.5, [rank], f"started {rank}")
+            self.note(1, [rank], f"member 0 {rank} {listed(EVERYONE)} - {listed(EVERYONE)}")
+        self.note(2, EVERYONE, "epoch 1 0 done 0 0 - 0 0 0")
+
+    def note(self, time, ranks, words):
+        for rank in ranks:
+            self.records[rank // PER_HOST].append(f"{time} {100 + rank} {words}")
+
+    def refuse(self, time, ranks, reason, lost):
+        self.note(time, ranks, f"failed {reason} {listed(lost)}")
+        self.note(time + 0.1, ranks, "refused")
+
+    def go_on_without(self, time, lost):
+        kept = [rank for rank in EVERYONE if rank not in lost]
+        self.note(time, kept, f"failed lost {listed(lost)}")
+        for new_rank, rank in enumerate(kept):
+            self.note(time + 0.05, [rank], f"member 1 {new_rank} {listed(kept)} {listed(kept)} -")
+        self.note(time + 1, kept, "leaving")
+
+    def cast_out(self, time, lost):
+        self.refuse(time, lost, "excluded", lost)
+        self.go_on_without(time, lost)
+
+    def findings(self, *faults):
+        report = check.Report(History(self.records), faults, skew_s=0)
+        return "\n".join(f"{promise}: {text}" for promise, text in report.findings)
+
+
+class HealedCuts(Story):
+    def test_a_host_that_is_back_in_time_gets_the_list_of_those_that_it_joins(self):
+        self.cast_out(13, [6, 7])
+        self.assertEqual(self.findings(cut([3, 4], 10, 12.9)), "")
+
+    def test_it_does_not_while_the_cut_lasts(self):
+        self.cast_out(13, [6, 7])
+        self.assertRegex(self.findings(cut([3, 4], 10, 20, one_way=True)), r"\[6-7\] were not lost")
+
+    def test_no_list_names_hosts_of_both_sides(self):
+        self.cast_out(13, [2, 3, 6, 7])
+        self.assertRegex(self.findings(cut([3, 4], 10, 12.9)), r"P4: .* \[2-3\] were not lost")
+
+    def test_a_cut_that_the_job_has_outlived_explains_no_loss(self):
+        self.cast_out(50, [8, 9])
+        self.assertRegex(self.findings(cut([4], 10, 12.9)), r"P4: .* \[8-9\] were not lost")
+
+    def test_sleepers_may_tell_of_a_cut_when_they_wake(self):
+        self.cast_out(50, [8, 9])
+        freeze = {"kind": "freeze", "hosts": list(range(HOSTS)), "start": 11, "end": 49.5}
+        self.assertEqual(self.findings(cut([4], 10, 12.9), freeze), "")
+
+    def test_a_crash_long_after_a_cut_is_timed_as_a_crash(self):
+        for time, expected in ((20.3, "^$"), (22, "^crash time: ")):
+            self.setUp()
+            self.note(20, [8], "killed")
+            self.go_on_without(time, [8])
+            self.assertRegex(self.findings(cut([4], 10, 12.9)), expected)
+
+
+class Refusals(Story):
+    def destroy_later(self, host):
+        del self.records[host]
+        return {"kind": "destroy", "hosts": [host], "start": 500}
+
+    def test_one_that_was_refused_and_left_may_not_be_named_for_it(self):
+        self.refuse(13, [8], "lost", range(8))
+        self.refuse(13.5, [9], "lost", range(9))
+        self.go_on_without(13, [8, 9])
+        self.assertRegex(self.findings(cut([4], 10, 20)), r"P4: .* \[8\] were not lost")
+
+    def test_a_host_that_is_destroyed_later_does_not_excuse_the_refusal_of_its_majority(self):
+        self.refuse(13, range(6), "excluded", range(6))
+        self.refuse(13, range(6, 10), "lost", range(6))
+        found = self.findings(cut([3, 4], 10, 20, one_way=True), self.destroy_later(2))
+        self.assertRegex(found, r"regroup: .* refused, though only \[6-9\] were lost")
+
+    def test_it_does_if_it_had_lost_power(self):
+        self.note(10, [9], "killed")
+        self.refuse(10.3, range(4), "lost", [9])
+        power_loss = {"kind": "power_loss", "hosts": [2, 3, 4], "start": 10.3}
+        self.assertEqual(self.findings(power_loss, self.destroy_later(2)), "")
+
+
+class Endings(Story):
+    def test_only_a_loss_explains_a_job_that_does_not_form(self):
+        self.note(3, EVERYONE, "leaving")
+        self.records[0] += ["5 1 started 0", "65 1 unformed"]
+        delays = ({"kind": "packet_loss", "hosts": [0], "start": 10, "end": 15},
+                  {"kind": "freeze", "hosts": [0], "start": 20, "end": 25}, cut([0], 30, 31))
+        self.assertRegex(self.findings(*delays), "could not join")
+        self.assertEqual(self.findings(cut([0], 30, 40)), "")
+
+    def test_a_run_that_is_stopped_in_a_slow_phase_does_not_pass(self):
+        self.note(195, [0], "progress")
+        self.note(200, EVERYONE, "overdue")
+        self.assertRegex(self.findings(), "^checker: .* stopped in a slow phase")
+
+
+if __name__ == "__main__":
+    unittest.main()
