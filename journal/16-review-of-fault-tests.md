@@ -255,3 +255,44 @@ Reading the new code found two defects. Both are fixed, with a unit test each.
   close was reproduced, not a split. That watch now ends in a reset, like a [tether](23-tethers.md).
 
 Under a hard `ulimit -n` of 1,024, 256 processes with two mailboxes held at most 468 descriptors each.
+
+## A review of the last pass, and of the soak's checker
+
+By someone who wrote none of it. What this reviewer changed is marked **changed**, and needs a check of its own.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| 0111c9f: the soak strikes host 0's launcher | Too narrow. | Stricter. No rule changed. |
+| 9ff4280: the meeting-point fuzzer skips the order of ranks | Yes. A survivor's roster may be of any generation. | **No.** It also skipped a fresh job's roster, if a survivor had been asked and never answered. **Changed:** only a run that was handed in is excused. A new seed catches a reversed roster planted on that path. |
+| 828c1d2, f264769, fe30849, 0a80ed7: shared helpers | No. | Yes, from reading. No rule, limit, wait or seed moved. |
+| `CutInAJam` only prints how many retransmit | | It still failed 3 of 3 with the capped retry interval put back. But it would have passed with none retransmitting. **Changed:** it demands some. Five runs had 15 to 25. |
+| da7f392: a slow phase is no hang | Yes. P7 promises progress, not a time. | **Not quite.** A run that was stopped while still delivering passed, with its last phase unchecked. **Changed:** that is a finding. The workload and the orphan's rule are right. |
+| a844209: the audit's ambush | Too lenient. | Stricter. Both sizes pass. Its planted fault was not repeated. |
+| c5ba24e: `WindowMargin`'s test | Yes. It demanded the defect: a pause that grows with each look. | Stricter. A pause that grows with looks fails it, and so does one that never starts afresh. |
+| Two `Membership` tests set `upheld` | No, but the message changed. | **No.** None of the membership tests failed if `upheld` was never set. And one passed if it was ignored, since its list of one node is now followed as a dead link's. **Changed:** a real member draws the list, and that test names two nodes. Both fail with either fault. |
+| Soak: `provoking` | | Yes. It allows one reason in one generation, and the list is still checked. |
+| Soak: `unformed` | | **No.** Any pause, lost packet or short cut excused it. **Changed:** only a loss does. |
+| Soak: a host is cast out whole | | Stricter, and right: no cut runs through a host. |
+| The k-mer soak | | **No.** A short cut excused its minority's exit code, and a regroup needed no cause. **Changed**, both. Four runs on real machines still pass. |
+| Client: `convey_advance(false)` after the close | Yes. Nothing promises an error. | Yes. The close must hold, and a push after it must be rejected. |
+| Client: a fatal failure is timed when it is printed | Yes. Leaving may take the timeout. | **Not quite.** The exit was dated back too, so no wait before it could count as a hang. **Changed** back. |
+| Client: item sizes differ only on the fixed conveyor | By the contract, yes: the pull gives a clear error. The guarantees promised `failed`, and now have the exception. | Yes. The error, and that the item is kept, are checked. |
+| Client: Python reports before it loads NumPy | Yes. The harness killed a healthy launcher. | Yes. A newcomer counts as waiting sooner, which is stricter. |
+
+The checker itself had three gaps and one false rule. All are **changed**. `stories_test.py` has 11 made-up records,
+of which the old checker gets 7 wrong.
+
+| Record | Verdict | The rule now |
+|---|---|---|
+| Running host-mates named each other, and the list passed | A gap. Those that a wrong list cast out were refused and left, and their exits excused the next list. | One that leaves after `failed` may not be named for that, as the contract says. |
+| A majority was refused, and that passed | A gap. One of its hosts was destroyed later, so its record was gone, and its processes counted as perhaps dead all along. | They count against a quorum only if they were named as lost, or lost power. |
+| A cut excused a loss 38 s after it healed | A gap. | A cut explains nothing if the generation has not failed within the timeout plus 2 s of its end, or of the waking of those that slept through it. |
+| Seed 53: a crash was told 7.33 s "after the cut" | A false alarm, from that same gap. The named rank ran for 8 s after the cut, died, and was named 0.31 s later. | The same. |
+| Seed 22: a host that was back in time was told of hosts that it could reach | A false alarm, by the contract alone. It answered in time, so it was not lost. Three others did not, so they were. It then belonged to the majority's side, and a side gets one list. | Once the cut has healed, a host may be told the list of those that it goes on with. A list that names hosts of both sides is still a finding. |
+
+Both checkers were run on 140 kept rehearsals. Seeds 22 and 53 lost their findings, and no other finding went. One
+rehearsal that had passed now fails: after a one-way cut its majority accepted `excluded`, and nobody went on. It ran
+before [that was fixed](42-three-rare-seeds.md). Three soaks on real machines keep their exit codes.
+
+The guarantees now admit that a side without a quorum may break up as a split heals, and name healthy processes
+of its own. That falls short of P4, and the checker still objects to it.
