@@ -1,6 +1,7 @@
 # The Python package, put together in python/ of the build folder. pip runs this through setup.py.
 find_package(Python 3.9 REQUIRED COMPONENTS Interpreter Development.Module)
-find_package(pybind11 2.10 CONFIG REQUIRED)
+# Not by way of PATH: with /bin first, Debian's copy is found in /lib, and looks for /include.
+find_package(pybind11 2.10 CONFIG REQUIRED NO_SYSTEM_ENVIRONMENT_PATH)
 
 set(package_folder ${CMAKE_CURRENT_BINARY_DIR}/relay)
 
