@@ -12,6 +12,18 @@ bool is_within_one_node(const RankSet& set, const Shape& shape) {
   return std::ranges::all_of(ranks, [&](Rank rank) { return shape.share_node(rank, ranks[0]); });
 }
 
+/// No cut runs through a node, so it takes sides as a whole: a list that was drawn for a silence
+/// binds all of the teller's node, but for those on the other side of it.
+RankSet bound_by_list_of(Rank teller, const View& view, const Shape& shape) {
+  RankSet bound;
+  bound.insert(teller);
+  if (view.named_for_silence().empty()) return bound;
+  for (const Rank mate : shape.ranks_on(shape.node_of(teller))) {
+    if (view.lost.contains(mate) == view.lost.contains(teller)) bound.insert(mate);
+  }
+  return bound;
+}
+
 }  // namespace
 
 void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& within_reach) {
@@ -30,7 +42,9 @@ void Membership::hear(Rank from, const Gossip& gossip, Time now, const RankSet& 
     hearsay_->put_aside({from, gossip, within_reach});
   } else if (is_from_a_minority) {
     // One that has cut itself off must not take anyone with it.
-    give_up_on(from, "was cut off, and has given up on the rest", now);
+    for (const Rank rank : bound_by_list_of(from, gossip.view, shape_).ranks()) {
+      give_up_on(rank, "was cut off, and has given up on the rest", now);
+    }
   } else if (lost.contains(self_)) {
     ledger_.learn_done(gossip.done);
     gossip_.upheld = gossip.upheld;
@@ -72,6 +86,7 @@ void Membership::hear(Rank from, const Succession& succession, Time now) {
 
 bool Membership::is_a_minoritys_list(Rank from, const Gossip& gossip,
                                      const RankSet& within_reach) const {
+  if (bound_by_list_of(from, gossip.view, shape_).contains(self_)) return false;
   const RankSet& lost = gossip.view.lost;
   // A dead link costs one node, which the rest can all reach. A list that names more is a side's,
   // and the roll call that came before it may be that side's too.

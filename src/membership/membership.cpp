@@ -10,6 +10,8 @@ namespace {
 constexpr Duration time_to_vouch = 150ms;
 /// Nor does anybody wait for a refuser. If it is alive, it may hear that from the last to answer.
 constexpr Duration time_to_object = 200ms;
+/// The links of one cut time out up to a round of keepalive apart.
+constexpr Duration time_for_all_complaints = 1s;
 
 const Cause exit_cause{Reason::lost, "exited without leaving the job"};
 const Cause refusal_cause{Reason::broken_link, "a connection between two processes was refused"};
@@ -166,6 +168,10 @@ std::vector<Rank> Membership::remaining_on(int node) const {
 }
 
 bool Membership::have_the_accused_had_their_chance(Time now) const {
+  // If one of them is present, a split may look like a dead link until all its complaints are in.
+  const RankSet accused = written_off_ - gossip_.view.condemned();
+  const bool is_any_present = accused - gossip_.roll_call.present != accused;
+  if (is_any_present && now < first_accused_at_ + time_for_all_complaints) return false;
   return has_settled(now - tempo_.stretch(time_to_vouch)) && now >= search_start();
 }
 
@@ -201,7 +207,10 @@ void Membership::note_view(bool has_grown, Time now) {
   written_off_ = written_off(gossip_.view, shape_);
   is_any_accused_ = !open_complaints(gossip_.view, shape_).empty();
   has_taken_a_side_ |= is_any_complaint_settled(gossip_.view, shape_);
-  if (is_any_accused_) attentive_since_ = std::min(attentive_since_, now);
+  if (is_any_accused_) {
+    first_accused_at_ = std::min(first_accused_at_, now);
+    attentive_since_ = std::min(attentive_since_, now);
+  }
   view_changed_at_ = progressed_at_ = now;
   roll_complete_at_ = never;
   is_confirming_ = false;

@@ -160,6 +160,7 @@ class Membership {
   Gossip gossip_{.is_calm = true};
   std::uint64_t version_ = 0;
   Time alarmed_at_ = never;
+  Time first_accused_at_ = never;
   Time view_changed_at_{};
   /// When the roll call last started afresh, or gained from another's.
   Time progressed_at_{};

@@ -18,8 +18,10 @@ std::vector<Rank> Membership::ranks_to_seek(Time now) const {
     return search_for_the_missing({.answered = hearsay_->fellows()}, written_off_, shape_.size(),
                                   self_, steps);
   }
+  // Complaints against this node come from beyond a cut, and so may those against its own side.
+  const RankSet skipped = written_off_.contains(self_) ? gossip_.view.condemned() : written_off_;
   std::vector<Rank> sought =
-      search_for_the_missing(gossip_.roll_call, written_off_, shape_.size(), self_, steps);
+      search_for_the_missing(gossip_.roll_call, skipped, shape_.size(), self_, steps);
   if (!gossip_.view.is_firewall_sighted || !has_settled(now)) return sought;
   // Refusals now count only on their own host, which would be accused for an exit that it missed.
   for (const Rank rank : remaining_on(shape_.node_of(self_))) {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "link/checksum.hpp"
+#include "membership/blame.hpp"
 
 namespace relay {
 namespace {
@@ -21,10 +22,6 @@ bool is_whole_node_in(const RankSet& set, const Shape& shape, int node) {
 
 bool is_any_of_node_in(const RankSet& set, const Shape& shape, int node) {
   return std::ranges::any_of(shape.ranks_on(node), [&](Rank rank) { return set.contains(rank); });
-}
-
-void insert_node(RankSet& set, const Shape& shape, int node) {
-  for (const Rank rank : shape.ranks_on(node)) set.insert(rank);
 }
 
 bool is_open(const Complaint& complaint, const RankSet& lost, const Shape& shape) {
@@ -42,32 +39,6 @@ void drop_spare_accusers(std::vector<Complaint>& complaints, const RankSet& lost
     }
   }
   complaints = std::move(kept);
-}
-
-/// The node with the most dead links. Among equals it is the one that a quorum can best spare: with
-/// the fewest survivors, and then without the lowest of them.
-int worst_node(const std::vector<Complaint>& complaints, const RankSet& lost, const Shape& shape) {
-  std::set<std::pair<int, int>> dead_links;
-  for (const Complaint& complaint : complaints) {
-    dead_links.insert(std::minmax(complaint.accuser, complaint.accused));
-  }
-  std::vector<int> dead_links_of(shape.node_count());
-  for (const auto& [one, other] : dead_links) {
-    ++dead_links_of[one];
-    ++dead_links_of[other];
-  }
-  const auto badness = [&](int node) {
-    const auto survives = [&](Rank rank) { return !lost.contains(rank); };
-    const auto ranks = shape.ranks_on(node);
-    const auto lowest = std::ranges::find_if(ranks, survives);
-    return std::tuple{dead_links_of[node], -std::ranges::count_if(ranks, survives),
-                      lowest == ranks.end() ? 0 : *lowest};
-  };
-  int worst = 0;
-  for (int node = 1; node < shape.node_count(); ++node) {
-    if (badness(node) >= badness(worst)) worst = node;
-  }
-  return worst;
 }
 
 bool is_quorum_among(const std::vector<Rank>& counted, const RankSet& lost) {
@@ -135,6 +106,12 @@ bool View::is_well_formed(const Shape& shape) const {
          std::ranges::adjacent_find(complaints, std::greater_equal{}) == complaints.end();
 }
 
+RankSet whole_node(const Shape& shape, int node) {
+  RankSet ranks;
+  for (const Rank rank : shape.ranks_on(node)) ranks.insert(rank);
+  return ranks;
+}
+
 std::vector<Complaint> open_complaints(const View& view, const Shape& shape) {
   std::vector<Complaint> open = view.complaints;
   std::erase_if(open,
@@ -151,7 +128,7 @@ bool has_enough_accusers(const View& view, const Shape& shape, int node) {
 RankSet written_off(const View& view, const Shape& shape) {
   RankSet ranks = view.condemned();
   for (const Complaint& complaint : open_complaints(view, shape)) {
-    insert_node(ranks, shape, complaint.accused);
+    ranks.merge(whole_node(shape, complaint.accused));
   }
   return ranks;
 }
@@ -161,14 +138,10 @@ RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& prese
   judged.lost = view.condemned();
   for (const Complaint& complaint : open_complaints(view, shape)) {
     if (!is_any_of_node_in(present, shape, complaint.accused)) {
-      insert_node(judged.lost, shape, complaint.accused);
+      judged.lost.merge(whole_node(shape, complaint.accused));
     }
   }
-  while (true) {
-    judged.complaints = open_complaints(judged, shape);
-    if (judged.complaints.empty()) return judged.lost;
-    insert_node(judged.lost, shape, worst_node(judged.complaints, judged.lost, shape));
-  }
+  return judged.lost | blame_for(open_complaints(judged, shape), judged.lost, shape);
 }
 
 bool has_quorum(const View& view, const Roster& roster, bool have_all_entered) {

@@ -65,6 +65,8 @@ struct View {
   }
 };
 
+RankSet whole_node(const Shape& shape, int node);
+
 /// Those whose two nodes both still have a process that is not lost.
 std::vector<Complaint> open_complaints(const View& view, const Shape& shape);
 
@@ -74,8 +76,8 @@ bool has_enough_accusers(const View& view, const Shape& shape, int node);
 RankSet written_off(const View& view, const Shape& shape);
 
 /// Who is lost, once everyone is either written off or `present`. An accused node that nobody can
-/// reach is lost. Where both ends of a complaint are present, it is the link that is dead, and as
-/// few nodes as will do are named so that no dead link remains.
+/// reach is lost. Where both ends of a complaint are present, it is the link that is dead, and
+/// blame.hpp chooses an end.
 RankSet name_the_lost(const View& view, const Shape& shape, const RankSet& present);
 
 /// Whether those not lost may carry on as the job. No two sides of one generation can both.

@@ -70,8 +70,11 @@ Time Socket::last_answer() const {
            stage.network.is_open(self().host, peer().host, time);
   };
   const Time made_at = connection_->made_at;
-  Time probe = stage.now() - (stage.now() - made_at) % keepalive_interval;
+  const std::vector<Duration>& leads = stage.scenario.keepalive_leads;
+  const Duration lead = leads.empty() ? 0s : leads[self().host];
+  Time probe = stage.now() - (stage.now() - made_at + lead) % keepalive_interval;
   while (probe > made_at && !was_answered(probe)) probe -= keepalive_interval;
+  probe = std::max(probe, made_at);
   return was_answered(last_sent_at_) ? std::max(probe, last_sent_at_) : probe;
 }
 

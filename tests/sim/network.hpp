@@ -4,7 +4,9 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "os/clock.hpp"
@@ -23,8 +25,19 @@ struct Cut {
   Manner manner = Manner::silent;
   /// Those with -1 still hear those with 1.
   bool is_one_way = false;
+  /// The pairs of hosts, lower first, whose links heal before the end.
+  std::map<std::pair<int, int>, Time> early_ends;
 
   bool separates(int host, int other) const { return side_of_host[host] * side_of_host[other] < 0; }
+
+  bool is_in_the_way(int host, int other, Time time) const {
+    return separates(host, other) && start <= time && time < end_between(host, other);
+  }
+
+  Time end_between(int host, int other) const {
+    const auto found = early_ends.find(std::minmax(host, other));
+    return found == early_ends.end() ? end : found->second;
+  }
 };
 
 class Network {
@@ -38,7 +51,7 @@ class Network {
   /// The first time, from `time` on, at which the path is open. It may be `never`.
   Time opens_at(int host, int other, Time time) const {
     for (const Cut& cut : cuts_) {
-      if (cut.separates(host, other) && cut.start <= time) time = std::max(time, cut.end);
+      if (cut.is_in_the_way(host, other, time)) time = cut.end_between(host, other);
     }
     return time;
   }
@@ -48,8 +61,7 @@ class Network {
   /// The cut that answers for the other host at that time, or null.
   const Cut* firewall_between(int host, int other, Time time) const {
     const auto found = std::ranges::find_if(cuts_, [&](const Cut& cut) {
-      const bool is_in_force = cut.start <= time && time < cut.end;
-      return cut.manner != Cut::Manner::silent && is_in_force && cut.separates(host, other);
+      return cut.manner != Cut::Manner::silent && cut.is_in_the_way(host, other, time);
     });
     return found == cuts_.end() ? nullptr : &*found;
   }
@@ -66,8 +78,7 @@ class Network {
   Time message_arrival(int from_host, int to_host, Time departure) {
     const auto holds_it_back = [&](const Cut& cut) {
       const bool leaks = cut.is_one_way && cut.side_of_host[from_host] == 1;
-      return cut.separates(from_host, to_host) && cut.start <= departure && departure < cut.end &&
-             !leaks;
+      return cut.is_in_the_way(from_host, to_host, departure) && !leaks;
     };
     if (std::ranges::any_of(cuts_, holds_it_back)) return arrival(from_host, to_host, departure);
     return departure + random_.skewed_up_to(longest_transit_);

@@ -42,6 +42,7 @@ class EpochChecker {
     for (const Told& told : failed) {
       check_cause(told, was_link_reset);
       check_none_healthy(told);
+      check_no_node_mate(told);
       if (!was_link_reset) check_against_sole_cut(told);
       check_promptness(told);
       for (const Told& other : done) check_same_outcome(other, told);
@@ -77,6 +78,19 @@ class EpochChecker {
       } else if (!named.body->has_crashed && named.outcomes.contains(epoch_) &&
                  could_hear_farewell(told, rank)) {
         stage_.report("P4", "rank {} names rank {}, which left in good order", told.rank, rank);
+      }
+    }
+  }
+
+  /// P4: no cut runs through a host, so it is no excuse for naming a process on one's own.
+  void check_no_node_mate(const Told& told) {
+    if (told.named().contains(told.rank)) return;
+    for (const Rank mate : cohort_.shape.ranks_on(cohort_.shape.node_of(told.rank))) {
+      const MemberRecord& record = cohort_.records[mate];
+      const bool is_running =
+          record.entered_at != never && record.body->gone_at > told.outcome.ended_at;
+      if (is_running && told.named().contains(mate)) {
+        stage_.report("P4", "rank {} names rank {}, which runs on its own host", told.rank, mate);
       }
     }
   }

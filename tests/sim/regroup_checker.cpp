@@ -112,9 +112,30 @@ void check_refusals(Stage& stage, const Cohort& cohort) {
   }
 }
 
+/// Whether a cut left more than half of the first generation together, and in good health.
+bool has_majority_stayed_together(const Cut& cut, const Cohort& cohort) {
+  const auto is_majority = [&](int side) {
+    const auto is_on_it = [&](const MemberRecord& record) {
+      return record.was_refused && cut.side_of_host[record.body->host] == side;
+    };
+    return 2 * std::ranges::count_if(cohort.records, is_on_it) > cohort.roster.size();
+  };
+  return is_majority(1) || is_majority(-1);
+}
+
+/// However one cut heals, it does not end a job of which a majority could always reach each other.
+void check_job_goes_on(Stage& stage, const std::list<Cohort>& cohorts) {
+  const std::span<const Cut> cuts = stage.network.cuts();
+  if (stage.scenario.regrouping_percent < 100 || cuts.size() != 1 || cohorts.size() > 1) return;
+  if (has_majority_stayed_together(cuts.front(), cohorts.front())) {
+    stage.report("regroup", "nobody went on, although a majority was never parted");
+  }
+}
+
 }  // namespace
 
 void check_regroups(Stage& stage, const std::list<Cohort>& cohorts) {
+  check_job_goes_on(stage, cohorts);
   const Cohort* last_to_carry_on = nullptr;
   for (const Cohort& cohort : cohorts) {
     check_refusals(stage, cohort);

@@ -54,6 +54,8 @@ struct Fault {
   std::vector<int> side_of_host;
   Cut::Manner manner = Cut::Manner::silent;
   bool is_one_way = false;
+  /// Each link of a cut heals at a time of its own, up to this long before the end.
+  Duration healing_time{};
 };
 
 /// A bug put into the fakes on purpose, to show that the checkers notice.
@@ -88,6 +90,8 @@ struct Scenario {
   Duration longest_wake_up{};
   /// From a process's death until its kernel closes one of its connections.
   Duration longest_exit{};
+  /// By host, if not empty: how early its keepalives are, which makes its watches time out apart.
+  std::vector<Duration> keepalive_leads;
 
   std::vector<Fault> faults;
   bool has_firewalls = true;

@@ -137,6 +137,57 @@ Scenario one_way_cut_beside_a_sleeper(std::uint64_t seed) {
   return scenario;
 }
 
+/// A random job splits at random, and a process may sleep or a host die meanwhile. In half of the
+/// runs it stands idle first, so that each host's silence dates from a keepalive of its own.
+Scenario random_split(std::uint64_t seed, Random& random, Fault cut) {
+  const int hosts = random.between(3, 12);
+  const int widest = random.between(1, 3);
+  const bool is_ragged = random.one_in(3);
+  std::vector<int> host_of_rank;
+  for (int host = 0; host < hosts; ++host) {
+    host_of_rank.insert(host_of_rank.end(), is_ragged ? random.between(1, widest) : widest, host);
+    cut.side_of_host.push_back(host % 2 == 0 ? 1 : -1);
+    if (host >= 2 && random.one_in(4)) cut.side_of_host.back() *= -1;
+    std::swap(cut.side_of_host.back(), cut.side_of_host[random.below(host + 1)]);
+  }
+  Scenario scenario = job_on(std::move(host_of_rank), seed);
+  scenario.hops = random.between(1, 3);
+  cut.kind = Kind::partition;
+  if (random.one_in(2)) {
+    cut.delay = 1s;
+    scenario.faults.push_back(after_first_epoch(Kind::stall, 0, cut.delay + 100ms));
+    for (int host = 0; host < hosts; ++host) scenario.keepalive_leads.push_back(random.up_to(1s));
+  }
+  scenario.faults.push_back(cut);
+  for (const Kind kind : {Kind::freeze, Kind::freeze, Kind::crash_node}) {
+    if (!random.one_in(4)) continue;
+    Fault fault = after_first_epoch(kind, random.below(scenario.size()));
+    fault.delay = cut.delay + random.up_to(timeout);
+    if (kind == Kind::freeze) fault.length = random.up_to(timeout + 1s);
+    scenario.faults.push_back(fault);
+  }
+  return scenario;
+}
+
+/// The cut heals while the sides draw their lists, at once or link by link.
+Scenario split_heals_at_the_timeout(std::uint64_t seed) {
+  Random random{seed + 1};
+  Fault cut = cut_between({}, Cut::Manner::silent);
+  cut.is_one_way = random.one_in(3);
+  cut.length = timeout + random.pick<Duration>({random.up_to(3s) - 1500ms, random.up_to(700ms)});
+  cut.healing_time = random.pick<Duration>({0s, 100ms, 1s});
+  return random_split(seed, random, cut);
+}
+
+/// One side hears the other's complaints and lists for as long as they take to draw.
+Scenario one_way_split(std::uint64_t seed) {
+  Random random{seed + 1};
+  Fault cut = cut_between({}, Cut::Manner::silent);
+  cut.is_one_way = true;
+  cut.length = 3 * timeout;
+  return random_split(seed, random, cut);
+}
+
 /// Rank 1 dies while a short-lived firewall has reset every watch on it, and its node-mate sleeps.
 Scenario crash_hidden_beside_a_sleeper(std::uint64_t seed) {
   Scenario scenario = job_on({0, 1, 1}, seed);
@@ -183,6 +234,8 @@ const std::map<std::string, Story>& stories() {
       {"dead-link-beside-newcomers", dead_link_beside_newcomers},
       {"two-dead-links-beside-sleepers", two_dead_links_beside_sleepers},
       {"one-way-cut-beside-a-sleeper", one_way_cut_beside_a_sleeper},
+      {"split-heals-at-the-timeout", split_heals_at_the_timeout},
+      {"one-way-split", one_way_split},
       {"leaver-without-successors", leaver_without_successors},
       {"crash-hidden-beside-a-dead-link", crash_hidden_beside_a_dead_link},
       {"crash-hidden-beside-a-sleeper", crash_hidden_beside_a_sleeper}};

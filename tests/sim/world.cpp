@@ -32,6 +32,7 @@ class World {
   void strike(const Fault& fault, Process& victim);
   void strike_process(const Fault& fault, Process& victim);
   void cut(const Fault& fault, int host);
+  void heal_link_by_link(Cut& cut, Duration healing_time);
   Fault draw_cut(Fault fault, int host);
   void ambush(int host);
   void check();
@@ -155,8 +156,18 @@ void World::cut(const Fault& fault, int host) {
   stage_.trace("the hosts' sides are {}, in manner {}", drawn.side_of_host,
                static_cast<int>(drawn.manner));
   const Time end = fault.length ? stage_.now() + *fault.length : never;
-  stage_.network.add({stage_.now(), end, drawn.side_of_host, drawn.manner, drawn.is_one_way});
+  Cut cut{stage_.now(), end, drawn.side_of_host, drawn.manner, drawn.is_one_way};
+  if (fault.healing_time > 0s) heal_link_by_link(cut, fault.healing_time);
+  stage_.network.add(std::move(cut));
   for (const auto& process : population_.processes) process->body().control.wake();
+}
+
+void World::heal_link_by_link(Cut& cut, Duration healing_time) {
+  for (int host = 0; host < scenario_.host_count; ++host) {
+    for (int other = host + 1; other < scenario_.host_count; ++other) {
+      cut.early_ends[{host, other}] = cut.end - stage_.random.up_to(healing_time);
+    }
+  }
 }
 
 Fault World::draw_cut(Fault fault, int host) {
