@@ -132,7 +132,7 @@ No checker was changed.
   Healthy processes were named by their own side and host. The simulator shows how: each side gives up on the
   other's tellers one by one, and a process that has yet to hear its own side's list carries that across. Its
   checker allows naming anyone at a long cut. Made to forbid naming a live node-mate, it failed 3 of 12,000 such
-  splits. That rule and its story are not in the tests, since there is no fix yet.
+  splits. It has been fixed since: see [43](43-splits-that-heal.md).
 - A cut healed as it timed out, and one host of the smaller side was back in time (local soak, seed 22). It
   stayed in the job, and was told the list of the other three. The soak calls that naming the healthy, since
   that host never lost them. They were silent to the majority for the timeout, so we see no better list.

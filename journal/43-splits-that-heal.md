@@ -1,0 +1,45 @@
+# Splits that heal at the timeout, or are open one way
+
+## The problem
+
+The soak kept finding one family of breaks of P4. The sides of a split heard each other while they drew their
+lists. Then healthy processes were named by their own host, or the job ended although a majority had never
+been parted. Each fix in [42](42-three-rare-seeds.md) refined whose list to believe, and the family lived on.
+
+The simulator could not see it, since its checker lets anyone at a long cut be named. It now has two more rules,
+for every run:
+
+- A process that is not on its own list never names one that runs on its host.
+- One cut does not end a first generation of which more than half could always reach each other.
+
+Two stories split random jobs, with sleepers and crashes. `split-heals-at-the-timeout` heals within 1.5 s of
+the timeout, at once or link by link, and is open one way in a third of its runs. `one-way-split` lasts. They
+broke a rule in 34 and 6 of 6,000 runs.
+
+## What the traces showed
+
+We had looked for the fault in whom a process believes. In most traces the first list was wrong already.
+
+| Cause | Fix |
+|---|---|
+| With both ends present, the node with the most dead links was named, again and again. Across a healed split that named the larger side, or some of each, and left no quorum. Everyone then took its drawer for a minority. | A split's complaints run between two sides, so the smaller is named (`src/membership/blame.hpp`). The old rule is used only where it names fewer processes, or there are no two sides. |
+| In a one-way cut the minority's complaints wrote off the majority in its own roll call. Hosts of it that were neighbours only through the minority did not seek each other, and named each other. | A process that is accused seeks the other accused. |
+| The teller of a minority's list was given up on alone, and its node-mates carried that across. | A host takes sides as a whole. A node-mate's list is followed, and a teller is given up on with its node-mates. |
+
+After these, 1 of 160,000 runs broke a rule. But all the simulated watches timed out together, and real ones
+are up to a keepalive apart. With a phase for each host, 8 of 40,000 broke. The first links to time out passed for
+dead links, and cost the majority a host. The rest of the cut then cost it the quorum.
+
+So while any accused process is present, the list waits until 1 s after the first complaint. Then none of
+60,000 broke. The price is that a dead link is told up to 0.55 s later. A cut that stays closed is not.
+
+## The last runs
+
+LAST
+
+## Not fixed
+
+- A list is for good. If a link's complaint comes more than a second after the first, an end of the first may have been
+  named already, and the two lists together may leave no quorum.
+- A host of the smaller side that is back in time still stays in the job, and is told the list of the larger. The
+  soak flags that, as in [42](42-three-rare-seeds.md).
