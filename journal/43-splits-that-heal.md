@@ -41,5 +41,7 @@ LAST
 
 - A list is for good. If a link's complaint comes more than a second after the first, an end of the first may have been
   named already, and the two lists together may leave no quorum.
+- Where no side has a quorum, every list is a minority's, and hosts of one side may still give up on each other as
+  the cut heals. A local soak showed that twice (seed 44).
 - A host of the smaller side that is back in time still stays in the job, and is told the list of the larger. The
   soak flags that, as in [42](42-three-rare-seeds.md).
