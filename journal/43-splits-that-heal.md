@@ -35,13 +35,21 @@ So while any accused process is present, the list waits until 1 s after the firs
 
 ## The last runs
 
-LAST
+Each was run once, at a load of 80 to 140 on 32 cores.
+
+| What | Result |
+|---|---|
+| 150,000 fresh seeds, from 2737908593 | None broke a promise |
+| 40,000 fresh seeds each of the two stories and of `dead-link-beside-random-sleepers` | None |
+| The tests' 3,000 seeds of each story, with the four fixes taken out | 24 and 9 broke a rule |
+| 100 fresh runs of `relay-chaos run` | All passed. A cut was told a median 0.49 s after the timeout, and at worst 1.25 s |
+| 24 local soaks of 70 s, half with one-way cuts and half with cuts that heal at the timeout | No finding. Five jobs ended, each after crashes had left the larger side short of a quorum |
 
 ## Not fixed
 
 - A list is for good. If a link's complaint comes more than a second after the first, an end of the first may have been
   named already, and the two lists together may leave no quorum.
 - Where no side has a quorum, every list is a minority's, and hosts of one side may still give up on each other as
-  the cut heals. A local soak showed that twice (seed 44).
+  the cut heals. Local soaks 44 and 64 showed that, in their refusals.
 - A host of the smaller side that is back in time still stays in the job, and is told the list of the larger. The
-  soak flags that, as in [42](42-three-rare-seeds.md).
+  soak flags that, as in [42](42-three-rare-seeds.md), and did once before the last fix (seed 22).

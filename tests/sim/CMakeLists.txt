@@ -33,7 +33,11 @@ foreach(story dead-link-after-exits crash-hidden-beside-a-sleeper
         crash-hidden-beside-a-dead-link dead-link-beside-sleepers
         dead-link-beside-late-sleepers dead-link-beside-random-sleepers
         dead-link-beside-newcomers two-dead-links-beside-sleepers
-        one-way-cut-beside-a-sleeper split-heals-at-the-timeout one-way-split
-        leaver-without-successors)
+        one-way-cut-beside-a-sleeper leaver-without-successors)
   add_sim_test(${story} sim --seed 1 --runs 500 --story ${story})
+endforeach()
+
+# Few of these runs meet the moment that matters.
+foreach(story split-heals-at-the-timeout one-way-split)
+  add_sim_test(${story} sim --seed 1 --runs 3000 --story ${story})
 endforeach()
