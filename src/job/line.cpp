@@ -45,7 +45,8 @@ void Line::redial_if_older(Time answered_call, Time now) {
 }
 
 std::optional<Time> Line::last_answer(Time now) const {
-  if (!channel_ || channel_->state() == Channel::State::connecting) return std::nullopt;
+  const bool is_connected = channel_ && channel_->state() != Channel::State::connecting;
+  if (!is_connected || usurper_ != Usurper::none) return std::nullopt;
   return address_.is_local() ? now : now - channel_->socket().peer_signs().silence;
 }
 
@@ -89,11 +90,13 @@ std::optional<Message> Line::read(Time now) {
     saw_orderly_close_ |= is_accepted_ && state == State::finished;
     // Whoever fails the handshake at that address is not the process that was called.
     is_refused_ = state == State::refused || state == State::denied;
+    if (state == State::denied) usurper_ = Usurper::stranger;
     drop(now);
     return std::nullopt;
   }
 
   is_refused_ = std::holds_alternative<Nobody>(*message);
+  usurper_ = is_refused_ ? Usurper::of_this_job : Usurper::none;
   if (std::holds_alternative<Accepted>(*message)) {
     is_accepted_ = was_ever_accepted_ = true;
     saw_orderly_close_ = false;

@@ -13,6 +13,13 @@ namespace relay {
 
 class Line {
  public:
+  /// Who has taken over the peer's port, as may happen on a host that has restarted.
+  enum class Usurper {
+    none,
+    of_this_job,  ///< It holds the secret, and has said that it is not the one called.
+    stranger,     ///< It failed the handshake.
+  };
+
   struct Extras {
     /// Sent with every Hello. They must outlive the line.
     std::vector<int> descriptors;
@@ -39,6 +46,8 @@ class Line {
   bool was_ever_accepted() const { return was_ever_accepted_; }
   /// The last attempt found no such process at the address.
   bool is_refused() const { return is_refused_; }
+  /// While there is one, what its kernel answers says nothing of the peer.
+  Usurper usurper() const { return usurper_; }
   /// The peer's kernel has closed the line in good order, and it has not been up since. It does
   /// that when a process exits, and firewalls that forge resets and refusals do not.
   bool saw_orderly_close() const { return saw_orderly_close_; }
@@ -66,6 +75,7 @@ class Line {
   bool is_accepted_ = false;
   bool was_ever_accepted_ = false;
   bool is_refused_ = false;
+  Usurper usurper_ = Usurper::none;
   bool saw_orderly_close_ = false;
 };
 

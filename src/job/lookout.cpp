@@ -13,6 +13,10 @@ constexpr int scouting_growth = 8;
 /// settled.
 constexpr Duration dying_time = 100ms;
 
+bool is_replaced(Lookout::Peer& peer) {
+  return std::ranges::count(peer.lines(), Line::Usurper::of_this_job, &Line::usurper) > 0;
+}
+
 }  // namespace
 
 std::vector<Line*> Lookout::Peer::lines() {
@@ -47,7 +51,10 @@ void Lookout::call_back(Rank rank, Time now) {
 void Lookout::step(Time now) {
   is_inquiring_ = false;
   for (auto& [rank, peer] : peers_) {
-    if (std::ranges::any_of(peer.lines(), &Line::is_refused)) {
+    if (is_replaced(peer)) {
+      // Its address may have gone to another host, so this shows no exit.
+      membership_.give_up_on(rank, "has given way to a new process at its address", now);
+    } else if (std::ranges::any_of(peer.lines(), &Line::is_refused)) {
       membership_.note_refusal(rank, /*is_call_needed=*/!peer.is_scouted, now);
     }
     if (peer.sounding) {
