@@ -20,8 +20,8 @@ add_test(NAME independent.soak.Stories
   COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/soak/stories_test.py)
 set_tests_properties(independent.soak.Stories PROPERTIES LABELS fault TIMEOUT 300)
 
-# The rehearsal needs root, and is reported as skipped without it.
-foreach(case PlantedItems Kmer Rehearsal)
+# The last two need root, and are reported as skipped without it.
+foreach(case PlantedItems Kmer NarrowPortRange Rehearsal)
   add_test(NAME independent.soak.${case}
     COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/soak/soak_test.py ${case}
             --bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

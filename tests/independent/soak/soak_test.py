@@ -137,6 +137,19 @@ class Kmer(unittest.TestCase):
         self.assertIn("published by a minority", self.findings(cut))
 
 
+class NarrowPortRange(unittest.TestCase):
+    def test_a_host_that_comes_back_on_its_old_ports_is_still_missed(self):
+        options = local.parse_options([
+            "--hosts=4", "--per-host=4", "--seconds=18", "--timeout=3", "--seed=1", f"--bin={BIN}",
+            "--fault-gap=1e9", "--grace=10", "--launcher-flags=--port-range 7100-7103",
+            "--faults", "power_loss"])
+        local.rehearse(options)
+        self.addCleanup(shutil.rmtree, options.folder)
+        faults = json.loads((options.folder / "faults.json").read_text())
+        report = check.Report(History(read_records(options.folder)), faults, skew_s=0)
+        self.assertEqual(report.wrong_outcomes(), [])
+
+
 class Rehearsal(unittest.TestCase):
     """Real records, as they are and with one lie each."""
 
@@ -260,10 +273,10 @@ LIES = {
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin", type=pathlib.Path, required=True)
-    parser.add_argument("case", choices=("PlantedItems", "Kmer", "Rehearsal"))
+    parser.add_argument("case", choices=("PlantedItems", "Kmer", "NarrowPortRange", "Rehearsal"))
     arguments = parser.parse_args()
     BIN = arguments.bin
-    if arguments.case == "Rehearsal" and not can_make_namespaces():
+    if arguments.case in ("NarrowPortRange", "Rehearsal") and not can_make_namespaces():
         print("SKIPPED: the rehearsal of a soak needs root, iproute2 and nftables")
         sys.exit(SKIPPED)
     unittest.main(argv=[sys.argv[0], arguments.case])

@@ -142,6 +142,19 @@ TEST_F(MeshTest, AWatchAloneDoesNotVouchForAProcessThatMayHaveDied) {
   EXPECT_FALSE(gossip().roll_call.present.contains(1));
 }
 
+TEST_F(MeshTest, AProcessWhosePortHasGoneToANewOneIsLostButNotKnownToHaveExited) {
+  neighbour.clear();
+  EXPECT_TRUE(test::eventually(switchboard.poller, [&] {
+    mesh.step(now += 1ms);
+    for (Caller& caller : reception->step(now)) {
+      tell(*caller.channel, Nobody{});
+      switchboard.hang_up(std::move(caller.channel), now);
+    }
+    return gossip().view.gone.contains(1);
+  }));
+  EXPECT_FALSE(gossip().view.exited.contains(1));
+}
+
 TEST_F(MeshTest, ARefusalFromAProcessThatProvesAliveIsASightingAndNoAlarm) {
   refuse_a_sounding();
   EXPECT_FALSE(gossip().view.is_firewall_sighted);

@@ -1,10 +1,11 @@
-// A watch whose first call is lost on the way.
+// A watch whose calls do not reach the process that it is meant for.
 #include "job/watch.hpp"
 
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
 #include "../sockets.hpp"
+#include "link/reception.hpp"
 
 namespace relay {
 namespace {
@@ -28,6 +29,23 @@ TEST(Watch, ALostCallIsMadeAgainOnceAProbeIsRefused) {
     watch.line().receive(now);
   }
   EXPECT_TRUE(watch.line().is_refused());
+}
+
+TEST(Watch, TimesOutIfAnotherJobHasTakenThePort) {
+  Switchboard switchboard{Secret{"sesame"}, {.timeout = 2s}};
+  Reception stranger{switchboard.poller, test::listen_on_loopback(), Secret{"another job's"}};
+  Time now = Time{} + 1h;
+  Watch watch{
+      switchboard, stranger.address(), {.purpose = Purpose::watch}, Watch::Pace::eager, now};
+
+  const Time limit = now + 1min;
+  while (!watch.has_timed_out() && now < limit) {
+    switchboard.poller.wait(1ms);
+    stranger.step(now);
+    watch.line().receive(now);
+    watch.look(now += 50ms);
+  }
+  EXPECT_TRUE(watch.has_timed_out());
 }
 
 }  // namespace
