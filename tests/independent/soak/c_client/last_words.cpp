@@ -6,6 +6,7 @@
 
 #include <cstdlib>
 #include <regex>
+#include <sstream>
 
 namespace audit::soak {
 namespace {
@@ -36,9 +37,19 @@ std::vector<int> parse_ranks(const std::string& list) {
   return ranks;
 }
 
+/// A long wait may still be logged after the failure has been printed, while the process leaves.
+std::string last_message(const std::string& printed) {
+  std::istringstream lines{printed};
+  std::string message;
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with("relay: waiting for ")) message = line;
+  }
+  return message;
+}
+
 /// Any other reason is recorded as a broken link, which the checker never accepts.
 relay::Failure parse_failure(const std::string& printed) {
-  const std::string message = printed.substr(printed.rfind('\n', printed.size() - 2) + 1);
+  const std::string message = last_message(printed);
   std::smatch match;
   if (!std::regex_search(message, match, std::regex{R"(lost ranks? ([-, \d]+))"})) {
     return {relay::Reason::broken_link, {}, message};
