@@ -51,7 +51,7 @@ void Lookout::call_back(Rank rank, Time now) {
 void Lookout::step(Time now) {
   is_inquiring_ = false;
   for (auto& [rank, peer] : peers_) {
-    if (is_replaced(peer)) {
+    if (is_replaced(peer) && !is_a_refusal_enough(rank)) {
       // Its address may have gone to another host, so this shows no exit.
       membership_.give_up_on(rank, "has given way to a new process at its address", now);
     } else if (std::ranges::any_of(peer.lines(), &Line::is_refused)) {
@@ -145,6 +145,14 @@ void Lookout::add_control(Rank rank, Time now) {
   peer.control.emplace(switchboard_, address_of(rank, generation_),
                        hello_to(rank, Purpose::control, generation_), Line::Extras{});
   switchboard_.wake_by(now);
+}
+
+/// A replacement may take the port within milliseconds of a crash. To give up on the rank would
+/// then keep its exit from lowering the quorum.
+bool Lookout::is_a_refusal_enough(Rank rank) const {
+  const View& view = membership_.gossip().view;
+  return membership_.witness().has_seen_any_close_of(rank) ||
+         (!view.exited.empty() && view.are_refusals_believed());
 }
 
 /// The calls made to settle a crash may be refused although the job's old connections all work.

@@ -30,6 +30,10 @@ void Witness::note_long_absence(Time now) {
   absence_matters_until_ = now + time_to_look_around;
 }
 
+bool Witness::has_seen_any_close_of(Rank rank) const {
+  return closed_.contains(rank) || tether_with(rank) == Tether::closed;
+}
+
 bool Witness::can_confirm_exit_of(Rank rank) const {
   return shape_.share_node(rank, self_) || closed_.contains(rank);
 }
@@ -52,7 +56,7 @@ bool Witness::testify(View& view, bool is_an_epoch_done, Time trouble_began) con
   for (const Rank rank : (view.refused - view.exited).ranks()) {
     // Until an epoch is done, this process may be the only one that could take a dispute back.
     const bool is_tethered = is_an_epoch_done && tether_with(rank) == Tether::open;
-    if (closed_.contains(rank) || tether_with(rank) == Tether::closed) {
+    if (has_seen_any_close_of(rank)) {
       if (!is_unreliable) has_grown |= view.exited.insert(rank);
     } else if (rank == self_ || is_tethered || never_reset_by_an_exit.contains(rank)) {
       has_grown |= view.disputed.insert(rank);

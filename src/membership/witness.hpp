@@ -51,6 +51,8 @@ class Witness {
 
   bool has_watched(Rank rank) const { return own_watches_.contains(rank); }
   bool has_seen_close_of(Rank rank) const { return closed_.contains(rank); }
+  /// Of a watch or a tether, in good order.
+  bool has_seen_any_close_of(Rank rank) const;
   /// Whether a refusal from that rank can only mean that it has exited.
   bool can_confirm_exit_of(Rank rank) const;
   /// Whether trouble that began then may be this process's own loss.

@@ -75,6 +75,20 @@ class MeshTest : public testing::Test {
     }));
   }
 
+  /// Resets the neighbour's connections, and answers at its port as a new process would.
+  template <typename Condition>
+  [[nodiscard]] bool replace_neighbour_until(Condition condition) {
+    neighbour.clear();
+    return test::eventually(switchboard.poller, [&] {
+      mesh.step(now += 1ms);
+      for (Caller& caller : reception->step(now)) {
+        tell(*caller.channel, Nobody{});
+        switchboard.hang_up(std::move(caller.channel), now);
+      }
+      return condition();
+    });
+  }
+
   const Gossip& gossip() { return mesh.membership().gossip(); }
 
   Time now = Clock::now();
@@ -143,16 +157,21 @@ TEST_F(MeshTest, AWatchAloneDoesNotVouchForAProcessThatMayHaveDied) {
 }
 
 TEST_F(MeshTest, AProcessWhosePortHasGoneToANewOneIsLostButNotKnownToHaveExited) {
-  neighbour.clear();
-  EXPECT_TRUE(test::eventually(switchboard.poller, [&] {
-    mesh.step(now += 1ms);
-    for (Caller& caller : reception->step(now)) {
-      tell(*caller.channel, Nobody{});
-      switchboard.hang_up(std::move(caller.channel), now);
-    }
-    return gossip().view.gone.contains(1);
-  }));
+  EXPECT_TRUE(replace_neighbour_until([&] { return gossip().view.gone.contains(1); }));
   EXPECT_FALSE(gossip().view.exited.contains(1));
+}
+
+TEST_F(MeshTest, AWitnessedExitLowersTheQuorumAlthoughAReplacementHasTakenThePort) {
+  // Only the descriptor is closed, as at an exit.
+  neighbour.at(Purpose::watch)->socket() = test::listen_on_loopback();
+  EXPECT_TRUE(replace_neighbour_until([&] { return mesh.membership().is_absent(1); }));
+  EXPECT_TRUE(gossip().view.exited.contains(1));
+  EXPECT_FALSE(gossip().view.gone.contains(1));
+}
+
+TEST_F(MeshTest, AmidCrashesAProcessWhosePortIsTakenIsLostIfItsWatchDidNotClose) {
+  mesh.membership().witness_exit(2, now);
+  EXPECT_TRUE(replace_neighbour_until([&] { return gossip().view.gone.contains(1); }));
 }
 
 TEST_F(MeshTest, ARefusalFromAProcessThatProvesAliveIsASightingAndNoAlarm) {
