@@ -216,7 +216,9 @@ class AllContainers : public Containers {
   const Word assembly_parcels_;
   const Word size_ = job_.size();
   /// Grows with a large job, whose hot target would otherwise finish no phase between two faults.
-  const Word turns_a_parcel_ = std::max<Word>(8, size_ / 16);
+  /// With the least assembly memory it does not, so that the hardest case is still met.
+  const Word turns_a_parcel_ =
+      assembly_parcels_ == least_assembly_parcels ? 8 : std::max<Word>(8, size_ / 16);
   Word round_ = 0;
   std::array<Ledger, kind_count> ledgers_{};
   std::array<std::vector<Word>, kind_count> earlier_sums_;
