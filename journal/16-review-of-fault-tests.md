@@ -184,19 +184,21 @@ within a long jam. [Its README](../tests/independent/README.md) lists what it st
 
 ### Limits that fall short of the contract
 
-The other limits in [the guarantees](../docs/guarantees.md#limits) are within it. None touches P1 to P3.
+As of f482e7c. [The guarantees](../docs/guarantees.md#limits) mark those of P4 and P5, and their other limits are
+within the contract. None touches P1 to P3, and since [tethers](23-tethers.md) none lets two sides go on.
 
 | Limit | Falls short of |
 |---|---|
-| Behind a firewall, a side whose contacts all exit may regroup beside the rest | The quorum. This is the only one that lets two sides go on. |
-| A firewall that refuses a new process's first calls fails the epoch at once | P4 and P5 |
-| Paused processes are named beside a crash that a firewall hides | P4 and P5 |
+| A firewall passes for a crash: at a new process's first calls, or, above 256 or in a first epoch, beside exits or sleepers | P4 and P5 |
+| A split with no quorum heals at the timeout, and hosts of one side name each other | P4 |
 | Under a pause limit, lost packets get a running process named | P4 |
-| Sleepers may get either list after a dead link | P4: one list |
-| A leaver is named if its farewell can't arrive, and the rest may fail an epoch that it had `done` | The rule for leaving, and P6 |
-| A conveyor is destroyed and the farewell is late: `broken_link`, and no list | The rule that a later epoch names a leaver |
-| A jam of minutes may break a connection | P5 |
+| After a dead link, the first sleeper stops again, and the rest take the other list | P4: one list |
+| Something silent on a dead process's port passes for it, paused | P4: every lost one is named; and "nothing ever hangs" |
+| A leaver is named if its farewell can't arrive, and the rest may fail an epoch that it had `done` | P4, the rule for leaving, and P6 |
+| A conveyor is destroyed and the farewell is late: `broken_link`, and no list | P4, and the rule that a later epoch names a leaver |
+| A jam of minutes may break a connection, if the MTU collapses | P5 |
 | A pause may fill a mailbox's overflow memory, or a short queue of new connections | P5 |
+| Above 256, a witnessed exit may not count if a replacement has its port | The quorum, on the safe side |
 | Over UCX, the bound on memory and the checks on traffic are weaker | P9 and P10 |
 
 ## A check of the two narrowed rules, and of 935e6d3
@@ -296,3 +298,33 @@ before [that was fixed](42-three-rare-seeds.md). Three soaks on real machines ke
 
 The guarantees now admit that a side without a quorum may break up as a split heals, and name healthy processes
 of its own. That falls short of P4, and the checker still objects to it.
+
+## A second reading of that review, and of the last changes
+
+By someone who wrote none of them. What this reader changed is marked **changed**, and needs a check of its own.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Soak, seed 22: a host that is back in time takes its side's list | Yes. Those named were silent for the timeout, and a side gets one list. | Yes. Made-up records that name part of a host, or follow a short cut or come 6 s after it healed, are all found. It does let either side's host be named, as the contract does for a dead link. |
+| Soak, seed 53: an old cut explains nothing | Yes. It timed a crash as a cut. | Stricter. That crash now has a crash's limit. |
+| The rest of 2e7af74, 5d7c074 and 4c8c79d | Too lenient. | Stricter, from reading. Each adds a demand or narrows an excuse. |
+| 88bf50d: the simulator's two new rules | Too lenient. | Stricter, and right by P4 and the quorum. The older scenarios draw, heal and time out as before. The rule that a job goes on covers only one cut in a first generation. |
+| 8dcbfb5: Python expects `misuse` | Yes. `outcome.hpp` gives that reason for an epoch that is given up, and nobody called `abort`. | Yes: an exact reason, list and status for every rank. |
+| 5d8e483: the soak skips `waiting for` lines after a fatal failure | Yes. P5 asks for that line, and leaving may wait. | Yes. Any other last line that names nobody is still a finding. |
+| 12105bd: fewer parcels above 143 processes | No. It was slow. | **No.** It eased every generation, so none had the first workload any more. **Changed:** the one in four with the least assembly memory has the first rate again. Runs above that size from in between had the lighter load. |
+
+### A port that has been taken (38f9b80)
+
+It cured the hang, and broke the quorum. A call that reached a newcomer made the rank `gone`, which outweighs a
+witnessed exit. With `--restart` and one port for each process, replacements hold the dead ports within milliseconds. Four
+survivors of 16 or 32 were then refused in 6 of 8 runs. Its tests had no witnessed exit.
+
+| Tried | Result |
+|---|---|
+| Treat it as a refusal once anyone has exited | 0 of 8 refused, but 5 of 6 runs of one soak had a list that lacked most of a host that had lost power. Inferred: a fresh call vouches for the rank until the newcomer answers, and nothing took that back. |
+| **Only if this process saw the close, or refusals are being believed** (f482e7c) | 0 of 8 refused. No finding in 3 runs of that soak, or 3 with other seeds. |
+
+The rest is from reading. Only a holder of the secret can say that it is not the one called, so no healthy or paused
+process is named that way. A handshake that is damaged on the way makes a peer a stranger until its next answer, so a pause
+that begins just then would count as silence. A process of the next job fails the handshake or says so, once it has enrolled.
+Until then, or while it is paused, it passes for the dead one. That is in the guarantees.

@@ -150,3 +150,23 @@ Two things are **not fixed**:
 On 6b1bc55, someone who wrote none of it ran the whole independent audit once, from the fresh seed 605276872,
 while the load of the 32 cores went from 38 to 50. It made 167 runs of 72 scenarios, with
 45,684 epochs and 4.1 billion items. There was no finding, in outcomes or in times.
+
+### After the fixes for splits and for taken ports
+
+By someone who had written none of 520f3b9. Each was run once, in five lots of 200 for `relay-chaos`, while the load of
+the 32 cores went past 200. The review then changed [one rule](16-review-of-fault-tests.md), so it ran a fresh thousand on that.
+
+| What | Commit | First seed | Result |
+|---|---|---|---|
+| `relay-sim --runs 100000` | 520f3b9 | 3596632719 | None broke a promise: 132,513 faults, 35,218 regroups |
+| `relay-chaos run` | 520f3b9 | 569607726 | 1,000 of 1,000 passed: 1,852 regroups, 15.2 billion items |
+| `relay-chaos run` | f482e7c | 920030435 | 1,000 of 1,000 passed: 1,799 regroups, 38.3 billion items |
+
+| Seconds until a survivor was told | Commit | Survivors | Medians of the lots | Worst |
+|---|---|---|---|---|
+| After a crash | 520f3b9 | 8,108 | 0.32 to 0.33 | 0.47 |
+| | f482e7c | 7,586 | 0.31 | 0.63 |
+| After a cut, beyond the timeout | 520f3b9 | 2,386 | 0.28 to 0.36 | 1.29 |
+| | f482e7c | 2,147 | 0.31 to 0.56 | 1.34 |
+
+The first thousand passed although that commit could refuse a quorum: no random run has a narrow range of ports.
