@@ -28,6 +28,7 @@ class HallDesk {
   std::optional<Hall> borrow_from(Rank target, std::size_t item_bytes);
 
   std::size_t memory_bytes() const;
+  std::uint64_t epochs_done() const { return notes_.statistics().epochs_done; }
 
  private:
   struct Note {

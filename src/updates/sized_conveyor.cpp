@@ -39,6 +39,8 @@ void SizedConveyor::serve() {
 Statistics SizedConveyor::statistics() const {
   Statistics statistics = cells_.statistics();
   statistics.memory_bound_bytes += assembly_.memory_bytes() + (desk_ ? desk_->memory_bytes() : 0);
+  // The desk's epoch ends last, and may still fail after that of the cells is done.
+  if (desk_) statistics.epochs_done = desk_->epochs_done();
   return statistics;
 }
 
