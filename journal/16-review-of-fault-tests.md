@@ -328,3 +328,12 @@ The rest is from reading. Only a holder of the secret can say that it is not the
 process is named that way. A handshake that is damaged on the way makes a peer a stranger until its next answer, so a pause
 that begins just then would count as silence. A process of the next job fails the handshake or says so, once it has enrolled.
 Until then, or while it is paused, it passes for the dead one. That is in the guarantees.
+
+## A check of that reader's two changes
+
+By someone who wrote neither.
+
+| Change | Verdict |
+|---|---|
+| aa3c95f: the first rate of parcels | Right, and stricter. One generation in four, and all of the audit, has the first memory and the first rate together again. Above 143 processes the other three stay lighter. |
+| f482e7c: the tests of a taken port | Right, and as strict: the old test keeps both demands. Four of six planted faults fail them, the old rule and the failed first try among them. They still pass if a closed tether, or believed refusals, are ignored. |
