@@ -1,0 +1,36 @@
+# A dead process whose port has been taken
+
+## The problem
+
+On 64 real machines, a host lost power and was back after three seconds. The other 62 then waited in
+`regroup()` until the run was ended, 250 s later. `relay status` showed two of that host's 16 old ranks as
+paused. Its new processes had drawn their ports, out of a range of 300.
+
+Relay listens only to a peer's kernel, since the process may be paused. The newcomer did say that it was not
+the one called, and that counted as a refusal. But refusals run on the same clock as silence, and every call
+that the kernel took set that clock back. The simulator has no ports, and on one machine the kernel hardly
+ever hands out the same one again, so thousands of runs had missed it. A range as narrow as the host's
+processes showed it at the first try.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Count the newcomer's word as an exit | The address may have gone to another host, while the old process lives on behind a cut. Two sides could go on. |
+| Stop the clock, and name the rank after the timeout | Ranks that nobody watched start their clocks only at the roll call, so the list could take two timeouts. |
+| **Name it at once if the newcomer holds the job's secret; for a stranger, stop the clock** | |
+
+Only the last was built (38f9b80). With four hosts of four and a timeout of 3 s, a power loss had never been
+told, and now was after 0.65 s.
+
+## What that broke
+
+Under `--restart`, a replacement can take the port within milliseconds of a crash. The survivor then gave up
+on the rank before it counted the exit, and the quorum stayed high: 6 of 8 mass crashes ended in a refusal. We
+had thought that the close always came first. Now the newcomer's word is a mere refusal wherever a refusal
+is enough (f482e7c), and none of 8 did.
+
+## What is left
+
+Something that takes the port and says nothing looks just like a paused process whose old connections a
+firewall has reset. P5 says to wait for that one, so Relay waits for both.
