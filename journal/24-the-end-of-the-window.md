@@ -47,7 +47,8 @@ runs were 309 with credit, and 464 with the margin.
 
 Two things were found afterwards. With the default three hops, which we had not timed, 16 x 16 fell from 591
 to 551, and 64 x 16 from 493 to 460 (medians of seven): a crowded core wants the whole send buffer. A frame
-that is one packet of 32 KiB or more can't outgrow a promise, so it now ignores the margin. And the pause
+that is one packet of 32 KiB or more can't outgrow a promise, so it now ignores the margin. That
+gave back 6% at 16 x 16, and changed nothing at 8 x 4. And the pause
 between looks first grew with each look, but every arriving packet prompts one, so a brief jam could cost
 100 ms. It now grows with the time waited.
 
