@@ -6,6 +6,7 @@
 #include <map>
 #include <thread>
 
+#include "../client/settings.hpp"
 #include "convey.h"
 #include "last_words.hpp"
 
@@ -16,13 +17,8 @@ constexpr Word rounds_between_votes = 5;
 
 enum class Interface { relay_h, convey_h, convey_h_fatal };
 
-struct Settings {
+struct InterfaceSettings : Settings {
   Interface interface = Interface::relay_h;
-  std::string record;
-  Word seed = 0;
-  int processes_per_host = 1;
-  double until = 0;
-  bool plants = false;
 };
 
 const std::map<relay_reason, relay::Reason> reasons{
@@ -50,7 +46,7 @@ relay_failure await_failure(relay_job* job) {
   return failure;
 }
 
-void make_lanes(Round& round, const Settings& settings) {
+void make_lanes(Round& round, const InterfaceSettings& settings) {
   for (const Word lane : {fixed_lane, elastic_lane}) {
     const Word key = mix(mix(settings.seed, round.job.generation), lane);
     const bool survives = settings.interface == Interface::convey_h;
@@ -62,7 +58,7 @@ void make_lanes(Round& round, const Settings& settings) {
 
 /// Clocks differ, so rank 0 says when the time is up, with a zero. Any other number salts the keys,
 /// so that a job that starts afresh does not repeat the last one. Returns whether the job failed.
-bool run_rounds(Round& round, const Settings& settings) {
+bool run_rounds(Round& round, const InterfaceSettings& settings) {
   Word generation_key = mix(settings.seed, round.job.generation);
   for (round.number = 1;; ++round.number) {
     round.key = mix(generation_key, round.number);
@@ -81,7 +77,7 @@ bool run_rounds(Round& round, const Settings& settings) {
 }
 
 /// One process's life in one generation. Returns whether to regroup.
-bool run_generation(relay_job* job, const Settings& settings, Diary& diary) {
+bool run_generation(relay_job* job, const InterfaceSettings& settings, Diary& diary) {
   Round round{job, diary};
   diary.note_membership(round.job);
   std::optional<LastWords> last_words;
@@ -98,7 +94,7 @@ bool run_generation(relay_job* job, const Settings& settings, Diary& diary) {
   }
 }
 
-int take_part(relay_job* job, const Settings& settings, Diary& diary) {
+int take_part(relay_job* job, const InterfaceSettings& settings, Diary& diary) {
   while (run_generation(job, settings, diary)) {
     const relay_failure failure = await_failure(job);
     const relay::Failure before = copy_of(failure);
@@ -117,7 +113,7 @@ int take_part(relay_job* job, const Settings& settings, Diary& diary) {
 }
 
 /// Notes why, if it returns NULL. convey.h has no code to tell the reasons apart, only the message.
-relay_job* join(const Settings& settings, Diary& diary) {
+relay_job* join(const InterfaceSettings& settings, Diary& diary) {
   relay_job* job = nullptr;
   bool is_unneeded = false;
   if (settings.interface == Interface::relay_h) {
@@ -132,7 +128,7 @@ relay_job* join(const Settings& settings, Diary& diary) {
   return nullptr;
 }
 
-int run(const Settings& settings) {
+int run(const InterfaceSettings& settings) {
   Diary diary{settings.record, settings.processes_per_host};
   const char* launch_rank = std::getenv("RELAY_RANK");
   diary.note(fmt::format("started {}", launch_rank != nullptr ? launch_rank : "0"));
@@ -156,16 +152,12 @@ int main(int argc, char** argv) {
   const std::map<std::string, Interface> interfaces{{"c", Interface::relay_h},
                                                     {"convey", Interface::convey_h},
                                                     {"convey-fatal", Interface::convey_h_fatal}};
-  audit::soak::Settings settings;
+  audit::soak::InterfaceSettings settings;
   CLI::App app{"A client of tests/independent/soak/host.py, for the two C headers"};
   app.add_option("interface", settings.interface, "With convey-fatal, a failure ends the job")
       ->required()
       ->transform(CLI::CheckedTransformer(interfaces));
-  app.add_option("--record", settings.record, "The file to append to")->required();
-  app.add_option("--seed", settings.seed, "The same in every process");
-  app.add_option("--per-host", settings.processes_per_host, "Processes on each host")->required();
-  app.add_option("--until", settings.until, "The Unix time at which to end")->required();
-  app.add_flag("--plant", settings.plants, "Mishandle items in the first rounds");
+  add_options(app, settings);
   CLI11_PARSE(app, argc, argv);
   return audit::soak::run(settings);
 }

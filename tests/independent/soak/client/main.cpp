@@ -6,19 +6,12 @@
 
 #include "relay/conveyor.hpp"
 #include "round.hpp"
+#include "settings.hpp"
 
 namespace audit::soak {
 namespace {
 
 constexpr Word rounds_between_votes = 5;
-
-struct Settings {
-  std::string record;
-  Word seed = 0;
-  int processes_per_host = 1;
-  double until = 0;
-  bool plants = false;
-};
 
 /// Clocks differ, so rank 0 tells all whether the time is up. Returns what this process heard.
 bool vote(Round& round, relay::Conveyor<bool>& ballots, bool is_time_up) {
@@ -95,11 +88,7 @@ int run(const Settings& settings) {
 int main(int argc, char** argv) {
   audit::soak::Settings settings;
   CLI::App app{"The client of tests/independent/soak/host.py"};
-  app.add_option("--record", settings.record, "The file to append to")->required();
-  app.add_option("--seed", settings.seed, "The same in every process");
-  app.add_option("--per-host", settings.processes_per_host, "Processes on each host")->required();
-  app.add_option("--until", settings.until, "The Unix time at which to end")->required();
-  app.add_flag("--plant", settings.plants, "Mishandle items in the first rounds");
+  add_options(app, settings);
   CLI11_PARSE(app, argc, argv);
   return audit::soak::run(settings);
 }
