@@ -7,23 +7,14 @@ namespace relay {
 namespace {
 
 constexpr Duration longest_inquiry = 200ms;
-constexpr Duration poll_interval = 5ms;
 
 }  // namespace
 
 Inquiry::Inquiry(Switchboard& switchboard, const Generation& generation, Rank refuser,
                  const std::vector<Rank>& on_its_node, Time now)
     : switchboard_(switchboard), refuser_(refuser), deadline_(now + longest_inquiry) {
-  try {
-    for (const Rank rank : on_its_node) {
-      const auto address = address_of(rank, generation);
-      os::Socket socket = os::Socket::open(address);
-      socket.reset_on_close();
-      calls_.emplace(rank, Call{address, std::move(socket)});
-    }
-  } catch (const os::Exhausted&) {
-    // The host then keeps the blame, as it does if the calls are lost.
-    calls_.clear();
+  for (const Rank rank : on_its_node) {
+    calls_.try_emplace(rank, switchboard.poller, address_of(rank, generation));
   }
 }
 
@@ -32,14 +23,14 @@ Inquiry::Finding Inquiry::step(Time now) {
   const bool is_gone = is_still_refused_ && has_a_mate_answered_;
   if (is_gone || now >= deadline_) calls_.clear();
   if (calls_.empty()) return is_gone ? Finding::process_is_gone : Finding::host_is_cut_off;
-  switchboard_.wake_by(now + poll_interval);
+  switchboard_.wake_by(deadline_);
   return Finding::none_yet;
 }
 
 void Inquiry::follow_calls() {
   sweep(calls_, [&](auto& entry) {
     auto& [rank, call] = entry;
-    const os::Connecting result = call.socket.connect(call.address);
+    const os::Connecting result = call.answer();
     if (rank == refuser_) {
       is_still_refused_ = result == os::Connecting::refused;
     } else {

@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "job/bare_call.hpp"
 #include "job/generation.hpp"
 #include "job/switchboard.hpp"
 
@@ -24,18 +25,13 @@ class Inquiry {
   Finding step(Time now);
 
  private:
-  struct Call {
-    os::Address address;
-    os::Socket socket;
-  };
-
   void follow_calls();
 
   Switchboard& switchboard_;
   Rank refuser_;
   Time deadline_;
   /// Those still in progress.
-  std::map<Rank, Call> calls_;
+  std::map<Rank, BareCall> calls_;
   bool is_still_refused_ = false;
   bool has_a_mate_answered_ = false;
 };

@@ -33,22 +33,15 @@ void Sounding::hear(const Message& message, Time now) {
 
 void Sounding::call(Time now) {
   next_round_ = now + period_;
-  try {
-    call_ = Channel::dial(switchboard_.poller, address_, switchboard_.secret);
-  } catch (const os::Exhausted&) {
-    // The job does not need this call, so it can wait for the next round.
-    return rest();
-  }
-  call_->socket().reset_on_close();
+  call_.emplace(switchboard_.poller, address_);
   stage_ = Stage::calling;
 }
 
 void Sounding::follow_call(Channel& control, Time now) {
-  call_->receive();
-  const Channel::State state = call_->state();
-  if (state == Channel::State::connecting && now < next_round_) return;
+  const os::Connecting answer = call_->answer();
+  if (answer == os::Connecting::in_progress && now < next_round_) return;
   rest();
-  if (state != Channel::State::refused) return;
+  if (answer != os::Connecting::refused) return;
   tell(control, Knock{});
   stage_ = Stage::knocking_after;
 }

@@ -3,8 +3,9 @@
 // that is refused, and the peer answers a knock afterwards, something else has refused for it.
 #pragma once
 
-#include <memory>
+#include <optional>
 
+#include "job/bare_call.hpp"
 #include "job/messages.hpp"
 #include "job/switchboard.hpp"
 
@@ -34,7 +35,7 @@ class Sounding {
   Duration period_;
   Stage stage_ = Stage::resting;
   Time next_round_;
-  std::unique_ptr<Channel> call_;
+  std::optional<BareCall> call_;
   bool has_sighted_firewall_ = false;
 };
 

@@ -77,7 +77,7 @@ void Watch::collect_answers(Time now) {
 }
 
 void Watch::follow_probe(Time now) {
-  const os::Connecting result = probe_->connect(address_);
+  const os::Connecting result = probe_->answer();
   if (result == os::Connecting::connected && line_.usurper() == Line::Usurper::none) {
     last_answer_ = std::max<std::optional<Time>>(last_answer_, probed_at_);
   }
@@ -89,15 +89,8 @@ void Watch::follow_probe(Time now) {
 void Watch::send_probe(Time now) {
   const Duration gap = std::min<Duration>(switchboard_.timeouts.timeout / 20, 500ms);
   if (now < probed_at_ + gap) return;
-  try {
-    probe_ = os::Socket::open(address_);
-  } catch (const os::Exhausted&) {
-    // Keepalive still works, and needs no descriptor.
-    return;
-  }
-  probe_->reset_on_close();
+  probe_.emplace(switchboard_.poller, address_);
   probed_at_ = now;
-  follow_probe(now);
 }
 
 }  // namespace relay

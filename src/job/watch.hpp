@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "job/bare_call.hpp"
 #include "job/line.hpp"
 
 namespace relay {
@@ -52,7 +53,7 @@ class Watch {
   int looks_in_silence_ = 0;
   bool has_timed_out_ = false;
 
-  std::optional<os::Socket> probe_;
+  std::optional<BareCall> probe_;
   Time probed_at_{};
 };
 
