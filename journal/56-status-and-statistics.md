@@ -53,3 +53,9 @@ So the main job shows no cost. An epoch costs 20 ns more, or 120 ns with statist
 At first a sample took the last turn's state, idle or not, for the whole 10 ms. A short idle turn is
 often followed by a long busy one, which was then counted as blocked. The waiter already reads the
 clock after each turn, so it now adds up the idle turns themselves.
+
+That left a second mistake. Idle time was counted up to the end of the last turn, and a sample ended
+at the start of the next call. The program's own time between the two fell into one sample or the
+other, and what was left over passed for work. On two busy cores, one slice in ten of a plain stall
+showed over 2% of work, and a stall of 3 s was reported as up to five, or once in CI as none. A
+sample now ends where the count does, and the same stall is reported whole in 12 runs of 12.

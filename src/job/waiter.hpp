@@ -67,6 +67,8 @@ class Waiter {
   bool rest(Client& client, const Call& call);
   /// Whoever samples this clears it.
   insight::Idleness& idleness() { return idleness_; }
+  /// When rest() last returned. Idleness is counted up to then.
+  Time last_return() const { return last_return_; }
 
  private:
   bool has_moved(Client& client);

@@ -1,6 +1,7 @@
 """The statistics file is written however a job ends and adds up, and the report says what it shows."""
 
 import json
+import re
 import time
 import unittest
 from xml.etree import ElementTree
@@ -64,6 +65,18 @@ class Statistics(SubjectTest):
         self.assertEqual(longest["rank"], 2)
         self.assertGreater(longest["seconds"], 1)
         self.assertRegex(self.report(), r"Stalled for .* with rank 2 paused")
+
+    def test_a_stall_is_not_broken_up_by_the_programs_own_uneven_pace(self):
+        job = self.start_recorded_job(4, 2, "--memory", "1M")
+        self.pause(2)
+        self.status_when(job.pid, lambda status: status["state"] == "stalled")
+        self.tell("fitful")
+        time.sleep(3)
+        self.rescind("fitful")
+        self.resume(2)
+        self.finish(job)
+        lengths = re.findall(r"Stalled for ([\d.]+) s from [^,]*, with rank 2 paused", self.report())
+        self.assertGreater(max(map(float, lengths), default=0), 2.5)
 
     def test_is_written_after_the_loss_of_rank_0(self):
         job = self.start_recorded_job(6, 3)

@@ -4,6 +4,7 @@
 //   hot      send three items in four to rank 1     busy     do not call Relay at all
 //   deaf     advance, but do not pull               late     do not begin the epoch
 //   close    push no more                           linger   do not leave after the epoch
+//   fitful   take uneven times between two calls
 //   regroup  after a failure, regroup and start again. With `close` instead, leave.
 #include <fmt/core.h>
 #include <unistd.h>
@@ -66,7 +67,7 @@ class Subject {
     conveyor.begin();
     relay::Status status = relay::Status::working;
     bool is_closed = false;
-    while (status == relay::Status::working) {
+    for (int turn = 0; status == relay::Status::working; ++turn) {
       wait_while("busy");
       is_closed = is_closed || is_told("close");
       if (!is_closed) push_some(conveyor);
@@ -74,7 +75,7 @@ class Subject {
         while (conveyor.pull()) ++pulled_;
       }
       status = conveyor.advance(is_closed);
-      std::this_thread::sleep_for(2ms);
+      std::this_thread::sleep_for(is_told("fitful") && turn % 2 == 0 ? 40ms : 2ms);
     }
     return status;
   }
