@@ -6,6 +6,6 @@ target_link_libraries(insight-subject PRIVATE relay_program)
 foreach(name status stats mpi)
   add_python_test(insight.${name} ${name}_test.py ARGS -v
     LABELS insight sanitize TIMEOUT 900 PROCESSORS 1
-    IMPORTS ${PROJECT_SOURCE_DIR}/tests/launcher ENVIRONMENT PROGRAM_FOLDER=${bin})
+    IMPORTS ${PROJECT_SOURCE_DIR}/tests/launcher)
 endforeach()
 set_tests_properties(insight.mpi PROPERTIES LABELS insight)

@@ -5,8 +5,8 @@ import shutil
 import subprocess
 import unittest
 
-from harness import PATIENCE_S, clean_environment
-from programs import skip_script
+from harness import clean_environment
+from programs import PATIENCE_S, skip_script
 from subjects import SUBJECT, SubjectTest
 
 OPEN_MPI = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"]

@@ -6,7 +6,8 @@ import time
 import unittest
 from xml.etree import ElementTree
 
-from harness import is_alive, values, wait_until
+from harness import values
+from programs import is_alive, wait_until
 from subjects import SUBJECT, SubjectTest, relay
 
 ITEM_BYTES = 256

@@ -6,38 +6,16 @@ import queue
 import signal
 import socket
 import subprocess
-import tempfile
 import threading
-import time
 import unittest
 from pathlib import Path
 
-RELAY = str(Path(os.environ["PROGRAM_FOLDER"], "relay"))
-PUPPET = str(Path(os.environ["PROGRAM_FOLDER"], "launcher-puppet"))
-# Only a hang takes this long.
-PATIENCE_S = 120
+from programs import PATIENCE_S, is_alive, program, temporary_folder, wait_until
+
+RELAY = program("relay")
+PUPPET = program("launcher-puppet")
 # A start-up timeout that a test would not live to see.
 ENDLESS = ["--startup-timeout", "10000"]
-
-
-def wait_until(condition, what):
-    deadline = time.monotonic() + PATIENCE_S
-    while not condition():
-        if time.monotonic() > deadline:
-            raise AssertionError(f"gave up waiting until {what}")
-        time.sleep(0.01)
-
-
-def state_of(pid):
-    """The letter that ps shows, or Z for a process that is gone."""
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
-    except OSError:
-        return "Z"
-
-
-def is_alive(pid):
-    return state_of(pid) != "Z"
 
 
 def clean_environment(**additions):
@@ -118,10 +96,8 @@ class Launcher:
 
 class LauncherTest(unittest.TestCase):
     def setUp(self):
-        folder = tempfile.TemporaryDirectory()
-        self.addCleanup(folder.cleanup)
-        self.folder = Path(folder.name)
-        self.obedient_puppet = [PUPPET, folder.name]
+        self.folder = temporary_folder(self)
+        self.obedient_puppet = [PUPPET, str(self.folder)]
         # Bound but not listening: a launcher can have the port, and no other test is given it.
         reservation = socket.socket()
         self.addCleanup(reservation.close)

@@ -8,7 +8,8 @@ import socket
 import time
 import unittest
 
-from harness import ENDLESS, PUPPET, LauncherTest, unless_rank, values, wait_until
+from harness import ENDLESS, PUPPET, LauncherTest, unless_rank, values
+from programs import wait_until
 
 
 class Meeting(LauncherTest):

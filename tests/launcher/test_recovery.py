@@ -5,7 +5,8 @@ import signal
 import time
 import unittest
 
-from harness import ENDLESS, PUPPET, LauncherTest, is_alive, values, wait_until
+from harness import ENDLESS, PUPPET, LauncherTest, values
+from programs import is_alive, wait_until
 
 KILLED = 128 + signal.SIGKILL
 

@@ -6,7 +6,8 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import ENDLESS, RELAY, LauncherTest, values, wait_until
+from harness import ENDLESS, LauncherTest, values
+from programs import program, wait_until
 
 sys.path.append(str(Path(__file__).resolve().parent / "../independent/soak"))
 from local import Machines, address
@@ -104,7 +105,7 @@ class NodeZero(ThreePairs):
 
 class RealProgram(LauncherTest):
     def launch(self, node):
-        client = [Path(RELAY).with_name("soak-client"), "--record", self.folder / "record",
+        client = [program("soak-client"), "--record", self.folder / "record",
                   "--per-host", 1, "--until", time.time() + 10000, "--seed", 1]
         return self.start_node(node, 3, "-n", 1, "--restart", *ENDLESS, *client,
                                RELAY_REPLACEMENT_WAIT_S="10000")

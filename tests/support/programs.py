@@ -64,11 +64,16 @@ def wait_until(condition, what, patience_s=PATIENCE_S, interval_s=0.01):
         time.sleep(interval_s)
 
 
-def is_alive(pid):
+def state_of(pid):
+    """The letter that ps shows, or Z for a process that is gone."""
     try:
-        return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+        return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
     except (FileNotFoundError, ProcessLookupError):
-        return False
+        return "Z"
+
+
+def is_alive(pid):
+    return state_of(pid) != "Z"
 
 
 def socket_inodes(pid):
