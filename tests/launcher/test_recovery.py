@@ -5,7 +5,7 @@ import signal
 import time
 import unittest
 
-from harness import ENDLESS, PUPPET, LauncherTest, values
+from harness import ENDLESS, PUPPET, LauncherTest, unless_rank, values
 from programs import is_alive, wait_until
 
 KILLED = 128 + signal.SIGKILL
@@ -154,6 +154,35 @@ class Spares(RecoveryTest):
         self.order(launcher, [member], "exit 0")
         time.sleep(4)  # Longer than a spare that was not admitted gets.
         self.assert_ends(launcher, [spare], 0)
+
+
+class Dismissals(RecoveryTest):
+    def test_it_says_how_long_replacements_waited_for_a_job_elsewhere(self):
+        flags = ["--restart", "--startup-timeout", 5, "--timeout", 1]
+        launchers = [self.start_node(node, 2, "-n", 1, *flags, *self.obedient_puppet,
+                                     RELAY_REPLACEMENT_WAIT_S="0") for node in range(2)]
+        self.kill(launchers[1].events("joined", 1))
+        launchers[1].finish()
+        self.assertRegex(launchers[1].errors,
+                         "sending SIGTERM to rank 1 on .* after 6 s: .*--startup-timeout")
+
+    def test_it_says_that_the_job_ended_without_a_replacement(self):
+        launcher, (survivor, dead) = self.start_job(2, "--restart")
+        self.kill([dead])
+        launcher.events("joined", 1)
+        self.assert_ends(launcher, [survivor], KILLED)
+        self.assertRegex(launcher.errors, "sending SIGTERM to rank 1 on .*: the job has ended")
+
+    def test_it_says_that_it_kills_even_a_spare(self):
+        launcher = self.start("-n", 1, "--spares", 1, "sh", "-c", 'trap "" TERM; exec "$@"', "sh",
+                              *self.obedient_puppet)
+        self.assert_ends(launcher, launcher.events("joined", 2)[:1], 0)
+        self.assertRegex(launcher.errors, "sending SIGKILL to rank 1 on .* after 2 s: .*SIGTERM")
+
+    def test_it_says_why_it_ends_those_of_a_job_that_never_formed(self):
+        launcher = self.start("-n", 2, "--startup-timeout", 5, *unless_rank(1, "exec sleep 1000"))
+        launcher.finish()
+        self.assertRegex(launcher.errors, "sending SIGTERM to rank 1 on .*: the job did not start")
 
 
 class RestartedLaunchers(RecoveryTest):

@@ -186,11 +186,12 @@ bool Launcher::has_running_member() const {
 
 void Launcher::dismiss_stragglers(Time now) {
   const auto patience = patience_with_stragglers();
-  if (!patience && !is_dismissing_) {
+  if (!patience) {
     dismissal_ = never;
   } else if (dismissal_ == never) {
-    dismissal_ = now + patience.value_or(time_to_clean_up);
+    dismissal_ = now + patience->time;
   } else if (now >= dismissal_) {
+    report_dismissal(*patience);
     children_.signal_all(is_dismissing_ ? SIGKILL : SIGTERM);
     children_.signal_all(SIGCONT);
     is_dismissing_ = true;
@@ -199,16 +200,38 @@ void Launcher::dismiss_stragglers(Time now) {
 }
 
 /// Nothing while the children have a job to do, or are the first of this launcher to apply.
-std::optional<Duration> Launcher::patience_with_stragglers() const {
-  if (agent_.failure()) return time_to_leave;
+std::optional<Launcher::Patience> Launcher::patience_with_stragglers() const {
+  if (is_dismissing_) return Patience{time_to_clean_up, "SIGTERM was not enough"};
+  if (agent_.failure()) return Patience{time_to_leave, "the job did not start"};
   if (has_running_member()) return std::nullopt;
   const auto last_member = std::find_if(exits_.rbegin(), exits_.rend(), [this](const Exit& exit) {
     return !agent_.standing(exit.serial).is_applicant;
   });
   if (last_member == exits_.rend()) return std::nullopt;
-  if (options_.node_count == 1 || has_ended_well(*last_member)) return time_to_leave;
+  if (options_.node_count == 1 || has_ended_well(*last_member)) {
+    return Patience{.time = time_to_leave,
+                    .reason = "the job has ended here, and no replacement or spare is needed",
+                    .is_routine_for_spares = has_ended_well(*last_member)};
+  }
   // The job may live on elsewhere. A replacement must start, and the others must regroup.
-  return agent_config().startup_timeout(agent_.placement()->job_size) + options_.recovery_time;
+  return Patience{
+      agent_config().startup_timeout(agent_.placement()->job_size) + options_.recovery_time,
+      "only replacements or spares are left here, and the job has admitted none. See the other "
+      "hosts' logs for whether it still runs; a longer --startup-timeout gives it more time"};
+}
+
+void Launcher::report_dismissal(const Patience& patience) const {
+  std::vector<Rank> ranks;
+  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
+    const Rank rank = posts_[serial].launch_rank;
+    const bool is_routine = patience.is_routine_for_spares && rank >= agent_.placement()->job_size;
+    if (is_running_[serial] && !is_routine) ranks.push_back(rank);
+  }
+  if (ranks.empty()) return;
+  std::ranges::sort(ranks);
+  os::write_log_line(concat("sending ", is_dismissing_ ? "SIGKILL" : "SIGTERM", " to ",
+                            list_named("rank", ranks), " on ", os::host_name(), " after ",
+                            to_seconds(patience.time), " s: ", patience.reason));
 }
 
 /// The other launchers may not have heard the last word yet, and a wrapper's program or a filter

@@ -29,6 +29,14 @@ class Launcher {
     int restarts = 0;
   };
 
+  /// How long the children that are left may stay, and why no longer.
+  struct Patience {
+    Duration time;
+    const char* reason;
+    /// The job ended well, so it is no news that its spares must go.
+    bool is_routine_for_spares = false;
+  };
+
   rendezvous::Delegate::Config agent_config() const;
   void wait_and_step(Time limit);
   void pass_on(int signal);
@@ -41,7 +49,8 @@ class Launcher {
   bool has_running_member() const;
 
   void dismiss_stragglers(Time now);
-  std::optional<Duration> patience_with_stragglers() const;
+  std::optional<Patience> patience_with_stragglers() const;
+  void report_dismissal(const Patience& patience) const;
   void linger();
 
   int exit_code() const;
