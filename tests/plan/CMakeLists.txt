@@ -16,6 +16,8 @@ add_plan_test(PrintsTheFieldsThatScriptsRead ARGS ${main_job} --json
               PRINTS [["hops":3,"network_crossings":1,"max_neighbours":31,"max_bytes_per_process":]])
 add_plan_test(ExplainsTheRouteThatWasAskedFor ARGS ${main_job} --route 5 100
               PRINTS "rank 6 on node 0, by shared memory.*rank 96 on node 6, by TCP.*rank 100 on")
+add_plan_test(NamesTheFabricThatTheRouteWouldTake WITH RELAY_FABRIC=ucx ARGS ${main_job} --route 5 100
+              PRINTS "by shared memory.*rank 96 on node 6, by UCX.*links between nodes: ")
 add_plan_test(TakesTheBoundFromTheEnvironment WITH RELAY_MEMORY_BYTES=1000 ARGS ${main_job}
               PRINTS "1000 bytes is too small.*at least [0-9]+ bytes")
 add_plan_test(PrefersTheFlagToTheEnvironment WITH RELAY_MEMORY_BYTES=1000

@@ -101,7 +101,7 @@ void explain(const Request& request) {
     print_json(shape, plan, stops, estimate);
   } else {
     print_grid(shape, plan);
-    print_route(shape, stops);
+    print_route(shape, plan.fabric(), stops);
     print_memory(plan);
     if (estimate) print_estimate(request.items_per_process, request.hardware, *estimate);
   }

@@ -31,6 +31,10 @@ const char* purpose_of(int hop, int hops) {
   return hops == 1 ? "straight to the target" : from_the_end.at(hops - 1 - hop);
 }
 
+const char* name_of(Fabric fabric) {
+  return fabric == Fabric::tcp ? "TCP" : "UCX";
+}
+
 }  // namespace
 
 void print_grid(const Shape& shape, const Plan& plan) {
@@ -56,7 +60,7 @@ void print_grid(const Shape& shape, const Plan& plan) {
              plan.max_neighbours(), tuning::neighbour_limit(shape.size()));
 }
 
-void print_route(const Shape& shape, const std::vector<Rank>& stops) {
+void print_route(const Shape& shape, Fabric fabric, const std::vector<Rank>& stops) {
   fmt::print("\nRoute from rank {} on node {} to rank {}\n", stops.front(),
              shape.node_of(stops.front()), stops.back());
   for (std::size_t hop = 1; hop < stops.size(); ++hop) {
@@ -66,7 +70,7 @@ void print_route(const Shape& shape, const std::vector<Rank>& stops) {
       fmt::print("    {}. stays at rank {}\n", hop, to);
     } else {
       fmt::print("    {}. to rank {} on node {}, by {}\n", hop, to, shape.node_of(to),
-                 shape.share_node(from, to) ? "shared memory" : "TCP");
+                 shape.share_node(from, to) ? "shared memory" : name_of(fabric));
     }
   }
 }
@@ -84,10 +88,10 @@ void print_memory(const Plan& plan) {
   print_row(use.ring_link_bytes,
             fmt::format("links in memory: {}, with rings of {} and blocks of {}", demand.ring_links,
                         size_text(buffers.ring_bytes), size_text(buffers.block_bytes)));
-  print_row(
-      use.tcp_link_bytes,
-      fmt::format("TCP links: {}, with socket buffers of {} and frames of {}", demand.tcp_links,
-                  size_text(buffers.socket_bytes), size_text(buffers.frame_bytes)));
+  print_row(use.tcp_link_bytes,
+            fmt::format("links between nodes: {}, with socket buffers of {} and frames of {}",
+                        demand.tcp_links, size_text(buffers.socket_bytes),
+                        size_text(buffers.frame_bytes)));
   print_row(use.fabric_bytes, "more for those links, as they go over UCX");
   print_row(use.tree_bytes, "links of the endgame's tree");
   print_row(use.table_bytes, "route tables");
