@@ -3,18 +3,13 @@
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from job import HANG_S, Mode, Stuck
+from firewalls import FIREWALLS, REFUSES_CALLS, draw_firewall, prepare_firewall, raise_firewall
+from job import Mode
 from network_faults import all_hosts, expect_two_sides, some_hosts
 from regroup_faults import expect_one_winner_at_most
+from sides import await_entry, carries_on, pids_of, settle, settle_split
 from trial import SLACK_S
 
-FIREWALLS = {
-    "resets": ["reject with tcp reset"],
-    "refuses by ICMP": ["reject"],
-    "prohibits": ["reject with icmp type admin-prohibited"],
-    "refuses calls and drops the rest": ["tcp flags == syn reject with tcp reset", "drop"],
-}
-REFUSES_CALLS = ["tcp flags == syn reject with tcp reset"]
 PAUSE_LIMIT_S = 4
 
 
@@ -42,85 +37,6 @@ def few_survivors(trial, view):
     choices = (trial.pick(view.ranks, 1), trial.pick(view.ranks, len(view.pids) // 8),
                random.choice(by_host), [random.choice(ranks) for ranks in by_host])
     return random.choice([ranks for ranks in choices if len(ranks) < len(view.pids)])
-
-
-def pids_of(view, ranks):
-    return {view.pids[rank] for rank in ranks}
-
-
-def await_entry(trial, pids, generation):
-    """Returns within a millisecond of their entering it, which is sooner than Job.hear() can."""
-    deadline = time.monotonic() + HANG_S
-    for pid in pids:
-        path = trial.job.folder / f"{pid}.events"
-        while (text := path.read_text()).count('"member"') <= generation:
-            if '"refused"' in text or time.monotonic() > deadline:
-                raise Stuck(f"pid {pid} did not enter generation {generation}: {text[-300:]}")
-            time.sleep(0.0005)
-
-
-def prepare_firewall(trial, actions):
-    """It acts on packets that the bridge marks, so that it can go up everywhere in one instant."""
-    rules = ["tcp flags & rst == rst accept",
-             *(f"ip dscp cs1 ip protocol tcp {action}" for action in actions)]
-    for host in all_hosts(trial):
-        trial.job.network.filter_input(host, rules)
-
-
-def draw_firewall(trial, manners=tuple(FIREWALLS)):
-    manner = trial.random.choice(manners)
-    prepare_firewall(trial, FIREWALLS[manner])
-    trial.step(f"the firewall to come {manner}")
-
-
-def raise_firewall(trial, hosts, others=None):
-    others = others or [host for host in all_hosts(trial) if host not in hosts]
-    near, far = ("{" + ", ".join(f"port{host}" for host in side) + "}" for side in (hosts, others))
-    trial.job.network.filter([f"iifname {source} oifname {sink} ip dscp set cs1"
-                              for source, sink in ((near, far), (far, near))])
-    return trial.step(f"a firewall between hosts {hosts} and {others}")
-
-
-def carries_on(trial, view, side):
-    """Waits for these pids to run a later generation than `view` alone, or to be refused."""
-    job = trial.job
-    job.set_mode(Mode.brief)
-
-    def attempt():
-        events = [event for event in job.events() if event["pid"] in side]
-        if {event["pid"] for event in events if event["kind"] == "refused"} == side:
-            return ["refused"]
-        members = [event for event in events if event["kind"] == "member"]
-        newest = max(members, key=lambda member: member["generation"])
-        runners = [event for event in events
-                   if event["kind"] == "running" and event["generation"] == newest["generation"]]
-        is_whole = len(runners) == len(newest["launch_ranks"]) == len(side)
-        return newest["generation"] > view.generation and is_whole and ["running"]
-
-    return job.wait(f"pids {sorted(side)} to carry on or be refused", attempt) == ["running"]
-
-
-def settle(trial, view, sides, rightful=()):
-    """At most one side may carry on, the rightful one must, and none may name its own."""
-    sides = [side for side in sides if side]
-    winners = [side for side in sides if carries_on(trial, view, side)]
-    trial.require("regroup", len(winners) < 2, f"{len(winners)} sides carried on: {winners}")
-    if rightful and rightful not in winners:
-        told = next(event for event in trial.job.events("refused") if event["pid"] in rightful)
-        trial.require("regroup", False, f"a rightful side was refused: {told['message']}")
-    for side in sides:
-        failed = {event["generation"] for event in trial.job.events("failed")
-                  if event["pid"] in side and event["generation"] >= view.generation}
-        trial.allow_losses(side, failed)
-    trial.last_view = None
-
-
-def settle_split(trial, view, hosts, lost):
-    """A majority of the whole generation is rightful whoever witnessed the exits."""
-    inside = pids_of(view, trial.job.ranks_on(view, hosts))
-    sides = [side - pids_of(view, lost) for side in (inside, set(view.pids) - inside)]
-    larger = max(sides, key=len)
-    settle(trial, view, sides, larger if 2 * len(larger) > len(view.pids) else ())
 
 
 def crash_all_but(trial, view, survivors):
