@@ -9,8 +9,7 @@ import struct
 import subprocess
 import uuid
 
-from programs import PATIENCE_S
-from victims import environment_with
+from programs import PATIENCE_S, clean_environment
 
 # The three messages of src/link/handshake.hpp.
 CHALLENGE_BYTES = 24
@@ -103,5 +102,5 @@ def carry(near, far):
 
 
 def start_quietly(command, **environment):
-    return subprocess.Popen(command, env=environment_with(**environment), stdin=subprocess.DEVNULL,
+    return subprocess.Popen(command, env=clean_environment(**environment), stdin=subprocess.DEVNULL,
                             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)

@@ -8,7 +8,8 @@ import unittest
 from pathlib import Path
 
 import attacks
-from victims import SECRET, VictimTest, as_node, limited, listeners_of, reserve_port
+from programs import reserve_port
+from victims import SECRET, VictimTest, as_node, limited, listeners_of
 
 RANKS = 4
 # The positions in RELAY_TICKET of the launcher's socket, and of the number of the run.
@@ -20,9 +21,7 @@ class Siege(VictimTest):
     """A job of two launchers with two processes each, and ways to attack all its listeners."""
 
     def start_job(self, mode, prefix=()):
-        reservation = reserve_port()
-        self.addCleanup(reservation.close)
-        self.meeting_point = ("127.0.0.1", reservation.getsockname()[1])
+        self.meeting_point = ("127.0.0.1", reserve_port(self))
         self.job = self.start(
             *([*prefix, *as_node(node, self.meeting_point[1]), *self.victim(mode)]
               for node in (0, 1)), RELAY_SECRET=SECRET)

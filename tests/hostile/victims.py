@@ -1,7 +1,6 @@
 """Runs jobs of victim.cpp, follows what they say, and finds their listening sockets."""
 
 import collections
-import os
 import resource
 import socket
 import subprocess
@@ -9,30 +8,17 @@ import threading
 import time
 import unittest
 
-from programs import PATIENCE_S, program, socket_inodes, temporary_folder
+from programs import PATIENCE_S, clean_environment, program, socket_inodes, temporary_folder
 
 SECRET = "sesame"
 
 Event = collections.namedtuple("Event", "rank kind detail")
 
 
-def environment_with(**additions):
-    kept = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
-    return kept | additions
-
-
 def limited(option, value, rank=None):
     """Goes before a command, to run it under `ulimit`: always, or only in that rank."""
     condition = "true" if rank is None else f"[ $RELAY_RANK = {rank} ]"
     return ["bash", "-c", f'if {condition}; then ulimit {option} {value}; fi; exec "$@"', "bash"]
-
-
-def reserve_port():
-    """Bound but not listening: a job can have the port, and no other test is given it."""
-    reservation = socket.socket()
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("0.0.0.0", 0))
-    return reservation
 
 
 def listed_among(held):
@@ -132,7 +118,7 @@ class VictimTest(unittest.TestCase):
         return [program("hostile-victim"), mode, str(self.stop_file)]
 
     def start(self, *commands, **environment):
-        job = Job(commands, environment_with(**environment))
+        job = Job(commands, clean_environment(**environment))
         self.addCleanup(job.close)
         return job
 

@@ -5,8 +5,7 @@ import shutil
 import subprocess
 import unittest
 
-from harness import clean_environment
-from programs import PATIENCE_S, skip_script
+from programs import PATIENCE_S, clean_environment, skip_script
 from subjects import SUBJECT, SubjectTest
 
 OPEN_MPI = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"]

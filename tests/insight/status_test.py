@@ -6,8 +6,8 @@ import shutil
 import subprocess
 import unittest
 
-from harness import RELAY, clean_environment
-from programs import PATIENCE_S, skip_case
+from harness import RELAY
+from programs import PATIENCE_S, clean_environment, skip_case
 from subjects import SUBJECT, SubjectTest, reasons, relay
 
 # Prints the status as each of two hosts sees it.

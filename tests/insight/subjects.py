@@ -6,8 +6,8 @@ import signal
 import subprocess
 import time
 
-from harness import RELAY, LauncherTest, clean_environment
-from programs import PATIENCE_S, program, state_of, wait_until
+from harness import RELAY, LauncherTest
+from programs import PATIENCE_S, clean_environment, program, state_of, wait_until
 
 SUBJECT = program("insight-subject")
 

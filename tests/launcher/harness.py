@@ -4,23 +4,18 @@ import json
 import os
 import queue
 import signal
-import socket
 import subprocess
 import threading
 import unittest
 from pathlib import Path
 
-from programs import PATIENCE_S, is_alive, program, temporary_folder, wait_until
+from programs import (PATIENCE_S, clean_environment, is_alive, program, reserve_port,
+                      temporary_folder, wait_until)
 
 RELAY = program("relay")
 PUPPET = program("launcher-puppet")
 # A start-up timeout that a test would not live to see.
 ENDLESS = ["--startup-timeout", "10000"]
-
-
-def clean_environment(**additions):
-    kept = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
-    return kept | additions
 
 
 class Launcher:
@@ -98,12 +93,7 @@ class LauncherTest(unittest.TestCase):
     def setUp(self):
         self.folder = temporary_folder(self)
         self.obedient_puppet = [PUPPET, str(self.folder)]
-        # Bound but not listening: a launcher can have the port, and no other test is given it.
-        reservation = socket.socket()
-        self.addCleanup(reservation.close)
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("0.0.0.0", 0))
-        self.port = reservation.getsockname()[1]
+        self.port = reserve_port(self)
 
     def start(self, *arguments, prefix=(), **environment):
         launcher = Launcher(arguments, environment, prefix)

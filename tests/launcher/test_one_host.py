@@ -5,7 +5,8 @@ import os
 import subprocess
 import unittest
 
-from harness import ENDLESS, PUPPET, LauncherTest, clean_environment, unless_rank, values
+from harness import ENDLESS, PUPPET, LauncherTest, unless_rank, values
+from programs import clean_environment
 
 
 class Starting(LauncherTest):

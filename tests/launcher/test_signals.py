@@ -6,8 +6,8 @@ import signal
 import sys
 import unittest
 
-from harness import RELAY, LauncherTest, clean_environment, values
-from programs import PATIENCE_S, is_alive, state_of, wait_until
+from harness import RELAY, LauncherTest, values
+from programs import PATIENCE_S, clean_environment, is_alive, state_of, wait_until
 
 # Prints the number and the sender of every signal that it gets.
 SIGNAL_PRINTER = """

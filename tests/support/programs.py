@@ -32,6 +32,12 @@ def launcher(processes, nodes=1):
     return [program("relay"), "run", "-n", str(processes), "--emulate-nodes", str(nodes)]
 
 
+def clean_environment(**additions):
+    """This process's, without any setting of Relay's but those added."""
+    kept = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
+    return kept | additions
+
+
 @contextlib.contextmanager
 def started(command, variables=None, **options):
     """Runs a command with its output captured, and kills it if it outlasts the block.
@@ -88,6 +94,15 @@ def socket_inodes(pid):
 def free_port():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return listener.getsockname()[1]
+
+
+def reserve_port(test):
+    """Bound but not listening until that test ends: its job can have it, and no other test."""
+    reservation = socket.socket()
+    test.addCleanup(reservation.close)
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("0.0.0.0", 0))
+    return reservation.getsockname()[1]
 
 
 def temporary_folder(test):
