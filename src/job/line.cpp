@@ -44,9 +44,14 @@ void Line::redial_if_older(Time answered_call, Time now) {
   switchboard_.wake_by(next_dial_);
 }
 
+std::optional<Refusal> Line::refusal() const {
+  if (usurpers_refusal_ == Refusal::by_newcomer) return Refusal::by_newcomer;
+  return is_refused_ ? std::optional{Refusal::anonymous} : std::nullopt;
+}
+
 std::optional<Time> Line::last_answer(Time now) const {
   const bool is_connected = channel_ && channel_->state() != Channel::State::connecting;
-  if (!is_connected || usurper_ != Usurper::none) return std::nullopt;
+  if (!is_connected || is_port_taken()) return std::nullopt;
   return address_.is_local() ? now : now - channel_->socket().peer_signs().silence;
 }
 
@@ -90,13 +95,13 @@ std::optional<Message> Line::read(Time now) {
     saw_orderly_close_ |= is_accepted_ && state == State::finished;
     // Whoever fails the handshake at that address is not the process that was called.
     is_refused_ = state == State::refused || state == State::denied;
-    if (state == State::denied) usurper_ = Usurper::stranger;
+    if (state == State::denied) usurpers_refusal_ = Refusal::anonymous;
     drop(now);
     return std::nullopt;
   }
 
   is_refused_ = std::holds_alternative<Nobody>(*message);
-  usurper_ = is_refused_ ? Usurper::of_this_job : Usurper::none;
+  usurpers_refusal_ = is_refused_ ? std::optional{Refusal::by_newcomer} : std::nullopt;
   if (std::holds_alternative<Accepted>(*message)) {
     is_accepted_ = was_ever_accepted_ = true;
     saw_orderly_close_ = false;

@@ -8,18 +8,12 @@
 
 #include "job/messages.hpp"
 #include "job/switchboard.hpp"
+#include "membership/witness.hpp"
 
 namespace relay {
 
 class Line {
  public:
-  /// Who has taken over the peer's port, as may happen on a host that has restarted.
-  enum class Usurper {
-    none,
-    of_this_job,  ///< It holds the secret, and has said that it is not the one called.
-    stranger,     ///< It failed the handshake.
-  };
-
   struct Extras {
     /// Sent with every Hello. They must outlive the line.
     std::vector<int> descriptors;
@@ -46,8 +40,10 @@ class Line {
   bool was_ever_accepted() const { return was_ever_accepted_; }
   /// The last attempt found no such process at the address.
   bool is_refused() const { return is_refused_; }
-  /// While there is one, what its kernel answers says nothing of the peer.
-  Usurper usurper() const { return usurper_; }
+  /// The same, and by whom. A newcomer's word stands whatever becomes of later attempts.
+  std::optional<Refusal> refusal() const;
+  /// As it may be on a host that has restarted. The kernel's answers then say nothing of the peer.
+  bool is_port_taken() const { return usurpers_refusal_.has_value(); }
   /// The peer's kernel has closed the line in good order, and it has not been up since. It does
   /// that when a process exits, and firewalls that forge resets and refusals do not.
   bool saw_orderly_close() const { return saw_orderly_close_; }
@@ -75,7 +71,8 @@ class Line {
   bool is_accepted_ = false;
   bool was_ever_accepted_ = false;
   bool is_refused_ = false;
-  Usurper usurper_ = Usurper::none;
+  /// From whoever has taken the port.
+  std::optional<Refusal> usurpers_refusal_;
   bool saw_orderly_close_ = false;
 };
 

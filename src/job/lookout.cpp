@@ -13,10 +13,6 @@ constexpr int scouting_growth = 8;
 /// settled.
 constexpr Duration dying_time = 100ms;
 
-bool is_replaced(Lookout::Peer& peer) {
-  return std::ranges::count(peer.lines(), Line::Usurper::of_this_job, &Line::usurper) > 0;
-}
-
 }  // namespace
 
 std::vector<Line*> Lookout::Peer::lines() {
@@ -24,6 +20,12 @@ std::vector<Line*> Lookout::Peer::lines() {
   if (control) lines.push_back(&*control);
   if (watch) lines.push_back(&watch->line());
   return lines;
+}
+
+std::optional<Refusal> Lookout::Peer::refusal() {
+  std::optional<Refusal> refusal;
+  for (const Line* const line : lines()) refusal = std::max(refusal, line->refusal());
+  return refusal;
 }
 
 Lookout::Lookout(Switchboard& switchboard, const Generation& generation, Membership& membership,
@@ -51,11 +53,8 @@ void Lookout::call_back(Rank rank, Time now) {
 void Lookout::step(Time now) {
   is_inquiring_ = false;
   for (auto& [rank, peer] : peers_) {
-    if (is_replaced(peer) && !is_a_refusal_enough(rank)) {
-      // Its address may have gone to another host, so this shows no exit.
-      membership_.give_up_on(rank, "has given way to a new process at its address", now);
-    } else if (std::ranges::any_of(peer.lines(), &Line::is_refused)) {
-      membership_.note_refusal(rank, /*is_call_needed=*/!peer.is_scouted, now);
+    if (const auto refusal = peer.refusal()) {
+      membership_.note_refusal(rank, *refusal, /*is_call_needed=*/!peer.is_scouted, now);
     }
     if (peer.sounding) {
       peer.sounding->step(peer.control->channel(), now);
@@ -145,14 +144,6 @@ void Lookout::add_control(Rank rank, Time now) {
   peer.control.emplace(switchboard_, address_of(rank, generation_),
                        hello_to(rank, Purpose::control, generation_), Line::Extras{});
   switchboard_.wake_by(now);
-}
-
-/// A replacement may take the port within milliseconds of a crash. To give up on the rank would
-/// then keep its exit from lowering the quorum.
-bool Lookout::is_a_refusal_enough(Rank rank) const {
-  const View& view = membership_.gossip().view;
-  return membership_.witness().has_seen_any_close_of(rank) ||
-         (!view.exited.empty() && view.are_refusals_believed());
 }
 
 /// The calls made to settle a crash may be refused although the job's old connections all work.

@@ -34,6 +34,8 @@ class Lookout {
 
     /// Those that it has.
     std::vector<Line*> lines();
+    /// The most that any of them has shown.
+    std::optional<Refusal> refusal();
   };
 
   Lookout(Switchboard& switchboard, const Generation& generation, Membership& membership, Time now);
@@ -62,7 +64,6 @@ class Lookout {
  private:
   void add_watch(Rank rank, Watch::Pace pace, Time now);
   void add_control(Rank rank, Time now);
-  bool is_a_refusal_enough(Rank rank) const;
   bool is_present_behind_a_firewall(Rank rank, const Peer& peer) const;
   void report_timeout(Rank rank, Peer& peer, Time now);
   void attest(Time since, Time now);

@@ -78,7 +78,7 @@ void Watch::collect_answers(Time now) {
 
 void Watch::follow_probe(Time now) {
   const os::Connecting result = probe_->answer();
-  if (result == os::Connecting::connected && line_.usurper() == Line::Usurper::none) {
+  if (result == os::Connecting::connected && !line_.is_port_taken()) {
     last_answer_ = std::max<std::optional<Time>>(last_answer_, probed_at_);
   }
   if (result == os::Connecting::refused) line_.redial_if_older(probed_at_, now);

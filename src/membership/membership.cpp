@@ -30,7 +30,13 @@ Membership::Membership(const Roster& roster, const Shape& shape, Rank self, Ledg
   if (roster.mixes_veterans_and_newcomers()) note(gossip_.entered.insert(self));
 }
 
-void Membership::note_refusal(Rank rank, bool is_call_needed, Time now) {
+void Membership::note_refusal(Rank rank, Refusal refusal, bool is_call_needed, Time now) {
+  // No firewall can forge a newcomer, so this is a loss. It is no exit, since the address may have
+  // gone to another host. But a replacement can take the port within milliseconds of a crash, and
+  // to give up on the rank then would keep its exit from lowering the quorum.
+  if (refusal == Refusal::by_newcomer && !witness_.may_prove_an_exit(rank, gossip_.view)) {
+    return give_up_on(rank, "has given way to a new process at its address", now);
+  }
   // An exit must not count before the list that may name it.
   if (is_surely_absent(rank) || hearsay_) return;
   if (witness_.can_confirm_exit_of(rank)) {

@@ -44,9 +44,9 @@ class Membership {
 
   /// It must be told of every watch, before any refusal from the same rank.
   Witness& witness() { return witness_; }
-  /// Nobody listens at that rank's address. Repeat for as long as that holds. A call that is not
-  /// needed is one that the job can work without.
-  void note_refusal(Rank rank, bool is_call_needed, Time now);
+  /// That rank is not at its address. Repeat for as long as that holds. A call that is not needed
+  /// is one that the job can work without.
+  void note_refusal(Rank rank, Refusal refusal, bool is_call_needed, Time now);
   void witness_exit(Rank rank, Time now);
   void give_up_on(Rank rank, const std::string& why, Time now);
   /// Calls to it have been refused for the timeout, while its host takes calls to others.

@@ -38,6 +38,10 @@ bool Witness::can_confirm_exit_of(Rank rank) const {
   return shape_.share_node(rank, self_) || closed_.contains(rank);
 }
 
+bool Witness::may_prove_an_exit(Rank rank, const View& view) const {
+  return has_seen_any_close_of(rank) || (!view.exited.empty() && view.are_refusals_believed());
+}
+
 RankSet Witness::watched(bool is_an_epoch_done) const {
   return own_watches_ | (is_an_epoch_done ? RankSet{} : inherited_);
 }

@@ -25,6 +25,14 @@ enum class Tether {
   closed,
 };
 
+/// How a call has shown that a process is not at its address. The later say more.
+enum class Refusal {
+  /// From a kernel, a firewall, or a stranger that failed the handshake.
+  anonymous,
+  /// A holder of the job's secret has the port, and has said that it is not the one called.
+  by_newcomer,
+};
+
 /// Whether there is to be a tether between the two, which `self` dials.
 bool dials_tether(const Roster& roster, Rank self, Rank other);
 
@@ -51,10 +59,11 @@ class Witness {
 
   bool has_watched(Rank rank) const { return own_watches_.contains(rank); }
   bool has_seen_close_of(Rank rank) const { return closed_.contains(rank); }
-  /// Of a watch or a tether, in good order.
-  bool has_seen_any_close_of(Rank rank) const;
   /// Whether a refusal from that rank can only mean that it has exited.
   bool can_confirm_exit_of(Rank rank) const;
+  /// Whether a refusal from that rank may yet end as a witnessed exit: this process has seen one
+  /// of its connections close, or another that has may confirm the refusal.
+  bool may_prove_an_exit(Rank rank, const View& view) const;
   /// Whether trouble that began then may be this process's own loss.
   bool may_be_lost(Time trouble_began) const { return trouble_began < absence_matters_until_; }
   /// Those that it dialled a watch to, whether or not that has been reset since.
@@ -67,6 +76,8 @@ class Witness {
 
  private:
   Tether tether_with(Rank rank) const;
+  /// Of a watch or a tether, in good order.
+  bool has_seen_any_close_of(Rank rank) const;
 
   const Shape& shape_;
   Rank self_;

@@ -23,7 +23,11 @@ class Listener {
       membership_.ask_to_regroup({.allow_minority = step.choose(2) == 1}, now_);
     }
     if (action == witness_exit) membership_.witness_exit(peer, now_);
-    if (action == refuse) membership_.note_refusal(peer, step.choose(2) == 1, now_);
+    if (action == refuse) {
+      const bool is_call_needed = step.choose(2) == 1;
+      const Refusal refusal = step.choose(2) == 1 ? Refusal::by_newcomer : Refusal::anonymous;
+      membership_.note_refusal(peer, refusal, is_call_needed, now_);
+    }
     if (action == complain) membership_.complain_of(1, now_);
     if (action == attest && membership_.attestation_since(now_)) membership_.attest(peer);
     membership_.tick(now_);

@@ -46,7 +46,11 @@ struct Body {
   Time ended_at = never;
   /// When it ended or, if that was earlier, began its farewells.
   Time gone_at = never;
+  /// From then on a newcomer answers at its port.
+  Time port_taken_at = never;
   bool has_crashed = false;
+  /// Its kernel went with it, and closed nothing.
+  bool has_lost_power = false;
   bool was_frozen = false;
   // Faults that wait for their chance.
   bool must_leave = false;

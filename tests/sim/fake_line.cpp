@@ -24,8 +24,8 @@ Socket::~Socket() {
   connection_->inboxes[1 - end_].letters.remove_if(
       [&](const Letter& letter) { return letter.departure > stage.now(); });
   const Duration delay = self().has_crashed ? stage.scenario.longest_exit : Duration{};
-  post(Closed{self().has_crashed && !resets_on_close_},
-       stage.now() + stage.random.skewed_up_to(delay));
+  const bool is_orderly = self().has_crashed && !self().has_lost_power && !resets_on_close_;
+  post(Closed{is_orderly}, stage.now() + stage.random.skewed_up_to(delay));
 }
 
 void Socket::send(Message message) {
@@ -98,7 +98,7 @@ FakeLine::FakeLine(Stage& stage, Backlogs& backlogs, const Cohort& cohort, Rank 
 
 std::optional<Message> FakeLine::receive() {
   const Cut* const firewall = firewall_in_the_way();
-  if (socket_ && firewall && firewall->manner == Cut::Manner::resets) {
+  if (socket_ && firewall && firewall->manner != Cut::Manner::refuses) {
     answer_before_reset_ = socket_->last_answer();
     drop();
   }
@@ -124,6 +124,11 @@ void FakeLine::carry_gossip() {
   if (socket_) socket_->carry_gossip();
 }
 
+std::optional<Refusal> FakeLine::refusal() const {
+  if (has_heard_a_newcomer_) return Refusal::by_newcomer;
+  return is_refused_ ? std::optional{Refusal::anonymous} : std::nullopt;
+}
+
 std::optional<Time> FakeLine::last_answer() const {
   return socket_ ? std::optional{socket_->last_answer()} : answer_before_reset_;
 }
@@ -131,6 +136,14 @@ std::optional<Time> FakeLine::last_answer() const {
 const Cut* FakeLine::firewall_in_the_way() const {
   return stage_.network.firewall_between(cohort_.body_of(self_).host, cohort_.body_of(peer_).host,
                                          stage_.now());
+}
+
+/// Within a host, no two processes ever have the same address.
+bool FakeLine::would_a_newcomer_answer() const {
+  if (const Cut* const cut = firewall_in_the_way())
+    return cut->manner == Cut::Manner::moves_address;
+  return !cohort_.shape.share_node(self_, peer_) &&
+         stage_.now() >= cohort_.body_of(peer_).port_taken_at;
 }
 
 void FakeLine::dial() {
@@ -145,6 +158,7 @@ void FakeLine::dial() {
   }
   is_refused_ = is_rejected || !callee.is_alive();
   if (is_refused_) {
+    has_heard_a_newcomer_ |= would_a_newcomer_answer();
     drop();
     return;
   }

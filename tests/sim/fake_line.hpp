@@ -10,6 +10,7 @@
 
 #include "cohort.hpp"
 #include "membership/gossip.hpp"
+#include "membership/witness.hpp"
 
 namespace relay::sim {
 
@@ -124,11 +125,13 @@ class FakeLine {
   bool carries_gossip() const { return carries_gossip_; }
   bool was_ever_accepted() const { return was_ever_accepted_; }
   bool is_refused() const { return is_refused_; }
+  std::optional<Refusal> refusal() const;
   bool saw_orderly_close() const { return saw_orderly_close_; }
   std::optional<Time> last_answer() const;
 
  private:
   const Cut* firewall_in_the_way() const;
+  bool would_a_newcomer_answer() const;
   void dial();
   void drop();
 
@@ -148,6 +151,7 @@ class FakeLine {
   bool is_accepted_ = false;
   bool was_ever_accepted_ = false;
   bool is_refused_ = false;
+  bool has_heard_a_newcomer_ = false;
   bool saw_orderly_close_ = false;
 };
 

@@ -31,7 +31,7 @@ void FakeLookout::call_back(Rank rank) {
 void FakeLookout::step() {
   const Time now = post_.stage.now();
   for (auto& [rank, peer] : peers_) {
-    if (peer.line.is_refused()) report_refusal(rank, peer);
+    if (const auto refusal = peer.line.refusal()) report_refusal(rank, peer, *refusal);
     if (!peer.watch || membership_.is_absent(rank)) continue;
     look(rank, peer);
     if (peer.watch->has_timed_out) report_timeout(rank, peer);
@@ -147,10 +147,18 @@ bool FakeLookout::takes_calls(Rank rank) const {
          post_.stage.network.is_open(post_.body.host, callee.host, post_.stage.now());
 }
 
+/// A newcomer's kernel takes one just as the process's own would.
+bool FakeLookout::is_a_bare_call_taken(Rank rank) const {
+  const Body& callee = post_.cohort.body_of(rank);
+  const Time now = post_.stage.now();
+  return (callee.is_alive() || now >= callee.port_taken_at) &&
+         post_.stage.network.is_open(post_.body.host, callee.host, now);
+}
+
 /// An inquiry takes no time here.
 void FakeLookout::report_timeout(Rank rank, const Peer& peer) {
   const int node = shape_.node_of(rank);
-  const auto answers = [&](Rank callee) { return takes_calls(callee); };
+  const auto answers = [&](Rank callee) { return is_a_bare_call_taken(callee); };
   if (peer.line.is_refused() && inquiries_.is_worth_asking(node)) {
     if (!answers(rank) && std::ranges::any_of(membership_.remaining_on(node), answers)) {
       return membership_.give_up_on_refuser(rank, post_.stage.now());
@@ -160,12 +168,12 @@ void FakeLookout::report_timeout(Rank rank, const Peer& peer) {
   membership_.complain_of(node, post_.stage.now());
 }
 
-void FakeLookout::report_refusal(Rank rank, const Peer& peer) {
+void FakeLookout::report_refusal(Rank rank, const Peer& peer, Refusal refusal) {
   const Time now = post_.stage.now();
   if (membership_.witness().can_confirm_exit_of(rank) && post_.stage.springs(Plant::wrong_list)) {
     membership_.witness_exit((rank + 1) % shape_.size(), now);
   }
-  membership_.note_refusal(rank, /*is_call_needed=*/!peer.is_scouted, now);
+  membership_.note_refusal(rank, refusal, /*is_call_needed=*/!peer.is_scouted, now);
 }
 
 void FakeLookout::attest(Time since) {

@@ -29,6 +29,7 @@ struct Settings {
   bool is_traced = false;
   bool has_batches = false;
   bool has_silent_cuts = false;
+  bool has_taken_ports = false;
   /// A rank, and one of its steps.
   std::vector<int> crash;
 };
@@ -73,6 +74,7 @@ class Sweep {
     scenario.has_firewalls = !settings_.has_silent_cuts;
     scenario.makes_promises = settings_.has_batches;
     if (settings_.has_batches) scenario.crowding = Random{seed}.pick({1, 2, 16});
+    if (settings_.has_taken_ports) add_taken_ports(scenario);
     if (!crash.empty()) {
       scenario.faults.push_back({.moment = Moment::step, .count = crash[1], .victim = crash[0]});
     }
@@ -115,6 +117,8 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--batches", settings.has_batches,
                "Full buffers promise more, and in two runs of three the cores are shared");
   app.add_flag("--silent-cuts", settings.has_silent_cuts, "No cut is a firewall that answers");
+  app.add_flag("--taken-ports", settings.has_taken_ports,
+               "Newcomers take the ports of the dead, and each seed gets one fault more");
   app.add_option("--crash", settings.crash, "RANK STEP: replay one run of --exhaustive")
       ->expected(2);
   add_choice(app, "--scale", settings.scale,

@@ -16,7 +16,9 @@ namespace relay::sim {
 
 struct Cut {
   /// A firewall that answers refuses new connections, and may reset the control lines too.
-  enum class Manner { silent, refuses, resets };
+  /// `moves_address` gives the address of the host with 1 to a host of newcomers, which answers
+  /// for it. What it sends itself goes unanswered.
+  enum class Manner { silent, refuses, resets, moves_address };
 
   Time start;
   Time end = never;
@@ -29,6 +31,10 @@ struct Cut {
   std::map<std::pair<int, int>, Time> early_ends;
 
   bool separates(int host, int other) const { return side_of_host[host] * side_of_host[other] < 0; }
+
+  bool answers_for(int host) const {
+    return manner == Manner::moves_address ? side_of_host[host] == 1 : manner != Manner::silent;
+  }
 
   bool is_in_the_way(int host, int other, Time time) const {
     return separates(host, other) && start <= time && time < end_between(host, other);
@@ -61,7 +67,7 @@ class Network {
   /// The cut that answers for the other host at that time, or null.
   const Cut* firewall_between(int host, int other, Time time) const {
     const auto found = std::ranges::find_if(cuts_, [&](const Cut& cut) {
-      return cut.manner != Cut::Manner::silent && cut.is_in_the_way(host, other, time);
+      return cut.answers_for(other) && cut.is_in_the_way(host, other, time);
     });
     return found == cuts_.end() ? nullptr : &*found;
   }

@@ -153,9 +153,21 @@ Scenario draw_scenario(std::uint64_t seed, Scale scale) {
   return scenario;
 }
 
+void add_taken_ports(Scenario& scenario) {
+  Random random{scramble(scenario.seed)};
+  Fault fault;
+  fault.kind = random.pick(
+      {Kind::crash, Kind::crash_node, Kind::crash_node, Kind::power_loss, Kind::moved_address});
+  draw_timing(fault, random, scenario.size(), !scenario.faults.empty());
+  if (fault.kind == Kind::power_loss) fault.length = random.up_to(2 * timeout);
+  scenario.faults.push_back(fault);
+  scenario.has_taken_ports = true;
+}
+
 std::string describe(const Fault& fault) {
-  constexpr std::array kinds{"crash",     "crash_node", "freeze",     "freeze_node", "stall",
-                             "partition", "dead_link",  "reset_link", "leave",       "ambush"};
+  constexpr std::array kinds{"crash", "crash_node", "freeze",     "freeze_node",
+                             "stall", "partition",  "dead_link",  "reset_link",
+                             "leave", "ambush",     "power_loss", "moved_address"};
   constexpr std::array moments{"start", "step",   "vote",    "done",
                                "alarm", "failed", "regroup", "new_generation"};
   std::string text =

@@ -36,9 +36,11 @@ struct Fault {
     stall,        ///< Only the application's thread stops.
     partition,
     dead_link,
-    reset_link,  ///< One data connection breaks between two live processes.
-    leave,       ///< The process leaves in good order when its epoch ends.
-    ambush,      ///< All die that a host has a watch with, and then a firewall shuts it in.
+    reset_link,     ///< One data connection breaks between two live processes.
+    leave,          ///< The process leaves in good order when its epoch ends.
+    ambush,         ///< All die that a host has a watch with, and then a firewall shuts it in.
+    power_loss,     ///< A host's processes die with their kernel, which is back after `length`.
+    moved_address,  ///< A host runs on, but its address goes to a host of newcomers for good.
   };
 
   Kind kind = Kind::crash;
@@ -95,12 +97,16 @@ struct Scenario {
 
   std::vector<Fault> faults;
   bool has_firewalls = true;
+  /// Whether newcomers take most ports of the crashed.
+  bool has_taken_ports = false;
   Plant plant = Plant::none;
 
   int size() const { return static_cast<int>(host_of_rank.size()); }
 };
 
 Scenario draw_scenario(std::uint64_t seed, Scale scale);
+/// Has newcomers take ports, and adds one fault that frees some. Nothing else changes.
+void add_taken_ports(Scenario& scenario);
 
 std::string describe(const Scenario& scenario);
 std::string describe(const Fault& fault);

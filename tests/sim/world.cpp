@@ -31,7 +31,9 @@ class World {
   void note(Moment moment, int id);
   void strike(const Fault& fault, Process& victim);
   void strike_process(const Fault& fault, Process& victim);
+  void crash(Process& victim);
   void cut(const Fault& fault, int host);
+  void isolate(int host, Fault fault, Cut::Manner manner);
   void heal_link_by_link(Cut& cut, Duration healing_time);
   Fault draw_cut(Fault fault, int host);
   void ambush(int host);
@@ -115,7 +117,10 @@ void World::strike(const Fault& fault, Process& victim) {
   calm_from_ = std::max(calm_from_, stage_.now() + fault.length.value_or(0s));
   if (fault.kind == Kind::partition || fault.kind == Kind::dead_link) return cut(fault, host);
   if (fault.kind == Kind::ambush) return ambush(host);
-  if (fault.kind != Kind::crash_node && fault.kind != Kind::freeze_node) {
+  if (fault.kind == Kind::moved_address) return isolate(host, fault, Cut::Manner::moves_address);
+  if (fault.kind == Kind::power_loss) {
+    isolate(host, fault, Cut::Manner::silent);
+  } else if (fault.kind != Kind::crash_node && fault.kind != Kind::freeze_node) {
     return strike_process(fault, victim);
   }
   for (const auto& process : population_.processes) {
@@ -143,11 +148,22 @@ void World::strike_process(const Fault& fault, Process& victim) {
       body.must_leave = true;
       return;
     default:
-      victim.crash();
-      if (!scenario_.restarts_the_crashed) return;
-      stage_.timeline.at(stage_.now() + stage_.random.up_to(1s),
-                         [&] { spawn(body.host, victim.member().launch_rank); });
+      body.has_lost_power = fault.kind == Kind::power_loss;
+      crash(victim);
   }
+}
+
+void World::crash(Process& victim) {
+  Body& body = victim.body();
+  Random& random = stage_.random;
+  victim.crash();
+  if (scenario_.has_taken_ports && !random.one_in(4)) {
+    const Duration longest_vacancy = random.pick<Duration>({10ms, timeout});
+    body.port_taken_at = stage_.now() + random.skewed_up_to(longest_vacancy);
+  }
+  if (!scenario_.restarts_the_crashed) return;
+  stage_.timeline.at(stage_.now() + random.up_to(1s),
+                     [&] { spawn(body.host, victim.member().launch_rank); });
 }
 
 void World::cut(const Fault& fault, int host) {
@@ -160,6 +176,13 @@ void World::cut(const Fault& fault, int host) {
   if (fault.healing_time > 0s) heal_link_by_link(cut, fault.healing_time);
   stage_.network.add(std::move(cut));
   for (const auto& process : population_.processes) process->body().control.wake();
+}
+
+void World::isolate(int host, Fault fault, Cut::Manner manner) {
+  fault.side_of_host.assign(scenario_.host_count, -1);
+  fault.side_of_host[host] = 1;
+  fault.manner = manner;
+  cut(fault, host);
 }
 
 void World::heal_link_by_link(Cut& cut, Duration healing_time) {

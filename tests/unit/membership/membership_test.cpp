@@ -218,7 +218,7 @@ TEST(Membership, AQuorumsListIsFollowedAgainstHostsThatAnswerAfterLaterLosses) {
 TEST_F(LastOfThree, TheRegroupWaitsForACloseThatWasLostIfTheQuorumNeedsIt) {
   membership.witness().note_tether(0, Tether::open);
   membership.witness_exit(1, now);
-  membership.note_refusal(0, /*is_call_needed=*/true, now);
+  membership.note_refusal(0, Refusal::anonymous, /*is_call_needed=*/true, now);
   membership.ask_to_regroup({}, now);
   membership.tick(now);
   membership.tick(now += 600ms);

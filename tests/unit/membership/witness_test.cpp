@@ -29,9 +29,13 @@ struct LoneSurvivor : testing::Test {
     witness.note_orderly_close(rank);
   }
 
+  void be_refused_by(Rank rank, Refusal refusal = Refusal::anonymous) {
+    membership.note_refusal(rank, refusal, /*is_call_needed=*/true, now);
+  }
+
   void be_refused_by_all() {
     see_close_of(1);
-    for (Rank rank = 1; rank < roster.size(); ++rank) membership.note_refusal(rank, true, now);
+    for (Rank rank = 1; rank < roster.size(); ++rank) be_refused_by(rank);
     membership.ask_to_regroup({}, now);
     settle();
   }
@@ -153,8 +157,66 @@ TEST_F(LoneSurvivor, ForgetsAnEarlierFirewallOnceAnEpochIsDone) {
 }
 
 TEST_F(LoneSurvivor, ARefusalAloneRaisesNoAlarm) {
-  membership.note_refusal(1, true, now);
+  be_refused_by(1);
   EXPECT_FALSE(membership.is_alarmed());
+}
+
+/// A newcomer has rank 2's port, and no connection with rank 2 has closed unless a test says so.
+struct TakenPort : LoneSurvivor {
+  TakenPort() { set_tethers(Tether::none); }
+
+  void hear_the_newcomer() {
+    be_refused_by(2, Refusal::by_newcomer);
+    membership.tick(now);
+  }
+
+  bool is_given_up_on() const { return view.gone.contains(2) && !view.exited.contains(2); }
+  bool lowers_the_quorum() const { return view.exited.contains(2) && !view.gone.contains(2); }
+
+  const View& view = membership.gossip().view;
+};
+
+TEST_F(TakenPort, IsALossAtOnceButNoExit) {
+  hear_the_newcomer();
+  EXPECT_TRUE(is_given_up_on());
+}
+
+TEST_F(TakenPort, LowersTheQuorumIfAWatchHasClosed) {
+  see_close_of(2);
+  hear_the_newcomer();
+  EXPECT_TRUE(lowers_the_quorum());
+}
+
+TEST_F(TakenPort, LowersTheQuorumIfTheTetherHasClosed) {
+  witness.note_tether(2, Tether::closed);
+  membership.give_up_on(1, "is in a test", now);
+  hear_the_newcomer();
+  EXPECT_TRUE(lowers_the_quorum());
+}
+
+TEST_F(TakenPort, AmidCrashesLowersTheQuorumIfACloseComesLater) {
+  membership.witness_exit(1, now);
+  hear_the_newcomer();
+  EXPECT_TRUE(membership.is_absent(2));
+  witness.note_tether(2, Tether::closed);
+  membership.tick(now);
+  EXPECT_TRUE(lowers_the_quorum());
+}
+
+TEST_F(TakenPort, AmidCrashesIsALossAtOnceAlthoughAFirewallHasBeenSighted) {
+  membership.witness_exit(1, now);
+  membership.sight_firewall(now);
+  hear_the_newcomer();
+  EXPECT_TRUE(is_given_up_on());
+}
+
+TEST_F(TakenPort, AmidCrashesIsALossAsSoonAsTheRefusalIsDisputed) {
+  witness.note_own_watch(2);
+  membership.witness_exit(1, now);
+  hear_the_newcomer();
+  ASSERT_TRUE(view.disputed.contains(2));
+  hear_the_newcomer();
+  EXPECT_TRUE(is_given_up_on());
 }
 
 TEST(Witness, ANewcomerThatNeverReachedItsSuccessorsProvesNothingByRefusals) {
