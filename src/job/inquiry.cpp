@@ -11,8 +11,8 @@ constexpr Duration longest_inquiry = 200ms;
 }  // namespace
 
 Inquiry::Inquiry(Switchboard& switchboard, const Generation& generation, Rank refuser,
-                 const std::vector<Rank>& on_its_node, Time now)
-    : switchboard_(switchboard), refuser_(refuser), deadline_(now + longest_inquiry) {
+                 bool is_port_taken, const std::vector<Rank>& on_its_node, Time now)
+    : switchboard_(switchboard), refuser_(refuser), is_port_taken_(is_port_taken), began_at_(now) {
   for (const Rank rank : on_its_node) {
     calls_.try_emplace(rank, switchboard.poller, address_of(rank, generation));
   }
@@ -20,10 +20,12 @@ Inquiry::Inquiry(Switchboard& switchboard, const Generation& generation, Rank re
 
 Inquiry::Finding Inquiry::step(Time now) {
   follow_calls();
-  const bool is_gone = is_still_refused_ && has_a_mate_answered_;
-  if (is_gone || now >= deadline_) calls_.clear();
+  if (refusers_answer_ == os::Connecting::connected) return Finding::refusals_have_ended;
+  const bool is_gone = refusers_answer_ == os::Connecting::refused && has_a_mate_answered_;
+  const Time deadline = began_at_ + longest_inquiry;
+  if (is_gone || now >= deadline) calls_.clear();
   if (calls_.empty()) return is_gone ? Finding::process_is_gone : Finding::host_is_cut_off;
-  switchboard_.wake_by(deadline_);
+  switchboard_.wake_by(deadline);
   return Finding::none_yet;
 }
 
@@ -32,7 +34,8 @@ void Inquiry::follow_calls() {
     auto& [rank, call] = entry;
     const os::Connecting result = call.answer();
     if (rank == refuser_) {
-      is_still_refused_ = result == os::Connecting::refused;
+      const bool is_usurpers = is_port_taken_ && result == os::Connecting::connected;
+      refusers_answer_ = is_usurpers ? os::Connecting::refused : result;
     } else {
       has_a_mate_answered_ |= result == os::Connecting::connected;
     }

@@ -15,24 +15,33 @@ namespace relay {
 
 class Inquiry {
  public:
-  enum class Finding { none_yet, process_is_gone, host_is_cut_off };
+  enum class Finding {
+    none_yet,
+    process_is_gone,
+    host_is_cut_off,
+    /// The firewall has just gone, or somebody has just taken the port. Only a line can tell which.
+    refusals_have_ended,
+  };
 
-  /// `on_its_node` are the ranks to call, and include the refuser.
-  Inquiry(Switchboard& switchboard, const Generation& generation, Rank refuser,
+  /// `on_its_node` are the ranks to call, and include the refuser. If its port is known to be
+  /// taken, a call that is taken there counts as refused.
+  Inquiry(Switchboard& switchboard, const Generation& generation, Rank refuser, bool is_port_taken,
           const std::vector<Rank>& on_its_node, Time now);
 
   /// Call at every step. A finding is final.
   Finding step(Time now);
+  Time began_at() const { return began_at_; }
 
  private:
   void follow_calls();
 
   Switchboard& switchboard_;
   Rank refuser_;
-  Time deadline_;
+  bool is_port_taken_;
+  Time began_at_;
   /// Those still in progress.
   std::map<Rank, BareCall> calls_;
-  bool is_still_refused_ = false;
+  os::Connecting refusers_answer_ = os::Connecting::in_progress;
   bool has_a_mate_answered_ = false;
 };
 

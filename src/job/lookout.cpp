@@ -156,9 +156,12 @@ bool Lookout::is_present_behind_a_firewall(Rank rank, const Peer& peer) const {
 /// Inquiries take turns, so that the next knows what the last has found.
 void Lookout::report_timeout(Rank rank, Peer& peer, Time now) {
   const int node = generation_.shape.node_of(rank);
-  if (!peer.inquiry && peer.watch->line().is_refused() && inquiries_.is_worth_asking(node)) {
+  const Line& line = peer.watch->line();
+  const bool is_turned_away = line.is_refused() || line.is_port_taken();
+  if (!peer.inquiry && is_turned_away && inquiries_.is_worth_asking(node)) {
     if (is_inquiring_) return;
-    peer.inquiry.emplace(switchboard_, generation_, rank, membership_.remaining_on(node), now);
+    peer.inquiry.emplace(switchboard_, generation_, rank, line.is_port_taken(),
+                         membership_.remaining_on(node), now);
   }
   switch (peer.inquiry ? peer.inquiry->step(now) : Inquiry::Finding::host_is_cut_off) {
     case Inquiry::Finding::none_yet:
@@ -169,6 +172,9 @@ void Lookout::report_timeout(Rank rank, Peer& peer, Time now) {
     case Inquiry::Finding::host_is_cut_off:
       if (peer.inquiry) inquiries_.note_cut_off(node);
       return membership_.complain_of(node, now);
+    case Inquiry::Finding::refusals_have_ended:
+      peer.watch->note_call_taken(peer.inquiry->began_at());
+      return peer.inquiry.reset();
   }
 }
 

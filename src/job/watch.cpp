@@ -71,6 +71,12 @@ void Watch::look(Time now) {
   switchboard_.wake_by(next_look_);
 }
 
+void Watch::note_call_taken(Time made_at) {
+  if (line_.is_port_taken()) return;
+  last_answer_ = std::max<std::optional<Time>>(last_answer_, made_at);
+  has_timed_out_ = false;
+}
+
 void Watch::collect_answers(Time now) {
   last_answer_ = std::max(last_answer_, line_.last_answer(now));
   if (probe_) follow_probe(now);
@@ -78,9 +84,7 @@ void Watch::collect_answers(Time now) {
 
 void Watch::follow_probe(Time now) {
   const os::Connecting result = probe_->answer();
-  if (result == os::Connecting::connected && !line_.is_port_taken()) {
-    last_answer_ = std::max<std::optional<Time>>(last_answer_, probed_at_);
-  }
+  if (result == os::Connecting::connected) note_call_taken(probed_at_);
   if (result == os::Connecting::refused) line_.redial_if_older(probed_at_, now);
   if (result != os::Connecting::in_progress) probe_.reset();
 }

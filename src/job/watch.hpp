@@ -29,6 +29,9 @@ class Watch {
 
   /// Call at every step.
   void look(Time now);
+  /// The kernel has taken a bare call that was made then. That is an answer, unless the port is
+  /// known to be another's.
+  void note_call_taken(Time made_at);
 
   /// When the kernel last answered, as of the last look.
   std::optional<Time> last_answer() const { return last_answer_; }

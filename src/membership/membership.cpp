@@ -31,10 +31,11 @@ Membership::Membership(const Roster& roster, const Shape& shape, Rank self, Ledg
 }
 
 void Membership::note_refusal(Rank rank, Refusal refusal, bool is_call_needed, Time now) {
-  // No firewall can forge a newcomer, so this is a loss. It is no exit, since the address may have
-  // gone to another host. But a replacement can take the port within milliseconds of a crash, and
-  // to give up on the rank then would keep its exit from lowering the quorum.
-  if (refusal == Refusal::by_newcomer && !witness_.may_prove_an_exit(rank, gossip_.view)) {
+  // No firewall can forge a newcomer's word, so it is always a loss. It is no exit by itself, since
+  // the address may have gone to another host. But a replacement can take the port just after a
+  // crash, and to give up on the rank then would keep its exit from lowering the quorum.
+  const bool is_replaced = refusal == Refusal::by_newcomer;
+  if (is_replaced && !witness_.may_prove_an_exit(rank, gossip_.view)) {
     return give_up_on(rank, "has given way to a new process at its address", now);
   }
   // An exit must not count before the list that may name it.
@@ -43,13 +44,13 @@ void Membership::note_refusal(Rank rank, Refusal refusal, bool is_call_needed, T
     const bool may_be_lost = witness_.may_be_lost(std::min(alarmed_at_, now));
     return may_be_lost ? give_up_on(rank, exit_cause.detail, now) : witness_exit(rank, now);
   }
-  // Otherwise it counts as silence, so that a firewall's cut gets the same timeout as any other.
+  // A lone refusal counts as silence, so that a firewall's cut gets the same timeout as any other.
   View& view = gossip_.view;
   const bool are_processes_dying = !view.condemned().empty();
   // Nobody has an old watch on a newcomer, so nothing else would show that it died at its start.
   const bool never_started = !is_alarmed() && is_call_needed && !witness_.has_watched(rank) &&
                              roster_.previous_ranks[rank] == Roster::newcomer;
-  if (!are_processes_dying && !never_started) return;
+  if (!is_replaced && !are_processes_dying && !never_started) return;
   alarm(refusal_cause, now);
   note_view(view.refused.insert(rank), now);
 }

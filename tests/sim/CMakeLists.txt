@@ -39,6 +39,9 @@ foreach(story dead-link-after-exits crash-hidden-beside-a-sleeper
   add_sim_test(${story} sim --seed 1 --runs 500 --story ${story})
 endforeach()
 
+add_sim_test(taken-port-beside-a-sleeper sim
+             --seed 1 --runs 5000 --story crash-hidden-beside-a-sleeper --taken-ports)
+
 # Few of these runs meet the moment that matters.
 foreach(story split-heals-at-the-timeout one-way-split)
   add_sim_test(${story} sim --seed 1 --runs 3000 --story ${story})

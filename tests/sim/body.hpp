@@ -46,8 +46,9 @@ struct Body {
   Time ended_at = never;
   /// When it ended or, if that was earlier, began its farewells.
   Time gone_at = never;
-  /// From then on a newcomer answers at its port.
+  /// From then on another process answers at its port.
   Time port_taken_at = never;
+  bool is_usurper_a_stranger = false;
   bool has_crashed = false;
   /// Its kernel went with it, and closed nothing.
   bool has_lost_power = false;

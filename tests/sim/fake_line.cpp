@@ -125,7 +125,7 @@ void FakeLine::carry_gossip() {
 }
 
 std::optional<Refusal> FakeLine::refusal() const {
-  if (has_heard_a_newcomer_) return Refusal::by_newcomer;
+  if (usurpers_refusal_ == Refusal::by_newcomer) return Refusal::by_newcomer;
   return is_refused_ ? std::optional{Refusal::anonymous} : std::nullopt;
 }
 
@@ -138,12 +138,17 @@ const Cut* FakeLine::firewall_in_the_way() const {
                                          stage_.now());
 }
 
-/// Within a host, no two processes ever have the same address.
-bool FakeLine::would_a_newcomer_answer() const {
-  if (const Cut* const cut = firewall_in_the_way())
-    return cut->manner == Cut::Manner::moves_address;
-  return !cohort_.shape.share_node(self_, peer_) &&
-         stage_.now() >= cohort_.body_of(peer_).port_taken_at;
+std::optional<Refusal> FakeLine::ask_for_a_usurper() const {
+  if (const Cut* const cut = firewall_in_the_way()) {
+    const bool has_moved = cut->manner == Cut::Manner::moves_address;
+    return has_moved ? std::optional{Refusal::by_newcomer} : std::nullopt;
+  }
+  const Body& callee = cohort_.body_of(peer_);
+  // Within a host, no two processes ever have the same address.
+  if (cohort_.shape.share_node(self_, peer_) || stage_.now() < callee.port_taken_at) {
+    return std::nullopt;
+  }
+  return callee.is_usurper_a_stranger ? Refusal::anonymous : Refusal::by_newcomer;
 }
 
 void FakeLine::dial() {
@@ -158,7 +163,7 @@ void FakeLine::dial() {
   }
   is_refused_ = is_rejected || !callee.is_alive();
   if (is_refused_) {
-    has_heard_a_newcomer_ |= would_a_newcomer_answer();
+    usurpers_refusal_ = std::max(usurpers_refusal_, ask_for_a_usurper());
     drop();
     return;
   }

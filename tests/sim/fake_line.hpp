@@ -126,12 +126,13 @@ class FakeLine {
   bool was_ever_accepted() const { return was_ever_accepted_; }
   bool is_refused() const { return is_refused_; }
   std::optional<Refusal> refusal() const;
+  bool is_port_taken() const { return usurpers_refusal_.has_value(); }
   bool saw_orderly_close() const { return saw_orderly_close_; }
   std::optional<Time> last_answer() const;
 
  private:
   const Cut* firewall_in_the_way() const;
-  bool would_a_newcomer_answer() const;
+  std::optional<Refusal> ask_for_a_usurper() const;
   void dial();
   void drop();
 
@@ -151,7 +152,7 @@ class FakeLine {
   bool is_accepted_ = false;
   bool was_ever_accepted_ = false;
   bool is_refused_ = false;
-  bool has_heard_a_newcomer_ = false;
+  std::optional<Refusal> usurpers_refusal_;
   bool saw_orderly_close_ = false;
 };
 

@@ -147,7 +147,7 @@ bool FakeLookout::takes_calls(Rank rank) const {
          post_.stage.network.is_open(post_.body.host, callee.host, post_.stage.now());
 }
 
-/// A newcomer's kernel takes one just as the process's own would.
+/// The kernel takes one for whoever has the port.
 bool FakeLookout::is_a_bare_call_taken(Rank rank) const {
   const Body& callee = post_.cohort.body_of(rank);
   const Time now = post_.stage.now();
@@ -156,11 +156,19 @@ bool FakeLookout::is_a_bare_call_taken(Rank rank) const {
 }
 
 /// An inquiry takes no time here.
-void FakeLookout::report_timeout(Rank rank, const Peer& peer) {
+void FakeLookout::report_timeout(Rank rank, Peer& peer) {
   const int node = shape_.node_of(rank);
-  const auto answers = [&](Rank callee) { return is_a_bare_call_taken(callee); };
-  if (peer.line.is_refused() && inquiries_.is_worth_asking(node)) {
-    if (!answers(rank) && std::ranges::any_of(membership_.remaining_on(node), answers)) {
+  const auto answers = [&](Rank callee) {
+    return is_a_bare_call_taken(callee) && !(callee == rank && peer.line.is_port_taken());
+  };
+  const bool is_turned_away = peer.line.is_refused() || peer.line.is_port_taken();
+  if (is_turned_away && inquiries_.is_worth_asking(node)) {
+    if (answers(rank)) {
+      peer.watch->last_answer = post_.stage.now();
+      peer.watch->has_timed_out = false;
+      return;
+    }
+    if (std::ranges::any_of(membership_.remaining_on(node), answers)) {
       return membership_.give_up_on_refuser(rank, post_.stage.now());
     }
     inquiries_.note_cut_off(node);

@@ -53,7 +53,7 @@ class FakeLookout {
   void look(Rank rank, Peer& peer);
   bool takes_calls(Rank rank) const;
   bool is_a_bare_call_taken(Rank rank) const;
-  void report_timeout(Rank rank, const Peer& peer);
+  void report_timeout(Rank rank, Peer& peer);
   void report_refusal(Rank rank, const Peer& peer, Refusal refusal);
   void attest(Time since);
   void seek();

@@ -118,7 +118,7 @@ void add_options(CLI::App& app, Settings& settings) {
                "Full buffers promise more, and in two runs of three the cores are shared");
   app.add_flag("--silent-cuts", settings.has_silent_cuts, "No cut is a firewall that answers");
   app.add_flag("--taken-ports", settings.has_taken_ports,
-               "Newcomers take the ports of the dead, and each seed gets one fault more");
+               "Others take the ports of the dead, and each seed gets one fault more");
   app.add_option("--crash", settings.crash, "RANK STEP: replay one run of --exhaustive")
       ->expected(2);
   add_choice(app, "--scale", settings.scale,

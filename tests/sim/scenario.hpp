@@ -97,7 +97,7 @@ struct Scenario {
 
   std::vector<Fault> faults;
   bool has_firewalls = true;
-  /// Whether newcomers take most ports of the crashed.
+  /// Whether newcomers and strangers take most ports of the crashed.
   bool has_taken_ports = false;
   Plant plant = Plant::none;
 
@@ -105,7 +105,7 @@ struct Scenario {
 };
 
 Scenario draw_scenario(std::uint64_t seed, Scale scale);
-/// Has newcomers take ports, and adds one fault that frees some. Nothing else changes.
+/// Has others take ports, and adds one fault that frees some. Nothing else changes.
 void add_taken_ports(Scenario& scenario);
 
 std::string describe(const Scenario& scenario);

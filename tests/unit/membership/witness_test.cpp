@@ -189,7 +189,6 @@ TEST_F(TakenPort, LowersTheQuorumIfAWatchHasClosed) {
 
 TEST_F(TakenPort, LowersTheQuorumIfTheTetherHasClosed) {
   witness.note_tether(2, Tether::closed);
-  membership.give_up_on(1, "is in a test", now);
   hear_the_newcomer();
   EXPECT_TRUE(lowers_the_quorum());
 }
