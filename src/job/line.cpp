@@ -9,6 +9,10 @@ constexpr Duration shortest_back_off = 2ms;
 constexpr Duration longest_back_off = 500ms;
 /// The kernel's own retries grow ever further apart, so a fresh attempt finds a healed path sooner.
 constexpr Duration longest_attempt = 5s;
+/// No other connection can stand in for a conveyor's link. Each attempt has a new port, and so may
+/// be given a different route.
+constexpr Duration longest_attempt_for_a_link = 1s;
+constexpr std::chrono::seconds late_handshakes_keepalive = 1s;
 /// Each stays in the queue of a peer that really is paused, so they are few.
 constexpr int impatient_attempts = 8;
 
@@ -22,6 +26,7 @@ Line::~Line() {
 }
 
 std::optional<Message> Line::receive(Time now) {
+  if (patient_attempt_) follow_patient_attempt();
   if (!channel_ && now >= next_dial_) dial(now);
   std::optional<Message> message = channel_ ? read(now) : std::nullopt;
 
@@ -29,6 +34,7 @@ std::optional<Message> Line::receive(Time now) {
     switchboard_.wake_by(next_dial_);
   } else {
     switchboard_.wake_by(channel_->needs_retry() ? now + shortest_back_off : attempt_deadline());
+    switchboard_.wake_by(next_examination_);
   }
   return message;
 }
@@ -38,8 +44,7 @@ void Line::recheck() {
 }
 
 void Line::redial_if_older(Time answered_call, Time now) {
-  const bool is_connecting = channel_ && channel_->state() == Channel::State::connecting;
-  if (!is_connecting || dialled_at_ >= answered_call) return;
+  if (!is_connecting() || dialled_at_ >= answered_call) return;
   drop(now);
   switchboard_.wake_by(next_dial_);
 }
@@ -50,8 +55,7 @@ std::optional<Refusal> Line::refusal() const {
 }
 
 std::optional<Time> Line::last_answer(Time now) const {
-  const bool is_connected = channel_ && channel_->state() != Channel::State::connecting;
-  if (!is_connected || is_port_taken()) return std::nullopt;
+  if (!channel_ || is_connecting() || is_port_taken()) return std::nullopt;
   return address_.is_local() ? now : now - channel_->socket().peer_signs().silence;
 }
 
@@ -59,10 +63,16 @@ bool Line::has_heard_since(Time since, Time now) const {
   return last_answer(now) >= since && channel_->socket().is_acknowledged();
 }
 
+bool Line::is_connecting() const {
+  return channel_ && channel_->state() == Channel::State::connecting;
+}
+
 /// A handshake waits for a paused peer for ever. But lost packets can stall it for seconds in a way
 /// that only the peer's kernel sees, so under a pause limit a few fresh attempts get their chance.
 Time Line::attempt_deadline() const {
-  if (channel_->state() == Channel::State::connecting) return dialled_at_ + longest_attempt;
+  if (is_connecting()) {
+    return dialled_at_ + (hello_.link ? longest_attempt_for_a_link : longest_attempt);
+  }
   const std::optional<Duration>& pause_limit = switchboard_.timeouts.pause_limit;
   const bool is_impatient = pause_limit && hello_.purpose == Purpose::control && !is_accepted_ &&
                             !address_.is_local() && attempts_ <= impatient_attempts;
@@ -72,11 +82,12 @@ Time Line::attempt_deadline() const {
 void Line::dial(Time now) {
   ++attempts_;
   dialled_at_ = now;
+  next_examination_ = address_.is_local() ? never : now + switchboard_.timeouts.timeout;
   try {
     channel_ = Channel::dial(switchboard_.poller, address_, switchboard_.secret,
                              hello_.link && !address_.is_local() ? hello_.link->socket_bytes : 0);
   } catch (const os::Exhausted& error) {
-    switchboard_.shortage = error.what();
+    if (!std::exchange(patient_attempt_, nullptr)) switchboard_.shortage = error.what();
     drop(now);
     return;
   }
@@ -84,12 +95,31 @@ void Line::dial(Time now) {
   tell(*channel_, hello_, extras_.descriptors);
 }
 
+void Line::follow_patient_attempt() {
+  // Nothing is said before the peer has spoken, so the attempt that loses leaves no trace there.
+  const bool has_lost = channel_ && !is_connecting();
+  if (!has_lost) patient_attempt_->receive();
+  if (has_lost || patient_attempt_->is_closed()) {
+    patient_attempt_.reset();
+  } else if (patient_attempt_->state() != Channel::State::connecting) {
+    channel_ = std::move(patient_attempt_);
+  }
+}
+
+/// Only keepalive can tell a paused peer from one whose reset was lost, or from a dead route.
+bool Line::has_handshake_died(Time now) {
+  if (now < next_examination_) return false;
+  next_examination_ = now + switchboard_.timeouts.timeout;
+  channel_->socket().keep_alive(extras_.keepalive.value_or(late_handshakes_keepalive));
+  return channel_->socket().peer_signs().is_deaf(switchboard_.timeouts.for_one_connection());
+}
+
 std::optional<Message> Line::read(Time now) {
   using State = Channel::State;
   std::optional<Message> message = channel_->receive_as<Message>();
   const State state = channel_->state();
   if (!message) {
-    const bool is_overdue = now >= attempt_deadline();
+    const bool is_overdue = now >= attempt_deadline() || has_handshake_died(now);
     if (!channel_->is_closed() && !is_overdue) return std::nullopt;
     // Until it has accepted, the peer does not know whose call to reset if it names this one lost.
     saw_orderly_close_ |= is_accepted_ && state == State::finished;
@@ -106,8 +136,10 @@ std::optional<Message> Line::read(Time now) {
     is_accepted_ = was_ever_accepted_ = true;
     saw_orderly_close_ = false;
     back_off_ = {};
+    next_examination_ = never;
     // If a one-way cut came first, the peer's retransmissions would pass for answers to keepalive.
     if (extras_.keepalive) channel_->socket().acknowledge_now();
+    if (!extras_.keepalive) channel_->socket().stop_keeping_alive();
   } else if (is_refused_ || std::holds_alternative<Later>(*message)) {
     drop(now);
     return std::nullopt;
@@ -117,6 +149,12 @@ std::optional<Message> Line::read(Time now) {
 
 void Line::drop(Time now) {
   if (channel_) channel_->socket().reset_on_close();
+  if (!is_connecting()) {
+    patient_attempt_.reset();
+  } else if (!patient_attempt_ || now >= patient_until_) {
+    patient_attempt_ = std::move(channel_);
+    patient_until_ = now + switchboard_.timeouts.timeout;
+  }
   channel_.reset();
   is_accepted_ = false;
   next_dial_ = now + back_off_;

@@ -37,6 +37,7 @@ class Line {
   /// kernel would wait for seconds before it tried again.
   void redial_if_older(Time answered_call, Time now);
 
+  int attempts() const { return attempts_; }
   bool was_ever_accepted() const { return was_ever_accepted_; }
   /// The last attempt found no such process at the address.
   bool is_refused() const { return is_refused_; }
@@ -53,8 +54,11 @@ class Line {
   bool has_heard_since(Time since, Time now) const;
 
  private:
+  bool is_connecting() const;
   Time attempt_deadline() const;
   void dial(Time now);
+  void follow_patient_attempt();
+  bool has_handshake_died(Time now);
   std::optional<Message> read(Time now);
   void drop(Time now);
 
@@ -64,9 +68,15 @@ class Line {
   Extras extras_;
 
   std::unique_ptr<Channel> channel_;
+  /// An earlier one that is still unanswered. On a slow path, fresh attempts would all end too
+  /// soon.
+  std::unique_ptr<Channel> patient_attempt_;
+  Time patient_until_{};
   int attempts_ = 0;
   Time dialled_at_{};
   Time next_dial_{};
+  /// Of a handshake that is late.
+  Time next_examination_ = never;
   Duration back_off_{};
   bool is_accepted_ = false;
   bool was_ever_accepted_ = false;

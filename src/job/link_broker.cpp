@@ -104,8 +104,10 @@ bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
   call.unanswered = call.line.last_answer(now) ? 0s : call.unanswered + waited;
   if (call.unanswered >= switchboard_.timeouts.for_one_connection()) {
     generation_.ledger.raise_alarm(
-        {Reason::broken_link, concat("rank ", generation_.self, " could not connect to ",
-                                     name_ranks(generation_.roster, {id.peer}))});
+        {Reason::broken_link,
+         concat("rank ", generation_.self, " could not connect to ",
+                name_ranks(generation_.roster, {id.peer}), " in ", call.line.attempts(),
+                " attempts, although its host answers otherwise")});
   }
   switchboard_.wake_by(now + look_interval);
   return false;

@@ -26,8 +26,6 @@ TcpLink::TcpLink(Channel::Remains connection, os::Poller& poller, const BufferSi
 
 void TcpLink::examine(Duration patience) {
   // A silent host is the watch connections' business. This is for one connection that fails alone.
-  // Probes of a full window are minutes apart, so on a lossy network the time alone proves nothing.
-  constexpr int most_unanswered = 6;
   const os::PeerSigns signs = socket_.peer_signs();
   // A full socket that has taken back some of its window discards the peer's answers too. So a
   // retry counts as lost only if it left after this end had caught up, and another has followed.
@@ -35,10 +33,8 @@ void TcpLink::examine(Duration patience) {
   if (signs.unanswered <= excused_retries_ || has_read || socket_.has_unread()) {
     excused_retries_ = signs.unanswered;
   }
-  if (signs.unanswered >= std::max(most_unanswered, excused_retries_ + 2) &&
-      signs.silence >= patience) {
+  if (signs.is_deaf(patience) && signs.unanswered >= excused_retries_ + 2)
     fault_ = LinkFault::reset;
-  }
 }
 
 std::size_t TcpLink::write_stream(std::span<const std::byte> bytes) {

@@ -184,6 +184,10 @@ void Socket::keep_alive(std::chrono::seconds interval) {
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
+void Socket::stop_keeping_alive() {
+  if (!is_local_) set_option(SOL_SOCKET, SO_KEEPALIVE, 0);
+}
+
 void Socket::reset_on_close() {
   const linger at_once{.l_onoff = 1, .l_linger = 0};
   ::setsockopt(descriptor_.number(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);

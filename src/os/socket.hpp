@@ -40,6 +40,12 @@ struct PeerSigns {
   Duration silence{};
   /// Retransmissions and probes in a row that have had no answer, not counting steady retries.
   int unanswered = 0;
+
+  /// Retries can be minutes apart, so on a lossy network the time alone proves nothing.
+  bool is_deaf(Duration patience) const {
+    constexpr int most_unanswered = 6;
+    return unanswered >= most_unanswered && silence >= patience;
+  }
 };
 
 /// What a TCP peer has invited, and how much of that is spoken for.
@@ -96,6 +102,7 @@ class Socket {
   void avoid_pacing();
   /// Has the kernel probe the peer whenever the connection is idle for this long.
   void keep_alive(std::chrono::seconds interval);
+  void stop_keeping_alive();
   /// Makes closing reset the connection, which leaves no state behind on either host.
   void reset_on_close();
   /// Sends the acknowledgement that the kernel may be holding back for a reply to carry.
