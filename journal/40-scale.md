@@ -110,7 +110,9 @@ never idle.
 
 **This was not run.** We asked once for 1,000 one-core machines. After 20 minutes the answer was that none
 could be started, and to try later with fewer. Ten minutes later we asked for 512, and after 15 minutes
-got the same answer. So the verified phases, the crash and the partition at that size are all still to do.
+got the same answer. Later, with the programs of 1785bc2 ready, we asked once more for 1,000. After 20
+minutes the answer was the same again. So the verified phases, the crash and the partition at that size are
+all still to do.
 
 What is known of that size comes from one machine. 1,000 processes, emulated as 1,000 nodes, verified a phase
 of a million updates each, with two crossings and 62 neighbours. The simulator keeps every promise through a
