@@ -1,5 +1,6 @@
 #include "job/control_plane.hpp"
 
+#include "job/disowning.hpp"
 #include "os/log.hpp"
 #include "os/sweep.hpp"
 
@@ -131,8 +132,7 @@ void ControlPlane::answer(Caller caller, Time now) {
 
   const bool is_for_a_member = mesh_ && hello->to == self_.incarnation;
   if (is_for_a_member && hello->purpose == Purpose::apply && hello->applicant) {
-    // It would take an orderly close for an exit that lowers its quorum.
-    if (has_named_lost(hello->from)) caller.channel->socket().reset_on_close();
+    if (has_named_lost(hello->from)) disown(*caller.channel);
     tell(*caller.channel, Accepted{});
     if (hello->roster_id != generation_->roster.id) {
       tell(*caller.channel, Elsewhere{generation_->roster});

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "job/disowning.hpp"
+
 namespace relay {
 namespace {
 
@@ -22,7 +24,7 @@ Line::Line(Switchboard& switchboard, const os::Address& address, const Hello& he
     : switchboard_(switchboard), address_(address), hello_(hello), extras_(std::move(extras)) {}
 
 Line::~Line() {
-  if (channel_) channel_->socket().reset_on_close();
+  if (channel_) disown(*channel_);
 }
 
 std::optional<Message> Line::receive(Time now) {
@@ -121,8 +123,8 @@ std::optional<Message> Line::read(Time now) {
   if (!message) {
     const bool is_overdue = now >= attempt_deadline() || has_handshake_died(now);
     if (!channel_->is_closed() && !is_overdue) return std::nullopt;
-    // Until it has accepted, the peer does not know whose call to reset if it names this one lost.
-    saw_orderly_close_ |= is_accepted_ && state == State::finished;
+    // Until it has accepted, the peer does not know whose call to disown if it names this one lost.
+    saw_orderly_close_ |= is_accepted_ && shows_an_exit(*channel_);
     // Whoever fails the handshake at that address is not the process that was called.
     is_refused_ = state == State::refused || state == State::denied;
     if (state == State::denied) usurpers_refusal_ = Refusal::anonymous;
@@ -148,7 +150,7 @@ std::optional<Message> Line::read(Time now) {
 }
 
 void Line::drop(Time now) {
-  if (channel_) channel_->socket().reset_on_close();
+  if (channel_) disown(*channel_);
   if (!is_connecting()) {
     patient_attempt_.reset();
   } else if (!patient_attempt_ || now >= patient_until_) {

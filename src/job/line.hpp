@@ -22,7 +22,7 @@ class Line {
 
   Line(Switchboard& switchboard, const os::Address& address, const Hello& hello, Extras extras);
   Line(Line&&) = default;
-  /// Resets the connection even if bytes are on their way: an orderly close would show an exit.
+  /// Disowns the connection, even if bytes are on their way.
   ~Line();
 
   /// Call at every step until it returns nothing. Each Accepted starts a new conversation.

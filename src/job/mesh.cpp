@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "job/disowning.hpp"
 #include "os/log.hpp"
 #include "os/sweep.hpp"
 
@@ -42,8 +43,10 @@ void Mesh::step(Time now) {
   listen(now);
   lookout_.step(now);
   keep_vigil(now);
+  hear_last_words(now);
+  // The tick may make this process ready to regroup, so nothing may be heard from here to there.
+  disown_the_lost(now);
   part_from_the_absent(now);
-  tethers_.disown_the_lost(now);
   const std::uint64_t version_before = membership_.version();
   membership_.tick(now);
   spread_gossip(now);
@@ -160,7 +163,7 @@ void Mesh::listen(Time now) {
     while (const auto message = guest.channel->receive_as<Message>()) {
       handle(who.first, *message, guest.channel.get(), guest.conversation, now);
     }
-    if (who.second == Purpose::watch && guest.channel->state() == Channel::State::finished) {
+    if (who.second == Purpose::watch && shows_an_exit(*guest.channel)) {
       membership_.witness().note_orderly_close(who.first);
     }
     if (who.second == Purpose::control && guest.channel->is_closed()) {
@@ -201,22 +204,34 @@ void Mesh::handle(Rank rank, const Message& message, Channel* channel, Conversat
   }
 }
 
-/// The lost get the gossip that names them, so that one that is alive learns where it stands.
-void Mesh::part_from_the_absent(Time now) {
-  const auto is_lost = [&](Rank rank) { return membership_.is_lost(rank); };
+void Mesh::hear_last_words(Time now) {
   bool has_lost_neighbours = false;
   for (auto& [rank, peer] : lookout_.peers()) {
-    if (!is_lost(rank)) continue;
+    if (!membership_.is_lost(rank)) continue;
     has_lost_neighbours = true;
     for (Line* const line : peer.lines()) line->recheck();
   }
   for (auto& [who, guest] : guests_) {
-    if (!is_lost(who.first)) continue;
+    if (!membership_.is_lost(who.first)) continue;
     has_lost_neighbours = true;
     guest.channel->recheck();
   }
   if (has_lost_neighbours) listen(now);
+}
 
+void Mesh::disown_the_lost(Time now) {
+  for (auto& [who, guest] : guests_) {
+    if (who.second == Purpose::watch && membership_.is_lost(who.first)) disown(*guest.channel);
+  }
+  for (auto& [rank, channel] : old_watches_.channels) {
+    if (membership_.is_lost(rank)) disown(*channel);
+  }
+  tethers_.disown_the_lost(now);
+}
+
+/// The lost get the gossip that names them, so that one that is alive learns where it stands.
+void Mesh::part_from_the_absent(Time now) {
+  const auto is_lost = [&](Rank rank) { return membership_.is_lost(rank); };
   const auto part = [&](std::unique_ptr<Channel> channel) {
     if (channel) tell(*channel, membership_.gossip());
     switchboard_.hang_up(std::move(channel), now);
@@ -230,17 +245,11 @@ void Mesh::part_from_the_absent(Time now) {
            (membership_.is_surely_absent(rank) && std::ranges::all_of(peer.lines(), is_down));
   });
   sweep(guests_, [&](auto& entry) {
-    const auto [rank, purpose] = entry.first;
-    if (!is_lost(rank)) return false;
-    // An orderly close would lower its quorum, though this process may go on with another side.
-    if (purpose == Purpose::watch) entry.second.channel->socket().reset_on_close();
+    if (!is_lost(entry.first.first)) return false;
     part(std::move(entry.second.channel));
     return true;
   });
-  sweep(old_watches_.channels, [&](auto& entry) {
-    if (is_lost(entry.first)) entry.second->socket().reset_on_close();
-    return is_lost(entry.first);
-  });
+  sweep(old_watches_.channels, [&](const auto& entry) { return is_lost(entry.first); });
 }
 
 void Mesh::spread_gossip(Time now) {

@@ -60,6 +60,9 @@ class Mesh {
   void look_after_old_watches(Time now);
   void handle(Rank rank, const Message& message, Channel* channel, Conversation& conversation,
               Time now);
+  void hear_last_words(Time now);
+  /// See disowning.hpp.
+  void disown_the_lost(Time now);
   void part_from_the_absent(Time now);
   void spread_gossip(Time now);
   bool is_path_in_doubt(const Lookout::Peer& peer, Time now) const;

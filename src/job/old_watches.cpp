@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "job/disowning.hpp"
 #include "os/sweep.hpp"
 
 namespace relay {
@@ -11,7 +12,7 @@ std::vector<Rank> OldWatches::collect_closes() {
     auto& [rank, channel] = entry;
     // A peer that has last words to say may outlive the connection, on another side.
     if (channel->receive()) return true;
-    if (channel->state() == Channel::State::finished) closers.push_back(rank);
+    if (shows_an_exit(*channel)) closers.push_back(rank);
     return channel->is_closed();
   });
   return std::exchange(closers, {});

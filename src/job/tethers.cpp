@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "job/disowning.hpp"
 #include "os/sweep.hpp"
 
 namespace relay {
@@ -46,7 +47,7 @@ void Tethers::disown_the_lost(Time now) {
     if (!channel || !membership_.is_lost(rank)) return false;
     // It stays open for now, because a close that the network has held back would still count.
     const auto [expiry, is_new] = expiries_.emplace(rank, now + switchboard_.timeouts.timeout);
-    if (is_new) channel->socket().reset_on_close();
+    if (is_new) disown(*channel);
     if (now < expiry->second) {
       switchboard_.wake_by(expiry->second);
       return false;
@@ -69,7 +70,7 @@ Tethers::Channels Tethers::release() {
     auto& [rank, channel] = entry;
     // One that is itself excluded forgets whom it had named.
     if (!membership_.is_lost(rank) && !expiries_.contains(rank)) return false;
-    if (channel) channel->socket().reset_on_close();
+    if (channel) disown(*channel);
     return true;
   });
   return std::exchange(channels_, {});
@@ -98,7 +99,7 @@ void Tethers::follow_calls(Time now) {
 
 bool Tethers::read(Rank rank, std::unique_ptr<Channel>& channel, Time now) {
   const auto parting = channel->receive_as<Parting>();
-  if (!parting && channel->state() != Channel::State::finished) return channel->is_closed();
+  if (!parting && !shows_an_exit(*channel)) return channel->is_closed();
   if (parting && parting->roster_id == generation_.roster.id) {
     membership_.hear(rank, parting->farewell, now);
   }

@@ -1,9 +1,6 @@
 // One idle connection with each process on another node, in a job that is small enough. A tether
 // shows nothing but that its other end has exited or left, so even the last survivor of a crash
 // witnesses every exit for itself. Tethers pass from each generation to the next.
-//
-// A process that helps to form a generation without this one must never be taken for a witnessed
-// exit. So whoever names a rank lost first arranges that their tether can end only in a reset.
 #pragma once
 
 #include <map>
@@ -35,7 +32,7 @@ class Tethers {
   void welcome(Rank rank, std::unique_ptr<Channel> channel);
   /// Call at every step.
   void listen(Time now);
-  /// Call after membership has heard anything, and before it says anything.
+  /// Call after membership has heard anything, and before it says anything. See disowning.hpp.
   void disown_the_lost(Time now);
   /// Whether every call has been answered or refused, or has had the timeout.
   bool are_established() const { return are_established_; }
