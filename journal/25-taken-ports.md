@@ -30,6 +30,26 @@ on the rank before it counted the exit, and the quorum stayed high: 6 of 8 mass 
 had thought that the close always came first. Now the newcomer's word is a mere refusal wherever a refusal
 is enough (f482e7c), and none of 8 did.
 
+## What the simulator then found
+
+The rule moved into `Membership::note_refusal` (9819385), and `relay-sim --taken-ports` now runs it. Others
+take the ports of the crashed, and each seed gets one more fault: a crash, a power loss, or a live host's
+address going to newcomers. That is a flag because any new event moves every later draw, and the old seeds
+were to stay as they were. In its first form, 6,000 runs caught both mistakes above when they were planted:
+the newcomer's word as an exit in 27, and giving up on the rank every time in 6.
+
+100,000 random runs found nothing. But the story `crash-hidden-beside-a-sleeper` named a healthy host. When
+refusals have lasted the timeout, an inquiry makes a bare call to the refuser and blames its host unless
+that is refused too. The usurper's kernel took the call. There were three ways to get there (019e815):
+
+| Runs that failed | Way | Now |
+|---|---|---|
+| 81 of 1,000 | The tether had closed and nobody else was dying, so the newcomer's word counted as mere silence | It always names the rank at once |
+| then 35 of 20,000 | The port was taken after the line's last attempt | The call counts as a probe that was answered, and the line finds out by whom |
+| 512 of 5,000, once strangers took ports too | A stranger had the port all along | A port that is known to be taken counts as refusing |
+
+After that, none of 100,000 runs of the story failed.
+
 ## What is left
 
 Something that takes the port and says nothing looks just like a paused process whose old connections a
