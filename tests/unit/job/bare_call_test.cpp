@@ -48,9 +48,13 @@ TEST_F(BareCallTest, EndsInAResetWithNothingSaid) {
   EXPECT_EQ(result, Result::broken);
 }
 
-TEST_F(BareCallTest, WithoutADescriptorItIsNeitherTakenNorRefused) {
-  const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
-  EXPECT_EQ((BareCall{poller, address}.answer()), os::Connecting::unreachable);
+TEST(BareCall, WithoutADescriptorIsNeitherTakenNorRefused) {
+  os::Poller poller;
+  const os::Socket listener = test::listen_on_loopback();
+  std::optional<test::LoweredLimit> limit{std::in_place, RLIMIT_NOFILE, 0};
+  BareCall call{poller, listener.own_address()};
+  limit.reset();
+  EXPECT_EQ(call.answer(), os::Connecting::unreachable);
 }
 
 }  // namespace
