@@ -43,11 +43,11 @@ class FaultRun(Job):
 
     def ranks_of(self, first_machine, last_machine):
         per = self.step.settings["per"]
-        first, last = self.members.index(first_machine), self.members.index(last_machine)
+        first, last = self.nodes_on(first_machine)[0], self.nodes_on(last_machine)[-1]
         return f"{first * per}-{(last + 1) * per - 1}"
 
     def arguments(self):
-        processes = len(self.members) * self.step.settings["per"]
+        processes = self.node_count() * self.step.settings["per"]
         targets = max(FEWEST_TARGETS, MOST_PAIRS // processes)
         defaults = {"--hot-percent": 0, "--targets": targets if targets < processes else 0,
                     "--seconds": 100_000}
@@ -129,12 +129,13 @@ class Kill(FaultRun):
 
 
 class Pause(FaultRun):
-    """The launcher is stopped too, so that only the machine's kernel answers."""
+    """Launchers are stopped too, so that only the machine's kernel answers."""
 
     def signal_all(self, number, figure):
         self.figures[figure] = time.time()
-        for pid in [self.launcher.pid, *children_of(self.launcher.pid)]:
-            os.kill(pid, number)
+        for launcher in self.launchers:
+            for pid in [launcher.pid, *children_of(launcher.pid)]:
+                os.kill(pid, number)
 
     def strike(self):
         if self.site.index == self.victim():

@@ -62,8 +62,8 @@ def footprint(pid, connections):
 
 
 class Gauges:
-    def __init__(self, launcher_pid, memory_interval_s):
-        self.launcher_pid = launcher_pid
+    def __init__(self, launcher_pids, memory_interval_s):
+        self.launcher_pids = launcher_pids
         self.memory_interval_s = memory_interval_s
         self.job_ticks = {}
         self.counters = []
@@ -72,7 +72,8 @@ class Gauges:
 
     def sample(self):
         now = time.time()
-        pids = children_of(self.launcher_pid)
+        nodes = [children_of(launcher) for launcher in self.launcher_pids]
+        pids = [pid for node in nodes for pid in node]
         self.job_ticks |= for_each_living(user_and_system_ticks, pids)
         ticks = dict(zip(CPU_STATES, map(int, read("stat").split()[1:])))
         ticks["job_user"] = sum(user for user, _ in self.job_ticks.values())
@@ -80,15 +81,15 @@ class Gauges:
         self.counters.append((now, ticks, tcp_counters()))
         if self.memory_interval_s and now >= self.next_footprint_at:
             self.next_footprint_at = now + self.memory_interval_s
-            self.sample_footprints(now, pids)
+            self.sample_footprints(now, pids, max(map(len, nodes)))
 
-    def sample_footprints(self, now, pids):
+    def sample_footprints(self, now, pids, node_size):
         connections = sockets.connections_by_inode()
         found = list(for_each_living(lambda pid: footprint(pid, connections), pids).values())
         if found:
             most = {name: max(each[name] for each in found) for name in found[0]}
-            # An upper bound: every other process of this machine, and one for each connection.
-            most["neighbours"] = len(pids) - 1 + most["data_connections"]
+            # An upper bound: every other process of its node, and one for each connection.
+            most["neighbours"] = node_size - 1 + most["data_connections"]
             self.footprints.append((now, most))
 
     def figures(self, start, end):

@@ -1,4 +1,4 @@
-"""One machine's part in one step: a launcher under a time limit, and what came of it."""
+"""One machine's part in one step: its launchers under a time limit, and what came of it."""
 
 import hashlib
 import json
@@ -34,7 +34,7 @@ class Job:
         self.directory.mkdir(parents=True)
         self.log = self.directory / "log"
         self.members = []
-        self.launcher = None
+        self.launchers = []
         self.gauges = None
         self.started_at = None
         self.ended_at = None
@@ -54,33 +54,49 @@ class Job:
 
     def run(self, members, port):
         self.members = members
-        self.launch(port)
         deadline = time.monotonic() + self.step.settings["limit"]
         try:
-            while self.launcher.poll() is None and time.monotonic() < deadline:
+            self.launch(port)
+            while self.running_launchers() and time.monotonic() < deadline:
                 self.gauges.sample()
                 self.attend()
                 time.sleep(SAMPLE_INTERVAL_S)
         finally:
             self.ended_at = time.time()
-            if self.launcher.poll() is None:
-                os.killpg(self.launcher.pid, signal.SIGKILL)
-                self.launcher.wait()
+            for launcher in self.running_launchers():
+                os.killpg(launcher.pid, signal.SIGKILL)
+                launcher.wait()
         self.gauges.sample()
 
-    def launch(self, port):
+    def running_launchers(self):
+        return [launcher for launcher in self.launchers if launcher.poll() is None]
+
+    def node_count(self):
+        return len(self.members) * self.step.settings["launchers"]
+
+    def nodes_on(self, machine):
+        count = self.step.settings["launchers"]
+        first = self.members.index(machine) * count
+        return range(first, first + count)
+
+    def command(self, node, port):
         site = self.site
         program, *flags = self.step.command
         command = [site.bin / "relay", "run", "-n", self.step.settings["per"],
-                   "--nodes", len(self.members), "--node-rank", self.members.index(site.index),
+                   "--nodes", self.node_count(), "--node-rank", node,
                    "--rendezvous", f"{site.host(self.members[0])}:{port}",
                    site.bin / program, *flags, *self.arguments()]
-        with open(self.log, "w") as log:
-            self.started_at = time.time()
-            self.launcher = subprocess.Popen(
-                list(map(str, command)), env=os.environ | self.step.environment,
-                stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
-        self.gauges = Gauges(self.launcher.pid, self.step.settings["memory"])
+        return list(map(str, command))
+
+    def launch(self, port):
+        with open(self.log, "a") as log:
+            for node in self.nodes_on(self.site.index):
+                self.started_at = time.time()
+                self.launchers.append(subprocess.Popen(
+                    self.command(node, port), env=os.environ | self.step.environment,
+                    stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True))
+        self.gauges = Gauges([launcher.pid for launcher in self.launchers],
+                             self.step.settings["memory"])
 
     def output(self):
         return self.log.read_text(errors="replace").splitlines()
@@ -100,8 +116,9 @@ class Job:
             start = result["first_push_unix_time"] + clock_offset_s
             end = start + result["seconds"]
         figures = self.gauges.figures(start, end) | self.own_figures()
-        figures |= {"launched_at": self.started_at, "exit_code": self.launcher.returncode}
-        if self.launcher.returncode != 0:
+        exit_code = max((launcher.returncode for launcher in self.launchers), key=abs)
+        figures |= {"launched_at": self.started_at, "exit_code": exit_code}
+        if exit_code != 0:
             figures["last_words"] = "\n".join(line[:200] for line in self.output()[-3:])
         return {name: value - clock_offset_s if name.endswith("_at") else value
                 for name, value in figures.items()}

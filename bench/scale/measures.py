@@ -21,7 +21,9 @@ def read_runs(path):
 
 
 def is_standard(run):
-    return run["result"]["verified"] and not steps.parse_step(run["step"]).environment
+    """Nodes that share a machine are an emulation, and say nothing of that many machines."""
+    step = steps.parse_step(run["step"])
+    return run["result"]["verified"] and not step.environment and step.settings["launchers"] == 1
 
 
 def payload_of(run):

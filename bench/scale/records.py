@@ -3,6 +3,8 @@
 import collections
 import statistics
 
+import steps
+
 MOST_COMPLAINTS = 3
 
 
@@ -66,9 +68,14 @@ def headline(record):
     return f"{node_bytes_per_s(record) / 1e6:.1f} MB/s a node"
 
 
+def place_of(record):
+    nodes, launchers = record["nodes"], steps.parse_step(record["step"]).settings["launchers"]
+    return nodes if launchers == 1 else f"{nodes // launchers}, emulating {nodes} nodes"
+
+
 def describe(record):
     result, machines = record["result"], record["machines"]
-    parts = [f"{record['name']} {record['step']} on {record['nodes']}: {record['step_s']:.0f} s"]
+    parts = [f"{record['name']} {record['step']} on {place_of(record)}: {record['step_s']:.0f} s"]
     if "startup_s" in record:
         parts += [f"timed {result['seconds']:.2f} s", headline(record),
                   f"start {record['startup_s']:.2f} s"]

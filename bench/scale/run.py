@@ -120,7 +120,7 @@ class Series:
         return figures
 
     def keep(self, record, job, reports):
-        record |= {"nodes": len(job.members), "per": job.step.settings["per"],
+        record |= {"nodes": job.node_count(), "per": job.step.settings["per"],
                    "cores": len(os.sched_getaffinity(0)),
                    "absent": [index for index in range(self.site.machines) if index not in reports]}
         record |= records.summarize({index: reports[index] for index in job.members

@@ -20,8 +20,8 @@ COMMANDS = {
     "destroy": CLIENT,
 }
 
-SETTINGS = {"nodes": None, "per": 16, "limit": 120, "memory": 0, "genome": 2_000_000,
-            "after": 8, "then": 5, "at": None}
+SETTINGS = {"nodes": None, "launchers": 1, "per": 16, "limit": 120, "memory": 0,
+            "genome": 2_000_000, "after": 8, "then": 5, "at": None}
 
 
 @dataclasses.dataclass

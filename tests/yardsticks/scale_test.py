@@ -1,5 +1,6 @@
 """bench/scale, with several "machines" on this one."""
 
+import importlib
 import json
 import pathlib
 import random
@@ -59,6 +60,13 @@ class Scale(unittest.TestCase):
         [run] = self.collect(self.start("kill:per=2,after=1,then=1,targets=3"))
         self.assertTrue(run["result"]["verified"], run["result"])
         self.assertIn("8 processes, 1 regroups", run["result"]["checker"][0])
+
+    def test_nodes_that_share_a_machine_stay_out_of_the_tables(self):
+        runs = self.collect(self.start(f"uniform:{SMALL},launchers=2", f"uniform:{SMALL}"))
+        self.assertEqual([(run["result"]["verified"], run["result"]["processes"], run["nodes"])
+                          for run in runs], [(True, 16, 8), (True, 8, 4)])
+        sys.path.append(str(SCRIPTS))
+        self.assertEqual(list(importlib.import_module("measures").RATE.by_size(runs)), [(2, 4)])
 
 
 if __name__ == "__main__":
