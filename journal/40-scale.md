@@ -118,4 +118,9 @@ What is known of that size comes from one machine. 1,000 processes, emulated as 
 of a million updates each, with two crossings and 62 neighbours. The simulator keeps every promise through a
 crash and a split of 16,384 ([41-gossip-at-scale.md](41-gossip-at-scale.md)). For 1,000 x 16, `relay plan`
 gives 78 neighbours and frames of 13 KiB, a quarter of those at 256 x 16, so expect a lower rate wherever
-packets cost CPU. 16,000 real processes have never been started.
+packets cost CPU.
+
+**16,000 real processes have never been started.** One machine has too few process ids for them. We meant to
+emulate 1,024 nodes of 16 on 64 machines of four cores, and `bench/scale` can now put several nodes on a
+machine (`launchers=16`). We asked once for those machines, and none could be started. So that setting has only
+run on one machine, with at most 48 processes.
