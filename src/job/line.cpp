@@ -150,8 +150,9 @@ std::optional<Message> Line::read(Time now) {
 }
 
 void Line::drop(Time now) {
-  if (channel_) disown(*channel_);
+  // An attempt that is kept must not be disowned: if it wins, its close has to show an exit.
   if (!is_connecting()) {
+    if (channel_) disown(*channel_);
     patient_attempt_.reset();
   } else if (!patient_attempt_ || now >= patient_until_) {
     patient_attempt_ = std::move(channel_);

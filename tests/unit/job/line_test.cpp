@@ -5,6 +5,7 @@
 #include <linux/filter.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <fstream>
 #include <set>
 #include <sstream>
@@ -102,8 +103,8 @@ TEST(Line, WithoutAPauseLimitAHandshakeWaitsForEver) {
   EXPECT_TRUE(call.is_connected_after(24h));
 }
 
-TEST(Line, AnAnswerCountsThoughFreshAttemptsHaveBeenMadeSince) {
-  StalledCall call{std::nullopt};
+/// Lets only the first attempt through, and only once there have been more.
+void answer_the_first_attempt_late(StalledCall& call) {
   hear_only(call.listener, no_port);
   call.line.receive(call.now);
   std::set<std::uint32_t> first;
@@ -113,7 +114,28 @@ TEST(Line, AnAnswerCountsThoughFreshAttemptsHaveBeenMadeSince) {
   while (call.line.attempts() < 4) ASSERT_FALSE(call.is_connected_after(100ms));
   EXPECT_LE(unanswered_callers_of(call.listener).size(), 2U);
   hear_only(call.listener, *first.begin());
+}
+
+TEST(Line, AnAnswerCountsThoughFreshAttemptsHaveBeenMadeSince) {
+  StalledCall call{std::nullopt};
+  answer_the_first_attempt_late(call);
   EXPECT_TRUE(call.connect());
+}
+
+TEST(Line, AnAttemptThatWasAnsweredLateStillShowsAnExit) {
+  StalledCall call{std::nullopt};
+  answer_the_first_attempt_late(call);
+  ASSERT_TRUE(call.connect());
+  // This closes the socket and does no more, as an exit would.
+  std::move(*call.line.release()).dismantle();
+
+  using Result = os::Transfer::Result;
+  std::array<std::byte, 1> room{};
+  Result result{};
+  ASSERT_TRUE(test::eventually(call.switchboard.poller, [&] {
+    return (result = call.connections.front().receive(room).result) != Result::would_block;
+  }));
+  EXPECT_EQ(result, Result::finished);
 }
 
 TEST(Line, ALinkTriesManyRoutesBeforeItIsGivenUp) {
