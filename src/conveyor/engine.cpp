@@ -88,8 +88,8 @@ Status Engine::advance(bool no_more_pushes, Time now) {
   if (!is_running()) return has_failed() ? Status::failed : Status::done;
 
   porters_.back().release_arrivals(*pull_);
-  pulled_after_unpull_.reset();
   note_closing(no_more_pushes);
+  pulled_after_unpull_.reset();
   is_congested_ = std::exchange(refused_by_last_advance_, refused_) != refused_;
   deadline_ = never;
 
@@ -196,9 +196,9 @@ void Engine::note_closing(bool no_more_pushes) {
 }
 
 /// Only a delivery may wake a process that has come to rest, or two equal waves would prove
-/// nothing.
+/// nothing. An item that was put back will do: it must be delivered before the process rests again.
 void Engine::reopen() {
-  if (pulled() == pulled_when_closed_) {
+  if (pulled() == pulled_when_closed_ && !has_unpulled()) {
     throw MisuseError(concat("rank ", self_, " called advance(true), and then had more to push ",
                              "although it had pulled nothing since"));
   }

@@ -61,6 +61,9 @@ add_scenarios(light SHAPES 1:1:1 6:3:3 SCENARIOS
   Misuse.ItemOfTheWrongSize
   Misuse.MemoryBoundTooSmall)
 
+add_scenarios(light SHAPES 2:2:1 SCENARIOS
+  Delivery.UnpulledItemReopensAQuietEpoch)
+
 add_drivers(light disagreement Disagreement)
 
 add_scenarios(heavy SHAPES 4:1:1 9:9:2 16:4:3 SCENARIOS

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <deque>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -152,6 +153,25 @@ TEST(Delivery, QuietEndingWaitsForWhatDeliveriesPush) {
     run_cascades(conveyor, targets, 10 * depth, /*children=*/1);
     ASSERT_EQ(conveyor.pulled_by_all(), job.size() * (10 * depth + 1));
   }
+}
+
+TEST(Delivery, UnpulledItemReopensAQuietEpoch) {
+  const relay::Job job = relay::Job::join();
+  AuditedConveyor conveyor{job};
+  conveyor.begin(relay::Ending::when_quiet);
+  ASSERT_TRUE(conveyor.push(job.rank()));
+  const auto close_and_look_at_an_item = [&] {
+    std::optional<Note> note;
+    while (!note && conveyor.working(true)) note = conveyor.pull();
+    conveyor.unpull(note.value());
+  };
+
+  close_and_look_at_an_item();
+  ASSERT_TRUE(conveyor.working(false));
+  close_and_look_at_an_item();
+  ASSERT_TRUE(conveyor.push((job.rank() + 1) % job.size()));
+  while (conveyor.working(true)) conveyor.pull_some();
+  EXPECT_EQ(conveyor.statistics().pulled, 2);
 }
 
 }  // namespace
