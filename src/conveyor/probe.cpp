@@ -21,7 +21,7 @@ Probe::Probe(insight::Logbook& logbook, insight::Idleness& idleness, const Roste
       page_(logbook.open_page(roster.generation, conveyor)),
       idleness_(idleness),
       roster_(roster),
-      absence_(std::min<Duration>(max_nap, 24h) + scheduling_allowance) {}
+      absence_(max_nap + scheduling_allowance) {}
 
 Probe::~Probe() {
   logbook_.close_page(page_);

@@ -1,5 +1,6 @@
 #include "conveyor/station.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "conveyor/wiring.hpp"
@@ -9,6 +10,8 @@ namespace relay {
 namespace {
 
 constexpr std::chrono::microseconds default_max_nap = 250ms;
+/// A longer one might overflow the clock.
+constexpr std::chrono::microseconds longest_max_nap = 24h;
 constexpr Duration examination_interval = 1s;
 
 }  // namespace
@@ -30,7 +33,7 @@ Station::~Station() {
 void Station::connect(const ConveyorOptions& options) {
   Generation& generation = *generation_;
   const Plan plan{generation.shape, max_item_bytes_, options};
-  max_nap_ = options.max_nap.value_or(default_max_nap);
+  max_nap_ = std::min(options.max_nap.value_or(default_max_nap), longest_max_nap);
   own_statistics_ = {.hops = plan.hops(),
                      .neighbours = plan.neighbours_of(generation.self),
                      .memory_bound_bytes = plan.memory_bytes_of(generation.self)};

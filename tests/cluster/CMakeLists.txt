@@ -62,7 +62,8 @@ add_scenarios(light SHAPES 1:1:1 6:3:3 SCENARIOS
   Misuse.MemoryBoundTooSmall)
 
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
-  Delivery.UnpulledItemReopensAQuietEpoch)
+  Delivery.UnpulledItemReopensAQuietEpoch
+  Sleep.WithNoBoundOnNaps)
 
 add_drivers(light disagreement Disagreement)
 

@@ -72,5 +72,18 @@ TEST(Sleep, WhilePushesAreRefused) {
   conveyor.finish_epoch(targets, 0);
 }
 
+TEST(Sleep, WithNoBoundOnNaps) {
+  const relay::Job job = relay::Job::join();
+  AuditedConveyor conveyor{job, {.max_nap = std::chrono::microseconds::max()}};
+  Targets targets{job};
+  conveyor.begin();
+  const Timer patience{20s};
+  while (conveyor.statistics().naps == 0 && !patience.has_run_out()) {
+    ASSERT_TRUE(conveyor.working(false));
+  }
+  EXPECT_GT(conveyor.statistics().naps, 0);
+  conveyor.finish_epoch(targets, 0);
+}
+
 }  // namespace
 }  // namespace cluster
