@@ -200,7 +200,8 @@ RELAY_PER_ITEM int relay_push(relay_conveyor* conveyor, int target, const void* 
  * for now. An elastic conveyor keeps an item of another size, and reports misuse. */
 RELAY_PER_ITEM int relay_pull(relay_conveyor* conveyor, void* item, int* from);
 
-/* Puts back the item pulled last. Only directly after a pull that returned it. */
+/* Puts back the item pulled last. Only directly after a pull that returned it, and not after
+ * relay_pull_many(). */
 int relay_unpull(relay_conveyor* conveyor);
 
 /* Each pushes items that lie end to end until one is refused, and returns how many were taken.

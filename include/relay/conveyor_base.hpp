@@ -26,7 +26,7 @@ class ConveyorBase {
   [[nodiscard]] Status advance(bool no_more_pushes);
 
   /// Puts back the item pulled last, so that the next pull returns it again. Only directly after a
-  /// pull that returned an item, with no advance() in between.
+  /// pull of one item that returned it, with no advance() in between: not after a pull of many.
   void unpull();
 
   /// Set once advance() has returned `failed`.
