@@ -39,7 +39,8 @@ std::optional<FaultyLink> WaveLinks::find_fault(bool may_children_close) const {
   }
   for (const TreeLink& child : children_) {
     const LinkFault fault = child.link->fault();
-    if (fault == LinkFault::none || (fault == LinkFault::closed && may_children_close)) continue;
+    const bool has_let_go = fault == LinkFault::closed || fault == LinkFault::reset;
+    if (fault == LinkFault::none || (has_let_go && may_children_close)) continue;
     return FaultyLink{child.peer, fault};
   }
   return std::nullopt;

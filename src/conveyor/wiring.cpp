@@ -43,6 +43,7 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       generation_(generation),
       plan_(plan),
       adapter_(adapter),
+      parent_(tree.parent),
       is_hop_cold_(find_cold_hops(process, generation, plan, routes)) {
   check_built(plan.fabric());
   std::vector<LinkOrder> orders;
@@ -87,8 +88,9 @@ std::unique_ptr<Link> Wiring::make_link(LinkId id) {
   socket.retry_steadily();
   // An end that only waits would never find out that the other end has been reset.
   socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout));
-  // A link of the tree may close with `done` still on its way. No other has anything left to say.
-  if (id.hop != LinkId::tree) socket.reset_on_close();
+  // A parent in the tree may close with `done` still on its way. No other end has anything left to
+  // say, and its reset frees the ports at once, which an orderly close would hold for a minute.
+  if (id.hop != LinkId::tree || id.peer == parent_) socket.reset_on_close();
   if (is_on_fabric(id)) return make_fabric_link(std::move(*parts.connection));
   return std::make_unique<TcpLink>(std::move(*parts.connection), process_.waiter().poller(),
                                    buffers, plan_.may_pack());

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "conveyor/engine.hpp"
@@ -33,6 +34,7 @@ class Wiring {
   const Generation& generation_;
   const Plan& plan_;
   std::unique_ptr<Adapter>& adapter_;
+  std::optional<Rank> parent_;
   std::vector<bool> is_hop_cold_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   bool has_sockets_ = false;

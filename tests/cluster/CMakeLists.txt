@@ -63,6 +63,7 @@ add_scenarios(light SHAPES 1:1:1 6:3:3 SCENARIOS
 
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   Delivery.UnpulledItemReopensAQuietEpoch
+  Lifetime.DestroyedConveyorHoldsNoPort
   Sleep.WithNoBoundOnNaps)
 
 add_drivers(light disagreement Disagreement)

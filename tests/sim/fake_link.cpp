@@ -14,8 +14,15 @@ constexpr int messages_per_tree_link = 2;
 
 }  // namespace
 
-FakeLink::FakeLink(Stage& stage, Body& self, Body& peer, Pipe& out, Pipe& in, bool is_in_tree)
-    : stage_(stage), self_(self), peer_(peer), out_(out), in_(in), is_in_tree_(is_in_tree) {
+FakeLink::FakeLink(Stage& stage, Body& self, Body& peer, Pipe& out, Pipe& in, bool is_in_tree,
+                   bool leads_to_child)
+    : stage_(stage),
+      self_(self),
+      peer_(peer),
+      out_(out),
+      in_(in),
+      is_in_tree_(is_in_tree),
+      leads_to_child_(leads_to_child) {
   out_.has_writer = true;
   peer_.application.wake();
 }
@@ -23,7 +30,7 @@ FakeLink::FakeLink(Stage& stage, Body& self, Body& peer, Pipe& out, Pipe& in, bo
 FakeLink::~FakeLink() {
   if (self_.has_crashed && !is_remote()) return;
   const Duration delay = self_.has_crashed ? stage_.scenario.longest_exit : Duration{};
-  end(is_remote() && !is_in_tree_ ? LinkFault::reset : LinkFault::closed,
+  end(is_remote() && !leads_to_child_ ? LinkFault::reset : LinkFault::closed,
       stage_.now() + stage_.random.skewed_up_to(delay));
 }
 

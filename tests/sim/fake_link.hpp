@@ -34,7 +34,8 @@ struct Pipe {
 
 class FakeLink final : public Link {
  public:
-  FakeLink(Stage& stage, Body& self, Body& peer, Pipe& out, Pipe& in, bool is_in_tree);
+  FakeLink(Stage& stage, Body& self, Body& peer, Pipe& out, Pipe& in, bool is_in_tree,
+           bool leads_to_child);
   ~FakeLink() override;
 
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
@@ -64,6 +65,7 @@ class FakeLink final : public Link {
   Pipe& out_;
   Pipe& in_;
   bool is_in_tree_;
+  bool leads_to_child_;
   Cargo cargo_;
   std::vector<std::byte> room_;
   Time drained_at_{};

@@ -72,10 +72,13 @@ void Lane::keep() {
 
 std::unique_ptr<Link> Lane::make_link(LinkId id) {
   auto& pipes = post_.cohort.pipes;
+  const bool is_in_tree = id.hop == LinkId::tree;
+  const bool leads_to_child =
+      is_in_tree && id.peer != tree_position(post_.cohort.shape, post_.rank).parent;
   auto link = std::make_unique<FakeLink>(post_.stage, post_.body, post_.cohort.body_of(id.peer),
                                          pipes[{epoch_.conveyor, id.hop, post_.rank, id.peer}],
                                          pipes[{epoch_.conveyor, id.hop, id.peer, post_.rank}],
-                                         id.hop == LinkId::tree);
+                                         is_in_tree, leads_to_child);
   peers_.push_back(id.peer);
   links_.push_back(link.get());
   return link;

@@ -1,0 +1,86 @@
+// A conveyor that has been destroyed leaves nothing behind that later ones would run short of.
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <optional>
+#include <set>
+#include <sstream>
+#include <string>
+#include <thread>
+
+#include "audited_conveyor.hpp"
+#include "relay/relay.hpp"
+
+namespace cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct TcpSocket {
+  std::string state;
+  std::string inode;
+};
+
+/// All on this host, by the addresses of both ends.
+std::map<std::string, TcpSocket> tcp_sockets() {
+  constexpr int fields_between_state_and_inode = 5;
+  std::map<std::string, TcpSocket> sockets;
+  std::ifstream table{"/proc/net/tcp"};
+  for (std::string line; std::getline(table, line);) {
+    std::istringstream fields{line};
+    std::string skipped;
+    std::string near_end;
+    std::string far_end;
+    TcpSocket socket;
+    fields >> skipped >> near_end >> far_end >> socket.state;
+    for (int field = 0; field < fields_between_state_and_inode; ++field) fields >> skipped;
+    fields >> socket.inode;
+    sockets[near_end + " to " + far_end] = socket;
+  }
+  return sockets;
+}
+
+std::set<std::string> own_connections() {
+  std::set<std::string> files;
+  for (const auto& descriptor : std::filesystem::directory_iterator{"/proc/self/fd"}) {
+    std::error_code has_been_closed;
+    files.insert(std::filesystem::read_symlink(descriptor, has_been_closed));
+  }
+  std::set<std::string> connections;
+  for (const auto& [ends, socket] : tcp_sockets()) {
+    if (files.contains("socket:[" + socket.inode + "]")) connections.insert(ends);
+  }
+  return connections;
+}
+
+void wait_for_all(const relay::Job& job) {
+  Milestone milestone{job};
+  milestone.reach();
+  while (!milestone.is_reached_by_all()) std::this_thread::sleep_for(1ms);
+}
+
+// The kernel would hold each for a minute, and a host has some 28,000.
+TEST(Lifetime, DestroyedConveyorHoldsNoPort) {
+  const std::string time_wait = "06";
+  const relay::Job job = relay::Job::join();
+  std::optional<AuditedConveyor> conveyor{std::in_place, job};
+  Targets targets{job};
+  conveyor->begin();
+  conveyor->finish_epoch(targets, 100);
+  const std::set<std::string> connections = own_connections();
+  EXPECT_FALSE(connections.empty());
+
+  for (relay::Rank rank = 0; rank < job.size(); ++rank) {
+    if (rank == job.rank()) conveyor.reset();
+    wait_for_all(job);
+  }
+  for (const auto& [ends, socket] : tcp_sockets()) {
+    EXPECT_FALSE(connections.contains(ends) && socket.state == time_wait) << ends;
+  }
+  wait_for_all(job);
+}
+
+}  // namespace
+}  // namespace cluster
