@@ -12,6 +12,12 @@ Holder::~Holder() {
   std::erase(updates_.holders_, this);
 }
 
+void Holder::fail_phase() {
+  if (updates_.has_given_up_) return;
+  updates_.give_up(Reason::misuse,
+                   "destroyed a combiner that still held updates. Call finish() first");
+}
+
 void Holder::update_allowance(bool could_hold) {
   if (may_hold() == could_hold) return;
   if (could_hold) {

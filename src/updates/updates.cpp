@@ -27,7 +27,10 @@ Updates::~Updates() {
 Status Updates::finish() {
   reject_if_in_handler("finish");
   begin_phase_if_needed();
-  for (detail::Holder* const holder : holders_) holder->release();
+  // What one holder lets go of may end up in another, which has already had its turn.
+  do {
+    for (detail::Holder* const holder : holders_) holder->release();
+  } while (std::ranges::any_of(holders_, &detail::Holder::holds_updates));
   while (take_turn(/*is_finishing=*/true)) {
   }
   end_phase();

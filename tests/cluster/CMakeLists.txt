@@ -124,6 +124,8 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Combining.HotKeysHardlyTravel
   Combining.FollowsHotKeysThatChange
   Combining.FindsManyKeysThatAreOnlyWarm
+  Combining.CountsWhatACombinerPassesToAnEarlierOneDuringTheFinish
+  Combining.DestroyingACombinerThatHoldsUpdatesFailsThePhase
   Containers.ArraysOfDifferentSizesFailThePhase
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
   Handlers.SendingToALaterContainerFailsThePhase)

@@ -28,6 +28,11 @@ class Combiner final : public detail::Holder {
   Combiner(Updates& updates, Send send, Operation operation = {})
       : Holder(updates), send_(std::move(send)), operation_(std::move(operation)) {}
 
+  /// Before finish(), this fails the phase if any update is still held.
+  ~Combiner() {
+    if (holds_updates()) fail_phase();
+  }
+
   /// False means that the update was not taken: send it as it is.
   [[nodiscard, gnu::always_inline]] bool absorb(const Key& key, const Value& value) {
     if (--idle_left_ >= 0) return false;
@@ -88,6 +93,8 @@ class Combiner final : public detail::Holder {
     merged_in_watch_ = 0;
     allow(watch_updates);
   }
+
+  bool holds_updates() const override { return survey_.updates() > 0 || !hot_keys_.empty(); }
 
   /// Sends all that is held. The next update starts a survey.
   void release() override {

@@ -89,5 +89,27 @@ TEST_F(Combining, CountsWhatHandlersAddDuringTheFinish) {
   for (const Word sum : total.local().values()) EXPECT_EQ(sum, 15'000 * ranks);
 }
 
+TEST_F(Combining, CountsWhatACombinerPassesToAnEarlierOneDuringTheFinish) {
+  relay::Array<Word, relay::Combining<relay::Add>> total{updates, 1};
+  relay::Combiner<Word, Word> front{updates, [&](Word key, Word sum) { total.add(key, sum); }};
+  for (int step = 0; step < 5000; ++step) {
+    if (!front.absorb(0, 1)) total.add(0, 1);
+  }
+  finish();
+  for (const Word sum : total.local().values()) EXPECT_EQ(sum, 5000 * ranks);
+}
+
+TEST_F(Combining, DestroyingACombinerThatHoldsUpdatesFailsThePhase) {
+  relay::Array<Word> total{updates, 1};
+  total.add(0, 1);
+  if (job.rank() == 1) {
+    relay::Combiner<Word, Word> front{updates, [&](Word key, Word sum) { total.add(key, sum); }};
+    EXPECT_TRUE(front.absorb(0, 1));
+  }
+  ASSERT_EQ(updates.finish(), relay::Status::failed);
+  EXPECT_EQ(updates.failure()->reason, relay::Reason::misuse);
+  expect_recovery(ranks);
+}
+
 }  // namespace
 }  // namespace cluster

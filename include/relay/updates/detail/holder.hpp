@@ -27,9 +27,13 @@ class Holder {
   bool spend_allowance() { return --allowance_ >= 0; }
   void allow(std::int64_t count) { (may_hold() ? allowance_ : allowance_set_aside_) = count; }
 
+  /// For a destructor that finds updates still held. They are lost, so the phase must not be done.
+  void fail_phase();
+
  private:
   friend class relay::Updates;
 
+  virtual bool holds_updates() const = 0;
   virtual void release() = 0;
   /// Call after each change of state.
   void update_allowance(bool could_hold);
