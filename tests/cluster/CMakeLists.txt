@@ -126,6 +126,7 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Combining.FindsManyKeysThatAreOnlyWarm
   Combining.CountsWhatACombinerPassesToAnEarlierOneDuringTheFinish
   Combining.DestroyingACombinerThatHoldsUpdatesFailsThePhase
+  Containers.KeysInTheOrderOfOneHashMapSpreadOverAnother
   Containers.ArraysOfDifferentSizesFailThePhase
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
   Handlers.SendingToALaterContainerFailsThePhase)

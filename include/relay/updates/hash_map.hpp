@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <random>
 #include <utility>
 #include <vector>
 
@@ -12,7 +13,7 @@
 namespace relay {
 
 /// One process's entries, in a table with linear probing. The upper half of a key's hash chooses
-/// its owner, and the lower bits its slot.
+/// its owner. Its slot follows from a hash that is the table's own.
 template <KeyType K, typename T>
 class HashMapPart {
  public:
@@ -78,7 +79,7 @@ class HashMapPart {
   /// The slot that holds the key, or the free one where it belongs.
   std::size_t index_of(const Key& key) const {
     const std::size_t mask = slots_.size() - 1;
-    std::size_t index = detail::hash_key(key) & mask;
+    std::size_t index = detail::hash_key(key, multiplier_) & mask;
     while (!detail::is_same_key(slots_[index].key, key) && !is_free(slots_[index].key)) {
       index = (index + 1) & mask;
     }
@@ -93,6 +94,9 @@ class HashMapPart {
   }
 
   std::uint64_t ranks_;
+  /// With one for all tables, keys that come in another's order, say from its for_each() or from a
+  /// file that it wrote, would pile up in one run of slots, and take quadratic time to insert.
+  std::uint64_t multiplier_ = detail::hash_key(std::random_device{}()) | 1;
   std::vector<Slot> slots_ = std::vector<Slot>(first_slot_count);
   std::size_t used_ = 0;
   std::optional<Value> value_of_free_key_;

@@ -35,10 +35,10 @@ std::uint64_t fold_key(const Key& key, std::uint64_t multiplier) {
   return folded;
 }
 
-/// Every bit depends on all of the key.
+/// Every bit depends on all of the key. Each odd multiplier gives another hash.
 template <KeyType Key>
-std::uint64_t hash_key(const Key& key) {
-  std::uint64_t hash = fold_key(key, 0x9e3779b97f4a7c15);
+std::uint64_t hash_key(const Key& key, std::uint64_t multiplier = 0x9e3779b97f4a7c15) {
+  std::uint64_t hash = fold_key(key, multiplier);
   hash = (hash ^ (hash >> 32)) * 0xd6e8feb86659fd93;
   return hash ^ (hash >> 32);
 }

@@ -57,6 +57,25 @@ TEST_F(Containers, HashMapAppliesTheUsersOperationOnceAtTheOwner) {
   EXPECT_EQ(visited, count_own(counts, keys));
 }
 
+// Keys that come in the order of a table's own slots pile up in it, which takes quadratic time.
+TEST_F(Containers, KeysInTheOrderOfOneHashMapSpreadOverAnother) {
+  relay::HashMap<Word, Word> source{updates};
+  relay::HashMap<Word, Word> copy{updates};
+  for (Word key = self; key < 20'000; key += ranks) source.add(key, 1);
+  finish();
+  Word position = 0;
+  source.local().for_each([&](Word key, Word /*count*/) { copy.add(key, position++); });
+  finish();
+
+  const Word half = copy.local().size() / 2;
+  Word in_both_first_halves = 0;
+  position = 0;
+  copy.local().for_each([&](Word /*key*/, Word position_in_source) {
+    if (position++ < half && position_in_source < half) ++in_both_first_halves;
+  });
+  EXPECT_NEAR(in_both_first_halves, half / 2, half / 4);
+}
+
 TEST_F(Containers, ListsKeepEachSendersOrder) {
   struct Entry {
     std::uint32_t sender;
