@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <charconv>
 #include <filesystem>
 
 #include "dna/hash.hpp"
@@ -24,14 +25,18 @@ constexpr const char* examples = R"(Examples:
 
 Alone, it runs on all cores of this host. If processes are lost, the others redo the work.)";
 
-/// CLI11's own message would not say what a good value is.
+/// CLI11 would take 021 for octal, and its own message would not say what a good value is.
 CLI::Validator whole_number(std::int64_t least, std::int64_t most) {
-  const auto check = [=](const std::string& text) -> std::string {
+  const auto respell = [=](std::string& text) -> std::string {
     std::int64_t number = 0;
-    if (CLI::detail::lexical_cast(text, number) && least <= number && number <= most) return {};
-    return fmt::format("must be a whole number from {} to {}, not {}", least, most, text);
+    const char* const end = text.data() + text.size();
+    if (std::from_chars(text.data(), end, number).ptr != end || number < least || number > most) {
+      return fmt::format("must be a whole number from {} to {}, not {}", least, most, text);
+    }
+    text = std::to_string(number);
+    return {};
   };
-  return {check, ""};
+  return {respell, ""};
 }
 
 Drill parse_drill(const std::string& text) {
@@ -52,7 +57,7 @@ void add_common_flags(CLI::App& command, Settings& settings, int least_k) {
       ->required()
       ->type_name("");
   command.add_option("-k", settings.k, fmt::format("Length of a k-mer, up to {} (31)", max_k))
-      ->check(whole_number(least_k, max_k));
+      ->transform(whole_number(least_k, max_k));
   command
       .add_option("--histo", settings.histogram_path,
                   "Write the spectrum as `jellyfish histo` does")
@@ -68,7 +73,7 @@ void add_running_flags(CLI::App& command, Settings& settings) {
   command.add_flag("--parts", settings.writes_parts, "Write one part a process, and FILE.manifest")
       ->group(group);
   command.add_option("-n,--processes", settings.processes, "When started alone (one a core)")
-      ->check(whole_number(1, 4096))
+      ->transform(whole_number(1, 4096))
       ->group(group);
   command.add_option("--max-memory", settings.max_memory_bytes, "For each process, such as 2G")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
@@ -85,7 +90,7 @@ void add_running_flags(CLI::App& command, Settings& settings) {
 
 CLI::Option* add_min_count(CLI::App& command, Settings& settings, const std::string& help) {
   return command.add_option("--min-count", settings.min_count, help)
-      ->check(whole_number(1, 1'000'000'000))
+      ->transform(whole_number(1, 1'000'000'000))
       ->type_name("N");
 }
 

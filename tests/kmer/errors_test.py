@@ -72,6 +72,9 @@ class BadInput(ErrorTest):
     def test_other_formats(self):
         self.refuses_content("ACGT\n", "bad, record 1: .*Give FASTA or FASTQ")
 
+    def test_lines_that_end_in_a_carriage_return_alone(self):
+        self.refuses_content(fasta(self.reads).replace("\n", "\r"), "bad, record 1: .*CRLF")
+
     def test_missing_files_and_pipes(self):
         self.refuses("cannot open absent on .*No such file", "count", "absent")
         os.mkfifo(self.directory / "pipe")
@@ -83,6 +86,13 @@ class BadArguments(ErrorTest):
         for k in (0, 64, -1, "x"):
             self.refuses("-k: must be a whole number from 1 to 63", "count", "-k", k, REAL_READS)
         self.refuses("from 2 to 63", "unitigs", "-k", 1, REAL_READS, "-o", "out.fa")
+
+    def test_a_leading_zero_does_not_make_a_number_octal(self):
+        self.write("in.fa", fasta(["A" * 18] * 9 + ["C" * 18] * 10))
+        result = self.attempt([KMER, "count", "-n", 1, "in.fa", "-k", "017", "--min-count", "019",
+                               "--dump", "d"])
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual((self.directory / "d").read_text(), "C" * 17 + " 20\n")
 
     def test_bad_outputs(self):
         self.refuses("must end in .fa", "unitigs", REAL_READS, "-o", "out.txt")

@@ -20,6 +20,10 @@ std::string sample_at(const File& file, std::uint64_t offset) {
 
 Format format_of(LineReader lines) {
   while (const auto piece = lines.next()) {
+    // Such a file would pass for one long header, without any bases.
+    if (piece->text.find('\r') != std::string_view::npos) {
+      throw Malformed("a line ends in a carriage return alone. Convert the ends to LF or CRLF");
+    }
     if (piece->text.starts_with('>')) return Format::fasta;
     if (piece->text.starts_with('@')) return Format::fastq;
     if (!piece->text.empty()) {
