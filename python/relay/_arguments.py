@@ -30,22 +30,48 @@ def items(values, dtype):
     """A contiguous array of this dtype. A list is judged by its values, an array by its dtype."""
     if isinstance(values, np.ndarray):
         return values.astype(dtype, order="C", casting="safe", copy=False)
-    if dtype.kind not in "iu":
-        return np.array(values, dtype)
-    # NumPy would drop fractions, and before version 2 also the high bits.
-    exact = np.array(values, object)
-    limits = np.iinfo(dtype)
-    for value in exact.flat:
-        if not isinstance(value, numbers.Integral):
-            raise TypeError(f"can't cast {value!r} to {dtype}")
-        if not limits.min <= value <= limits.max:
-            raise OverflowError(f"{value} does not fit in {dtype}")
-    return exact.astype(dtype)
+    _require_fit(np.array(values, _with_objects(dtype)), dtype)
+    return np.array(values, dtype)
+
+
+def _with_objects(dtype):
+    """The same fields and shapes, but holding Python's own values."""
+    if dtype.base.names is None:
+        return np.dtype((object, dtype.shape))
+    fields = [(name, _with_objects(dtype.base[name])) for name in dtype.base.names]
+    return np.dtype((fields, dtype.shape))
+
+
+def _require_fit(exact, dtype):
+    """NumPy would drop fractions and the ends of texts, and before version 2 also the high bits."""
+    if dtype.names is not None:
+        for name in dtype.names:
+            _require_fit(exact[name], dtype[name].base)
+    elif dtype.kind in "SU":
+        for value in exact.flat:
+            if np.array(value, dtype.kind).itemsize > dtype.itemsize:
+                raise ValueError(f"{value!r} does not fit in {dtype}")
+    elif dtype.kind in "iu":
+        limits = np.iinfo(dtype)
+        for value in exact.flat:
+            if not isinstance(value, numbers.Integral):
+                raise TypeError(f"can't cast {value!r} to {dtype}")
+            if not limits.min <= value <= limits.max:
+                raise OverflowError(f"{value} does not fit in {dtype}")
+
+
+def as_array(values):
+    """As np.asarray, which would make floats of a list of integers on both sides of 2**63."""
+    array = np.asarray(values)
+    has_become_floats = array.dtype.kind == "f" and isinstance(values, (list, tuple))
+    if has_become_floats and all(isinstance(value, numbers.Integral) for value in values):
+        return items(values, np.dtype(np.uint64))
+    return array
 
 
 def integers(values, what, widths):
     """An array of integers of one of these widths in bytes, copied only if it is of another."""
-    array = np.asarray(values)
+    array = as_array(values)
     if array.dtype.kind not in "iu" and array.size > 0:
         raise TypeError(f"{what} must be integers, not {array.dtype}")
     is_usable = array.dtype.kind in "iu" and array.dtype.isnative and array.itemsize in widths

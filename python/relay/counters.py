@@ -61,7 +61,7 @@ class _Counters:
         A key may come more than once. This may wait for other processes to take their updates.
         """
         keys = _as_keys(keys)
-        amounts = np.asarray(amounts)
+        amounts = np.asarray(amounts) if self.dtype.kind == "f" else _arguments.as_array(amounts)
         if self.dtype.kind != "f" and amounts.dtype.kind not in "biu" and amounts.size > 0:
             raise TypeError(f"can't add amounts of {amounts.dtype} to counters of {self.dtype}")
         amounts = amounts.astype(self.dtype, copy=False)

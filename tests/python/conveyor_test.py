@@ -124,6 +124,20 @@ class Misuse(unittest.TestCase):
 
         self.assertEqual(run_alone(program), 0)
 
+    def test_a_list_of_records_or_texts_arrives_unaltered_or_is_refused(self):
+        def program():
+            job = relay.Job.join()
+            conveyor = relay.Conveyor(job, [("name", "S4"), ("inner", [("pair", "u1", 2)])])
+            raises(OverflowError, "300 does not fit", conveyor.exchange, 0, [(b"a", ([1, 300],))])
+            raises(TypeError, "cast 1.5", conveyor.exchange, 0, [(b"a", ([1.5, 2],))])
+            raises(ValueError, "does not fit", conveyor.exchange, 0, [(b"abcde", ([1, 2],))])
+            raises(ValueError, "does not fit", relay.Conveyor(job, "U2").exchange, 0, ["abc"])
+            items, _ = conveyor.exchange(0, [(b"abcd", ([1, 255],))])
+            assert items.tobytes() == b"abcd\x01\xff"
+            assert len(conveyor.exchange(0, []).items) == 0
+
+        run_alone(program)
+
     def test_options_reach_the_library(self):
         def program():
             raises(relay.MisuseError, "timeout", relay.Job.join, timeout=0)

@@ -65,6 +65,16 @@ class Counters(unittest.TestCase):
 
         self.assertEqual(run_cleanly(program), [[15], [0], [], []])
 
+    def test_a_list_may_hold_integers_with_and_without_the_top_bit(self):
+        def program():
+            updates = relay.Updates(relay.Job.join())
+            counts = relay.HashMap(updates, np.uint64)
+            counts.add([1, 2**63 + 1], [2**64 - 1, 2])
+            updates.finish()
+            return sorted(zip(*(column.tolist() for column in counts.local_entries())))
+
+        self.assertEqual(run_alone(program), [[1, 2**64 - 1], [2**63 + 1, 2]])
+
     def test_what_would_be_counted_wrongly_is_refused(self):
         def program():
             updates = relay.Updates(relay.Job.join())
