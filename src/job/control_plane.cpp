@@ -153,6 +153,9 @@ void ControlPlane::answer(Caller caller, Time now) {
   } else if (hello->purpose == Purpose::control || hello->purpose == Purpose::watch ||
              hello->purpose == Purpose::tether) {
     mesh_->welcome(rank, hello->purpose, std::move(caller.channel));
+  } else if (hello->purpose == Purpose::inquiry) {
+    tell(*caller.channel, Here{});
+    switchboard_.hang_up(std::move(caller.channel), now);
   }
 }
 

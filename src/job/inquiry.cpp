@@ -12,35 +12,59 @@ constexpr Duration longest_inquiry = 200ms;
 
 Inquiry::Inquiry(Switchboard& switchboard, const Generation& generation, Rank refuser,
                  bool is_port_taken, const std::vector<Rank>& on_its_node, Time now)
-    : switchboard_(switchboard), refuser_(refuser), is_port_taken_(is_port_taken), began_at_(now) {
-  for (const Rank rank : on_its_node) {
-    calls_.try_emplace(rank, switchboard.poller, address_of(rank, generation));
+    : switchboard_(switchboard),
+      is_port_taken_(is_port_taken),
+      began_at_(now),
+      call_to_refuser_(switchboard.poller, address_of(refuser, generation)) {
+  try {
+    for (const Rank rank : on_its_node) {
+      if (rank == refuser) continue;
+      auto call =
+          Channel::dial(switchboard.poller, address_of(rank, generation), switchboard.secret);
+      tell(*call, hello_to(rank, Purpose::inquiry, generation));
+      calls_to_mates_.push_back(std::move(call));
+    }
+  } catch (const os::Exhausted&) {
+    // Unless one of those already called is there, the host keeps the blame.
   }
 }
 
 Inquiry::Finding Inquiry::step(Time now) {
-  follow_calls();
-  if (refusers_answer_ == os::Connecting::connected) return Finding::refusals_have_ended;
-  const bool is_gone = refusers_answer_ == os::Connecting::refused && has_a_mate_answered_;
+  if (finding_ != Finding::none_yet) return finding_;
   const Time deadline = began_at_ + longest_inquiry;
-  if (is_gone || now >= deadline) calls_.clear();
-  if (calls_.empty()) return is_gone ? Finding::process_is_gone : Finding::host_is_cut_off;
-  switchboard_.wake_by(deadline);
-  return Finding::none_yet;
+  hear_mates(/*is_time_up=*/now >= deadline);
+  const os::Connecting answer = refusers_answer();
+  const bool have_all_ended = answer != os::Connecting::in_progress && calls_to_mates_.empty();
+  if (answer == os::Connecting::connected) {
+    finding_ = Finding::refusals_have_ended;
+  } else if (answer == os::Connecting::refused && is_a_mate_there_) {
+    finding_ = Finding::process_is_gone;
+  } else if (have_all_ended || now >= deadline) {
+    finding_ = Finding::host_is_cut_off;
+  } else {
+    switchboard_.wake_by(deadline);
+  }
+  return finding_;
 }
 
-void Inquiry::follow_calls() {
-  sweep(calls_, [&](auto& entry) {
-    auto& [rank, call] = entry;
-    const os::Connecting result = call.answer();
-    if (rank == refuser_) {
-      const bool is_usurpers = is_port_taken_ && result == os::Connecting::connected;
-      refusers_answer_ = is_usurpers ? os::Connecting::refused : result;
-    } else {
-      has_a_mate_answered_ |= result == os::Connecting::connected;
+os::Connecting Inquiry::refusers_answer() {
+  const os::Connecting answer = call_to_refuser_.answer();
+  const bool is_usurpers = is_port_taken_ && answer == os::Connecting::connected;
+  return is_usurpers ? os::Connecting::refused : answer;
+}
+
+/// A call that a kernel has taken, and that nobody has answered in time, is to a paused mate.
+void Inquiry::hear_mates(bool is_time_up) {
+  sweep(calls_to_mates_, [&](const std::unique_ptr<Channel>& call) {
+    const std::optional<Message> reply = call->receive_as<Message>();
+    if (reply) {
+      is_a_mate_there_ |= !std::holds_alternative<Nobody>(*reply);
+    } else if (is_time_up) {
+      is_a_mate_there_ |= !call->is_closed() && call->state() != Channel::State::connecting;
     }
-    return result != os::Connecting::in_progress;
+    return reply || is_time_up || call->is_closed();
   });
+  if (is_a_mate_there_) calls_to_mates_.clear();
 }
 
 }  // namespace relay

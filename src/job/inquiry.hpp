@@ -1,9 +1,10 @@
 // Tells whom to blame when calls to one process have been refused for the whole timeout: that
-// process, or the path to its host. A firewall may have hidden its exit and gone since. So it and
-// its node-mates each get one bare call, which a kernel takes even for a process that is paused.
+// process, or the path to its host. A firewall may have hidden its exit and gone since. So it gets
+// one bare call, and its node-mates are asked whether they are still there. If the host has
+// restarted, others may answer at their ports, and those must not clear it.
 #pragma once
 
-#include <map>
+#include <memory>
 #include <set>
 #include <vector>
 
@@ -23,8 +24,7 @@ class Inquiry {
     refusals_have_ended,
   };
 
-  /// `on_its_node` are the ranks to call, and include the refuser. If its port is known to be
-  /// taken, a call that is taken there counts as refused.
+  /// If the refuser's port is known to be taken, a call that is taken there counts as refused.
   Inquiry(Switchboard& switchboard, const Generation& generation, Rank refuser, bool is_port_taken,
           const std::vector<Rank>& on_its_node, Time now);
 
@@ -33,16 +33,17 @@ class Inquiry {
   Time began_at() const { return began_at_; }
 
  private:
-  void follow_calls();
+  os::Connecting refusers_answer();
+  void hear_mates(bool is_time_up);
 
   Switchboard& switchboard_;
-  Rank refuser_;
   bool is_port_taken_;
   Time began_at_;
+  BareCall call_to_refuser_;
   /// Those still in progress.
-  std::map<Rank, BareCall> calls_;
-  os::Connecting refusers_answer_ = os::Connecting::in_progress;
-  bool has_a_mate_answered_ = false;
+  std::vector<std::unique_ptr<Channel>> calls_to_mates_;
+  bool is_a_mate_there_ = false;
+  Finding finding_ = Finding::none_yet;
 };
 
 /// Ends a process's inquiries once a few hosts have proved cut off, or a firewall across a large

@@ -21,6 +21,7 @@ enum class Purpose : std::uint8_t {
   link,     ///< One of a conveyor's links.
   apply,    ///< A spare or a replacement asks to be admitted at the next regroup.
   tether,   ///< Idle, until its end shows an exit. See tethers.hpp.
+  inquiry,  ///< Asks only whether the one called is still at its address. See inquiry.hpp.
 };
 
 struct LinkRequest {

@@ -10,7 +10,7 @@ namespace {
 using enum Secret::Use;
 
 /// The digits are the version of everything on the wire.
-constexpr std::string_view protocol_name = "RELAY007";
+constexpr std::string_view protocol_name = "RELAY008";
 
 }  // namespace
 

@@ -116,6 +116,7 @@ std::vector<Script> seeds() {
   std::vector<Script> scripts{
       {hello(Purpose::link), {order_link}, accepted},
       {hello(Purpose::watch), {wait}, {wait}, {wait}, {wait}},
+      {hello(Purpose::inquiry), {wait}},
       {hello(Purpose::apply), accepted, step_of(answer, Message{gossip_of_a_crash()}), {regroup}}};
   for (const Message& message : sample_messages()) {
     scripts.push_back({hello(Purpose::control), {regroup}, step_of(say, message), {wait}});

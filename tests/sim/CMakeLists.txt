@@ -43,6 +43,6 @@ add_sim_test(taken-port-beside-a-sleeper sim
              --seed 1 --runs 5000 --story crash-hidden-beside-a-sleeper --taken-ports)
 
 # Few of these runs meet the moment that matters.
-foreach(story split-heals-at-the-timeout one-way-split)
+foreach(story split-heals-at-the-timeout one-way-split restarted-host-with-taken-ports)
   add_sim_test(${story} sim --seed 1 --runs 3000 --story ${story})
 endforeach()

@@ -158,12 +158,10 @@ bool FakeLookout::is_a_bare_call_taken(Rank rank) const {
 /// An inquiry takes no time here.
 void FakeLookout::report_timeout(Rank rank, Peer& peer) {
   const int node = shape_.node_of(rank);
-  const auto answers = [&](Rank callee) {
-    return is_a_bare_call_taken(callee) && !(callee == rank && peer.line.is_port_taken());
-  };
+  const auto answers = [&](Rank callee) { return takes_calls(callee); };
   const bool is_turned_away = peer.line.is_refused() || peer.line.is_port_taken();
   if (is_turned_away && inquiries_.is_worth_asking(node)) {
-    if (answers(rank)) {
+    if (is_a_bare_call_taken(rank) && !peer.line.is_port_taken()) {
       peer.watch->last_answer = post_.stage.now();
       peer.watch->has_timed_out = false;
       return;

@@ -45,6 +45,7 @@ class EpochChecker {
       check_no_node_mate(told);
       if (!was_link_reset) check_against_sole_cut(told);
       check_promptness(told);
+      check_against_sole_power_loss(told);
       for (const Told& other : done) check_same_outcome(other, told);
     }
     check_all_named(failed);
@@ -125,6 +126,19 @@ class EpochChecker {
     if (!troubles_.has_freezes && stage_.network.cuts().size() == 1) {
       check_deadline(told, cut->start, news_of_a_cut);
     }
+  }
+
+  /// P4: a host that loses power counts as cut off, whatever strangers take its ports. Newcomers
+  /// end the watches on their predecessors, so the rest may need a timeout of their own.
+  void check_against_sole_power_loss(const Told& told) {
+    const std::vector<Fault>& faults = stage_.scenario.faults;
+    if (faults.size() != 1 || faults.front().kind != Fault::Kind::power_loss) return;
+    const bool has_newcomers = std::ranges::any_of(cohort_.records, [&](const auto& record) {
+      return record.body->port_taken_at < told.outcome.ended_at &&
+             !record.body->is_usurper_a_stranger;
+    });
+    if (troubles_.last_loss < troubles_.first_loss) return;
+    check_deadline(told, troubles_.last_loss, news_of_a_cut + (has_newcomers ? timeout : 0s));
   }
 
   /// P4: unless a later loss strikes, a side gets one list.

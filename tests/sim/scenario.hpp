@@ -99,6 +99,8 @@ struct Scenario {
   bool has_firewalls = true;
   /// Whether newcomers and strangers take most ports of the crashed.
   bool has_taken_ports = false;
+  /// If so, one in this many is a stranger.
+  int usurpers_per_stranger = 4;
   Plant plant = Plant::none;
 
   int size() const { return static_cast<int>(host_of_rank.size()); }

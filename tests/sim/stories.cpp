@@ -199,6 +199,24 @@ Scenario crash_hidden_beside_a_sleeper(std::uint64_t seed) {
   return scenario;
 }
 
+/// A host restarts within the timeout, and others take most of its ports. If it is the widest, some
+/// of its ranks had no watch on them.
+Scenario restarted_host_with_taken_ports(std::uint64_t seed) {
+  Random random{seed + 1};
+  std::vector<int> host_of_rank;
+  for (int host = random.between(2, 6); host > 0; --host) {
+    host_of_rank.insert(host_of_rank.end(), random.between(1, 4), host);
+  }
+  const Rank victim = static_cast<Rank>(host_of_rank.size());
+  host_of_rank.insert(host_of_rank.end(), random.between(2, 8), 0);
+  Scenario scenario = job_on(std::move(host_of_rank), seed);
+  scenario.hops = random.between(1, 3);
+  scenario.has_taken_ports = true;
+  scenario.usurpers_per_stranger = random.pick({1, 1, 4});
+  scenario.faults = {after_first_epoch(Kind::power_loss, victim, random.up_to(timeout))};
+  return scenario;
+}
+
 /// Rank 7 dies before it has any watch, and only the ends of a dead link are awake to be refused.
 Scenario crash_hidden_beside_a_dead_link(std::uint64_t seed) {
   Scenario scenario = job_on({0, 0, 1, 2, 3, 3, 4, 5, 5}, seed);
@@ -237,6 +255,7 @@ const std::map<std::string, Story>& stories() {
       {"split-heals-at-the-timeout", split_heals_at_the_timeout},
       {"one-way-split", one_way_split},
       {"leaver-without-successors", leaver_without_successors},
+      {"restarted-host-with-taken-ports", restarted_host_with_taken_ports},
       {"crash-hidden-beside-a-dead-link", crash_hidden_beside_a_dead_link},
       {"crash-hidden-beside-a-sleeper", crash_hidden_beside_a_sleeper}};
   return by_name;

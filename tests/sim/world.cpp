@@ -160,7 +160,7 @@ void World::crash(Process& victim) {
   if (scenario_.has_taken_ports && !random.one_in(4)) {
     const Duration longest_vacancy = random.pick<Duration>({10ms, timeout});
     body.port_taken_at = stage_.now() + random.skewed_up_to(longest_vacancy);
-    body.is_usurper_a_stranger = random.one_in(4);
+    body.is_usurper_a_stranger = random.one_in(scenario_.usurpers_per_stranger);
   }
   if (!scenario_.restarts_the_crashed) return;
   stage_.timeline.at(stage_.now() + random.up_to(1s),

@@ -5,6 +5,7 @@
 
 #include "../membership/jobs.hpp"
 #include "../sockets.hpp"
+#include "job/control_plane.hpp"
 #include "job/lookout.hpp"
 #include "link/reception.hpp"
 
@@ -49,6 +50,23 @@ class InquiryTest : public testing::Test {
     ASSERT_TRUE(run_until([&] { return (now += step_length) >= end; }));
   }
 
+  /// Time stands still, so only answers can end the inquiry.
+  Inquiry::Finding inquire_beside(auto& holder_of_the_mates_port) {
+    Inquiry inquiry{switchboard, generation, 2, /*is_port_taken=*/false, {1, 2}, now};
+    Inquiry::Finding finding{};
+    EXPECT_TRUE(test::eventually(switchboard.poller, [&] {
+      holder_of_the_mates_port.step(now);
+      return (finding = inquiry.step(now)) != Inquiry::Finding::none_yet;
+    }));
+    return finding;
+  }
+
+  ControlPlane at_the_mates_port(const Member& member) {
+    std::vector<os::Socket> listeners;
+    listeners.push_back(std::move(sleeper));
+    return {switchboard, member, std::move(listeners), doorbell, attendance, [] {}};
+  }
+
   Line& line() { return lookout.peers().at(2).watch->line(); }
   os::Socket take_the_port() { return os::Socket::listen(address_of(2, generation)).value(); }
 
@@ -56,6 +74,8 @@ class InquiryTest : public testing::Test {
   Time now = start;
   os::Socket sleeper = test::listen_on_loopback();
   Switchboard switchboard{Secret{"sesame"}, {.timeout = timeout}};
+  Doorbell doorbell;
+  Attendance attendance;
   Generation generation{roster_with(sleeper), 0, [] {}};
   Membership membership{generation.roster, generation.shape, 0, generation.ledger};
   Lookout lookout{switchboard, generation, membership, now};
@@ -74,6 +94,24 @@ TEST_F(InquiryTest, AStrangerAtThePortDoesNotGetTheHostAccused) {
   }));
   EXPECT_EQ(view.gone, test::set_of({2}));
   EXPECT_TRUE(view.complaints.empty());
+}
+
+TEST_F(InquiryTest, AStrangerAtAMatesPortDoesNotSpeakForTheHost) {
+  Reception stranger{switchboard.poller, std::move(sleeper), Secret{"another job's"}};
+  EXPECT_EQ(inquire_beside(stranger), Inquiry::Finding::host_is_cut_off);
+}
+
+TEST_F(InquiryTest, ANewcomerAtAMatesPortDoesNotSpeakForTheHost) {
+  Member newcomer = generation.roster.members[1];
+  newcomer.incarnation += 100;
+  ControlPlane plane = at_the_mates_port(newcomer);
+  EXPECT_EQ(inquire_beside(plane), Inquiry::Finding::host_is_cut_off);
+}
+
+TEST_F(InquiryTest, ARunningMateSpeaksForTheHostAtOnce) {
+  ControlPlane plane = at_the_mates_port(generation.roster.members[1]);
+  plane.enter(generation.roster, now);
+  EXPECT_EQ(inquire_beside(plane), Inquiry::Finding::process_is_gone);
 }
 
 TEST_F(InquiryTest, APortThatIsTakenJustAtTheTimeoutDoesNotGetTheHostAccused) {
