@@ -337,3 +337,29 @@ By someone who wrote neither.
 |---|---|
 | aa3c95f: the first rate of parcels | Right, and stricter. One generation in four, and all of the audit, has the first memory and the first rate together again. Above 143 processes the other three stay lighter. |
 | f482e7c: the tests of a taken port | Right, and as strict: the old test keeps both demands. Four of six planted faults fail them, the old rule and the failed first try among them. They still pass if a closed tether, or believed refusals, are ignored. |
+
+## A review of the changes from e304a50 to 7491280
+
+By someone who wrote none of them. Nothing was eased.
+
+| Change | Verdict |
+|---|---|
+| b02e0b6, 8cff269, 85ad1aa: shared helpers | Moves only, from reading. No rule, limit or wait changed. |
+| The simulator takes ports | The old seeds play as before: 9,000 runs give the same totals, to the event. But no rule timed the news of a power loss. **Changed:** one does. |
+| The new unit tests | They fail for 12 of 13 planted faults. They pass if the lookout makes no inquiry of a taken port whose last call was not refused. |
+| `Dismissals`, and the stall at an uneven pace | They fail without their fixes. |
+| All of those, on two cores beside six busy loops | No failure in 45 runs of the unit tests, 6 of `Dismissals` and 16 of the stall. |
+
+The library had two defects.
+
+- **A call that was answered late could never show an exit** (4154bfe). The attempt that a line keeps had been
+  disowned like one that it drops. A watch or tether made that way ended in a reset, so a crash would have
+  looked like a firewall, and a link would have dropped its last bytes.
+- **Strangers at a restarted host's ports cleared that host** (a0ac8d3). Their kernel took the inquiry's bare calls, so
+  the ranks were named one by one, and those without a watch each began a timeout of their own. In the story
+  `restarted-host-with-taken-ports`, 197 of 2,000 runs were late, one by five timeouts. An inquiry now asks each
+  node-mate who it is. One that says nothing still counts as paused.
+
+After that, 4 of 5,000 runs were late, for an older reason. Newcomers had taken some ports, which ends the watches on
+those ranks, and another rank's refusals were timed only from then. To name it sooner would name a healthy process behind
+a brief firewall too. So the guarantees admit the delay, and **the new rule allows one more timeout** where there is a newcomer.
