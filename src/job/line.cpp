@@ -11,12 +11,15 @@ constexpr Duration shortest_back_off = 2ms;
 constexpr Duration longest_back_off = 500ms;
 /// The kernel's own retries grow ever further apart, so a fresh attempt finds a healed path sooner.
 constexpr Duration longest_attempt = 5s;
-/// No other connection can stand in for a conveyor's link. Each attempt has a new port, and so may
-/// be given a different route.
-constexpr Duration longest_attempt_for_a_link = 1s;
-constexpr std::chrono::seconds late_handshakes_keepalive = 1s;
 /// Each stays in the queue of a peer that really is paused, so they are few.
 constexpr int impatient_attempts = 8;
+constexpr std::chrono::seconds late_handshakes_keepalive = 1s;
+
+/// No other connection can stand in for a conveyor's link. Each attempt has a new port, and so may
+/// be given a different route.
+Duration longest_attempt_for_a_link(Duration timeout) {
+  return std::clamp<Duration>(timeout / 10, 1s, longest_attempt);
+}
 
 }  // namespace
 
@@ -73,7 +76,8 @@ bool Line::is_connecting() const {
 /// that only the peer's kernel sees, so under a pause limit a few fresh attempts get their chance.
 Time Line::attempt_deadline() const {
   if (is_connecting()) {
-    return dialled_at_ + (hello_.link ? longest_attempt_for_a_link : longest_attempt);
+    return dialled_at_ + (hello_.link ? longest_attempt_for_a_link(switchboard_.timeouts.timeout)
+                                      : longest_attempt);
   }
   const std::optional<Duration>& pause_limit = switchboard_.timeouts.pause_limit;
   const bool is_impatient = pause_limit && hello_.purpose == Purpose::control && !is_accepted_ &&

@@ -133,7 +133,8 @@ void Lookout::add_watch(Rank rank, Watch::Pace pace, Time now) {
   }
   peer.is_scouted = is_scouting;
   peer.watch.emplace(switchboard_, address_of(rank, generation_),
-                     hello_to(rank, Purpose::watch, generation_), pace, now);
+                     hello_to(rank, Purpose::watch, generation_), pace, now,
+                     overlay_.hesitation(switchboard_.timeouts.timeout));
   switchboard_.wake_by(now);
 }
 

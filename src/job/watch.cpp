@@ -29,20 +29,21 @@ std::chrono::seconds keepalive_for(Watch::Pace pace, Duration timeout) {
 }  // namespace
 
 Watch::Watch(Switchboard& switchboard, const os::Address& address, const Hello& hello, Pace pace,
-             Time now)
+             Time now, Duration hesitation)
     : switchboard_(switchboard),
       address_(address),
       keepalive_(keepalive_for(pace, switchboard.timeouts.timeout)),
+      overdue_after_(std::max(keepalive_ + keepalive_grace, hesitation)),
       line_(switchboard, address, hello, {.keepalive = keepalive_}),
       start_(now) {
   const Duration timeout = switchboard.timeouts.timeout;
   if (pace == Pace::scouting) {
-    start_ -= std::min(longest_head_start, timeout / 4);
+    start_ -= std::max(hesitation, std::min(longest_head_start, timeout / 4));
     next_look_ = now + look_in_silence;
     looks_in_silence_ = 1;
   } else {
     // The first packets between two hosts can be slow, so the first look is in no hurry.
-    next_look_ = now + timeout / 4;
+    next_look_ = now + std::max(hesitation, timeout / 4);
   }
 }
 
@@ -50,14 +51,14 @@ void Watch::look(Time now) {
   // The first answer sets the pace of the looks that follow.
   if (!last_answer_) last_answer_ = line_.last_answer(now);
   if (last_answer_ && looks_in_silence_ == 0) {
-    next_look_ = std::min(next_look_, *last_answer_ + keepalive_ + keepalive_grace);
+    next_look_ = std::min(next_look_, *last_answer_ + overdue_after_);
   }
   if (now >= next_look_) {
     // A late first look means a pause, which may have come before the first call was made.
     if (!last_answer_ && looks_in_silence_ == 0) start_ += now - next_look_;
     collect_answers(now);
-    if (last_answer_ && now < *last_answer_ + keepalive_ + keepalive_grace) {
-      next_look_ = *last_answer_ + keepalive_ + keepalive_grace;
+    if (last_answer_ && now < *last_answer_ + overdue_after_) {
+      next_look_ = *last_answer_ + overdue_after_;
       looks_in_silence_ = 0;
       probe_.reset();
     } else {

@@ -21,8 +21,9 @@ class Watch {
     scouting,
   };
 
+  /// A silence shorter than `hesitation` sets nothing off. A scout has waited that long already.
   Watch(Switchboard& switchboard, const os::Address& address, const Hello& hello, Pace pace,
-        Time now);
+        Time now, Duration hesitation = {});
 
   Line& line() { return line_; }
   const Line& line() const { return line_; }
@@ -47,6 +48,8 @@ class Watch {
   Switchboard& switchboard_;
   os::Address address_;
   std::chrono::seconds keepalive_;
+  /// From the last answer.
+  Duration overdue_after_;
   Line line_;
 
   std::optional<Time> last_answer_;

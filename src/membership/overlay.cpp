@@ -10,6 +10,7 @@ namespace {
 
 constexpr int rings_per_process = 3;
 constexpr int scouts_per_node = 3;
+constexpr int most_nodes_without_hesitation = 256;
 
 /// Multiples of the golden ratio spread evenly however many are taken. A stride that shares no
 /// factor with the node count visits every node.
@@ -52,6 +53,10 @@ Rank Overlay::along_ring(int ring, int steps) const {
 
 bool Overlay::is_scout() const {
   return local_index_ < scouts_per_node;
+}
+
+Duration Overlay::hesitation(Duration timeout) const {
+  return shape_.node_count() > most_nodes_without_hesitation ? timeout / 2 : Duration{};
 }
 
 }  // namespace relay

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "os/clock.hpp"
 #include "route/shape.hpp"
 
 namespace relay {
@@ -24,6 +25,10 @@ class Overlay {
   /// Whether this process looks further along a ring when its successor falls silent. After a
   /// partition that puts a clock on every unreachable node at once, not one timeout after another.
   bool is_scout() const;
+  /// How long a host must be silent before it is probed, and before scouts look past it. Both take
+  /// packets in proportion to the nodes, so in a very large job they would feed any congestion that
+  /// had only made answers late.
+  Duration hesitation(Duration timeout) const;
 
  private:
   const Shape& shape_;
