@@ -16,6 +16,7 @@ add_sim_test(fresh_seeds sim --runs 3000)
 add_sim_test(fresh_taken_ports sim --runs 1000 --taken-ports)
 add_sim_test(crash_at_every_step sim --seed 1 --runs 300  --scale small --exhaustive)
 add_sim_test(large_jobs sim --seed 1 --runs 40 --scale large)
+add_sim_test(wide_jobs sim --seed 1 --runs 60 --scale wide)
 add_sim_test(ambushes sim --seed 1 --runs 60 --scale ambush)
 add_sim_test(few_seeds "sim;sanitize" --seed 1 --runs 150)
 

@@ -19,7 +19,8 @@ FakeLookout::FakeLookout(const Post& post, Backlogs& backlogs, Membership& membe
       shape_(post.cohort.shape),
       backlogs_(backlogs),
       membership_(membership),
-      overlay_(shape_, post.rank) {
+      overlay_(shape_, post.rank),
+      hesitation_(overlay_.hesitation(timeout)) {
   for (const Rank rank : overlay_.successors()) add_control(rank);
 }
 
@@ -103,8 +104,10 @@ void FakeLookout::add_watch(Rank rank, bool is_scouting) {
   }
   const Time now = post_.stage.now();
   peer.is_scouted = is_scouting;
-  peer.watch = is_scouting ? Watch{now - scouts_head_start, now + look_in_silence, {}, 1}
-                           : Watch{now, now + timeout / 4};
+  peer.watch =
+      is_scouting
+          ? Watch{now - std::max(hesitation_, scouts_head_start), now + look_in_silence, {}, 1}
+          : Watch{now, now + std::max<Duration>(hesitation_, timeout / 4)};
 }
 
 void FakeLookout::add_control(Rank rank) {
@@ -119,14 +122,15 @@ void FakeLookout::add_control(Rank rank) {
 void FakeLookout::look(Rank rank, Peer& peer) {
   Watch& watch = *peer.watch;
   const Time now = post_.stage.now();
+  const Duration overdue_after = std::max(hesitation_, keepalive_overdue);
   const bool would_answer = takes_calls(rank);
   if (!watch.last_answer) watch.last_answer = peer.line.last_answer();
   if (now >= watch.next_look) {
     if (!watch.last_answer && watch.looks_in_silence == 0) watch.start += now - watch.next_look;
     watch.last_answer = std::max(watch.last_answer, peer.line.last_answer());
     if (would_answer && watch.looks_in_silence > 0) watch.last_answer = now;
-    if (watch.last_answer && now < *watch.last_answer + keepalive_overdue) {
-      watch.next_look = *watch.last_answer + keepalive_overdue;
+    if (watch.last_answer && now < *watch.last_answer + overdue_after) {
+      watch.next_look = *watch.last_answer + overdue_after;
       watch.looks_in_silence = 0;
     } else {
       watch.next_look = now + look_in_silence;

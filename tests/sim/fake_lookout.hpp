@@ -64,6 +64,7 @@ class FakeLookout {
   Backlogs& backlogs_;
   Membership& membership_;
   Overlay overlay_;
+  Duration hesitation_;
   std::map<Rank, Peer> peers_;
   InquiryLog inquiries_;
 };

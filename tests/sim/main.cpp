@@ -122,12 +122,14 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--crash", settings.crash, "RANK STEP: replay one run of --exhaustive")
       ->expected(2);
   add_choice(app, "--scale", settings.scale,
-             "Up to 6 processes, up to 84 (the default), 272 to 512, 64 to 96, 4,096, or 16,384",
+             "Up to 6 processes, up to 84 (the default), 272 to 512, 257 to 290, 64 to 96, 4,096, "
+             "or 16,384",
              {{"small", Scale::small},
               {"mixed", Scale::mixed},
               {"large", Scale::large},
               {"ambush", Scale::ambush},
               {"big-split", Scale::big_split},
+              {"wide", Scale::wide},
               {"huge", Scale::huge},
               {"huge-split", Scale::huge_split}});
   add_choice(app, "--story", settings.story,

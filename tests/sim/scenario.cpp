@@ -40,6 +40,13 @@ void draw_large_shape(Scenario& scenario, Random& random) {
   scenario.hops = 3;
 }
 
+/// Enough hosts for watches to hesitate.
+void draw_wide_shape(Scenario& scenario, Random& random) {
+  scenario.host_count = random.between(257, 290);
+  for (int host = 0; host < scenario.host_count; ++host) scenario.host_of_rank.push_back(host);
+  scenario.hops = 3;
+}
+
 void draw_program(Scenario& scenario, Random& random, Scale scale) {
   scenario.workload = random.pick({Workload::scatter, Workload::cascade, Workload::request_reply,
                                    Workload::one_stalled, Workload::stay_open});
@@ -141,6 +148,8 @@ Scenario draw_scenario(std::uint64_t seed, Scale scale) {
   Scenario scenario{.seed = seed};
   if (scale == Scale::large) {
     draw_large_shape(scenario, random);
+  } else if (scale == Scale::wide) {
+    draw_wide_shape(scenario, random);
   } else {
     draw_shape(scenario, random, scale);
   }

@@ -63,7 +63,7 @@ struct Fault {
 /// A bug put into the fakes on purpose, to show that the checkers notice.
 enum class Plant { none, dropped_item, repeated_item, reordered_item, early_done, wrong_list };
 
-enum class Scale { small, mixed, large, ambush, big_split, huge, huge_split };
+enum class Scale { small, mixed, large, wide, ambush, big_split, huge, huge_split };
 
 struct Scenario {
   std::uint64_t seed = 0;

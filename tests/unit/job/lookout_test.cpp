@@ -1,7 +1,8 @@
-// When a connection that was never accepted vouches for its peer at a roll call.
+// When a connection that was never accepted vouches for its peer, and when silence sets scouts off.
 #include "job/lookout.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/socket.h>
 
 #include "../sockets.hpp"
 
@@ -59,6 +60,55 @@ TEST_F(LookoutTest, AnAnswerFromWhenThePeerMayHaveBeenDyingDoesNotVouchForIt) {
 
 TEST_F(LookoutTest, ALaterAnswerVouchesForAPausedPeer) {
   EXPECT_TRUE(is_present_with_answer_after(5min));
+}
+
+/// Rank 0 of a job with one process a node, on a network that has delivered no answer yet.
+struct UnansweredLookout {
+  static constexpr Duration timeout = 30s;
+
+  static Roster roster_of(int nodes, const os::Socket& listener) {
+    std::vector<Member> members;
+    for (Rank rank = 0; rank < nodes; ++rank) {
+      Member& member = members.emplace_back();
+      member.incarnation = member.node_key = rank + 1;
+      member.launch_rank = rank;
+      member.ip = "127.0.0.1";
+      member.port = listener.own_address().port();
+    }
+    return Roster::first(1, std::move(members));
+  }
+
+  explicit UnansweredLookout(int nodes) : generation(roster_of(nodes, listener), 0, [] {}) {
+    // A listener with a full queue drops calls without a word.
+    EXPECT_EQ(::listen(listener.descriptor().number(), 0), 0);
+    queued = test::connect_to(listener.own_address());
+  }
+
+  std::size_t watches_at(Duration age) {
+    while (now < start + age) lookout.step(now += 100ms);
+    return lookout.peers().size();
+  }
+
+  const Time start = Time{} + 1h;
+  Time now = start;
+  os::Socket listener = test::listen_on_loopback();
+  os::Socket queued;
+  Switchboard switchboard{Secret{"sesame"}, {.timeout = timeout}};
+  Generation generation;
+  Membership membership{generation.roster, generation.shape, 0, generation.ledger};
+  Lookout lookout{switchboard, generation, membership, start};
+};
+
+TEST(Lookout, InAVeryLargeJobLateAnswersSetOffNoScoutingAndASplitIsStillOnTime) {
+  constexpr int nodes = 257;
+  UnansweredLookout job{nodes};
+  const std::size_t at_first = job.watches_at(0s);
+  EXPECT_EQ(job.watches_at(job.timeout / 2 - 1s), at_first);
+
+  EXPECT_EQ(job.watches_at(job.timeout - 1s), nodes - 1);
+  EXPECT_FALSE(job.membership.is_alarmed());
+  job.watches_at(job.timeout + 1s);
+  for (auto& [rank, peer] : job.lookout.peers()) EXPECT_TRUE(peer.watch->has_timed_out()) << rank;
 }
 
 }  // namespace
