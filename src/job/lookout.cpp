@@ -65,7 +65,9 @@ void Lookout::step(Time now) {
     if (is_present_behind_a_firewall(rank, peer)) {
       peer.excused_until = now + switchboard_.timeouts.timeout;
     }
-    if (peer.watch->has_timed_out() && now >= peer.excused_until) {
+    // Short cuts that overlap can keep a scout's watch going, and must not add up to a long one.
+    const bool may_report = membership_.is_alarmed() || !peer.watch->is_timeout_presumed(now);
+    if (peer.watch->has_timed_out() && may_report && now >= peer.excused_until) {
       report_timeout(rank, peer, now);
     } else {
       peer.inquiry.reset();

@@ -277,7 +277,8 @@ void Mesh::spread_gossip(Time now) {
 /// Trouble on the network gets the timeout, and not the pause limit.
 bool Mesh::is_path_in_doubt(const Lookout::Peer& peer, Time now) const {
   if (!peer.watch || !switchboard_.timeouts.pause_limit) return false;
-  if (peer.watch->is_silent() || !peer.control->has_heard_since(Time{}, now)) return true;
+  if (peer.watch->is_hesitating() || peer.watch->is_silent()) return true;
+  if (!peer.control->has_heard_since(Time{}, now)) return true;
   if (peer.control->was_ever_accepted()) return false;
   // Lost packets hold up a handshake just as a pause does, and leave no trace at this end. They are
   // by far the likelier if the peer has finished the watch's handshake.

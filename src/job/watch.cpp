@@ -33,32 +33,38 @@ Watch::Watch(Switchboard& switchboard, const os::Address& address, const Hello& 
     : switchboard_(switchboard),
       address_(address),
       keepalive_(keepalive_for(pace, switchboard.timeouts.timeout)),
-      overdue_after_(std::max(keepalive_ + keepalive_grace, hesitation)),
+      hesitation_(hesitation),
       line_(switchboard, address, hello, {.keepalive = keepalive_}),
       start_(now) {
   const Duration timeout = switchboard.timeouts.timeout;
   if (pace == Pace::scouting) {
     start_ -= std::max(hesitation, std::min(longest_head_start, timeout / 4));
+    if (hesitation > Duration{}) presumed_until_ = now + timeout;
     next_look_ = now + look_in_silence;
     looks_in_silence_ = 1;
   } else {
     // The first packets between two hosts can be slow, so the first look is in no hurry.
-    next_look_ = now + std::max(hesitation, timeout / 4);
+    next_look_ = now + timeout / 4;
   }
 }
 
 void Watch::look(Time now) {
   // The first answer sets the pace of the looks that follow.
   if (!last_answer_) last_answer_ = line_.last_answer(now);
-  if (last_answer_ && looks_in_silence_ == 0) {
-    next_look_ = std::min(next_look_, *last_answer_ + overdue_after_);
-  }
+  const Duration overdue_after = keepalive_ + keepalive_grace;
+  const bool was_on_time = looks_in_silence_ == 0 && !is_hesitating_;
+  if (last_answer_ && was_on_time) next_look_ = std::min(next_look_, *last_answer_ + overdue_after);
   if (now >= next_look_) {
     // A late first look means a pause, which may have come before the first call was made.
-    if (!last_answer_ && looks_in_silence_ == 0) start_ += now - next_look_;
+    if (!last_answer_ && was_on_time) start_ += now - next_look_;
     collect_answers(now);
-    if (last_answer_ && now < *last_answer_ + overdue_after_) {
-      next_look_ = *last_answer_ + overdue_after_;
+    const bool is_on_time = last_answer_ && now < *last_answer_ + overdue_after;
+    const Time hesitations_end = last_answer_.value_or(start_) + hesitation_;
+    is_hesitating_ = !is_on_time && now < hesitations_end;
+    if (is_on_time || is_hesitating_) {
+      // Looks send nothing, and must go on: a reset takes the time of the last answer with it.
+      next_look_ =
+          is_on_time ? *last_answer_ + overdue_after : std::min(now + keepalive_, hesitations_end);
       looks_in_silence_ = 0;
       probe_.reset();
     } else {

@@ -38,7 +38,11 @@ class Watch {
   std::optional<Time> last_answer() const { return last_answer_; }
   /// Keepalive is late, and so is the answer to a probe.
   bool is_silent() const { return looks_in_silence_ >= 2; }
+  /// Keepalive is late, and it is too soon for a probe.
+  bool is_hesitating() const { return is_hesitating_; }
   bool has_timed_out() const { return has_timed_out_; }
+  /// A scout has borrowed much of the silence from the host that set it off, which may yet answer.
+  bool is_timeout_presumed(Time now) const { return !last_answer_ && now < presumed_until_; }
 
  private:
   void collect_answers(Time now);
@@ -48,14 +52,15 @@ class Watch {
   Switchboard& switchboard_;
   os::Address address_;
   std::chrono::seconds keepalive_;
-  /// From the last answer.
-  Duration overdue_after_;
+  Duration hesitation_;
   Line line_;
 
   std::optional<Time> last_answer_;
   /// What counts in place of last_answer_ until there is one.
   Time start_;
+  Time presumed_until_{};
   Time next_look_;
+  bool is_hesitating_ = false;
   int looks_in_silence_ = 0;
   bool has_timed_out_ = false;
 

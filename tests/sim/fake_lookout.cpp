@@ -6,7 +6,8 @@
 namespace relay::sim {
 namespace {
 
-constexpr Duration keepalive_overdue = 1250ms;
+constexpr Duration keepalive = 1s;
+constexpr Duration keepalive_overdue = keepalive + 250ms;
 constexpr Duration look_in_silence = 100ms;
 constexpr int fewest_looks_in_silence = 6;
 constexpr Duration scouts_head_start = 750ms;
@@ -35,7 +36,9 @@ void FakeLookout::step() {
     if (const auto refusal = peer.line.refusal()) report_refusal(rank, peer, *refusal);
     if (!peer.watch || membership_.is_absent(rank)) continue;
     look(rank, peer);
-    if (peer.watch->has_timed_out) report_timeout(rank, peer);
+    const bool is_presumed = !peer.watch->last_answer && now < peer.watch->presumed_until;
+    const bool may_report = membership_.is_alarmed() || !is_presumed;
+    if (peer.watch->has_timed_out && may_report) report_timeout(rank, peer);
   }
   if (const auto since = membership_.attestation_since(now)) attest(*since);
   seek();
@@ -107,7 +110,8 @@ void FakeLookout::add_watch(Rank rank, bool is_scouting) {
   peer.watch =
       is_scouting
           ? Watch{now - std::max(hesitation_, scouts_head_start), now + look_in_silence, {}, 1}
-          : Watch{now, now + std::max<Duration>(hesitation_, timeout / 4)};
+          : Watch{now, now + timeout / 4};
+  if (is_scouting && hesitation_ > Duration{}) peer.watch->presumed_until = now + timeout;
 }
 
 void FakeLookout::add_control(Rank rank) {
@@ -122,15 +126,19 @@ void FakeLookout::add_control(Rank rank) {
 void FakeLookout::look(Rank rank, Peer& peer) {
   Watch& watch = *peer.watch;
   const Time now = post_.stage.now();
-  const Duration overdue_after = std::max(hesitation_, keepalive_overdue);
   const bool would_answer = takes_calls(rank);
   if (!watch.last_answer) watch.last_answer = peer.line.last_answer();
   if (now >= watch.next_look) {
-    if (!watch.last_answer && watch.looks_in_silence == 0) watch.start += now - watch.next_look;
+    const bool was_on_time = watch.looks_in_silence == 0 && !watch.is_hesitating;
+    if (!watch.last_answer && was_on_time) watch.start += now - watch.next_look;
     watch.last_answer = std::max(watch.last_answer, peer.line.last_answer());
     if (would_answer && watch.looks_in_silence > 0) watch.last_answer = now;
-    if (watch.last_answer && now < *watch.last_answer + overdue_after) {
-      watch.next_look = *watch.last_answer + overdue_after;
+    const bool is_on_time = watch.last_answer && now < *watch.last_answer + keepalive_overdue;
+    const Time hesitations_end = watch.last_answer.value_or(watch.start) + hesitation_;
+    watch.is_hesitating = !is_on_time && now < hesitations_end;
+    if (is_on_time || watch.is_hesitating) {
+      watch.next_look = is_on_time ? *watch.last_answer + keepalive_overdue
+                                   : std::min(now + keepalive, hesitations_end);
       watch.looks_in_silence = 0;
     } else {
       watch.next_look = now + look_in_silence;
@@ -142,7 +150,8 @@ void FakeLookout::look(Rank rank, Peer& peer) {
     watch.has_timed_out = watch.looks_in_silence >= fewest_looks_in_silence &&
                           now >= watch.last_answer.value_or(watch.start) + timeout;
   }
-  if (!would_answer || watch.looks_in_silence > 0) post_.body.control.wake_by(watch.next_look);
+  const bool is_late = watch.is_hesitating || watch.looks_in_silence > 0;
+  if (!would_answer || is_late) post_.body.control.wake_by(watch.next_look);
 }
 
 bool FakeLookout::takes_calls(Rank rank) const {

@@ -22,6 +22,8 @@ class FakeLookout {
     std::optional<Time> last_answer;
     int looks_in_silence = 0;
     bool has_timed_out = false;
+    bool is_hesitating = false;
+    Time presumed_until{};
 
     bool is_silent() const { return looks_in_silence >= 2; }
   };
