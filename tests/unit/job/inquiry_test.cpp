@@ -96,6 +96,28 @@ TEST_F(InquiryTest, AStrangerAtThePortDoesNotGetTheHostAccused) {
   EXPECT_TRUE(view.complaints.empty());
 }
 
+TEST_F(InquiryTest, AStrangerThatDropsCallsDoesNotGetTheHostAccused) {
+  std::optional<Reception> stranger{std::in_place, switchboard.poller, take_the_port(),
+                                    Secret{"another job's"}};
+  ASSERT_TRUE(run_until([&] {
+    stranger->step(now += 1ms);
+    return line().is_port_taken();
+  }));
+  stranger.reset();
+  os::Socket door = take_the_port();
+  ASSERT_TRUE(run_until([&] {
+    now += 1ms;
+    door.accept();
+    return !line().is_refused();
+  }));
+  ASSERT_TRUE(run_until([&] {
+    now += step_length;
+    return membership.is_alarmed();
+  }));
+  EXPECT_EQ(view.gone, test::set_of({2}));
+  EXPECT_TRUE(view.complaints.empty());
+}
+
 TEST_F(InquiryTest, AStrangerAtAMatesPortDoesNotSpeakForTheHost) {
   Reception stranger{switchboard.poller, std::move(sleeper), Secret{"another job's"}};
   EXPECT_EQ(inquire_beside(stranger), Inquiry::Finding::host_is_cut_off);
