@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <charconv>
 #include <filesystem>
+#include <regex>
 
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
@@ -136,6 +137,18 @@ fs::path identity_of(const std::string& path) {
   return unreadable ? fs::path{path} : resolved;
 }
 
+/// Of any generation and rank, since those are not yet known.
+void refuse_overwriting_by_parts(const std::string& path, const std::vector<fs::path>& taken) {
+  const std::string stem = identity_of(path + ".").string();
+  const std::regex ending{R"(manifest|g\d+\.part\d+)"};
+  for (const fs::path& other : taken) {
+    const std::string file = other.string();
+    if (file.starts_with(stem) && std::regex_match(file.substr(stem.size()), ending)) {
+      throw CLI::ValidationError(fmt::format("--parts would overwrite {}. Rename it", file));
+    }
+  }
+}
+
 void refuse_overwriting(const Settings& settings) {
   std::vector<fs::path> taken;
   for (const std::string& path : settings.reads) taken.push_back(identity_of(path));
@@ -145,6 +158,9 @@ void refuse_overwriting(const Settings& settings) {
       throw CLI::ValidationError(path + " would overwrite an input or another output");
     }
     taken.push_back(identity_of(path));
+  }
+  if (settings.writes_parts && !settings.result_path.empty()) {
+    refuse_overwriting_by_parts(settings.result_path, taken);
   }
 }
 

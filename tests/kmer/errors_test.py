@@ -102,6 +102,13 @@ class BadArguments(ErrorTest):
         self.write("in.fa", ">a\nA\n")
         self.refuses("would overwrite", "count", "in.fa", "--dump", "./in.fa")
 
+    def test_parts_and_their_manifest_overwrite_nothing(self):
+        for name in ("q.manifest", "./q.g0.part00001"):
+            self.refuses("would overwrite", "count", REAL_READS, "--dump", "q", "--parts",
+                         "--histo", name)
+            self.write(name, ">a\nA\n")
+            self.refuses("would overwrite", "count", name, "--dump", "q", "--parts")
+
     def test_processes_with_different_options(self):
         script = f'exec "{KMER}" count -k $((21 + RELAY_RANK / 2)) {REAL_READS}'
         self.assert_one_error(self.attempt([*launcher(3), "sh", "-c", script]),
