@@ -12,10 +12,8 @@ Holder::~Holder() {
   std::erase(updates_.holders_, this);
 }
 
-void Holder::fail_phase() {
-  if (updates_.has_given_up_) return;
-  updates_.give_up(Reason::misuse,
-                   "destroyed a combiner that still held updates. Call finish() first");
+void Holder::fail_phase(Reason reason, const char* what) {
+  if (!has_given_up()) updates_.give_up(reason, what);
 }
 
 void Holder::update_allowance(bool could_hold) {

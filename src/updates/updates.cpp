@@ -18,6 +18,12 @@ namespace {
 /// A waiting call serves only its own Updates, so two phases at once could wait for each other.
 std::atomic<const Updates*> owner_of_open_phase = nullptr;
 
+/// Nobody waits for a phase of a job that has failed, so that one may be left unfinished.
+bool is_held_up_by_open_phase(const Updates& asker) {
+  const Updates* const owner = owner_of_open_phase;
+  return owner != nullptr && (owner == &asker || !owner->job().failure());
+}
+
 }  // namespace
 
 Updates::~Updates() {
@@ -53,7 +59,7 @@ std::size_t Updates::memory_bound_bytes() const {
 }
 
 void Updates::add(Chute& chute) {
-  if (owner_of_open_phase != nullptr) {
+  if (is_held_up_by_open_phase(*this)) {
     throw MisuseError("a container can't be made during a phase. Call finish() first");
   }
   chute.number_ = chutes_.empty() ? 0 : chutes_.back()->number_ + 1;
@@ -62,7 +68,7 @@ void Updates::add(Chute& chute) {
 
 void Updates::begin_phase_if_needed() {
   if (state_ != State::between_phases || failure_) return;
-  if (owner_of_open_phase != nullptr) {
+  if (is_held_up_by_open_phase(*this)) {
     throw MisuseError(
         "the phase of another Updates is still open. Finish that first, or make all containers "
         "with one Updates");

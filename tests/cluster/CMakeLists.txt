@@ -127,6 +127,9 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Combining.CountsWhatACombinerPassesToAnEarlierOneDuringTheFinish
   Combining.DestroyingACombinerThatHoldsUpdatesFailsThePhase
   Containers.KeysInTheOrderOfOneHashMapSpreadOverAnother
+  Combining.ASendThatThrowsFailsThePhase
+  Containers.GatherAsksNothingOfABatchWithABadIndex
+  Containers.AnUnfinishedPhaseOfAFailedJobDoesNotBlockTheNextJob
   Containers.ArraysOfDifferentSizesFailThePhase
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
   Handlers.SendingToALaterContainerFailsThePhase)

@@ -25,12 +25,14 @@ class Combiner final : public detail::Holder {
   using Send = std::function<void(const Key&, const Value&)>;
 
   /// What is absorbed goes to `send` later, merged, and at the latest in Updates::finish().
+  /// If `send` throws, the phase fails.
   Combiner(Updates& updates, Send send, Operation operation = {})
       : Holder(updates), send_(std::move(send)), operation_(std::move(operation)) {}
 
   /// Before finish(), this fails the phase if any update is still held.
   ~Combiner() {
-    if (holds_updates()) fail_phase();
+    if (!holds_updates()) return;
+    fail_phase(Reason::misuse, "destroyed a combiner that still held updates. Call finish() first");
   }
 
   /// False means that the update was not taken: send it as it is.
@@ -73,7 +75,8 @@ class Combiner final : public detail::Holder {
   }
 
   void start_stretch() {
-    const std::int64_t sure_updates = hot_keys_.seat(survey_.findings(), send_);
+    const std::int64_t sure_updates =
+        hot_keys_.seat(survey_.findings(), std::bind_front(&Combiner::let_go, this));
     fewest_merged_ = sure_updates * watch_updates / survey_.updates() / 2;
     // A few updates more or less would be chance, and a survey for each watch too dear.
     if (fewest_merged_ < watch_updates / 128) fewest_merged_ = 0;
@@ -100,10 +103,21 @@ class Combiner final : public detail::Holder {
   void release() override {
     idle_left_ = 0;
     allow(0);
-    for (const auto& finding : survey_.findings()) send_(finding.key, finding.value);
+    for (const auto& finding : survey_.findings()) let_go(finding.key, finding.value);
     survey_.clear();
-    for (const auto& seat : hot_keys_.seats()) send_(seat.key, seat.value);
+    for (const auto& seat : hot_keys_.seats()) let_go(seat.key, seat.value);
     hot_keys_.clear();
+  }
+
+  /// After an exception, what has left is still on the books, and must not be sent again.
+  void let_go(const Key& key, const Value& value) {
+    if (has_given_up()) return;
+    try {
+      send_(key, value);
+    } catch (...) {
+      fail_phase(Reason::aborted, "has a combiner whose send function threw an exception");
+      throw;
+    }
   }
 
   /// What is left of a stretch without hot keys. At other times it counts on below zero.

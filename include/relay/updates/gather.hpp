@@ -7,6 +7,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <span>
 #include <utility>
 #include <vector>
@@ -42,12 +44,21 @@ class Gather {
   /// of the same phase.
   void ask(const Key& key) { ask(std::span{&key, 1}); }
 
+  /// If this throws, say for an index out of range, none of the keys counts as asked.
   void ask(std::span<const Key> keys) {
-    std::uint64_t number = answers_.size();
-    answers_.resize(number + keys.size());
-    for (const Key& key : keys) {
-      const detail::Place<Key> place = part_.place_of(key);
-      questions_.send(place.owner, {number++, place.local_key});
+    const std::uint64_t first = answers_.size();
+    answers_.resize(first + keys.size());
+    std::uint64_t number = first;
+    try {
+      for (const Key& key : keys) {
+        const detail::Place<Key> place = part_.place_of(key);
+        questions_.send(place.owner, {number, place.local_key});
+        ++number;
+      }
+    } catch (...) {
+      withdrawn_.emplace(first, keys.size());
+      answered_ += first + keys.size() - number;
+      throw;
     }
   }
 
@@ -57,6 +68,9 @@ class Gather {
     if (answered_ != answers_.size()) {
       throw MisuseError(updates_.failure() ? "take_answers: the phase failed, so some are missing"
                                            : "take_answers: some are missing. Call finish() first");
+    }
+    for (const auto& [first, count] : std::exchange(withdrawn_, {})) {
+      answers_.erase(answers_.begin() + first, answers_.begin() + first + count);
     }
     answered_ = 0;
     return std::exchange(answers_, {});
@@ -81,7 +95,11 @@ class Gather {
   const Updates& updates_;
   const Part& part_;
   std::vector<Value> answers_;
+  /// Includes the questions that were never sent.
   std::size_t answered_ = 0;
+  /// The first number and the size of each ask() that threw, last first. Its room has to stay until
+  /// take_answers(), since some replies are on their way.
+  std::map<std::uint64_t, std::size_t, std::greater<>> withdrawn_;
   // In this order, because a handler may send only to what was made before it.
   detail::TypedChute<Reply> replies_;
   detail::TypedChute<Question> questions_;

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 #include <random>
+#include <stdexcept>
 
 #include "updates_fixture.hpp"
 
@@ -97,6 +98,25 @@ TEST_F(Combining, CountsWhatACombinerPassesToAnEarlierOneDuringTheFinish) {
   }
   finish();
   for (const Word sum : total.local().values()) EXPECT_EQ(sum, 5000 * ranks);
+}
+
+// Otherwise a second finish() would send again what had left before the exception.
+TEST_F(Combining, ASendThatThrowsFailsThePhase) {
+  relay::Array<Word> total{updates, 2};
+  int sends = 0;
+  relay::Combiner<Word, Word> front{updates, [&](Word key, Word sum) {
+                                      if (++sends == 2) throw std::runtime_error("no room");
+                                      total.add(key, sum);
+                                    }};
+  updates.progress();
+  if (job.rank() == 1) {
+    EXPECT_TRUE(front.absorb(0, 1) && front.absorb(1, 1));
+    EXPECT_THROW((void)updates.finish(), std::runtime_error);
+  }
+  ASSERT_EQ(updates.finish(), relay::Status::failed);
+  EXPECT_EQ(updates.failure()->reason, relay::Reason::aborted);
+  EXPECT_LE(sends, 2);
+  expect_recovery(ranks);
 }
 
 TEST_F(Combining, DestroyingACombinerThatHoldsUpdatesFailsThePhase) {

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <random>
+#include <thread>
 
 #include "updates_fixture.hpp"
 
@@ -168,6 +170,31 @@ TEST_F(Containers, MisuseIsRejectedAndThePhaseGoesOn) {
   EXPECT_THROW((void)other.finish(), relay::MisuseError);
   finish();
   EXPECT_EQ(gather.take_answers().size(), 1);
+}
+
+TEST_F(Containers, GatherAsksNothingOfABatchWithABadIndex) {
+  relay::Array<Word> table{updates, 10};
+  relay::Gather gather{updates, table};
+  table.local().fill([](Word index) { return 100 + index; });
+  gather.ask(1);
+  EXPECT_THROW(gather.ask(std::vector<Word>{2, 10, 3}), relay::MisuseError);
+  gather.ask(4);
+  EXPECT_THROW(gather.ask(10), relay::MisuseError);
+  gather.ask(5);
+  finish();
+  EXPECT_THAT(gather.take_answers(), testing::ElementsAre(101, 104, 105));
+  gather.ask(std::vector<Word>{6, 7});
+  finish();
+  EXPECT_THAT(gather.take_answers(), testing::ElementsAre(106, 107));
+}
+
+TEST_F(Containers, AnUnfinishedPhaseOfAFailedJobDoesNotBlockTheNextJob) {
+  relay::Array<Word> array{updates, 1};
+  array.add(0, 1);
+  if (self == 0) job.abort("given up");
+  while (!job.failure()) std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  expect_recovery(ranks);
+  EXPECT_EQ(updates.finish(), relay::Status::failed);
 }
 
 TEST_F(Containers, ArraysOfDifferentSizesFailThePhase) {

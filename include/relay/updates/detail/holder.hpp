@@ -27,8 +27,9 @@ class Holder {
   bool spend_allowance() { return --allowance_ >= 0; }
   void allow(std::int64_t count) { (may_hold() ? allowance_ : allowance_set_aside_) = count; }
 
-  /// For a destructor that finds updates still held. They are lost, so the phase must not be done.
-  void fail_phase();
+  /// For when held updates are lost, so that the phase must not be done.
+  void fail_phase(Reason reason, const char* what);
+  bool has_given_up() const { return updates_.has_given_up_; }
 
  private:
   friend class relay::Updates;
