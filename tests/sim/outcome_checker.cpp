@@ -129,16 +129,22 @@ class EpochChecker {
   }
 
   /// P4: a host that loses power counts as cut off, whatever strangers take its ports. Newcomers
-  /// end the watches on their predecessors, so the rest may need a timeout of their own.
+  /// end the watches on their predecessors, so the rest are timed from the last port to be taken.
   void check_against_sole_power_loss(const Told& told) {
     const std::vector<Fault>& faults = stage_.scenario.faults;
     if (faults.size() != 1 || faults.front().kind != Fault::Kind::power_loss) return;
-    const bool has_newcomers = std::ranges::any_of(cohort_.records, [&](const auto& record) {
-      return record.body->port_taken_at < told.outcome.ended_at &&
-             !record.body->is_usurper_a_stranger;
-    });
-    if (troubles_.last_loss < troubles_.first_loss) return;
-    check_deadline(told, troubles_.last_loss, news_of_a_cut + (has_newcomers ? timeout : 0s));
+    const Time loss = troubles_.last_loss;
+    if (loss < troubles_.first_loss) return;
+    const Time back_at = stage_.network.cuts().empty() ? loss : stage_.network.cuts().front().end;
+    Time last_taken_at = loss;
+    bool has_newcomers = false;
+    for (const MemberRecord& record : cohort_.records) {
+      const Time taken_at = std::max(record.body->port_taken_at, back_at);
+      if (taken_at >= told.outcome.ended_at || back_at >= loss + timeout) continue;
+      last_taken_at = std::max(last_taken_at, std::min(taken_at, loss + timeout));
+      has_newcomers |= !record.body->is_usurper_a_stranger;
+    }
+    check_deadline(told, has_newcomers ? last_taken_at : loss, news_of_a_cut);
   }
 
   /// P4: unless a later loss strikes, a side gets one list.
