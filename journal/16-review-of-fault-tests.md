@@ -363,3 +363,32 @@ The library had two defects.
 After that, 4 of 5,000 runs were late, for an older reason. Newcomers had taken some ports, which ends the watches on
 those ranks, and another rank's refusals were timed only from then. To name it sooner would name a healthy process behind
 a brief firewall too. So the guarantees admit the delay, and **the new rule allows one more timeout** where there is a newcomer.
+
+## A review of hesitation, and of that reader's changes
+
+By someone who wrote none of them. No check that existed at 1785bc2 was eased.
+
+Hesitation (1bc2e22) let a cut of over half the timeout fail an epoch, in a job of over 256 nodes, in three ways.
+894b160 mends them and sends no more packets. Each has a test on real sockets that failed before.
+
+| Defect | Fix |
+|---|---|
+| A watch read its last answer only every half timeout. A reset took the newer ones with it, so a firewall got as little as half the timeout. | It looks as often as before, and only its probes wait. |
+| The pause limit ran while a watch hesitated, if the last ping had been acknowledged. | Late keepalive puts the path in doubt. |
+| A scout's head start outlived the silence that it was borrowed from, so short cuts that overlapped added up. | Such a timeout counts only once the job is alarmed. |
+
+The simulator could find none of them. Its harmless cuts last half the timeout at most, it has no pause limit, and its
+lines remember an answer through a reset. At 256 nodes or fewer, 3,000 seeds give the same totals as before, to the event.
+
+| Change | Verdict |
+|---|---|
+| 4154bfe, a0ac8d3, 69457a4 and its fake link; a5c0e47 | Right, from reading. |
+| 1bc2e22 also redials a link after a tenth of the timeout, at every size | Harmless, but the guarantees still said once a second. Corrected. |
+| An inquiry into a taken port whose last call was not refused | It has a test now, which fails without that clause. |
+| The fake's inquiry | It follows the real one, but **its strangers speak at once and take no probes**. A real probe that a stranger takes before it has spoken restarts the timeout. The guarantees now admit the delay for anything that takes a port, as a shortfall. |
+| The rule for a power loss | It excused a whole timeout wherever there was a newcomer. **Changed:** the news is timed from the last port to be taken, and only if the host was back within the timeout. |
+
+Two stricter drafts of that rule failed. One timed a newcomer from before its host was back (2 of 5,000 runs). The other
+left out strangers: in seed 9848 of the story, one took a port 3.96 s into a timeout of 4 s, and passed for the process.
+The delay is **not fixed**. To forget the answers from a port that proves taken would name a healthy process at once
+for one damaged handshake.
