@@ -194,7 +194,9 @@ Ranks Losses::newcomers_to_a_rival() const {
 /// is judged in the generation before.
 Ranks Losses::gone_on_without(Rank observer) const {
   const auto is_rival = [&](const Stint& stint) {
-    return stint.lineup->generation == generation_.lineup.generation &&
+    // The observer's own is none, and to search it for every pair of ranks would take hours.
+    return &*stint.lineup != &generation_.lineup &&
+           stint.lineup->generation == generation_.lineup.generation &&
            std::ranges::count(stint.lineup->launch_ranks, launch_rank(observer)) == 0;
   };
   Ranks ranks;
