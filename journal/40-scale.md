@@ -114,13 +114,13 @@ got the same answer. Later, with the programs of 1785bc2 ready, we asked once mo
 minutes the answer was the same again. So the verified phases, the crash and the partition at that size are
 all still to do.
 
-What is known of that size comes from one machine. 1,000 processes, emulated as 1,000 nodes, verified a phase
+On one machine, 1,000 processes, emulated as 1,000 nodes, verified a phase
 of a million updates each, with two crossings and 62 neighbours. The simulator keeps every promise through a
 crash and a split of 16,384 ([41-gossip-at-scale.md](41-gossip-at-scale.md)). For 1,000 x 16, `relay plan`
 gives 78 neighbours and frames of 13 KiB, a quarter of those at 256 x 16, so expect a lower rate wherever
 packets cost CPU.
 
-**16,000 real processes have never been started.** One machine has too few process ids for them. We meant to
-emulate 1,024 nodes of 16 on 64 machines of four cores, and `bench/scale` can now put several nodes on a
-machine (`launchers=16`). We asked once for those machines, and none could be started. So that setting has only
-run on one machine, with at most 48 processes.
+One machine has too few process ids for 16,000 real processes. So we emulated 1,024 nodes of 16 on 64 machines of
+four cores, which could be had at the second asking. **That broke at once**, in [a storm of probes](44-a-storm-of-probes.md),
+and passed once that was mended. Those runs say nothing of the rate on 1,000 machines, nor of a network on which the first
+packet to a quiet peer takes seconds.

@@ -16,4 +16,4 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 | Seeing a job | [status and statistics](56-status-and-statistics.md) |
 | K-mers | [counting](30-counting.md), [sharing gzip](31-sharing-gzip.md), [compaction](32-compaction.md), [recovery and output](33-recovery-and-output.md) |
 | Python | [batches, turns and leaving](54-python.md) |
-| Scale | [what broke](40-scale.md), [gossip](41-gossip-at-scale.md) |
+| Scale | [what broke](40-scale.md), [gossip](41-gossip-at-scale.md), [a storm of probes](44-a-storm-of-probes.md) |
