@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import lzma
+import math
 import typing
 
 OWN_ENDINGS = ("leaving", "refused", "unadmitted", "unformed", "error")
@@ -231,15 +232,18 @@ class History:
             process.signs.append(time)
 
     def gather_views(self):
-        """If every host is cast out or restarted, a new job forms: then a founder's rank recurs."""
+        """If every host is cast out or restarted, a new job forms. Then a founder's rank recurs or,
+        if its predecessor died before it wrote anything, it started after the last job failed."""
         views = {}
-        job, founders = 0, set()
+        job, founders, failed_at = 0, set(), math.inf
         members = [process for process in self.processes if process.stints]
         for process in sorted(members, key=lambda process: process.stints[0].entered):
             if process.stints[0].lineup[0] == 0:
-                if process.launch_rank in founders:
-                    job, founders = job + 1, set()
+                if process.launch_rank in founders or process.started > failed_at:
+                    job, founders, failed_at = job + 1, set(), math.inf
                 founders.add(process.launch_rank)
+                if failure := process.stints[0].failure:
+                    failed_at = min(failed_at, failure.time)
             for before, stint in zip([None, *process.stints], process.stints):
                 generation, *lists = stint.lineup
                 stint.view = views.setdefault((job, stint.lineup),

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Made-up records of races that a rehearsal seldom meets: right ones, and ones to be found."""
 
+import re
 import sys
 import unittest
 
@@ -124,6 +125,32 @@ class Endings(Story):
         self.note(195, [0], "progress")
         self.note(200, EVERYONE, "overdue")
         self.assertRegex(self.findings(), "^checker: .* stopped in a slow phase")
+
+
+class NextJob(Story):
+    """Rank 9 writes nothing as the job forms. Its successor speaks first in the next job."""
+
+    def setUp(self):
+        super().setUp()
+        for lines in self.records.values():
+            lines[:] = [line for line in lines if not re.search(" epoch | 109 member ", line)]
+        self.note(1.3, range(9), "failed lost 9")
+        self.note(1.4, range(9), "leaving")
+        everyone = listed(EVERYONE)
+        for rank in EVERYONE:
+            pid = 200 + rank
+            self.records[rank // PER_HOST] += [
+                f"3 {pid} started {rank}",
+                f"{4 - rank / 100} {pid} member 0 {rank} {everyone} - {everyone}",
+                f"5 {pid} epoch 1 0 done 0 0 - 0 0 0", f"6 {pid} leaving"]
+
+    def test_the_successor_does_not_stand_in_for_one_that_was_killed(self):
+        self.note(1, [9], "killed")
+        self.assertEqual(self.findings(), "")
+
+    def test_one_that_was_not_killed_may_not_be_named(self):
+        self.note(2, [9], "unformed")
+        self.assertRegex(self.findings(), r"\[9\] were not lost")
 
 
 if __name__ == "__main__":
