@@ -24,6 +24,7 @@ So hosts are watched on connections that are never written to. Three things were
   know of silence long before the timeout, to start looking for the rest of a partition.
 - **Late keepalive starts bare connection attempts.** Keepalive sends one probe a second. At 5% loss each
   way, one round trip in ten fails, and a 3 s timeout would expire falsely within seconds in a large job.
+  Above 256 nodes those attempts now [wait for half the timeout](44-a-storm-of-probes.md).
 - **Watches are separate from the control connections** for a second reason: a process that dies with
   unread bytes resets its connections, and a reset can be forged by a firewall. An unwritten connection
   always closes in good order, which is proof of an exit. The quorum rule leaves out only such exits.

@@ -54,3 +54,6 @@ After that, none of 100,000 runs of the story failed.
 
 Something that takes the port and says nothing looks just like a paused process whose old connections a
 firewall has reset. P5 says to wait for that one, so Relay waits for both.
+
+Where others take only some ports of a restarted host, the list can be up to a timeout late. Two
+[reviews](16-review-of-fault-tests.md#a-review-of-the-changes-from-e304a50-to-7491280) found that, and say why it stands.

@@ -59,7 +59,9 @@ The checker found every promise kept in both finished runs. In the first, the co
 
 **The 9,984 are a miss, and not explained.** They finished their first epoch after 18 and 34 s, so start-up
 does end. Compilers and tests had a large share of the machine both times. The run on 6 cores suggests
-that 30 or 40 nodes a core is simply too many, but only real machines can show that.
+that 30 or 40 nodes a core is simply too many, but only real machines can show that. Later, 16,384 processes on 64
+machines met [a storm of probes](44-a-storm-of-probes.md), and came through a split once that was mended. The 9,984 were
+not run again, so we don't know whether they had met the same.
 
 In the simulator, which charges nothing for CPU:
 

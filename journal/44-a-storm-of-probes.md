@@ -39,7 +39,7 @@ for a fault of the design.
 | A longer timeout | Not tried: the quarter of a second does not depend on it |
 | Wait as long as answers have lately taken, as TCP does | Not built. Keepalive gives no round trip, and a lost packet would pass for a slow one, so a split on a lossy network would be told late |
 | Slower scouts | Not built. It would delay every list, and a delay of seconds would still set them off |
-| **Hesitate** (1bc2e22) | Above 256 nodes, nothing is sent for the first half of the timeout. Scouts then count that half for the hosts beyond |
+| **Hesitate** (1bc2e22) | Above 256 nodes, neither probes nor scouts start until a host has been silent for half the timeout. Scouts then count that half for the hosts beyond |
 
 Keepalive goes on meanwhile, so a host has at least four more chances to answer before anything is spent on it.
 The same commit has a link's call renewed every 3 s at the default timeout, and not
