@@ -63,6 +63,16 @@ RankSet worst_nodes(DeadLinks links, const RankSet& lost, const Shape& shape) {
   return blamed;
 }
 
+/// Whether a node that is spared has as many accusers as are kept. It may then have others.
+bool may_leave_dead_links(const RankSet& blamed, const std::vector<Complaint>& complaints,
+                          const Shape& shape) {
+  std::map<int, int> accusers_of;
+  return std::ranges::any_of(complaints, [&](const Complaint& complaint) {
+    return ++accusers_of[complaint.accused] >= enough_accusers &&
+           !blamed.includes(whole_node(shape, complaint.accused));
+  });
+}
+
 }  // namespace
 
 RankSet blame_for(const std::vector<Complaint>& complaints, const RankSet& lost,
@@ -75,7 +85,11 @@ RankSet blame_for(const std::vector<Complaint>& complaints, const RankSet& lost,
   // A few bad nodes are no split, even if their links happen to fall into two sides.
   const RankSet worst = worst_nodes(links, lost, shape);
   const std::optional<RankSet> smaller = smaller_sides(links, lost, shape);
-  return smaller && (*smaller - lost).count() <= (worst - lost).count() ? *smaller : worst;
+  if (!smaller) return worst;
+  // But so few accusers are kept that a whole split looks like the fault of three on each side.
+  const bool is_split = (*smaller - lost).count() <= (worst - lost).count() ||
+                        may_leave_dead_links(worst, complaints, shape);
+  return is_split ? *smaller : worst;
 }
 
 }  // namespace relay

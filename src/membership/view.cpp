@@ -13,9 +13,6 @@
 namespace relay {
 namespace {
 
-/// A few accusers are enough to tell a dead node from a dead link, and more would swell the gossip.
-constexpr int enough_accusers = 3;
-
 bool is_whole_node_in(const RankSet& set, const Shape& shape, int node) {
   return std::ranges::all_of(shape.ranks_on(node), [&](Rank rank) { return set.contains(rank); });
 }

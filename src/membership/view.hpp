@@ -13,6 +13,9 @@
 
 namespace relay {
 
+/// A few accusers are enough to tell a dead node from a dead link, and more would swell the gossip.
+inline constexpr int enough_accusers = 3;
+
 /// One node's kernel has not answered another for the timeout. That does not say which of the two
 /// is at fault, so it condemns neither until the roll call has shown who else can be reached.
 struct Complaint {

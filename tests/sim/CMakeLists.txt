@@ -40,6 +40,8 @@ foreach(story dead-link-after-exits crash-hidden-beside-a-sleeper
   add_sim_test(${story} sim --seed 1 --runs 500 --story ${story})
 endforeach()
 
+add_sim_test(wide-split-heals-at-the-timeout sim
+             --seed 1 --runs 300 --story wide-split-heals-at-the-timeout)
 add_sim_test(taken-port-beside-a-sleeper sim
              --seed 1 --runs 5000 --story crash-hidden-beside-a-sleeper --taken-ports)
 

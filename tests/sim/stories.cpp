@@ -139,8 +139,9 @@ Scenario one_way_cut_beside_a_sleeper(std::uint64_t seed) {
 
 /// A random job splits at random, and a process may sleep or a host die meanwhile. In half of the
 /// runs it stands idle first, so that each host's silence dates from a keepalive of its own.
-Scenario random_split(std::uint64_t seed, Random& random, Fault cut) {
-  const int hosts = random.between(3, 12);
+Scenario random_split(std::uint64_t seed, Random& random, Fault cut, int fewest_hosts = 3,
+                      int most_hosts = 12) {
+  const int hosts = random.between(fewest_hosts, most_hosts);
   const int widest = random.between(1, 3);
   const bool is_ragged = random.one_in(3);
   std::vector<int> host_of_rank;
@@ -170,13 +171,23 @@ Scenario random_split(std::uint64_t seed, Random& random, Fault cut) {
 }
 
 /// The cut heals while the sides draw their lists, at once or link by link.
-Scenario split_heals_at_the_timeout(std::uint64_t seed) {
-  Random random{seed + 1};
+Fault cut_for_about_the_timeout(Random& random) {
   Fault cut = cut_between({}, Cut::Manner::silent);
   cut.is_one_way = random.one_in(3);
   cut.length = timeout + random.pick<Duration>({random.up_to(3s) - 1500ms, random.up_to(700ms)});
   cut.healing_time = random.pick<Duration>({0s, 100ms, 1s});
-  return random_split(seed, random, cut);
+  return cut;
+}
+
+Scenario split_heals_at_the_timeout(std::uint64_t seed) {
+  Random random{seed + 1};
+  return random_split(seed, random, cut_for_about_the_timeout(random));
+}
+
+/// Each side has more hosts than there are accusers kept.
+Scenario wide_split_heals_at_the_timeout(std::uint64_t seed) {
+  Random random{seed + 1};
+  return random_split(seed, random, cut_for_about_the_timeout(random), 20, 48);
 }
 
 /// One side hears the other's complaints and lists for as long as they take to draw.
@@ -253,6 +264,7 @@ const std::map<std::string, Story>& stories() {
       {"two-dead-links-beside-sleepers", two_dead_links_beside_sleepers},
       {"one-way-cut-beside-a-sleeper", one_way_cut_beside_a_sleeper},
       {"split-heals-at-the-timeout", split_heals_at_the_timeout},
+      {"wide-split-heals-at-the-timeout", wide_split_heals_at_the_timeout},
       {"one-way-split", one_way_split},
       {"leaver-without-successors", leaver_without_successors},
       {"restarted-host-with-taken-ports", restarted_host_with_taken_ports},

@@ -23,6 +23,19 @@ TEST(Blame, DoesNotTakeTwoBadNodesForASplit) {
   EXPECT_EQ(blame_for(complaints, {}, Shape::even(6, 6)), set_of({0, 1}));
 }
 
+TEST(Blame, SeesASplitThroughTheFewAccusersThatAreKept) {
+  // Nodes 0 to 11 are one side, and 12 to 19 the other. Three of each have accused all the others.
+  std::vector<Complaint> complaints;
+  for (int accused = 0; accused < 20; ++accused) {
+    const int first = accused < 12 ? 12 : 0;
+    for (int accuser = first; accuser < first + enough_accusers; ++accuser) {
+      complaints.push_back({accuser, accused});
+    }
+  }
+  EXPECT_EQ(blame_for(complaints, {}, Shape::even(20, 20)),
+            set_of({12, 13, 14, 15, 16, 17, 18, 19}));
+}
+
 TEST(Blame, LeavesNoDeadLinkInATriangle) {
   EXPECT_EQ(blame_for({{0, 1}, {0, 2}, {1, 2}}, {}, Shape::even(3, 3)), set_of({1, 2}));
 }
