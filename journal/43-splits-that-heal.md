@@ -45,6 +45,28 @@ Each was run once, at a load of 80 to 140 on 32 cores.
 | 100 fresh runs of `relay-chaos run` | All passed. A cut was told a median 0.49 s after the timeout, and at worst 1.25 s |
 | 24 local soaks of 70 s, half with one-way cuts and half with cuts that heal at the timeout | No finding. Five jobs ended, each after crashes had left the larger side short of a quorum |
 
+## Three accusers look like three bad hosts
+
+Those stories had at most 12 hosts. A soak of 272 then lost three healthy hosts of the larger side to a split that
+healed at the timeout. We first blamed [hesitation](44-a-storm-of-probes.md), which was new and applies only at that size.
+But the simulator showed it with as few as 24 hosts, and there it could end the job.
+
+Gossip keeps [three accusers](40-scale.md#in-a-split-every-node-accused-every-other) of each node, and scouts accuse the whole
+of the other side. So all the complaints of a large split come from three hosts on each side. Naming those six is cheaper than
+naming a side, and the old rule was preferred. The complaints that had been held back then came out, and cost a side as well.
+
+Now the old rule is not used if it would spare a node that has three accusers, since that may have more (f1adbcd).
+
+| Splits that heal at about the timeout | Before | After |
+|---|---|---|
+| Near-even, of 40 hosts: the job ended | 76 of 2,000 | 1 |
+| ... of 100 hosts | 18 of 600 | 0 of 300 |
+| 32 hosts against 8: one of the 32 was named | 180 of 1,500 | 28 |
+| 80 against 20 | 41 of 300 | 5 |
+| 9 against 3 | 65 of 2,000 | 65 |
+
+In those of the rest that we traced, only a few links had timed out before the heal. Nothing then tells them from dead links.
+
 ## Not fixed
 
 - A list is for good. If a link's complaint comes more than a second after the first, an end of the first may have been
