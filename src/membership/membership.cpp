@@ -36,6 +36,7 @@ void Membership::note_refusal(Rank rank, Refusal refusal, bool is_call_needed, T
   // crash, and to give up on the rank then would keep its exit from lowering the quorum.
   const bool is_replaced = refusal == Refusal::by_newcomer;
   if (is_replaced && !witness_.may_prove_an_exit(rank, gossip_.view)) {
+    if (witness_.waits_for_close_of(rank, now)) return;
     return give_up_on(rank, "has given way to a new process at its address", now);
   }
   // An exit must not count before the list that may name it.

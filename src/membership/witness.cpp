@@ -7,6 +7,8 @@ namespace {
 
 /// A process that wakes to an empty job finds that out at once, so later trouble is new.
 constexpr Duration time_to_look_around = 1s;
+/// A dying process may give up its port this much before its connections.
+constexpr Duration time_to_close = 200ms;
 /// Tethers grow with the square of the job.
 constexpr int largest_tethered_job = 256;
 
@@ -40,6 +42,11 @@ bool Witness::can_confirm_exit_of(Rank rank) const {
 
 bool Witness::may_prove_an_exit(Rank rank, const View& view) const {
   return has_seen_any_close_of(rank) || (!view.exited.empty() && view.are_refusals_believed());
+}
+
+bool Witness::waits_for_close_of(Rank rank, Time now) {
+  const Time replaced_at = replaced_at_.try_emplace(rank, now).first->second;
+  return tether_with(rank) == Tether::open && now < replaced_at + time_to_close;
 }
 
 RankSet Witness::watched(bool is_an_epoch_done) const {

@@ -64,6 +64,9 @@ class Witness {
   /// Whether a refusal from that rank may yet end as a witnessed exit: this process has seen one
   /// of its connections close, or another that has may confirm the refusal.
   bool may_prove_an_exit(Rank rank, const View& view) const;
+  /// For a rank whose port a newcomer has. True for a moment from the first time that this is
+  /// asked, if their tether is open: its close may be on its way.
+  bool waits_for_close_of(Rank rank, Time now);
   /// Whether trouble that began then may be this process's own loss.
   bool may_be_lost(Time trouble_began) const { return trouble_began < absence_matters_until_; }
   /// Those that it dialled a watch to, whether or not that has been reset since.
@@ -86,6 +89,7 @@ class Witness {
   bool has_inherited_sighting_ = false;
   std::set<Rank> closed_;
   std::map<Rank, Tether> tethers_;
+  std::map<Rank, Time> replaced_at_;
   Time absence_matters_until_{};
 };
 

@@ -181,6 +181,23 @@ TEST_F(TakenPort, IsALossAtOnceButNoExit) {
   EXPECT_TRUE(is_given_up_on());
 }
 
+TEST_F(TakenPort, LowersTheQuorumIfTheTethersCloseComesJustAfterTheNewcomersWord) {
+  witness.note_tether(2, Tether::open);
+  hear_the_newcomer();
+  now += 50ms;
+  witness.note_tether(2, Tether::closed);
+  hear_the_newcomer();
+  EXPECT_TRUE(lowers_the_quorum());
+}
+
+TEST_F(TakenPort, IsSoonALossIfTheTetherStaysOpen) {
+  witness.note_tether(2, Tether::open);
+  hear_the_newcomer();
+  now += Membership::settling_time;
+  hear_the_newcomer();
+  EXPECT_TRUE(is_given_up_on());
+}
+
 TEST_F(TakenPort, LowersTheQuorumIfAWatchHasClosed) {
   see_close_of(2);
   hear_the_newcomer();
