@@ -84,6 +84,7 @@ Time Porter::flush(Time now, Haste haste) {
     }
   }
   windows_sent_ = 0;
+  arrivals_in_a_row_ = 0;
   return next_flush;
 }
 

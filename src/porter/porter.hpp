@@ -126,6 +126,7 @@ class Porter {
   bool is_reading_ = false;
   Promises promises_;
   const std::byte* arrivals_start_ = nullptr;
+  /// Since the last flush(). If the first pull after it could be refused, a nap might follow.
   std::size_t arrivals_in_a_row_ = 0;
   std::uint64_t passed_on_ = 0;
 };

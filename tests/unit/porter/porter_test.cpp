@@ -56,6 +56,18 @@ TEST(Porter, AFullLinkRefusesAndLeavesTheOthersOpen) {
   EXPECT_TRUE(push(porter, 1, 0));
 }
 
+TEST(Porter, AnItemThatIsPutBackIsThereAfterEveryFlush) {
+  Porter porter = make_porter();
+  fill(porter, 0);
+  detail::PullState state;
+  for (int turn = 0; turn < 100; ++turn) {
+    ASSERT_EQ(pull(porter, state), 0) << "in turn " << turn;
+    state.next -= state.record_bytes;
+    porter.release_arrivals(state);
+    porter.flush(start, Haste::none);
+  }
+}
+
 TEST(Porter, ALoneItemHasLeftByTheTimeThatFlushAskedFor) {
   Porter porter = make_porter();
   ASSERT_TRUE(push(porter, 0, 7));
