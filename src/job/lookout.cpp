@@ -76,6 +76,7 @@ void Lookout::step(Time now) {
   if (const auto since = membership_.attestation_since(now)) attest(*since, now);
   seek(now);
   if (overlay_.is_scout()) scout(now);
+  keep_one_watch(now);
 }
 
 bool Lookout::is_established() {
@@ -225,6 +226,15 @@ void Lookout::seek(Time now) {
     add_control(rank, now);
     if (is_new && peers_[rank].watch) unanswering_nodes.insert(shape.node_of(rank));
   }
+}
+
+void Lookout::keep_one_watch(Time now) {
+  const auto is_of_use = [&](const auto& entry) {
+    return entry.second.watch && !membership_.is_absent(entry.first);
+  };
+  if (std::ranges::any_of(peers_, is_of_use)) return;
+  if (const auto rank = membership_.rank_to_watch_instead())
+    add_watch(*rank, Watch::Pace::eager, now);
 }
 
 void Lookout::scout(Time now) {

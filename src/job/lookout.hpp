@@ -70,6 +70,7 @@ class Lookout {
   static bool can_vouch_for(Peer& peer, Time since, Time now);
   void seek(Time now);
   void scout(Time now);
+  void keep_one_watch(Time now);
 
   Switchboard& switchboard_;
   const Generation& generation_;

@@ -111,6 +111,9 @@ class Membership {
   std::vector<Rank> remaining_on(int node) const;
   /// Ranks to make neighbours of, because they may be out of everyone else's reach.
   std::vector<Rank> ranks_to_seek(Time now) const;
+  /// One on another node, for a process whose watches were all with the absent. Without a watch it
+  /// would not notice a cut, and might wait for ever in a regroup.
+  std::optional<Rank> rank_to_watch_instead() const;
   /// Once it is time to vouch for neighbours that have not answered: how fresh the proof must be.
   std::optional<Time> attestation_since(Time now) const;
 

@@ -30,6 +30,15 @@ std::vector<Rank> Membership::ranks_to_seek(Time now) const {
   return sought;
 }
 
+std::optional<Rank> Membership::rank_to_watch_instead() const {
+  if (!regroup_terms_ || is_excluded()) return std::nullopt;
+  for (int offset = 1; offset < shape_.size(); ++offset) {
+    const Rank rank = (self_ + offset) % shape_.size();
+    if (!is_absent(rank) && !shape_.share_node(rank, self_)) return rank;
+  }
+  return std::nullopt;
+}
+
 /// In a large job, every call made for a rank that is merely slow would slow the roll call further.
 Time Membership::search_start() const {
   if (hearsay_) return hearsay_->began_at();

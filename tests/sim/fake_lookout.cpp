@@ -43,6 +43,7 @@ void FakeLookout::step() {
   if (const auto since = membership_.attestation_since(now)) attest(*since);
   seek();
   if (overlay_.is_scout()) scout();
+  keep_one_watch();
 }
 
 bool FakeLookout::is_established() const {
@@ -219,6 +220,15 @@ void FakeLookout::seek() {
     add_control(rank);
     if (is_new && peers_.at(rank).watch) unanswering_nodes.insert(shape_.node_of(rank));
   }
+}
+
+void FakeLookout::keep_one_watch() {
+  const auto is_of_use = [&](const auto& entry) {
+    return entry.second.watch && !membership_.is_absent(entry.first);
+  };
+  if (std::ranges::any_of(peers_, is_of_use)) return;
+  if (const auto rank = membership_.rank_to_watch_instead())
+    add_watch(*rank, /*is_scouting=*/false);
 }
 
 void FakeLookout::scout() {

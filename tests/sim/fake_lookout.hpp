@@ -60,6 +60,7 @@ class FakeLookout {
   void attest(Time since);
   void seek();
   void scout();
+  void keep_one_watch();
 
   Post post_;
   const Shape& shape_;
