@@ -64,16 +64,25 @@ def check_majority(world, view):
     parent, kept = view.parent, set(view.kept)
     dropped = set(range(parent.size)) - kept
     hosts = sorted({world.history.host_of(parent, rank) for rank in kept})
-    by_host = (world.losses(parent, host, view.entered) for host in hosts)
-    losses = world.losses_in_company(dropped, view.entered, next(by_host), by_host)
-    if healthy := dropped - set(losses):
+    by_host = (without_refusals(world.losses(parent, host, view.entered)) for host in hosts)
+    reasons = world.losses_in_company(dropped, view.entered, next(by_host), by_host)
+    if healthy := dropped - set(reasons):
         yield f"the healthy ranks {as_ranges(healthy)} of the generation before were left out"
+    losses = world.losses(parent, hosts[0], view.entered)
     exited = {rank for rank in dropped for loss in losses.get(rank, ())
               if loss.kind in ("crash", "exit", "power_loss", "unknown")}
     lost_with_records = {rank for rank in dropped if not world.occupants(parent, rank)}
     counted = set(range(parent.size)) - exited - lost_with_records
     if (2 * len(kept), min(counted) in kept) < (len(counted), True):
         yield f"a minority regrouped: {as_ranges(kept)} of {as_ranges(counted)}"
+
+
+def without_refusals(losses):
+    """One that is left out is refused, and exits. So that exit is no reason to leave it out."""
+    def is_refusal(loss):
+        return loss.kind == "exit" and loss.cause.ending.kind == "refused"
+    return {rank: reasons for rank in losses
+            if (reasons := [loss for loss in losses[rank] if not is_refusal(loss)])}
 
 
 def check_refusals(world):

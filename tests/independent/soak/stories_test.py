@@ -45,9 +45,12 @@ class Story(unittest.TestCase):
     def go_on_without(self, time, lost):
         kept = [rank for rank in EVERYONE if rank not in lost]
         self.note(time, kept, f"failed lost {listed(lost)}")
+        self.regroup(time + 0.05, kept)
+
+    def regroup(self, time, kept):
         for new_rank, rank in enumerate(kept):
-            self.note(time + 0.05, [rank], f"member 1 {new_rank} {listed(kept)} {listed(kept)} -")
-        self.note(time + 1, kept, "leaving")
+            self.note(time, [rank], f"member 1 {new_rank} {listed(kept)} {listed(kept)} -")
+        self.note(time + 0.95, kept, "leaving")
 
     def cast_out(self, time, lost):
         self.refuse(time, lost, "excluded", lost)
@@ -110,6 +113,26 @@ class Refusals(Story):
         self.refuse(10.3, range(4), "lost", [9])
         power_loss = {"kind": "power_loss", "hosts": [2, 3, 4], "start": 10.3}
         self.assertEqual(self.findings(power_loss, self.destroy_later(2)), "")
+
+
+class CutDuringRegroup(Story):
+    """Rank 9 is killed. As the rest regroup, host 3 is cut off for about the timeout."""
+
+    def findings_if_refused(self, time, refused):
+        self.setUp()
+        self.note(9, [9], "killed")
+        self.note(9.3, range(9), "failed lost 9")
+        self.note(time, refused, "refused")
+        self.regroup(13, [rank for rank in range(9) if rank not in refused])
+        return self.findings(cut([3], 9.5, 12.4))
+
+    def test_the_host_that_was_cut_off_may_be_left_out(self):
+        self.assertEqual(self.findings_if_refused(12.5, [6, 7]), "")
+
+    def test_no_other_may_be_even_if_it_is_refused_and_exits_before_the_rest_go_on(self):
+        for time in (13.5, 12.5):
+            self.assertRegex(self.findings_if_refused(time, [2, 3, 6, 7]),
+                             r"regroup: .* healthy ranks \[2-3\] .* left out")
 
 
 class Endings(Story):
