@@ -5,6 +5,7 @@ import re
 import subprocess
 
 PORT_RANGE = range(7100, 7132)
+MAX_HOSTS = 1000  # A bridge takes 1,023 ports.
 
 
 def shell(*command, feed=None):
@@ -12,7 +13,7 @@ def shell(*command, feed=None):
 
 
 def address(host):
-    return f"10.99.0.{host + 1}"
+    return f"10.99.{host // 254}.{host % 254 + 1}"
 
 
 class Network:
@@ -29,14 +30,17 @@ class Network:
             commands += [f"link add port{host} type veth peer name eth0 netns {name}",
                          f"link set port{host} master switch up"]
         shell("ip", "-n", self.hub, "-batch", "-", feed="\n".join(commands))
-        for host, name in enumerate(self.names):
-            shell("ip", "-n", name, "-batch", "-",
-                  feed=f"addr add {address(host)}/24 dev eth0\nlink set eth0 up\nlink set lo up")
+        for host in range(len(self.names)):
+            self.bring_up(host)
         return self
 
     def __exit__(self, *_):
         shell("ip", "-force", "-batch", "-", feed="".join(f"netns del {name}\n"
                                                           for name in (self.hub, *self.names)))
+
+    def bring_up(self, host):
+        shell("ip", "-n", self.names[host], "-batch", "-",
+              feed=f"addr add {address(host)}/16 dev eth0\nlink set eth0 up\nlink set lo up")
 
     def on(self, host):
         """What to put before a command to run it on a host."""

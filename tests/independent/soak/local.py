@@ -23,7 +23,7 @@ HERE = pathlib.Path(__file__).resolve().parent
 sys.path.append(str(HERE.parent))
 
 import check
-from network import Network, address, shell
+from network import MAX_HOSTS, Network, address, shell
 
 
 class Machines(Network):
@@ -43,7 +43,7 @@ class Machines(Network):
     def fix_neighbours(self, host):
         """All namespaces share one ARP table, which many hosts would overflow."""
         def hardware(index):
-            return f"02:00:00:00:00:{index:02x}"
+            return f"02:00:00:00:{index // 256:02x}:{index % 256:02x}"
         commands = [f"link set eth0 address {hardware(host)}"]
         commands += [f"neigh add {address(other)} lladdr {hardware(other)} dev eth0 nud permanent"
                      for other in range(len(self.names)) if other != host]
@@ -70,8 +70,7 @@ class Machines(Network):
         shell("ip", "-batch", "-", feed=f"netns del {name}\nnetns add {name}")
         shell("ip", "-n", self.hub, "link", "add", f"port{host}", "type", "veth",
               "peer", "name", "eth0", "netns", name)
-        shell("ip", "-n", name, "-batch", "-",
-              feed=f"addr add {address(host)}/24 dev eth0\nlink set eth0 up\nlink set lo up")
+        self.bring_up(host)
         self.fix_neighbours(host)
         shell("ip", "-n", self.hub, "link", "set", f"port{host}", "master", "switch", "up")
 
@@ -191,7 +190,8 @@ RECURRING = [name for name in FAULTS if name != "destroy"]
 def parse_options(arguments=None):
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False,
                                      epilog="Other flags, as --flag=value, go to host.py.")
-    parser.add_argument("--hosts", type=int, default=8, choices=range(2, 255), metavar="2..254")
+    parser.add_argument("--hosts", type=int, default=8, choices=range(2, MAX_HOSTS + 1),
+                        metavar=f"2..{MAX_HOSTS}")
     parser.add_argument("--per-host", type=int, default=8)
     parser.add_argument("--seconds", type=float, default=180)
     parser.add_argument("--timeout", type=float, default=5, help="Relay's, in seconds")
