@@ -50,6 +50,14 @@ that is refused too. The usurper's kernel took the call. There were three ways t
 
 After that, none of 100,000 runs of the story failed.
 
+Another 450,000 runs then found two more, once each.
+
+- A newcomer spoke 4 ms after a crash, before the dead process's closes had arrived. The rank was given up on, so its exit
+  did not lower the quorum, and the survivors were refused. While their tether is open, the close now gets 200 ms (a17f31d).
+- A process was cut off in a regroup, when all that it had watched were dead. The others had only been calling it, so
+  nothing timed out, and it waited for ever. Taken ports had no part in that, but for the extra fault. A process that
+  regroups now keeps at least one watch (5c1c5a5).
+
 ## What is left
 
 Something that takes the port and says nothing looks just like a paused process whose old connections a
