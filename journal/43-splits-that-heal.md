@@ -66,6 +66,7 @@ Now the old rule is not used if it would spare a node that has three accusers, s
 | 9 against 3 | 65 of 2,000 | 65 |
 
 In those of the rest that we traced, only a few links had timed out before the heal. Nothing then tells them from dead links.
+The soak of 272, run again with its seed, still lost two hosts of the larger side. So its finding stands, as a limit.
 
 ## Not fixed
 
