@@ -65,3 +65,9 @@ firewall has reset. P5 says to wait for that one, so Relay waits for both.
 
 Where others take only some ports of a restarted host, the list can be up to a timeout late. Two
 [reviews](16-review-of-fault-tests.md#a-review-of-the-changes-from-e304a50-to-7491280) found that, and say why it stands.
+
+One watch is not enough for a side of several processes, if all their watches stay inside it. A reviewer made that happen in
+1 of 54,000 simulated runs that were written for it. Of 12 processes on 4 hosts, 7 crashed while 3 others were paused, and so
+sought nobody. Rank 0 was slow to regroup, and its host was cut off meanwhile. The three had a quorum, and never found out.
+The likely cure is that a process that regroups always watches the next node that has survivors, so that some watch crosses
+every cut. That adds a call to every regroup, which a firewall may refuse. It is not built.
