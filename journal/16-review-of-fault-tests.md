@@ -408,3 +408,9 @@ By someone who wrote none of them. Nothing was eased.
 failed within the skew of its last founder's start, and a made-up record shows that. But news of a crash takes 0.3 s, which is
 twice the default skew, and the shortest such gap in the 17 records was 0.35 s. Moving any host's clock by 0.15 s, either way,
 changed nothing in that record. A job that had done work and was split on purpose drew thousands of findings.
+
+## A review of a17f31d, 5337565 and 5c1c5a5
+
+By someone who wrote none of them. Nothing was eased: tests were only added, the fake lookout follows the real one, and each new
+seed fails without its fix. No test aims at the real `Lookout::keep_one_watch`. The first two are right, from reading.
+**5c1c5a5 mends only part:** a side whose watches all stay within it [still hangs in a regroup](25-taken-ports.md), in 1 of 54,000 runs of a story written to find that.
