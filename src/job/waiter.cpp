@@ -27,6 +27,8 @@ constexpr Manner when_free_to_push{10us, 1ms, 0ms, 1ms};
 /// After this, even a process that should have a core to itself offers it to others as it spins:
 /// the scheduler may have put the very process that it waits for on the same one.
 constexpr Duration selfish_spin = 20us;
+/// After a nap the caches are cold, and even a loop with no work of its own may take this long.
+constexpr Duration cold_turn = 200us;
 
 }  // namespace
 
@@ -48,13 +50,14 @@ bool Waiter::rest(Client& client, const Call& call) {
   const bool is_crowded = crowding_ > 1;
   attendance_.last_call.store(call.now, std::memory_order_relaxed);
 
-  bool has_napped = false;
+  const Duration allowance = std::exchange(has_napped_, false) ? cold_turn : 0us;
+  const bool was_absent = call.now > last_return_ + manner.absence + allowance;
   const bool is_idle = !has_moved(client);
-  if (!is_idle || call.now > last_return_ + manner.absence || call.max_nap == 0s) {
+  if (!is_idle || was_absent || call.max_nap == 0s) {
     stay_awake(call.now);
   } else if (call.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
     const Manner& napping = call.has_unpulled ? when_free_to_push : manner;
-    has_napped = prepare_or_nap(client, call, napping.shortest_nap);
+    has_napped_ = prepare_or_nap(client, call, napping.shortest_nap);
   } else if (is_crowded || call.now >= idle_since_ + selfish_spin) {
     std::this_thread::yield();
   }
@@ -62,7 +65,7 @@ bool Waiter::rest(Client& client, const Call& call) {
   if (is_idle && turn_start != Time{}) {
     (call.is_held_up ? idleness_.blocked : idleness_.waiting) += last_return_ - turn_start;
   }
-  return has_napped;
+  return has_napped_;
 }
 
 bool Waiter::prepare_or_nap(Client& client, const Call& call, Duration shortest_nap) {

@@ -86,6 +86,8 @@ class Waiter {
   insight::Idleness idleness_;
   Time idle_since_{};
   Time last_return_{};
+  /// In the last call.
+  bool has_napped_ = false;
   bool is_armed_ = false;
   std::uint64_t arming_ = 0;
   Time armed_at_{};
