@@ -80,6 +80,11 @@ Only the first was clear of the noise, and it was kept. The last shows that it i
 a sleep, so a process with its own core now spins for 2 ms. It yields as it spins: without that, two
 spinners on one core made an empty epoch take up to 1.2 ms.
 
+A caller that stays away for 10 us between two calls is taken to have work of its own, and its naps start afresh. But the
+turn after a nap has cold caches, so an empty loop often passed for busy. One run of the tests caught an idle process at 5% of
+a core. That turn is now allowed 200 us more (ea7d115). In 320 windows of 2 s each way, the worst use fell from
+70 ms to 20.
+
 On real machines whose default congestion control is BBR, Reno gave 75 against 60 (two runs each). Data
 links now leave BBR, and any other default alone.
 
