@@ -40,6 +40,10 @@ Status ConveyorBase::advance(bool no_more_pushes) {
   return usable(station_).advance(no_more_pushes);
 }
 
+void ConveyorBase::flush() {
+  usable(station_).engine().flush(Clock::now());
+}
+
 void ConveyorBase::unpull() {
   usable(station_).engine().unpull();
 }

@@ -1,10 +1,11 @@
 #include "conveyor/buffer_scale.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "conveyor/tuning.hpp"
 #include "link/footprint.hpp"
-#include "link/frame.hpp"
+#include "porter/knob.hpp"
 #include "relay/base/window.hpp"
 
 namespace relay {
@@ -39,16 +40,16 @@ BufferScale::BufferScale(std::size_t bound_bytes, std::size_t max_item_bytes,
       max_socket_bytes_(cap_under(bound_bytes, max_socket_bytes)) {}
 
 BufferSizes BufferScale::at(std::size_t unit_bytes) const {
+  const std::size_t network_link_bytes = unit_bytes * knob("HALF_UNITS", half_units_per_network_link) / 2;
   const std::size_t socket = unless_overridden(
-      std::clamp(unit_bytes * half_units_per_socket / 2, min_socket_bytes, max_socket_bytes_),
+      std::clamp(network_link_bytes / sockets_per_network_link, min_socket_bytes, max_socket_bytes_),
       overrides_.socket_bytes);
-  const std::size_t frame = unless_overridden(
-      std::min(std::clamp(unit_bytes, min_frame_bytes, max_frame_bytes),
-               std::max(os::packet_bytes(socket), frame_header_bytes) - frame_header_bytes),
-      overrides_.frame_bytes);
-  const std::size_t ring_share = unit_bytes - std::min(unit_bytes, max_frame_bytes) / 2;
+  // A gateway keeps a block open for each link, so a link's share should be some dozens of them.
+  const std::size_t frame =
+      unless_overridden(std::clamp(std::bit_floor(socket / 6), min_frame_bytes, max_frame_bytes),
+                        overrides_.frame_bytes);
   const std::size_t ring = unless_overridden(
-      fill_pages(std::clamp(ring_share, min_ring_bytes, max_ring_bytes_)), overrides_.ring_bytes);
+      fill_pages(std::clamp(unit_bytes, min_ring_bytes, max_ring_bytes_)), overrides_.ring_bytes);
   const std::size_t block =
       unless_overridden(std::min(ring / blocks_per_ring, max_block_bytes), overrides_.block_bytes);
 
@@ -62,12 +63,11 @@ BufferSizes BufferScale::at(std::size_t unit_bytes) const {
 
 std::optional<std::size_t> BufferScale::largest_unit_for(const PeakDemand& demand) const {
   const auto fits = [&](std::size_t steps) {
-    return demand.memory_bytes(at(steps * unit_step_bytes)) <= bound_bytes_;
+    return demand.least_bytes(at(steps * unit_step_bytes)) <= bound_bytes_;
   };
   if (!fits(0)) return std::nullopt;
 
-  const std::size_t max_unit_bytes = std::max(2 * max_socket_bytes_ / half_units_per_socket + 1,
-                                              max_ring_bytes_ + max_frame_bytes);
+  const std::size_t max_unit_bytes = std::max(max_socket_bytes_, max_ring_bytes_);
   std::size_t fitting = 0;
   std::size_t too_many = round_up(max_unit_bytes, unit_step_bytes) / unit_step_bytes + 1;
   while (too_many - fitting > 1) {

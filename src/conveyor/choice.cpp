@@ -94,7 +94,7 @@ class Search {
     if (peak.neighbours() > limit) return std::nullopt;
 
     const BufferScale scale{bound_bytes, max_item_bytes_, options_.buffers};
-    const std::size_t needed_bytes = peak.memory_bytes(scale.smallest());
+    const std::size_t needed_bytes = peak.least_bytes(scale.smallest());
     least_bytes_ = std::min(needed_bytes, least_bytes_.value_or(needed_bytes));
     const auto unit_bytes = scale.largest_unit_for(peak);
     if (!unit_bytes) return std::nullopt;

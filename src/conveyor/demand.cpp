@@ -5,6 +5,7 @@
 
 #include "conveyor/tuning.hpp"
 #include "link/footprint.hpp"
+#include "porter/gateway_sizes.hpp"
 #include "route/tables.hpp"
 #include "route/tree.hpp"
 
@@ -49,15 +50,22 @@ bool covers(const Demand& one, const Demand& other) {
          one.fixed_bytes() >= other.fixed_bytes();
 }
 
+std::size_t full_shares(int tcp_links, const BufferSizes& buffers) {
+  return tcp_links * tuning::sockets_per_network_link * buffers.socket_bytes;
+}
+
 }  // namespace
 
-MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers) {
-  return {.ring_link_bytes = demand.ring_links * ring_link_footprint(buffers),
-          .tcp_link_bytes = demand.tcp_links * tcp_link_footprint(buffers),
-          .table_bytes = demand.table_bytes,
-          .tree_bytes = demand.tree_bytes,
-          .fabric_bytes = demand.fabric_bytes,
-          .other_bytes = tuning::other_bytes};
+MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers, std::size_t bound_bytes) {
+  MemoryUse use{.ring_link_bytes = demand.ring_links * ring_link_footprint(buffers),
+                .table_bytes = demand.table_bytes,
+                .tree_bytes = demand.tree_bytes,
+                .fabric_bytes = demand.fabric_bytes,
+                .other_bytes = tuning::other_bytes};
+  const std::size_t left_bytes = bound_bytes - std::min(bound_bytes, use.total());
+  use.tcp_link_bytes = std::max(std::min(full_shares(demand.tcp_links, buffers), left_bytes),
+                                GatewaySizes::least_bytes(demand.tcp_links, buffers.frame_bytes));
+  return use;
 }
 
 std::vector<std::size_t> tree_bytes_by_rank(const Shape& shape) {
@@ -67,7 +75,7 @@ std::vector<std::size_t> tree_bytes_by_rank(const Shape& shape) {
     if (!parent) continue;
     const std::size_t link_bytes = shape.share_node(rank, *parent)
                                        ? ring_link_footprint(tree_link_buffers)
-                                       : tcp_link_footprint(tree_link_buffers);
+                                       : GatewaySizes::for_notes(1, tree_link_buffers.frame_bytes).footprint();
     bytes[rank] += link_bytes;
     bytes[*parent] += link_bytes;
   }
@@ -81,12 +89,20 @@ Demand demand_of(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabr
 }
 
 PeakDemand::PeakDemand(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric) {
+  std::vector<int> tcp_links;
+  tcp_links.reserve(grid.groups().job_size());
   for (int group = 0; group < grid.groups().count(); ++group) {
     const GroupDemand demand{grid, tree_bytes, fabric, group};
     for (int member = 0; member < grid.groups().width_of(group); ++member) {
-      include(demand.of_member(member));
+      const Demand of_member = demand.of_member(member);
+      include(of_member);
+      if (of_member.tcp_links > 0) tcp_links.push_back(of_member.tcp_links);
     }
   }
+  if (tcp_links.empty()) return;
+  const auto usual = tcp_links.begin() + std::ssize(tcp_links) * 3 / 4;
+  std::ranges::nth_element(tcp_links, usual);
+  usual_tcp_links_ = *usual;
 }
 
 void PeakDemand::include(const Demand& demand) {
@@ -99,10 +115,21 @@ void PeakDemand::include(const Demand& demand) {
   contenders_.push_back(demand);
 }
 
-std::size_t PeakDemand::memory_bytes(const BufferSizes& buffers) const {
+std::size_t PeakDemand::memory_bytes(const BufferSizes& buffers, std::size_t bound_bytes) const {
   std::size_t most = 0;
   for (const Demand& demand : contenders_) {
-    most = std::max(most, memory_use(demand, buffers).total());
+    most = std::max(most, memory_use(demand, buffers, bound_bytes).total());
+  }
+  return most;
+}
+
+std::size_t PeakDemand::least_bytes(const BufferSizes& buffers) const {
+  std::size_t most = 0;
+  for (const Demand& demand : contenders_) {
+    MemoryUse use = memory_use(demand, buffers, /*bound_bytes=*/0);
+    const int promised = std::min(demand.tcp_links, usual_tcp_links_);
+    use.tcp_link_bytes = std::max(use.tcp_link_bytes, full_shares(promised, buffers));
+    most = std::max(most, use.total());
   }
   return most;
 }

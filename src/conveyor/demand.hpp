@@ -38,7 +38,9 @@ struct MemoryUse {
   }
 };
 
-MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers);
+/// Each link to another node gets its full share, as far as the bound allows. None gets less than it
+/// needs to work at all.
+MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers, std::size_t bound_bytes);
 
 /// By rank: the memory of its links in the endgame's tree, which is the same on any grid.
 std::vector<std::size_t> tree_bytes_by_rank(const Shape& shape);
@@ -53,13 +55,18 @@ class PeakDemand {
 
   int neighbours() const { return neighbours_; }
   int tcp_links() const { return tcp_links_; }
-  std::size_t memory_bytes(const BufferSizes& buffers) const;
+  std::size_t memory_bytes(const BufferSizes& buffers, std::size_t bound_bytes) const;
+  /// The smallest bound that allows these buffers. A process with far more links to other nodes than
+  /// most have, such as one that is alone on its node, makes do with smaller shares for them.
+  std::size_t least_bytes(const BufferSizes& buffers) const;
 
  private:
   void include(const Demand& demand);
 
   int neighbours_ = 0;
   int tcp_links_ = 0;
+  /// No process is promised full shares for more than so many.
+  int usual_tcp_links_ = 0;
   /// Which process needs the most memory depends on the buffer sizes. It is one of these.
   std::vector<Demand> contenders_;
 };

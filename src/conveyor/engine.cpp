@@ -9,23 +9,14 @@
 namespace relay {
 namespace {
 
-std::vector<Porter> make_porters(std::vector<HopRoutes> hops, const Engine::MakeLink& make_link) {
+std::vector<Porter> make_porters(std::vector<HopRoutes> hops, const Engine::MakeLinks& make_links,
+                                 int crowding) {
   std::vector<Porter> porters;
   for (HopRoutes& routes : hops) {
-    const int hop = static_cast<int>(porters.size());
-    std::vector<std::unique_ptr<Link>> links;
-    for (const Rank peer : routes.peers) links.push_back(make_link({hop, peer}));
-    porters.emplace_back(std::move(routes), std::move(links));
+    LinkSet links = make_links(static_cast<int>(porters.size()), routes.peers);
+    porters.emplace_back(std::move(routes), std::move(links), crowding);
   }
   return porters;
-}
-
-WaveLinks make_wave_links(const TreePosition& tree, const Engine::MakeLink& make_link) {
-  const auto link_to = [&](Rank peer) { return TreeLink{peer, make_link({LinkId::tree, peer})}; };
-  std::vector<TreeLink> children;
-  for (const Rank child : tree.children) children.push_back(link_to(child));
-  if (!tree.parent) return {std::nullopt, std::move(children)};
-  return {link_to(*tree.parent), std::move(children)};
 }
 
 Cause cause_of(const FaultyLink& link, Rank self) {
@@ -46,13 +37,13 @@ Cause cause_of(const FaultyLink& link, Rank self) {
 }  // namespace
 
 Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
-               const TreePosition& tree, const MakeLink& make_link)
+               const TreePosition& tree, const MakeLinks& make_links, int crowding)
     : ledger_(ledger),
       conveyor_(conveyor),
       self_(self),
       first_turns_(std::move(routes.first_turns)),
-      porters_(make_porters(std::move(routes.hops), make_link)),
-      waves_(make_wave_links(tree, make_link)),
+      porters_(make_porters(std::move(routes.hops), make_links, crowding)),
+      waves_(tree, make_links(LinkId::tree, WaveLinks::peers_of(tree))),
       endgame_(ledger, conveyor, waves_.is_root(), waves_.child_count()) {}
 
 Engine::~Engine() {
@@ -64,10 +55,6 @@ Engine::~Engine() {
 void Engine::attach(detail::PushState& push, detail::PullState& pull) {
   push_ = &push;
   pull_ = &pull;
-}
-
-void Engine::set_crowding(int crowding) {
-  for (Porter& porter : porters_) porter.set_crowding(crowding);
 }
 
 void Engine::begin(std::size_t item_bytes, Ending ending) {
@@ -100,10 +87,23 @@ Status Engine::advance(bool no_more_pushes, Time now) {
     if (ledger_.is_halted()) return Status::working;
   }
   // Where deliveries can't push, a vote means that there is nothing left to move.
-  if (!endgame_.has_voted() || ending_ == Ending::when_quiet) move_items(now);
+  if (!endgame_.has_voted() || ending_ == Ending::when_quiet) {
+    move_items(now, is_caller_streaming(now));
+  }
   run_endgame(now);
   report_faults();
   return endgame_.is_done() ? end_epoch(Status::done) : Status::working;
+}
+
+void Engine::flush(Time now) {
+  if (phase_ == Phase::unused) throw MisuseError("flush: no epoch has begun. Call begin() first");
+  if (!is_running() || ledger_.is_halted()) return;
+  pushed_by_last_flush_ = pushed_by_last_advance_ = porters_.front().taken();
+  has_asked_for_room_ = false;
+  streaming_until_ = {};
+  porters_.front().set_time(now);
+  porters_.front().flush(/*is_more_coming=*/false);
+  porters_.front().serve();
 }
 
 bool Engine::admit_push(Rank target) {
@@ -122,6 +122,7 @@ bool Engine::admit_push(Rank target) {
 }
 
 bool Engine::renew_window(std::size_t link) {
+  has_asked_for_room_ = true;
   if (porters_.front().has_had_its_turn()) return false;
   if (!ledger_.is_halted() && porters_.front().renew_window(link)) return true;
   ++refused_;
@@ -149,8 +150,7 @@ bool Engine::expects_more() const {
 std::uint64_t Engine::activity() const {
   std::uint64_t count = porters_.front().taken() + porters_.back().pulled_from(*pull_) +
                         waves_.messages() + epochs_done_;
-  // Sent bytes count too, since a window that leaves for this very process rings no doorbell.
-  for (const Porter& porter : porters_) count += porter.passed_on() + porter.sent_bytes();
+  for (const Porter& porter : porters_) count += porter.activity();
   return count;
 }
 
@@ -205,17 +205,40 @@ void Engine::reopen() {
   set_phase(Phase::open);
 }
 
-Haste Engine::haste_on(std::size_t hop) const {
-  if (hop > 0 && porters_[hop - 1].expects_more()) return Haste::more_coming;
-  if (phase_ != Phase::closed) return is_congested_ ? Haste::more_coming : Haste::none;
-  return hop == 0 && ending_ == Ending::when_closed ? Haste::finished : Haste::ending;
+/// A caller that has pushed, or tried to, since the last advance is taken to have more. One that
+/// has had a turn without is not, unless that was only an instant beside the pushing before it.
+bool Engine::is_caller_streaming(Time now) {
+  constexpr Duration lull_per_item = 1ns;
+  constexpr std::uint64_t most_items = 20'000;
+  const std::uint64_t pushed = porters_.front().taken();
+  const bool has_pushed = std::exchange(pushed_by_last_advance_, pushed) != pushed;
+  const bool has_tried = std::exchange(has_asked_for_room_, false) || has_pushed;
+  if (phase_ == Phase::closed && ending_ == Ending::when_closed) return false;
+
+  if (has_tried) {
+    const auto items = static_cast<int>(std::min(pushed - pushed_by_last_flush_, most_items));
+    streaming_until_ = now + lull_per_item * items;
+  } else if (now >= streaming_until_) {
+    return false;
+  }
+  // A turn without a refusal may be followed by one that does nothing, and that must not nap.
+  if (!is_congested_) deadline_ = streaming_until_;
+  return true;
 }
 
-void Engine::move_items(Time now) {
-  for (std::size_t hop = 0; hop < porters_.size(); ++hop) {
-    if (hop > 0) porters_[hop - 1].forward_to(porters_[hop]);
-    deadline_ = std::min(deadline_, porters_[hop].flush(now, haste_on(hop)));
+void Engine::move_items(Time now, bool is_caller_streaming) {
+  if (!is_caller_streaming) pushed_by_last_flush_ = pushed_by_last_advance_;
+  for (Porter& porter : porters_) porter.set_time(now);
+  deadline_ = std::min(deadline_, porters_.front().flush(is_caller_streaming));
+  for (std::size_t hop = 1; hop < porters_.size(); ++hop) {
+    Porter& earlier = porters_[hop - 1];
+    earlier.forward_to(porters_[hop]);
+    deadline_ = std::min({deadline_, earlier.serve(), porters_[hop].flush(earlier.expects_more())});
+    if (const Time until = earlier.expects_more_until(); until > now) {
+      deadline_ = std::min(deadline_, until);
+    }
   }
+  deadline_ = std::min(deadline_, porters_.back().serve());
 }
 
 void Engine::run_endgame(Time now) {

@@ -17,11 +17,12 @@ namespace relay {
 
 class Engine {
  public:
-  using MakeLink = std::function<std::unique_ptr<Link>(LinkId)>;
+  using MakeLinks = std::function<LinkSet(int hop, std::span<const Rank> peers)>;
 
-  /// Calls `make_link` once for each of this process's links.
+  /// Calls `make_links` once for each hop, and for LinkId::tree. `crowding` processes share this
+  /// one's core.
   Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes, const TreePosition& tree,
-         const MakeLink& make_link);
+         const MakeLinks& make_links, int crowding = 1);
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
   /// In the middle of an epoch, this fails the job: the others would wait for ever.
@@ -30,12 +31,10 @@ class Engine {
   /// Where the inline push and pull keep their state. Call again if that moves.
   void attach(detail::PushState& push, detail::PullState& pull);
 
-  /// How many processes share this one's core. The more, the longer a jam holds buffers back.
-  void set_crowding(int crowding);
-
   // The operations of relay/conveyor_base.hpp. Misuse throws MisuseError.
   void begin(std::size_t item_bytes, Ending ending);
   Status advance(bool no_more_pushes, Time now);
+  void flush(Time now);
   bool admit_push(Rank target);
   bool renew_window(std::size_t link);
   bool next_arrivals();
@@ -65,8 +64,8 @@ class Engine {
   void set_phase(Phase phase);
   void note_closing(bool no_more_pushes);
   void reopen();
-  Haste haste_on(std::size_t hop) const;
-  void move_items(Time now);
+  bool is_caller_streaming(Time now);
+  void move_items(Time now, bool is_caller_streaming);
   void run_endgame(Time now);
   void report_faults();
   Status end_epoch(Status outcome);
@@ -92,6 +91,11 @@ class Engine {
   std::uint64_t refused_ = 0;
   std::uint64_t refused_by_last_advance_ = 0;
   bool is_congested_ = false;
+  // What is_caller_streaming() goes by.
+  bool has_asked_for_room_ = false;
+  std::uint64_t pushed_by_last_advance_ = 0;
+  std::uint64_t pushed_by_last_flush_ = 0;
+  Time streaming_until_{};
   std::uint64_t epochs_done_ = 0;
 };
 

@@ -63,7 +63,16 @@ int Plan::neighbours_of(Rank rank) const {
 }
 
 std::size_t Plan::memory_bytes_of(Rank rank) const {
-  return memory_use(demand_of(rank), buffers()).total();
+  return memory_use_of(rank).total();
+}
+
+MemoryUse Plan::memory_use_of(Rank rank) const {
+  return memory_use(demand_of(rank), buffers(), bound_bytes());
+}
+
+GatewaySizes Plan::gateway_of(Rank rank, int links) const {
+  const std::size_t share_bytes = memory_use_of(rank).tcp_link_bytes / demand_of(rank).tcp_links;
+  return GatewaySizes::within(links * share_bytes, links, buffers().frame_bytes);
 }
 
 Demand Plan::demand_of(Rank rank) const {

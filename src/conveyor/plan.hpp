@@ -8,6 +8,7 @@
 
 #include "conveyor/choice.hpp"
 #include "conveyor/demand.hpp"
+#include "porter/gateway_sizes.hpp"
 #include "relay/base/options.hpp"
 #include "route/grid.hpp"
 #include "route/routes.hpp"
@@ -35,6 +36,9 @@ class Plan {
   int neighbours_of(Rank rank) const;
   /// The bound of P9 for one process.
   std::size_t memory_bytes_of(Rank rank) const;
+  MemoryUse memory_use_of(Rank rank) const;
+  /// For a hop on which that process has so many links to other nodes.
+  GatewaySizes gateway_of(Rank rank, int links) const;
   Demand demand_of(Rank rank) const;
 
   const Grid& grid() const { return *choice_.grid; }
@@ -43,7 +47,7 @@ class Plan {
   /// No route crosses the network more often.
   int network_crossings() const { return choice_.network_crossings; }
   int max_neighbours() const { return choice_.peak.neighbours(); }
-  std::size_t max_memory_bytes() const { return choice_.peak.memory_bytes(buffers()); }
+  std::size_t max_memory_bytes() const { return choice_.peak.memory_bytes(buffers(), bound_bytes()); }
 
  private:
   std::vector<std::size_t> tree_bytes_;

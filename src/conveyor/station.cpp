@@ -47,8 +47,7 @@ void Station::connect(const ConveyorOptions& options) {
     const TreePosition tree = tree_position(generation.shape, generation.self);
     Wiring wiring{*process_, generation, conveyor, plan, routes, tree, adapter_};
     engine_.emplace(generation.ledger, conveyor, generation.self, std::move(routes), tree,
-                    [&](LinkId id) { return wiring.make_link(id); });
-    engine_->set_crowding(process_->waiter().crowding());
+                    std::bind_front(&Wiring::make_links, &wiring), process_->waiter().crowding());
     probe_->attach(*engine_);
     has_sockets_ = wiring.has_sockets();
   } catch (const std::exception& error) {

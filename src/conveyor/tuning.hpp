@@ -24,27 +24,26 @@ inline int neighbour_limit(int job_size) {
   return limit;
 }
 
-// All buffers grow with one number, the *unit*, each between its own minimum and cap. A frame is
-// one unit, and a socket the smallest in which that travels as one packet. A ring is half a unit
-// until frames are full-sized, since a packet costs far more than a block, and then catches up.
-inline constexpr std::size_t half_units_per_socket = 5;
+// All buffers grow with one number, the *unit*, each between its own minimum and cap. A ring is one
+// unit. A link to another node brings its gateway five and a half, of which the kernel's share is
+// about a quarter.
+inline constexpr std::size_t half_units_per_network_link = 11;
+inline constexpr std::size_t sockets_per_network_link = 4;
 inline constexpr std::size_t blocks_per_ring = 4;
 inline constexpr std::size_t min_blocks_per_ring = 2;
 
-/// From here on a socket holds four full-sized frames, and larger buffers are not worth another
-/// hop.
-inline constexpr std::size_t comfortable_unit_bytes = 90 * kib;
+/// From here on, larger buffers are not worth another hop.
+inline constexpr std::size_t comfortable_unit_bytes = 100 * kib;
 
-// Smaller buffers than these are not worth saving a network crossing. With sockets of 32 KiB,
-// 1,000 nodes of 16 would miss the default bound.
-inline constexpr std::size_t min_socket_bytes = 24 * kib;
-inline constexpr std::size_t min_frame_bytes = 4 * kib;
+// Smaller buffers than these are not worth saving a network crossing.
+inline constexpr std::size_t min_socket_bytes = 12 * kib;
+inline constexpr std::size_t min_frame_bytes = 2 * kib;
 inline constexpr std::size_t min_ring_bytes = 4 * kib;
 
-// A frame fits one packet even of the largest size, 60,000 bytes or so. The caps on rings and
-// sockets are for the default bound, and grow in proportion to a larger one, up to the last.
+// The caps on rings and sockets are for the default bound, and grow in proportion to a larger one,
+// up to the last.
 inline constexpr std::size_t max_block_bytes = 32 * kib;
-inline constexpr std::size_t max_frame_bytes = 56 * kib;
+inline constexpr std::size_t max_frame_bytes = 16 * kib;
 inline constexpr std::size_t max_ring_bytes = 128 * kib;
 inline constexpr std::size_t max_socket_bytes = 1 * mib;
 inline constexpr std::size_t max_buffer_bytes = 1024 * mib - kib;

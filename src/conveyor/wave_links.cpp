@@ -4,8 +4,16 @@
 
 namespace relay {
 
-WaveLinks::WaveLinks(std::optional<TreeLink> parent, std::vector<TreeLink> children)
-    : parent_(std::move(parent)), children_(std::move(children)) {
+std::vector<Rank> WaveLinks::peers_of(const TreePosition& tree) {
+  std::vector<Rank> peers = tree.children;
+  if (tree.parent) peers.push_back(*tree.parent);
+  return peers;
+}
+
+WaveLinks::WaveLinks(const TreePosition& tree, LinkSet set) : gateway_(std::move(set.gateway)) {
+  auto next = set.links.begin();
+  for (const Rank child : tree.children) children_.push_back({child, std::move(*next++)});
+  if (tree.parent) parent_ = {*tree.parent, std::move(*next)};
   // These links stay in one epoch for life: `done` is still on its way when its sender moves on.
   for (Link* const link : links()) link->begin({1, sizeof(WaveMessage), sizeof(WaveMessage)});
 }
@@ -29,8 +37,11 @@ void WaveLinks::feed(Endgame& endgame) {
 
 void WaveLinks::send(const Endgame::Output& output) {
   if (output.to_parent) send_on(*parent_->link, *output.to_parent);
-  if (!output.to_children) return;
-  for (const TreeLink& child : children_) send_on(*child.link, *output.to_children);
+  if (output.to_children) {
+    for (const TreeLink& child : children_) send_on(*child.link, *output.to_children);
+  }
+  // Answers carry the credit back, so no message waits for any, and this needs no timer.
+  if (gateway_ && (output.to_parent || output.to_children)) gateway_->serve();
 }
 
 std::optional<FaultyLink> WaveLinks::find_fault(bool may_children_close) const {
@@ -68,7 +79,7 @@ void WaveLinks::send_on(Link& link, const WaveMessage& message) {
   const std::span<std::byte> room = link.reserve();
   if (room.empty()) return;
   std::memcpy(room.data(), &message, sizeof message);
-  link.send(sizeof message);
+  link.send(sizeof message, SendReason::last);
   ++messages_;
 }
 

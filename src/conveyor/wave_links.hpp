@@ -8,17 +8,16 @@
 #include "endgame/endgame.hpp"
 #include "link/link.hpp"
 #include "porter/porter.hpp"
+#include "route/tree.hpp"
 
 namespace relay {
 
-struct TreeLink {
-  Rank peer = 0;
-  std::unique_ptr<Link> link;
-};
-
 class WaveLinks {
  public:
-  WaveLinks(std::optional<TreeLink> parent, std::vector<TreeLink> children);
+  /// The peers that the links must lead to, in order.
+  static std::vector<Rank> peers_of(const TreePosition& tree);
+
+  WaveLinks(const TreePosition& tree, LinkSet set);
 
   bool is_root() const { return !parent_; }
   std::size_t child_count() const { return children_.size(); }
@@ -35,9 +34,15 @@ class WaveLinks {
   std::vector<Link*> links() const;
 
  private:
+  struct TreeLink {
+    Rank peer = 0;
+    std::unique_ptr<Link> link;
+  };
+
   std::optional<WaveMessage> receive_from(Link& link);
   void send_on(Link& link, const WaveMessage& message);
 
+  std::unique_ptr<Gateway> gateway_;
   std::optional<TreeLink> parent_;
   std::vector<TreeLink> children_;
   std::uint64_t messages_ = 0;

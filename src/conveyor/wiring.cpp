@@ -2,7 +2,7 @@
 
 #include "link/footprint.hpp"
 #include "link/ring_link.hpp"
-#include "link/tcp_link.hpp"
+#include "link/tcp_stream.hpp"
 #include "os/cores.hpp"
 
 namespace relay {
@@ -12,7 +12,7 @@ class DeadLink final : public Link {
  public:
   void begin(const Cargo&) override {}
   std::span<std::byte> reserve() override { return {}; }
-  void send(std::size_t) override {}
+  void send(std::size_t, SendReason) override {}
   std::span<const std::byte> peek() override { return {}; }
   void release(std::size_t) override {}
 };
@@ -49,68 +49,103 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
   std::vector<LinkOrder> orders;
   const auto order = [&](LinkId id) {
     if (id.peer == generation.self) return;
-    const BufferSizes& buffers = buffers_of(id);
-    const BufferSizes& connection = is_on_fabric(id) ? escort_buffers : buffers;
-    orders.push_back({id, connection.socket_bytes, RingLink::shared_bytes(buffers)});
+    orders.push_back({id, RingLink::shared_bytes(buffers_of(id))});
   };
-  if (tree.parent) order({LinkId::tree, *tree.parent});
-  for (const Rank child : tree.children) order({LinkId::tree, child});
+  for (const Rank peer : WaveLinks::peers_of(tree)) order({LinkId::tree, peer});
   for (int hop = 0; hop < plan.hops(); ++hop) {
     for (const Rank peer : routes.hops[hop].peers) order({hop, peer});
   }
   parts_ = process.connect_links(generation, conveyor, plan.fingerprint(), orders);
 }
 
-std::unique_ptr<Link> Wiring::make_link(LinkId id) {
-  if (!parts_) return std::make_unique<DeadLink>();
-  const BufferSizes& buffers = buffers_of(id);
-  const auto paced = [&](std::unique_ptr<RingLink> ring) {
-    if (id.hop != LinkId::tree && process_.waiter().crowding() > 1) ring->send_in_batches();
-    if (id.hop != LinkId::tree && is_hop_cold_[id.hop]) ring->expect_cold_caches();
-    return ring;
+LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
+  LinkSet set;
+  const auto is_remote = [&](Rank peer) {
+    return !generation_.shape.share_node(generation_.self, peer);
   };
-  if (id.peer == generation_.self) return paced(std::make_unique<RingLink>(buffers));
+  const auto remote_count = static_cast<int>(std::ranges::count_if(peers, is_remote));
+  std::size_t credit_bytes = 0;
+  if (parts_ && remote_count > 0) {
+    const Gateway::Settings settings = gateway_settings(hop, remote_count);
+    set.gateway = std::make_unique<Gateway>(settings);
+    credit_bytes = settings.sizes.link_credit() * settings.sizes.block_bytes;
+  }
+  for (const Rank peer : peers) {
+    if (!parts_) {
+      set.links.push_back(std::make_unique<DeadLink>());
+    } else if (is_remote(peer)) {
+      set.links.push_back(make_network_link({hop, peer}, *set.gateway, credit_bytes));
+    } else {
+      set.links.push_back(make_ring_link({hop, peer}));
+    }
+  }
+  return set;
+}
 
-  LinkParts parts = std::move(parts_->at(id));
-  if (!parts.connection) {
-    return paced(std::make_unique<RingLink>(
+Gateway::Settings Wiring::gateway_settings(int hop, int links) const {
+  if (hop == LinkId::tree) {
+    return {.sizes = GatewaySizes::for_notes(links, tree_link_buffers.frame_bytes),
+            .counts_acknowledgements = false};
+  }
+  return {.sizes = plan_.gateway_of(generation_.self, links),
+          .may_pack = plan_.may_pack(),
+          .patience = Patience{process_.waiter().crowding()}.longest()};
+}
+
+std::unique_ptr<Link> Wiring::make_ring_link(LinkId id) {
+  const BufferSizes& buffers = buffers_of(id);
+  std::unique_ptr<RingLink> ring;
+  if (id.peer == generation_.self) {
+    ring = std::make_unique<RingLink>(buffers);
+  } else {
+    LinkParts parts = std::move(parts_->at(id));
+    ring = std::make_unique<RingLink>(
         os::Mapping::shared(parts.shared_memory, RingLink::shared_bytes(buffers)),
         generation_.self < id.peer ? RingLink::End::first : RingLink::End::second, buffers,
-        process_.doorbell_of(generation_.roster.members[id.peer], parts)));
+        process_.doorbell_of(generation_.roster.members[id.peer], parts));
   }
+  if (id.hop != LinkId::tree && process_.waiter().crowding() > 1) ring->send_in_batches();
+  if (id.hop != LinkId::tree && is_hop_cold_[id.hop]) ring->expect_cold_caches();
+  return ring;
+}
 
+std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
+                                                std::size_t credit_bytes) {
   has_sockets_ = true;
-  os::Socket& socket = parts.connection->socket;
-  // Links send in bursts, within a window that is already small. Pacing those only costs timers.
+  std::unique_ptr<Channel> connection = std::move(parts_->at(id).connection);
+  os::Socket& socket = connection->socket();
+  // Links send in bursts that the receiver has paced. Pacing those again only costs timers.
   socket.avoid_pacing();
-  // A paused peer's kernel may drop a packet that it had invited. Retries would grow to minutes
-  // apart, and the end of the pause does not hasten them.
+  // Nothing may follow the end of a burst to show that a packet was lost.
   socket.retry_steadily();
   // An end that only waits would never find out that the other end has been reset.
   socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout));
   // A parent in the tree may close with `done` still on its way. No other end has anything left to
   // say, and its reset frees the ports at once, which an orderly close would hold for a minute.
   if (id.hop != LinkId::tree || id.peer == parent_) socket.reset_on_close();
-  if (is_on_fabric(id)) return make_fabric_link(std::move(*parts.connection));
-  return std::make_unique<TcpLink>(std::move(*parts.connection), process_.waiter().poller(),
-                                   buffers, plan_.may_pack());
+
+  // The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
+  const FrameSequences sequences = connection->frame_sequences();
+  if (plan_.fabric() != Fabric::tcp && id.hop != LinkId::tree) {
+    return gateway.add_link(make_fabric_stream(std::move(connection)), sequences);
+  }
+  // While this process is paused its kernel must take all that was granted, or it might drop
+  // packets that it had invited. The sender's retries would then grow to minutes apart.
+  constexpr std::size_t overhead_of_small_packets = 4;
+  socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
+  return gateway.add_link(
+      std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller()), sequences);
 }
 
-std::unique_ptr<Link> Wiring::make_fabric_link(Channel::Remains connection) {
+std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> connection) {
   if (!adapter_) {
     adapter_ =
         open_adapter(process_.waiter().poller(), {.fabric = plan_.fabric(),
                                                   .buffers = plan_.buffers(),
-                                                  .may_pack = plan_.may_pack(),
                                                   .timeout = process_.timeouts().timeout,
-                                                  .own_address = connection.socket.own_address()});
+                                                  .own_address = connection->socket().own_address()});
   }
-  return adapter_->make_link(std::move(connection));
-}
-
-/// The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
-bool Wiring::is_on_fabric(LinkId id) const {
-  return plan_.fabric() != Fabric::tcp && id.hop != LinkId::tree;
+  return adapter_->make_stream(std::move(connection));
 }
 
 const BufferSizes& Wiring::buffers_of(LinkId id) const {

@@ -21,13 +21,15 @@ class Wiring {
   Wiring(Process& process, Generation& generation, ConveyorId conveyor, const Plan& plan,
          const Routes& routes, const TreePosition& tree, std::unique_ptr<Adapter>& adapter);
 
-  /// Once for each link. If the generation has failed, the link carries nothing.
-  std::unique_ptr<Link> make_link(LinkId id);
+  /// Once for each hop, and for the tree. If the generation has failed, the links carry nothing.
+  LinkSet make_links(int hop, std::span<const Rank> peers);
   bool has_sockets() const { return has_sockets_; }
 
  private:
-  std::unique_ptr<Link> make_fabric_link(Channel::Remains connection);
-  bool is_on_fabric(LinkId id) const;
+  Gateway::Settings gateway_settings(int hop, int links) const;
+  std::unique_ptr<Link> make_ring_link(LinkId id);
+  std::unique_ptr<Link> make_network_link(LinkId id, Gateway& gateway, std::size_t credit_bytes);
+  std::unique_ptr<Stream> make_fabric_stream(std::unique_ptr<Channel> connection);
   const BufferSizes& buffers_of(LinkId id) const;
 
   Process& process_;

@@ -90,8 +90,7 @@ void Line::dial(Time now) {
   dialled_at_ = now;
   next_examination_ = address_.is_local() ? never : now + switchboard_.timeouts.timeout;
   try {
-    channel_ = Channel::dial(switchboard_.poller, address_, switchboard_.secret, hello_.callee(),
-                             hello_.link && !address_.is_local() ? hello_.link->socket_bytes : 0);
+    channel_ = Channel::dial(switchboard_.poller, address_, switchboard_.secret, hello_.callee());
   } catch (const os::Exhausted& error) {
     if (!std::exchange(patient_attempt_, nullptr)) switchboard_.shortage = error.what();
     drop(now);

@@ -36,7 +36,7 @@ void LinkBroker::order(ConveyorId conveyor, std::uint64_t plan, const std::vecto
     if (peer < generation_.self) continue;
 
     Hello hello = hello_to(peer, Purpose::link, generation_);
-    hello.link = {conveyor, link.id.hop, plan, link.socket_bytes};
+    hello.link = {conveyor, link.id.hop, plan};
     const os::Address address = address_of(peer, generation_);
     os::Descriptor memory;
     Line::Extras extras;
@@ -65,7 +65,6 @@ void LinkBroker::welcome(Rank rank, const LinkRequest& request, std::unique_ptr<
     visit.parts = parts_from(channel->take_descriptors());
     tell(*channel, Accepted{}, doorbell_.descriptors());
   } else {
-    channel->socket().limit_buffers(request.socket_bytes);
     tell(*channel, Accepted{});
   }
   visit.channel = std::move(channel);
@@ -93,7 +92,8 @@ bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
       parts = parts_from(channel->take_descriptors());
       parts.shared_memory = std::move(call.shared_memory);
     } else {
-      parts.connection = std::move(*channel).dismantle();
+      channel->leave_poller();
+      parts.connection = std::move(channel);
     }
     return true;
   }
@@ -119,8 +119,9 @@ bool LinkBroker::continue_visit(ConveyorId conveyor, LinkId id, Visit& visit, Ti
       switchboard_.wake_by(now + 2ms);
       return false;
     }
-    const std::unique_ptr<Channel> channel = std::move(visit.channel);
-    if (!channel->socket().is_local()) visit.parts.connection = std::move(*channel).dismantle();
+    std::unique_ptr<Channel> channel = std::move(visit.channel);
+    channel->leave_poller();
+    if (!channel->socket().is_local()) visit.parts.connection = std::move(channel);
   }
   if (conveyor != conveyor_) return false;
   if (visit.plan != plan_) {

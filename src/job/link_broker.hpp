@@ -15,15 +15,13 @@ namespace relay {
 
 struct LinkOrder {
   LinkId id;
-  /// For a peer on another node.
-  std::size_t socket_bytes = 0;
   /// For a peer on this node, if this process dials: the link's shared memory.
   std::size_t shared_bytes = 0;
 };
 
-/// What a link is built from: a socket, or else the other three.
+/// What a link is built from: a connection, or else the other three.
 struct LinkParts {
-  std::optional<Channel::Remains> connection;
+  std::unique_ptr<Channel> connection;
   os::Descriptor shared_memory;
   os::Descriptor doorbell_memory;
   os::Descriptor doorbell_bell;

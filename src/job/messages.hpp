@@ -20,10 +20,9 @@ struct LinkRequest {
   int hop = 0;
   /// The fingerprint of the dialler's plan for the conveyor.
   std::uint64_t plan = 0;
-  std::size_t socket_bytes = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.conveyor, self.hop, self.plan, self.socket_bytes);
+    return std::tie(self.conveyor, self.hop, self.plan);
   }
 };
 

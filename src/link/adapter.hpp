@@ -1,11 +1,11 @@
-// A conveyor's way onto a fabric other than TCP. It makes the conveyor's links between nodes, which
+// A conveyor's way onto a fabric other than TCP. It makes the streams of the conveyor's links, which
 // must not outlive it, and moves their bytes only while it is being polled.
 #pragma once
 
 #include <memory>
 
 #include "link/channel.hpp"
-#include "link/link.hpp"
+#include "link/stream.hpp"
 #include "relay/base/options.hpp"
 
 namespace relay {
@@ -15,7 +15,6 @@ class Adapter {
   struct Settings {
     Fabric fabric = Fabric::ucx;
     BufferSizes buffers;
-    bool may_pack = true;
     /// The job's. The fabric must outlast a cut that is shorter.
     Duration timeout{};
     /// Where this process has its TCP connections to other nodes.
@@ -28,7 +27,7 @@ class Adapter {
   virtual ~Adapter() = default;
 
   /// Over `connection`, the two ends tell each other where they are on the fabric.
-  virtual std::unique_ptr<Link> make_link(Channel::Remains connection) = 0;
+  virtual std::unique_ptr<Stream> make_stream(std::unique_ptr<Channel> connection) = 0;
   /// Never blocks. Returns whether anything happened.
   virtual bool poll() = 0;
   /// Has the next event wake the poller. Returns false if one has come since the last poll().

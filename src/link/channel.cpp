@@ -20,17 +20,11 @@ Channel::~Channel() {
 }
 
 std::unique_ptr<Channel> Channel::dial(os::Poller& poller, const os::Address& address,
-                                       const Secret& secret, Callee callee,
-                                       std::size_t socket_bytes) {
+                                       const Secret& secret, Callee callee) {
   std::unique_ptr<Channel> channel{
       new Channel{os::Socket::open(address), Handshake::of_dialler(secret, callee, address)}};
-  // The first packet fixes the window's scale, by half the buffer. One of up to 128 KiB would get
-  // none, and so a window of 64 KiB and packets of 32. A first window is no larger than 64 anyway.
-  const bool needs_scale = socket_bytes > os::largest_packet_bytes;
-  if (socket_bytes > 0 && !needs_scale) channel->socket_.limit_buffers(socket_bytes);
   channel->address_ = address;
   channel->continue_connecting();
-  if (needs_scale) channel->socket_.limit_buffers(socket_bytes);
   // Only now, because a socket that is not yet connecting polls as hung up.
   channel->readiness_.emplace(poller, channel->socket_.descriptor(),
                               os::Readiness::Interest::reading_and_writing);
@@ -101,9 +95,9 @@ bool Channel::flush() {
   return is_flushed();
 }
 
-Channel::Remains Channel::dismantle() && {
-  readiness_.reset();
-  return {std::move(socket_), handshake_.frame_sequences()};
+void Channel::move_to(os::Poller& poller) {
+  readiness_.emplace(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing);
+  readiness_->readable = readiness_->writable = true;
 }
 
 void Channel::continue_connecting() {

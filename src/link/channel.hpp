@@ -32,16 +32,8 @@ class Channel {
     broken,       ///< Reset, or damaged.
   };
 
-  /// The socket, and keys that nothing has used yet, for a data link to carry on with.
-  struct Remains {
-    os::Socket socket;
-    FrameSequences sequences;
-  };
-
-  /// With socket_bytes, the kernel's buffers are limited from the first packet on.
   static std::unique_ptr<Channel> dial(os::Poller& poller, const os::Address& address,
-                                       const Secret& secret, Callee callee,
-                                       std::size_t socket_bytes = 0);
+                                       const Secret& secret, Callee callee);
   static std::unique_ptr<Channel> accept(os::Poller& poller, os::Socket socket,
                                          const Secret& secret, Callees answers_to);
 
@@ -88,8 +80,16 @@ class Channel {
 
   os::Socket& socket() { return socket_; }
   const os::Socket& socket() const { return socket_; }
-  /// The channel must be flushed. It has never read past the last message that it returned.
-  Remains dismantle() &&;
+
+  // For a data link, which another thread takes over. The channel must be flushed. It has never
+  // read past the last message that it returned.
+
+  /// After this it can only be moved to a poller or dismantled.
+  void leave_poller() { readiness_.reset(); }
+  void move_to(os::Poller& poller);
+  os::Socket dismantle() && { return std::move(socket_); }
+  /// With keys that nothing has used yet.
+  FrameSequences frame_sequences() const { return handshake_.frame_sequences(); }
 
  private:
   struct Outgoing {

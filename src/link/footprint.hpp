@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstddef>
 
-#include "os/socket.hpp"
 #include "relay/base/options.hpp"
 
 namespace relay {
@@ -14,7 +13,7 @@ inline constexpr std::size_t page_bytes = 4096;
 
 /// The links of the endgame's tree carry a few small messages an epoch.
 inline constexpr BufferSizes tree_link_buffers{
-    .ring_bytes = 1024, .block_bytes = 256, .frame_bytes = 256, .socket_bytes = 8192};
+    .ring_bytes = 1024, .block_bytes = 256, .frame_bytes = 128};
 
 constexpr std::size_t round_up(std::size_t bytes, std::size_t unit) {
   return (bytes + unit - 1) / unit * unit;
@@ -38,38 +37,19 @@ constexpr std::size_t ring_link_footprint(const BufferSizes& sizes) {
   return ring_mapping_bytes(sizes) + peer_doorbell_bytes + stage_bytes + object_bytes;
 }
 
-/// One direction of a TCP link in user space: a frame, its header, the next header, and the
-/// slack in which it is packed or unpacked.
-constexpr std::size_t frame_buffer_bytes(const BufferSizes& sizes) {
-  return sizes.frame_bytes + 128;
-}
-
-/// Both directions of a TCP link in the kernel. Linux checks a socket's limit before it takes on a
-/// packet, not after, so each queue can pass it by one.
-constexpr std::size_t socket_queues_bytes(const BufferSizes& sizes) {
-  const std::size_t excess_bytes = os::packet_bytes(sizes.socket_bytes) + page_bytes;
-  return sizes.socket_bytes + os::send_buffer_bytes(sizes.socket_bytes) + 2 * excess_bytes;
-}
-
-inline constexpr std::size_t tcp_link_object_bytes = 1024;
-
-constexpr std::size_t tcp_link_footprint(const BufferSizes& sizes) {
-  return 2 * frame_buffer_bytes(sizes) + socket_queues_bytes(sizes) + tcp_link_object_bytes;
-}
-
-// A UCX link has the frame buffers of a TCP link, and spends the rest of that link's footprint on
-// its inbox and, over UCX's TCP transport, on the kernel's buffers.
+// A UCX link spends what the kernel would hold for a TCP link on its inbox and, over UCX's TCP
+// transport, on the kernel's buffers.
 
 constexpr std::size_t ucx_window_bytes(const BufferSizes& sizes) {
-  return std::max(sizes.socket_bytes / 2, page_bytes);
+  return std::max(sizes.socket_bytes / 3, page_bytes);
 }
 
 constexpr std::size_t ucx_socket_bytes(const BufferSizes& sizes) {
-  return sizes.socket_bytes / 4 * 3;
+  return std::max(sizes.socket_bytes / 3, 4 * page_bytes);
 }
 
-/// The TCP connection beside a UCX link. A frame must hold a worker's address.
-inline constexpr BufferSizes escort_buffers{.frame_bytes = 4096, .socket_bytes = 8192};
+/// Each buffer of the TCP connection beside a UCX link.
+inline constexpr std::size_t escort_socket_bytes = 8192;
 /// The packets of UCX's TCP transport.
 inline constexpr std::size_t ucx_segment_bytes = 16384;
 
@@ -77,9 +57,9 @@ inline constexpr std::size_t ucx_segment_bytes = 16384;
 /// TCP transport, in which an endpoint may hold one segment to send and room for two to receive.
 constexpr std::size_t ucx_extra_bytes(std::size_t links) {
   constexpr std::size_t worker_bytes = 384 * page_bytes;
-  constexpr std::size_t endpoint_bytes = 3 * ucx_segment_bytes + 2 * page_bytes;
+  constexpr std::size_t endpoint_bytes = 3 * ucx_segment_bytes + 8 * page_bytes;
   if (links == 0) return 0;
-  return worker_bytes + links * (tcp_link_footprint(escort_buffers) + endpoint_bytes);
+  return worker_bytes + links * (3 * escort_socket_bytes + endpoint_bytes);
 }
 
 }  // namespace relay

@@ -2,8 +2,6 @@
 
 #include <sodium.h>
 
-#include <cstring>
-
 #include "link/checksum.hpp"
 
 namespace relay {
@@ -11,36 +9,24 @@ namespace relay {
 FrameSequence::FrameSequence(std::uint64_t key_low, std::uint64_t key_high)
     : key_{key_low, key_high}, seed_(derive(Use::seed)[0]), masks_(derive(Use::masks)) {}
 
-void FrameSequence::seal(std::span<std::byte> frame, std::uint32_t epoch, std::uint32_t item_bytes,
-                         bool is_packed, bool has_more) {
-  const auto payload = frame.subspan(frame_header_bytes);
-  FrameHeader header{.payload_checksum = checksum_of(payload),
-                     .payload_bytes = static_cast<std::uint32_t>(payload.size()),
-                     .epoch = epoch,
-                     .item_bytes = item_bytes,
-                     .has_more = has_more,
-                     .is_packed = is_packed};
+void FrameSequence::seal(FrameHeader& header, FramePayload payload) {
+  header.blocks = static_cast<std::uint8_t>(payload.size());
+  for (std::size_t block = 0; block < payload.size(); ++block) {
+    header.block_bytes[block] = static_cast<std::uint32_t>(payload[block].size());
+  }
+  header.payload_checksum = checksum_of(payload);
   header.header_checksum = checksum_of(header);
-  std::memcpy(frame.data(), &header, sizeof header);
   move_on();
 }
 
-std::optional<FrameHeader> FrameSequence::check_header(std::span<const std::byte> bytes) const {
-  FrameHeader header;
-  std::memcpy(&header, bytes.data(), sizeof header);
-  if (header.header_checksum != checksum_of(header)) return std::nullopt;
-  return header;
+bool FrameSequence::check_header(const FrameHeader& header) const {
+  return header.header_checksum == checksum_of(header);
 }
 
-bool FrameSequence::check_payload(const FrameHeader& header, std::span<const std::byte> payload) {
+bool FrameSequence::check_payload(const FrameHeader& header, FramePayload payload) {
   if (header.payload_checksum != checksum_of(payload)) return false;
   move_on();
   return true;
-}
-
-FrameSequence FrameSequence::branch() const {
-  const Words key = derive(Use::branch);
-  return FrameSequence{key[0], key[1]};
 }
 
 FrameSequence::Words FrameSequence::derive(Use use, std::uint64_t number) const {
@@ -58,8 +44,10 @@ void FrameSequence::move_on() {
   masks_ = derive(Use::masks, ++number_);
 }
 
-std::uint64_t FrameSequence::checksum_of(std::span<const std::byte> payload) const {
-  return checksum(payload, seed_) ^ masks_[0];
+std::uint64_t FrameSequence::checksum_of(FramePayload payload) const {
+  std::uint64_t sum = seed_;
+  for (const std::span<const std::byte> block : payload) sum = checksum(block, sum);
+  return sum ^ masks_[0];
 }
 
 std::uint32_t FrameSequence::checksum_of(const FrameHeader& header) const {

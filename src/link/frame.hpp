@@ -16,22 +16,37 @@
 
 namespace relay {
 
+/// A frame is this header and then up to eight blocks of records. One without blocks carries only
+/// the header's news.
 struct FrameHeader {
+  static constexpr std::size_t max_blocks = 8;
+
   std::uint64_t payload_checksum = 0;
-  std::uint32_t payload_bytes = 0;
   /// The low bits of the epoch and the size of its items.
   std::uint32_t epoch = 0;
-  std::uint32_t item_bytes : 30 = 0;
-  /// The sender already has more for this link.
-  std::uint32_t has_more : 1 = 0;
-  /// The payload is in the form of packing.hpp. Its size and checksum are of that form.
-  std::uint32_t is_packed : 1 = 0;
+  std::uint32_t item_bytes = 0;
+  /// How many more blocks may be sent the other way.
+  std::uint32_t credit = 0;
+  /// How many blocks are ready to follow this frame. Beyond its credit, this is how a sender asks.
+  std::uint32_t backlog = 0;
+  std::uint8_t blocks = 0;
+  /// A bit for each block that is in the form of packing.hpp.
+  std::uint8_t packed = 0;
+  /// See Link::has_more().
+  std::uint8_t has_more = 0;
+  /// Packets to this receiver have been lost since the last frame.
+  std::uint8_t saw_loss = 0;
+  /// As they travel.
+  std::array<std::uint32_t, max_blocks> block_bytes{};
   /// The header is checked by itself, or a damaged length would leave its reader waiting for ever.
   std::uint32_t header_checksum = 0;
 };
 
 inline constexpr std::size_t frame_header_bytes = sizeof(FrameHeader);
-static_assert(frame_header_bytes == 24);
+static_assert(frame_header_bytes == 64);
+
+/// A frame's blocks, wherever in memory each may be.
+using FramePayload = std::span<const std::span<std::byte>>;
 
 /// One direction of a connection. The writer seals frames with one copy, and the reader checks them
 /// with another.
@@ -40,25 +55,21 @@ class FrameSequence {
   FrameSequence() : FrameSequence(0) {}
   explicit FrameSequence(std::uint64_t key_low, std::uint64_t key_high = 0);
 
-  /// Fills in the header at the front of `frame`; the rest of it is the payload.
-  void seal(std::span<std::byte> frame, std::uint32_t epoch = 0, std::uint32_t item_bytes = 0,
-            bool is_packed = false, bool has_more = false);
+  /// Fills in the sizes and the checksums.
+  void seal(FrameHeader& header, FramePayload payload);
 
-  /// The next frame's header, from the front of `bytes`, or nothing if it is damaged.
-  std::optional<FrameHeader> check_header(std::span<const std::byte> bytes) const;
+  /// Whether this is the next frame's header, undamaged.
+  bool check_header(const FrameHeader& header) const;
   /// If the payload is intact, moves on to the next frame.
-  bool check_payload(const FrameHeader& header, std::span<const std::byte> payload);
-
-  /// For a second stream between the same two ends, whose frames can't pass for this one's.
-  FrameSequence branch() const;
+  bool check_payload(const FrameHeader& header, FramePayload payload);
 
  private:
   using Words = std::array<std::uint64_t, 2>;
-  enum class Use : std::uint64_t { seed, masks, branch };
+  enum class Use : std::uint64_t { seed, masks };
 
   Words derive(Use use, std::uint64_t number = 0) const;
   void move_on();
-  std::uint64_t checksum_of(std::span<const std::byte> payload) const;
+  std::uint64_t checksum_of(FramePayload payload) const;
   std::uint32_t checksum_of(const FrameHeader& header) const;
 
   Words key_;

@@ -1,5 +1,5 @@
 // The seam between a porter and a transport: a first-in, first-out path in both directions between
-// two processes. It is crossed once a buffer, never once an item, and no call blocks.
+// two processes. It is crossed once a block, never once an item, and no call blocks.
 #pragma once
 
 #include <compare>
@@ -30,6 +30,13 @@ struct Cargo {
   std::size_t record_bytes = 0;
 };
 
+/// Why a block is being sent.
+enum class SendReason : std::uint8_t {
+  full,     ///< More is coming, and the link may wait for it.
+  overdue,  ///< More is coming, but all that was sent so far has waited enough.
+  last,     ///< No more is known to be coming, so nobody further on should wait for it.
+};
+
 enum class LinkFault : std::uint8_t {
   none,
   closed,      ///< The peer has let go of the link, and all that it sent has been read.
@@ -56,17 +63,13 @@ class Link {
   /// earlier or later: what it sends is held back until this end is in the same epoch.
   virtual void begin(const Cargo& cargo) = 0;
 
-  /// Whether the peer reads the very room that this end fills, and only after it has left the
-  /// cache.
+  /// Whether the room that this end fills is read only after it has left the cache.
   virtual bool outlasts_the_cache() const { return false; }
   /// Room to fill in place, or none for now.
   virtual std::span<std::byte> reserve() = 0;
-  /// Sends the front of the room last reserved, and gives up the rest.
-  virtual void send(std::size_t bytes) = 0;
-  /// The same, for a sender that already has more for this link. The peer may then wait for that.
-  virtual void send_with_more(std::size_t bytes) { send(bytes); }
-  /// Whether what was sent with more is being kept here until that has been sent too, or drain().
-  virtual bool is_holding_back() const { return false; }
+  /// Sends the front of the room last reserved, and gives up the rest. With no bytes, it needs no
+  /// room, and only the reason counts.
+  virtual void send(std::size_t bytes, SendReason reason) = 0;
   /// Carries on with earlier sends. Returns whether they have all left this process.
   virtual bool drain() { return true; }
 
@@ -74,7 +77,7 @@ class Link {
   virtual bool is_pressing() const { return true; }
   /// The oldest records not yet released, or none for now.
   virtual std::span<const std::byte> peek() = 0;
-  /// Whether more is known to follow what was last peeked.
+  /// Whether the peer had said, by the last peek(), that more is coming than has arrived.
   virtual bool has_more() const { return false; }
   /// Gives up the front of what was last peeked.
   virtual void release(std::size_t bytes) = 0;

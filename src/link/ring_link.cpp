@@ -14,10 +14,9 @@ struct RingLink::Counters {
   alignas(128) std::atomic<std::uint64_t> written;
   /// The records up to this count should be read without waiting for more.
   std::atomic<std::uint64_t> pressing;
-  /// `written`, as of the last time that no more was known to follow.
-  std::atomic<std::uint64_t> ended;
   std::atomic<std::uint64_t> epoch;
   std::atomic<std::uint64_t> item_bytes;
+  std::atomic<bool> has_more;
   std::atomic<bool> is_closed;
   // The consumer writes this.
   alignas(128) std::atomic<std::uint64_t> released;
@@ -73,18 +72,13 @@ std::span<std::byte> RingLink::reserve() {
   return {out_.records + out_.slot * cargo_.record_bytes, records * cargo_.record_bytes};
 }
 
-void RingLink::send(std::size_t bytes) {
-  publish(bytes, /*has_more=*/false);
-  press_peer();
-}
-
-void RingLink::send_with_more(std::size_t bytes) {
+void RingLink::send(std::size_t bytes, SendReason reason) {
   // Each may have been long in filling, so P8 allows no more, however large the ring.
-  constexpr int buffers_per_batch = 4;
-  publish(bytes, /*has_more=*/true);
-  if (!sends_in_batches_ || ++unpressed_buffers_ == buffers_per_batch || is_nearly_full()) {
-    press_peer();
-  }
+  constexpr int blocks_per_batch = 4;
+  publish(bytes, /*has_more=*/reason != SendReason::last);
+  const bool can_wait = reason == SendReason::full && sends_in_batches_ &&
+                        ++unpressed_blocks_ < blocks_per_batch && !is_nearly_full();
+  if (!can_wait) press_peer();
 }
 
 void RingLink::publish(std::size_t bytes, bool has_more) {
@@ -95,14 +89,17 @@ void RingLink::publish(std::size_t bytes, bool has_more) {
     has_announced_cargo_ = true;
   }
   move_on(out_, bytes);
-  if (!has_more) out_.counters->ended.store(out_.own_count, std::memory_order_relaxed);
-  // Pairs with the load in look_for_records().
+  // Both pair with the loads in look_for_records(). A reader that sees the end of a stream sees all
+  // its records, and at worst hears of the end a moment late.
   out_.counters->written.store(out_.own_count, std::memory_order_release);
+  out_.counters->has_more.store(has_more, std::memory_order_release);
 }
 
 bool RingLink::is_pressing() const {
-  // A ring that has been let go of must be looked at too, or that would never be noticed.
-  return in_.counters->pressing.load() > in_.own_count || in_.counters->is_closed.load();
+  const Counters& counters = *in_.counters;
+  // The end of a stream, or of the link, may come without records, and must be noticed too.
+  return counters.pressing.load() > in_.own_count || (has_more_ && !counters.has_more.load()) ||
+         counters.is_closed.load();
 }
 
 std::span<const std::byte> RingLink::peek() {
@@ -148,7 +145,7 @@ bool RingLink::is_nearly_full() {
 }
 
 void RingLink::press_peer() {
-  unpressed_buffers_ = 0;
+  unpressed_blocks_ = 0;
   // Pairs with the load in is_pressing(), and with the peer's arming of its doorbell.
   out_.counters->pressing.store(out_.own_count);
   wake_peer();
@@ -158,6 +155,7 @@ void RingLink::look_for_records() {
   const Counters& counters = *in_.counters;
   // In this order, so that nothing sent before the close is missed.
   const bool is_closed = counters.is_closed.load();
+  has_more_ = counters.has_more.load();
   const std::uint64_t written = counters.written.load();
   if (written == in_.own_count) {
     if (is_closed) fault_ = LinkFault::closed;
@@ -167,7 +165,6 @@ void RingLink::look_for_records() {
     fault_ = LinkFault::mismatched;
   } else {
     in_.peers_count = written;
-    has_more_ = counters.ended.load(std::memory_order_relaxed) != written;
   }
 }
 

@@ -25,8 +25,8 @@ class RingLink final : public Link {
   explicit RingLink(const BufferSizes& sizes);
   ~RingLink() override;
 
-  /// From now on send_with_more() neither presses nor wakes the peer until a few buffers are
-  /// waiting, or the ring is nearly full.
+  /// From now on a full block neither presses nor wakes the peer until a few are waiting, or the
+  /// ring is nearly full.
   void send_in_batches() { sends_in_batches_ = true; }
   /// It is one of too many on this machine for the caches to hold.
   void expect_cold_caches() { outlasts_the_cache_ = true; }
@@ -34,8 +34,7 @@ class RingLink final : public Link {
   void begin(const Cargo& cargo) override;
   bool outlasts_the_cache() const override { return outlasts_the_cache_; }
   std::span<std::byte> reserve() override;
-  void send(std::size_t bytes) override;
-  void send_with_more(std::size_t bytes) override;
+  void send(std::size_t bytes, SendReason reason) override;
   bool is_pressing() const override;
   std::span<const std::byte> peek() override;
   bool has_more() const override { return has_more_; }
@@ -77,7 +76,7 @@ class RingLink final : public Link {
   bool has_announced_cargo_ = false;
   bool sends_in_batches_ = false;
   bool outlasts_the_cache_ = false;
-  int unpressed_buffers_ = 0;
+  int unpressed_blocks_ = 0;
   bool has_more_ = false;
 };
 

@@ -4,8 +4,11 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <cerrno>
+#include <cstdint>
+#include <cstdlib>
 
 #include "os/text.hpp"
 
@@ -50,8 +53,26 @@ Mapping Mapping::shared(const Descriptor& memory, std::size_t bytes) {
 }
 
 Mapping Mapping::anonymous(std::size_t bytes) {
-  constexpr int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE;
-  return {::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags, -1, 0), bytes};
+  constexpr std::size_t huge_page_bytes = 2 << 20;
+  constexpr int flags = MAP_PRIVATE | MAP_ANONYMOUS;
+  constexpr int access = PROT_READ | PROT_WRITE;
+  if (bytes < huge_page_bytes || std::getenv("RELAY_X_SMALL_PAGES")) {
+    return {::mmap(nullptr, bytes, access, flags | MAP_POPULATE, -1, 0), bytes};
+  }
+
+  // A huge page must be aligned, so more is mapped and then trimmed at both ends.
+  const auto page_bytes = static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));
+  const std::size_t kept_bytes = (bytes + page_bytes - 1) / page_bytes * page_bytes;
+  const std::size_t wide_bytes = kept_bytes + huge_page_bytes;
+  Mapping mapping{::mmap(nullptr, wide_bytes, access, flags, -1, 0), wide_bytes};
+  std::byte* const wide = mapping.bytes_.data();
+  const std::size_t head_bytes = -reinterpret_cast<std::uintptr_t>(wide) % huge_page_bytes;
+  if (head_bytes > 0) ::munmap(wide, head_bytes);
+  ::munmap(wide + head_bytes + kept_bytes, huge_page_bytes - head_bytes);
+  mapping.bytes_ = {wide + head_bytes, bytes};
+  ::madvise(wide + head_bytes, bytes, MADV_HUGEPAGE);
+  for (std::size_t at = 0; at < bytes; at += page_bytes) mapping.bytes_[at] = {};
+  return mapping;
 }
 
 }  // namespace relay::os

@@ -39,16 +39,6 @@ Poller::Poller() : epoll_(Descriptor::checked(::epoll_create1(EPOLL_CLOEXEC), "c
 }
 
 bool Poller::wait(Duration limit) {
-  if (reminders_.empty()) return wait_for_descriptors(limit);
-  const Time first_due = std::ranges::min(reminders_, {}, &Reminder::due).due;
-  const bool has_event = wait_for_descriptors(std::min(limit, first_due - Clock::now()));
-  const Time now = Clock::now();
-  for (const Reminder& reminder : reminders_) reminder.readiness->writable |= reminder.due <= now;
-  const auto is_over = [](const Reminder& reminder) { return reminder.readiness->writable; };
-  return std::erase_if(reminders_, is_over) > 0 || has_event;
-}
-
-bool Poller::wait_for_descriptors(Duration limit) {
   limit = std::clamp<Duration>(limit, 0s, 1h);
   std::array<epoll_event, 256> events;
   int count = -1;
@@ -66,7 +56,7 @@ bool Poller::wait_for_descriptors(Duration limit) {
     readiness.readable |= ended || (event.events & EPOLLIN) != 0;
     readiness.writable |= ended || (event.events & EPOLLOUT) != 0;
   }
-  if (count == static_cast<int>(events.size())) wait_for_descriptors(0s);
+  if (count == static_cast<int>(events.size())) wait(0s);
   return count > 0;
 }
 
@@ -85,13 +75,7 @@ Readiness::Readiness(Poller& poller, const Descriptor& descriptor, Interest inte
 }
 
 Readiness::~Readiness() {
-  std::erase_if(poller_.reminders_, [&](auto& reminder) { return reminder.readiness == this; });
   ::epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_DEL, watched_, nullptr);
-}
-
-void Readiness::put_off_writing(Time until) {
-  writable = false;
-  poller_.reminders_.push_back({until, this});
 }
 
 Bell::Bell()

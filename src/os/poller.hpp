@@ -3,8 +3,6 @@
 // that of a stalled conveyor, keeps nobody awake.
 #pragma once
 
-#include <vector>
-
 #include "os/clock.hpp"
 #include "os/descriptor.hpp"
 
@@ -23,16 +21,8 @@ class Poller {
  private:
   friend class Readiness;
 
-  struct Reminder {
-    Time due;
-    Readiness* readiness = nullptr;
-  };
-
-  bool wait_for_descriptors(Duration limit);
-
   Descriptor epoll_;
   bool has_fine_timeouts_ = true;
-  std::vector<Reminder> reminders_;
 };
 
 /// One descriptor's flags. It must not outlive the descriptor or the poller. The end of a stream
@@ -45,9 +35,6 @@ class Readiness {
   Readiness(const Readiness&) = delete;
   Readiness& operator=(const Readiness&) = delete;
   ~Readiness();
-
-  /// Clears `writable` until then at the latest, for a wait that the kernel will not end.
-  void put_off_writing(Time until);
 
   bool readable = false;
   bool writable = false;

@@ -15,10 +15,21 @@ namespace relay::os {
 namespace {
 
 constexpr std::size_t max_descriptors = 4;
+constexpr std::size_t largest_buffer_bytes = 1 << 30;
 
 struct alignas(cmsghdr) DescriptorSpace {
   std::array<std::byte, CMSG_SPACE(max_descriptors * sizeof(int))> bytes{};
 };
+
+using Vectors = std::array<iovec, 256>;
+
+msghdr message_of(std::span<const std::span<std::byte>> parts, Vectors& vectors) {
+  const std::size_t count = std::min(parts.size(), vectors.size());
+  for (std::size_t part = 0; part < count; ++part) {
+    vectors[part] = {parts[part].data(), parts[part].size()};
+  }
+  return {.msg_iov = vectors.data(), .msg_iovlen = count};
+}
 
 Transfer transfer_of(ssize_t count) {
   using enum Transfer::Result;
@@ -93,10 +104,7 @@ std::optional<Socket> Socket::accept() {
 
 Transfer Socket::send(std::span<const std::byte> bytes, std::span<const int> descriptors) {
   if (descriptors.empty()) {
-    // MSG_EOR keeps the kernel from joining this to the next.
-    const int flags = MSG_NOSIGNAL | (packet_limit_bytes_ ? MSG_EOR : 0);
-    const std::size_t size = std::min(bytes.size(), packet_limit_bytes_.value_or(bytes.size()));
-    return transfer_of(::send(descriptor_.number(), bytes.data(), size, flags));
+    return transfer_of(::send(descriptor_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
   }
   descriptors = descriptors.first(std::min(descriptors.size(), max_descriptors));
   iovec part{const_cast<std::byte*>(bytes.data()), bytes.size()};
@@ -144,19 +152,30 @@ Transfer Socket::receive(std::span<std::byte> room, std::vector<Descriptor>& des
   return transfer;
 }
 
+Transfer Socket::send_parts(std::span<const std::span<std::byte>> parts) {
+  Vectors vectors;
+  const msghdr message = message_of(parts, vectors);
+  return transfer_of(::sendmsg(descriptor_.number(), &message, MSG_NOSIGNAL));
+}
+
+Transfer Socket::receive_parts(std::span<const std::span<std::byte>> parts) {
+  Vectors vectors;
+  msghdr message = message_of(parts, vectors);
+  return transfer_of(::recvmsg(descriptor_.number(), &message, 0));
+}
+
 void Socket::limit_buffers(std::size_t bytes) {
-  bytes = std::min<std::size_t>(bytes, 1 << 30);
   // Linux doubles what it is given, to allow for its own bookkeeping.
-  set_option(SOL_SOCKET, SO_SNDBUF, static_cast<int>(send_buffer_bytes(bytes) / 2));
-  set_option(SOL_SOCKET, SO_RCVBUF, static_cast<int>(bytes / 2));
-  // An accepted socket would keep the window that suited its listener's buffer.
-  set_option(IPPROTO_TCP, TCP_WINDOW_CLAMP, static_cast<int>(bytes));
-  // The connecting end would size its packets by the listener's window too. One that is larger
-  // than the window leaves only with a probe, and traffic the other way puts that off for ever.
-  constexpr std::size_t least_packet_bytes = 536;
-  if (packet_bytes(bytes) < largest_packet_bytes) {
-    packet_limit_bytes_ = std::max(packet_bytes(bytes), least_packet_bytes);
-  }
+  const int half = static_cast<int>(std::min(bytes, largest_buffer_bytes) / 2);
+  set_option(SOL_SOCKET, SO_SNDBUF, half);
+  set_option(SOL_SOCKET, SO_RCVBUF, half);
+}
+
+/// Linux grows a buffer to hold its low-water mark, and leaves it so. Unlike SO_RCVBUF, that is not
+/// capped by net.core.rmem_max, which is often only 208 KiB.
+void Socket::widen_receive_buffer(std::size_t bytes) {
+  set_option(SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(std::min(bytes, largest_buffer_bytes)));
+  set_option(SOL_SOCKET, SO_RCVLOWAT, 1);
 }
 
 void Socket::retry_steadily() {
@@ -204,36 +223,18 @@ PeerSigns Socket::peer_signs() const {
   // Steady retries come so fast that their number says little.
   const auto slowing_retries = std::min(info.tcpi_retransmits, info.tcpi_backoff);
   return {.silence = std::chrono::milliseconds{info.tcpi_last_ack_recv},
-          .unanswered = std::max(slowing_retries, info.tcpi_probes)};
+          .unanswered = std::max(slowing_retries, info.tcpi_probes),
+          .retransmissions = info.tcpi_total_retrans};
 }
 
-std::optional<SendWindow> Socket::send_window() const {
-  // In this order, an acknowledgement between the two calls can only make the room look smaller.
-  int queued_bytes = 0;
-  ::ioctl(descriptor_.number(), SIOCOUTQ, &queued_bytes);
-  tcp_info info{};
-  socklen_t length = sizeof info;
-  ::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length);
-  constexpr int established = 1;
-  const bool has_window = length >= offsetof(tcp_info, tcpi_snd_wnd) + sizeof info.tcpi_snd_wnd;
-  if (info.tcpi_state != established || !has_window) return std::nullopt;
-
-  const std::size_t packet_bytes = info.tcpi_snd_mss;
-  const std::size_t unsent_packets = (info.tcpi_notsent_bytes + packet_bytes - 1) / packet_bytes;
-  return SendWindow{.bytes = info.tcpi_snd_wnd,
-                    .queued_bytes = static_cast<std::size_t>(queued_bytes),
-                    .queued_packets = info.tcpi_unacked + unsent_packets,
-                    .packet_bytes = packet_bytes};
+std::size_t Socket::unacknowledged_bytes() const {
+  int waiting = 0;
+  ::ioctl(descriptor_.number(), SIOCOUTQ, &waiting);
+  return static_cast<std::size_t>(waiting);
 }
 
 bool Socket::is_acknowledged() const {
-  int waiting = 0;
-  return is_local_ || ::ioctl(descriptor_.number(), SIOCOUTQ, &waiting) != 0 || waiting == 0;
-}
-
-bool Socket::has_unread() const {
-  int waiting = 0;
-  return ::ioctl(descriptor_.number(), SIOCINQ, &waiting) == 0 && waiting > 0;
+  return is_local_ || unacknowledged_bytes() == 0;
 }
 
 Address Socket::own_address() const {

@@ -1,8 +1,8 @@
 // A stream socket, TCP or local, that never blocks and never raises SIGPIPE.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
@@ -40,6 +40,8 @@ struct PeerSigns {
   Duration silence{};
   /// Retransmissions and probes in a row that have had no answer, not counting steady retries.
   int unanswered = 0;
+  /// Packets sent again, since the connection began.
+  std::uint32_t retransmissions = 0;
 
   /// Retries can be minutes apart, so on a lossy network the time alone proves nothing.
   bool is_deaf(Duration patience) const {
@@ -47,30 +49,6 @@ struct PeerSigns {
     return unanswered >= most_unanswered && silence >= patience;
   }
 };
-
-/// What a TCP peer has invited, and how much of that is spoken for.
-struct SendWindow {
-  /// From the first byte that is not acknowledged.
-  std::size_t bytes = 0;
-  /// Written and not yet acknowledged, whether sent or not.
-  std::size_t queued_bytes = 0;
-  std::size_t queued_packets = 0;
-  /// The most that one packet on the network carries.
-  std::size_t packet_bytes = 0;
-};
-
-/// A packet can be no larger than half the receiver's window, so a small allowance is best spent on
-/// receiving. The sender needs room only for two packets.
-constexpr std::size_t send_buffer_bytes(std::size_t receive_buffer_bytes) {
-  return receive_buffer_bytes - std::min<std::size_t>(receive_buffer_bytes / 2, 64 << 10);
-}
-
-inline constexpr std::size_t largest_packet_bytes = 64 << 10;
-
-/// The most that one packet carries between two sockets whose buffers are so limited.
-constexpr std::size_t packet_bytes(std::size_t receive_buffer_bytes) {
-  return std::min(receive_buffer_bytes * 2 / 5, largest_packet_bytes);
-}
 
 class Socket {
  public:
@@ -91,10 +69,14 @@ class Socket {
   Transfer send(std::span<const std::byte> bytes, std::span<const int> descriptors = {});
   Transfer receive(std::span<std::byte> room);
   Transfer receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors);
+  /// Gather and scatter. Each may stop short of the last parts, if there are very many.
+  Transfer send_parts(std::span<const std::span<std::byte>> parts);
+  Transfer receive_parts(std::span<const std::span<std::byte>> parts);
 
-  /// Fixes the kernel's buffers: for receiving at this size, as `ss -m` shows it, and for sending
-  /// at send_buffer_bytes() of it. The peer must do the same.
+  /// Fixes each of the kernel's two buffers at this size, as `ss -m` shows it.
   void limit_buffers(std::size_t bytes);
+  /// Has the kernel accept at least this much while nobody reads. That takes no memory until then.
+  void widen_receive_buffer(std::size_t bytes);
   /// Keeps the kernel from backing off while fewer than four packets are unacknowledged: for six
   /// retries if the peer is silent, and for as long as it answers that it has no room.
   void retry_steadily();
@@ -108,11 +90,9 @@ class Socket {
   /// Sends the acknowledgement that the kernel may be holding back for a reply to carry.
   void acknowledge_now();
   PeerSigns peer_signs() const;
-  /// Nothing if the connection has ended, or before Linux 5.4.
-  std::optional<SendWindow> send_window() const;
+  std::size_t unacknowledged_bytes() const;
   /// Whether a TCP peer's kernel has acknowledged all that was sent.
   bool is_acknowledged() const;
-  bool has_unread() const;
 
   bool is_local() const { return is_local_; }
   Address own_address() const;
@@ -123,8 +103,6 @@ class Socket {
 
   Descriptor descriptor_;
   bool is_local_ = false;
-  /// Set if packets must be smaller than the kernel would make them.
-  std::optional<std::size_t> packet_limit_bytes_;
 };
 
 }  // namespace relay::os

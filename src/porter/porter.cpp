@@ -5,9 +5,9 @@
 namespace relay {
 namespace {
 
-/// How many buffers one link may supply before the caller gets its turn again: about a ring's
-/// worth.
-constexpr std::size_t buffers_per_turn = 4;
+// For each link, how much is written and how much is read before the caller gets its turn again.
+constexpr std::size_t turn_sending_bytes = 32 << 10;
+constexpr std::size_t turn_reading_bytes = 128 << 10;
 
 /// Starts on the lines that the reader's own prefetch, some way ahead of it, will not ask for.
 void read_ahead(std::span<const std::byte> records) {
@@ -19,13 +19,16 @@ void read_ahead(std::span<const std::byte> records) {
 
 }  // namespace
 
-Porter::Porter(HopRoutes routes, std::vector<std::unique_ptr<Link>> links)
+Porter::Porter(HopRoutes routes, LinkSet links, int crowding)
     : routes_(std::move(routes)),
-      links_(std::move(links)),
+      gateway_(std::move(links.gateway)),
+      links_(std::move(links.links)),
+      crowding_(crowding),
+      patience_(crowding),
       windows_(links_.size()),
       outgoing_(links_.size()),
       loads_(links_.size()),
-      promises_(links_.size()) {
+      more_until_(links_.size()) {
   for (const auto& link : links_) {
     stages_.push_back(link->outlasts_the_cache() ? std::make_unique<Stage>() : nullptr);
   }
@@ -35,18 +38,21 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   taken_in_earlier_epochs_ = taken();
   sent_bytes_ = 0;
   cargo_ = {epoch, item_bytes, item_bytes + routes_.tag_bytes};
-  flush_timer_ = FlushTimer{crowding_};
-  if (expects_more()) promises_ = Promises{links_.size()};
   open_windows_ = 0;
-  windows_sent_ = 0;
+  sent_in_turn_bytes_ = 0;
   std::ranges::fill(windows_, detail::WriteWindow{});
   std::ranges::fill(outgoing_, Outgoing{});
   for (const auto& link : links_) link->begin(cargo_);
 }
 
+void Porter::set_time(Time now) {
+  now_ = now;
+  if (gateway_) gateway_->set_time(now);
+}
+
 bool Porter::renew_window(std::size_t link) {
   if (refill_window(link)) return true;
-  send_window(link, /*has_more=*/true);
+  if (outgoing_[link].window_start != nullptr) send_window(link, SendReason::full);
   const std::span<std::byte> room = links_[link]->reserve();
   loads_[link].is_full = room.empty();
   if (room.empty()) return false;
@@ -57,35 +63,51 @@ bool Porter::renew_window(std::size_t link) {
     windows_[link] = stages_[link]->open(room, cargo_.record_bytes);
   }
   ++open_windows_;
+  is_flushed_ = false;
   return true;
 }
 
 bool Porter::has_had_its_turn() const {
-  constexpr std::size_t fewest_windows = 8;
-  return crowding_ == 1 && windows_sent_ >= std::max(links_.size(), fewest_windows);
+  constexpr std::size_t fewest_links = 8;
+  return crowding_ == 1 &&
+         sent_in_turn_bytes_ >= std::max(links_.size(), fewest_links) * turn_sending_bytes;
 }
 
-Time Porter::flush(Time now, Haste haste) {
-  flush_timer_.observe(now, (taken() - taken_in_earlier_epochs_) * cargo_.record_bytes);
-  promises_.review(now, flush_timer_.patience());
+Time Porter::flush(bool is_more_coming) {
   Time next_flush = never;
-  for (std::size_t link = 0; link < links_.size(); ++link) {
-    if (filled_bytes(link) == 0) {
-      links_[link]->drain();
-      continue;
-    }
-    Time& waiting_since = outgoing_[link].waiting_since;
-    waiting_since = std::min(waiting_since, now);
-    const Time due = flush_timer_.due(waiting_since, haste);
-    if (due <= now) {
-      send_window(link, /*has_more=*/false);
-    } else {
-      next_flush = std::min(next_flush, due);
+  if (is_more_coming) {
+    next_flush = send_overdue_windows();
+  } else if (!std::exchange(is_flushed_, true)) {
+    for (std::size_t link = 0; link < links_.size(); ++link) {
+      if (filled_bytes(link) > 0 || outgoing_[link].has_promised_more) {
+        send_window(link, SendReason::last);
+      }
     }
   }
-  windows_sent_ = 0;
-  arrivals_in_a_row_ = 0;
+  sent_in_turn_bytes_ = 0;
+  pulled_in_turn_bytes_ = 0;
   return next_flush;
+}
+
+Time Porter::serve() {
+  return gateway_ ? gateway_->serve() : never;
+}
+
+Time Porter::send_overdue_windows() {
+  if (open_windows_ == 0) return never;
+  const Duration longest_wait = patience_.for_one_of(open_windows_);
+  Time next_due = never;
+  for (std::size_t link = 0; link < links_.size(); ++link) {
+    if (filled_bytes(link) == 0) continue;
+    Time& waiting_since = outgoing_[link].waiting_since;
+    waiting_since = std::min(waiting_since, now_);
+    if (waiting_since + longest_wait <= now_) {
+      send_window(link, SendReason::overdue);
+    } else {
+      next_due = std::min(next_due, waiting_since + longest_wait);
+    }
+  }
+  return next_due;
 }
 
 std::uint64_t Porter::taken() const {
@@ -96,9 +118,15 @@ std::uint64_t Porter::taken() const {
   return taken_in_earlier_epochs_ + bytes / cargo_.record_bytes;
 }
 
+std::uint64_t Porter::activity() const {
+  // Sent bytes count too, since a window that leaves for this very process rings no doorbell.
+  return passed_on_ + sent_bytes_ + (gateway_ ? gateway_->activity() : 0);
+}
+
 void Porter::forward_to(Porter& next) {
-  if (!is_time_to_read()) return;
+  if (!has_left_some_ && !is_time_to_read()) return;
   is_reading_ = false;
+  has_left_some_ = false;
   std::size_t link = reading_link_;
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     const bool has_moved = forward_link(link, next);
@@ -110,14 +138,14 @@ void Porter::forward_to(Porter& next) {
 bool Porter::next_arrivals(detail::PullState& pull) {
   release_arrivals(pull);
   if (!is_time_to_read()) return false;
-  if (++arrivals_in_a_row_ <= buffers_per_turn * links_.size()) {
+  if (pulled_in_turn_bytes_ < turn_reading_bytes * links_.size()) {
     for (std::size_t visited = 0; visited < links_.size(); ++visited) {
       reading_link_ = link_after(reading_link_);
-      const std::span<const std::byte> records = links_[reading_link_]->peek();
+      const std::span<const std::byte> records = peek(reading_link_);
       if (records.empty()) continue;
       const std::vector<Rank>& senders = routes_.senders[reading_link_];
       read_ahead(records);
-      promises_.note(reading_link_, links_[reading_link_]->has_more());
+      pulled_in_turn_bytes_ += records.size();
       arrivals_start_ = records.data();
       pull = {.next = records.data(),
               .end = records.data() + records.size(),
@@ -128,7 +156,7 @@ bool Porter::next_arrivals(detail::PullState& pull) {
     }
     is_reading_ = false;
   }
-  arrivals_in_a_row_ = 0;
+  pulled_in_turn_bytes_ = 0;
   return false;
 }
 
@@ -144,6 +172,10 @@ void Porter::release_arrivals(detail::PullState& pull) {
 
 std::size_t Porter::pulled_from(const detail::PullState& pull) const {
   return static_cast<std::size_t>(pull.next - arrivals_start_) / cargo_.record_bytes;
+}
+
+Time Porter::expects_more_until() const {
+  return links_with_more_ == 0 ? Time{} : std::ranges::max(more_until_);
 }
 
 bool Porter::holds_items() {
@@ -169,6 +201,19 @@ bool Porter::is_time_to_read() {
   return is_reading_;
 }
 
+std::span<const std::byte> Porter::peek(std::size_t link) {
+  const std::span<const std::byte> records = links_[link]->peek();
+  Time& more_until = more_until_[link];
+  if (!records.empty()) {
+    if (more_until == Time{}) ++links_with_more_;
+    more_until = now_ + patience_.longest();
+  } else if (more_until != Time{} && !links_[link]->has_more()) {
+    --links_with_more_;
+    more_until = {};
+  }
+  return records;
+}
+
 std::size_t Porter::filled_bytes(std::size_t link) const {
   if (const Stage* const stage = outgoing_[link].stage) {
     return stage->filled_bytes(windows_[link].next);
@@ -182,20 +227,16 @@ bool Porter::refill_window(std::size_t link) {
   return windows_[link].next != windows_[link].end;
 }
 
-void Porter::send_window(std::size_t link, bool has_more) {
-  if (outgoing_[link].window_start == nullptr) return;
-  --open_windows_;
-  if (const std::size_t bytes = filled_bytes(link); bytes > 0) {
-    if (Stage* const stage = outgoing_[link].stage) stage->close(windows_[link].next);
-    has_more ? links_[link]->send_with_more(bytes) : links_[link]->send(bytes);
-    ++windows_sent_;
-    sent_bytes_ += bytes;
-    loads_[link].sent_bytes += bytes;
-  }
+void Porter::send_window(std::size_t link, SendReason reason) {
+  const std::size_t bytes = filled_bytes(link);
+  if (Stage* const stage = outgoing_[link].stage) stage->close(windows_[link].next);
+  if (outgoing_[link].window_start != nullptr) --open_windows_;
+  links_[link]->send(bytes, reason);
+  sent_in_turn_bytes_ += bytes;
+  sent_bytes_ += bytes;
+  loads_[link].sent_bytes += bytes;
   windows_[link] = {};
-  // What the link holds back leaves with the next window, which must therefore inherit its age.
-  const bool is_held = links_[link]->is_holding_back();
-  outgoing_[link] = {.waiting_since = is_held ? outgoing_[link].waiting_since : never};
+  outgoing_[link] = {.has_promised_more = reason != SendReason::last};
 }
 
 template <std::size_t ItemBytes>
@@ -236,16 +277,18 @@ bool Porter::forward_link(std::size_t link, Porter& next) {
   };
 
   const std::uint64_t passed_on_before = passed_on_;
-  for (std::size_t buffer = 0; buffer < buffers_per_turn; ++buffer) {
-    const std::span<const std::byte> records = links_[link]->peek();
-    if (records.empty()) break;
-    read_ahead(records);
-    promises_.note(link, links_[link]->has_more());
-    const std::size_t moved = sort(records);
-    if (moved == 0) break;
-    links_[link]->release(moved);
+  std::size_t moved_bytes = 0;
+  for (auto records = peek(link); !records.empty(); records = peek(link)) {
+    const bool has_its_turn = moved_bytes < turn_reading_bytes;
+    if (has_its_turn) read_ahead(records);
+    const std::size_t moved = has_its_turn ? sort(records) : 0;
+    if (moved > 0) links_[link]->release(moved);
     passed_on_ += moved / cargo_.record_bytes;
-    if (moved < records.size()) break;
+    moved_bytes += moved;
+    if (moved < records.size()) {
+      has_left_some_ = true;
+      break;
+    }
   }
   return passed_on_ != passed_on_before;
 }

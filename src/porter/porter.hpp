@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "link/link.hpp"
-#include "porter/flush_timer.hpp"
-#include "porter/promises.hpp"
+#include "porter/gateway.hpp"
+#include "porter/patience.hpp"
 #include "porter/stage.hpp"
 #include "relay/base/window.hpp"
 #include "route/routes.hpp"
@@ -32,12 +32,12 @@ struct LinkLoad {
 
 class Porter {
  public:
-  /// links[i] leads to routes.peers[i].
-  Porter(HopRoutes routes, std::vector<std::unique_ptr<Link>> links);
+  /// links[i] leads to routes.peers[i]. `crowding` processes share this one's core.
+  Porter(HopRoutes routes, LinkSet links, int crowding);
 
-  /// See FlushTimer. It applies from the next epoch.
-  void set_crowding(int crowding) { crowding_ = crowding; }
   void begin(std::uint64_t epoch, std::size_t item_bytes);
+  /// Call at the start of each turn.
+  void set_time(Time now);
 
   // Sending.
 
@@ -48,12 +48,15 @@ class Porter {
   /// Whether so much has been written since the last flush() that the neighbours may be waiting for
   /// this process to read. On a shared core they have other things to do.
   bool has_had_its_turn() const;
-  /// Sends the windows that have waited enough. Returns when to call again at the latest.
-  Time flush(Time now, Haste haste);
+  /// Sends every window, or if more items are coming, those that have waited enough. Returns when
+  /// to call again at the latest.
+  Time flush(bool is_more_coming);
+  /// Call at the end of each turn, to move bytes and credit between nodes. It returns the same.
+  Time serve();
   /// Items written to this porter, over all epochs.
   std::uint64_t taken() const;
-  /// In this epoch.
-  std::uint64_t sent_bytes() const { return sent_bytes_; }
+  /// Changes whenever anything is sent, received or passed on.
+  std::uint64_t activity() const;
 
   // Receiving.
 
@@ -67,8 +70,11 @@ class Porter {
   void release_arrivals(detail::PullState& pull);
   /// Records in `pull` that have been pulled and not yet given up.
   std::size_t pulled_from(const detail::PullState& pull) const;
-  /// Whether a peer is in the middle of a stream to this porter.
-  bool expects_more() const { return promises_.is_any_open(); }
+  /// Whether a peer is in the middle of a stream to this porter, or the last forward_to() left some
+  /// items behind.
+  bool expects_more() const { return has_left_some_ || now_ < expects_more_until(); }
+  /// A peer that has said that more is coming may be paused, so that counts only for a while.
+  Time expects_more_until() const;
   /// Items forwarded or given up, over all epochs.
   std::uint64_t passed_on() const { return passed_on_; }
 
@@ -82,8 +88,10 @@ class Porter {
  private:
   struct Outgoing {
     std::byte* window_start = nullptr;
-    /// When flush() first saw something in the window, or in those that the link holds back.
+    /// When flush() first saw something in the window.
     Time waiting_since = never;
+    /// The peer has been told that more is coming.
+    bool has_promised_more = false;
     /// Set while the window is on the link's stage.
     Stage* stage = nullptr;
   };
@@ -91,7 +99,10 @@ class Porter {
   std::size_t filled_bytes(std::size_t link) const;
   /// Moves on to the next window within the same room, if the link has a stage.
   bool refill_window(std::size_t link);
-  void send_window(std::size_t link, bool has_more);
+  void send_window(std::size_t link, SendReason reason);
+  Time send_overdue_windows();
+  /// Also notes whether the peer has more.
+  std::span<const std::byte> peek(std::size_t link);
   bool is_time_to_read();
   /// Returns how many bytes it moved. ItemBytes is 0 for a size known only at run time.
   template <std::size_t ItemBytes>
@@ -103,7 +114,11 @@ class Porter {
   }
 
   HopRoutes routes_;
+  std::unique_ptr<Gateway> gateway_;
   std::vector<std::unique_ptr<Link>> links_;
+  int crowding_;
+  Patience patience_;
+  Time now_{};
   Cargo cargo_{.record_bytes = 1};
 
   std::vector<detail::WriteWindow> windows_;
@@ -114,9 +129,9 @@ class Porter {
   /// An idle process calls taken() constantly, and this spares it the search.
   std::size_t open_windows_ = 0;
   /// Since the last flush().
-  std::size_t windows_sent_ = 0;
-  int crowding_ = 1;
-  FlushTimer flush_timer_;
+  std::size_t sent_in_turn_bytes_ = 0;
+  /// Nothing has been written, and no more promised, since all windows last left.
+  bool is_flushed_ = true;
   std::uint64_t taken_in_earlier_epochs_ = 0;
   std::uint64_t sent_bytes_ = 0;
 
@@ -124,10 +139,13 @@ class Porter {
   std::size_t reading_link_ = 0;
   /// Some link has pressed for it, and there may be more to pull.
   bool is_reading_ = false;
-  Promises promises_;
+  /// By link: until when its peer is believed to have more.
+  std::vector<Time> more_until_;
+  std::size_t links_with_more_ = 0;
+  bool has_left_some_ = false;
   const std::byte* arrivals_start_ = nullptr;
   /// Since the last flush(). If the first pull after it could be refused, a nap might follow.
-  std::size_t arrivals_in_a_row_ = 0;
+  std::size_t pulled_in_turn_bytes_ = 0;
   std::uint64_t passed_on_ = 0;
 };
 

@@ -4,8 +4,6 @@
 #include <utility>
 
 #include "link/footprint.hpp"
-#include "os/text.hpp"
-#include "relay/base/error.hpp"
 
 namespace relay::ucx {
 namespace {
@@ -15,39 +13,41 @@ constexpr Duration least_patience = 12s;
 
 }  // namespace
 
-Escort::Escort(Channel::Remains connection, os::Poller& poller, const Introduction& own)
-    : connection_(std::move(connection), poller, escort_buffers, /*may_pack=*/false) {
-  connection_.begin({.epoch = 1, .item_bytes = 1, .record_bytes = 1});
-  if (!say(wire::encode(own))) {
-    throw Error(concat("could not send a UCX address of ", own.worker_address.size(),
-                       " bytes. Name fewer devices in UCX_NET_DEVICES"));
-  }
+Escort::Escort(std::unique_ptr<Channel> connection, os::Poller& poller, const Introduction& own)
+    : connection_(std::move(connection)) {
+  connection_->move_to(poller);
+  connection_->socket().limit_buffers(escort_socket_bytes);
+  connection_->send(wire::encode(own));
 }
 
 std::optional<Introduction> Escort::listen() {
-  connection_.drain();
   std::optional<Introduction> introduction;
-  for (auto message = connection_.peek(); !message.empty(); message = connection_.peek()) {
+  while (const auto message = connection_->receive()) {
     if (!std::exchange(is_introduced_, true)) {
-      introduction = wire::decode<Introduction>(message);
+      introduction = wire::decode<Introduction>(*message);
       if (!introduction) fault_ = LinkFault::damaged;
-    } else if (const auto counts = wire::decode<MessageCounts>(message)) {
+    } else if (const auto counts = wire::decode<MessageCounts>(*message)) {
       peers_counts_ = *counts;
       has_fresh_counts_ = true;
     } else {
       fault_ = LinkFault::damaged;
     }
-    connection_.release(message.size());
+  }
+  if (fault_ == LinkFault::none && connection_->is_closed()) {
+    const bool is_orderly = connection_->state() == Channel::State::finished;
+    fault_ = is_orderly ? LinkFault::closed : LinkFault::reset;
   }
   return introduction;
 }
 
 void Escort::examine(const MessageCounts& own, Duration patience) {
-  connection_.examine(patience);
+  if (connection_->socket().peer_signs().is_deaf(patience)) fault_ = LinkFault::reset;
   look_for_stall(own, patience);
   // Both ends fall silent once each knows that all has arrived.
   const bool has_news = own.received != received_at_last_look_;
-  if (has_news || own.sent > peers_counts_.received) say(wire::encode(own));
+  if ((has_news || own.sent > peers_counts_.received) && connection_->is_flushed()) {
+    connection_->send(wire::encode(own));
+  }
   received_at_last_look_ = own.received;
 }
 
@@ -60,14 +60,6 @@ void Escort::look_for_stall(const MessageCounts& own, Duration patience) {
     ++vain_looks_;
   }
   if (vain_looks_ * 1s >= std::max(patience, least_patience)) fault_ = LinkFault::reset;
-}
-
-bool Escort::say(const wire::Bytes& message) {
-  const std::span<std::byte> room = connection_.reserve();
-  if (room.size() < message.size()) return false;
-  std::ranges::copy(message, room.begin());
-  connection_.send(message.size());
-  return true;
 }
 
 }  // namespace relay::ucx

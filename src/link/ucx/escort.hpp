@@ -7,7 +7,8 @@
 #include <string>
 #include <tuple>
 
-#include "link/tcp_link.hpp"
+#include "link/channel.hpp"
+#include "link/link.hpp"
 
 namespace relay::ucx {
 
@@ -30,22 +31,19 @@ struct MessageCounts {
 
 class Escort {
  public:
-  Escort(Channel::Remains connection, os::Poller& poller, const Introduction& own);
+  Escort(std::unique_ptr<Channel> connection, os::Poller& poller, const Introduction& own);
 
   /// Reads what has come. Returns the peer's introduction, once.
   std::optional<Introduction> listen();
   /// Call once a second, for as long as this end is being polled.
   void examine(const MessageCounts& own, Duration patience);
 
-  LinkFault fault() const { return fault_ != LinkFault::none ? fault_ : connection_.fault(); }
+  LinkFault fault() const { return fault_; }
 
  private:
-  /// Returns false if there is no room.
-  bool say(const wire::Bytes& message);
   void look_for_stall(const MessageCounts& own, Duration patience);
 
-  /// Each frame is one message.
-  TcpLink connection_;
+  std::unique_ptr<Channel> connection_;
   LinkFault fault_ = LinkFault::none;
   bool is_introduced_ = false;
 

@@ -5,7 +5,7 @@
 
 #include <cstring>
 
-#include "link/ucx/ucx_link.hpp"
+#include "link/ucx/ucx_stream.hpp"
 #include "os/signals.hpp"
 
 namespace relay {
@@ -39,9 +39,8 @@ Worker::~Worker() {
   static_cast<void>(context_.release());
 }
 
-std::unique_ptr<Link> Worker::make_link(Channel::Remains connection) {
-  return std::make_unique<UcxLink>(*this, std::move(connection), poller_, settings_.buffers,
-                                   settings_.may_pack);
+std::unique_ptr<Stream> Worker::make_stream(std::unique_ptr<Channel> connection) {
+  return std::make_unique<UcxStream>(*this, std::move(connection), poller_, settings_.buffers);
 }
 
 bool Worker::poll() {

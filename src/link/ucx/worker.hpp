@@ -12,20 +12,20 @@
 
 namespace relay::ucx {
 
-class UcxLink;
+class UcxStream;
 
 class Worker final : public Adapter {
  public:
   Worker(os::Poller& poller, const Settings& settings);
   ~Worker() override;
 
-  std::unique_ptr<Link> make_link(Channel::Remains connection) override;
+  std::unique_ptr<Stream> make_stream(std::unique_ptr<Channel> connection) override;
   bool poll() override;
   bool arm() override;
 
   // The rest is for its links.
 
-  void add(std::uint64_t token, UcxLink& link) { links_.emplace(token, &link); }
+  void add(std::uint64_t token, UcxStream& link) { links_.emplace(token, &link); }
   void remove(std::uint64_t token) { links_.erase(token); }
 
   ucp_worker_h handle() const { return handle_.get(); }
@@ -46,7 +46,7 @@ class Worker final : public Adapter {
   os::Poller& poller_;
   Settings settings_;
   /// By token.
-  std::map<std::uint64_t, UcxLink*> links_;
+  std::map<std::uint64_t, UcxStream*> links_;
   Context context_;
   Handle handle_;
   os::Descriptor events_;

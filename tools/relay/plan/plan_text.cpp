@@ -79,7 +79,7 @@ void print_memory(const Plan& plan) {
   const Rank rank = rank_with_most_memory(plan);
   const Demand demand = plan.demand_of(rank);
   const BufferSizes& buffers = plan.buffers();
-  const MemoryUse use = memory_use(demand, buffers);
+  const MemoryUse use = plan.memory_use_of(rank);
   const auto print_row = [](std::size_t bytes, const std::string& what) {
     if (bytes > 0) fmt::print("  {:>10}  {}\n", size_text(bytes), what);
   };
@@ -88,10 +88,21 @@ void print_memory(const Plan& plan) {
   print_row(use.ring_link_bytes,
             fmt::format("links in memory: {}, with rings of {} and blocks of {}", demand.ring_links,
                         size_text(buffers.ring_bytes), size_text(buffers.block_bytes)));
-  print_row(use.tcp_link_bytes,
-            fmt::format("links between nodes: {}, with socket buffers of {} and frames of {}",
-                        demand.tcp_links, size_text(buffers.socket_bytes),
-                        size_text(buffers.frame_bytes)));
+  if (demand.tcp_links > 0) {
+    const GatewaySizes gateway = plan.gateway_of(rank, demand.tcp_links);
+    const auto blocks_text = [&](int blocks) { return size_text(blocks * gateway.block_bytes); };
+    print_row(use.tcp_link_bytes, fmt::format("links between nodes: {}, in blocks of {}",
+                                              demand.tcp_links, blocks_text(1)));
+    const auto print_part = [](std::size_t bytes, const std::string& what) {
+      fmt::print("  {:>22}  {}\n", size_text(bytes), what);
+    };
+    print_part(gateway.pool_bytes(), fmt::format("a pool in which bursts of up to {} gather",
+                                                 blocks_text(gateway.burst)));
+    print_part(gateway.inbox_bytes(),
+               fmt::format("room for what is granted: {} a link, and {} for whichever asks",
+                           blocks_text(gateway.standing), blocks_text(gateway.floating)));
+    print_part(gateway.kernel_bytes(), "the most that those grants let the kernel hold, both ways");
+  }
   print_row(use.fabric_bytes, "more for those links, as they go over UCX");
   print_row(use.tree_bytes, "links of the endgame's tree");
   print_row(use.table_bytes, "route tables");

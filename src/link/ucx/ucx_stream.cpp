@@ -1,4 +1,4 @@
-#include "link/ucx/ucx_link.hpp"
+#include "link/ucx/ucx_stream.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -9,8 +9,6 @@
 namespace relay::ucx {
 namespace {
 
-static_assert(sizeof(UcxLink) <= 2 * tcp_link_object_bytes);
-
 std::uint64_t checksum_of(const Envelope& envelope) {
   return checksum(std::as_bytes(std::span{&envelope, 1}).first(offsetof(Envelope, checksum)),
                   /*seed=*/0);
@@ -18,11 +16,9 @@ std::uint64_t checksum_of(const Envelope& envelope) {
 
 }  // namespace
 
-UcxLink::UcxLink(Worker& worker, Channel::Remains connection, os::Poller& poller,
-                 const BufferSizes& sizes, bool may_pack)
-    : FramedLink({connection.sequences.sending.branch(), connection.sequences.receiving.branch()},
-                 sizes, may_pack),
-      worker_(worker),
+UcxStream::UcxStream(Worker& worker, std::unique_ptr<Channel> connection, os::Poller& poller,
+                 const BufferSizes& sizes)
+    : worker_(worker),
       token_(random_number()),
       escort_(std::move(connection), poller, {worker.address(), token_}),
       inbox_(ucx_window_bytes(sizes)),
@@ -30,15 +26,15 @@ UcxLink::UcxLink(Worker& worker, Channel::Remains connection, os::Poller& poller
   worker_.add(token_, *this);
 }
 
-UcxLink::~UcxLink() {
+UcxStream::~UcxStream() {
   worker_.remove(token_);
 }
 
-void UcxLink::examine(Duration patience) {
+void UcxStream::examine(Duration patience) {
   escort_.examine(counts_, patience);
 }
 
-void UcxLink::accept(const Envelope& envelope, std::span<const std::byte> piece) {
+void UcxStream::accept(const Envelope& envelope, std::span<const std::byte> piece) {
   ++counts_.received;
   const bool is_sound = envelope.checksum == checksum_of(envelope) &&
                         envelope.read_bytes >= read_by_peer_bytes_ &&
@@ -50,7 +46,7 @@ void UcxLink::accept(const Envelope& envelope, std::span<const std::byte> piece)
   }
 }
 
-void UcxLink::tend() {
+void UcxStream::tend() {
   const auto peer = escort_.listen();
   note_fault(escort_.fault());
   if (peer && fault_ == LinkFault::none) {
@@ -61,7 +57,8 @@ void UcxLink::tend() {
   if (endpoint_ && endpoint_->has_failed()) note_fault(LinkFault::reset);
 }
 
-std::size_t UcxLink::write_stream(std::span<const std::byte> bytes) {
+std::size_t UcxStream::write(std::span<const std::span<std::byte>> parts) {
+  const std::span<const std::byte> bytes = parts.front();
   if (piece_bytes_ == 0 && can_send()) {
     const std::size_t credit_bytes = read_by_peer_bytes_ + window_bytes_ - sent_bytes_;
     piece_bytes_ = std::min({bytes.size(), credit_bytes, worker_.max_piece_bytes()});
@@ -71,17 +68,18 @@ std::size_t UcxLink::write_stream(std::span<const std::byte> bytes) {
   return can_send() ? std::exchange(piece_bytes_, 0) : 0;
 }
 
-std::size_t UcxLink::read_stream(std::span<std::byte> room) {
-  const std::size_t bytes = inbox_.read(room);
+std::size_t UcxStream::read(std::span<const std::span<std::byte>> parts) {
+  std::size_t bytes = 0;
+  for (const std::span<std::byte> room : parts) bytes += inbox_.read(room);
   pay_credit();
   return bytes;
 }
 
-bool UcxLink::can_send() {
+bool UcxStream::can_send() {
   return endpoint_ && endpoint_->is_ready();
 }
 
-void UcxLink::send_message(std::span<const std::byte> piece) {
+void UcxStream::send_message(std::span<const std::byte> piece) {
   Envelope envelope{.token = peers_token_, .offset = sent_bytes_, .read_bytes = inbox_.announce()};
   envelope.checksum = checksum_of(envelope);
   sent_bytes_ += piece.size();
@@ -89,11 +87,11 @@ void UcxLink::send_message(std::span<const std::byte> piece) {
   endpoint_->send(envelope, piece);
 }
 
-void UcxLink::pay_credit() {
+void UcxStream::pay_credit() {
   if (inbox_.owes_credit() && can_send()) send_message({});
 }
 
-void UcxLink::note_fault(LinkFault fault) {
+void UcxStream::note_fault(LinkFault fault) {
   if (fault_ == LinkFault::none) fault_ = fault;
 }
 

@@ -1,10 +1,9 @@
-// A link between nodes over UCX: the same frames as on TCP, cut into messages that are sent only
-// against credit. A link that nobody reads runs out of credit, and holds up no other.
+// A stream over UCX. It is cut into messages, which are sent only when the peer's inbox has room.
 #pragma once
 
 #include <optional>
 
-#include "link/framed_link.hpp"
+#include "link/stream.hpp"
 #include "link/ucx/endpoint.hpp"
 #include "link/ucx/escort.hpp"
 #include "link/ucx/inbox.hpp"
@@ -12,12 +11,15 @@
 
 namespace relay::ucx {
 
-class UcxLink final : public FramedLink {
+class UcxStream final : public Stream {
  public:
-  UcxLink(Worker& worker, Channel::Remains connection, os::Poller& poller, const BufferSizes& sizes,
-          bool may_pack);
-  ~UcxLink() override;
+  UcxStream(Worker& worker, std::unique_ptr<Channel> connection, os::Poller& poller,
+            const BufferSizes& sizes);
+  ~UcxStream() override;
 
+  std::size_t write(std::span<const std::span<std::byte>> parts) override;
+  bool is_readable() const override { return !inbox_.is_empty(); }
+  std::size_t read(std::span<const std::span<std::byte>> parts) override;
   void examine(Duration patience) override;
 
   // The rest is for the worker.
@@ -28,10 +30,6 @@ class UcxLink final : public FramedLink {
   void tend();
 
  private:
-  std::size_t write_stream(std::span<const std::byte> bytes) override;
-  bool is_stream_readable() const override { return !inbox_.is_empty(); }
-  std::size_t read_stream(std::span<std::byte> room) override;
-
   bool can_send();
   void send_message(std::span<const std::byte> piece);
   void pay_credit();
@@ -50,7 +48,7 @@ class UcxLink final : public FramedLink {
   std::size_t window_bytes_;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t read_by_peer_bytes_ = 0;
-  /// Of the piece that has been sent, but that write_stream() has yet to count as taken.
+  /// Of the piece that has been sent, but that write() has yet to count as taken.
   std::size_t piece_bytes_ = 0;
 };
 

@@ -1,0 +1,46 @@
+// The seam between a link to another node and its transport: a stream of bytes in each direction.
+// No call blocks.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "link/link.hpp"
+
+namespace relay {
+
+/// What has become of the bytes that a stream has taken.
+struct StreamProgress {
+  /// This host's kernel still holds them.
+  std::size_t unacknowledged_bytes = 0;
+  /// Packets that had to be sent again, since the stream began.
+  std::uint32_t retransmissions = 0;
+};
+
+class Stream {
+ public:
+  Stream() = default;
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
+  virtual ~Stream() = default;
+
+  /// Returns how many bytes it took. The rest stay in place, and are offered again.
+  virtual std::size_t write(std::span<const std::span<std::byte>> parts) = 0;
+  /// False if read() would certainly find nothing.
+  virtual bool is_readable() const = 0;
+  /// Fills the parts in order, and returns how many bytes it moved.
+  virtual std::size_t read(std::span<const std::span<std::byte>> parts) = 0;
+
+  /// May cost a system call or two.
+  virtual StreamProgress progress() { return {}; }
+  /// See Link::examine().
+  virtual void examine(Duration /*patience*/) {}
+
+  LinkFault fault() const { return fault_; }
+
+ protected:
+  LinkFault fault_ = LinkFault::none;
+};
+
+}  // namespace relay

@@ -1,0 +1,47 @@
+#include "link/tcp_stream.hpp"
+
+#include <utility>
+
+namespace relay {
+
+using Result = os::Transfer::Result;
+
+TcpStream::TcpStream(os::Socket socket, os::Poller& poller)
+    : socket_(std::move(socket)),
+      readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing) {
+  readiness_.readable = true;
+  readiness_.writable = true;
+}
+
+std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts) {
+  if (!readiness_.writable) return 0;
+  const os::Transfer transfer = socket_.send_parts(parts);
+  if (transfer.result == Result::would_block) readiness_.writable = false;
+  if (transfer.result == Result::broken) fault_ = LinkFault::reset;
+  return transfer.bytes;
+}
+
+std::size_t TcpStream::read(std::span<const std::span<std::byte>> parts) {
+  const os::Transfer transfer = socket_.receive_parts(parts);
+  if (transfer.result == Result::finished) fault_ = LinkFault::closed;
+  if (transfer.result == Result::broken) fault_ = LinkFault::reset;
+
+  // A short read has emptied the socket, and the poller will report whatever comes next.
+  std::size_t room_bytes = 0;
+  for (const std::span<std::byte> part : parts) room_bytes += part.size();
+  if (transfer.bytes < room_bytes && transfer.result != Result::try_later) {
+    readiness_.readable = readiness_.hung_up;
+  }
+  return transfer.bytes;
+}
+
+StreamProgress TcpStream::progress() {
+  return {socket_.unacknowledged_bytes(), socket_.peer_signs().retransmissions};
+}
+
+/// A silent host is the watch connections' business. This is for one connection that fails alone.
+void TcpStream::examine(Duration patience) {
+  if (socket_.peer_signs().is_deaf(patience)) fault_ = LinkFault::reset;
+}
+
+}  // namespace relay

@@ -1,0 +1,25 @@
+// A stream on a TCP connection of its own.
+#pragma once
+
+#include "link/stream.hpp"
+#include "os/poller.hpp"
+#include "os/socket.hpp"
+
+namespace relay {
+
+class TcpStream final : public Stream {
+ public:
+  TcpStream(os::Socket socket, os::Poller& poller);
+
+  std::size_t write(std::span<const std::span<std::byte>> parts) override;
+  bool is_readable() const override { return readiness_.readable; }
+  std::size_t read(std::span<const std::span<std::byte>> parts) override;
+  StreamProgress progress() override;
+  void examine(Duration patience) override;
+
+ private:
+  os::Socket socket_;
+  os::Readiness readiness_;
+};
+
+}  // namespace relay

@@ -1,0 +1,173 @@
+#include "porter/gateway.hpp"
+
+#include <algorithm>
+
+#include "porter/knob.hpp"
+
+namespace relay {
+namespace {
+
+constexpr int patiences_per_chain = 4;
+constexpr Duration shortest_look_interval = 50us;
+constexpr Duration longest_look_interval = 100ms;
+
+}  // namespace
+
+Gateway::Gateway(const Settings& settings)
+    : settings_(settings),
+      pool_(sizes().pool, sizes().block_bytes),
+      empty_links_(sizes().links),
+      sends_(sizes(), settings.patience),
+      inbox_(sizes().total_credit(), sizes().block_bytes),
+      grants_(sizes(), settings.patience) {}
+
+std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
+                                        const FrameSequences& sequences) {
+  auto link = std::make_unique<NetworkLink>(*this, std::move(stream), sequences);
+  links_.push_back(link.get());
+  return link;
+}
+
+bool Gateway::outlasts_the_cache() const {
+  static const bool is_staged = knob("STAGE_POOL", 0) != 0;
+  return is_staged;
+}
+
+Time Gateway::serve() {
+  for (NetworkLink* const link : links_) {
+    while (link->read_frame()) {
+    }
+    link->continue_writing();
+  }
+  const Time next_release = release_chains();
+  const Time next_grant = grant_credit();
+  const Time next_send = send_bursts();
+  for (NetworkLink* const link : links_) {
+    if (link->has_news()) link->transmit(0);
+  }
+  return std::min({next_release, next_grant, next_send});
+}
+
+Block* Gateway::take_block_for(const NetworkLink& link) {
+  // A link to a hot or paused node leaves the others enough for bursts that are worth sending.
+  const int most = sizes().links == 1 ? sizes().pool : sizes().pool - sizes().pool / 4;
+  if (link.blocks_taken() == 0) {
+    --empty_links_;
+  } else if (pool_.free_count() == empty_links_ || link.blocks_taken() >= most) {
+    return nullptr;
+  }
+  return &pool_.take();
+}
+
+void Gateway::give_back(const NetworkLink& link, Block& block) {
+  pool_.give_back(block);
+  if (link.blocks_taken() == 0) ++empty_links_;
+}
+
+Time Gateway::release_chains() {
+  Time next = never;
+  int soon_free = pool_.free_count() - empty_links_;
+  NetworkLink* longest = nullptr;
+  for (NetworkLink* const link : links_) {
+    if (link->blocks_held_back() > 0) {
+      const Time due = link->held_since_ + patiences_per_chain * settings_.patience;
+      if (now_ >= due) link->stop_holding_back();
+      next = std::min(next, due);
+    }
+    const int on_their_way = link->due_blocks_ + link->leaving_.size();
+    if (const Time stall = link->due_since_ + settings_.patience; on_their_way > 0 && now_ < stall) {
+      soon_free += on_their_way;
+      next = std::min(next, stall);
+    }
+    if (link->blocks_held_back() > (longest ? longest->blocks_held_back() : 0)) longest = link;
+  }
+  static const int low_divisor = knob("LOW_DIVISOR", 16);
+  if (longest != nullptr && soon_free <= sizes().pool / low_divisor) {
+    longest->stop_holding_back();
+    next = std::min(next, now_ + settings_.patience);
+  }
+  return next;
+}
+
+Time Gateway::grant_credit() {
+  bool is_anyone_asking = false;
+  for (NetworkLink* const link : links_) {
+    if (link->blocks_asked_for() > 0) {
+      is_anyone_asking = true;
+    } else if (link->standing_owed() > sizes().standing / 2) {
+      link->grant(link->standing_owed());
+      link->is_grant_urgent_ = true;
+    }
+  }
+  if (!is_anyone_asking) return never;
+
+  grants_.start_count(now_);
+  for (const NetworkLink* const link : links_) grants_.count(link->granted_);
+  for (std::size_t visited = 0; visited < links_.size(); ++visited) {
+    NetworkLink& link = *links_[next_to_grant_];
+    if (const int wanted = link.blocks_asked_for(); wanted > 0) {
+      auto [blocks, keeps_its_turn] = grants_.admit(link.granted_, wanted);
+      if (keeps_its_turn) break;
+      // Its standing credit for afterwards would otherwise take a packet of its own.
+      if (blocks == wanted) blocks += grants_.admit_idle(link.granted_, sizes().standing);
+      link.grant(blocks);
+      link.is_grant_urgent_ |= blocks > 0;
+    }
+    next_to_grant_ = (next_to_grant_ + 1) % links_.size();
+  }
+  const auto is_asking = [](const NetworkLink* link) { return link->blocks_asked_for() > 0; };
+  return std::ranges::any_of(links_, is_asking) ? grants_.next_stall() : never;
+}
+
+Time Gateway::send_bursts() {
+  const auto is_ready = [](const NetworkLink* link) { return link->blocks_ready() > 0; };
+  if (std::ranges::none_of(links_, is_ready)) {
+    waiting_since_ = never;
+    return never;
+  }
+  if (!settings_.counts_acknowledgements) {
+    for (NetworkLink* const link : links_) {
+      if (is_ready(link)) link->transmit(link->blocks_ready());
+    }
+    return never;
+  }
+  const std::uint64_t activity_before = activity_;
+  // What is known of acknowledgements is brought up to date only when it stands in the way.
+  const auto has_sent_all = [&] { return std::ranges::none_of(links_, is_ready); };
+  int wanted = 0;
+  int unacknowledged = 0;
+  for (const NetworkLink* const link : links_) {
+    wanted += link->blocks_ready();
+    unacknowledged += link->unacknowledged_.blocks;
+  }
+  if (wanted + unacknowledged > std::min(sends_.window().blocks(), sizes().link_credit())) {
+    if (waiting_since_ != never && now_ < next_look_) return next_look_;
+    for (NetworkLink* const link : links_) link->look_at_progress(sends_.window());
+  }
+  send_within_quota();
+  if (has_sent_all()) {
+    waiting_since_ = never;
+    return never;
+  }
+  if (activity_ != activity_before || waiting_since_ == never) waiting_since_ = now_;
+  static const Duration shortest = knob("LOOK_US", 50) * 1us;
+  next_look_ = now_ + std::clamp((now_ - waiting_since_) / 2, shortest, longest_look_interval);
+  return next_look_;
+}
+
+bool Gateway::send_within_quota() {
+  sends_.start_count(now_);
+  for (const NetworkLink* const link : links_) sends_.count(link->unacknowledged_);
+  for (std::size_t visited = 0; visited < links_.size(); ++visited) {
+    NetworkLink& link = *links_[next_to_send_];
+    if (const int wanted = link.blocks_ready(); wanted > 0) {
+      const auto [blocks, keeps_its_turn] = sends_.admit(link.unacknowledged_, wanted);
+      if (keeps_its_turn) return false;
+      if (blocks > 0) link.transmit(blocks);
+    }
+    next_to_send_ = (next_to_send_ + 1) % links_.size();
+  }
+  return true;
+}
+
+}  // namespace relay

@@ -1,0 +1,46 @@
+// How a gateway spends its memory. Everything is counted in blocks.
+#pragma once
+
+#include <cstddef>
+
+namespace relay {
+
+struct GatewaySizes {
+  int links = 0;
+  /// The most that a block holds. Both ends of a link must agree on it.
+  std::size_t block_bytes = 0;
+  /// What a sender may assume before it has heard anything. Both ends must agree on this too.
+  int first_credit = 1;
+
+  /// The pool in which items gather. At least one a link.
+  int pool = 0;
+  /// A chain leaves once it is this long, and sooner if the pool runs low.
+  int burst = 1;
+  /// What each link may always have under way, in each direction. At least first_credit.
+  int standing = 1;
+  /// What all links together may have under way besides, in each direction.
+  int floating = 0;
+
+  /// The largest that fit, or the smallest if none do.
+  static GatewaySizes within(std::size_t bytes, int links, std::size_t block_bytes);
+  static std::size_t least_bytes(int links, std::size_t block_bytes) {
+    return GatewaySizes{.links = links, .block_bytes = block_bytes, .pool = links}.footprint();
+  }
+  /// For links that carry only a few small messages at a time.
+  static GatewaySizes for_notes(int links, std::size_t block_bytes) {
+    constexpr int credit = 8;
+    return {links, block_bytes, credit, /*pool=*/2 * links, /*burst=*/1, credit};
+  }
+
+  /// The most that is under way in one direction: on all links, and on any one.
+  int total_credit() const { return links * standing + floating; }
+  int link_credit() const { return standing + floating - floating / 4; }
+
+  /// Its parts of the bound of P9.
+  std::size_t pool_bytes() const;
+  std::size_t inbox_bytes() const;
+  std::size_t kernel_bytes() const;
+  std::size_t footprint() const;
+};
+
+}  // namespace relay

@@ -1,0 +1,317 @@
+#include "porter/network_link.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "porter/gateway.hpp"
+
+namespace relay {
+namespace {
+
+using Parts = std::span<std::span<std::byte>>;
+
+std::span<std::byte> bytes_of(FrameHeader& header) {
+  return std::as_writable_bytes(std::span{&header, 1});
+}
+
+/// What is left of the parts after so many bytes.
+Parts skip(Parts parts, std::size_t bytes) {
+  for (; !parts.empty() && bytes >= parts.front().size(); parts = parts.subspan(1)) {
+    bytes -= parts.front().size();
+  }
+  if (bytes > 0) parts.front() = parts.front().subspan(bytes);
+  return parts;
+}
+
+/// Returns whether that paid.
+bool try_to_pack(Block& block, std::size_t record_bytes) {
+  const auto buffer = block.memory.subspan(Block::records_offset - packing_headroom_bytes,
+                                           packing_headroom_bytes + block.payload.size());
+  const std::optional<std::size_t> packed_bytes = pack(buffer, record_bytes);
+  if (packed_bytes) block.payload = buffer.first(*packed_bytes);
+  return packed_bytes.has_value();
+}
+
+}  // namespace
+
+NetworkLink::NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream,
+                         const FrameSequences& sequences)
+    : gateway_(gateway),
+      stream_(std::move(stream)),
+      sequences_(sequences),
+      credit_(gateway.sizes().first_credit),
+      granted_{.blocks = credit_},
+      peers_credit_(credit_),
+      parts_to_read_{bytes_of(next_header_)},
+      unread_(parts_to_read_.data(), 1) {}
+
+bool NetworkLink::outlasts_the_cache() const {
+  return gateway_.outlasts_the_cache();
+}
+
+std::span<std::byte> NetworkLink::reserve() {
+  if (fault_ != LinkFault::none) return {};
+  if (tail_ == nullptr) tail_ = gateway_.take_block_for(*this);
+  if (tail_ == nullptr) return {};
+  // A part-filled block that is still waiting for credit goes on filling.
+  is_tail_due_ = false;
+  const std::size_t filled_bytes = tail_->payload.size();
+  const std::size_t records = (gateway_.sizes().block_bytes - filled_bytes) / cargo_.record_bytes;
+  return tail_->memory.subspan(Block::records_offset + filled_bytes, records * cargo_.record_bytes);
+}
+
+void NetworkLink::send(std::size_t bytes, SendReason reason) {
+  has_more_ = reason != SendReason::last;
+  if (bytes > 0) {
+    tail_->payload = {tail_->payload.data(), tail_->payload.size() + bytes};
+    if (tail_->payload.size() + cargo_.record_bytes > gateway_.sizes().block_bytes) {
+      if (blocks_held_back() == 0) held_since_ = gateway_.now();
+      chain_.push(*std::exchange(tail_, nullptr));
+    }
+  }
+  if (reason == SendReason::full) {
+    if (blocks_held_back() >= gateway_.sizes().burst) stop_holding_back();
+    return;
+  }
+  stop_holding_back();
+  is_tail_due_ = tail_ != nullptr && !tail_->payload.empty();
+}
+
+bool NetworkLink::drain() {
+  continue_writing();
+  return chain_.empty() && (tail_ == nullptr || tail_->payload.empty()) && !is_writing();
+}
+
+void NetworkLink::stop_holding_back() {
+  if (due_blocks_ == 0) due_since_ = gateway_.now();
+  due_blocks_ = chain_.size();
+}
+
+bool NetworkLink::has_news() const {
+  if (is_writing()) return false;
+  // A single block needs no request: standing credit comes back unasked.
+  const bool must_ask = credit_ == 0 && told_backlog_ == 0 && backlog() > 1;
+  const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
+  return must_ask || has_stream_ended || is_grant_urgent_;
+}
+
+void NetworkLink::transmit(int blocks) {
+  if (blocks_asked_for() <= 0) grant(standing_owed());
+  credit_ -= blocks;
+  if (blocks > 0) due_since_ = gateway_.now();
+  parts_to_write_.clear();
+  do {
+    const int frame_blocks = std::min<int>(blocks, FrameHeader::max_blocks);
+    append_frame(frame_blocks);
+    blocks -= frame_blocks;
+  } while (blocks > 0);
+  unwritten_ = parts_to_write_;
+  continue_writing();
+}
+
+void NetworkLink::append_frame(int blocks) {
+  FrameHeader header{.epoch = static_cast<std::uint32_t>(cargo_.epoch),
+                     .item_bytes = static_cast<std::uint32_t>(cargo_.item_bytes),
+                     .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
+                     .saw_loss = std::exchange(has_untold_loss_, false)};
+  is_grant_urgent_ = false;
+
+  const std::size_t header_part = parts_to_write_.size();
+  parts_to_write_.push_back(bytes_of(lone_header_));
+  for (int index = 0; index < blocks; ++index) {
+    Block& block = next_due_block();
+    leaving_.push(block);
+    if (gateway_.may_pack() && try_to_pack(block, cargo_.record_bytes)) header.packed |= 1 << index;
+    if (index == 0) parts_to_write_[header_part] = block.memory.first(frame_header_bytes);
+    parts_to_write_.push_back(block.payload);
+  }
+
+  header.backlog = told_backlog_ = backlog();
+  header.has_more = told_has_more_ = (has_more_ && (blocks > 0 || told_has_more_)) || backlog() > 0;
+  sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1));
+  std::memcpy(parts_to_write_[header_part].data(), &header, sizeof header);
+  ++traffic_.frames_sent;
+}
+
+Block& NetworkLink::next_due_block() {
+  if (due_blocks_ == 0) {
+    is_tail_due_ = false;
+    return *std::exchange(tail_, nullptr);
+  }
+  --due_blocks_;
+  return chain_.pop();
+}
+
+void NetworkLink::continue_writing() {
+  while (is_writing() && fault_ == LinkFault::none) {
+    const std::size_t bytes = stream_->write(unwritten_);
+    if (bytes == 0) return note_fault(stream_->fault());
+    unwritten_ = skip(unwritten_, bytes);
+    traffic_.wire_bytes += bytes;
+    gateway_.note_activity();
+  }
+  while (!leaving_.empty()) gateway_.give_back(*this, leaving_.pop());
+}
+
+void NetworkLink::look_at_progress(CongestionWindow& window) {
+  if (unacknowledged_.blocks == 0) return;
+  const StreamProgress progress = stream_->progress();
+  std::size_t bytes = progress.unacknowledged_bytes;
+  for (const std::span<std::byte> part : unwritten_) bytes += part.size();
+
+  // A kernel may be slow to acknowledge a small last packet, which then holds memory but is no load
+  // on the network. A few headers are neither.
+  constexpr std::size_t negligible_bytes = 4 * frame_header_bytes;
+  const std::size_t block_bytes = gateway_.sizes().block_bytes;
+  const int whole_blocks = static_cast<int>(bytes / block_bytes);
+  const int blocks = whole_blocks + (bytes % block_bytes > negligible_bytes ? 1 : 0);
+  if (whole_blocks < unacknowledged_.in_flight) {
+    window.note_delivered(unacknowledged_.in_flight - whole_blocks);
+    unacknowledged_.in_flight = whole_blocks;
+    unacknowledged_.moved_at = gateway_.now();
+  }
+  unacknowledged_.blocks = std::min(unacknowledged_.blocks, blocks);
+
+  if (std::exchange(retransmissions_, progress.retransmissions) != progress.retransmissions) {
+    window.note_loss();
+    has_untold_loss_ = true;
+  }
+}
+
+int NetworkLink::standing_owed() const {
+  return std::max(gateway_.sizes().standing - granted_.blocks, 0);
+}
+
+void NetworkLink::grant(int blocks) {
+  peers_credit_ += blocks;
+  untold_credit_ += blocks;
+  granted_.blocks = peers_credit_ + arriving_.size() + arrived_.size();
+}
+
+std::span<const std::byte> NetworkLink::peek() {
+  if (!records_.empty() || fault_ != LinkFault::none) return records_;
+  while (arrived_.empty() && read_frame()) {
+  }
+  if (!arrived_.empty() && fault_ == LinkFault::none) open_next_block();
+  note_fault(stream_->fault());
+  return records_;
+}
+
+void NetworkLink::open_next_block() {
+  const Block& block = arrived_.front();
+  const auto epoch = static_cast<std::uint32_t>(cargo_.epoch);
+  if (block.epoch == epoch + 1) return;
+  if (block.epoch != epoch) return note_fault(LinkFault::damaged);
+  if (block.item_bytes != cargo_.item_bytes) return note_fault(LinkFault::mismatched);
+
+  if (!block.is_packed) {
+    if (block.payload.size() % cargo_.record_bytes != 0) return note_fault(LinkFault::damaged);
+    records_ = block.payload;
+    return;
+  }
+  if (!unpacker_) {
+    unpacker_ = Unpacker::open(block.payload, cargo_.record_bytes,
+                               gateway_.sizes().block_bytes / cargo_.record_bytes);
+    if (!unpacker_) return note_fault(LinkFault::damaged);
+  }
+  records_ = unpacker_->unpack(block.memory.data());
+}
+
+void NetworkLink::release(std::size_t bytes) {
+  records_ = records_.subspan(bytes);
+  if (bytes == 0 || !records_.empty() || (unpacker_ && !unpacker_->is_finished())) return;
+  unpacker_.reset();
+  gateway_.inbox().give_back(arrived_.pop());
+  --granted_.blocks;
+  granted_.moved_at = gateway_.now();
+}
+
+bool NetworkLink::read_frame() {
+  while (fault_ == LinkFault::none) {
+    // The last part is the next header, which need not have come for this frame to be whole.
+    if (!arriving_.empty() && unread_.size() <= 1) {
+      accept_frame();
+      return true;
+    }
+    if (unread_.empty() ? !accept_header() : !read_parts()) break;
+  }
+  return false;
+}
+
+bool NetworkLink::read_parts() {
+  if (!stream_->is_readable() || stream_->fault() != LinkFault::none) return false;
+  const std::size_t bytes = stream_->read(unread_);
+  if (bytes == 0) return false;
+  unread_ = skip(unread_, bytes);
+  gateway_.note_activity();
+  return true;
+}
+
+bool NetworkLink::accept_header() {
+  header_ = next_header_;
+  constexpr std::uint32_t most_blocks = 1 << 28;
+  const auto fits = [&](std::uint32_t bytes) {
+    return bytes > 0 && bytes <= gateway_.sizes().block_bytes;
+  };
+  if (!sequences_.receiving.check_header(header_) || header_.backlog > most_blocks ||
+      header_.credit > most_blocks - credit_ ||
+      header_.blocks > std::min<int>(peers_credit_, FrameHeader::max_blocks) ||
+      !std::ranges::all_of(std::span{header_.block_bytes}.first(header_.blocks), fits)) {
+    note_fault(LinkFault::damaged);
+    return false;
+  }
+
+  for (std::size_t index = 0; index < header_.blocks; ++index) {
+    Block& block = gateway_.inbox().take();
+    block.epoch = header_.epoch;
+    block.item_bytes = header_.item_bytes;
+    block.is_packed = (header_.packed >> index & 1) != 0;
+    // Packed records go to the back, and are unpacked to the front.
+    const std::size_t bytes = header_.block_bytes[index];
+    const std::size_t back = block.memory.size() - packing_slack_bytes - bytes;
+    block.payload = block.memory.subspan(block.is_packed ? back : Block::records_offset, bytes);
+    arriving_.push(block);
+    parts_to_read_[index] = block.payload;
+  }
+  parts_to_read_[header_.blocks] = bytes_of(next_header_);
+  unread_ = std::span{parts_to_read_}.first(header_.blocks + 1);
+
+  credit_ += static_cast<int>(header_.credit);
+  peers_credit_ -= header_.blocks;
+  peers_backlog_ = static_cast<int>(header_.backlog);
+  granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
+  if (header_.saw_loss != 0) gateway_.receiving_window().note_loss();
+  if (arriving_.empty()) accept_frame();
+  return true;
+}
+
+void NetworkLink::accept_frame() {
+  std::array<std::span<std::byte>, FrameHeader::max_blocks> payload;
+  const Block* block = arriving_.empty() ? nullptr : &arriving_.front();
+  for (std::size_t index = 0; block != nullptr; block = block->next) {
+    payload[index++] = block->payload;
+  }
+  if (!sequences_.receiving.check_payload(header_, std::span{payload}.first(header_.blocks))) {
+    return note_fault(LinkFault::damaged);
+  }
+  while (!arriving_.empty()) arrived_.push(arriving_.pop());
+  peer_has_more_ = header_.has_more != 0;
+  granted_.in_flight -= header_.blocks;
+  granted_.moved_at = gateway_.now();
+  gateway_.receiving_window().note_delivered(header_.blocks);
+}
+
+void NetworkLink::examine(Duration patience) {
+  stream_->examine(patience);
+  // What has arrived may never be pulled, and a broken connection must be reported all the same.
+  if (fault_ == LinkFault::none && stream_->fault() == LinkFault::reset) fault_ = LinkFault::reset;
+}
+
+/// The end of a stream comes after the items that came before it.
+void NetworkLink::note_fault(LinkFault fault) {
+  const bool is_an_end = fault == LinkFault::closed || fault == LinkFault::reset;
+  if (fault_ == LinkFault::none && (!is_an_end || arrived_.empty())) fault_ = fault;
+}
+
+}  // namespace relay

@@ -1,0 +1,61 @@
+#include "porter/quota.hpp"
+
+#include <algorithm>
+
+namespace relay {
+
+void Quota::start_count(Time now) {
+  now_ = now;
+  next_stall_ = never;
+  borrowed_ = borrowed_by_stalled_ = in_flight_ = 0;
+}
+
+void Quota::count(const Claim& claim) {
+  borrowed_ += borrowed_by(claim);
+  if (has_stalled(claim)) {
+    borrowed_by_stalled_ += borrowed_by(claim);
+  } else {
+    in_flight_ += claim.in_flight;
+    next_stall_ = std::min(next_stall_, claim.moved_at + patience_);
+  }
+}
+
+Quota::Answer Quota::admit(Claim& claim, int wanted) {
+  if (claim.in_flight > 0 && has_stalled(claim)) return {};
+  const int usable = sizes_.standing + sizes_.floating - borrowed_by_stalled_;
+  const int largest_part = std::min({sizes_.link_credit(), usable, window_.blocks()});
+  const int worth_it = std::min(wanted, (largest_part + 1) / 2);
+  const int blocks = std::min({wanted, room_for(claim), window_.blocks() - in_flight_});
+  if (blocks < worth_it) {
+    return {.keeps_its_turn = std::min(sizes_.link_credit(), usable) - claim.blocks >= worth_it};
+  }
+  add(claim, blocks);
+  claim.in_flight += blocks;
+  claim.moved_at = now_;
+  in_flight_ += blocks;
+  next_stall_ = std::min(next_stall_, now_ + patience_);
+  return {.blocks = blocks};
+}
+
+int Quota::admit_idle(Claim& claim, int wanted) {
+  const int blocks = std::clamp(room_for(claim), 0, wanted);
+  add(claim, blocks);
+  return blocks;
+}
+
+int Quota::borrowed_by(const Claim& claim) const {
+  return std::max(claim.blocks - sizes_.standing, 0);
+}
+
+int Quota::room_for(const Claim& claim) const {
+  const int own = std::max(sizes_.standing - claim.blocks, 0);
+  return std::min(own + sizes_.floating - borrowed_, sizes_.link_credit() - claim.blocks);
+}
+
+void Quota::add(Claim& claim, int blocks) {
+  borrowed_ -= borrowed_by(claim);
+  claim.blocks += blocks;
+  borrowed_ += borrowed_by(claim);
+}
+
+}  // namespace relay

@@ -1,0 +1,72 @@
+// Decides how many blocks a link may put under way. A gateway has one quota for the credit that it
+// grants, and another for what it leaves in the kernel unacknowledged. Each has two limits.
+//
+// Memory: a link has its standing blocks whatever the others do, so nothing can deadlock, and may
+// borrow most of the floating ones, but never all.
+//
+// The network: the blocks in flight on all links stay within a congestion window.
+//
+// Blocks are handed out in large parts, and a link waits its turn for one. It does not wait for a
+// link that has stalled: that one's peer may be paused for a day.
+#pragma once
+
+#include "os/clock.hpp"
+#include "porter/congestion_window.hpp"
+#include "porter/gateway_sizes.hpp"
+
+namespace relay {
+
+/// What one link has of a quota.
+struct Claim {
+  int blocks = 0;
+  /// Those of them that are, or soon will be, on the network.
+  int in_flight = 0;
+  /// When it last got more, or made any progress with what it has.
+  Time moved_at{};
+};
+
+class Quota {
+ public:
+  struct Answer {
+    int blocks = 0;
+    /// If there are none: it is other links that it waits for, so later ones should wait too.
+    bool keeps_its_turn = false;
+  };
+
+  /// A claim that has not moved for `patience` has stalled.
+  Quota(const GatewaySizes& sizes, Duration patience)
+      : sizes_(sizes), patience_(patience), window_(sizes) {}
+
+  CongestionWindow& window() { return window_; }
+
+  // To be asked anything, it must first be shown all claims as they now stand.
+  void start_count(Time now);
+  void count(const Claim& claim);
+  /// When the next of them will have stalled.
+  Time next_stall() const { return next_stall_; }
+
+  /// Adds up to `wanted` blocks to the claim, all in flight.
+  Answer admit(Claim& claim, int wanted);
+  /// Adds up to `wanted` blocks that will not travel yet, and returns how many.
+  int admit_idle(Claim& claim, int wanted);
+
+ private:
+  bool has_stalled(const Claim& claim) const { return now_ >= claim.moved_at + patience_; }
+  int borrowed_by(const Claim& claim) const;
+  /// As far as memory goes.
+  int room_for(const Claim& claim) const;
+  void add(Claim& claim, int blocks);
+
+  GatewaySizes sizes_;
+  Duration patience_;
+  CongestionWindow window_;
+
+  Time now_{};
+  Time next_stall_ = never;
+  int borrowed_ = 0;
+  int borrowed_by_stalled_ = 0;
+  /// Of the claims that have not stalled.
+  int in_flight_ = 0;
+};
+
+}  // namespace relay
