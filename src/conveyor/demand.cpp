@@ -128,7 +128,10 @@ std::size_t PeakDemand::least_bytes(const BufferSizes& buffers) const {
   for (const Demand& demand : contenders_) {
     MemoryUse use = memory_use(demand, buffers, /*bound_bytes=*/0);
     const int promised = std::min(demand.tcp_links, usual_tcp_links_);
-    use.tcp_link_bytes = std::max(use.tcp_link_bytes, full_shares(promised, buffers));
+    most = std::max(most, use.total());
+    // The few that have many links in the tree take those out of their shares.
+    if (promised > 0) use.tree_bytes = 0;
+    use.tcp_link_bytes = full_shares(promised, buffers);
     most = std::max(most, use.total());
   }
   return most;

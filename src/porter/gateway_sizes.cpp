@@ -12,7 +12,7 @@ namespace {
 /// A link, its stream and its stage.
 constexpr std::size_t link_object_bytes = 2048 + stage_bytes;
 /// The kernel's bookkeeping for the few frames without blocks that a link can have under way.
-constexpr std::size_t link_kernel_bytes = 2 * page_bytes;
+constexpr std::size_t link_kernel_bytes = page_bytes;
 
 }  // namespace
 

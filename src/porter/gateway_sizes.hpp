@@ -28,7 +28,7 @@ struct GatewaySizes {
   }
   /// For links that carry only a few small messages at a time.
   static GatewaySizes for_notes(int links, std::size_t block_bytes) {
-    constexpr int credit = 8;
+    constexpr int credit = 4;
     return {links, block_bytes, credit, /*pool=*/2 * links, /*burst=*/1, credit};
   }
 
