@@ -1,6 +1,7 @@
 #include "porter/gateway.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "porter/knob.hpp"
 
@@ -120,36 +121,30 @@ Time Gateway::grant_credit() {
 }
 
 Time Gateway::send_bursts() {
-  const auto is_ready = [](const NetworkLink* link) { return link->blocks_ready() > 0; };
-  if (std::ranges::none_of(links_, is_ready)) {
-    waiting_since_ = never;
-    return never;
-  }
-  if (!settings_.counts_acknowledgements) {
-    for (NetworkLink* const link : links_) {
-      if (is_ready(link)) link->transmit(link->blocks_ready());
-    }
-    return never;
-  }
-  const std::uint64_t activity_before = activity_;
-  // What is known of acknowledgements is brought up to date only when it stands in the way.
-  const auto has_sent_all = [&] { return std::ranges::none_of(links_, is_ready); };
-  int wanted = 0;
+  int ready = 0;
   int unacknowledged = 0;
-  for (const NetworkLink* const link : links_) {
-    wanted += link->blocks_ready();
+  for (NetworkLink* const link : links_) {
+    if (!settings_.counts_acknowledgements && link->blocks_ready() > 0) {
+      link->transmit(link->blocks_ready());
+    }
+    ready += link->blocks_ready();
     unacknowledged += link->unacknowledged_.blocks;
   }
-  if (wanted + unacknowledged > std::min(sends_.window().blocks(), sizes().link_credit())) {
-    if (waiting_since_ != never && now_ < next_look_) return next_look_;
-    for (NetworkLink* const link : links_) link->look_at_progress(sends_.window());
+  const Time waiting_since = std::exchange(waiting_since_, never);
+  if (ready == 0) return never;
+
+  // Looking at acknowledgements costs system calls, so it waits until they stand in the way.
+  const int limit = std::min(sends_.window().blocks(), sizes().link_credit());
+  if (ready + unacknowledged <= limit && send_within_quota()) return never;
+  if (waiting_since != never && now_ < next_look_) {
+    waiting_since_ = waiting_since;
+    return next_look_;
   }
-  send_within_quota();
-  if (has_sent_all()) {
-    waiting_since_ = never;
-    return never;
-  }
-  if (activity_ != activity_before || waiting_since_ == never) waiting_since_ = now_;
+  const std::uint64_t activity_before = activity_;
+  for (NetworkLink* const link : links_) link->look_at_progress(sends_.window());
+  if (send_within_quota()) return never;
+
+  waiting_since_ = activity_ == activity_before ? std::min(waiting_since, now_) : now_;
   static const Duration shortest = knob("LOOK_US", 50) * 1us;
   next_look_ = now_ + std::clamp((now_ - waiting_since_) / 2, shortest, longest_look_interval);
   return next_look_;
@@ -162,12 +157,12 @@ bool Gateway::send_within_quota() {
     NetworkLink& link = *links_[next_to_send_];
     if (const int wanted = link.blocks_ready(); wanted > 0) {
       const auto [blocks, keeps_its_turn] = sends_.admit(link.unacknowledged_, wanted);
-      if (keeps_its_turn) return false;
+      if (keeps_its_turn) break;
       if (blocks > 0) link.transmit(blocks);
     }
     next_to_send_ = (next_to_send_ + 1) % links_.size();
   }
-  return true;
+  return std::ranges::none_of(links_, &NetworkLink::blocks_ready);
 }
 
 }  // namespace relay
