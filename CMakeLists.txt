@@ -37,6 +37,7 @@ endif()
 
 if(RELAY_BUILD_PROGRAMS)
   include(cmake/Programs.cmake)
+  add_subdirectory(tools/cli)
   add_subdirectory(tools/relay)
   add_subdirectory(apps/kmer)
   add_subdirectory(tools/chaos)

@@ -4,10 +4,11 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <charconv>
 #include <filesystem>
+#include <limits>
 #include <regex>
 
+#include "command_line.hpp"
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
 
@@ -15,6 +16,7 @@ namespace kmer {
 namespace {
 
 namespace fs = std::filesystem;
+using relay::cli::whole_number;
 
 constexpr int usage_error = 2;
 constexpr std::uint64_t default_unitig_min_count = 2;
@@ -26,31 +28,16 @@ constexpr const char* examples = R"(Examples:
 
 Alone, it runs on all cores of this host. If processes are lost, the others redo the work.)";
 
-/// CLI11 would take 021 for octal, and its own message would not say what a good value is.
-CLI::Validator whole_number(std::int64_t least, std::int64_t most) {
-  const auto respell = [=](std::string& text) -> std::string {
-    std::int64_t number = 0;
-    const char* const end = text.data() + text.size();
-    if (std::from_chars(text.data(), end, number).ptr != end || number < least || number > most) {
-      return fmt::format("must be a whole number from {} to {}, not {}", least, most, text);
-    }
-    text = std::to_string(number);
-    return {};
-  };
-  return {respell, ""};
-}
-
 Drill parse_drill(const std::string& text) {
   const std::size_t at = text.find('@');
   const auto name = std::ranges::find(step_names, text.substr(at + 1));
-  Drill drill;
-  if (name == step_names.end() ||
-      !CLI::detail::lexical_cast(text.substr(0, at), drill.launch_rank)) {
+  const std::string rank = text.substr(0, at);
+  const bool is_rank = whole_number(0, std::numeric_limits<relay::Rank>::max())(rank).empty();
+  if (!is_rank || name == step_names.end()) {
     throw CLI::ValidationError(fmt::format("--kill: give RANK@STEP, where STEP is one of {}",
                                            fmt::join(step_names, ", ")));
   }
-  drill.step = static_cast<Step>(name - step_names.begin());
-  return drill;
+  return {std::stoi(rank), static_cast<Step>(name - step_names.begin())};
 }
 
 void add_common_flags(CLI::App& command, Settings& settings, int least_k) {
@@ -58,7 +45,7 @@ void add_common_flags(CLI::App& command, Settings& settings, int least_k) {
       ->required()
       ->type_name("");
   command.add_option("-k", settings.k, fmt::format("Length of a k-mer, up to {} (31)", max_k))
-      ->transform(whole_number(least_k, max_k));
+      ->check(whole_number(least_k, max_k));
   command
       .add_option("--histo", settings.histogram_path,
                   "Write the spectrum as `jellyfish histo` does")
@@ -74,10 +61,10 @@ void add_running_flags(CLI::App& command, Settings& settings) {
   command.add_flag("--parts", settings.writes_parts, "Write one part a process, and FILE.manifest")
       ->group(group);
   command.add_option("-n,--processes", settings.processes, "When started alone (one a core)")
-      ->transform(whole_number(1, 4096))
+      ->check(whole_number(1, 4096))
       ->group(group);
   command.add_option("--max-memory", settings.max_memory_bytes, "For each process, such as 2G")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->transform(relay::cli::bytes())
       ->type_name("BYTES")
       ->group(group);
   command.add_flag("-q,--quiet", settings.is_quiet, "No progress and no summary")->group(group);
@@ -91,8 +78,8 @@ void add_running_flags(CLI::App& command, Settings& settings) {
 
 CLI::Option* add_min_count(CLI::App& command, Settings& settings, const std::string& help) {
   return command.add_option("--min-count", settings.min_count, help)
-      ->transform(whole_number(1, 1'000'000'000))
-      ->type_name("N");
+      ->check(whole_number(1, 1'000'000'000))
+      ->option_text("N");
 }
 
 void add_count_command(CLI::App& app, Settings& settings) {
@@ -180,7 +167,7 @@ std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
   add_count_command(app, settings);
   add_unitigs_command(app, settings);
   try {
-    app.parse(argc, argv);
+    relay::cli::parse(app, argc, argv);
     refuse_overwriting(settings);
   } catch (const CLI::CallForHelp&) {
     return EarlyExit{0, app.help()};

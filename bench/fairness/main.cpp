@@ -10,6 +10,7 @@
 #include <numeric>
 #include <vector>
 
+#include "command_line.hpp"
 #include "relay/relay.hpp"
 #include "workload/stream.hpp"
 
@@ -63,7 +64,11 @@ int main(int argc, char** argv) {
   int work = 5;
   app.add_option("--seconds", seconds, "How long all push")->capture_default_str();
   app.add_option("--work", work, "Rounds of hashing for each item")->capture_default_str();
-  CLI11_PARSE(app, argc, argv);
+  try {
+    relay::cli::parse(app, argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
 
   const relay::Job job = relay::Job::join();
   relay::Conveyor<Item> conveyor{job};

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
+#include "command_line.hpp"
 #include "workload/options.hpp"
 
 namespace bench {
@@ -78,7 +79,7 @@ std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
   add_workload_options(app, settings);
   add_run_options(app, settings);
   try {
-    app.parse(argc, argv);
+    relay::cli::parse(app, argc, argv);
     check_combination(settings);
   } catch (const CLI::ParseError& error) {
     constexpr int usage_status = 2;

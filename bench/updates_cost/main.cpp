@@ -9,6 +9,7 @@
 #include <random>
 #include <string>
 
+#include "command_line.hpp"
 #include "updates_cost/parts.hpp"
 
 int main(int argc, char** argv) {
@@ -31,7 +32,11 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   app.add_option("--runs", runs, "Of each way")->check(CLI::PositiveNumber)->capture_default_str();
-  CLI11_PARSE(app, argc, argv);
+  try {
+    relay::cli::parse(app, argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
   try {
     const relay::Job job = relay::Job::join();
     bench::Comparison comparison{job, runs};

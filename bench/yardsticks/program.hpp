@@ -9,6 +9,7 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
+#include "command_line.hpp"
 #include "workload/options.hpp"
 
 namespace bench {
@@ -23,7 +24,7 @@ inline YardstickSettings parse_or_exit(CLI::App& app, int argc, char** argv) {
   add_workload_options(app, settings);
   app.add_flag("--json", settings.json, "Print the job's figures as one line of JSON");
   try {
-    app.parse(argc, argv);
+    relay::cli::parse(app, argc, argv);
     check_workload(settings);
   } catch (const CLI::ParseError& error) {
     constexpr int usage_status = 2;

@@ -12,6 +12,7 @@
 #include <cstring>
 #include <memory>
 
+#include "os/numbers.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
 
@@ -30,6 +31,19 @@ Address address_of(const Kind& kind, socklen_t length = sizeof(Kind)) {
   return {reinterpret_cast<const sockaddr*>(&kind), length};
 }
 
+/// inet_pton() would refuse 10.0.0.010, and getaddrinfo() would then take it for 10.0.0.8.
+std::optional<in_addr> parse_dotted_decimal(std::string_view text) {
+  std::uint32_t bits = 0;
+  for (int dots_left = 3; dots_left >= 0; --dots_left) {
+    const std::size_t length = dots_left > 0 ? text.find('.') : text.size();
+    const auto byte = parse_number<std::uint8_t>(text.substr(0, length));
+    if (!byte || length == std::string_view::npos) return std::nullopt;
+    bits = bits << 8 | *byte;
+    if (dots_left > 0) text.remove_prefix(length + 1);
+  }
+  return in_addr{htonl(bits)};
+}
+
 }  // namespace
 
 Address::Address(const sockaddr* address, socklen_t length)
@@ -38,8 +52,9 @@ Address::Address(const sockaddr* address, socklen_t length)
 }
 
 std::optional<Address> Address::parse(const std::string& ip, std::uint16_t port) {
-  sockaddr_in v4{.sin_family = AF_INET, .sin_port = htons(port)};
-  if (::inet_pton(AF_INET, ip.c_str(), &v4.sin_addr) == 1) return address_of(v4);
+  if (const auto v4 = parse_dotted_decimal(ip)) {
+    return address_of(sockaddr_in{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = *v4});
+  }
   sockaddr_in6 v6{.sin6_family = AF_INET6, .sin6_port = htons(port)};
   if (::inet_pton(AF_INET6, ip.c_str(), &v6.sin6_addr) == 1) return address_of(v6);
   return std::nullopt;

@@ -94,6 +94,13 @@ class BadArguments(ErrorTest):
         self.assertEqual(result.returncode, 0, result.stderr)
         self.assertEqual((self.directory / "d").read_text(), "C" * 17 + " 20\n")
 
+    def test_a_drill_and_a_memory_limit_are_decimal_too(self):
+        self.write("in.fa", fasta(["A" * 40]))
+        result = self.kmer("count", "in.fa", "--kill", "010@counting", shape=(11, 1))
+        self.assertIn("lost rank 10 ", result.stderr)
+        self.refuses("give RANK@STEP", "count", "in.fa", "--kill", "0x1@counting")
+        self.kmer("count", "in.fa", "--max-memory", "09G")
+
     def test_bad_outputs(self):
         self.refuses("must end in .fa", "unitigs", REAL_READS, "-o", "out.txt")
         self.refuses("cannot create absent/h", "count", REAL_READS, "--histo", "absent/h")

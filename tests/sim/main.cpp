@@ -9,6 +9,7 @@
 #include <random>
 #include <thread>
 
+#include "command_line.hpp"
 #include "stories.hpp"
 #include "world.hpp"
 
@@ -149,6 +150,10 @@ int main(int argc, char** argv) {
   CLI::App app{"Runs Relay's protocols on a virtual clock, with faults, and checks each promise."};
   relay::sim::Settings settings;
   relay::sim::add_options(app, settings);
-  CLI11_PARSE(app, argc, argv);
+  try {
+    relay::cli::parse(app, argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
   return relay::sim::Sweep{settings}.run() ? 0 : 1;
 }

@@ -10,6 +10,7 @@
 
 #include "check/check.hpp"
 #include "client/client.hpp"
+#include "command_line.hpp"
 #include "run/campaign.hpp"
 #include "system_error.hpp"
 
@@ -128,7 +129,7 @@ int main(int argc, char** argv) {
   chaos::add_client(app, status);
   chaos::add_check(app, status);
   try {
-    app.parse(argc, argv);
+    relay::cli::parse(app, argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : chaos::exit_unusable;
   } catch (const std::exception& error) {

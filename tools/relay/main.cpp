@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <exception>
 
+#include "command_line.hpp"
 #include "plan/plan_command.hpp"
 #include "report/report_command.hpp"
 #include "run/run_command.hpp"
@@ -23,7 +24,7 @@ int main(int argc, char** argv) {
   relay::tool::add_report_command(app);
 
   try {
-    app.parse(argc, argv);
+    relay::cli::parse(app, argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {

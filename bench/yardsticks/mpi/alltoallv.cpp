@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "command_line.hpp"
 #include "yardsticks/mpi/harness.hpp"
 
 namespace bench {
@@ -137,7 +138,7 @@ int main(int argc, char** argv) {
   CLI::App app{"Runs relay-bench's job on MPI_Alltoallv with bounded buffers. Start it by mpirun."};
   std::size_t pair_bytes = 32 << 10;
   app.add_option("--pair-bytes", pair_bytes, "The buffer for each target, such as 64K")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->transform(relay::cli::bytes())
       ->check(CLI::Range(128, 1 << 30))
       ->capture_default_str();
   const bench::YardstickSettings settings = bench::parse_or_exit(app, argc, argv);

@@ -5,6 +5,7 @@
 #include <random>
 #include <stdexcept>
 
+#include "command_line.hpp"
 #include "common/clock.hpp"
 #include "yardsticks/program.hpp"
 #include "yardsticks/tcp/pump.hpp"
@@ -28,17 +29,16 @@ struct Report {
 };
 
 void add_options(CLI::App& app, TcpOptions& options) {
-  const auto as_size = CLI::AsSizeValue(/*kb_is_1000=*/false).description("");
   app.option_defaults()->always_capture_default();
   app.add_option("--connections", options.connections,
                  "For each pair of nodes. They are dealt out to a node's processes")
       ->check(CLI::Range(1, 256));
   app.add_option("--chunk-bytes", options.pump.chunk_bytes, "The most that one call moves")
-      ->transform(as_size)
+      ->transform(relay::cli::bytes())
       ->check(CLI::Range(1, 1 << 26));
   app.add_option("--socket-bytes", options.socket_bytes,
                  "The kernel's buffer for each direction of a connection. 0: its own sizing")
-      ->transform(as_size);
+      ->transform(relay::cli::bytes());
   app.add_option("--active", options.pump.active,
                  "Connections that a process writes to at a time, each to its end. 0: all");
   app.add_flag("--into-one", options.into_one, "Send only what goes to rank 0's node");

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "command_line.hpp"
 #include "conveyor/plan.hpp"
 #include "conveyor/tuning.hpp"
 #include "plan/estimate.hpp"
@@ -139,7 +140,7 @@ void add_plan_command(CLI::App& app) {
       ->check(CLI::Range(std::size_t{1}, tuning::max_buffer_bytes));
   plan.add_option("--memory", request->options.memory_bytes,
                   "Bound for each process, such as 16M (default: RELAY_MEMORY_BYTES, or 8M)")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->transform(cli::bytes())
       ->type_name("BYTES");
   plan.add_option("--route", request->route, "The route to show (default: first rank to last)")
       ->expected(2)

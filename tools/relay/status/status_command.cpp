@@ -49,17 +49,17 @@ void add_status_command(CLI::App& app) {
   command
       ->add_option("--pid", request->process_id,
                    "One of the job's processes, or its launcher, if you have several jobs here")
-      ->type_name("PID");
+      ->option_text("PID");
   command->add_option("--interval", request->interval_s, "Measure rates over this long (1)")
-      ->type_name("SECONDS")
+      ->option_text("SECONDS")
       ->check(seconds);
   command
       ->add_option("--wait", request->wait_s,
                    "How long a process has to answer (2, and 0.002 more for each process)")
-      ->type_name("SECONDS")
+      ->option_text("SECONDS")
       ->check(seconds);
   command->add_option("--top", request->top, "How many queues and targets to list (5)")
-      ->type_name("N");
+      ->option_text("N");
   command->add_flag("--json", request->json, "Print one line of JSON");
   command->callback([request] { show_status(*request); });
 }

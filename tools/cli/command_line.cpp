@@ -1,0 +1,70 @@
+#include "command_line.hpp"
+
+#include <string>
+#include <type_traits>
+
+#include "os/numbers.hpp"
+#include "os/text.hpp"
+
+namespace relay::cli {
+namespace {
+
+std::string refusal(const std::string& text, const std::string& expected) {
+  return concat("must be ", expected, ", not ", text);
+}
+
+/// The option's own checks run between these two. They see no leading zeros, and their messages,
+/// which can say more, come first.
+template <typename Number>
+void read_as(CLI::Option& option, const char* expected) {
+  if constexpr (std::is_integral_v<Number>) {
+    option.transform([](const std::string& text) {
+      const auto number = os::parse_number<Number>(text);
+      return number ? std::to_string(*number) : text;
+    });
+  }
+  option.check([expected](const std::string& text) {
+    return os::parse_number<Number>(text) ? "" : refusal(text, expected);
+  });
+}
+
+void read_numbers_as_decimal(CLI::App& app) {
+  for (CLI::Option* const option : app.get_options()) {
+    // Descriptions of checks follow the colon.
+    const std::string described = option->get_type_name();
+    const std::string type = described.substr(0, described.find(':'));
+    if (type == "INT") read_as<std::int64_t>(*option, "a whole decimal number");
+    if (type == "UINT") read_as<std::uint64_t>(*option, "a whole decimal number, 0 or more");
+    if (type == "FLOAT") read_as<double>(*option, "a decimal number");
+  }
+  const auto all = [](CLI::App*) { return true; };
+  for (CLI::App* const command : app.get_subcommands(all)) read_numbers_as_decimal(*command);
+}
+
+}  // namespace
+
+void parse(CLI::App& app, int argc, char** argv) {
+  read_numbers_as_decimal(app);
+  app.parse(argc, argv);
+}
+
+CLI::Validator whole_number(std::int64_t least, std::int64_t most) {
+  const auto check = [=](const std::string& text) -> std::string {
+    const auto number = os::parse_number<std::int64_t>(text);
+    if (number && *number >= least && *number <= most) return {};
+    return refusal(text, concat("a whole number from ", least, " to ", most));
+  };
+  return {check, ""};
+}
+
+CLI::Validator bytes() {
+  const auto expand = [](std::string& text) -> std::string {
+    const auto count = os::parse_bytes(text);
+    if (!count) return refusal(text, os::bytes_expected);
+    text = std::to_string(*count);
+    return {};
+  };
+  return {expand, ""};
+}
+
+}  // namespace relay::cli
