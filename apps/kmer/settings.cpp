@@ -60,6 +60,8 @@ void add_running_flags(CLI::App& command, Settings& settings) {
   };
   command.add_flag("--parts", settings.writes_parts, "Write one part a process, and FILE.manifest")
       ->group(group);
+  command.add_flag("--force", settings.may_replace_reads, "Replace files that look like reads")
+      ->group(group);
   command.add_option("-n,--processes", settings.processes, "When started alone (one a core)")
       ->check(whole_number(1, 4096))
       ->group(group);

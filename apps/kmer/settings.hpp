@@ -29,6 +29,7 @@ struct Settings {
   std::string result_path;
   GraphFormat graph_format = GraphFormat::fasta;
   bool writes_parts = false;
+  bool may_replace_reads = false;
 
   std::optional<int> processes;
   std::optional<std::uint64_t> max_memory_bytes;

@@ -1,6 +1,8 @@
 """Every mistake gives one clear error, stops all processes, and leaves no output."""
 
+import bz2
 import gzip
+import lzma
 import os
 import pathlib
 import random
@@ -120,6 +122,52 @@ class BadArguments(ErrorTest):
         script = f'exec "{KMER}" count -k $((21 + RELAY_RANK / 2)) {REAL_READS}'
         self.assert_one_error(self.attempt([*launcher(3), "sh", "-c", script]),
                               "rank 2 .* has other options")
+
+
+class Replacing(ErrorTest):
+    def setUp(self):
+        super().setUp()
+        self.reads = [random_bases(random.Random(seed), 60) for seed in range(20)] * 2
+        self.write("a_R2.fq", fastq(self.reads))
+
+    def keeps(self, name, *arguments):
+        before = (self.directory / name).read_bytes()
+        self.refuses(f"{name} on .* looks like reads.*--force", *arguments)
+        self.assertEqual((self.directory / name).read_bytes(), before)
+
+    def test_reads_survive_any_output_whose_name_was_forgotten(self):
+        self.write("a_R1.fa", fasta(self.reads))
+        for words in ("count --histo", "count --plot", "count --dump", "unitigs -o"):
+            with self.subTest(words):
+                self.keeps("a_R1.fa", *words.split(), "a_R1.fa", "a_R2.fq")
+
+    def test_reads_are_known_by_their_content(self):
+        text = fastq(self.reads).encode()
+        for content in (text, text[:70], b"\r\n\n" + text, b"\xef\xbb\xbf" + text,
+                        gzip.compress(text), bz2.compress(text), lzma.compress(text)):
+            with self.subTest(content[:8]):
+                self.keeps(self.write("old", content), "count", "--histo", "old", "a_R2.fq")
+        (self.directory / "link").symlink_to("old")
+        self.keeps("link", "count", "--histo", "link", "a_R2.fq")
+
+    def test_reads_survive_parts_and_their_manifest(self):
+        for name in ("p.g0.part00003", "q.manifest"):
+            self.write(name, fastq(self.reads))
+            self.keeps(name, "count", "--dump", name[0], "--parts", "a_R2.fq")
+
+    def test_a_run_replaces_its_own_earlier_outputs(self):
+        for words in ("count --histo h --plot p --dump d", "unitigs -o u.gfa", "unitigs -o u.fa",
+                      "unitigs -o u.fa --parts"):
+            for k in (21, 23):
+                self.kmer(*words.split(), "-k", k, "a_R2.fq")
+        self.assertRegex(self.read("u.fa"), "^>0 LN:i:60 KC:i:76 ")
+        self.keeps("u.fa", "count", "--histo", "u.fa", "a_R2.fq")
+
+    def test_force_replaces_reads_but_never_an_input(self):
+        self.write("a_R1.fq", fastq(self.reads))
+        self.kmer("count", "--force", "--histo", "a_R1.fq", "a_R2.fq")
+        self.assertEqual(self.read("a_R1.fq"), "2 600\n")
+        self.refuses("would overwrite", "count", "--force", "--histo", "a_R2.fq", "a_R2.fq")
 
 
 class Exhaustion(ErrorTest):

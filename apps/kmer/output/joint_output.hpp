@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "output/protection.hpp"
 #include "team/team.hpp"
 
 namespace kmer {
@@ -28,9 +29,11 @@ class JointOutput {
 };
 
 /// The text travels to the lead, which writes it. So the hosts need not share a file system.
-std::unique_ptr<JointOutput> single_file_output(Team& team, const std::string& path);
+std::unique_ptr<JointOutput> single_file_output(Team& team, const std::string& path,
+                                                Protection protection);
 
 /// Every process writes PATH.gGENERATION.partRANK, and the lead then lists them in PATH.manifest.
-std::unique_ptr<JointOutput> parts_output(Team& team, const std::string& path);
+std::unique_ptr<JointOutput> parts_output(Team& team, const std::string& path,
+                                          Protection protection);
 
 }  // namespace kmer

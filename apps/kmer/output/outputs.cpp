@@ -4,15 +4,26 @@
 #include "team/collectives.hpp"
 
 namespace kmer {
+namespace {
+
+Protection protection_for(const Settings& settings, bool is_fasta) {
+  if (settings.may_replace_reads) return Protection::none;
+  return is_fasta ? Protection::reads_but_not_unitigs : Protection::reads;
+}
+
+}  // namespace
 
 Outputs::Outputs(Team& team, const Settings& settings) : team_(team), settings_(settings) {
   if (!settings.result_path.empty()) {
-    result_ = settings.writes_parts ? parts_output(team, settings.result_path)
-                                    : single_file_output(team, settings.result_path);
+    const auto open = settings.writes_parts ? parts_output : single_file_output;
+    const bool is_fasta =
+        settings.command == Command::unitigs && settings.graph_format == GraphFormat::fasta;
+    result_ = open(team, settings.result_path, protection_for(settings, is_fasta));
   }
   if (!team.is_lead()) return;
-  if (!settings.histogram_path.empty()) histogram_.emplace(settings.histogram_path);
-  if (!settings.plot_path.empty()) plot_.emplace(settings.plot_path);
+  const Protection protection = protection_for(settings, /*is_fasta=*/false);
+  if (!settings.histogram_path.empty()) histogram_.emplace(settings.histogram_path, protection);
+  if (!settings.plot_path.empty()) plot_.emplace(settings.plot_path, protection);
 }
 
 std::vector<std::string> Outputs::publish(const Spectrum& spectrum) {

@@ -17,8 +17,13 @@ namespace {
 
 class Parts : public JointOutput {
  public:
-  Parts(Team& team, const std::string& path)
-      : team_(team), path_(path), part_(part_path(team.rank())) {}
+  Parts(Team& team, const std::string& path, Protection protection)
+      : team_(team),
+        path_(path),
+        protection_(protection),
+        part_(part_path(team.rank()), protection) {
+    refuse_if_protected(manifest_path(), protection);
+  }
 
   ~Parts() override {
     std::error_code ignored;
@@ -62,7 +67,7 @@ class Parts : public JointOutput {
                        {"host", team_.job().host_of(rank)},
                        {"bytes", sizes[rank]}});
     }
-    StagedFile manifest{manifest_path()};
+    StagedFile manifest{manifest_path(), protection_};
     manifest.append(nlohmann::ordered_json{{"parts", parts}}.dump(2) + "\n");
     manifest.sync();
     manifest.publish();
@@ -70,6 +75,7 @@ class Parts : public JointOutput {
 
   Team& team_;
   std::string path_;
+  Protection protection_;
   StagedFile part_;
   bool is_published_ = false;
   bool may_be_listed_ = false;
@@ -77,8 +83,9 @@ class Parts : public JointOutput {
 
 }  // namespace
 
-std::unique_ptr<JointOutput> parts_output(Team& team, const std::string& path) {
-  return std::make_unique<Parts>(team, path);
+std::unique_ptr<JointOutput> parts_output(Team& team, const std::string& path,
+                                          Protection protection) {
+  return std::make_unique<Parts>(team, path, protection);
 }
 
 }  // namespace kmer

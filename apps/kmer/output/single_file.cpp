@@ -22,8 +22,9 @@ struct Chunk {
 
 class SingleFile : public JointOutput {
  public:
-  SingleFile(Team& team, const std::string& path) : team_(team), path_(path) {
-    if (team.is_lead()) file_.emplace(path);
+  SingleFile(Team& team, const std::string& path, Protection protection)
+      : team_(team), path_(path) {
+    if (team.is_lead()) file_.emplace(path, protection);
   }
 
   void write_in_rank_order(std::string_view text) override {
@@ -80,8 +81,9 @@ class SingleFile : public JointOutput {
 
 }  // namespace
 
-std::unique_ptr<JointOutput> single_file_output(Team& team, const std::string& path) {
-  return std::make_unique<SingleFile>(team, path);
+std::unique_ptr<JointOutput> single_file_output(Team& team, const std::string& path,
+                                                Protection protection) {
+  return std::make_unique<SingleFile>(team, path, protection);
 }
 
 }  // namespace kmer

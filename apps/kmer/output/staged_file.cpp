@@ -30,9 +30,10 @@ fs::path staging_path_for(const fs::path& path) {
 
 }  // namespace
 
-StagedFile::StagedFile(const std::string& path)
+StagedFile::StagedFile(const std::string& path, Protection protection)
     : path_(resolve(path)),
       staging_path_(staging_path_for(path_)),
+      protection_(protection),
       file_(open_staging_file(path)) {}
 
 StagedFile::~StagedFile() {
@@ -41,6 +42,7 @@ StagedFile::~StagedFile() {
 
 /// A file without a name vanishes even if its writer is killed. NFS and a few others have none.
 File StagedFile::open_staging_file(const std::string& name) {
+  refuse_if_protected(name, protection_);
   constexpr mode_t mode = 0666;
   int descriptor = ::open(path_.parent_path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, mode);
   if (descriptor < 0) {
@@ -61,6 +63,7 @@ void StagedFile::sync() const {
 }
 
 void StagedFile::publish() {
+  refuse_if_protected(file_.name(), protection_);
   if (!has_staging_name_) {
     const std::string handle = fmt::format("/proc/self/fd/{}", file_.descriptor());
     const int result =

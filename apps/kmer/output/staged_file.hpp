@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "output/protection.hpp"
 #include "system/file.hpp"
 
 namespace kmer {
@@ -13,7 +14,7 @@ namespace kmer {
 class StagedFile {
  public:
   /// Throws at once if the file could not be published there.
-  explicit StagedFile(const std::string& path);
+  StagedFile(const std::string& path, Protection protection);
   StagedFile(const StagedFile&) = delete;
   StagedFile& operator=(const StagedFile&) = delete;
   ~StagedFile();
@@ -24,7 +25,7 @@ class StagedFile {
 
   /// Waits until the disk has it all. Some file systems only now notice that they are full.
   void sync() const;
-  /// After sync(). Replaces any older file of that name in one step.
+  /// After sync(). Replaces an older file of that name in one step, unless it is protected.
   void publish();
 
  private:
@@ -32,6 +33,7 @@ class StagedFile {
 
   std::filesystem::path path_;
   std::filesystem::path staging_path_;
+  Protection protection_;
   bool has_staging_name_ = false;
   File file_;
   std::uint64_t size_ = 0;

@@ -1,0 +1,61 @@
+#include "output/protection.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <regex>
+#include <stdexcept>
+#include <string_view>
+
+#include "system/file.hpp"
+#include "system/host.hpp"
+
+namespace kmer {
+namespace {
+
+constexpr std::size_t head_bytes = 4096;
+
+/// gzip (and so BAM), bzip2, xz, zstd, CRAM and SRA. No output is any of them, so there is no need
+/// to look inside.
+constexpr std::array<std::string_view, 6> packed_beginnings{
+    "\x1f\x8b", "BZh", "\xfd\x37zXZ", "\x28\xb5\x2f\xfd", "CRAM", "NCBI.sra"};
+
+std::string head_of(const std::string& path) {
+  std::string head(head_bytes, '\0');
+  head.resize(File::open_to_read(path).read_at(0, head));
+  return head;
+}
+
+/// More lenient than the reader of the input, since damaged reads are worth keeping too.
+bool looks_like_reads(std::string_view head) {
+  const auto begins_with = [head](std::string_view bytes) { return head.starts_with(bytes); };
+  if (std::ranges::any_of(packed_beginnings, begins_with)) return true;
+  constexpr std::string_view blanks_and_byte_order_mark = " \t\r\n\xef\xbb\xbf";
+  const std::size_t first = head.find_first_not_of(blanks_and_byte_order_mark);
+  return first != std::string_view::npos && (head[first] == '>' || head[first] == '@');
+}
+
+/// The header is that of graph_text.cpp.
+bool looks_like_unitigs(const std::string& head) {
+  const std::regex header{R"(>\d+ LN:i:\d+ KC:i:\d+ km:f:)"};
+  return std::regex_search(head, header, std::regex_constants::match_continuous);
+}
+
+}  // namespace
+
+void refuse_if_protected(const std::string& path, Protection protection) {
+  std::error_code unreachable;
+  if (protection == Protection::none || !std::filesystem::is_regular_file(path, unreachable))
+    return;
+  const std::string head = head_of(path);
+  if (!looks_like_reads(head)) return;
+  if (protection == Protection::reads_but_not_unitigs && looks_like_unitigs(head)) return;
+  throw std::runtime_error(
+      fmt::format("{} on {} looks like reads, and an output would replace it. Is the output's name "
+                  "missing? If not, give --force",
+                  path, host_name()));
+}
+
+}  // namespace kmer

@@ -1,0 +1,21 @@
+// Keeps an output from replacing somebody's reads. With the output's name forgotten,
+// `--histo a_R*.fq` makes the first file of reads the output.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace kmer {
+
+/// Which older files an output may not replace.
+enum class Protection : std::uint8_t {
+  none,
+  reads,
+  /// For unitigs in FASTA, whose own earlier files look like reads.
+  reads_but_not_unitigs,
+};
+
+/// Throws if there is a file at that path that is protected, or that can't be read to find out.
+void refuse_if_protected(const std::string& path, Protection protection);
+
+}  // namespace kmer
