@@ -50,6 +50,7 @@ class Pipeline {
     team_.move_to(Step::publishing);
     const std::vector<std::string> names = outputs_.publish(spectrum_);
     team_.move_to(std::nullopt);
+    if (team_.is_lead() && !settings_.histogram_path.empty()) warn_of_hidden_counts();
     add_timings();
     if (!names.empty()) {
       summary_.add("wrote", fmt::format("{} on {}", fmt::join(names, ", "), host_name()));
@@ -128,6 +129,20 @@ class Pipeline {
         fmt::format("{}-mers", settings_.k),
         fmt::format("{} in all, {} distinct, {} seen once", with_commas(spectrum_.occurrences()),
                     with_commas(spectrum_.distinct()), with_commas(spectrum_.kmers_seen(1))));
+  }
+
+  /// A genome's size is estimated by adding up the histogram, so it comes out short by as much.
+  void warn_of_hidden_counts() const {
+    constexpr double harmless_percent = 1;
+    const std::uint64_t hidden = spectrum_.occurrences_hidden(settings_.histogram_max);
+    if (hidden == 0) return;
+    const double percent =
+        100 * static_cast<double>(hidden) / static_cast<double>(spectrum_.occurrences());
+    if (percent < harmless_percent) return;
+    print_notice(fmt::format(
+        "warning: the last bin of {} hides {:.0f}% of all k-mers, so a genome size estimated from "
+        "it will be too small. --histo-max {} shows every count",
+        settings_.histogram_path, percent, spectrum_.highest_count()));
   }
 
   void add_graph(std::string_view label, const Segments& unitigs) {

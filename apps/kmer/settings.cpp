@@ -50,6 +50,11 @@ void add_common_flags(CLI::App& command, Settings& settings, int least_k) {
       .add_option("--histo", settings.histogram_path,
                   "Write the spectrum as `jellyfish histo` does")
       ->type_name("FILE");
+  command
+      .add_option("--histo-max", settings.histogram_max, "Higher counts share one last bin (10000)")
+      ->check(whole_number(1, 1'000'000'000'000'000'000))
+      ->needs("--histo")
+      ->option_text("N");
   command.add_option("--plot", settings.plot_path, "Draw the spectrum")->type_name("FILE.svg");
 }
 
@@ -156,9 +161,10 @@ void refuse_overwriting(const Settings& settings) {
 }  // namespace
 
 std::uint64_t Settings::fingerprint() const {
-  const std::string text = fmt::format(
-      "{} {} {} {} {} {} {} {} {}", static_cast<int>(command), reads.size(), k, min_count,
-      sends_updates, cleans, result_path.empty(), static_cast<int>(graph_format), writes_parts);
+  const std::string text =
+      fmt::format("{} {} {} {} {} {} {} {} {} {}", static_cast<int>(command), reads.size(), k,
+                  min_count, sends_updates, cleans, result_path.empty(),
+                  static_cast<int>(graph_format), writes_parts, histogram_max);
   return hash_text(text);
 }
 

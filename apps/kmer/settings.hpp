@@ -21,6 +21,8 @@ struct Settings {
   std::uint64_t min_count = 1;
   bool sends_updates = false;
   bool cleans = false;
+  /// Higher counts share the last bin of the histogram. The default is Jellyfish's.
+  std::uint64_t histogram_max = 10000;
 
   // A path is empty if that output is not wanted.
   std::string histogram_path;

@@ -9,7 +9,7 @@ function(add_kmer_tests labels file)
   endforeach()
 endfunction()
 
-add_kmer_tests("kmer;sanitize" count Formats Sharing SplitGzip)
+add_kmer_tests("kmer;sanitize" count Formats LastBin Sharing SplitGzip)
 add_kmer_tests(kmer count AgainstJellyfish EveryK)
 add_kmer_tests("kmer;sanitize" unitigs Shapes CleaningRules)
 add_kmer_tests(kmer unitigs AgainstBcalm AgainstReference Distribution)

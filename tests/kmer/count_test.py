@@ -49,9 +49,38 @@ class AgainstJellyfish(KmerTest):
         self.assertEqual(expected[0], "10000 1\n10001 3\n")
         self.compare(expected, "-k", 21, reads, shape=(3, 1))
 
+    def test_histo_max_moves_the_last_bin(self):
+        reads = self.write("deep.fa", fasta(["A" * 10020, "C" * 10021, "AC" * 40000, "AG" * 20]))
+        _, dump = self.jellyfish(reads, 21)
+        for highest in (1, 10, 9999, 10001, 39989, 39990, 1_000_000):
+            histogram = self.succeed(["jellyfish", "histo", "--high", highest, "jf"]).stdout
+            self.compare((histogram, dump), "-k", 21, reads, "--histo-max", highest, shape=(3, 1))
+
     def test_identical_after_a_process_is_killed(self):
         expected = self.jellyfish(self.real_reads(), 31)
         self.compare(expected, "-k", 31, REAL_READS, "--kill", "0@counting", shape=(6, 3))
+
+
+class LastBin(KmerTest):
+    def count(self, repeats, *flags):
+        """Of one k-mer that is seen so often, beside 90,000 that are seen once."""
+        self.write("in.fa", fasta(["A" * (30 + repeats), random_bases(random.Random(1), 90_030)]))
+        return self.kmer("count", "--quiet", "in.fa", *flags).stderr
+
+    def test_a_warning_says_how_much_it_hides_and_what_would_show_it(self):
+        self.assertRegex(self.count(60_000, "--histo", "h"),
+                         r"\Arelay-kmer: warning: .* h hides 33% .*--histo-max 60000 .*\n\Z")
+        self.assertEqual(self.read("h"), "1 90000\n10001 1\n")
+        self.assertEqual(self.count(60_000, "--histo", "h", "--histo-max", 60_000), "")
+        self.assertEqual(self.read("h"), "1 90000\n60000 1\n")
+
+    def test_there_is_no_warning_if_it_hides_little_or_is_not_written(self):
+        self.assertEqual(self.count(10_500, "--histo", "h"), "")
+        self.assertEqual(self.count(60_000), "")
+
+    def test_a_huge_maximum_takes_no_memory(self):
+        self.count(60_000, "--histo", "h", "--histo-max", 10**18)
+        self.assertEqual(self.read("h"), "1 90000\n60000 1\n")
 
 
 class CountTest(KmerTest):

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "team/collectives.hpp"
+#include "team/epoch.hpp"
 
 namespace kmer {
 
@@ -14,13 +14,10 @@ Spectrum Spectrum::merged(Team& team) const {
     std::uint64_t kmers = 0;
   };
   Spectrum sum;
-  auto epoch = begin_epoch<Bin>(
-      team, [&](const Bin& bin, relay::Rank) { sum.bins_[bin.times] += bin.kmers; });
-  for (std::uint64_t times = 1; times <= last_bin; ++times) {
-    if (bins_[times] > 0) epoch.send(lead, {times, bins_[times]});
-  }
+  auto epoch =
+      begin_epoch<Bin>(team, [&](const Bin& bin, relay::Rank) { sum.add(bin.times, bin.kmers); });
+  for (const auto& [times, kmers] : exact_bins()) epoch.send(lead, {times, kmers});
   epoch.finish();
-  for (const std::uint64_t term : gather(team, occurrences_)) sum.occurrences_ += term;
   return sum;
 }
 
@@ -28,12 +25,33 @@ std::uint64_t Spectrum::distinct() const {
   return std::reduce(bins_.begin(), bins_.end());
 }
 
-std::string Spectrum::to_histogram() const {
+std::uint64_t Spectrum::highest_count() const {
+  const Bins bins = exact_bins();
+  return bins.empty() ? 0 : bins.rbegin()->first;
+}
+
+std::string Spectrum::to_histogram(std::uint64_t max_count) const {
+  Bins shown;
+  for (const auto& [times, kmers] : exact_bins()) shown[std::min(times, max_count + 1)] += kmers;
   std::string text;
-  for (std::uint64_t times = 1; times <= last_bin; ++times) {
-    if (bins_[times] > 0) text += fmt::format("{} {}\n", times, bins_[times]);
-  }
+  for (const auto& [times, kmers] : shown) text += fmt::format("{} {}\n", times, kmers);
   return text;
+}
+
+std::uint64_t Spectrum::occurrences_hidden(std::uint64_t max_count) const {
+  std::uint64_t hidden = 0;
+  for (const auto& [times, kmers] : exact_bins()) {
+    if (times > max_count) hidden += (times - max_count - 1) * kmers;
+  }
+  return hidden;
+}
+
+Spectrum::Bins Spectrum::exact_bins() const {
+  Bins bins = high_counts_;
+  for (std::uint64_t times = 1; times < last_bin; ++times) {
+    if (bins_[times] > 0) bins[times] = bins_[times];
+  }
+  return bins;
 }
 
 }  // namespace kmer

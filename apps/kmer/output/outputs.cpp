@@ -28,7 +28,7 @@ Outputs::Outputs(Team& team, const Settings& settings) : team_(team), settings_(
 
 std::vector<std::string> Outputs::publish(const Spectrum& spectrum) {
   if (histogram_) {
-    histogram_->append(spectrum.to_histogram());
+    histogram_->append(spectrum.to_histogram(settings_.histogram_max));
     histogram_->sync();
   }
   if (plot_) {
