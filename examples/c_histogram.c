@@ -10,7 +10,8 @@
 enum { bins_a_process = 1000, rounds = 100 };
 
 // Every process adds one to every bin of the job in each round. Returns how the epoch ended.
-static int count(relay_job* job, uint64_t counts[]) {
+static int count(relay_job* job, void* context) {
+  uint64_t* const counts = context;
   relay_conveyor* conveyor = NULL;
   int status = relay_conveyor_new(job, sizeof(uint64_t), NULL, &conveyor);
   if (status != RELAY_OK) return status;
@@ -45,10 +46,7 @@ int main(void) {
   uint64_t counts[bins_a_process];
   relay_job* job = NULL;
   int status = relay_job_join(NULL, &job);
-  while (status == RELAY_OK && (status = count(job, counts)) == RELAY_FAILED) {
-    fprintf(stderr, "counting again: %s\n", relay_error_message());
-    status = relay_job_regroup(job, NULL);
-  }
+  if (status == RELAY_OK) status = relay_job_run_with_recovery(job, count, counts, NULL);
   if (status != RELAY_DONE) fprintf(stderr, "%s\n", relay_error_message());
 
   const bool is_right = status == RELAY_DONE && check(job, counts);

@@ -34,16 +34,7 @@ def report(job, counts):
 
 
 def main():
-    job = relay.Job.join()
-    while True:
-        try:
-            report(job, count(job))
-            return
-        except relay.JobFailed as failure:
-            if failure.reason != "lost":
-                raise
-            print(f"rank {job.rank} starts again without ranks {failure.lost}")
-        job = job.regroup()
+    relay.Job.join().run_with_recovery(lambda job: report(job, count(job)))
 
 
 if __name__ == "__main__":

@@ -158,7 +158,7 @@ int convey_set_codec(convey_t* conveyor, const convey_codec_t* codec, void* arg)
 
 enum { convey_error_FAILED = -6 };
 
-/* The job of all conveyors, for ranks, failures and relay_job_regroup(). The first constructor or
+/* The job of all conveyors, for ranks, failures and recovery. The first constructor or
  * the first call of this joins it, and exit() leaves it; don't free it. NULL if it did not form. */
 relay_job* convey_job(void);
 

@@ -67,6 +67,11 @@ typedef struct relay_regroup_options {
   bool allow_minority;
 } relay_regroup_options;
 
+typedef struct relay_recovery_options {
+  int max_regroups; /* Or RELAY_OFF, for none. */
+  relay_regroup_options regrouping;
+} relay_recovery_options;
+
 enum relay_fabric { RELAY_FABRIC_TCP = 1, RELAY_FABRIC_UCX, RELAY_FABRIC_UCX_TCP };
 
 typedef struct relay_conveyor_options {
@@ -147,6 +152,15 @@ int relay_job_abort(relay_job* job, const char* message);
 /* Makes the handle stand for a new job of the survivors, with new ranks. Every survivor must call
  * it or leave. Conveyors stay with the old job, so make new ones. */
 int relay_job_regroup(relay_job* job, const relay_regroup_options* options);
+
+/* Makes its own conveyors and frees them. Returns RELAY_DONE, RELAY_FAILED or another error. */
+typedef int (*relay_phase)(relay_job* job, void* context);
+
+/* Runs the phase. If it fails in a way that a retry can cure, regroups and runs it again, a bounded
+ * number of times. Returns what the phase last returned. After RELAY_FAILED, relay_error_message()
+ * also says why there was no retry. */
+int relay_job_run_with_recovery(relay_job* job, relay_phase phase, void* context,
+                                const relay_recovery_options* options);
 
 /* 0 for the job as launched, and one more after each regroup. */
 int relay_job_generation(const relay_job* job);

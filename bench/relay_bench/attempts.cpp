@@ -24,11 +24,6 @@ relay::Rank lowest_survivor(const std::vector<relay::Rank>& lost) {
   return lowest;
 }
 
-/// Going on would only meet a mistake or an abort again.
-bool is_worth_redoing(relay::Reason reason) {
-  return reason != relay::Reason::misuse && reason != relay::Reason::aborted;
-}
-
 class Attempts {
  public:
   Attempts(relay::Job& job, const Settings& settings) : job_(job), settings_(settings) {
@@ -38,13 +33,11 @@ class Attempts {
 
   Outcome run() && {
     try {
-      while (const std::optional<relay::Reason> setback = try_phase()) {
-        if (!settings_.recover || !is_worth_redoing(*setback)) break;
-        regroup();
+      if (settings_.recover) {
+        try_with_recovery();
+      } else {
+        try_phase();
       }
-    } catch (const relay::RegroupRefused& refusal) {
-      outcome_.message += fmt::format("; then {}", refusal.what());
-      outcome_.time = std::chrono::system_clock::now();
     } catch (const relay::MisuseError& error) {
       give_up(relay::Reason::misuse, error);
     } catch (const std::exception& error) {
@@ -54,8 +47,20 @@ class Attempts {
   }
 
  private:
-  /// Returns why it failed, if it did.
-  std::optional<relay::Reason> try_phase() {
+  void try_with_recovery() {
+    relay::Job previous = job_;
+    const auto phase = [&](const relay::Job& job) {
+      if (job.generation() > previous.generation()) note_those_left_out(previous);
+      previous = job;
+      return try_phase();
+    };
+    if (const auto failure = job_.run_with_recovery(phase, {.report = print_notice})) {
+      outcome_.message = failure->message;
+      outcome_.time = std::chrono::system_clock::now();
+    }
+  }
+
+  relay::Status try_phase() {
     outcome_.processes = job_.size();
     outcome_.nodes = job_.node_count();
     outcome_.generation = job_.generation();
@@ -66,10 +71,10 @@ class Attempts {
       outcome_.figures = verify_and_add_up(exchange, settings_, run);
       outcome_.speaks_for_job = job_.rank() == 0;
       outcome_.time = std::chrono::system_clock::now();
-      return std::nullopt;
+      return relay::Status::done;
     } catch (const JobFailed& failed) {
       note(failed);
-      return failed.failure.reason;
+      return relay::Status::failed;
     }
   }
 
@@ -89,14 +94,11 @@ class Attempts {
     note(JobFailed{{.reason = reason, .message = error.what()}});
   }
 
-  void regroup() {
-    if (outcome_.speaks_for_job) print_notice("regrouping to redo the phase: " + outcome_.message);
-    relay::Job next = job_.regroup();
-    // More may have been lost since the failure was settled.
-    for (relay::Rank rank = 0; rank < job_.size(); ++rank) {
-      if (!next.rank_of_previous(rank)) outcome_.lost.insert(job_.launch_rank(rank));
+  /// More may have been lost since the failure was settled.
+  void note_those_left_out(const relay::Job& previous) {
+    for (relay::Rank rank = 0; rank < previous.size(); ++rank) {
+      if (!job_.rank_of_previous(rank)) outcome_.lost.insert(previous.launch_rank(rank));
     }
-    job_ = std::move(next);
   }
 
   /// Tells replacements and spares who was lost before their time.

@@ -40,7 +40,7 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_flag("--combine", settings.combine, "Merge the updates of hot keys before they travel")
       ->excludes(spans, latency, order);
   app.add_flag("--recover", settings.recover,
-               "After a loss, regroup and redo the phase from the start, as often as needed");
+               "After a loss, regroup and redo the phase from the start, up to 20 times");
   app.add_flag("--json", settings.json, "Print the job's figures as one line of JSON");
   app.add_option("--report-dir", settings.report_dir,
                  "Every process writes its outcome to DIR/RANK.json as it ends")

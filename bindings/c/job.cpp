@@ -142,6 +142,21 @@ int relay_job_regroup(relay_job* job, const relay_regroup_options* options) {
   });
 }
 
+int relay_job_run_with_recovery(relay_job* job, relay_phase phase, void* context,
+                                const relay_recovery_options* options) {
+  return guarded([&] {
+    required(phase, "the phase");
+    int result = RELAY_DONE;
+    // Any other error ends the attempts, as an exception would.
+    const auto attempt = [&](const relay::Job&) {
+      result = phase(job, context);
+      return result == RELAY_FAILED ? relay::Status::failed : relay::Status::done;
+    };
+    const auto failure = job_of(job).run_with_recovery(attempt, translate(options));
+    return failure ? relay::c::report(RELAY_FAILED, failure->message) : result;
+  });
+}
+
 int relay_job_generation(const relay_job* job) {
   return guarded([&] { return job_of(job).generation(); });
 }

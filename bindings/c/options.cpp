@@ -1,5 +1,6 @@
 #include "options.hpp"
 
+#include <algorithm>
 #include <chrono>
 #include <optional>
 
@@ -67,6 +68,14 @@ RegroupOptions translate(const relay_regroup_options* options) {
   if (options == nullptr) return {};
   return {duration_of<milliseconds>(options->replacement_wait_s, "replacement_wait_s"),
           options->allow_minority};
+}
+
+RecoveryOptions translate(const relay_recovery_options* options) {
+  if (options == nullptr) return {};
+  RecoveryOptions result;
+  if (options->max_regroups != 0) result.max_regroups = std::max(options->max_regroups, 0);
+  result.regrouping = translate(&options->regrouping);
+  return result;
 }
 
 ConveyorOptions translate(const relay_conveyor_options* options) {

@@ -11,6 +11,7 @@ namespace relay::c {
 // Each takes NULL too.
 JobOptions translate(const relay_job_options* options);
 RegroupOptions translate(const relay_regroup_options* options);
+RecoveryOptions translate(const relay_recovery_options* options);
 ConveyorOptions translate(const relay_conveyor_options* options);
 std::size_t assembly_bytes(const relay_conveyor_options* options);
 

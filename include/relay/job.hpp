@@ -1,6 +1,7 @@
 // A job: the processes that were started together, and this process's place among them.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -68,6 +69,13 @@ class Job {
   /// with the old job, so make new ones. Throws RegroupRefused on a minority side.
   [[nodiscard]] Job regroup(const RegroupOptions& options = {});
 
+  /// Runs the phase until it returns `done`, and then returns nothing. After `lost`, `broken_link`
+  /// or `regrouping`, this object becomes the job of the survivors and the phase runs again, so it
+  /// must make its own conveyors. Returns the failure if it has another reason, if the regroups
+  /// are used up, or if one is refused. The message then says which.
+  [[nodiscard]] std::optional<Failure> run_with_recovery(const std::function<Status(Job&)>& phase,
+                                                         const RecoveryOptions& options = {});
+
   /// Hands on the outcomes that this process knows, and leaves in good order. The same happens
   /// when the last Job and conveyor of this process are destroyed. Exiting without either, by
   /// std::exit() for one, counts as a crash.
@@ -77,6 +85,8 @@ class Job {
   friend class ConveyorBase;
 
   Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
+
+  Failure await_failure();
 
   std::shared_ptr<Process> process_;
   std::shared_ptr<Generation> generation_;

@@ -22,6 +22,20 @@ JobHandle regroup(const JobHandle& self, const RegroupOptions& options) {
   return {self.session, self.session->wait_for(work)};
 }
 
+/// One turn of Job::run_with_recovery(), after a phase that has failed. The phase itself runs on
+/// Python's thread, so a stand-in fails once, and is done as soon as the job has regrouped.
+JobHandle recover(const JobHandle& self, const RegroupOptions& regrouping, int max_regroups) {
+  const RecoveryOptions options{.max_regroups = max_regroups, .regrouping = regrouping};
+  const auto work = [job = self.job, options]() mutable {
+    const auto stand_in = [failed = job.generation()](const Job& current) {
+      return current.generation() == failed ? Status::failed : Status::done;
+    };
+    if (auto failure = job.run_with_recovery(stand_in, options)) throw JobFailed{*failure};
+    return job;
+  };
+  return {self.session, self.session->wait_for(work)};
+}
+
 void check(const JobHandle& self) {
   if (auto failure = self.session->call([&] { return self.job.failure(); })) {
     throw JobFailed{*failure};
@@ -65,6 +79,7 @@ void bind_options(py::module_& module) {
 
 void bind_job(py::module_& module) {
   bind_options(module);
+  module.attr("default_max_regroups") = RecoveryOptions{}.max_regroups;
   py::class_<JobHandle>(module, "Job")
       .def_static("join", join)
       .def("rank", from_roster(&Job::rank))
@@ -80,6 +95,7 @@ void bind_job(py::module_& module) {
       .def("abort", abort_job)
       .def("give_up_at_next_call", give_up_at_next_call)
       .def("regroup", regroup)
+      .def("recover", recover)
       .def("leave", [](const JobHandle& self) { self.session->leave(); });
 }
 

@@ -1,5 +1,6 @@
 """A conveyor carries items of one NumPy dtype from any process to any process, in bulk."""
 
+import copy
 from typing import NamedTuple
 
 import numpy as np
@@ -58,7 +59,7 @@ class Conveyor:
     """
 
     def __init__(self, job, dtype, **options):
-        self.job = job
+        self.job = copy.copy(job)  # It stays with this generation when `job` recovers.
         self.dtype = np.dtype(dtype)
         if self.dtype.hasobject or self.dtype.itemsize == 0:
             raise TypeError(f"items travel as bytes, so they can't be of dtype {self.dtype}. "

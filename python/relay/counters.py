@@ -1,5 +1,6 @@
 """Counters that are spread over the job: add to any of them from any process, and then finish."""
 
+import copy
 from typing import NamedTuple
 
 import numpy as np
@@ -32,7 +33,7 @@ class Updates:
     """
 
     def __init__(self, job):
-        self.job = job
+        self.job = copy.copy(job)  # It stays with this generation when `job` recovers.
         self._native = _native.Updates(job._native)
 
     def finish(self):

@@ -9,7 +9,7 @@ class Error(Exception):
 
 
 class JobFailed(Error):
-    """The job has failed, and some items may never arrive. Regroup, and redo the phase.
+    """The job has failed, and some items may never arrive. See Job.run_with_recovery().
 
     `lost` has the ranks that were lost, in ascending order, as ranks of the job that failed.
     `reason` is "lost", "aborted", "misuse", "excluded", "overflow", "regrouping" or "broken_link".

@@ -85,10 +85,22 @@ class Job:
 
         Conveyors and counters stay with the old job. Raises RegroupRefused on a minority side.
         """
-        options = _native.RegroupOptions()
-        options.replacement_wait = duration(replacement_wait)
-        options.allow_minority = allow_minority
-        return Job(self._native.regroup(options))
+        return Job(self._native.regroup(_regroup_options(replacement_wait, allow_minority)))
+
+    def run_with_recovery(self, phase, *, max_regroups=_native.default_max_regroups,
+                          replacement_wait=None, allow_minority=False):
+        """Returns phase(self), which must make its own conveyors and counters.
+
+        If that raises JobFailed for a reason that a retry can cure, this object becomes the job of
+        the survivors and the phase runs again. Raises JobFailed, saying why, for any other reason,
+        once the job has regrouped `max_regroups` times, or if a regroup is refused.
+        """
+        options = _regroup_options(replacement_wait, allow_minority)
+        while True:
+            try:
+                return phase(self)
+            except JobFailed:
+                self._native = self._native.recover(options, max_regroups)
 
     def leave(self):
         """Leaves now. An epoch that the others are in, or begin later, names this process lost."""
@@ -96,6 +108,13 @@ class Job:
 
     def __repr__(self):
         return f"<relay.Job: rank {self.rank} of {self.size}, generation {self.generation}>"
+
+
+def _regroup_options(replacement_wait, allow_minority):
+    options = _native.RegroupOptions()
+    options.replacement_wait = duration(replacement_wait)
+    options.allow_minority = allow_minority
+    return options
 
 
 @functools.cache

@@ -44,6 +44,7 @@ add_c_scenarios(relay SHAPES 1:1 6:3 SCENARIOS
 add_c_scenarios(relay SHAPES 6:3 SCENARIOS
   options_are_obeyed_or_refused
   survivors_learn_who_was_killed_and_regroup
+  recovery_redoes_a_phase_up_to_its_bound
   a_group_keeps_its_ranks
   an_abort_reaches_everyone
   an_item_beyond_the_targets_bound_fails_the_epoch)

@@ -282,6 +282,38 @@ static void survivors_learn_who_was_killed_and_regroup(void) {
   CHECK(relay_job_generation(job) == 2 && relay_job_launch_rank(job, victim) == victim + 2);
 }
 
+static int lose_a_rank_while_any_are_due(relay_job* current, void* context) {
+  int* const losses_due = context;
+  CHECK(current == job);
+  note_place();
+  const bool dies = (*losses_due)-- > 0 && rank == victim;
+  relay_conveyor* const conveyor = make_conveyor(false);
+  const int status = exchange(conveyor, to_many_targets, 16, 100000, dies ? 50000 : 0);
+  relay_conveyor_free(conveyor);
+  return status;
+}
+
+static int run_out_of_memory(relay_job* current, void* context) {
+  (void)current, (void)context;
+  return RELAY_ERROR_MEMORY;
+}
+
+static void recovery_redoes_a_phase_up_to_its_bound(void) {
+  const relay_recovery_options twice = {.max_regroups = 2};
+  int losses_due = 1;
+  CHECK(relay_job_run_with_recovery(job, lose_a_rank_while_any_are_due, &losses_due, NULL) ==
+        RELAY_DONE);
+  CHECK(relay_job_generation(job) == 1 && size == 5);
+  CHECK(relay_job_run_with_recovery(job, run_out_of_memory, NULL, NULL) == RELAY_ERROR_MEMORY);
+  CHECK(relay_job_run_with_recovery(job, NULL, NULL, NULL) == RELAY_ERROR_MISUSE);
+
+  losses_due = 100;
+  CHECK(relay_job_run_with_recovery(job, lose_a_rank_while_any_are_due, &losses_due, &twice) ==
+        RELAY_FAILED);
+  CHECK(relay_job_generation(job) == 2 && error_mentions("max_regroups is 2"));
+  CHECK(relay_job_regroup(job, NULL) == RELAY_OK);
+}
+
 static void an_abort_reaches_everyone(void) {
   relay_conveyor* const conveyor = make_conveyor(false);
   if (rank == 1) CHECK(relay_job_abort(job, "the input is empty") == RELAY_OK);
@@ -354,6 +386,7 @@ int main(int argc, char** argv) {
       SCENARIO(options_are_obeyed_or_refused),
       SCENARIO(survivors_learn_who_was_killed_and_regroup),
       SCENARIO(a_group_keeps_its_ranks),
+      SCENARIO(recovery_redoes_a_phase_up_to_its_bound),
       SCENARIO(an_abort_reaches_everyone),
       SCENARIO(an_item_beyond_the_targets_bound_fails_the_epoch),
   };

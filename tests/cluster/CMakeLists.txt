@@ -68,6 +68,15 @@ add_scenarios(light SHAPES 2:2:1 SCENARIOS
 
 add_drivers(light disagreement Disagreement)
 
+add_scenarios(light SHAPES 6:3:2 SCENARIOS
+  Recovery.RedoesThePhaseAfterEachLoss
+  Recovery.GivesUpOnALossThatKeepsComing
+  Recovery.FollowsAProcessThatRegroups
+  Recovery.DoesNotRetryAnOverflow
+  Recovery.DoesNotRetryMisuse
+  Recovery.KeepsTheMessageOfAPhaseThatAbortsAndReturnsAtOnce
+  Recovery.TellsTheOthersOfAPhaseThatFailsByItself)
+
 add_scenarios(heavy SHAPES 4:1:1 9:9:2 16:4:3 SCENARIOS
   Progress.StalledConveyorDoesNotStallAnother
   Sleep.WhileOpenAndWhileClosed

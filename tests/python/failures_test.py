@@ -7,6 +7,62 @@ from harness import run
 LOST_RANK_1 = {rank: ["lost", [1]] for rank in (0, 2, 3)}
 
 
+class Recovery(unittest.TestCase):
+    def test_a_phase_is_redone_and_what_is_left_of_the_old_one_harms_nothing(self):
+        def program():
+            streams = []
+
+            def phase(job):
+                if job.generation == 0:
+                    endless = iter(lambda: (job.rank, np.ones(1000, np.int64)), None)
+                    streams.append(relay.Conveyor(job, np.int64).stream(endless))
+                    next(streams[0])
+                else:
+                    streams[0].close()
+                conveyor = relay.Conveyor(job, np.int64)
+                conveyor.exchange(targets=0, items=[1])
+                if launch_rank == 1:
+                    os.kill(os.getpid(), signal.SIGKILL)
+                return len(conveyor.exchange(np.arange(job.size), np.arange(job.size)).items)
+
+            job = relay.Job.join()
+            return job.run_with_recovery(phase), job.size, job.generation
+
+        outcome = run(program)
+        self.assertEqual(outcome.results, {rank: [3, 3, 1] for rank in (0, 2, 3)})
+        self.assertEqual(outcome.stderr.count("Regrouping to start again"), 1)
+
+    def test_an_abort_is_not_retried(self):
+        def program():
+            def phase(job):
+                if job.rank == 1:
+                    job.abort("the input is empty")
+                relay.Conveyor(job, np.int64).exchange(targets=0, items=[1])
+
+            job = relay.Job.join()
+            with raises(relay.JobFailed, "the input is empty") as caught:
+                job.run_with_recovery(phase)
+            return caught.exception.reason, job.generation
+
+        self.assertEqual(run(program).results, {rank: ["aborted", 0] for rank in range(4)})
+
+    def test_replacements_give_up_together_with_the_rest(self):
+        def program():
+            def phase(job):
+                conveyor = relay.Conveyor(job, np.int64)
+                if job.rank == job.generation:
+                    os.kill(os.getpid(), signal.SIGKILL)
+                conveyor.exchange(targets=0, items=[1])
+
+            job = relay.Job.join()
+            with raises(relay.JobFailed, "max_regroups is 2") as caught:
+                job.run_with_recovery(phase, max_regroups=2, replacement_wait=60)
+            return caught.exception.lost, job.generation
+
+        self.assertEqual(run(program, flags=["--restart"]).results,
+                         {rank: [[2], 2] for rank in (0, 1, 3)})
+
+
 class Losses(unittest.TestCase):
     def test_survivors_of_a_kill_under_load_name_it_regroup_and_redo_the_phase(self):
         def program(victim):

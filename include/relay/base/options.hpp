@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -75,6 +76,16 @@ struct RegroupOptions {
   std::optional<std::chrono::milliseconds> replacement_wait;
   /// Lets a side of any size carry on. Two sides may then both believe that they are the job.
   bool allow_minority = false;
+};
+
+struct RecoveryOptions {
+  /// Gives up on a failure in this generation or a later one. It counts all the job's regroups, so
+  /// that newcomers stop with the rest. It must be the same in every process.
+  int max_regroups = 20;
+  RegroupOptions regrouping;
+  /// Gets a line on each failure and what is done about it, in the lowest survivor and in any
+  /// process that was excluded. Default: a warning in Relay's log.
+  std::function<void(const std::string&)> report;
 };
 
 }  // namespace relay

@@ -1,4 +1,4 @@
-// The reference's requests and replies inside its recovery loop. One of four processes is lost.
+// The reference's requests and replies as a phase that recovers. One of four processes is lost.
 #include <cassert>
 #include <csignal>
 #include <cstdint>
