@@ -26,7 +26,7 @@ class Canvass {
           const ReplyHandler& on_reply)
       : secret_(secret),
         addressees_(addressees),
-        enquiry_{.question = question},
+        question_(wire::encode(question)),
         on_reply_(on_reply),
         responses_(addressees.size(), Response::unreachable) {}
 
@@ -55,12 +55,12 @@ class Canvass {
 
   void dial(Call& call) {
     const Addressee& addressee = addressees_[call.index];
-    enquiry_.to = addressee.incarnation;
     call.dialled = Clock::now();
-    call.channel = Channel::dial(poller_, addressee.address, secret_);
+    call.channel = Channel::dial(poller_, addressee.address, secret_,
+                                 {Purpose::status, addressee.incarnation});
     // Thousands of orderly closes would each hold a port for a minute.
     call.channel->socket().reset_on_close();
-    call.channel->send(wire::encode(enquiry_));
+    call.channel->send(question_);
   }
 
   bool is_over(Call& call, Time now) {
@@ -84,7 +84,7 @@ class Canvass {
 
   const Secret& secret_;
   std::span<const Addressee> addressees_;
-  Enquiry enquiry_;
+  wire::Bytes question_;
   const ReplyHandler& on_reply_;
   os::Poller poller_;
   std::list<Call> calls_;

@@ -1,5 +1,5 @@
 // Questions about a job, put to a process at its usual listeners and under the usual handshake. A
-// connection carries one enquiry and one reply, so the process keeps nothing for a slow asker.
+// connection carries one question and one reply, so the process keeps nothing for a slow asker.
 #pragma once
 
 #include <variant>
@@ -27,18 +27,6 @@ struct AskAccount {
 
 /// An Account is handed in by a process that is leaving.
 using Question = std::variant<AskReading, AskRoster, AskAccount, Account>;
-
-struct Enquiry {
-  /// No control message begins with this.
-  static constexpr std::uint32_t expected_mark = 0x1751;
-
-  std::uint32_t mark = expected_mark;
-  /// An incarnation.
-  std::uint64_t to = 0;
-  Question question;
-
-  static auto fields(auto& self) { return std::tie(self.mark, self.to, self.question); }
-};
 
 /// To an account that was handed in, or to an enquiry that this process can't serve.
 struct Acknowledgement {

@@ -22,7 +22,8 @@ ControlPlane::ControlPlane(Switchboard& switchboard, Member self, std::vector<os
       attendance_(attendance),
       on_cause_(std::move(on_cause)) {
   for (os::Socket& listener : listeners) {
-    receptions_.emplace_back(switchboard.poller, std::move(listener), switchboard.secret);
+    receptions_.emplace_back(switchboard.poller, std::move(listener), switchboard.secret,
+                             callees_of_process(self_.incarnation));
   }
 }
 
@@ -126,12 +127,13 @@ std::optional<std::string> ControlPlane::answer_callers(Time now) {
 }
 
 void ControlPlane::answer(Caller caller, Time now) {
+  const Callee callee = caller.channel->callee();
+  if (callee.purpose == Purpose::status) return answer_enquiry(std::move(caller), now);
   const auto message = wire::decode<Message>(caller.introduction);
   const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;
-  if (hello == nullptr) return answer_enquiry(std::move(caller), now);
+  if (hello == nullptr || hello->callee() != callee) return;
 
-  const bool is_for_a_member = mesh_ && hello->to == self_.incarnation;
-  if (is_for_a_member && hello->purpose == Purpose::apply && hello->applicant) {
+  if (mesh_ && hello->purpose == Purpose::apply && hello->applicant) {
     if (has_named_lost(hello->from)) disown(*caller.channel);
     tell(*caller.channel, Accepted{});
     if (hello->roster_id != generation_->roster.id) {
@@ -141,7 +143,7 @@ void ControlPlane::answer(Caller caller, Time now) {
     applicants_.push_back({*hello->applicant, std::move(caller.channel)});
     return;
   }
-  if (!is_for_a_member || hello->roster_id != generation_->roster.id) {
+  if (!mesh_ || hello->roster_id != generation_->roster.id) {
     tell(*caller.channel, refusal_of(*hello));
     switchboard_.hang_up(std::move(caller.channel), now);
     return;
@@ -168,7 +170,6 @@ void ControlPlane::answer_enquiry(Caller caller, Time now) {
 
 /// For a caller that is not in this process's generation.
 Message ControlPlane::refusal_of(const Hello& hello) {
-  if (hello.to != self_.incarnation) return Nobody{};
   if (!mesh_) return Later{};
   const Roster& roster = generation_->roster;
   if (succession_ && hello.roster_id == roster.previous_id) return *succession_;

@@ -19,9 +19,10 @@ Inquiry::Inquiry(Switchboard& switchboard, const Generation& generation, Rank re
   try {
     for (const Rank rank : on_its_node) {
       if (rank == refuser) continue;
-      auto call =
-          Channel::dial(switchboard.poller, address_of(rank, generation), switchboard.secret);
-      tell(*call, hello_to(rank, Purpose::inquiry, generation));
+      const Hello hello = hello_to(rank, Purpose::inquiry, generation);
+      auto call = Channel::dial(switchboard.poller, address_of(rank, generation),
+                                switchboard.secret, hello.callee());
+      tell(*call, hello);
       calls_to_mates_.push_back(std::move(call));
     }
   } catch (const os::Exhausted&) {
@@ -58,7 +59,7 @@ void Inquiry::hear_mates(bool is_time_up) {
   sweep(calls_to_mates_, [&](const std::unique_ptr<Channel>& call) {
     const std::optional<Message> reply = call->receive_as<Message>();
     if (reply) {
-      is_a_mate_there_ |= !std::holds_alternative<Nobody>(*reply);
+      is_a_mate_there_ = true;
     } else if (is_time_up) {
       is_a_mate_there_ |= !call->is_closed() && call->state() != Channel::State::connecting;
     }

@@ -149,7 +149,8 @@ rendezvous::Formed LauncherLink::enrol_with_launcher(const rendezvous::Enrolment
 
 std::optional<rendezvous::FromAgent> LauncherLink::call_launcher(
     const rendezvous::Enrolment& enrolment) {
-  channel_ = Channel::dial(poller_, os::Address::local(ticket_->agent), secret_);
+  channel_ = Channel::dial(poller_, os::Address::local(ticket_->agent), secret_,
+                           rendezvous::agent_at(ticket_->agent));
   channel_->send(wire::encode(rendezvous::ToAgent{enrolment}));
   while (true) {
     if (auto answer = channel_->receive_as<rendezvous::FromAgent>()) return answer;

@@ -90,7 +90,7 @@ void Line::dial(Time now) {
   dialled_at_ = now;
   next_examination_ = address_.is_local() ? never : now + switchboard_.timeouts.timeout;
   try {
-    channel_ = Channel::dial(switchboard_.poller, address_, switchboard_.secret,
+    channel_ = Channel::dial(switchboard_.poller, address_, switchboard_.secret, hello_.callee(),
                              hello_.link && !address_.is_local() ? hello_.link->socket_bytes : 0);
   } catch (const os::Exhausted& error) {
     if (!std::exchange(patient_attempt_, nullptr)) switchboard_.shortage = error.what();
@@ -131,13 +131,15 @@ std::optional<Message> Line::read(Time now) {
     saw_orderly_close_ |= is_accepted_ && shows_an_exit(*channel_);
     // Whoever fails the handshake at that address is not the process that was called.
     is_refused_ = state == State::refused || state == State::denied;
-    if (state == State::denied) usurpers_refusal_ = Refusal::anonymous;
+    if (state == State::denied) {
+      usurpers_refusal_ = channel_->was_misdirected() ? Refusal::by_newcomer : Refusal::anonymous;
+    }
     drop(now);
     return std::nullopt;
   }
 
-  is_refused_ = std::holds_alternative<Nobody>(*message);
-  usurpers_refusal_ = is_refused_ ? std::optional{Refusal::by_newcomer} : std::nullopt;
+  is_refused_ = false;
+  usurpers_refusal_.reset();
   if (std::holds_alternative<Accepted>(*message)) {
     is_accepted_ = was_ever_accepted_ = true;
     saw_orderly_close_ = false;
@@ -146,7 +148,7 @@ std::optional<Message> Line::read(Time now) {
     // If a one-way cut came first, the peer's retransmissions would pass for answers to keepalive.
     if (extras_.keepalive) channel_->socket().acknowledge_now();
     if (!extras_.keepalive) channel_->socket().stop_keeping_alive();
-  } else if (is_refused_ || std::holds_alternative<Later>(*message)) {
+  } else if (std::holds_alternative<Later>(*message)) {
     drop(now);
     return std::nullopt;
   }

@@ -1,5 +1,5 @@
 // What the control threads of a job say to each other. Every connection opens with the dialler's
-// Hello, and the answer is Accepted, Later, Nobody, Succession or Elsewhere.
+// Hello, and the answer is Accepted, Later, Succession or Elsewhere.
 #pragma once
 
 #include <cstdint>
@@ -14,15 +14,6 @@
 namespace relay {
 
 class Generation;
-
-enum class Purpose : std::uint8_t {
-  control,  ///< Gossip and questions, both ways.
-  watch,    ///< Nothing but last words, so that the kernels' keepalive never stops.
-  link,     ///< One of a conveyor's links.
-  apply,    ///< A spare or a replacement asks to be admitted at the next regroup.
-  tether,   ///< Idle, until its end shows an exit. See tethers.hpp.
-  inquiry,  ///< Asks only whether the one called is still at its address. See inquiry.hpp.
-};
 
 struct LinkRequest {
   ConveyorId conveyor = 0;
@@ -47,6 +38,8 @@ struct Hello {
   std::optional<LinkRequest> link;
   std::optional<Member> applicant;
 
+  Callee callee() const { return {purpose, to}; }
+
   static auto fields(auto& self) {
     return std::tie(self.purpose, self.from, self.to, self.roster_id, self.generation, self.link,
                     self.applicant);
@@ -62,15 +55,13 @@ struct Signal {
 using Accepted = Signal<0>;
 /// This process has yet to hear of the dialler's generation.
 using Later = Signal<1>;
-/// The process that was called is not the one at this address.
-using Nobody = Signal<2>;
 /// For every few gossips, so that they do not pile up in front of a paused process.
-using Receipt = Signal<3>;
+using Receipt = Signal<2>;
 /// "Is your application running?"
-using Ping = Signal<4>;
+using Ping = Signal<3>;
 /// "Are you there?", and its answer. See sounding.hpp.
-using Knock = Signal<5>;
-using Here = Signal<6>;
+using Knock = Signal<4>;
+using Here = Signal<5>;
 
 struct Pong {
   /// Since the application last called Relay.
@@ -86,8 +77,8 @@ struct Elsewhere {
   static auto fields(auto& self) { return std::tie(self.roster); }
 };
 
-using Message = std::variant<Hello, Accepted, Later, Nobody, Elsewhere, Gossip, Receipt, Farewell,
-                             Ping, Pong, Succession, Knock, Here>;
+using Message = std::variant<Hello, Accepted, Later, Elsewhere, Gossip, Receipt, Farewell, Ping,
+                             Pong, Succession, Knock, Here>;
 
 inline void tell(Channel& channel, const Message& message, std::vector<int> descriptors = {}) {
   channel.send(wire::encode(message), std::move(descriptors));

@@ -87,13 +87,12 @@ void Observer::close() {
 }
 
 std::optional<wire::Bytes> Observer::answer(std::span<const std::byte> bytes, Time now) {
-  const auto enquiry = wire::decode<Enquiry>(bytes);
-  if (!enquiry || enquiry->mark != Enquiry::expected_mark) return std::nullopt;
+  const auto question = wire::decode<Question>(bytes);
+  if (!question) return std::nullopt;
   const std::scoped_lock lock{mutex_};
   // The asker calls again, and by then this process may have finished joining.
   if (!current_) return std::nullopt;
-  const bool is_for_this_process = enquiry->to == current_->own_entry().incarnation;
-  return wire::encode(is_for_this_process ? reply_to(enquiry->question, now) : Reply{});
+  return wire::encode(reply_to(*question, now));
 }
 
 Reply Observer::reply_to(const Question& question, Time now) {

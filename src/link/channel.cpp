@@ -12,17 +12,18 @@ using Result = os::Transfer::Result;
 
 }  // namespace
 
-Channel::Channel(os::Socket socket, Handshake::Role role, const Secret& secret)
-    : socket_(std::move(socket)), handshake_(role, secret) {}
+Channel::Channel(os::Socket socket, Handshake handshake)
+    : socket_(std::move(socket)), handshake_(std::move(handshake)) {}
 
 Channel::~Channel() {
   if (readiness_ && !socket_.is_local() && socket_.is_acknowledged()) socket_.reset_on_close();
 }
 
 std::unique_ptr<Channel> Channel::dial(os::Poller& poller, const os::Address& address,
-                                       const Secret& secret, std::size_t socket_bytes) {
+                                       const Secret& secret, Callee callee,
+                                       std::size_t socket_bytes) {
   std::unique_ptr<Channel> channel{
-      new Channel{os::Socket::open(address), Handshake::Role::dialler, secret}};
+      new Channel{os::Socket::open(address), Handshake::of_dialler(secret, callee, address)}};
   // The first packet fixes the window's scale, by half the buffer. One of up to 128 KiB would get
   // none, and so a window of 64 KiB and packets of 32. A first window is no larger than 64 anyway.
   const bool needs_scale = socket_bytes > os::largest_packet_bytes;
@@ -37,9 +38,9 @@ std::unique_ptr<Channel> Channel::dial(os::Poller& poller, const os::Address& ad
 }
 
 std::unique_ptr<Channel> Channel::accept(os::Poller& poller, os::Socket socket,
-                                         const Secret& secret) {
-  std::unique_ptr<Channel> channel{
-      new Channel{std::move(socket), Handshake::Role::acceptor, secret}};
+                                         const Secret& secret, Callees answers_to) {
+  Handshake handshake = Handshake::of_acceptor(secret, std::move(answers_to), socket.own_address());
+  std::unique_ptr<Channel> channel{new Channel{std::move(socket), std::move(handshake)}};
   channel->readiness_.emplace(poller, channel->socket_.descriptor(),
                               os::Readiness::Interest::reading_and_writing);
   channel->readiness_->writable = true;
@@ -51,9 +52,9 @@ std::unique_ptr<Channel> Channel::accept(os::Poller& poller, os::Socket socket,
 
 void Channel::send(std::span<const std::byte> message, std::vector<int> descriptors) {
   if (is_closed() || is_send_broken_) return;
-  wire::Bytes frame(frame_header_bytes);
-  frame.insert(frame.end(), message.begin(), message.end());
-  unsealed_.push_back({std::move(frame), std::move(descriptors)});
+  wire::Bytes bytes(message_header_bytes);
+  bytes.insert(bytes.end(), message.begin(), message.end());
+  unsealed_.push_back({std::move(bytes), std::move(descriptors)});
   flush();
 }
 
@@ -71,7 +72,7 @@ std::optional<wire::Bytes> Channel::receive() {
 bool Channel::flush() {
   if (state_ == State::open) {
     for (Outgoing& message : std::exchange(unsealed_, {})) {
-      sequences_.sending.seal(message.bytes);
+      macs_->sending.seal(message.bytes);
       outgoing_.push_back(std::move(message));
     }
   }
@@ -102,7 +103,7 @@ bool Channel::flush() {
 
 Channel::Remains Channel::dismantle() && {
   readiness_.reset();
-  return {std::move(socket_), sequences_};
+  return {std::move(socket_), handshake_.frame_sequences()};
 }
 
 void Channel::continue_connecting() {
@@ -125,10 +126,11 @@ void Channel::continue_greeting() {
   while (state_ == State::greeting && fill(handshake_.expected_bytes())) {
     handshake_.receive(std::exchange(incoming_, {}));
     queue_handshake_output();
-    if (handshake_.state() == Handshake::State::failed) state_ = State::denied;
     if (handshake_.state() == Handshake::State::succeeded) {
-      sequences_ = handshake_.frame_sequences();
+      macs_ = handshake_.message_macs();
       state_ = State::open;
+    } else if (handshake_.state() != Handshake::State::in_progress) {
+      state_ = State::denied;
     }
   }
 }
@@ -140,15 +142,15 @@ void Channel::queue_handshake_output() {
 
 std::optional<wire::Bytes> Channel::read_message() {
   if (!header_) {
-    if (!fill(frame_header_bytes)) return std::nullopt;
-    header_ = sequences_.receiving.check_header(incoming_);
+    if (!fill(message_header_bytes)) return std::nullopt;
+    header_ = macs_->receiving.check_header(incoming_);
     if (!header_ || header_->payload_bytes > max_message_bytes) {
       state_ = State::broken;
       return std::nullopt;
     }
   }
   if (!fill(header_->payload_bytes)) return std::nullopt;
-  if (!sequences_.receiving.check_payload(*std::exchange(header_, std::nullopt), incoming_)) {
+  if (!macs_->receiving.check_payload(*std::exchange(header_, std::nullopt), incoming_)) {
     state_ = State::broken;
     return std::nullopt;
   }

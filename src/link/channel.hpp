@@ -1,4 +1,4 @@
-// An authenticated connection that carries whole, checksummed messages, without ever blocking.
+// An authenticated connection that carries whole messages, each with a MAC, and never blocks.
 // Every connection in a job starts as one; a data link then takes the socket over.
 //
 // Its owner waits on the poller, then calls receive() until that returns nothing.
@@ -27,12 +27,12 @@ class Channel {
     // The rest are closed.
     unreachable,  ///< Connecting failed with no answer from the host.
     refused,      ///< The host says that nobody listens there.
-    denied,       ///< The peer does not hold the same secret, or is not Relay.
+    denied,       ///< The peer is not the one called, lacks the secret, or is not Relay.
     finished,     ///< The peer closed its end, or exited.
     broken,       ///< Reset, or damaged.
   };
 
-  /// The socket and its place in the stream of frames, for a data link to carry on from.
+  /// The socket, and keys that nothing has used yet, for a data link to carry on with.
   struct Remains {
     os::Socket socket;
     FrameSequences sequences;
@@ -40,9 +40,10 @@ class Channel {
 
   /// With socket_bytes, the kernel's buffers are limited from the first packet on.
   static std::unique_ptr<Channel> dial(os::Poller& poller, const os::Address& address,
-                                       const Secret& secret, std::size_t socket_bytes = 0);
+                                       const Secret& secret, Callee callee,
+                                       std::size_t socket_bytes = 0);
   static std::unique_ptr<Channel> accept(os::Poller& poller, os::Socket socket,
-                                         const Secret& secret);
+                                         const Secret& secret, Callees answers_to);
 
   /// Resets a TCP connection unless bytes are still on their way. An orderly close is thus left to
   /// the kernel and shows an exit, and no port is held for a minute afterwards.
@@ -50,6 +51,11 @@ class Channel {
 
   State state() const { return state_; }
   bool is_closed() const { return state_ > State::open; }
+  /// It was denied because the listener at that very address holds the secret, and is not the
+  /// callee. No stranger can bring that about at an address of its own.
+  bool was_misdirected() const { return handshake_.state() == Handshake::State::misdirected; }
+  /// Once it is open.
+  Callee callee() const { return handshake_.callee(); }
 
   /// Queues a message, which leaves once the channel is open. The descriptors must stay open until
   /// is_flushed(). On a closed channel it does nothing.
@@ -91,7 +97,7 @@ class Channel {
     std::vector<int> descriptors;
   };
 
-  Channel(os::Socket socket, Handshake::Role role, const Secret& secret);
+  Channel(os::Socket socket, Handshake handshake);
 
   void continue_connecting();
   void continue_greeting();
@@ -106,7 +112,8 @@ class Channel {
   os::Address address_;
   State state_ = State::connecting;
   Handshake handshake_;
-  FrameSequences sequences_;
+  /// Once it is open.
+  std::optional<MessageMacs> macs_;
 
   std::vector<Outgoing> unsealed_;
   std::deque<Outgoing> outgoing_;
@@ -116,7 +123,7 @@ class Channel {
 
   wire::Bytes incoming_;
   std::size_t received_bytes_ = 0;
-  std::optional<FrameHeader> header_;
+  std::optional<MessageHeader> header_;
   std::vector<os::Descriptor> descriptors_;
 };
 

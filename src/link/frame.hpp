@@ -1,10 +1,14 @@
-// Frames: how bytes are checked on every connection, data and control alike.
+// Frames: how bytes are checked on a data link.
 //
-// The checksums are seeded with a key that belongs to one direction of one connection, and with the
-// frame's number. So a frame that is repeated, missing, out of place, or from another connection,
+// The checksums depend on a key that belongs to one direction of one connection, and on the frame's
+// number. So a frame that is repeated, missing, out of place, or from another connection,
 // generation or job fails just as a damaged one does.
+//
+// XXH3 of a short payload can be run backwards to its seed. So each checksum travels under a mask
+// that is used once: SipHash of the frame's number.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -15,7 +19,7 @@ namespace relay {
 struct FrameHeader {
   std::uint64_t payload_checksum = 0;
   std::uint32_t payload_bytes = 0;
-  /// The low bits of the epoch and the size of its items. Zero on control connections.
+  /// The low bits of the epoch and the size of its items.
   std::uint32_t epoch = 0;
   std::uint32_t item_bytes : 30 = 0;
   /// The sender already has more for this link.
@@ -33,8 +37,8 @@ static_assert(frame_header_bytes == 24);
 /// with another.
 class FrameSequence {
  public:
-  FrameSequence() = default;
-  explicit FrameSequence(std::uint64_t key) : seed_(key) {}
+  FrameSequence() : FrameSequence(0) {}
+  explicit FrameSequence(std::uint64_t key_low, std::uint64_t key_high = 0);
 
   /// Fills in the header at the front of `frame`; the rest of it is the payload.
   void seal(std::span<std::byte> frame, std::uint32_t epoch = 0, std::uint32_t item_bytes = 0,
@@ -49,9 +53,19 @@ class FrameSequence {
   FrameSequence branch() const;
 
  private:
+  using Words = std::array<std::uint64_t, 2>;
+  enum class Use : std::uint64_t { seed, masks, branch };
+
+  Words derive(Use use, std::uint64_t number = 0) const;
+  void move_on();
+  std::uint64_t checksum_of(std::span<const std::byte> payload) const;
   std::uint32_t checksum_of(const FrameHeader& header) const;
 
-  std::uint64_t seed_ = 0;
+  Words key_;
+  std::uint64_t seed_;
+  /// Of the next frame, with the masks for its payload and its header.
+  std::uint64_t number_ = 0;
+  Words masks_;
 };
 
 /// Both directions, as one end sees them.

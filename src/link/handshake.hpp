@@ -1,10 +1,15 @@
-// Each end of a connection proves that it holds the job's secret. No I/O.
+// Each end of a connection proves that it holds the job's secret, and the acceptor that it is the
+// one that was called. No I/O.
 //
 //   acceptor -> dialler   a challenge: the protocol's name and version, and a nonce
-//   dialler -> acceptor   its own nonce, and a keyed hash of both
-//   acceptor -> dialler   another keyed hash of both, or zeros for "wrong secret"
+//   dialler -> acceptor   its own nonce, the callee, and a keyed hash of the transcript so far
+//   acceptor -> dialler   a verdict, which is one of:
+//                           another keyed hash of the transcript, if it is that callee
+//                           one of the transcript and its own address, if it is somebody else
+//                           zeros, for "wrong secret"
 //
-// The dialler proves itself first, so a stranger who connects learns nothing to guess against.
+// The dialler proves itself first, so a stranger who connects learns nothing to guess against. The
+// connection's keys are further keyed hashes of the transcript, one for each use and direction.
 #pragma once
 
 #include <array>
@@ -12,18 +17,28 @@
 #include <span>
 #include <utility>
 
+#include "link/callee.hpp"
 #include "link/frame.hpp"
+#include "link/message_mac.hpp"
 #include "link/secret.hpp"
 #include "link/wire.hpp"
+#include "os/address.hpp"
 
 namespace relay {
 
 class Handshake {
  public:
-  enum class Role { dialler, acceptor };
-  enum class State { in_progress, succeeded, failed };
+  enum class State {
+    in_progress,
+    succeeded,
+    failed,
+    /// The acceptor holds the secret and is not the callee. A dialler believes that only of the
+    /// address that it dialled: the same word passed on from anywhere else is a failure.
+    misdirected,
+  };
 
-  Handshake(Role role, const Secret& secret);
+  static Handshake of_dialler(const Secret& secret, Callee callee, const os::Address& dialled);
+  static Handshake of_acceptor(const Secret& secret, Callees answers_to, const os::Address& own);
 
   State state() const { return state_; }
   /// What to send now. Each call returns only what earlier ones have not.
@@ -32,22 +47,45 @@ class Handshake {
   std::size_t expected_bytes() const;
   void receive(std::span<const std::byte> bytes);
 
-  /// Once it has succeeded.
+  // Once it has succeeded.
+  Callee callee() const;
+  MessageMacs message_macs() const;
   FrameSequences frame_sequences() const;
 
  private:
-  static constexpr std::size_t nonce_bytes = 16;
+  enum class Role { dialler, acceptor };
+  using Nonce = std::array<std::byte, 16>;
+
+  struct Challenge {
+    std::array<char, 8> protocol{};
+    Nonce nonce{};
+  };
+  struct Request {
+    Nonce nonce{};
+    std::uint64_t purpose = 0;
+    std::uint64_t callee_id = 0;
+  };
+  struct Transcript {
+    Challenge challenge;
+    Request request;
+  };
+
+  Handshake(Role role, const Secret& secret, const os::Address& acceptors_address);
 
   void answer_challenge(std::span<const std::byte> challenge);
   void judge_answer(std::span<const std::byte> answer);
+  void judge_verdict(std::span<const std::byte> verdict);
   void emit(std::span<const std::byte> bytes);
-  std::span<std::byte> nonce_of(Role role);
+  std::span<const std::byte> transcript() const;
+  wire::Bytes transcript_and_address() const;
 
   Role role_;
   Secret secret_;
+  os::Address acceptors_address_;
+  Callees answers_to_;
   State state_ = State::in_progress;
   bool has_answered_ = false;
-  std::array<std::byte, 2 * nonce_bytes> nonces_{};
+  Transcript transcript_;
   wire::Bytes output_;
 };
 

@@ -21,11 +21,13 @@ std::size_t room_for_strangers() {
 
 }  // namespace
 
-Reception::Reception(os::Poller& poller, os::Socket listener, const Secret& secret)
+Reception::Reception(os::Poller& poller, os::Socket listener, const Secret& secret,
+                     Callees answers_to)
     : poller_(poller),
       listener_(std::move(listener)),
       readiness_(poller, listener_.descriptor(), os::Readiness::Interest::reading),
       secret_(secret),
+      answers_to_(std::move(answers_to)),
       max_strangers_(room_for_strangers()) {}
 
 std::vector<Caller> Reception::step(Time now) {
@@ -35,7 +37,9 @@ std::vector<Caller> Reception::step(Time now) {
       callers.push_back({std::move(stranger.channel), std::move(*introduction)});
       return true;
     }
-    if (stranger.channel->state() == Channel::State::denied) {
+    if (stranger.channel->was_misdirected()) {
+      os::log(os::LogLevel::info, "turned away a call that was meant for somebody else");
+    } else if (stranger.channel->state() == Channel::State::denied) {
       os::log(os::LogLevel::info, "turned away a caller without the job's secret");
     }
     return stranger.channel->is_closed() || now >= stranger.arrival + patience;
@@ -69,7 +73,8 @@ void Reception::admit(Time now) {
       continue;
     }
     readiness_.readable = socket.has_value();
-    if (socket) strangers_.push_back({Channel::accept(poller_, std::move(*socket), secret_), now});
+    if (!socket) return;
+    strangers_.push_back({Channel::accept(poller_, std::move(*socket), secret_, answers_to_), now});
   }
 }
 

@@ -18,7 +18,7 @@ struct Caller {
 
 class Reception {
  public:
-  Reception(os::Poller& poller, os::Socket listener, const Secret& secret);
+  Reception(os::Poller& poller, os::Socket listener, const Secret& secret, Callees answers_to);
 
   /// Call after every wait on the poller. A genuine caller may be dropped before it is introduced,
   /// if it is slow or among many strangers, and should call again.
@@ -44,6 +44,7 @@ class Reception {
   os::Socket listener_;
   os::Readiness readiness_;
   Secret secret_;
+  Callees answers_to_;
   std::size_t max_strangers_;
   /// Oldest first.
   std::list<Stranger> strangers_;

@@ -73,7 +73,8 @@ Secret::Digest Secret::sign(Use use, std::span<const std::byte> message) const {
 bool Secret::has_signed(Use use, std::span<const std::byte> message,
                         std::span<const std::byte> signature) const {
   const Digest expected = sign(use, message);
-  return ::sodium_memcmp(signature.data(), expected.data(), expected.size()) == 0;
+  return signature.size() >= shortest_signature_bytes && signature.size() <= expected.size() &&
+         ::sodium_memcmp(signature.data(), expected.data(), signature.size()) == 0;
 }
 
 std::string Secret::fingerprint() const {

@@ -22,10 +22,15 @@ class Secret {
   enum class Use : char {
     diallers_proof = 'D',
     acceptors_proof = 'A',
+    misdirection = 'M',
+    diallers_message_key = 'd',
+    acceptors_message_key = 'a',
     frame_keys = 'K',
     narrowing = 'N',
     fingerprint = 'F',
   };
+
+  static constexpr std::size_t shortest_signature_bytes = 16;
 
   explicit Secret(const std::string& text);
 
@@ -36,7 +41,7 @@ class Secret {
   /// A different secret for each context, such as one run of a job.
   Secret narrowed(std::uint64_t context) const;
   Digest sign(Use use, std::span<const std::byte> message) const;
-  /// Takes the same time wherever the signature is wrong. It must have a digest's size.
+  /// Takes the same time wherever the signature is wrong. It may be just the front of a digest.
   bool has_signed(Use use, std::span<const std::byte> message,
                   std::span<const std::byte> signature) const;
   /// Hexadecimal digits that name the secret and give nothing of it away.

@@ -8,7 +8,8 @@
 namespace relay::muster {
 
 Convener::Convener(os::Poller& poller, os::Socket listener, const Secret& secret, int job_size)
-    : reception_(std::in_place, poller, std::move(listener), secret), places_(job_size) {}
+    : reception_(std::in_place, poller, std::move(listener), secret, Callees{{Purpose::convener}}),
+      places_(job_size) {}
 
 void Convener::step(Time now) {
   if (reception_) {

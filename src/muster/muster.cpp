@@ -101,7 +101,7 @@ void Muster::call_steward(Time now) {
   }
   if (steward_) steward_->keep_calling(now);
   if (channel_ && !channel_->is_closed()) return;
-  channel_ = Channel::dial(poller_, address, Secret{invitation_->secret});
+  channel_ = Channel::dial(poller_, address, Secret{invitation_->secret}, Steward::of_this_node());
   channel_->send(wire::encode(ToSteward{Arrival{rank_, job_size_, os::cores_key()}}));
 }
 

@@ -23,15 +23,20 @@ const char* obstacle_in(Channel::State state) {
 
 }  // namespace
 
+Callee Steward::of_this_node() {
+  return {Purpose::steward, os::network_key()};
+}
+
 os::Address Steward::address_for(const Invitation& invitation) {
-  return os::Address::local("relay-steward-" + Secret{invitation.secret}.fingerprint());
+  const Secret for_this_node = Secret{invitation.secret}.narrowed(of_this_node().id);
+  return os::Address::local("relay-steward-" + for_this_node.fingerprint());
 }
 
 Steward::Steward(os::Poller& poller, os::Socket listener, Invitation invitation, Rank own_rank)
     : poller_(poller),
       invitation_(std::move(invitation)),
       own_rank_(own_rank),
-      reception_(poller, std::move(listener), Secret{invitation_.secret}) {}
+      reception_(poller, std::move(listener), Secret{invitation_.secret}, {of_this_node()}) {}
 
 void Steward::keep_calling(Time now) {
   if (is_noted_) return;
@@ -42,7 +47,8 @@ void Steward::keep_calling(Time now) {
     if (!convener_->is_closed() && !has_expired) return;
   }
   try {
-    convener_ = Channel::dial(poller_, convener_of(invitation_), Secret{invitation_.secret});
+    convener_ = Channel::dial(poller_, convener_of(invitation_), Secret{invitation_.secret},
+                              {Purpose::convener});
     call_expiry_ = now + patience_with_a_silent_host;
     tell_convener(Greeting{own_rank_, os::host_name(), convener_->socket().own_address().ip()});
   } catch (const Error& error) {

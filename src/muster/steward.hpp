@@ -17,7 +17,9 @@ namespace relay::muster {
 
 class Steward {
  public:
-  /// Only holders of the secret can know it before it is taken, so no other user can take it.
+  static Callee of_this_node();
+  /// It differs from node to node, and only holders of the secret can know it before it is taken.
+  /// So no other user can take it.
   static os::Address address_for(const Invitation& invitation);
 
   /// Whoever gets to listen at that address is the steward.

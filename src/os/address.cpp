@@ -10,6 +10,8 @@
 #include <array>
 #include <cstddef>
 #include <cstring>
+#include <filesystem>
+#include <fstream>
 #include <memory>
 
 #include "os/numbers.hpp"
@@ -121,6 +123,19 @@ std::string host_name() {
   std::array<char, 256> name{};
   ::gethostname(name.data(), name.size() - 1);
   return name.data();
+}
+
+std::string machine_name() {
+  // Machines may share a name, and those cloned from one snapshot share a boot id.
+  std::string boot_id;
+  std::ifstream{"/proc/sys/kernel/random/boot_id"} >> boot_id;
+  return host_name() + boot_id;
+}
+
+std::uint64_t network_key() {
+  std::error_code without_proc;
+  const auto network = std::filesystem::read_symlink("/proc/thread-self/ns/net", without_proc);
+  return std::hash<std::string>{}(machine_name() + network.string());
 }
 
 }  // namespace relay::os

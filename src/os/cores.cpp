@@ -49,10 +49,7 @@ void pin_to_core(int core) {
 }
 
 std::uint64_t cores_key() {
-  // Machines may share a name, and those cloned from one snapshot share a boot id.
-  std::string boot_id;
-  std::ifstream{"/proc/sys/kernel/random/boot_id"} >> boot_id;
-  return std::hash<std::string>{}(concat(host_name(), boot_id, list_numbers(allowed_cores())));
+  return std::hash<std::string>{}(concat(machine_name(), list_numbers(allowed_cores())));
 }
 
 }  // namespace relay::os

@@ -30,7 +30,7 @@ bool fits(const Placement& placement, const Announcement& node) {
 
 std::unique_ptr<Channel> call_meeting(os::Poller& poller, const os::Address& address,
                                       const Secret& secret) {
-  auto channel = Channel::dial(poller, address, secret);
+  auto channel = Channel::dial(poller, address, secret, {Purpose::rendezvous});
   if (!address.is_local() && channel->socket().own_address().to_string() == address.to_string()) {
     channel->socket().reset_on_close();
     return nullptr;

@@ -31,7 +31,8 @@ bool owns(const Announcement& node, const Placement& placement, Rank rank) {
 
 MeetingPoint::MeetingPoint(os::Poller& poller, os::Socket listener, const Secret& secret,
                            int node_count)
-    : reception_(poller, std::move(listener), secret), seats_(node_count) {}
+    : reception_(poller, std::move(listener), secret, {Callee{Purpose::rendezvous}}),
+      seats_(node_count) {}
 
 void MeetingPoint::step(Time now) {
   // Seats first, so that a launcher that has gone is not mistaken for its successor's twin.

@@ -89,7 +89,8 @@ void NodeAgent::note_exit(int serial, const std::string& how) {
 void NodeAgent::open_reception() {
   auto listener = os::Socket::listen(os::Address::local(socket_name_));
   if (!listener) throw Error(concat("the local socket ", socket_name_, " is already in use"));
-  reception_.emplace(poller_, std::move(*listener), Secret{secret_}.narrowed(placement()->run_id));
+  reception_.emplace(poller_, std::move(*listener), Secret{secret_}.narrowed(placement()->run_id),
+                     Callees{agent_at(socket_name_)});
 }
 
 const NodeAgent::Guest* NodeAgent::greet(Caller caller) {

@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <sstream>
 
+#include "link/checksum.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
@@ -38,6 +39,10 @@ void Ticket::put_in_environment() const {
   ::setenv(secret_variable, secret.c_str(), 1);
   ::setenv("RELAY_RANK", concat(launch_rank).c_str(), 1);
   ::setenv("RELAY_SIZE", concat(job_size).c_str(), 1);
+}
+
+Callee agent_at(const std::string& socket_name) {
+  return {Purpose::enrolment, checksum(std::as_bytes(std::span{socket_name}), 0)};
 }
 
 }  // namespace relay::rendezvous

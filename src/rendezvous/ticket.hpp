@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "link/callee.hpp"
 #include "relay/base/rank.hpp"
 
 namespace relay::rendezvous {
@@ -30,5 +31,8 @@ struct Ticket {
   /// Changes this process's own environment.
   void put_in_environment() const;
 };
+
+/// The agent that has a local socket of that name.
+Callee agent_at(const std::string& socket_name);
 
 }  // namespace relay::rendezvous

@@ -1,5 +1,5 @@
-// Sound, damaged, repeated and missing frames and loose bytes arrive at a Channel, in pieces, with
-// or without a handshake. It returns exactly the messages that came before the first flaw.
+// Sound, damaged, repeated and missing messages and loose bytes arrive at a Channel, in pieces,
+// with or without a handshake. It returns exactly the messages that came before the first flaw.
 #include <algorithm>
 
 #include "peers.hpp"
@@ -14,24 +14,24 @@ class Wiretap {
   Wiretap() {
     auto [near, far] = socket_pair();
     socket_ = std::move(near);
-    channel_ = Channel::accept(poller_, std::move(far), secret_);
+    channel_ = Channel::accept(poller_, std::move(far), secret_, {Callee{}});
   }
 
   void shake_hands() {
-    Handshake handshake{Handshake::Role::dialler, secret_};
+    Handshake handshake = Handshake::of_dialler(secret_, {}, {});
     while (handshake.state() == Handshake::State::in_progress) {
       wire::Bytes message(handshake.expected_bytes());
       require(socket_.receive(message).bytes == message.size(), "the acceptor answers at once");
       handshake.receive(message);
       deliver(handshake.take_output());
     }
-    sequence_ = handshake.frame_sequences().sending;
+    mac_ = handshake.message_macs().sending;
     is_sound_ = true;
   }
 
   void take(Step& step) {
     const int action = step.choose(action_count);
-    wire::Bytes bytes = action == loose_bytes ? step.bytes : sealed(sequence_, step.bytes);
+    wire::Bytes bytes = action == loose_bytes ? step.bytes : sealed(step.bytes);
     if (action == damaged) damage(bytes);
     if (is_sound_ && (action == sound || action == repeated)) expected_.push_back(step.bytes);
     is_sound_ &= action == sound || bytes.empty();
@@ -51,6 +51,13 @@ class Wiretap {
   }
 
  private:
+  wire::Bytes sealed(std::span<const std::byte> payload) {
+    wire::Bytes message(message_header_bytes);
+    message.insert(message.end(), payload.begin(), payload.end());
+    mac_.seal(message);
+    return message;
+  }
+
   void deliver(std::span<const std::byte> bytes) {
     if (channel_->is_closed()) return;
     send_raw(socket_, bytes);
@@ -66,7 +73,7 @@ class Wiretap {
   os::Poller poller_;
   os::Socket socket_;
   std::unique_ptr<Channel> channel_;
-  FrameSequence sequence_;
+  MessageMac mac_{Secret::Digest{}};
   bool is_sound_ = false;
   std::vector<wire::Bytes> expected_;
   std::vector<wire::Bytes> received_;

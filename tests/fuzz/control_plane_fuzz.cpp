@@ -26,6 +26,13 @@ constexpr int caller_count = 3;
 /// The control plane dials whatever a roster names. This runs before libFuzzer starts its threads.
 [[maybe_unused]] const bool has_left_the_network = (leave_the_network(), true);
 
+/// That of a call which may begin with these bytes.
+Purpose purpose_of(const wire::Bytes& introduction) {
+  const auto message = wire::decode<Message>(introduction);
+  const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;
+  return hello != nullptr ? hello->purpose : Purpose::control;
+}
+
 class Surroundings {
  public:
   explicit Surroundings(bool is_applicant) {
@@ -42,7 +49,9 @@ class Surroundings {
     std::unique_ptr<Channel>& caller = callers_[step.choose(caller_count)];
     const std::vector descriptors =
         step.choose(2) == 1 ? doorbell_.descriptors() : std::vector<int>{};
-    if (action == call_and_say) caller = Channel::dial(poller(), local_address_of(1), secret_);
+    if (action == call_and_say) {
+      caller = Channel::dial(poller(), local_address_of(1), secret_, {purpose_of(step.bytes), 1});
+    }
     if (action <= call_and_say && caller) caller->send(step.bytes, descriptors);
     if (action == answer && called_) called_->send(step.bytes, descriptors);
     if (action == wait) now_ += 700ms;
@@ -97,7 +106,8 @@ class Surroundings {
   Attendance attendance_;
   ControlPlane plane_{
       switchboard_, roster_.members.front(), own_listeners(), doorbell_, attendance_, [] {}};
-  Reception neighbour_{poller(), os::Socket::listen(local_address_of(2)).value(), secret_};
+  Reception neighbour_{poller(), os::Socket::listen(local_address_of(2)).value(), secret_,
+                       callees_of_process(2)};
   std::unique_ptr<Channel> called_;
   std::array<std::unique_ptr<Channel>, caller_count> callers_;
 };

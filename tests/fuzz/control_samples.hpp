@@ -28,21 +28,13 @@ inline std::vector<Message> sample_messages() {
   Gossip dead_link{.cause = {Reason::lost, "was silent"}};
   dead_link.view.add(Complaint{0, 1});
   const Roster next = successor_of(sample_roster(job_size, node_width), crash.view);
-  return {crash,
-          replacement,
-          dead_link,
-          Farewell{{1}, crash},
-          Farewell{{1}},
-          Elsewhere{next},
-          Ping{},
-          Pong{5},
-          Receipt{},
-          Accepted{},
-          Later{},
-          Nobody{},
-          Knock{},
-          Here{},
-          Succession{crash.view.lost}};
+  return {crash,         replacement,
+          dead_link,     Farewell{{1}, crash},
+          Farewell{{1}}, Elsewhere{next},
+          Ping{},        Pong{5},
+          Receipt{},     Accepted{},
+          Later{},       Knock{},
+          Here{},        Succession{crash.view.lost}};
 }
 
 }  // namespace relay::fuzz

@@ -17,7 +17,7 @@ std::vector<Script> seeds() {
   Script script;
   for (const Question& question : std::vector<Question>{AskReading{}, AskRoster{}, AskAccount{1},
                                                         sample_account(2), sample_account(4)}) {
-    script.push_back(step_of(0, Enquiry{.to = 1, .question = question}));
+    script.push_back(step_of(0, question));
   }
   return {script};
 }
@@ -34,7 +34,7 @@ void play(Script script) {
     const auto reply = observer.answer(step.bytes, Clock::now());
     if (!reply) continue;
     require(wire::decode<Reply>(*reply).has_value(), "an answer is a reply");
-    const Question question = wire::decode<Enquiry>(step.bytes).value().question;
+    const Question question = wire::decode<Question>(step.bytes).value();
     if (const auto* const account = std::get_if<Account>(&question)) summary.add(*account);
   }
   require(summary.timeline().is_well_formed(), "a sum of timelines is bounded");

@@ -35,14 +35,15 @@ std::vector<Script> seeds() {
 void play(Script script) {
   static const Secret secret{secret_text};
   script.resize(3);
-  Handshake acceptor{Handshake::Role::acceptor, secret};
-  Handshake dialler{Handshake::Role::dialler, secret};
+  Handshake acceptor = Handshake::of_acceptor(secret, callees_of_process(1), {});
+  Handshake dialler = Handshake::of_dialler(secret, {Purpose::watch, 1}, {});
 
   bool is_untouched = carry(acceptor, dialler, script[0]);
   is_untouched &= carry(dialler, acceptor, script[1]);
   require(has_succeeded(acceptor) == is_untouched, "the acceptor lets in just a genuine answer");
   is_untouched &= carry(acceptor, dialler, script[2]);
   require(has_succeeded(dialler) == is_untouched, "the dialler trusts just a genuine proof");
+  require(dialler.state() != Handshake::State::misdirected, "nobody can forge a newcomer's word");
 }
 
 }  // namespace relay::fuzz

@@ -15,9 +15,9 @@ using namespace rendezvous;
 
 constexpr std::uint64_t incarnation = 1;
 
-void answer_once(os::Socket listener, const Secret& secret, const Script& script) {
+void answer_once(os::Socket listener, const Secret& secret, Callee agent, const Script& script) {
   os::Poller poller;
-  Reception reception{poller, std::move(listener), secret};
+  Reception reception{poller, std::move(listener), secret, {agent}};
   std::vector<Caller> callers;
   while (callers.empty()) {
     poller.wait_until(reception.deadline());
@@ -48,7 +48,7 @@ void play(Script script) {
   ticket.put_in_environment();
   LauncherLink link;
   std::thread launcher{answer_once, os::Socket::listen(os::Address::local(ticket.agent)).value(),
-                       link.secret(), std::cref(script)};
+                       link.secret(), agent_at(ticket.agent), std::cref(script)};
   try {
     const Admission admission = link.enrol(incarnation, "127.0.0.1", 9);
     require_usable(admission.roster);

@@ -70,7 +70,9 @@ void play(Script script) {
 
   for (Step& step : script) {
     std::unique_ptr<Channel>& speaker = launchers[step.choose(launcher_count)];
-    if (step.choose(2) != 0 || !speaker) speaker = Channel::dial(poller, point.address(), secret);
+    if (step.choose(2) != 0 || !speaker) {
+      speaker = Channel::dial(poller, point.address(), secret, {Purpose::rendezvous});
+    }
     speaker->send(step.bytes);
     const auto said = wire::decode<ToMeeting>(step.bytes);
     if (const auto* const charter = said ? std::get_if<Charter>(&*said) : nullptr) {

@@ -42,8 +42,9 @@ class Surroundings {
     if (!ticket_) return;
     std::unique_ptr<Channel>& channel = processes_[process];
     if (!channel || channel->is_closed()) {
-      channel = Channel::dial(poller_, os::Address::local(ticket_->agent),
-                              Secret{secret_text}.narrowed(ticket_->run_id));
+      channel =
+          Channel::dial(poller_, os::Address::local(ticket_->agent),
+                        Secret{secret_text}.narrowed(ticket_->run_id), agent_at(ticket_->agent));
     }
     channel->send(message,
                   shared_.empty() ? std::vector<int>{} : std::vector{shared_.back().number()});
@@ -69,7 +70,8 @@ class Surroundings {
 
   os::Poller poller_;
   Time now_{1h};
-  Reception reception_{poller_, listen_locally(), Secret{secret_text}};
+  Reception reception_{
+      poller_, listen_locally(), Secret{secret_text}, {Callee{Purpose::rendezvous}}};
   NodeAgent agent_{poller_,
                    {.venue = Venue::of_listener(reception_.address()),
                     .secret = secret_text,

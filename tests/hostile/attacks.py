@@ -1,6 +1,7 @@
 """What a stranger can do to a listening socket. Each attack checks that it was not let in."""
 
 import contextlib
+import hashlib
 import os
 import random
 import select
@@ -68,7 +69,8 @@ def crowd(address):
 
 
 def record(address, through_local_socket, start_caller):
-    """Carries a real program's call to `address`. Returns what it sent, and whether it got in.
+    """Carries a real program's call to `address`. Returns what it sent, and whether its secret
+    was recognised.
 
     start_caller takes the address that the program is to call, and returns the process."""
     with socket.socket(socket.AF_UNIX if through_local_socket else socket.AF_INET) as tap:
@@ -85,6 +87,26 @@ def record(address, through_local_socket, start_caller):
             finally:
                 process.kill()
     return sent, heard[CHALLENGE_BYTES:][:len(REFUSAL)] != REFUSAL
+
+
+def sign(key, use, message):
+    """As in src/link/secret.cpp."""
+    return hashlib.blake2b(message + use, key=key, digest_size=32).digest()
+
+
+def key_of_run(secret, run):
+    return sign(hashlib.blake2b(secret.encode(), digest_size=32).digest(), b"N",
+                struct.pack("<Q", run))
+
+
+def call_with_key(address, key, purpose, callee_id):
+    """A genuine call. Returns what was sent, and whether it got in."""
+    request = os.urandom(16) + struct.pack("<QQ", purpose, callee_id)
+    with call(address) as caller, caller.makefile("rb") as heard:
+        transcript = heard.read(CHALLENGE_BYTES) + request
+        answer = (request + sign(key, b"D", transcript))[:ANSWER_BYTES]
+        caller.sendall(answer)
+        return answer, heard.read(len(REFUSAL)) == sign(key, b"A", transcript)
 
 
 def carry(near, far):

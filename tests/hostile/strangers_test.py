@@ -8,6 +8,7 @@ import unittest
 from pathlib import Path
 
 import attacks
+import forgery
 from programs import reserve_port
 from victims import SECRET, VictimTest, as_node, limited, listeners_of
 
@@ -15,6 +16,9 @@ RANKS = 4
 # The positions in RELAY_TICKET of the launcher's socket, and of the number of the run.
 TICKET_SOCKET = 2
 TICKET_RUN = 4
+# Of Purpose in src/link/callee.hpp.
+FOR_CONTROL = 0
+FOR_ENROLMENT = 8
 
 
 class Siege(VictimTest):
@@ -40,9 +44,29 @@ class Siege(VictimTest):
             for caller in callers:
                 self.addCleanup(caller.close)
 
-    def call_as_process(self, address, is_of_this_run=False, secret=None):
+    def genuine_environment(self):
         variables = Path(f"/proc/{self.pids[0]}/environ").read_text().split("\0")
-        genuine = dict(variable.split("=", 1) for variable in variables if "=" in variable)
+        return dict(variable.split("=", 1) for variable in variables if "=" in variable)
+
+    def callees(self):
+        """The job's launchers and processes, whose local sockets have their names."""
+        for name in (address[1:] for address in self.listeners if attacks.is_local(address)):
+            if name.startswith("relay-agent-"):
+                yield FOR_ENROLMENT, forgery.checksum(name.encode(), 0)
+            else:
+                yield FOR_CONTROL, int(name.removeprefix("relay-"), 16)
+
+    def call_for_its_owner(self, address):
+        """Calls for everyone in turn, with the run's key. Returns the one call that gets in."""
+        genuine = self.genuine_environment()
+        run = int(genuine["RELAY_TICKET"].split()[TICKET_RUN])
+        key = attacks.key_of_run(genuine["RELAY_TICKET_SECRET"], run)
+        calls = [attacks.call_with_key(address, key, *callee) for callee in self.callees()]
+        self.assertEqual(sum(got_in for _, got_in in calls), 1, address)
+        return next(recording for recording, got_in in calls if got_in)
+
+    def call_as_process(self, address, is_of_this_run=False, secret=None):
+        genuine = self.genuine_environment()
         ticket = genuine["RELAY_TICKET"].split()
         if not is_of_this_run:
             ticket[TICKET_RUN] = str(int(ticket[TICKET_RUN]) ^ 1)
@@ -68,10 +92,13 @@ class Siege(VictimTest):
 
     def replay_a_genuine_call(self, address):
         if address == self.meeting_point:
-            recording, got_in = self.call_as_launcher(address, SECRET)
+            recording, is_recognised = self.call_as_launcher(address, SECRET)
         else:
-            recording, got_in = self.call_as_process(address, is_of_this_run=True)
-        self.assertTrue(got_in)
+            attacks.send_and_be_dropped(address, self.call_for_its_owner(address))
+            recording, is_recognised = self.call_as_process(address, is_of_this_run=True)
+        self.assertTrue(is_recognised)
+        # A caller says more only once it is in. The process has called the tap, and nobody else.
+        self.assertEqual(len(recording) > attacks.ANSWER_BYTES, address == self.meeting_point)
         attacks.send_and_be_dropped(address, recording)
 
     def assert_makes_progress(self, ranks=RANKS):

@@ -12,6 +12,9 @@
 
 namespace relay::test {
 
+/// For tests in which it does not matter who is called.
+inline constexpr Callee somebody{Purpose::link, 7};
+
 inline os::Socket listen_on_loopback() {
   return os::Socket::listen(*os::Address::parse("127.0.0.1", 0)).value();
 }

@@ -36,6 +36,11 @@ class ControlPlaneTest : public testing::Test {
     }
   }
 
+  std::unique_ptr<Channel> call_for(Purpose purpose) {
+    return Channel::dial(switchboard.poller, address, switchboard.secret,
+                         {purpose, roster.members[0].incarnation});
+  }
+
   void move_neighbour_to_another_node() {
     neighbour = test::listen_on_loopback();
     roster.members[1].node_key = 1;
@@ -82,7 +87,7 @@ TEST_F(ControlPlaneTest, AShortageThatLastsEndsInAVerdictWithoutTheOthers) {
 
 TEST_F(ControlPlaneTest, DescriptorsWithNoRoomOnAControlConnectionFailTheJob) {
   plane.enter(roster, now);
-  const auto caller = Channel::dial(switchboard.poller, address, switchboard.secret);
+  const auto caller = call_for(Purpose::control);
   tell(*caller, Hello{.from = roster.members[1].incarnation,
                       .to = roster.members[0].incarnation,
                       .roster_id = roster.id});
@@ -155,7 +160,7 @@ TEST_F(ControlPlaneTest, ACallerThatIsLostIsToldSoAndNotAccepted) {
   plane.enter(roster, now);
   plane.mesh().membership().give_up_on(1, "was paused", now);
   run();
-  const auto caller = Channel::dial(switchboard.poller, address, switchboard.secret);
+  const auto caller = call_for(Purpose::control);
   tell(*caller, Hello{.from = roster.members[1].incarnation,
                       .to = roster.members[0].incarnation,
                       .roster_id = roster.id});
@@ -165,6 +170,20 @@ TEST_F(ControlPlaneTest, ACallerThatIsLostIsToldSoAndNotAccepted) {
     answer = caller->receive_as<Message>();
   }
   EXPECT_TRUE(std::holds_alternative<Gossip>(answer.value()));
+}
+
+TEST_F(ControlPlaneTest, AConnectionServesOnlyThePurposeThatItWasMadeFor) {
+  plane.enter(roster, now);
+  for (const Purpose purpose :
+       {Purpose::control, Purpose::watch, Purpose::status, Purpose::enrolment}) {
+    const auto caller = call_for(purpose);
+    tell(*caller, Hello{.purpose = Purpose::control,
+                        .from = roster.members[1].incarnation,
+                        .to = roster.members[0].incarnation,
+                        .roster_id = roster.id});
+    run(caller.get());
+    EXPECT_EQ(caller->is_closed(), purpose != Purpose::control);
+  }
 }
 
 TEST_F(ControlPlaneTest, WaitsUpToTheTimeoutForAnotherNodeToBeToldThatAnEpochIsDone) {

@@ -62,7 +62,7 @@ class DisowningTest : public testing::Test {
     far_end = test::connect_to(door.own_address());
     std::optional<os::Socket> socket;
     EXPECT_TRUE(test::eventually(poller, [&] { return (socket = door.accept()).has_value(); }));
-    return Channel::accept(poller, std::move(socket.value()), switchboard.secret);
+    return Channel::accept(poller, std::move(socket.value()), switchboard.secret, {test::somebody});
   }
 
   /// The mesh makes no step.
@@ -122,7 +122,8 @@ TEST_F(DisowningTest, AWatchOfTheGenerationBeforeIsDisowned) {
 }
 
 TEST_F(DisowningTest, ItsOwnWatchIsDisowned) {
-  Reception reception{poller, std::move(other_port), switchboard.secret};
+  Reception reception{poller, std::move(other_port), switchboard.secret,
+                      callees_of_process(roster.members[1].incarnation)};
   std::map<Purpose, std::unique_ptr<Channel>> calls;
   Line& watch = plane.mesh().lookout().peers().at(1).watch->line();
   ASSERT_TRUE(test::eventually(poller, [&] {
@@ -142,7 +143,8 @@ TEST_F(DisowningTest, ItsOwnWatchIsDisowned) {
 
 TEST_F(DisowningTest, AnApplicantThatIsLostAlreadyIsDisownedAsItIsAccepted) {
   name_the_other_lost();
-  const auto applicant = Channel::dial(poller, own_address, switchboard.secret);
+  const auto applicant = Channel::dial(poller, own_address, switchboard.secret,
+                                       {Purpose::apply, roster.members[0].incarnation});
   tell(*applicant, Hello{.purpose = Purpose::apply,
                          .from = roster.members[1].incarnation,
                          .to = roster.members[0].incarnation,

@@ -42,7 +42,8 @@ struct WideJob {
 
   void heal() {
     const auto address = os::Address::parse("127.0.0.3", holder.own_address().port());
-    reception.emplace(switchboard.poller, os::Socket::listen(*address).value(), switchboard.secret);
+    reception.emplace(switchboard.poller, os::Socket::listen(*address).value(), switchboard.secret,
+                      test::callees_of_all(257));
   }
 
   /// The mesh's time stands still meanwhile.

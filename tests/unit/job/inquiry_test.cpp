@@ -83,7 +83,8 @@ class InquiryTest : public testing::Test {
 };
 
 TEST_F(InquiryTest, AStrangerAtThePortDoesNotGetTheHostAccused) {
-  Reception stranger{switchboard.poller, take_the_port(), Secret{"another job's"}};
+  Reception stranger{switchboard.poller, take_the_port(), Secret{"another job's"},
+                     test::callees_of_all(3)};
   ASSERT_TRUE(run_until([&] {
     stranger.step(now += 1ms);
     return line().is_port_taken();
@@ -98,7 +99,7 @@ TEST_F(InquiryTest, AStrangerAtThePortDoesNotGetTheHostAccused) {
 
 TEST_F(InquiryTest, AStrangerThatDropsCallsDoesNotGetTheHostAccused) {
   std::optional<Reception> stranger{std::in_place, switchboard.poller, take_the_port(),
-                                    Secret{"another job's"}};
+                                    Secret{"another job's"}, test::callees_of_all(3)};
   ASSERT_TRUE(run_until([&] {
     stranger->step(now += 1ms);
     return line().is_port_taken();
@@ -119,7 +120,8 @@ TEST_F(InquiryTest, AStrangerThatDropsCallsDoesNotGetTheHostAccused) {
 }
 
 TEST_F(InquiryTest, AStrangerAtAMatesPortDoesNotSpeakForTheHost) {
-  Reception stranger{switchboard.poller, std::move(sleeper), Secret{"another job's"}};
+  Reception stranger{switchboard.poller, std::move(sleeper), Secret{"another job's"},
+                     test::callees_of_all(3)};
   EXPECT_EQ(inquire_beside(stranger), Inquiry::Finding::host_is_cut_off);
 }
 

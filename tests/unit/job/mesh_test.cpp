@@ -22,7 +22,8 @@ class MeshTest : public testing::Test {
     roster.members[1].ip = roster.members[2].ip = "127.0.0.1";
     roster.members[1].port = listener.own_address().port();
     roster.members[2].port = 1;
-    reception.emplace(switchboard.poller, std::move(listener), switchboard.secret);
+    reception.emplace(switchboard.poller, std::move(listener), switchboard.secret,
+                      callees_of_process(roster.members[1].incarnation));
     return roster;
   }
 
@@ -79,12 +80,13 @@ class MeshTest : public testing::Test {
   template <typename Condition>
   [[nodiscard]] bool replace_neighbour_until(Condition condition) {
     neighbour.clear();
+    const os::Address address = reception->address();
+    reception.reset();
+    Reception newcomer{switchboard.poller, os::Socket::listen(address).value(), switchboard.secret,
+                       callees_of_process(100)};
     return test::eventually(switchboard.poller, [&] {
       mesh.step(now += 1ms);
-      for (Caller& caller : reception->step(now)) {
-        tell(*caller.channel, Nobody{});
-        switchboard.hang_up(std::move(caller.channel), now);
-      }
+      newcomer.step(now);
       return condition();
     });
   }
@@ -111,10 +113,12 @@ TEST_F(MeshTest, SaysFarewellOnItsOwnWatchesToo) {
 // The guest may have named this process too. It then ignores the last words, but not the close.
 TEST_F(MeshTest, ALostGuestsWatchNeverSeesThisProcessExit) {
   os::Socket door = test::listen_on_loopback();
-  const auto guest = Channel::dial(switchboard.poller, door.own_address(), switchboard.secret);
+  const auto guest =
+      Channel::dial(switchboard.poller, door.own_address(), switchboard.secret, test::somebody);
   std::optional<os::Socket> socket;
   ASSERT_TRUE(run_until([&] { return (socket = door.accept()).has_value(); }));
-  auto own_end = Channel::accept(switchboard.poller, std::move(*socket), switchboard.secret);
+  auto own_end =
+      Channel::accept(switchboard.poller, std::move(*socket), switchboard.secret, {test::somebody});
   os::Socket& own_socket = own_end->socket();
   mesh.welcome(2, Purpose::watch, std::move(own_end));
   ASSERT_TRUE(run_until([&] { return guest->receive().has_value(); }));
@@ -137,7 +141,8 @@ TEST_F(MeshTest, NoticesTheDeathOfAGuestThatHadAnsweredTheRollCall) {
   std::optional<os::Socket> own_end;
   ASSERT_TRUE(run_until([&] { return (own_end = door.accept()).has_value(); }));
   mesh.welcome(2, Purpose::control,
-               Channel::accept(switchboard.poller, std::move(*own_end), switchboard.secret));
+               Channel::accept(switchboard.poller, std::move(*own_end), switchboard.secret,
+                               {test::somebody}));
   const RankSet answered = test::set_of({0, 2});
   mesh.membership().hear(2, Gossip{.view = gossip().view, .roll_call = {answered, answered}}, now);
 

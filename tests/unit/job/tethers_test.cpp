@@ -16,10 +16,12 @@ class TethersTest : public testing::Test {
  protected:
   void SetUp() override {
     os::Socket door = test::listen_on_loopback();
-    far_end = Channel::dial(switchboard.poller, door.own_address(), switchboard.secret);
+    far_end =
+        Channel::dial(switchboard.poller, door.own_address(), switchboard.secret, test::somebody);
     std::optional<os::Socket> socket;
     ASSERT_TRUE(run_until([&] { return (socket = door.accept()).has_value(); }));
-    auto channel = Channel::accept(switchboard.poller, std::move(*socket), switchboard.secret);
+    auto channel = Channel::accept(switchboard.poller, std::move(*socket), switchboard.secret,
+                                   {test::somebody});
     tell(*channel, Accepted{});
     ASSERT_TRUE(run_until([&] {
       channel->receive();

@@ -33,7 +33,8 @@ TEST(Watch, ALostCallIsMadeAgainOnceAProbeIsRefused) {
 
 TEST(Watch, TimesOutIfAnotherJobHasTakenThePort) {
   Switchboard switchboard{Secret{"sesame"}, {.timeout = 2s}};
-  Reception stranger{switchboard.poller, test::listen_on_loopback(), Secret{"another job's"}};
+  Reception stranger{switchboard.poller, test::listen_on_loopback(), Secret{"another job's"},
+                     callees_of_process(0)};
   Time now = Time{} + 1h;
   Watch watch{
       switchboard, stranger.address(), {.purpose = Purpose::watch}, Watch::Pace::eager, now};

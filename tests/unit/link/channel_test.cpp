@@ -16,11 +16,12 @@ using test::eventually;
 
 class ChannelTest : public testing::Test {
  protected:
-  void connect(os::Socket listener, const char* diallers_secret = "sesame") {
-    dialler = Channel::dial(poller, listener.own_address(), Secret{diallers_secret});
+  void connect(os::Socket listener, const char* diallers_secret = "sesame",
+               Callee callee = test::somebody) {
+    dialler = Channel::dial(poller, listener.own_address(), Secret{diallers_secret}, callee);
     std::optional<os::Socket> socket;
     ASSERT_TRUE(eventually(poller, [&] { return (socket = listener.accept()).has_value(); }));
-    acceptor = Channel::accept(poller, std::move(*socket), Secret{"sesame"});
+    acceptor = Channel::accept(poller, std::move(*socket), Secret{"sesame"}, {test::somebody});
   }
 
   void open_over(os::Socket listener) {
@@ -66,9 +67,19 @@ TEST_F(ChannelTest, AWrongSecretIsDeniedAtBothEndsAndDeliversNothing) {
   EXPECT_TRUE(received.empty());
 }
 
+TEST_F(ChannelTest, ACallForSomebodyElseIsDeniedAsMisdirectedAndDeliversNothing) {
+  connect(test::listen_on_loopback(), "sesame", {test::somebody.purpose, test::somebody.id + 1});
+  dialler->send(wire::encode(1));
+  ASSERT_TRUE(run_until([&] { return dialler->is_closed(); }));
+  EXPECT_EQ(dialler->state(), denied);
+  EXPECT_EQ(acceptor->state(), denied);
+  EXPECT_TRUE(dialler->was_misdirected());
+  EXPECT_TRUE(received.empty());
+}
+
 TEST_F(ChannelTest, ACallToNobodyIsRefused) {
   const os::Address address = test::listen_locally().own_address();
-  EXPECT_EQ(Channel::dial(poller, address, Secret{"sesame"})->state(), refused);
+  EXPECT_EQ(Channel::dial(poller, address, Secret{"sesame"}, test::somebody)->state(), refused);
 }
 
 TEST_F(ChannelTest, LastWordsArriveEvenAfterASendHasFailed) {
@@ -93,7 +104,8 @@ TEST_F(ChannelTest, TellsAnOrderlyEndFromAReset) {
 
 TEST_F(ChannelTest, AWindowCanUseAllOfABufferOfUnder128KiB) {
   os::Socket listener = test::listen_on_loopback();
-  dialler = Channel::dial(poller, listener.own_address(), Secret{"sesame"}, 120 << 10);
+  dialler =
+      Channel::dial(poller, listener.own_address(), Secret{"sesame"}, test::somebody, 120 << 10);
   ASSERT_TRUE(eventually(poller, [&] { return listener.accept().has_value(); }));
   tcp_info facts{};
   socklen_t size = sizeof facts;
@@ -104,7 +116,7 @@ TEST_F(ChannelTest, AWindowCanUseAllOfABufferOfUnder128KiB) {
 
 TEST_F(ChannelTest, StrayBytesBreakIt) {
   open_over(test::listen_on_loopback());
-  dialler->socket().send(wire::Bytes(frame_header_bytes));
+  dialler->socket().send(wire::Bytes(message_header_bytes));
   ASSERT_TRUE(run_until_closed());
   EXPECT_EQ(acceptor->state(), broken);
   EXPECT_TRUE(received.empty());
@@ -131,11 +143,14 @@ TEST_F(ChannelTest, ADescriptorArrivesOnceWithALongMessage) {
 TEST_F(ChannelTest, ItsRemainsCarryOnWithTheNextFrame) {
   open_over(test::listen_locally());
   dialler->send(wire::encode(1));
-  dialler->send(wire::encode(2));
+  Channel::Remains diallers = std::move(*dialler).dismantle();
+  wire::Bytes frame(frame_header_bytes + 1);
+  diallers.sequences.sending.seal(frame);
+  diallers.socket.send(frame);
   acceptor->recheck();
   ASSERT_EQ(acceptor->receive_as<int>(), 1);
   Channel::Remains remains = std::move(*acceptor).dismantle();
-  wire::Bytes frame(frame_header_bytes + 1);
+  frame.assign(frame.size(), {});
   ASSERT_EQ(remains.socket.receive(frame).bytes, frame.size());
   EXPECT_TRUE(remains.sequences.receiving.check_header(frame));
 }

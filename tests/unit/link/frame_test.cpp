@@ -3,7 +3,11 @@
 
 #include <gtest/gtest.h>
 
+#include <cstring>
+#include <set>
 #include <vector>
+
+#include "link/checksum.hpp"
 
 namespace relay {
 namespace {
@@ -54,6 +58,39 @@ TEST(Frame, IsAcceptedOnlyOnceInItsTurnAndOnItsOwnConnection) {
   EXPECT_TRUE(is_accepted(reader, first));
   EXPECT_FALSE(is_accepted(reader, first));
   EXPECT_TRUE(is_accepted(reader, second));
+}
+
+/// Undoes the last steps of XXH3 on up to three bytes.
+std::uint64_t unmix(std::uint64_t value) {
+  const auto inverse_of = [](std::uint64_t odd) {
+    std::uint64_t inverse = odd;
+    while (inverse * odd != 1) inverse *= 2 - inverse * odd;
+    return inverse;
+  };
+  value = (value ^ value >> 32) * inverse_of(0x165667B19E3779F9);
+  value = (value ^ value >> 29 ^ value >> 58) * inverse_of(0xC2B2AE3D27D4EB4F);
+  return value ^ value >> 33;
+}
+
+/// The seed under which one byte of zero has that checksum.
+std::uint64_t seed_behind(std::uint64_t checksum_of_zero) {
+  constexpr std::uint64_t length_mark = 1 << 8;
+  const std::uint64_t constant = unmix(checksum(Frame(1), 0)) ^ length_mark;
+  return (unmix(checksum_of_zero) ^ length_mark) - constant;
+}
+
+TEST(Frame, AChecksumCannotBeRunBackwardsToAKey) {
+  ASSERT_EQ(seed_behind(checksum(Frame(1), 12345)), 12345U);
+  FrameSequence writer{12345};
+  std::set<std::uint64_t> leading_bits;
+  for (int count = 0; count < 20; ++count) {
+    Frame frame(frame_header_bytes + 1);
+    writer.seal(frame);
+    FrameHeader header;
+    std::memcpy(&header, frame.data(), sizeof header);
+    // A seed that stayed the same, or merely counted, would show in every frame.
+    EXPECT_TRUE(leading_bits.insert(seed_behind(header.payload_checksum) >> 16).second);
+  }
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
-// The handshake succeeds only between two live holders of one secret.
+// The handshake succeeds only between two live holders of one secret, and only with the one
+// that was called.
 #include "link/handshake.hpp"
 
 #include <gtest/gtest.h>
@@ -6,8 +7,21 @@
 namespace relay {
 namespace {
 
-using enum Handshake::Role;
 using enum Handshake::State;
+
+constexpr Callee callee{Purpose::watch, 7};
+
+os::Address address(const char* ip = "10.0.0.1", std::uint16_t port = 7000) {
+  return os::Address::parse(ip, port).value();
+}
+
+Handshake dialler(const Secret& secret) {
+  return Handshake::of_dialler(secret, callee, address());
+}
+
+Handshake acceptor(const Secret& secret, Callee own = callee, const os::Address& at = address()) {
+  return Handshake::of_acceptor(secret, {own}, at);
+}
 
 /// Returns what was said.
 wire::Bytes pass(Handshake& from, Handshake& to) {
@@ -19,7 +33,9 @@ wire::Bytes pass(Handshake& from, Handshake& to) {
 
 struct Exchange {
   Exchange(const Secret& callers, const Secret& listeners)
-      : caller(dialler, callers), listener(acceptor, listeners) {
+      : Exchange(callers, acceptor(listeners)) {}
+  Exchange(const Secret& callers, Handshake called)
+      : caller(dialler(callers)), listener(std::move(called)) {
     challenge = pass(listener, caller);
     answer = pass(caller, listener);
     verdict = pass(listener, caller);
@@ -43,6 +59,48 @@ TEST(Handshake, GivesEachDirectionOfEachConnectionItsOwnKey) {
   EXPECT_TRUE(exchange.listener.frame_sequences().receiving.check_header(frame));
   EXPECT_FALSE(exchange.caller.frame_sequences().receiving.check_header(frame));
   EXPECT_FALSE(Exchange(secret, secret).listener.frame_sequences().receiving.check_header(frame));
+
+  wire::Bytes message(message_header_bytes);
+  exchange.caller.message_macs().sending.seal(message);
+  EXPECT_TRUE(exchange.listener.message_macs().receiving.check_header(message));
+  EXPECT_FALSE(exchange.caller.message_macs().receiving.check_header(message));
+  EXPECT_FALSE(Exchange(secret, secret).listener.message_macs().receiving.check_header(message));
+}
+
+TEST(Handshake, IsMisdirectedAtAnotherProcessOrForAnotherPurpose) {
+  const Secret secret{"sesame"};
+  for (const Callee other : {Callee{callee.purpose, 8}, Callee{Purpose::link, callee.id}}) {
+    const Exchange exchange{secret, acceptor(secret, other)};
+    EXPECT_EQ(exchange.caller.state(), misdirected);
+    EXPECT_EQ(exchange.listener.state(), misdirected);
+  }
+}
+
+TEST(Handshake, ANewcomersWordCountsOnlyAtTheAddressThatWasDialled) {
+  const Secret secret{"sesame"};
+  const auto outcome_at = [&](const os::Address& own) {
+    return Exchange{secret, acceptor(secret, {callee.purpose, 8}, own)}.caller.state();
+  };
+  EXPECT_EQ(outcome_at(address("10.0.0.2")), failed);
+  EXPECT_EQ(outcome_at(address("10.0.0.1", 7001)), failed);
+  EXPECT_EQ(outcome_at(address("::ffff:10.0.0.1")), misdirected);
+}
+
+TEST(Handshake, ACallCannotBeReaddressedOnTheWay) {
+  constexpr std::size_t purpose_offset = 16;
+  constexpr std::size_t id_offset = 24;
+  const Secret secret{"sesame"};
+  for (const Callee other : {Callee{callee.purpose, 8}, Callee{Purpose::link, callee.id}}) {
+    Handshake caller = dialler(secret);
+    Handshake listener = acceptor(secret, other);
+    pass(listener, caller);
+    wire::Bytes answer = caller.take_output();
+    answer[purpose_offset] = static_cast<std::byte>(other.purpose);
+    answer[id_offset] = static_cast<std::byte>(other.id);
+    listener.receive(answer);
+    ASSERT_EQ(listener.callee(), other);
+    EXPECT_EQ(listener.state(), failed);
+  }
 }
 
 TEST(Handshake, FailsAtBothEndsWithAnotherSecretOrAnotherRun) {
@@ -58,19 +116,19 @@ TEST(Handshake, FailsAtBothEndsWithAnotherSecretOrAnotherRun) {
 TEST(Handshake, ARecordingFoolsNeitherEnd) {
   const Secret secret{"sesame"};
   const Exchange recording{secret, secret};
-  Handshake listener{acceptor, secret};
+  Handshake listener = acceptor(secret);
   listener.receive(recording.answer);
   EXPECT_EQ(listener.state(), failed);
 
-  Handshake caller{dialler, secret};
+  Handshake caller = dialler(secret);
   caller.receive(recording.challenge);
   caller.receive(recording.verdict);
   EXPECT_EQ(caller.state(), failed);
 }
 
 TEST(Handshake, ADiallerIsNotFooledByItsOwnProof) {
-  Handshake caller{dialler, Secret{"sesame"}};
-  Handshake impostor{acceptor, Secret{"barley"}};
+  Handshake caller = dialler(Secret{"sesame"});
+  Handshake impostor = acceptor(Secret{"barley"});
   pass(impostor, caller);
   const wire::Bytes answer = caller.take_output();
   caller.receive(std::span{answer}.last(caller.expected_bytes()));
@@ -78,7 +136,7 @@ TEST(Handshake, ADiallerIsNotFooledByItsOwnProof) {
 }
 
 TEST(Handshake, ADiallerSaysNothingToAnotherProtocol) {
-  Handshake caller{dialler, Secret{"sesame"}};
+  Handshake caller = dialler(Secret{"sesame"});
   caller.receive(wire::Bytes(caller.expected_bytes(), std::byte{'x'}));
   EXPECT_EQ(caller.state(), failed);
   EXPECT_TRUE(caller.take_output().empty());

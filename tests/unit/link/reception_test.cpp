@@ -16,7 +16,7 @@ class ReceptionTest : public testing::Test {
   Reception open_small_reception() {
     os::Socket listener = test::listen_locally();
     const test::LoweredLimit limit{RLIMIT_NOFILE, 64};
-    return {poller, std::move(listener), secret};
+    return {poller, std::move(listener), secret, {test::somebody}};
   }
 
   std::vector<Caller> step() {
@@ -26,7 +26,7 @@ class ReceptionTest : public testing::Test {
 
   /// Local sockets deliver at once, so a few rounds are enough for a whole handshake.
   bool is_let_in(const Secret& callers_secret) {
-    const auto channel = Channel::dial(poller, reception.address(), callers_secret);
+    const auto channel = Channel::dial(poller, reception.address(), callers_secret, test::somebody);
     channel->send(wire::encode(42));
     for (int round = 0; round < 20; ++round, now += 300ms) {
       const std::vector<Caller> callers = step();

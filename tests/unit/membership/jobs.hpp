@@ -3,6 +3,7 @@
 
 #include <initializer_list>
 
+#include "link/callee.hpp"
 #include "membership/rank_set.hpp"
 #include "membership/roster.hpp"
 
@@ -22,6 +23,16 @@ inline Roster spread_roster(int size) {
     members.push_back({.incarnation = key, .launch_rank = rank, .node_key = key});
   }
   return Roster::first(1, members);
+}
+
+/// For one listener that stands in for all the members of a spread_roster().
+inline Callees callees_of_all(int size) {
+  Callees callees;
+  for (const Member& member : spread_roster(size).members) {
+    const Callees own = callees_of_process(member.incarnation);
+    callees.insert(callees.end(), own.begin(), own.end());
+  }
+  return callees;
 }
 
 }  // namespace relay::test

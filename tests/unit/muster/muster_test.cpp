@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sched.h>
 
 #include <filesystem>
 #include <future>
@@ -130,6 +131,20 @@ TEST_F(MusterByFile, RefusesTwoProcessesOfOneRank) {
   const std::array twins{start(1, 3), start(1, 3)};
   auto rank_zero = start(0, 3);
   EXPECT_THAT(error_of(rank_zero).what(), HasSubstr("is rank 1, and so is one"));
+}
+
+// Or a stranger who saw the address on one node could take it on another, and join the two.
+TEST(Steward, HasAnotherAddressAndAnswersOtherCallsOnEachNode) {
+  const Invitation invitation{"host", 1, random_secret()};
+  std::optional<std::pair<os::Address, Callee>> elsewhere;
+  std::thread{[&] {
+    if (::unshare(CLONE_NEWNET) != 0) return;
+    elsewhere.emplace(Steward::address_for(invitation), Steward::of_this_node());
+  }}.join();
+  if (!elsewhere) GTEST_SKIP() << "it takes root to make a network namespace";
+  const auto usurper = os::Socket::listen(elsewhere->first);
+  EXPECT_TRUE(os::Socket::listen(Steward::address_for(invitation)));
+  EXPECT_NE(elsewhere->second, Steward::of_this_node());
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ Member member(Rank rank) {
 class Meeting {
  public:
   std::unique_ptr<Channel> announce(const Announcement& node) {
-    auto channel = Channel::dial(poller_, point_.address(), secret_);
+    auto channel = Channel::dial(poller_, point_.address(), secret_, {Purpose::rendezvous});
     channel->send(wire::encode(ToMeeting{node}));
     return channel;
   }

@@ -95,9 +95,8 @@ class Surveyor {
     const auto responses = canvass(job_.secret, addressees, AskReading{}, patience(), keep);
     for (std::size_t index = 0; index < ranks.size(); ++index) {
       Observation& observation = survey_.observations[ranks[index]];
-      // Any other reply is from a replacement that has taken over the port.
-      const bool is_replaced = responses[index] == Response::replied && !readings[index];
-      observation.response = is_replaced ? Response::gone : responses[index];
+      const bool is_senseless = responses[index] == Response::replied && !readings[index];
+      observation.response = is_senseless ? Response::gone : responses[index];
       if (readings[index]) observation.*which = std::move(*readings[index]);
     }
   }
