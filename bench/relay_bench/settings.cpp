@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
+#include "command_line.hpp"
 #include "workload/options.hpp"
 
 namespace bench {
@@ -39,7 +40,7 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_flag("--combine", settings.combine, "Merge the updates of hot keys before they travel")
       ->excludes(spans, latency, order);
   app.add_flag("--recover", settings.recover,
-               "After a loss, regroup and redo the phase from the start, as often as needed");
+               "After a loss, regroup and redo the phase from the start, up to 20 times");
   app.add_flag("--json", settings.json, "Print the job's figures as one line of JSON");
   app.add_option("--report-dir", settings.report_dir,
                  "Every process writes its outcome to DIR/RANK.json as it ends")
@@ -78,7 +79,7 @@ std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
   add_workload_options(app, settings);
   add_run_options(app, settings);
   try {
-    app.parse(argc, argv);
+    relay::cli::parse(app, argc, argv);
     check_combination(settings);
   } catch (const CLI::ParseError& error) {
     constexpr int usage_status = 2;
