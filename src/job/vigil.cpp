@@ -15,17 +15,20 @@ Vigil::Findings Vigil::review(const std::vector<Rank>& neighbours, Time now) {
   const bool was_paused_too = now > last_review_ + lapse;
   last_review_ = now;
   const bool is_waiting = now < attendance_.last_call.load(std::memory_order_relaxed) + lapse;
+  const bool is_busy = !timeouts_.pause_limit &&
+                       now < attendance_.last_progress.load(std::memory_order_relaxed) + 2 * interval_;
 
   Findings findings{.reported_absence = Duration::max()};
   for (const Rank rank : neighbours) {
     Neighbour& neighbour =
         neighbours_.try_emplace(rank, Neighbour{now, false, long_wait_}).first->second;
     // Nobody is at fault for a time in which this process was not waiting.
-    if (!is_waiting || was_paused_too) neighbour.seen_running = now;
+    const bool asks = is_waiting && !(is_busy && now < neighbour.vouched_at + long_wait_);
+    if (!asks || was_paused_too) neighbour.seen_running = now;
     const Duration absence = now - neighbour.seen_running;
 
-    if (is_waiting && !neighbour.is_pinged) findings.to_ping.push_back(rank);
-    neighbour.is_pinged |= is_waiting;
+    if (asks && !neighbour.is_pinged) findings.to_ping.push_back(rank);
+    neighbour.is_pinged |= asks;
     if (absence < long_wait_) neighbour.next_report = long_wait_;
     if (absence >= neighbour.next_report) {
       findings.to_report.push_back(rank);
@@ -51,6 +54,7 @@ void Vigil::hear_pong(Rank rank, Duration away, Time now) {
   const auto found = neighbours_.find(rank);
   if (found == neighbours_.end()) return;
   found->second.seen_running = std::max(found->second.seen_running, now - away);
+  if (away < interval_) found->second.vouched_at = now;
   found->second.is_pinged = false;
 }
 

@@ -2,7 +2,8 @@
 //
 // A process that is calling Relay asks its neighbours whether their applications are too. Those
 // that are merely stuck behind a paused process say yes, so only the paused are named. Other
-// traffic makes no difference, since no epoch can end without them.
+// traffic makes no difference, since no epoch can end without them. But questions cost packets
+// and wake-ups, so while its own items move, and there is no pause limit, it asks only rarely.
 #pragma once
 
 #include <atomic>
@@ -18,6 +19,8 @@ namespace relay {
 struct Attendance {
   /// When it last called advance(), or waited in Relay.
   std::atomic<Time> last_call{Clock::now()};
+  /// When an item or a wave last moved.
+  std::atomic<Time> last_progress{};
 };
 
 class Vigil {
@@ -49,6 +52,8 @@ class Vigil {
     bool is_pinged = false;
     Duration next_report;
     Time path_doubted_at{};
+    /// When it was first reviewed, or last said that it was running.
+    Time vouched_at = seen_running;
   };
 
   Timeouts timeouts_;
