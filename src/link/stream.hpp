@@ -14,7 +14,7 @@ namespace relay {
 struct StreamProgress {
   /// This host's kernel still holds them.
   std::size_t unacknowledged_bytes = 0;
-  /// Packets that had to be sent again, since the stream began.
+  /// Packets that had to be sent again, since the stream began. It falls when one proves needless.
   std::uint32_t retransmissions = 0;
 };
 

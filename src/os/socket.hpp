@@ -40,7 +40,7 @@ struct PeerSigns {
   Duration silence{};
   /// Retransmissions and probes in a row that have had no answer, not counting steady retries.
   int unanswered = 0;
-  /// Packets sent again, since the connection began.
+  /// Packets sent again since the connection began, less those that then arrived twice.
   std::uint32_t retransmissions = 0;
 
   /// Retries can be minutes apart, so on a lossy network the time alone proves nothing.

@@ -173,7 +173,8 @@ void NetworkLink::look_at_progress(CongestionWindow& window) {
   }
   unacknowledged_.blocks = std::min(unacknowledged_.blocks, blocks);
 
-  if (std::exchange(retransmissions_, progress.retransmissions) != progress.retransmissions) {
+  if (progress.retransmissions > retransmissions_) {
+    retransmissions_ = progress.retransmissions;
     window.note_loss();
     has_untold_loss_ = true;
   }
