@@ -34,6 +34,7 @@ class Stream {
 
   /// May cost a system call or two.
   virtual StreamProgress progress() { return {}; }
+  virtual std::uint64_t lost_bytes() { return 0; }
   /// See Link::examine().
   virtual void examine(Duration /*patience*/) {}
 

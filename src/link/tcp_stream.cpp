@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "porter/knob.hpp"
+
 namespace relay {
 
 using Result = os::Transfer::Result;
@@ -26,6 +28,8 @@ std::size_t TcpStream::read(std::span<const std::span<std::byte>> parts) {
   if (transfer.result == Result::finished) fault_ = LinkFault::closed;
   if (transfer.result == Result::broken) fault_ = LinkFault::reset;
 
+  static const bool quick = knob("QUICKACK", 0);
+  if (quick && transfer.bytes > 1000) socket_.acknowledge_now();
   // A short read has emptied the socket, and the poller will report whatever comes next.
   std::size_t room_bytes = 0;
   for (const std::span<std::byte> part : parts) room_bytes += part.size();

@@ -15,6 +15,7 @@ class TcpStream final : public Stream {
   bool is_readable() const override { return readiness_.readable; }
   std::size_t read(std::span<const std::span<std::byte>> parts) override;
   StreamProgress progress() override;
+  std::uint64_t lost_bytes() override { return socket_.peer_signs().lost_bytes; }
   void examine(Duration patience) override;
 
  private:

@@ -224,7 +224,8 @@ PeerSigns Socket::peer_signs() const {
   const auto slowing_retries = std::min(info.tcpi_retransmits, info.tcpi_backoff);
   return {.silence = std::chrono::milliseconds{info.tcpi_last_ack_recv},
           .unanswered = std::max(slowing_retries, info.tcpi_probes),
-          .retransmissions = info.tcpi_total_retrans - std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans)};
+          .retransmissions = info.tcpi_total_retrans - std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans),
+          .lost_bytes = info.tcpi_total_retrans == 0 ? 0 : info.tcpi_bytes_retrans * (info.tcpi_total_retrans - std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans)) / info.tcpi_total_retrans};
 }
 
 std::size_t Socket::unacknowledged_bytes() const {

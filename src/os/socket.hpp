@@ -42,6 +42,7 @@ struct PeerSigns {
   int unanswered = 0;
   /// Packets sent again since the connection began, less those that then arrived twice.
   std::uint32_t retransmissions = 0;
+  std::uint64_t lost_bytes = 0;
 
   /// Retries can be minutes apart, so on a lossy network the time alone proves nothing.
   bool is_deaf(Duration patience) const {

@@ -11,13 +11,17 @@ namespace relay {
 
 class CongestionWindow {
  public:
-  explicit CongestionWindow(const GatewaySizes& sizes);
+  explicit CongestionWindow(const GatewaySizes& sizes, bool is_receiving);
 
   int blocks() const { return static_cast<int>(blocks_); }
   void note_delivered(int blocks);
-  void note_loss();
+  void note_loss(int blocks);
+  ~CongestionWindow();
 
  private:
+  bool is_receiving_;
+  double block_bytes_;
+  double sum_ = 0, delivered_ = 0, lost_ = 0;
   double least_;
   double most_;
   double blocks_;

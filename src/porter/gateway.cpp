@@ -18,9 +18,11 @@ Gateway::Gateway(const Settings& settings)
     : settings_(settings),
       pool_(sizes().pool, sizes().block_bytes),
       empty_links_(sizes().links),
-      sends_(sizes(), settings.patience),
+      sends_(sizes(), knob("STALL_MS", 100) * 1ms, false),
       inbox_(sizes().total_credit(), sizes().block_bytes),
-      grants_(sizes(), settings.patience) {}
+      grants_(sizes(), knob("STALL_MS", 100) * 1ms, true) {
+  if (knob("SHOW", 0)) fprintf(stderr, "links %d block %zu pool %d burst %d standing %d floating %d\n", sizes().links, sizes().block_bytes, sizes().pool, sizes().burst, sizes().standing, sizes().floating);
+}
 
 std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
                                         const FrameSequences& sequences) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "porter/gateway.hpp"
+#include "porter/knob.hpp"
 
 namespace relay {
 namespace {
@@ -99,6 +100,16 @@ bool NetworkLink::has_news() const {
 void NetworkLink::transmit(int blocks) {
   if (blocks_asked_for() <= 0) grant(standing_owed());
   credit_ -= blocks;
+  static const int rule = knob("RULE", 1);
+  if (rule != 0 && blocks > 1) {
+    const std::uint64_t lost = stream_->lost_bytes();
+    const std::size_t block_bytes = gateway_.sizes().block_bytes;
+    if (lost > lost_bytes_) {
+      untold_loss_ = std::min<int>((lost - lost_bytes_ + block_bytes / 2) / block_bytes, 255);
+      lost_bytes_ += untold_loss_ * block_bytes;
+      if (untold_loss_ > 0) gateway_.sends_.window().note_loss(untold_loss_);
+    }
+  }
   if (blocks > 0) due_since_ = gateway_.now();
   parts_to_write_.clear();
   do {
@@ -114,7 +125,7 @@ void NetworkLink::append_frame(int blocks) {
   FrameHeader header{.epoch = static_cast<std::uint32_t>(cargo_.epoch),
                      .item_bytes = static_cast<std::uint32_t>(cargo_.item_bytes),
                      .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
-                     .saw_loss = std::exchange(has_untold_loss_, false)};
+                     .saw_loss = static_cast<std::uint8_t>(std::exchange(untold_loss_, 0))};
   is_grant_urgent_ = false;
 
   const std::size_t header_part = parts_to_write_.size();
@@ -173,10 +184,11 @@ void NetworkLink::look_at_progress(CongestionWindow& window) {
   }
   unacknowledged_.blocks = std::min(unacknowledged_.blocks, blocks);
 
-  if (progress.retransmissions > retransmissions_) {
+  static const int rule = knob("RULE", 1);
+  if (rule == 0 && progress.retransmissions > retransmissions_) {
     retransmissions_ = progress.retransmissions;
-    window.note_loss();
-    has_untold_loss_ = true;
+    window.note_loss(1);
+    untold_loss_ = 1;
   }
 }
 
@@ -282,7 +294,7 @@ bool NetworkLink::accept_header() {
   peers_credit_ -= header_.blocks;
   peers_backlog_ = static_cast<int>(header_.backlog);
   granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
-  if (header_.saw_loss != 0) gateway_.receiving_window().note_loss();
+  if (header_.saw_loss != 0) gateway_.receiving_window().note_loss(header_.saw_loss);
   if (arriving_.empty()) accept_frame();
   return true;
 }

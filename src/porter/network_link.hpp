@@ -100,7 +100,8 @@ class NetworkLink final : public Link {
   bool told_has_more_ = false;
   int told_backlog_ = 0;
   int untold_credit_ = 0;
-  bool has_untold_loss_ = false;
+  int untold_loss_ = 0;
+  std::uint64_t lost_bytes_ = 0;
   bool is_grant_urgent_ = false;
 
   /// The peer's credit, and the blocks that have arrived and are not yet released.

@@ -34,8 +34,8 @@ class Quota {
   };
 
   /// A claim that has not moved for `patience` has stalled.
-  Quota(const GatewaySizes& sizes, Duration patience)
-      : sizes_(sizes), patience_(patience), window_(sizes) {}
+  Quota(const GatewaySizes& sizes, Duration patience, bool is_receiving)
+      : sizes_(sizes), patience_(patience), window_(sizes, is_receiving) {}
 
   CongestionWindow& window() { return window_; }
 
