@@ -25,7 +25,7 @@ if(NOT RELAY_WITH_UCX)
   return()
 endif()
 
-add_executable(ucx-tests inbox_test.cpp ucx_link_test.cpp)
+add_executable(ucx-tests inbox_test.cpp ucx_stream_test.cpp)
 target_include_directories(ucx-tests SYSTEM PRIVATE ${UCX_INCLUDE_DIR})
 target_link_libraries(ucx-tests PRIVATE relay_internals GTest::gtest_main)
 gtest_discover_tests(ucx-tests TEST_PREFIX fabric. DISCOVERY_MODE PRE_TEST

@@ -44,7 +44,7 @@ std::span<std::byte> FakeLink::reserve() {
   return std::span{room_}.first(bytes);
 }
 
-void FakeLink::send_buffer(std::size_t bytes, bool has_more) {
+void FakeLink::send(std::size_t bytes, SendReason reason) {
   stage_.on_moment(Moment::step, self_.id);
   if (!self_.is_alive() || out_.ending != LinkFault::none) return;
   const Time departure = self_.application.runs_at();
@@ -54,30 +54,40 @@ void FakeLink::send_buffer(std::size_t bytes, bool has_more) {
     return;
   }
 
-  std::vector<std::byte> records(room_.begin(), room_.begin() + static_cast<long>(bytes));
-  apply_plant(records);
-  records.resize(records.size() + detail::window_slack_bytes);
   if (is_remote() && !is_in_tree_ && stage_.random.one_in(8)) {
     drained_at_ = departure + stage_.random.skewed_up_to(stage_.scenario.longest_transit);
     stage_.timeline.at(drained_at_, [&thread = self_.application] { thread.wake(); });
   }
   const Time arrival = stage_.network.arrival(self_.host, peer_.host, departure);
   out_.last_arrival = std::max({out_.last_arrival, arrival, drained_at_});
-  const bool is_full = std::ssize(out_.buffers) + 1 >= stage_.scenario.buffers_per_link;
-  const bool presses = !has_more || is_full || is_remote() || stage_.scenario.crowding == 1;
-  out_.buffers.push_back({cargo_, out_.last_arrival, std::move(records), has_more, presses});
-  if (presses) wake_peer_at(out_.last_arrival);
+  const bool has_more = stage_.scenario.makes_promises && reason != SendReason::last;
+  out_.promise_ends_at = has_more ? never : out_.last_arrival;
+  if (bytes > 0) {
+    std::vector<std::byte> records(room_.begin(), room_.begin() + static_cast<long>(bytes));
+    apply_plant(records);
+    records.resize(records.size() + detail::window_slack_bytes);
+    out_.buffers.push_back({cargo_, out_.last_arrival, std::move(records)});
+  }
+  const bool can_wait = has_more && reason == SendReason::full && !is_remote() &&
+                        stage_.scenario.crowding > 1 &&
+                        std::ssize(out_.buffers) < stage_.scenario.buffers_per_link;
+  if (can_wait) return;
+  if (!out_.buffers.empty()) out_.buffers.back().is_pressing = true;
+  wake_peer_at(out_.last_arrival);
 }
 
 bool FakeLink::is_pressing() const {
   const auto presses = [&](const Pipe::Buffer& buffer) {
     return buffer.is_pressing && buffer.arrival <= stage_.now();
   };
-  return is_remote() || stage_.now() >= in_.ends_at || std::ranges::any_of(in_.buffers, presses);
+  const bool has_stream_ended = has_more_ && stage_.now() >= in_.promise_ends_at;
+  return is_remote() || has_stream_ended || stage_.now() >= in_.ends_at ||
+         std::ranges::any_of(in_.buffers, presses);
 }
 
 std::span<const std::byte> FakeLink::peek() {
   if (fault_ != LinkFault::none) return {};
+  has_more_ = stage_.now() < in_.promise_ends_at;
   if (in_.buffers.empty() || in_.buffers.front().arrival > stage_.now()) {
     if (stage_.now() >= in_.ends_at) fault_ = in_.ending;
     return {};

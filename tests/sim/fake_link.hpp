@@ -18,14 +18,15 @@ struct Pipe {
     Time arrival;
     /// The records, and then the slack.
     std::vector<std::byte> bytes;
-    bool has_more = false;
     /// It and those before it are to be read without waiting for more.
-    bool is_pressing = true;
+    bool is_pressing = false;
     std::size_t released = 0;
   };
 
   std::list<Buffer> buffers;
   Time last_arrival{};
+  /// Until then the reader is told that more is coming.
+  Time promise_ends_at{};
   bool has_writer = false;
   /// How and when the reader finds it ended.
   LinkFault ending = LinkFault::none;
@@ -40,21 +41,17 @@ class FakeLink final : public Link {
 
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
   std::span<std::byte> reserve() override;
-  void send(std::size_t bytes) override { send_buffer(bytes, /*has_more=*/false); }
-  void send_with_more(std::size_t bytes) override {
-    send_buffer(bytes, stage_.scenario.makes_promises);
-  }
+  void send(std::size_t bytes, SendReason reason) override;
   bool drain() override { return stage_.now() >= drained_at_; }
   bool is_pressing() const override;
   std::span<const std::byte> peek() override;
-  bool has_more() const override { return in_.buffers.front().has_more; }
+  bool has_more() const override { return has_more_; }
   void release(std::size_t bytes) override;
 
   bool is_connected() const { return in_.has_writer; }
 
  private:
   bool is_remote() const { return self_.host != peer_.host; }
-  void send_buffer(std::size_t bytes, bool has_more);
   void end(LinkFault ending, Time departure);
   void wake_peer_at(Time time);
   void apply_plant(std::vector<std::byte>& records);
@@ -69,6 +66,7 @@ class FakeLink final : public Link {
   Cargo cargo_;
   std::vector<std::byte> room_;
   Time drained_at_{};
+  bool has_more_ = false;
 };
 
 }  // namespace relay::sim

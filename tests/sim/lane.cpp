@@ -10,10 +10,9 @@ Lane::Lane(const Post& post)
     : post_(post),
       epoch_{.conveyor = post.ledger.add_conveyor()},
       engine_(post.ledger, epoch_.conveyor, post.rank, post.cohort.plan.routes_of(post.rank),
-              tree_position(post.cohort.shape, post.rank),
-              [this](LinkId id) { return make_link(id); }) {
+              tree_position(post.cohort.shape, post.rank), std::bind_front(&Lane::make_links, this),
+              post.stage.scenario.crowding) {
   engine_.attach(push_, pull_);
-  engine_.set_crowding(post.stage.scenario.crowding);
   post.ledger.await(epoch_.conveyor, 1);
 }
 
@@ -68,6 +67,12 @@ void Lane::keep() {
   if (post_.stage.scenario.workload == Workload::stay_open) {
     post_.cohort.body_of(sender).application.wake();
   }
+}
+
+LinkSet Lane::make_links(int hop, std::span<const Rank> peers) {
+  LinkSet set;
+  for (const Rank peer : peers) set.links.push_back(make_link({hop, peer}));
+  return set;
 }
 
 std::unique_ptr<Link> Lane::make_link(LinkId id) {

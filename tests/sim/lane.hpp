@@ -32,6 +32,7 @@ class Lane {
   const Engine& engine() const { return engine_; }
 
  private:
+  LinkSet make_links(int hop, std::span<const Rank> peers);
   std::unique_ptr<Link> make_link(LinkId id);
   Rank sender_of(const std::byte* record) const;
   bool has_voted() const;

@@ -13,6 +13,7 @@
 #include "conveyor/plan.hpp"
 #include "conveyor/tuning.hpp"
 #include "link/footprint.hpp"
+#include "porter/block_pool.hpp"
 #include "route/tree.hpp"
 
 namespace relay {
@@ -121,14 +122,19 @@ class PlanChecker {
     }
   }
 
-  std::size_t link_bytes(Rank rank, const std::vector<Rank>& peers,
-                         const BufferSizes& sizes) const {
-    std::size_t bytes = 0;
-    for (const Rank peer : peers) {
-      bytes +=
-          shape_.share_node(rank, peer) ? ring_link_footprint(sizes) : tcp_link_footprint(sizes);
-    }
-    return bytes;
+  /// What the rings and the gateway of one hop, or of the tree, are made with.
+  std::size_t link_bytes(Rank rank, const std::vector<Rank>& peers, bool is_tree) const {
+    const BufferSizes& sizes = is_tree ? tree_link_buffers : plan_.buffers();
+    const auto is_remote = [&](Rank peer) { return !shape_.share_node(rank, peer); };
+    const auto remote = static_cast<int>(std::ranges::count_if(peers, is_remote));
+    const std::size_t ring_bytes = (peers.size() - remote) * ring_link_footprint(sizes);
+    if (remote == 0) return ring_bytes;
+    const GatewaySizes gateway = is_tree ? GatewaySizes::for_notes(remote, sizes.frame_bytes)
+                                         : plan_.gateway_of(rank, remote);
+    EXPECT_GE(gateway.pool, remote);
+    EXPECT_GE(gateway.standing, gateway.first_credit);
+    EXPECT_GE(gateway.floating, 0);
+    return ring_bytes + gateway.footprint();
   }
 
   void check_report(Rank rank) {
@@ -137,11 +143,11 @@ class PlanChecker {
     if (tree.parent) tree.children.push_back(*tree.parent);
 
     std::set<Rank> neighbours;
-    std::size_t links = link_bytes(rank, tree.children, tree_link_buffers);
+    std::size_t links = link_bytes(rank, tree.children, /*is_tree=*/true);
     std::size_t tables = routes.first_turns.capacity() * sizeof(Turn);
     for (const HopRoutes& hop : routes.hops) {
       neighbours.insert(hop.peers.begin(), hop.peers.end());
-      links += link_bytes(rank, hop.peers, plan_.buffers());
+      links += link_bytes(rank, hop.peers, /*is_tree=*/false);
       for (const auto& row : hop.turns) tables += sizeof row + row.capacity() * sizeof(Turn);
       for (const auto& row : hop.senders) tables += sizeof row + row.capacity() * sizeof(Rank);
     }
@@ -150,7 +156,15 @@ class PlanChecker {
     const std::size_t allowed_for_tables = plan_.demand_of(rank).table_bytes;
     ASSERT_EQ(plan_.neighbours_of(rank), std::ssize(neighbours));
     ASSERT_LE(tables, allowed_for_tables);
-    ASSERT_EQ(plan_.memory_bytes_of(rank), links + allowed_for_tables + tuning::other_bytes);
+    const std::size_t used_bytes = links + allowed_for_tables + tuning::other_bytes;
+    // A gateway's share need not come to whole blocks.
+    const std::size_t rounding_bytes =
+        plan_.demand_of(rank).tcp_links == 0
+            ? 0
+            : routes.hops.size() * (BlockPool::footprint(plan_.buffers().frame_bytes) +
+                                    plan_.demand_of(rank).tcp_links);
+    ASSERT_LE(used_bytes, plan_.memory_bytes_of(rank));
+    ASSERT_GE(used_bytes + rounding_bytes, plan_.memory_bytes_of(rank));
     ASSERT_LE(plan_.memory_bytes_of(rank), plan_.bound_bytes());
     most_neighbours_ = std::max(most_neighbours_, plan_.neighbours_of(rank));
     most_bytes_ = std::max(most_bytes_, plan_.memory_bytes_of(rank));

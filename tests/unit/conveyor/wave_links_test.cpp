@@ -12,15 +12,15 @@ class EndedLink final : public Link {
 
   void begin(const Cargo&) override {}
   std::span<std::byte> reserve() override { return {}; }
-  void send(std::size_t) override {}
+  void send(std::size_t, SendReason) override {}
   std::span<const std::byte> peek() override { return {}; }
   void release(std::size_t) override {}
 };
 
 bool is_fault(LinkFault childs_end, bool may_children_close) {
-  std::vector<TreeLink> children;
-  children.push_back({1, std::make_unique<EndedLink>(childs_end)});
-  return WaveLinks{std::nullopt, std::move(children)}.find_fault(may_children_close).has_value();
+  LinkSet set;
+  set.links.push_back(std::make_unique<EndedLink>(childs_end));
+  return WaveLinks{{.children = {1}}, std::move(set)}.find_fault(may_children_close).has_value();
 }
 
 TEST(WaveLinks, AChildMayCloseOrResetOnlyAfterTheVote) {

@@ -2,9 +2,8 @@
 #include "link/channel.hpp"
 
 #include <gtest/gtest.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 
+#include "../frames.hpp"
 #include "../sockets.hpp"
 #include "os/mapping.hpp"
 
@@ -102,18 +101,6 @@ TEST_F(ChannelTest, TellsAnOrderlyEndFromAReset) {
   }
 }
 
-TEST_F(ChannelTest, AWindowCanUseAllOfABufferOfUnder128KiB) {
-  os::Socket listener = test::listen_on_loopback();
-  dialler =
-      Channel::dial(poller, listener.own_address(), Secret{"sesame"}, test::somebody, 120 << 10);
-  ASSERT_TRUE(eventually(poller, [&] { return listener.accept().has_value(); }));
-  tcp_info facts{};
-  socklen_t size = sizeof facts;
-  const int descriptor = dialler->socket().descriptor().number();
-  ASSERT_EQ(::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &facts, &size), 0);
-  EXPECT_GT(int{facts.tcpi_rcv_wscale}, 0);
-}
-
 TEST_F(ChannelTest, StrayBytesBreakIt) {
   open_over(test::listen_on_loopback());
   dialler->socket().send(wire::Bytes(message_header_bytes));
@@ -140,19 +127,21 @@ TEST_F(ChannelTest, ADescriptorArrivesOnceWithALongMessage) {
   EXPECT_NO_THROW(os::Mapping::shared(descriptors.front(), 4096));
 }
 
-TEST_F(ChannelTest, ItsRemainsCarryOnWithTheNextFrame) {
+TEST_F(ChannelTest, ItsSocketCarriesOnWithTheFirstFrame) {
   open_over(test::listen_locally());
   dialler->send(wire::encode(1));
-  Channel::Remains diallers = std::move(*dialler).dismantle();
-  wire::Bytes frame(frame_header_bytes + 1);
-  diallers.sequences.sending.seal(frame);
-  diallers.socket.send(frame);
+  FrameSequence sending = dialler->frame_sequences().sending;
+  wire::Bytes frame = test::sealed(sending, {}, {wire::Bytes(1)});
+  dialler->leave_poller();
+  os::Socket diallers = std::move(*dialler).dismantle();
+  diallers.send(frame);
   acceptor->recheck();
   ASSERT_EQ(acceptor->receive_as<int>(), 1);
-  Channel::Remains remains = std::move(*acceptor).dismantle();
+  const FrameSequence receiving = acceptor->frame_sequences().receiving;
+  acceptor->leave_poller();
   frame.assign(frame.size(), {});
-  ASSERT_EQ(remains.socket.receive(frame).bytes, frame.size());
-  EXPECT_TRUE(remains.sequences.receiving.check_header(frame));
+  ASSERT_EQ(std::move(*acceptor).dismantle().receive(frame).bytes, frame.size());
+  EXPECT_TRUE(receiving.check_header(test::header_of(frame)));
 }
 
 }  // namespace

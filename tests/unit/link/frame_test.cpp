@@ -3,35 +3,48 @@
 
 #include <gtest/gtest.h>
 
-#include <cstring>
 #include <set>
 #include <vector>
 
+#include "../frames.hpp"
 #include "link/checksum.hpp"
 
 namespace relay {
 namespace {
 
-using Frame = std::vector<std::byte>;
+using test::header_of;
+using Frame = test::Bytes;
+
+constexpr std::size_t first_block_bytes = 200;
 
 Frame seal(FrameSequence& writer) {
-  Frame frame(frame_header_bytes + 300, std::byte{7});
-  writer.seal(frame, /*epoch=*/5, /*item_bytes=*/16);
-  return frame;
+  return test::sealed(writer, {.epoch = 5, .item_bytes = 16},
+                      {Frame(first_block_bytes, std::byte{7}), Frame(100, std::byte{8})});
 }
 
-bool is_accepted(FrameSequence& reader, const Frame& frame) {
-  const auto header = reader.check_header(frame);
-  return header && reader.check_payload(*header, std::span{frame}.subspan(frame_header_bytes));
+bool is_accepted(FrameSequence& reader, Frame frame) {
+  const auto payload = std::span{frame}.subspan(frame_header_bytes);
+  const std::array blocks{payload.first(first_block_bytes), payload.subspan(first_block_bytes)};
+  return reader.check_header(header_of(frame)) && reader.check_payload(header_of(frame), blocks);
 }
 
-TEST(Frame, CarriesItsSizeEpochAndItemSize) {
+TEST(Frame, CarriesItsSizesEpochAndItemSize) {
   FrameSequence writer{1};
-  const auto header = FrameSequence{1}.check_header(seal(writer));
-  ASSERT_TRUE(header);
-  EXPECT_EQ(header->payload_bytes, 300U);
-  EXPECT_EQ(header->epoch, 5U);
-  EXPECT_EQ(header->item_bytes, 16U);
+  const FrameHeader header = header_of(seal(writer));
+  ASSERT_TRUE(FrameSequence{1}.check_header(header));
+  EXPECT_EQ(header.blocks, 2);
+  EXPECT_EQ(header.block_bytes, (decltype(header.block_bytes){first_block_bytes, 100}));
+  EXPECT_EQ(header.epoch, 5U);
+  EXPECT_EQ(header.item_bytes, 16U);
+}
+
+TEST(Frame, BlocksThatHaveChangedPlacesAreCaught) {
+  Frame one(100, std::byte{1});
+  Frame other(100, std::byte{2});
+  FrameHeader header;
+  FrameSequence{1}.seal(header, std::array<std::span<std::byte>, 2>{one, other});
+  EXPECT_FALSE(
+      FrameSequence{1}.check_payload(header, std::array<std::span<std::byte>, 2>{other, one}));
 }
 
 TEST(Frame, AnyFlippedBitIsCaughtAndOneInTheHeaderBeforeThePayloadIsRead) {
@@ -41,7 +54,7 @@ TEST(Frame, AnyFlippedBitIsCaughtAndOneInTheHeaderBeforeThePayloadIsRead) {
     Frame frame = intact;
     frame[bit / 8] ^= std::byte{1} << (bit % 8);
     FrameSequence reader{1};
-    EXPECT_EQ(reader.check_header(frame).has_value(), bit / 8 >= frame_header_bytes) << bit;
+    EXPECT_EQ(reader.check_header(header_of(frame)), bit / 8 >= frame_header_bytes) << bit;
     EXPECT_FALSE(is_accepted(reader, frame)) << bit;
   }
 }
@@ -84,10 +97,7 @@ TEST(Frame, AChecksumCannotBeRunBackwardsToAKey) {
   FrameSequence writer{12345};
   std::set<std::uint64_t> leading_bits;
   for (int count = 0; count < 20; ++count) {
-    Frame frame(frame_header_bytes + 1);
-    writer.seal(frame);
-    FrameHeader header;
-    std::memcpy(&header, frame.data(), sizeof header);
+    const FrameHeader header = header_of(test::sealed(writer, {}, {Frame(1)}));
     // A seed that stayed the same, or merely counted, would show in every frame.
     EXPECT_TRUE(leading_bits.insert(seed_behind(header.payload_checksum) >> 16).second);
   }

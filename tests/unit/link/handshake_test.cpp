@@ -54,8 +54,8 @@ TEST(Handshake, GivesEachDirectionOfEachConnectionItsOwnKey) {
   ASSERT_EQ(exchange.caller.state(), succeeded);
   ASSERT_EQ(exchange.listener.state(), succeeded);
 
-  wire::Bytes frame(frame_header_bytes);
-  exchange.caller.frame_sequences().sending.seal(frame);
+  FrameHeader frame;
+  exchange.caller.frame_sequences().sending.seal(frame, {});
   EXPECT_TRUE(exchange.listener.frame_sequences().receiving.check_header(frame));
   EXPECT_FALSE(exchange.caller.frame_sequences().receiving.check_header(frame));
   EXPECT_FALSE(Exchange(secret, secret).listener.frame_sequences().receiving.check_header(frame));

@@ -3,17 +3,17 @@
 
 #include <algorithm>
 
+#include "../frames.hpp"
+#include "../lone_link.hpp"
 #include "../sockets.hpp"
 #include "link/ring_link.hpp"
-#include "link/tcp_link.hpp"
+#include "link/tcp_stream.hpp"
 #include "relay/base/window.hpp"
 
 namespace relay::test {
 namespace {
 
-constexpr BufferSizes sizes{
-    .ring_bytes = 256, .block_bytes = 64, .frame_bytes = 64, .socket_bytes = 1 << 20};
-constexpr std::uint64_t frame_key = 42;
+constexpr BufferSizes sizes{.ring_bytes = 256, .block_bytes = 64, .frame_bytes = 64};
 
 Cargo cargo(std::uint64_t epoch, std::size_t item_bytes) {
   return {epoch, item_bytes, item_bytes};
@@ -27,11 +27,9 @@ std::pair<os::Socket, os::Socket> socket_pair(os::Poller& poller) {
   return {std::move(near), std::move(far.value())};
 }
 
-std::unique_ptr<Link> tcp_link_on(os::Socket socket, os::Poller& poller,
-                                  const BufferSizes& buffers = sizes) {
-  const FrameSequences sequences{FrameSequence{frame_key}, FrameSequence{frame_key}};
-  return std::make_unique<TcpLink>(Channel::Remains{std::move(socket), sequences}, poller, buffers,
-                                   /*may_pack=*/true);
+std::unique_ptr<Link> tcp_link_on(os::Socket socket, os::Poller& poller) {
+  return std::make_unique<LoneLink>(std::make_unique<TcpStream>(std::move(socket), poller),
+                                    sizes.frame_bytes, /*may_pack=*/true);
 }
 
 bool faults(Link& link, os::Poller& poller) {
@@ -59,11 +57,15 @@ struct EveryLink : testing::TestWithParam<std::string> {
     const std::span<std::byte> room = sender->reserve();
     ASSERT_GE(room.size(), bytes);
     std::ranges::fill(room.first(bytes), value);
-    sender->send(bytes);
+    sender->send(bytes, SendReason::last);
   }
 
   std::byte await_record() {
-    if (eventually(poller, [&] { return !receiver->peek().empty(); })) return receiver->peek()[0];
+    const auto has_arrived = [&] {
+      if (sender) sender->drain();
+      return !receiver->peek().empty();
+    };
+    if (eventually(poller, has_arrived)) return receiver->peek()[0];
     ADD_FAILURE() << "nothing arrived";
     return {};
   }
@@ -78,7 +80,7 @@ struct EveryLink : testing::TestWithParam<std::string> {
         const std::size_t bytes = std::min(room.size(), total_bytes - sent);
         std::fill_n(room.data() + bytes, detail::window_slack_bytes, std::byte{255});
         for (std::byte& byte : room.first(bytes)) byte = byte_at(sent++);
-        sender->send(bytes);
+        sender->send(bytes, SendReason::last);
       }
       await_record();
       const std::span<const std::byte> records = receiver->peek();
@@ -122,15 +124,25 @@ TEST_P(EveryLink, SaysWhetherMoreFollows) {
   receiver->begin(cargo(1, 8));
   for (const bool has_more : {true, false, true}) {
     ASSERT_FALSE(sender->reserve().empty());
-    if (has_more) {
-      sender->send_with_more(8);
-    } else {
-      sender->send(8);
-    }
+    sender->send(8, has_more ? SendReason::overdue : SendReason::last);
     await_record();
     EXPECT_EQ(receiver->has_more(), has_more);
     receiver->release(8);
   }
+}
+
+TEST_P(EveryLink, PassesOnAnEndOfTheStreamThatComesWithoutItems) {
+  sender->begin(cargo(1, 8));
+  receiver->begin(cargo(1, 8));
+  ASSERT_FALSE(sender->reserve().empty());
+  sender->send(8, SendReason::overdue);
+  await_record();
+  receiver->release(8);
+  ASSERT_TRUE(receiver->has_more());
+  sender->send(0, SendReason::last);
+  EXPECT_TRUE(eventually(poller, [&] {
+    return receiver->is_pressing() && receiver->peek().empty() && !receiver->has_more();
+  }));
 }
 
 TEST_P(EveryLink, ReportsAPeerWithAnotherItemSize) {
@@ -164,13 +176,14 @@ struct FedTcpLink {
     feed = std::move(near);
     link = tcp_link_on(std::move(far), poller);
     link->begin(cargo(1, item_bytes));
-    FrameSequence{frame_key}.seal(frame, 1, item_bytes);
+    FrameSequence sequence;
+    frame = sealed(sequence, {.epoch = 1, .item_bytes = item_bytes}, {Bytes(item_bytes)});
   }
 
   os::Poller poller;
   os::Socket feed;
   std::unique_ptr<Link> link;
-  std::vector<std::byte> frame = std::vector<std::byte>(frame_header_bytes + item_bytes);
+  Bytes frame;
 };
 
 TEST(TcpLink, DeliversNothingOfAFrameWithAnyByteDamaged) {
@@ -183,43 +196,12 @@ TEST(TcpLink, DeliversNothingOfAFrameWithAnyByteDamaged) {
   }
 }
 
-TEST(TcpLink, FillsTheRoomThatPackingFreesAndThenDeliversAllInOrder) {
-  constexpr BufferSizes large{.frame_bytes = 4096};
-  os::Poller poller;
-  auto [near, far] = socket_pair(poller);
-  const auto sender = tcp_link_on(std::move(near), poller, large);
-  const auto receiver = tcp_link_on(std::move(far), poller, large);
-  sender->begin(cargo(1, 8));
-  receiver->begin(cargo(1, 8));
-
-  // The first two windows pack to an eighth, and the third, with all its bytes varying, not at all.
-  std::vector<std::byte> sent;
-  for (const bool packs : {true, true, false}) {
-    EXPECT_EQ(sender->traffic().wire_bytes, 0U);
-    const std::span<std::byte> room = sender->reserve();
-    for (std::byte& byte : room) {
-      byte = static_cast<std::byte>(packs && sent.size() % 8 != 0 ? 0 : sent.size() % 251);
-      sent.push_back(byte);
-    }
-    sender->send_with_more(room.size());
-  }
-
-  std::vector<std::byte> received;
-  EXPECT_TRUE(eventually(poller, [&] {
-    const std::span<const std::byte> records = receiver->peek();
-    received.insert(received.end(), records.begin(), records.end());
-    receiver->release(records.size());
-    return received.size() >= sent.size();
-  }));
-  EXPECT_TRUE(received == sent);
-}
-
 TEST(TcpLink, DeliversARepeatedFrameOnce) {
   FedTcpLink fed;
   fed.feed.send(fed.frame);
-  fed.feed.send(fed.frame);
   ASSERT_TRUE(eventually(fed.poller, [&] { return !fed.link->peek().empty(); }));
   fed.link->release(FedTcpLink::item_bytes);
+  fed.feed.send(fed.frame);
   ASSERT_TRUE(faults(*fed.link, fed.poller));
   EXPECT_EQ(fed.link->fault(), LinkFault::damaged);
 }

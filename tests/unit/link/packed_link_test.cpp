@@ -1,6 +1,4 @@
-// A TCP link that packs its frames still delivers the same bytes.
-#include "link/tcp_link.hpp"
-
+// A TCP link that packs its blocks still delivers the same bytes.
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
@@ -9,27 +7,33 @@
 #include <random>
 #include <vector>
 
+#include "../frames.hpp"
+#include "../lone_link.hpp"
 #include "../sockets.hpp"
+#include "link/tcp_stream.hpp"
 
 namespace relay {
 namespace {
 
-using Bytes = std::vector<std::byte>;
+using test::Bytes;
+using test::LoneLink;
 
 class PackedLink : public testing::Test {
  protected:
-  static constexpr BufferSizes sizes{.frame_bytes = 8200};
+  static constexpr std::size_t block_bytes = 8200;
 
   PackedLink() {
     std::array<int, 2> numbers{};
     EXPECT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, numbers.data()), 0);
     near_ = os::Socket{os::Descriptor{numbers[0]}};
-    receiver_.emplace(Channel::Remains{os::Socket{os::Descriptor{numbers[1]}}, {}}, poller_, sizes,
+    os::Socket far{os::Descriptor{numbers[1]}};
+    receiver_.emplace(std::make_unique<TcpStream>(std::move(far), poller_), block_bytes,
                       /*may_pack=*/false);
   }
 
-  /// Sends a frame of any length, in which any share of the columns varies.
-  void send_some(TcpLink& sender, std::size_t record_bytes) {
+  /// Sends a block of any length, in which any share of the columns varies.
+  void send_some(LoneLink& sender, std::size_t record_bytes) {
+    if (!sender.drain()) return;
     const std::span<std::byte> room = sender.reserve();
     if (room.empty()) return;
     const std::size_t most = room.size() / record_bytes;
@@ -40,7 +44,7 @@ class PackedLink : public testing::Test {
       room[place] = varies ? static_cast<std::byte>(random_()) : room[place - record_bytes];
     }
     sent_.insert(sent_.end(), room.data(), room.data() + bytes);
-    sender.send(bytes);
+    sender.send(bytes, SendReason::last);
   }
 
   void receive_some(std::size_t record_bytes) {
@@ -54,13 +58,14 @@ class PackedLink : public testing::Test {
   std::mt19937 random_{1};
   os::Poller poller_;
   os::Socket near_;
-  std::optional<TcpLink> receiver_;
+  std::optional<LoneLink> receiver_;
   Bytes sent_;
   Bytes received_;
 };
 
 TEST_F(PackedLink, DeliversAnyMixOfPlainAndPackedFramesHoweverFarBehindItsReaderIs) {
-  TcpLink sender{{std::move(near_), {}}, poller_, sizes, /*may_pack=*/true};
+  LoneLink sender{std::make_unique<TcpStream>(std::move(near_), poller_), block_bytes,
+                  /*may_pack=*/true};
   std::uint64_t epoch = 0;
   for (const std::size_t record_bytes : {17, 1, 2, 9, 16, 34, 130, 256, 257, 8194}) {
     const Cargo cargo{++epoch, record_bytes, record_bytes};
@@ -80,8 +85,9 @@ TEST_F(PackedLink, DeliversAnyMixOfPlainAndPackedFramesHoweverFarBehindItsReader
 }
 
 TEST_F(PackedLink, TakesAMalformedPayloadWithAGoodChecksumForDamage) {
-  Bytes frame(frame_header_bytes + 32, std::byte{1});
-  FrameSequence{}.seal(frame, /*epoch=*/1, /*item_bytes=*/16, /*is_packed=*/true);
+  FrameSequence sequence;
+  const Bytes frame = test::sealed(sequence, {.epoch = 1, .item_bytes = 16, .packed = 1},
+                                   {Bytes(32, std::byte{1})});
   ASSERT_EQ(near_.send(frame).bytes, frame.size());
   receiver_->begin({1, 16, 16});
   EXPECT_TRUE(receiver_->peek().empty());

@@ -8,24 +8,22 @@
 namespace relay::os {
 namespace {
 
-TEST(Poller, WakesForWritingThatWasPutOffAndNoSooner) {
+TEST(Poller, WakesOnceForOneEvent) {
   Poller poller;
-  const Bell silent;
-  Readiness readiness{poller, silent.descriptor(), Readiness::Interest::reading};
-  const Time until = Clock::now() + 20ms;
-  readiness.put_off_writing(until);
-  while (!poller.wait(1h)) continue;
-  EXPECT_TRUE(readiness.writable);
-  EXPECT_GE(Clock::now(), until);
+  const Bell bell;
+  const Readiness readiness{poller, bell.descriptor(), Readiness::Interest::reading};
+  bell.ring();
+  EXPECT_TRUE(poller.wait(30s));
+  EXPECT_TRUE(readiness.readable);
   EXPECT_FALSE(poller.wait(0s));
 }
 
 TEST(Poller, ForgetsADescriptorThatHasGone) {
   Poller poller;
-  const Bell silent;
+  const Bell bell;
   std::optional<Readiness> readiness;
-  readiness.emplace(poller, silent.descriptor(), Readiness::Interest::reading);
-  readiness->put_off_writing(Clock::now());
+  readiness.emplace(poller, bell.descriptor(), Readiness::Interest::reading);
+  bell.ring();
   readiness.reset();
   EXPECT_FALSE(poller.wait(1ms));
 }

@@ -1,4 +1,4 @@
-// A socket never blocks or raises a signal, and its windows suit small buffers.
+// A socket never blocks or raises a signal, and its kernel can be made to take a whole burst.
 #include "os/socket.hpp"
 
 #include <gtest/gtest.h>
@@ -51,32 +51,30 @@ TEST(Socket, AnAddressInUseIsNotAnErrorButAForeignOneIs) {
   EXPECT_THROW(Socket::listen(*Address::parse("198.51.100.77", 0)), Error);
 }
 
-// A segment that does not fit the window can stall for as long as traffic flows the other way.
-TEST(Socket, SegmentsFitASmallBufferThatIsSetOnlyAfterAccepting) {
-  constexpr int buffer_bytes = 24 * 1024;
-  Socket listener = test::listen_on_loopback();
-  Socket caller = Socket::open(listener.own_address());
-  caller.limit_buffers(buffer_bytes);
-  while (caller.connect(listener.own_address()) == Connecting::in_progress) continue;
-  std::optional<Socket> accepted;
-  while (!accepted) accepted = listener.accept();
-  accepted->limit_buffers(buffer_bytes);
+TEST_F(SocketTest, GathersAndScattersInOrder) {
+  std::array sent{std::byte{1}, std::byte{2}, std::byte{3}};
+  const std::span<std::byte> from = sent;
+  const std::span<std::byte> to = bytes;
+  EXPECT_EQ(near.send_parts(std::array{from.subspan(1), from.first(1)}).bytes, 3U);
+  EXPECT_EQ(far.receive_parts(std::array{to.subspan(2, 1), to.first(2)}).bytes, 3U);
+  EXPECT_EQ((std::array{bytes[0], bytes[1], bytes[2]}), (std::array{sent[2], sent[0], sent[1]}));
+}
 
-  // The window of an empty buffer is at least half of it. Nothing is read at first, so that later
-  // sends queue up, where the kernel would join them.
-  for (auto [sender, receiver] : {std::pair{&caller, &*accepted}, std::pair{&*accepted, &caller}}) {
-    std::vector<std::byte> bytes(10 * buffer_bytes);
-    std::size_t received = 0;
-    while (received < 4 * bytes.size()) {
-      while (sender->send(bytes).result == Transfer::Result::moved) continue;
-      received += receiver->receive(bytes).bytes;
-      tcp_info facts{};
-      socklen_t size = sizeof facts;
-      ASSERT_EQ(::getsockopt(receiver->descriptor().number(), IPPROTO_TCP, TCP_INFO, &facts, &size),
-                0);
-      ASSERT_LT(facts.tcpi_rcv_mss, buffer_bytes / 2);
-    }
-  }
+TEST(Socket, AWidenedBufferTakesThatMuchWhileNobodyReads) {
+  constexpr std::size_t burst_bytes = 1 << 20;
+  Socket listener = test::listen_on_loopback();
+  Socket sender = test::connect_to(listener.own_address());
+  std::optional<Socket> receiver;
+  while (!receiver) receiver = listener.accept();
+  receiver->widen_receive_buffer(2 * burst_bytes);
+
+  const std::vector<std::byte> burst(burst_bytes);
+  std::span<const std::byte> unsent = burst;
+  Poller poller;
+  EXPECT_TRUE(test::eventually(poller, [&] {
+    if (!unsent.empty()) unsent = unsent.subspan(sender.send(unsent).bytes);
+    return unsent.empty() && sender.unacknowledged_bytes() == 0;
+  }));
 }
 
 // See Socket::open.

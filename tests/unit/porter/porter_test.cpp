@@ -5,7 +5,7 @@
 
 #include "../sockets.hpp"
 #include "link/ring_link.hpp"
-#include "link/tcp_link.hpp"
+#include "link/tcp_stream.hpp"
 
 namespace relay {
 namespace {
@@ -14,16 +14,17 @@ constexpr Time start = Time{} + 1h;
 
 /// Two links that both lead back to the porter itself. Link 0 forwards onto link 1, and back.
 Porter make_porter(int crowding = 1, std::size_t ring_bytes = 64) {
-  std::vector<std::unique_ptr<Link>> links;
+  LinkSet set;
   for (int link = 0; link < 2; ++link) {
     auto ring =
         std::make_unique<RingLink>(BufferSizes{.ring_bytes = ring_bytes, .block_bytes = 16});
     if (crowding > 1) ring->send_in_batches();
-    links.push_back(std::move(ring));
+    set.links.push_back(std::move(ring));
   }
   Porter porter{{.peers = {0, 1}, .turns = {{{.link = 1}}, {{.link = 0}}}, .senders = {{0}, {1}}},
-                std::move(links)};
-  porter.set_crowding(crowding);
+                std::move(set),
+                crowding};
+  porter.set_time(start);
   porter.begin(1, sizeof(int));
   return porter;
 }
@@ -64,25 +65,47 @@ TEST(Porter, AnItemThatIsPutBackIsThereAfterEveryFlush) {
     ASSERT_EQ(pull(porter, state), 0) << "in turn " << turn;
     state.next -= state.record_bytes;
     porter.release_arrivals(state);
-    porter.flush(start, Haste::none);
+    porter.flush(/*is_more_coming=*/true);
   }
 }
 
 TEST(Porter, ALoneItemHasLeftByTheTimeThatFlushAskedFor) {
   Porter porter = make_porter();
   ASSERT_TRUE(push(porter, 0, 7));
-  if (const Time due = porter.flush(start, Haste::none); due != never) {
-    porter.flush(due, Haste::none);
+  if (const Time due = porter.flush(/*is_more_coming=*/true); due != never) {
+    porter.set_time(due);
+    porter.flush(/*is_more_coming=*/true);
   }
   detail::PullState state;
   EXPECT_EQ(pull(porter, state), 7);
+}
+
+TEST(Porter, NothingWaitsOnceNoMoreItemsAreComing) {
+  Porter porter = make_porter();
+  ASSERT_TRUE(push(porter, 0, 7));
+  EXPECT_EQ(porter.flush(/*is_more_coming=*/false), never);
+  detail::PullState state;
+  EXPECT_EQ(pull(porter, state), 7);
+}
+
+TEST(Porter, AnEndlessStreamOnAnotherLinkDoesNotHoldAWindowForEver) {
+  Porter porter = make_porter();
+  ASSERT_TRUE(push(porter, 0, 7));
+  Link& busy = *porter.links()[1];
+  for (Time now = start; now <= start + Patience{}.longest(); now += 100us) {
+    porter.set_time(now);
+    fill(porter, 1);
+    porter.flush(/*is_more_coming=*/true);
+    while (!busy.peek().empty()) busy.release(busy.peek().size());
+  }
+  EXPECT_FALSE(porter.links()[0]->peek().empty());
 }
 
 TEST(Porter, HoldsAnItemUntilItHasBeenPulledAndGivenUp) {
   Porter porter = make_porter();
   ASSERT_TRUE(push(porter, 0, 7));
   EXPECT_TRUE(porter.holds_items());
-  porter.flush(start, Haste::finished);
+  porter.flush(/*is_more_coming=*/false);
   detail::PullState state;
   ASSERT_TRUE(pull(porter, state));
   EXPECT_TRUE(porter.holds_items());
@@ -107,7 +130,18 @@ TEST(Porter, ExpectsMoreFromAFullBufferUntilAPartFilledOneEndsTheStream) {
   for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(first, 0, item));
   first.forward_to(second);
   EXPECT_TRUE(first.expects_more());
-  first.flush(start, Haste::finished);
+  first.flush(/*is_more_coming=*/false);
+  first.forward_to(second);
+  EXPECT_FALSE(first.expects_more());
+}
+
+TEST(Porter, StopsExpectingMoreWhenAStreamEndsOnAFullBuffer) {
+  Porter first = make_porter();
+  Porter second = make_porter();
+  fill(first, 0);
+  first.forward_to(second);
+  ASSERT_TRUE(first.expects_more());
+  first.flush(/*is_more_coming=*/false);
   first.forward_to(second);
   EXPECT_FALSE(first.expects_more());
 }
@@ -117,9 +151,9 @@ TEST(Porter, StopsExpectingMoreFromASenderThatWasRefusedAndGaveUp) {
   Porter second = make_porter();
   fill(first, 0);
   first.forward_to(second);
-  first.flush(start, Haste::none);
+  first.flush(/*is_more_coming=*/true);
   ASSERT_TRUE(first.expects_more());
-  first.flush(start + 2s, Haste::none);
+  first.set_time(start + 2s);
   EXPECT_FALSE(first.expects_more());
 }
 
@@ -130,7 +164,7 @@ TEST(Porter, OnASharedCoreItemsPileUpUntilARingIsNearlyFullOrIsFlushed) {
     for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(porter, 0, item));
     EXPECT_FALSE(pull(porter, state));
     if (is_flushed) {
-      porter.flush(start, Haste::finished);
+      porter.flush(/*is_more_coming=*/false);
     } else {
       fill(porter, 0);
     }
@@ -146,21 +180,23 @@ TEST(Porter, OnASharedCoreAnItemWaitsForFourBuffersAtMostHoweverLargeTheRing) {
   EXPECT_EQ(pull(porter, state), 0);
 }
 
-// Items that are all alike pack so well that dozens of windows would fit into one frame's room.
-TEST(Porter, AnItemInAPackedFrameWaitsNoLongerThanOneInAWindow) {
+// No window is old when it is full, and the pool and the burst are far from used up.
+TEST(Porter, AnItemInAFullBlockDoesNotWaitForEverForABurst) {
   os::Socket listener = test::listen_on_loopback();
   os::Poller poller;
-  std::vector<std::unique_ptr<Link>> links;
-  links.push_back(
-      std::make_unique<TcpLink>(Channel::Remains{test::connect_to(listener.own_address()), {}},
-                                poller, BufferSizes{.frame_bytes = 4096}, /*may_pack=*/true));
-  Porter porter{{.peers = {1}}, std::move(links)};
+  const GatewaySizes sizes{.links = 1, .block_bytes = 16, .pool = 100'000, .burst = 50'000};
+  const Gateway::Settings settings{.sizes = sizes, .patience = 10ms};
+  LinkSet set{std::make_unique<Gateway>(settings)};
+  set.links.push_back(set.gateway->add_link(
+      std::make_unique<TcpStream>(test::connect_to(listener.own_address()), poller), {}));
+  Porter porter{{.peers = {1}}, std::move(set), /*crowding=*/1};
   porter.begin(1, sizeof(int));
 
-  // No window is as much as 50 ms old when it is full.
-  for (Time now = start; now <= start + 100ms; now += 10ms) {
-    for (int item = 0; item < 300; ++item) ASSERT_TRUE(push(porter, 0, 7));
-    porter.flush(now, Haste::more_coming);
+  for (Time now = start; now <= start + 100ms; now += 100us) {
+    porter.set_time(now);
+    for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(porter, 0, 7));
+    porter.flush(/*is_more_coming=*/true);
+    porter.serve();
   }
   EXPECT_GT(porter.links().front()->traffic().wire_bytes, 0U);
 }
@@ -173,7 +209,7 @@ TEST(Porter, ForwardsInOrderAndLosesNothingWhileTheNextHopIsFull) {
   for (int expected = 0; expected < 200; ++expected) {
     pushed = fill(first, 0, pushed);
     first.forward_to(second);
-    second.flush(start, Haste::finished);
+    second.flush(/*is_more_coming=*/false);
     std::optional<int> item = pull(second, state);
     // It may come back empty once, to give the caller its turn.
     if (!item) item = pull(second, state);

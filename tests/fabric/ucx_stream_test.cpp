@@ -1,5 +1,5 @@
 // Links between two workers in one process, over UCX's TCP transport.
-#include "link/ucx/ucx_link.hpp"
+#include "link/ucx/ucx_stream.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/wait.h>
@@ -8,7 +8,9 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <functional>
 
+#include "../unit/lone_link.hpp"
 #include "../unit/sockets.hpp"
 #include "link/footprint.hpp"
 
@@ -24,15 +26,8 @@ struct End {
   std::unique_ptr<Adapter> adapter =
       open_adapter(poller, {.fabric = Fabric::ucx_tcp,
                             .buffers = sizes,
-                            .may_pack = false,
                             .timeout = 1s,
                             .own_address = *os::Address::parse("127.0.0.1", 0)});
-
-  std::unique_ptr<Link> make_link(os::Socket socket) const {
-    auto link = adapter->make_link({std::move(socket), {FrameSequence{42}, FrameSequence{42}}});
-    link->begin(cargo);
-    return link;
-  }
 
   void poll() {
     poller.wait(0s);
@@ -41,9 +36,11 @@ struct End {
 };
 
 /// Carries the numbers 0, 1, 2 and so on.
-struct Stream {
+struct Flow {
   std::unique_ptr<Link> sender;
   std::unique_ptr<Link> receiver;
+  /// The receiver's.
+  ucx::UcxStream* stream = nullptr;
   std::uint64_t sent = 0;
   std::uint64_t received = 0;
 
@@ -53,7 +50,7 @@ struct Stream {
     for (std::size_t at = 0; at < bytes; at += sizeof sent, ++sent) {
       std::memcpy(&room[at], &sent, sizeof sent);
     }
-    if (bytes > 0) sender->send(bytes);
+    if (bytes > 0) sender->send(bytes, SendReason::last);
   }
 
   void receive() {
@@ -65,17 +62,35 @@ struct Stream {
   }
 };
 
-class UcxLink : public testing::Test {
+std::unique_ptr<Link> link_on(std::unique_ptr<Stream> stream) {
+  auto link = std::make_unique<LoneLink>(std::move(stream), sizes.frame_bytes, /*may_pack=*/false);
+  link->begin(cargo);
+  return link;
+}
+
+class UcxStream : public testing::Test {
  protected:
-  Stream connect() {
+  Flow connect() {
     os::Socket listener = listen_on_loopback();
-    os::Socket dialled = connect_to(listener.own_address());
-    std::optional<os::Socket> accepted;
-    while (!accepted) accepted = listener.accept();
-    return {near.make_link(std::move(dialled)), far.make_link(std::move(*accepted))};
+    auto dialler = Channel::dial(near.poller, listener.own_address(), secret, somebody);
+    std::unique_ptr<Channel> acceptor;
+    EXPECT_TRUE(poll_until([&] {
+      if (auto socket = listener.accept()) {
+        acceptor = Channel::accept(far.poller, std::move(*socket), secret, {somebody});
+      }
+      dialler->receive();
+      if (acceptor) acceptor->receive();
+      return dialler->state() == Channel::State::open && acceptor->state() == Channel::State::open;
+    }));
+    dialler->leave_poller();
+    acceptor->leave_poller();
+    std::unique_ptr<Stream> arriving = far.adapter->make_stream(std::move(acceptor));
+    auto* const stream = dynamic_cast<ucx::UcxStream*>(arriving.get());
+    return {link_on(near.adapter->make_stream(std::move(dialler))), link_on(std::move(arriving)),
+            stream};
   }
 
-  [[nodiscard]] bool poll_until(auto step) {
+  [[nodiscard]] bool poll_until(const std::function<bool()>& step) {
     return eventually(near.poller, [&] {
       near.poll();
       far.poll();
@@ -83,36 +98,37 @@ class UcxLink : public testing::Test {
     });
   }
 
-  [[nodiscard]] bool carries(Stream& stream, std::uint64_t items) {
-    const std::uint64_t goal = stream.sent + items;
+  [[nodiscard]] bool carries(Flow& flow, std::uint64_t items) {
+    const std::uint64_t goal = flow.sent + items;
     return poll_until([&] {
-      stream.send((goal - stream.sent) * cargo.item_bytes);
-      stream.receive();
-      return stream.received == goal;
+      flow.send((goal - flow.sent) * cargo.item_bytes);
+      flow.receive();
+      return flow.received == goal;
     });
   }
 
   /// Stands for a hundred seconds in which the receiver hears over TCP, but not from its worker.
   LinkFault fault_while_a_message_is_overdue(bool is_sender_running) {
-    Stream stream = connect();
-    EXPECT_TRUE(carries(stream, 1));
-    stream.send(cargo.item_bytes);
+    Flow flow = connect();
+    EXPECT_TRUE(carries(flow, 1));
+    flow.send(cargo.item_bytes);
     for (int second = 0; second < 100; ++second) {
-      if (is_sender_running || second == 0) stream.sender->examine(1s);
+      if (is_sender_running || second == 0) flow.sender->examine(1s);
       far.poller.wait(5ms);
-      dynamic_cast<ucx::UcxLink&>(*stream.receiver).tend();
-      stream.receiver->examine(1s);
+      flow.stream->tend();
+      flow.receiver->examine(1s);
     }
-    return stream.receiver->fault();
+    return flow.receiver->fault();
   }
 
+  const Secret secret{"sesame"};
   End near;
   End far;
 };
 
-TEST_F(UcxLink, OneThatIsNotReadTakesOnlyItsCreditAndHoldsUpNoOther) {
-  Stream stalled = connect();
-  Stream busy = connect();
+TEST_F(UcxStream, OneThatIsNotReadTakesOnlyItsCreditAndHoldsUpNoOther) {
+  Flow stalled = connect();
+  Flow busy = connect();
   for (int round = 0; round < 50; ++round) {
     stalled.send();
     ASSERT_TRUE(carries(busy, 10'000));
@@ -121,17 +137,17 @@ TEST_F(UcxLink, OneThatIsNotReadTakesOnlyItsCreditAndHoldsUpNoOther) {
   EXPECT_TRUE(carries(stalled, 100'000));
 }
 
-TEST_F(UcxLink, AMessageWakesAnArmedPoller) {
-  Stream stream = connect();
-  ASSERT_TRUE(carries(stream, 1));
+TEST_F(UcxStream, AMessageWakesAnArmedPoller) {
+  Flow flow = connect();
+  ASSERT_TRUE(carries(flow, 1));
   ASSERT_TRUE(poll_until([&] { return far.adapter->arm() && !far.poller.wait(10ms); }));
-  stream.send(cargo.item_bytes);
+  flow.send(cargo.item_bytes);
   EXPECT_TRUE(far.poller.wait(30s));
 }
 
-TEST_F(UcxLink, DropsMessagesWithoutItsToken) {
-  Stream stream = connect();
-  ASSERT_TRUE(carries(stream, 1));
+TEST_F(UcxStream, DropsMessagesWithoutItsToken) {
+  Flow flow = connect();
+  ASSERT_TRUE(carries(flow, 1));
   End stranger;
   ucx::Endpoint intruder{dynamic_cast<ucx::Worker&>(*stranger.adapter).handle(),
                          dynamic_cast<ucx::Worker&>(*far.adapter).address()};
@@ -143,34 +159,35 @@ TEST_F(UcxLink, DropsMessagesWithoutItsToken) {
       return intruder.is_ready();
     }));
   }
-  EXPECT_TRUE(carries(stream, 100'000));
+  EXPECT_TRUE(carries(flow, 100'000));
 }
 
-TEST_F(UcxLink, ReportsADamagedEnvelope) {
-  Stream stream = connect();
-  dynamic_cast<ucx::UcxLink&>(*stream.receiver).accept({.checksum = 1}, {});
-  EXPECT_EQ(stream.receiver->fault(), LinkFault::damaged);
+TEST_F(UcxStream, ReportsADamagedEnvelope) {
+  Flow flow = connect();
+  flow.stream->accept({.checksum = 1}, {});
+  EXPECT_TRUE(flow.receiver->peek().empty());
+  EXPECT_EQ(flow.receiver->fault(), LinkFault::damaged);
 }
 
-TEST_F(UcxLink, ReportsAPeerThatLetsGoEvenBeforeUcxHasConnected) {
-  Stream stream = connect();
+TEST_F(UcxStream, ReportsAPeerThatLetsGoEvenBeforeUcxHasConnected) {
+  Flow flow = connect();
   near.poll();
-  stream.send();
-  stream.sender.reset();
+  flow.send();
+  flow.sender.reset();
   near.adapter.reset();
   EXPECT_TRUE(eventually(far.poller, [&] {
     far.poll();
-    return stream.receiver->fault() != LinkFault::none;
+    return flow.receiver->peek().empty() && flow.receiver->fault() != LinkFault::none;
   }));
 }
 
-TEST_F(UcxLink, OutlivesAForkedChildThatDestroysItsCopy) {
-  Stream stream = connect();
-  ASSERT_TRUE(carries(stream, 1));
+TEST_F(UcxStream, OutlivesAForkedChildThatDestroysItsCopy) {
+  Flow flow = connect();
+  ASSERT_TRUE(carries(flow, 1));
   const int child = ::fork();
   if (child == 0) {
     ::alarm(30);
-    stream = {};
+    flow = {};
     near.adapter.reset();
     far.adapter.reset();
     ::_exit(0);
@@ -178,14 +195,14 @@ TEST_F(UcxLink, OutlivesAForkedChildThatDestroysItsCopy) {
   int status = -1;
   ::waitpid(child, &status, 0);
   EXPECT_EQ(status, 0);
-  EXPECT_TRUE(carries(stream, 100'000));
+  EXPECT_TRUE(carries(flow, 100'000));
 }
 
-TEST_F(UcxLink, ReportsAFabricThatCarriesNothing) {
+TEST_F(UcxStream, ReportsAFabricThatCarriesNothing) {
   EXPECT_EQ(fault_while_a_message_is_overdue(/*is_sender_running=*/true), LinkFault::reset);
 }
 
-TEST_F(UcxLink, NeverTakesAPausedPeerForABrokenFabric) {
+TEST_F(UcxStream, NeverTakesAPausedPeerForABrokenFabric) {
   EXPECT_EQ(fault_while_a_message_is_overdue(/*is_sender_running=*/false), LinkFault::none);
 }
 
