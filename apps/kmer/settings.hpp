@@ -21,6 +21,8 @@ struct Settings {
   std::uint64_t min_count = 1;
   bool sends_updates = false;
   bool cleans = false;
+  /// Higher counts share the last bin of the histogram. The default is Jellyfish's.
+  std::uint64_t histogram_max = 10000;
 
   // A path is empty if that output is not wanted.
   std::string histogram_path;
@@ -29,6 +31,7 @@ struct Settings {
   std::string result_path;
   GraphFormat graph_format = GraphFormat::fasta;
   bool writes_parts = false;
+  bool may_replace_reads = false;
 
   std::optional<int> processes;
   std::optional<std::uint64_t> max_memory_bytes;
