@@ -32,7 +32,7 @@ class Wiretap {
   void take(Step& step) {
     const int action = step.choose(action_count);
     wire::Bytes bytes = action == loose_bytes ? step.bytes : sealed(step.bytes);
-    if (action == damaged) damage(bytes);
+    if (action == damaged) damage(bytes, message_header_bytes);
     if (is_sound_ && (action == sound || action == repeated)) expected_.push_back(step.bytes);
     is_sound_ &= action == sound || bytes.empty();
     if (action == missing) return;

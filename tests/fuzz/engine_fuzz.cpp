@@ -1,15 +1,16 @@
-// Frames arrive over TcpLinks at one process's real porters and endgame, most of them with good
-// checksums over arbitrary records, tags and waves, plain or packed. Whatever is pulled came in a
-// sound frame of this epoch, and comes out once.
+// Frames arrive at one process's real gateways, porters and endgame, most of them with good
+// checksums over arbitrary records, tags, waves and news of credit, plain or packed, in one block
+// or several. Whatever is pulled came in a sound frame of this epoch, and comes out once.
 #include <algorithm>
 #include <array>
 #include <cstring>
 #include <set>
 
+#include "../unit/frames.hpp"
 #include "conveyor/engine.hpp"
 #include "conveyor/plan.hpp"
 #include "link/ring_link.hpp"
-#include "link/tcp_link.hpp"
+#include "link/tcp_stream.hpp"
 #include "peers.hpp"
 
 namespace relay::fuzz {
@@ -20,16 +21,18 @@ enum Action {
   any_length,
   packed_records,
   said_to_be_packed,
+  several_blocks,
+  news,
   next_epoch,
   other_size,
   damaged,
   loose_bytes,
+  any_header,
   action_count
 };
 
 constexpr std::array<std::size_t, 4> item_sizes{16, 1, 8, 27};
-constexpr BufferSizes buffers{
-    .ring_bytes = 512, .block_bytes = 128, .frame_bytes = 256, .socket_bytes = 8192};
+constexpr BufferSizes buffers{.ring_bytes = 512, .block_bytes = 128, .frame_bytes = 256};
 constexpr int job_size = 8;
 
 struct Sender {
@@ -77,20 +80,47 @@ wire::Bytes records_in(std::span<const std::byte> payload, std::size_t record_by
   return next_varying == payload.size() ? records : wire::Bytes{};
 }
 
+/// As much of a header as there are bytes for.
+FrameHeader header_from(std::span<const std::byte> bytes) {
+  wire::Bytes whole(bytes.begin(), bytes.end());
+  whole.resize(frame_header_bytes);
+  return test::header_of(whole);
+}
+
+std::size_t block_count(const FrameHeader& header) {
+  return header.blocks % (FrameHeader::max_blocks + 1);
+}
+
+std::vector<wire::Bytes> cut_into_blocks(std::span<const std::byte> bytes,
+                                         std::size_t block_bytes) {
+  std::vector<wire::Bytes> blocks;
+  while (!bytes.empty() && blocks.size() < FrameHeader::max_blocks) {
+    const auto block = bytes.first(std::min(block_bytes, bytes.size()));
+    blocks.emplace_back(block.begin(), block.end());
+    bytes = bytes.subspan(block.size());
+  }
+  return blocks;
+}
+
 class Receiver {
  public:
   Receiver(int hops, Rank self, std::size_t item_bytes) : item_bytes_(item_bytes) {
     const Shape shape = Shape::even(job_size, 4);
     const Routes routes = Plan{shape, item_bytes, {.hops = hops}}.routes_of(self);
-    const auto make_link = [&](LinkId id) -> std::unique_ptr<Link> {
-      if (id.peer == self) return std::make_unique<RingLink>(buffers);
-      if (id.hop == LinkId::tree) {
-        return connect({1, sizeof(WaveMessage), sizeof(WaveMessage)}, false);
+    const auto make_links = [&](int hop, std::span<const Rank> peers) {
+      const bool is_tree = hop == LinkId::tree;
+      const Cargo cargo = is_tree ? Cargo{1, sizeof(WaveMessage), sizeof(WaveMessage)}
+                                  : Cargo{1, item_bytes, item_bytes + routes.hops[hop].tag_bytes};
+      const auto others = static_cast<int>(peers.size() - std::ranges::count(peers, self));
+      LinkSet set{others > 0 ? make_gateway(others, is_tree) : nullptr};
+      for (const Rank peer : peers) {
+        set.links.push_back(peer == self ? std::make_unique<RingLink>(buffers)
+                                         : connect(*set.gateway, cargo, !is_tree));
       }
-      return connect({1, item_bytes, item_bytes + routes.hops[id.hop].tag_bytes}, true);
+      return set;
     };
     engine_.emplace(ledger_, ledger_.add_conveyor(), self, routes, tree_position(shape, self),
-                    make_link);
+                    make_links);
     engine_->attach(push_, pull_);
     engine_->begin(item_bytes, Ending::when_closed);
   }
@@ -100,33 +130,68 @@ class Receiver {
     Sender& sender = senders_[step.action % senders_.size()];
     const Cargo& cargo = sender.cargo;
     wire::Bytes& payload = step.bytes;
-    if (action == whole_records || action == packed_records) {
+    if (action == whole_records || action == packed_records || action == several_blocks) {
       payload.resize(payload.size() - payload.size() % cargo.record_bytes);
     }
-    sender.is_sound &= action <= said_to_be_packed || (action == loose_bytes && payload.empty());
-    bool is_packed = action == said_to_be_packed;
-    if (sender.is_sound && sender.carries_items) {
+    const bool is_harmless = (action == loose_bytes && payload.empty()) ||
+                             (action == any_header && block_count(header_from(payload)) == 0);
+    sender.is_sound &= action <= news || is_harmless;
+    if (sender.is_sound && sender.carries_items && action < news) {
+      const bool is_packed = action == said_to_be_packed;
       expect(is_packed ? records_in(payload, cargo.record_bytes) : payload, cargo.record_bytes);
     }
-    if (action == packed_records) is_packed = try_to_pack(payload, cargo.record_bytes);
 
-    wire::Bytes bytes = payload;
-    if (action != loose_bytes) {
-      bytes = sealed(sender.sequence, payload, cargo.epoch + (action == next_epoch ? 1 : 0),
-                     cargo.item_bytes + (action == other_size ? 1 : 0), is_packed);
-    }
-    if (action == damaged) damage(bytes);
+    wire::Bytes bytes = action == loose_bytes ? payload : frame_of(sender, action, payload);
+    if (action == damaged) damage(bytes, frame_header_bytes);
     send_raw(sender.socket, bytes);
     run();
   }
 
  private:
-  std::unique_ptr<Link> connect(const Cargo& cargo, bool carries_items) {
+  static std::unique_ptr<Gateway> make_gateway(int links, bool is_tree) {
+    const GatewaySizes for_items{.links = links,
+                                 .block_bytes = buffers.frame_bytes,
+                                 .first_credit = 3,
+                                 .pool = links + 2,
+                                 .burst = 2,
+                                 .standing = 3,
+                                 .floating = 8};
+    return std::make_unique<Gateway>(Gateway::Settings{
+        .sizes = is_tree ? GatewaySizes::for_notes(links, buffers.frame_bytes) : for_items,
+        .may_pack = !is_tree,
+        .patience = 20ms,
+        .counts_acknowledgements = !is_tree});
+  }
+
+  std::unique_ptr<Link> connect(Gateway& gateway, const Cargo& cargo, bool carries_items) {
     auto [near, far] = socket_pair();
     const FrameSequence sequence{random_number()};
     senders_.push_back({std::move(near), sequence, cargo, carries_items});
-    return std::make_unique<TcpLink>(Channel::Remains{std::move(far), {.receiving = sequence}},
-                                     poller_, buffers, /*may_pack=*/true);
+    return gateway.add_link(std::make_unique<TcpStream>(std::move(far), poller_),
+                            {.receiving = sequence});
+  }
+
+  static wire::Bytes frame_of(Sender& sender, int action, wire::Bytes payload) {
+    const Cargo& cargo = sender.cargo;
+    if (action == news) return test::sealed(sender.sequence, header_from(payload));
+    if (action == any_header) {
+      FrameHeader header = header_from(payload);
+      std::vector<wire::Bytes> blocks(block_count(header));
+      for (std::size_t index = 0; index < blocks.size(); ++index) {
+        blocks[index].resize(header.block_bytes[index] % (2 * buffers.frame_bytes));
+      }
+      // Its blocks are of no epoch that is near, so none may be delivered.
+      header.epoch |= 4;
+      return test::sealed(sender.sequence, header, blocks);
+    }
+    const bool is_packed = action == said_to_be_packed ||
+                           (action == packed_records && try_to_pack(payload, cargo.record_bytes));
+    const FrameHeader header{
+        .epoch = static_cast<std::uint32_t>(cargo.epoch + (action == next_epoch ? 1 : 0)),
+        .item_bytes = static_cast<std::uint32_t>(cargo.item_bytes + (action == other_size ? 1 : 0)),
+        .packed = is_packed};
+    if (action != several_blocks) return test::sealed(sender.sequence, header, {payload});
+    return test::sealed(sender.sequence, header, cut_into_blocks(payload, 2 * cargo.record_bytes));
   }
 
   void expect(std::span<const std::byte> records, std::size_t record_bytes) {
@@ -170,6 +235,11 @@ Step wave(int link, WaveMessage::Kind kind) {
   return {static_cast<std::uint8_t>(link * action_count), {bytes.begin(), bytes.end()}};
 }
 
+Step news_of(int link, const FrameHeader& header) {
+  const auto bytes = std::as_bytes(std::span{&header, 1});
+  return {static_cast<std::uint8_t>(link * action_count + news), {bytes.begin(), bytes.end()}};
+}
+
 Step packable(int link) {
   Step step{static_cast<std::uint8_t>(link * action_count + packed_records), wire::Bytes(250)};
   step.bytes[100] = std::byte{1};
@@ -193,6 +263,8 @@ std::vector<Script> seeds() {
       const Step items = step_of(link * action_count, std::string(100, 'x'));
       scripts.push_back({{setting}, items, items});
       scripts.push_back({{setting}, packable(link), packed(link, 16), packed(link, 17)});
+      const Step burst = step_of(link * action_count + several_blocks, std::string(250, 'x'));
+      scripts.push_back({{setting}, news_of(link, {.credit = 9, .backlog = 20}), burst, burst});
       using enum WaveMessage::Kind;
       scripts.push_back({{setting}, wave(link, count_and_vote), wave(link, done)});
     }

@@ -28,16 +28,8 @@ void send_raw(os::Socket& socket, std::span<const std::byte> bytes) {
   require(socket.send(bytes).bytes == bytes.size(), "an input fits a socket's buffer");
 }
 
-wire::Bytes sealed(FrameSequence& sequence, std::span<const std::byte> payload, std::uint32_t epoch,
-                   std::uint32_t item_bytes, bool is_packed) {
-  wire::Bytes frame(frame_header_bytes);
-  frame.insert(frame.end(), payload.begin(), payload.end());
-  sequence.seal(frame, epoch, item_bytes, is_packed);
-  return frame;
-}
-
-void damage(wire::Bytes& frame) {
-  const auto payload = std::span{frame}.subspan(frame_header_bytes);
+void damage(wire::Bytes& frame, std::size_t header_bytes) {
+  const auto payload = std::span{frame}.subspan(header_bytes);
   const std::size_t bit = checksum(payload, 0) % (8 * frame.size());
   frame[bit / 8] ^= std::byte{1} << (bit % 8);
 }

@@ -21,11 +21,8 @@ os::Socket listen_locally();
 /// Sends bytes as they are.
 void send_raw(os::Socket& socket, std::span<const std::byte> bytes);
 
-/// A frame as its sender would seal it.
-wire::Bytes sealed(FrameSequence& sequence, std::span<const std::byte> payload,
-                   std::uint32_t epoch = 0, std::uint32_t item_bytes = 0, bool is_packed = false);
-/// Flips one bit, which the frame's own content picks.
-void damage(wire::Bytes& frame);
+/// Flips one bit, which what follows the header picks.
+void damage(wire::Bytes& frame, std::size_t header_bytes);
 
 /// Shared memory with these bytes in it. They must not be empty.
 os::Descriptor memory_holding(std::span<const std::byte> bytes);

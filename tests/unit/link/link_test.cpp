@@ -76,7 +76,8 @@ struct EveryLink : testing::TestWithParam<std::string> {
     const auto byte_at = [](std::size_t place) { return static_cast<std::byte>(place % 251); };
     std::size_t sent = 0;
     for (std::size_t received = 0; received < total_bytes; received += record_bytes) {
-      if (const auto room = sender->reserve(); !room.empty() && sent < total_bytes) {
+      const auto room = sent < total_bytes ? sender->reserve() : std::span<std::byte>{};
+      if (!room.empty()) {
         const std::size_t bytes = std::min(room.size(), total_bytes - sent);
         std::fill_n(room.data() + bytes, detail::window_slack_bytes, std::byte{255});
         for (std::byte& byte : room.first(bytes)) byte = byte_at(sent++);
