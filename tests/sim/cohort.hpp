@@ -9,7 +9,8 @@
 
 #include "conveyor/plan.hpp"
 #include "delivery_checker.hpp"
-#include "fake_link.hpp"
+#include "fake_ring.hpp"
+#include "fake_stream.hpp"
 #include "membership/ledger.hpp"
 
 namespace relay::sim {
@@ -64,7 +65,9 @@ struct Cohort {
   /// By rank.
   std::vector<MemberRecord> records;
   /// By conveyor, hop, writer and reader.
-  std::map<std::tuple<ConveyorId, int, Rank, Rank>, Pipe> pipes;
+  using Direction = std::tuple<ConveyorId, int, Rank, Rank>;
+  std::map<Direction, Pipe> pipes;
+  std::map<Direction, Wire> wires;
   std::map<EpochId, DeliveryChecker> deliveries;
 };
 

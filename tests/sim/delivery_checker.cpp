@@ -70,7 +70,11 @@ void DeliveryChecker::check_for_gaps() {
 std::vector<std::byte> DeliveryChecker::item_of(Rank from, Rank to, std::size_t number) const {
   Random bits{scramble(scramble(key_ + from) + to) + number};
   std::vector<std::byte> item(item_bytes_);
-  for (std::byte& byte : item) byte = static_cast<std::byte>(bits.next());
+  constexpr std::size_t telling_bytes = 4;
+  const std::size_t varying_bytes =
+      stage_.scenario.has_packable_items ? std::min(telling_bytes, item_bytes_) : item_bytes_;
+  for (std::byte& byte : std::span{item}.first(varying_bytes))
+    byte = static_cast<std::byte>(bits.next());
   return item;
 }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "link/footprint.hpp"
+
 namespace relay::sim {
 
 Lane::Lane(const Post& post)
@@ -17,7 +19,7 @@ Lane::Lane(const Post& post)
 }
 
 bool Lane::is_connected() const {
-  return std::ranges::all_of(links_, &FakeLink::is_connected);
+  return std::ranges::all_of(far_ends_, [](const bool* is_made) { return *is_made; });
 }
 
 void Lane::begin(Ending ending) {
@@ -70,23 +72,60 @@ void Lane::keep() {
 }
 
 LinkSet Lane::make_links(int hop, std::span<const Rank> peers) {
+  const auto is_remote = [&](Rank peer) {
+    return post_.cohort.body_of(peer).host != post_.body.host;
+  };
   LinkSet set;
-  for (const Rank peer : peers) set.links.push_back(make_link({hop, peer}));
+  if (const auto links = static_cast<int>(std::ranges::count_if(peers, is_remote)); links > 0) {
+    set.gateway = std::make_unique<Gateway>(draw_gateway(hop, links));
+  }
+  for (const Rank peer : peers) {
+    peers_.push_back(peer);
+    set.links.push_back(is_remote(peer) ? set.gateway->add_link(make_stream({hop, peer}), {})
+                                        : make_ring({hop, peer}));
+  }
   return set;
 }
 
-std::unique_ptr<Link> Lane::make_link(LinkId id) {
-  auto& pipes = post_.cohort.pipes;
-  const bool is_in_tree = id.hop == LinkId::tree;
-  const bool leads_to_child =
-      is_in_tree && id.peer != tree_position(post_.cohort.shape, post_.rank).parent;
-  auto link = std::make_unique<FakeLink>(post_.stage, post_.body, post_.cohort.body_of(id.peer),
-                                         pipes[{epoch_.conveyor, id.hop, post_.rank, id.peer}],
-                                         pipes[{epoch_.conveyor, id.hop, id.peer, post_.rank}],
-                                         is_in_tree, leads_to_child);
-  peers_.push_back(id.peer);
-  links_.push_back(link.get());
-  return link;
+/// The tree's are as in src/conveyor/wiring.cpp. The others differ from process to process.
+Gateway::Settings Lane::draw_gateway(int hop, int links) const {
+  if (hop == LinkId::tree) {
+    return {.sizes = GatewaySizes::for_notes(links, tree_link_buffers.frame_bytes),
+            .counts_acknowledgements = false};
+  }
+  const Scenario& scenario = post_.stage.scenario;
+  Random& random = post_.stage.random;
+  GatewaySizes sizes{.links = links, .block_bytes = scenario.block_bytes, .pool = links};
+  if (!scenario.has_least_gateways) {
+    sizes.pool += random.pick({0, 1, 4, 20});
+    sizes.standing += random.pick({0, 0, 1, 3});
+    sizes.floating = random.pick({0, 1, 4, 16});
+    sizes.burst = random.between(1, std::min(sizes.link_credit(), std::max(sizes.pool / 2, 1)));
+  }
+  return {.sizes = sizes,
+          .may_pack = !random.one_in(4),
+          .patience = random.pick<Duration>({1ms, Patience{scenario.crowding}.longest()})};
+}
+
+std::unique_ptr<Link> Lane::make_ring(LinkId id) {
+  Pipe& out = post_.cohort.pipes[{epoch_.conveyor, id.hop, post_.rank, id.peer}];
+  Pipe& in = post_.cohort.pipes[{epoch_.conveyor, id.hop, id.peer, post_.rank}];
+  far_ends_.push_back(&in.has_writer);
+  return std::make_unique<FakeRing>(post_.stage, post_.body, post_.cohort.body_of(id.peer), out, in,
+                                    id.hop == LinkId::tree);
+}
+
+std::unique_ptr<Stream> Lane::make_stream(LinkId id) {
+  using enum FakeStream::Use;
+  Wire& out = post_.cohort.wires[{epoch_.conveyor, id.hop, post_.rank, id.peer}];
+  Wire& in = post_.cohort.wires[{epoch_.conveyor, id.hop, id.peer, post_.rank}];
+  far_ends_.push_back(&in.has_writer);
+  FakeStream::Use use = items;
+  if (id.hop == LinkId::tree) {
+    use = id.peer == tree_position(post_.cohort.shape, post_.rank).parent ? to_parent : to_child;
+  }
+  return std::make_unique<FakeStream>(post_.stage, post_.body, post_.cohort.body_of(id.peer), out,
+                                      in, use);
 }
 
 Rank Lane::sender_of(const std::byte* record) const {

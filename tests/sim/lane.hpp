@@ -1,5 +1,5 @@
-// One process's end of a conveyor: the real engine on fake links. It does what the public
-// ConveyorBase does, and tells the checkers of every push, pull and outcome.
+// One process's end of a conveyor: the real engine and gateways, on fake rings and streams. It does
+// what the public ConveyorBase does, and tells the checkers of every push, pull and outcome.
 #pragma once
 
 #include <optional>
@@ -20,6 +20,7 @@ class Lane {
 
   void begin(Ending ending);
   void advance(bool no_more_pushes);
+  void flush() { engine_.flush(post_.stage.now()); }
   bool push(Rank target);
   /// Returns the sender. Follow it with keep() or unpull().
   std::optional<Rank> pull();
@@ -33,7 +34,9 @@ class Lane {
 
  private:
   LinkSet make_links(int hop, std::span<const Rank> peers);
-  std::unique_ptr<Link> make_link(LinkId id);
+  Gateway::Settings draw_gateway(int hop, int links) const;
+  std::unique_ptr<Link> make_ring(LinkId id);
+  std::unique_ptr<Stream> make_stream(LinkId id);
   Rank sender_of(const std::byte* record) const;
   bool has_voted() const;
   void record_outcome();
@@ -41,7 +44,8 @@ class Lane {
   Post post_;
   EpochId epoch_;
   std::vector<Rank> peers_;
-  std::vector<const FakeLink*> links_;
+  /// For each link, whether its peer has made its end.
+  std::vector<const bool*> far_ends_;
   detail::PushState push_;
   detail::PullState pull_;
   Engine engine_;

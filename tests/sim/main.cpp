@@ -31,8 +31,9 @@ struct Settings {
   bool has_batches = false;
   bool has_silent_cuts = false;
   bool has_taken_ports = false;
-  /// A rank, and one of its steps.
+  // A rank, and one of its steps.
   std::vector<int> crash;
+  std::vector<int> pause;
 };
 
 class Sweep {
@@ -61,16 +62,20 @@ class Sweep {
 
  private:
   void run_seed(std::uint64_t seed) {
-    const Result result = run_one(seed, settings_.crash);
+    const Result result = run_one(seed, settings_.crash, settings_.pause);
     if (!settings_.is_exhaustive) return;
     for (Rank rank = 0; rank < std::ssize(result.steps); ++rank) {
-      for (int step = 1; step <= result.steps[rank]; ++step) run_one(seed, {rank, step});
+      for (int step = 1; step <= result.steps[rank]; ++step) {
+        run_one(seed, {rank, step}, {});
+        run_one(seed, {}, {rank, step});
+      }
     }
   }
 
-  Result run_one(std::uint64_t seed, const std::vector<int>& crash) {
+  Result run_one(std::uint64_t seed, const std::vector<int>& crash, const std::vector<int>& pause) {
     Scenario scenario =
         settings_.story ? settings_.story(seed) : draw_scenario(seed, settings_.scale);
+    add_gateways(scenario);
     scenario.plant = settings_.plant;
     scenario.has_firewalls = !settings_.has_silent_cuts;
     scenario.makes_promises = settings_.has_batches;
@@ -79,13 +84,21 @@ class Sweep {
     if (!crash.empty()) {
       scenario.faults.push_back({.moment = Moment::step, .count = crash[1], .victim = crash[0]});
     }
+    if (!pause.empty()) {
+      scenario.faults.push_back({.kind = Fault::Kind::freeze,
+                                 .moment = Moment::step,
+                                 .count = pause[1],
+                                 .victim = pause[0],
+                                 .length = 3 * timeout});
+    }
     const Result result = sim::run(scenario, settings_.is_traced);
 
     const std::scoped_lock lock{mutex_};
     total_.add(result.coverage);
     if (result.violations.empty() || ++broken_runs_ > most_runs_shown) return result;
-    fmt::print("Replay with --trace --seed {}{} and the same options: {}\n", seed,
+    fmt::print("Replay with --trace --seed {}{}{} and the same options: {}\n", seed,
                crash.empty() ? "" : fmt::format(" --crash {} {}", crash[0], crash[1]),
+               pause.empty() ? "" : fmt::format(" --pause {} {}", pause[0], pause[1]),
                describe(scenario));
     const std::size_t shown = std::min(most_violations_shown, result.violations.size());
     for (const Violation& violation : std::span{result.violations}.first(shown)) {
@@ -113,8 +126,9 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--runs", settings.runs, "How many seeds in a row")->check(CLI::PositiveNumber);
   app.add_option("--threads", settings.threads, "Default: one a core")->check(CLI::PositiveNumber);
   app.add_flag("--trace", settings.is_traced, "Print what happens. Best with one run");
-  app.add_flag("--exhaustive", settings.is_exhaustive,
-               "Repeat each seed with a crash of each rank before each thing that it sends");
+  app.add_flag(
+      "--exhaustive", settings.is_exhaustive,
+      "Repeat each seed with a crash, and with a pause, of each rank before each of its sends");
   app.add_flag("--batches", settings.has_batches,
                "Full buffers promise more, and in two runs of three the cores are shared");
   app.add_flag("--silent-cuts", settings.has_silent_cuts, "No cut is a firewall that answers");
@@ -122,11 +136,13 @@ void add_options(CLI::App& app, Settings& settings) {
                "Others take the ports of the dead, and each seed gets one fault more");
   app.add_option("--crash", settings.crash, "RANK STEP: replay one run of --exhaustive")
       ->expected(2);
+  app.add_option("--pause", settings.pause, "RANK STEP: the same, for a pause")->expected(2);
   add_choice(app, "--scale", settings.scale,
-             "Up to 6 processes, up to 84 (the default), 272 to 512, 257 to 290, 64 to 96, 4,096, "
-             "or 16,384",
+             "Up to 6 processes, up to 84 (the default), up to 10 with many items, 272 to 512, "
+             "257 to 290, 64 to 96, 4,096, or 16,384",
              {{"small", Scale::small},
               {"mixed", Scale::mixed},
+              {"flood", Scale::flood},
               {"large", Scale::large},
               {"ambush", Scale::ambush},
               {"big-split", Scale::big_split},

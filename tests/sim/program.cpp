@@ -41,6 +41,7 @@ Status Program::step() {
     flow.lane.advance(may_close(flow));
     if (!flow.lane.is_working()) continue;
     push_some(flow);
+    if (scenario_.flushes && post_.stage.random.one_in(4)) flow.lane.flush();
     if (may_pull(flow)) pull_some(flow);
     post_.body.application.wake_by(flow.lane.engine().deadline());
   }

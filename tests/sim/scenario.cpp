@@ -5,7 +5,9 @@
 #include <array>
 #include <utility>
 
+#include "delivery_checker.hpp"
 #include "random.hpp"
+#include "relay/base/window.hpp"
 
 namespace relay::sim {
 namespace {
@@ -47,11 +49,22 @@ void draw_wide_shape(Scenario& scenario, Random& random) {
   scenario.hops = 3;
 }
 
+/// Few processes, so that many items share each link.
+void draw_flood_shape(Scenario& scenario, Random& random) {
+  const int width = random.between(1, 2);
+  scenario.host_count = random.between(2, 5);
+  for (int host = 0; host < scenario.host_count; ++host) {
+    scenario.host_of_rank.insert(scenario.host_of_rank.end(), width, host);
+  }
+  scenario.hops = random.between(1, 3);
+}
+
 void draw_program(Scenario& scenario, Random& random, Scale scale) {
   scenario.workload = random.pick({Workload::scatter, Workload::cascade, Workload::request_reply,
                                    Workload::one_stalled, Workload::stay_open});
   scenario.epochs = random.between(1, scale == Scale::small ? 2 : 4);
   scenario.most_items = scale == Scale::small ? 2 : random.pick({0, 2, 8, 30});
+  if (scale == Scale::flood) scenario.most_items = random.pick({60, 200});
   scenario.has_hot_target = random.one_in(3);
   scenario.unpulls = random.one_in(2);
   scenario.regrouping_percent = random.pick({0, 70, 100, 100});
@@ -148,6 +161,8 @@ Scenario draw_scenario(std::uint64_t seed, Scale scale) {
   Scenario scenario{.seed = seed};
   if (scale == Scale::large) {
     draw_large_shape(scenario, random);
+  } else if (scale == Scale::flood) {
+    draw_flood_shape(scenario, random);
   } else if (scale == Scale::wide) {
     draw_wide_shape(scenario, random);
   } else {
@@ -160,6 +175,18 @@ Scenario draw_scenario(std::uint64_t seed, Scale scale) {
     scenario.faults.push_back(draw_fault(random, scenario.size(), number > 0));
   }
   return scenario;
+}
+
+void add_gateways(Scenario& scenario) {
+  Random random{scramble(~scenario.seed)};
+  // The least holds one record of the largest item. Only large blocks meet a congestion window.
+  constexpr std::size_t least_bytes = DeliveryChecker::max_item_bytes + sizeof(detail::Tag);
+  const bool may_be_large = scenario.size() <= 16 && random.one_in(16);
+  scenario.block_bytes =
+      may_be_large ? 16 << 10 : random.pick<std::size_t>({least_bytes, least_bytes, 70, 300});
+  scenario.has_least_gateways = random.one_in(4);
+  scenario.has_packable_items = random.one_in(2);
+  scenario.flushes = random.one_in(4);
 }
 
 void add_taken_ports(Scenario& scenario) {

@@ -63,7 +63,7 @@ struct Fault {
 /// A bug put into the fakes on purpose, to show that the checkers notice.
 enum class Plant { none, dropped_item, repeated_item, reordered_item, early_done, wrong_list };
 
-enum class Scale { small, mixed, large, wide, ambush, big_split, huge, huge_split };
+enum class Scale { small, mixed, flood, large, wide, ambush, big_split, huge, huge_split };
 
 struct Scenario {
   std::uint64_t seed = 0;
@@ -76,11 +76,18 @@ struct Scenario {
   int most_items = 0;
   bool has_hot_target = false;
   bool unpulls = false;
+  bool flushes = false;
+  bool has_packable_items = false;
   /// After `failed`, this share of the processes regroups and the rest leave.
   int regrouping_percent = 0;
   int spares = 0;
   bool restarts_the_crashed = false;
 
+  /// Of the links between hosts.
+  std::size_t block_bytes = 64;
+  /// Every link then has one block and one credit, and there is nothing to share.
+  bool has_least_gateways = false;
+  // Of the links within a host.
   int records_per_buffer = 1;
   int buffers_per_link = 1;
   /// Whether full buffers promise more, as those of real links do.
@@ -107,6 +114,8 @@ struct Scenario {
 };
 
 Scenario draw_scenario(std::uint64_t seed, Scale scale);
+/// Draws what only the links between hosts care about, for a story too. Nothing else changes.
+void add_gateways(Scenario& scenario);
 /// Has others take ports, and adds one fault that frees some. Nothing else changes.
 void add_taken_ports(Scenario& scenario);
 

@@ -1,8 +1,7 @@
-// A link with a few small buffers and arbitrary delays. It ends as the real ones do: a ring shows
-// nothing when its peer dies, and a connection between hosts is closed or reset.
+// A link within a host, with a few small buffers and arbitrary delays. Like a real ring, it shows
+// nothing when its peer dies.
 #pragma once
 
-#include <array>
 #include <list>
 #include <vector>
 
@@ -28,31 +27,24 @@ struct Pipe {
   /// Until then the reader is told that more is coming.
   Time promise_ends_at{};
   bool has_writer = false;
-  /// How and when the reader finds it ended.
-  LinkFault ending = LinkFault::none;
+  /// When the reader finds it closed.
   Time ends_at = never;
 };
 
-class FakeLink final : public Link {
+class FakeRing final : public Link {
  public:
-  FakeLink(Stage& stage, Body& self, Body& peer, Pipe& out, Pipe& in, bool is_in_tree,
-           bool leads_to_child);
-  ~FakeLink() override;
+  FakeRing(Stage& stage, Body& self, Body& peer, Pipe& out, Pipe& in, bool is_in_tree);
+  ~FakeRing() override;
 
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
   std::span<std::byte> reserve() override;
   void send(std::size_t bytes, SendReason reason) override;
-  bool drain() override { return stage_.now() >= drained_at_; }
   bool is_pressing() const override;
   std::span<const std::byte> peek() override;
   bool has_more() const override { return has_more_; }
   void release(std::size_t bytes) override;
 
-  bool is_connected() const { return in_.has_writer; }
-
  private:
-  bool is_remote() const { return self_.host != peer_.host; }
-  void end(LinkFault ending, Time departure);
   void wake_peer_at(Time time);
   void apply_plant(std::vector<std::byte>& records);
 
@@ -62,10 +54,8 @@ class FakeLink final : public Link {
   Pipe& out_;
   Pipe& in_;
   bool is_in_tree_;
-  bool leads_to_child_;
   Cargo cargo_;
   std::vector<std::byte> room_;
-  Time drained_at_{};
   bool has_more_ = false;
 };
 

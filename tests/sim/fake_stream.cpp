@@ -1,0 +1,121 @@
+#include "fake_stream.hpp"
+
+#include <algorithm>
+
+namespace relay::sim {
+namespace {
+
+/// A kernel may wait this long for a reply to carry its acknowledgement.
+constexpr Duration longest_acknowledgement_delay = 200ms;
+
+void wake_at(Stage& stage, Body& body, Time time) {
+  stage.timeline.at(time, [&thread = body.application] { thread.wake(); });
+}
+
+}  // namespace
+
+FakeStream::FakeStream(Stage& stage, Body& self, Body& peer, Wire& out, Wire& in, Use use)
+    : stage_(stage), self_(self), peer_(peer), out_(out), in_(in), use_(use) {
+  out_.has_writer = true;
+  peer_.application.wake();
+}
+
+FakeStream::~FakeStream() {
+  const Duration delay = self_.has_crashed ? stage_.scenario.longest_exit : Duration{};
+  end(use_ == Use::to_child ? LinkFault::closed : LinkFault::reset,
+      stage_.now() + stage_.random.skewed_up_to(delay));
+}
+
+std::size_t FakeStream::write(std::span<const std::span<std::byte>> parts) {
+  if (stage_.now() >= in_.ends_at && in_.ending == LinkFault::reset) fault_ = LinkFault::reset;
+  if (fault_ == LinkFault::reset || stage_.now() < writable_at_) return 0;
+  stage_.on_moment(Moment::step, self_.id);
+  if (!self_.is_alive()) return 0;
+  const Time departure = self_.application.runs_at();
+  if (std::exchange(self_.must_reset_a_link, false)) {
+    fault_ = LinkFault::reset;
+    end(LinkFault::reset, departure);
+    // The poller would report it.
+    self_.application.wake();
+    return 0;
+  }
+
+  std::vector<std::byte> bytes;
+  for (const auto part : parts) bytes.insert(bytes.end(), part.begin(), part.end());
+  const std::size_t taken = some_of(bytes.size());
+  // The tree's few bytes never fill a socket.
+  if (use_ == Use::items && stage_.random.one_in(taken < bytes.size() ? 2 : 16)) {
+    writable_at_ = departure + stage_.random.skewed_up_to(stage_.scenario.longest_transit);
+    wake_at(stage_, self_, writable_at_);
+  }
+  bytes.resize(taken);
+  transmit(std::move(bytes), departure);
+  return taken;
+}
+
+std::size_t FakeStream::read(std::span<const std::span<std::byte>> parts) {
+  if (!has_arrivals()) {
+    if (stage_.now() >= in_.ends_at) fault_ = in_.ending;
+    return 0;
+  }
+  std::size_t moved = 0;
+  for (std::span<std::byte> room : parts) {
+    while (!room.empty()) {
+      if (!has_arrivals()) return moved;
+      Wire::Packet& packet = in_.packets.front();
+      const auto unread = std::span{packet.bytes}.subspan(packet.read_bytes);
+      const std::size_t most = std::min(room.size(), unread.size());
+      const std::size_t bytes = some_of(most);
+      std::ranges::copy(unread.first(bytes), room.begin());
+      room = room.subspan(bytes);
+      moved += bytes;
+      packet.read_bytes += bytes;
+      if (bytes == unread.size()) in_.packets.pop_front();
+      if (bytes < most) return moved;
+    }
+  }
+  return moved;
+}
+
+StreamProgress FakeStream::progress() {
+  // They are cumulative, so none overtakes another.
+  while (!acknowledgements_.empty() && acknowledgements_.front().arrival <= stage_.now()) {
+    progress_.unacknowledged_bytes -= acknowledgements_.front().bytes;
+    progress_.retransmissions += acknowledgements_.front().was_retransmitted ? 1 : 0;
+    acknowledgements_.pop_front();
+  }
+  return progress_;
+}
+
+std::size_t FakeStream::some_of(std::size_t bytes) {
+  return stage_.random.one_in(8) ? stage_.random.between(1, static_cast<int>(bytes)) : bytes;
+}
+
+void FakeStream::transmit(std::vector<std::byte> bytes, Time departure) {
+  Random& random = stage_.random;
+  const Time arrival = stage_.network.arrival(self_.host, peer_.host, departure);
+  out_.last_arrival = std::max(out_.last_arrival, arrival);
+  wake_at(stage_, peer_, out_.last_arrival);
+
+  // Nothing wakes a writer for an acknowledgement.
+  Time acknowledged_at = never;
+  if (out_.last_arrival != never) {
+    const Duration delay = random.one_in(16) ? longest_acknowledgement_delay : Duration{};
+    acknowledged_at = stage_.network.arrival(peer_.host, self_.host,
+                                             out_.last_arrival + random.skewed_up_to(delay));
+  }
+  acknowledgements_.push_back({acknowledged_at, bytes.size(), random.one_in(16)});
+  progress_.unacknowledged_bytes += bytes.size();
+  out_.packets.push_back({out_.last_arrival, std::move(bytes)});
+}
+
+/// A reset overtakes what is on its way, and a close comes after it.
+void FakeStream::end(LinkFault ending, Time departure) {
+  if (out_.ending != LinkFault::none) return;
+  out_.ending = ending;
+  out_.ends_at = stage_.network.arrival(self_.host, peer_.host, departure);
+  if (ending == LinkFault::closed) out_.ends_at = std::max(out_.ends_at, out_.last_arrival);
+  wake_at(stage_, peer_, out_.ends_at);
+}
+
+}  // namespace relay::sim
