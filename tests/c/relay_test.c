@@ -110,7 +110,9 @@ static void exchange_in_every_way(relay_conveyor* conveyor) {
   CHECK(relay_conveyor_statistics(conveyor, &statistics) == RELAY_OK);
   CHECK(statistics.pushed == items && statistics.pulled == items);
   CHECK(statistics.epochs_done == 3 * COUNT_OF(sizes));
-  CHECK((statistics.wire_bytes > 0) == (relay_job_node_count(job) > 1));
+  // On three hops a process may have no link to another node, but the root of the tree has.
+  const bool has_network = relay_job_node_count(job) > 1;
+  if (rank == 0 || !has_network) CHECK((statistics.wire_bytes > 0) == has_network);
 }
 
 static void items_arrive_once_and_in_order(void) {
