@@ -66,6 +66,9 @@ add_scenarios(light SHAPES 2:2:1 SCENARIOS
   Lifetime.DestroyedConveyorHoldsNoPort
   Sleep.WithNoBoundOnNaps)
 
+add_scenarios(light SHAPES 3:1:1 3:3:1 5:2:1 SCENARIOS
+  Progress.FlushedItemsArriveWhileTheirSenderStaysAway)
+
 add_drivers(light disagreement Disagreement)
 
 add_scenarios(light SHAPES 6:3:2 SCENARIOS
@@ -96,7 +99,10 @@ add_drivers(heavy memory
   Memory.test_one_node Memory.test_three_hops Memory.test_sockets_only Memory.test_tight_bound
   Unpacked.test_three_hops Unpacked.test_sockets_only Unpacked.test_tight_bound)
 
-add_drivers(heavy jam CutInAJam LongJam PauseInAJam PauseInAJamOnEthernet)
+add_drivers(heavy jam CutInAJam CutAsAJamForms CutAsAJamFormsWithDefaultBuffers LongJam
+  LongJamWithDefaultBuffers PauseInAJam PauseInAJamOnEthernet PauseInAJamWithDefaultBuffers
+  PauseWithGrants PauseWithGrantsInSmallBuffers PauseWithALargeGrant
+  PauseWithALargeGrantInSmallPackets)
 
 add_drivers(light bench
   Shapes.test_no_launcher Shapes.test_one_node Shapes.test_primes Shapes.test_one_process_a_node

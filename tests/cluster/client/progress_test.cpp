@@ -2,7 +2,9 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <chrono>
 #include <optional>
+#include <thread>
 
 #include "audited_conveyor.hpp"
 #include "relay/relay.hpp"
@@ -83,6 +85,30 @@ TEST(Progress, LoneItemArrivesWithoutAClose) {
     }
   }
   EXPECT_EQ(conveyor.pulled_by_all(), last_move + 1);
+}
+
+// On one hop, so that nobody has to forward.
+TEST(Progress, FlushedItemsArriveWhileTheirSenderStaysAway) {
+  using namespace std::chrono_literals;
+  const relay::Job job = relay::Job::join();
+  relay::Conveyor<int> conveyor{job};
+  EXPECT_THROW(conveyor.flush(), relay::MisuseError);
+  for (int epoch = 0; epoch < 3; ++epoch) {
+    Milestone arrived{job};
+    conveyor.begin();
+    if (job.rank() == 0) {
+      for (relay::Rank target = 1; target < job.size(); ++target) {
+        ASSERT_TRUE(conveyor.push(target, epoch));
+      }
+      conveyor.flush();
+      arrived.reach();
+      while (!arrived.is_reached_by_all()) std::this_thread::sleep_for(1ms);
+    }
+    while (still_working(conveyor, arrived.is_reached_by_all())) {
+      if (conveyor.pull()) arrived.reach();
+    }
+    conveyor.flush();
+  }
 }
 
 }  // namespace
