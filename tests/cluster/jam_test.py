@@ -1,10 +1,14 @@
 """A pause, or a cut that heals within the timeout, only delays (P5), even in a jammed conveyor.
 
-A receiver that is short of memory takes back some of its window. Its sender then retransmits, and
-Linux gives such a connection up after a silence of twice the longest interval between retries.
+If a receiver's kernel dropped packets for want of memory, their sender would retransmit ever more
+rarely, and Linux gives such a connection up after twice the longest interval between retries. So
+nothing is sent without credit, and the kernel must take all that has been granted.
 """
 
+import collections
+import contextlib
 import os
+import pathlib
 import re
 import signal
 import subprocess
@@ -19,6 +23,8 @@ PROCESSES = 12
 TIMEOUT_S = 10
 JAM_S = 6
 CUT_S = 6
+# Linux retries a silent peer six times, 0.2 s apart, before it backs off.
+PAUSE_S = 4
 
 OWN_NETWORK = ["unshare", "--map-root-user", "--net"]
 # With this setting a window shrinks whenever memory is short, and not only now and then.
@@ -34,24 +40,66 @@ def shell(command):
     return subprocess.run(command, shell=True, check=True, capture_output=True, text=True).stdout
 
 
-def retransmitting():
-    """For each such connection: its retries, and how often its wait has doubled."""
+Connection = collections.namedtuple("Connection", "inode unread unacknowledged doublings")
+
+
+def connections():
+    """For each: the bytes in its two queues, and how often its wait has doubled."""
     def number(pattern, line):
         found = re.search(pattern, line)
         return int(found[1]) if found else 0
 
-    return [(number(r" retrans:\d+/(\d+)", line), number(r" backoff:(\d+)", line))
-            for line in shell("ss -toniHO").splitlines() if "timer:(on" in line]
+    return [Connection(str(number(r" ino:(\d+)", line)), *map(int, line.split()[:2]),
+                       number(r" backoff:(\d+)", line))
+            for line in shell("ss -teoniHO state established").splitlines()]
+
+
+def packets_refused():
+    """In this network, for want of memory or of a window, by the name of the kernel's counter."""
+    names, values = (line.split() for line in
+                     pathlib.Path("/proc/net/netstat").read_text().splitlines()[:2])
+    return {name: int(value) for name, value in zip(names, values)
+            if name in ("TCPRcvQDrop", "TCPZeroWindowDrop", "TCPOFODrop", "RcvPruned", "OfoPruned")
+            and value != "0"}
+
+
+@contextlib.contextmanager
+def paused(pids):
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 class Jam(unittest.TestCase):
+    # None for the default, with which grants are large.
+    SOCKET_BYTES = "128K"
+
     def start_load(self, processes, orders=(), **variables):
         """Each process is a node. Returns once all have their conveyors."""
         variables |= {"RELAY_HOPS": "1", "RELAY_PACKING": "off"}
+        if self.SOCKET_BYTES:
+            variables["RELAY_SOCKET_BYTES"] = self.SOCKET_BYTES
         load = self.enterContext(
             hot_target.started(processes, processes, variables, orders=["start", *orders]))
         load.hear("bound")
         return load
+
+    def watch(self, seconds):
+        """Lets the time pass, in which no connection may back off."""
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            time.sleep(0.2)
+            self.assertEqual([each for each in connections() if each.doublings], [])
+
+    def assert_kernels_took_all(self):
+        """It can't be known when the last packet leaves, but one that has no room never does."""
+        programs.wait_until(lambda: not any(each.unacknowledged for each in connections()),
+                            "all that was sent is acknowledged", patience_s=10, interval_s=0.05)
+        self.assertEqual(packets_refused(), {})
 
     def assert_finishes(self, load):
         result = load.finish()
@@ -61,69 +109,137 @@ class Jam(unittest.TestCase):
 class CutInAJam(Jam):
     def test_only_delays(self):
         shell(SET_UP)
-        load = self.start_load(PROCESSES, RELAY_SOCKET_BYTES="128K", RELAY_TIMEOUT_S=str(TIMEOUT_S))
+        load = self.start_load(PROCESSES, RELAY_TIMEOUT_S=str(TIMEOUT_S))
         shell(SMALL_PACKETS)
         load.order("jam")
-        time.sleep(JAM_S)
-        connections = retransmitting()
+        self.watch(JAM_S)
+        self.assert_kernels_took_all()
         shell(CUT)
         time.sleep(CUT_S)
         shell(HEAL)
         self.assert_finishes(load)
-        print(len(connections), "connections were retransmitting at the cut")
-        self.assertTrue(connections, "no packet was dropped, so nothing was tested")
+
+
+class CutAsAJamForms(Jam):
+    """Nothing is in flight once a jam has formed. Here blocks are, and then nobody pulls them."""
+
+    # More than any connection has under way without blocks.
+    BLOCKS_BYTES = 2048
+
+    def test_only_delays(self):
+        shell(SET_UP)
+        load = self.start_load(PROCESSES, RELAY_TIMEOUT_S=str(TIMEOUT_S))
+        shell(SMALL_PACKETS)
+        self.watch(JAM_S)
+        shell(CUT)
+        load.order("jam")
+        time.sleep(CUT_S)
+        held_up = [each for each in connections() if each.unacknowledged > self.BLOCKS_BYTES]
+        shell(HEAL)
+        time.sleep(JAM_S)
+        self.assert_kernels_took_all()
+        self.assert_finishes(load)
+        print(len(held_up), "connections had blocks in flight during the cut")
+        self.assertTrue(held_up, "no block was in flight, so nothing was tested")
+
+
+class CutAsAJamFormsWithDefaultBuffers(CutAsAJamForms):
+    SOCKET_BYTES = None
 
 
 class LongJam(Jam):
-    """If both ends of a connection drop packets, each may discard the other's answers."""
+    """If both ends of a connection dropped packets, each might discard the other's answers."""
 
     # Enough for a silent connection to be given up, with a timeout of 2 s.
     JAM_S = 18
 
     def test_breaks_no_connection(self):
         shell("ip link set lo up mtu 1500")
-        load = self.start_load(16, RELAY_SOCKET_BYTES="128K", RELAY_TIMEOUT_S="2")
+        load = self.start_load(16, RELAY_TIMEOUT_S="2")
         shell(SMALL_PACKETS)
         load.order("jam")
-        time.sleep(self.JAM_S)
+        self.watch(self.JAM_S)
+        self.assert_kernels_took_all()
         self.assert_finishes(load)
 
 
-class PauseInAJam(Jam):
-    """A new connection is promised 64 KiB, so sockets that are smaller must drop packets."""
+class LongJamWithDefaultBuffers(LongJam):
+    SOCKET_BYTES = None
 
-    # Linux grants a silent peer six retries without backing off.
-    MANY_RETRIES = 12
+
+class PauseInAJam(Jam):
+    """A new connection is promised 64 KiB, which is more than a link has in the kernel here."""
+
+    SOCKET_BYTES = "34K"
     MTU = 60000
 
     def test_no_connection_backs_off(self):
         shell(f"ip link set lo up mtu {self.MTU}")
-        load = self.start_load(PROCESSES, orders=["jam"], RELAY_SOCKET_BYTES="34K")
-        sleepers = load.hear("pid")[::2]
-        for sleeper in sleepers:
-            os.kill(sleeper, signal.SIGSTOP)
-        connections = self.wait_for_many_retries()
-        for sleeper in sleepers:
-            os.kill(sleeper, signal.SIGCONT)
+        load = self.start_load(PROCESSES, orders=["jam"])
+        with paused(load.hear("pid")[::2]):
+            self.watch(PAUSE_S)
+            self.assert_kernels_took_all()
         self.assert_finishes(load)
-        self.assertTrue(connections, "no packet was dropped, so nothing was tested")
-        self.assertEqual([doublings for _, doublings in connections if doublings], [])
-
-    def wait_for_many_retries(self):
-        deadline = time.monotonic() + programs.TIMEOUT_S / 4
-        while True:
-            connections = retransmitting()
-            has_settled = all(retries >= self.MANY_RETRIES or doublings > 2
-                              for retries, doublings in connections)
-            if (connections and has_settled) or time.monotonic() > deadline:
-                return connections
-            time.sleep(0.2)
 
 
 class PauseInAJamOnEthernet(PauseInAJam):
-    """Here what is dropped would be dozens of packets, if the sender did not slow down."""
-
     MTU = 1500
+
+
+class PauseInAJamWithDefaultBuffers(PauseInAJamOnEthernet):
+    SOCKET_BYTES = None
+
+
+class PauseWithGrants(Jam):
+    """The hot target is paused after it has granted all that it will, and before that is sent."""
+
+    SOCKET_BYTES = None
+    PROCESSES = PROCESSES
+    MEMORY_BYTES = "8M"
+    PACKETS = "true"
+    # One of its connections must come to hold more than this.
+    LEAST_BYTES = 2048
+    MOST_ROUNDS = 10
+
+    def test_its_kernel_takes_all(self):
+        # Otherwise a buffer that has been read quickly would happen to be large enough.
+        shell(f"{SET_UP} && echo 0 >/proc/sys/net/ipv4/tcp_moderate_rcvbuf && {self.PACKETS}")
+        load = self.start_load(self.PROCESSES, RELAY_MEMORY_BYTES=self.MEMORY_BYTES)
+        target, *senders = load.hear("pid")
+        for _ in range(self.MOST_ROUNDS):
+            self.watch(0.5)
+            held_bytes = self.pause_with_grants(target, senders)
+            print("a connection of the paused target held", held_bytes)
+            if held_bytes > self.LEAST_BYTES:
+                break
+        self.assert_finishes(load)
+        self.assertGreater(held_bytes, self.LEAST_BYTES, "too little was granted to test anything")
+
+    def pause_with_grants(self, target, senders):
+        with contextlib.ExitStack() as pause:
+            with paused(senders):
+                time.sleep(0.5)
+                pause.enter_context(paused([target]))
+            self.watch(PAUSE_S)
+            self.assert_kernels_took_all()
+            inodes = programs.socket_inodes(target)
+            return max(each.unread for each in connections() if each.inode in inodes)
+
+
+class PauseWithGrantsInSmallBuffers(PauseWithGrants):
+    SOCKET_BYTES = "34K"
+    PACKETS = SMALL_PACKETS
+
+
+class PauseWithALargeGrant(PauseWithGrants):
+    PROCESSES = 2
+    MEMORY_BYTES = "32M"
+    # Linux's own size for a buffer.
+    LEAST_BYTES = 128 << 10
+
+
+class PauseWithALargeGrantInSmallPackets(PauseWithALargeGrant):
+    PACKETS = SMALL_PACKETS
 
 
 def enter_own_network():
