@@ -20,11 +20,6 @@ std::size_t cap_under(std::size_t bound_bytes, std::size_t default_cap) {
   return std::clamp(in_proportion / page_bytes * page_bytes, default_cap, max_buffer_bytes);
 }
 
-/// The largest ring that takes no more pages than this one.
-std::size_t fill_pages(std::size_t ring_bytes) {
-  return ring_mapping_bytes({.ring_bytes = ring_bytes}) - ring_overhead_bytes;
-}
-
 std::size_t unless_overridden(std::size_t derived, std::size_t override) {
   return override != 0 ? override : derived;
 }
@@ -36,7 +31,7 @@ BufferScale::BufferScale(std::size_t bound_bytes, std::size_t max_item_bytes,
     : bound_bytes_(bound_bytes),
       record_bytes_(max_item_bytes + sizeof(detail::Tag)),
       overrides_(overrides),
-      max_ring_bytes_(cap_under(bound_bytes, max_ring_bytes) - ring_overhead_bytes),
+      max_ring_bytes_(cap_under(bound_bytes, max_ring_bytes)),
       max_socket_bytes_(cap_under(bound_bytes, max_socket_bytes)) {}
 
 BufferSizes BufferScale::at(std::size_t unit_bytes) const {
@@ -49,15 +44,14 @@ BufferSizes BufferScale::at(std::size_t unit_bytes) const {
       unless_overridden(std::clamp(std::bit_floor(socket / 6), min_frame_bytes, max_frame_bytes),
                         overrides_.frame_bytes);
   const std::size_t ring = unless_overridden(
-      fill_pages(std::clamp(unit_bytes, min_ring_bytes, max_ring_bytes_)), overrides_.ring_bytes);
+      std::clamp(unit_bytes, min_ring_bytes, max_ring_bytes_), overrides_.ring_bytes);
   const std::size_t block =
-      unless_overridden(std::min(ring / blocks_per_ring, max_block_bytes), overrides_.block_bytes);
+      unless_overridden(std::min(ring / knob("BLOCKS", blocks_per_ring), max_block_bytes), overrides_.block_bytes);
 
   BufferSizes sizes{.block_bytes = std::max(block, record_bytes_),
                     .frame_bytes = std::max(frame, record_bytes_),
                     .socket_bytes = socket};
   sizes.ring_bytes = std::max(ring, min_blocks_per_ring * sizes.block_bytes);
-  if (overrides_.ring_bytes == 0) sizes.ring_bytes = fill_pages(sizes.ring_bytes);
   return sizes;
 }
 

@@ -17,6 +17,8 @@ class GroupDemand {
  public:
   GroupDemand(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric, int group)
       : grid_(grid), tree_bytes_(tree_bytes), fabric_(fabric), group_(group), hops_(grid.hops()) {
+    const Groups& groups = grid.groups();
+    widest_pool_ = std::min(groups.node_of({group, 0}).width(), std::max(groups.width_of(group), groups.count()));
     for (int hop = 0; hop < hops_; ++hop) row_bytes_[hop] = table_bytes_per_link(grid, hop, group);
   }
 
@@ -27,7 +29,9 @@ class GroupDemand {
     for (int hop = 0; hop < hops_; ++hop) {
       const LinkCount links = grid_.links(hop, seat);
       if (!repeats_first_peers(hop)) demand.neighbours += links.to_others();
-      demand.ring_links += links.on_node;
+      // A process shares in its own pool even if it does not write to it.
+      demand.ring_links += links.on_node + (links.on_node > 0 && !links.to_itself ? 1 : 0);
+      if (links.on_node > 0) demand.widest_pool = widest_pool_;
       demand.tcp_links += links.over_network();
       demand.table_bytes += links.total * row_bytes_[hop];
     }
@@ -41,12 +45,13 @@ class GroupDemand {
   Fabric fabric_;
   int group_;
   int hops_;
+  int widest_pool_;
   std::array<std::size_t, max_hops> row_bytes_{};
 };
 
 /// Whether `one` needs at least the memory of `other`, whatever the buffer sizes.
 bool covers(const Demand& one, const Demand& other) {
-  return one.ring_links >= other.ring_links && one.tcp_links >= other.tcp_links &&
+  return one.ring_links >= other.ring_links && one.widest_pool >= other.widest_pool && one.tcp_links >= other.tcp_links &&
          one.fixed_bytes() >= other.fixed_bytes();
 }
 
@@ -57,7 +62,7 @@ std::size_t full_shares(int tcp_links, const BufferSizes& buffers) {
 }  // namespace
 
 MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers, std::size_t bound_bytes) {
-  MemoryUse use{.ring_link_bytes = demand.ring_links * ring_link_footprint(buffers),
+  MemoryUse use{.ring_link_bytes = demand.ring_links * shared_link_footprint(buffers, demand.widest_pool),
                 .table_bytes = demand.table_bytes,
                 .tree_bytes = demand.tree_bytes,
                 .fabric_bytes = demand.fabric_bytes,
@@ -74,7 +79,7 @@ std::vector<std::size_t> tree_bytes_by_rank(const Shape& shape) {
     const auto parent = tree_position(shape, rank).parent;
     if (!parent) continue;
     const std::size_t link_bytes = shape.share_node(rank, *parent)
-                                       ? ring_link_footprint(tree_link_buffers)
+                                       ? shared_link_footprint(tree_link_buffers, 1)
                                        : GatewaySizes::for_notes(1, tree_link_buffers.frame_bytes).footprint();
     bytes[rank] += link_bytes;
     bytes[*parent] += link_bytes;

@@ -15,6 +15,8 @@ struct Demand {
   int neighbours = 0;
   /// Links to itself count among these.
   int ring_links = 0;
+  /// No pool that it maps has more writers.
+  int widest_pool = 0;
   int tcp_links = 0;
   std::size_t table_bytes = 0;
   std::size_t tree_bytes = 0;

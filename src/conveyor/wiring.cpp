@@ -1,9 +1,10 @@
 #include "conveyor/wiring.hpp"
 
 #include "link/footprint.hpp"
-#include "link/ring_link.hpp"
+#include "link/shared_link.hpp"
 #include "link/tcp_stream.hpp"
 #include "os/cores.hpp"
+#include "porter/knob.hpp"
 
 namespace relay {
 namespace {
@@ -12,7 +13,7 @@ class DeadLink final : public Link {
  public:
   void begin(const Cargo&) override {}
   std::span<std::byte> reserve() override { return {}; }
-  void send(std::size_t, SendReason) override {}
+  Holding send(std::size_t, SendReason) override { return Holding::nothing; }
   std::span<const std::byte> peek() override { return {}; }
   void release(std::size_t) override {}
 };
@@ -47,23 +48,35 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       is_hop_cold_(find_cold_hops(process, generation, plan, routes)) {
   check_built(plan.fabric());
   std::vector<LinkOrder> orders;
-  const auto order = [&](LinkId id) {
-    if (id.peer == generation.self) return;
-    orders.push_back({id, RingLink::shared_bytes(buffers_of(id))});
+  const auto order = [&](int hop, std::span<const Rank> peers) {
+    const auto memory = make_pool(hop, peers);
+    for (const Rank peer : peers) {
+      if (peer != generation.self) orders.push_back({{hop, peer}, is_remote(peer) ? nullptr : memory});
+    }
   };
-  for (const Rank peer : WaveLinks::peers_of(tree)) order({LinkId::tree, peer});
-  for (int hop = 0; hop < plan.hops(); ++hop) {
-    for (const Rank peer : routes.hops[hop].peers) order({hop, peer});
-  }
+  order(LinkId::tree, WaveLinks::peers_of(tree));
+  for (int hop = 0; hop < plan.hops(); ++hop) order(hop, routes.hops[hop].peers);
   parts_ = process.connect_links(generation, conveyor, plan.fingerprint(), orders);
 }
 
+std::shared_ptr<const os::Descriptor> Wiring::make_pool(int hop, std::span<const Rank> peers) {
+  std::vector<Rank> writers{peers.begin(), peers.end()};
+  std::erase_if(writers, std::bind_front(&Wiring::is_remote, this));
+  if (writers.empty()) return nullptr;
+  const BufferSizes& buffers = buffers_of(hop);
+  auto memory = std::make_shared<os::Descriptor>(
+      os::make_shared_memory(SharedPool::bytes_for(writers.size(), buffers)));
+  pools_[hop] = std::make_shared<SharedPool>(os::Mapping::shared(*memory), writers, buffers);
+  return memory;
+}
+
+bool Wiring::is_remote(Rank peer) const {
+  return !generation_.shape.share_node(generation_.self, peer);
+}
+
 LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
-  LinkSet set;
-  const auto is_remote = [&](Rank peer) {
-    return !generation_.shape.share_node(generation_.self, peer);
-  };
-  const auto remote_count = static_cast<int>(std::ranges::count_if(peers, is_remote));
+  LinkSet set{.pool = pools_[hop]};
+  const auto remote_count = static_cast<int>(std::ranges::count_if(peers, std::bind_front(&Wiring::is_remote, this)));
   std::size_t credit_bytes = 0;
   if (parts_ && remote_count > 0) {
     const Gateway::Settings settings = gateway_settings(hop, remote_count);
@@ -76,7 +89,7 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
     } else if (is_remote(peer)) {
       set.links.push_back(make_network_link({hop, peer}, *set.gateway, credit_bytes));
     } else {
-      set.links.push_back(make_ring_link({hop, peer}));
+      set.links.push_back(make_shared_link({hop, peer}));
     }
   }
   return set;
@@ -92,21 +105,21 @@ Gateway::Settings Wiring::gateway_settings(int hop, int links) const {
           .patience = Patience{process_.waiter().crowding()}.longest()};
 }
 
-std::unique_ptr<Link> Wiring::make_ring_link(LinkId id) {
-  const BufferSizes& buffers = buffers_of(id);
-  std::unique_ptr<RingLink> ring;
-  if (id.peer == generation_.self) {
-    ring = std::make_unique<RingLink>(buffers);
-  } else {
-    LinkParts parts = std::move(parts_->at(id));
-    ring = std::make_unique<RingLink>(
-        os::Mapping::shared(parts.shared_memory, RingLink::shared_bytes(buffers)),
-        generation_.self < id.peer ? RingLink::End::first : RingLink::End::second, buffers,
-        process_.doorbell_of(generation_.roster.members[id.peer], parts));
-  }
-  if (id.hop != LinkId::tree && process_.waiter().crowding() > 1) ring->send_in_batches();
-  if (id.hop != LinkId::tree && is_hop_cold_[id.hop]) ring->expect_cold_caches();
-  return ring;
+std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
+  const BufferSizes& buffers = buffers_of(id.hop);
+  const bool carries_items = id.hop != LinkId::tree;
+  const SharedLink::Settings settings{
+      .block_bytes = buffers.block_bytes,
+      .sends_in_batches = carries_items && process_.waiter().crowding() > 1,
+      .outlasts_the_cache = carries_items && is_hop_cold_[id.hop] && knob("STAGE", 1)};
+  const SharedLink::End self{generation_.self, pools_[id.hop]};
+  if (id.peer == generation_.self) return std::make_unique<SharedLink>(self, self, nullptr, settings);
+
+  LinkParts parts = std::move(parts_->at(id));
+  const SharedLink::End peer{
+      id.peer, std::make_shared<SharedPool>(os::Mapping::shared(parts.pool), buffers)};
+  return std::make_unique<SharedLink>(
+      self, peer, process_.doorbell_of(generation_.roster.members[id.peer], parts), settings);
 }
 
 std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
@@ -148,8 +161,8 @@ std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> conn
   return adapter_->make_stream(std::move(connection));
 }
 
-const BufferSizes& Wiring::buffers_of(LinkId id) const {
-  return id.hop == LinkId::tree ? tree_link_buffers : plan_.buffers();
+const BufferSizes& Wiring::buffers_of(int hop) const {
+  return hop == LinkId::tree ? tree_link_buffers : plan_.buffers();
 }
 
 }  // namespace relay

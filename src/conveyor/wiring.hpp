@@ -1,4 +1,4 @@
-// Turns a conveyor's plan into real links: rings to the neighbours on this node, TCP or UCX to the
+// Turns a conveyor's plan into real links: shared memory to the neighbours on this node, TCP or UCX to the
 // others.
 #pragma once
 
@@ -26,11 +26,14 @@ class Wiring {
   bool has_sockets() const { return has_sockets_; }
 
  private:
+  /// Returns its memory, or null if no peer is on this node.
+  std::shared_ptr<const os::Descriptor> make_pool(int hop, std::span<const Rank> peers);
+  bool is_remote(Rank peer) const;
   Gateway::Settings gateway_settings(int hop, int links) const;
-  std::unique_ptr<Link> make_ring_link(LinkId id);
+  std::unique_ptr<Link> make_shared_link(LinkId id);
   std::unique_ptr<Link> make_network_link(LinkId id, Gateway& gateway, std::size_t credit_bytes);
   std::unique_ptr<Stream> make_fabric_stream(std::unique_ptr<Channel> connection);
-  const BufferSizes& buffers_of(LinkId id) const;
+  const BufferSizes& buffers_of(int hop) const;
 
   Process& process_;
   const Generation& generation_;
@@ -38,6 +41,8 @@ class Wiring {
   std::unique_ptr<Adapter>& adapter_;
   std::optional<Rank> parent_;
   std::vector<bool> is_hop_cold_;
+  /// By hop.
+  std::map<int, std::shared_ptr<SharedPool>> pools_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   bool has_sockets_ = false;
 };

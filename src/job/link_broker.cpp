@@ -11,10 +11,10 @@ namespace {
 
 constexpr Duration look_interval = 250ms;
 
-/// Within a node, each end sends its doorbell's two descriptors, and the dialler adds the memory.
+/// Within a node, each end sends its doorbell's two descriptors, and its pool.
 LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
   descriptors.resize(3);
-  return {.shared_memory = std::move(descriptors[2]),
+  return {.pool = std::move(descriptors[2]),
           .doorbell_memory = std::move(descriptors[0]),
           .doorbell_bell = std::move(descriptors[1])};
 }
@@ -29,33 +29,33 @@ void LinkBroker::order(ConveyorId conveyor, std::uint64_t plan, const std::vecto
                        Time now) {
   conveyor_ = conveyor;
   plan_ = plan;
-  ordered_.clear();
+  ordered_ = links;
   for (const LinkOrder& link : links) {
     const Rank peer = link.id.peer;
-    ordered_.push_back(link.id);
     if (peer < generation_.self) continue;
 
     Hello hello = hello_to(peer, Purpose::link, generation_);
     hello.link = {conveyor, link.id.hop, plan};
     const os::Address address = address_of(peer, generation_);
-    os::Descriptor memory;
-    Line::Extras extras;
-    if (address.is_local()) {
-      memory = os::make_shared_memory(link.shared_bytes);
-      extras.descriptors = doorbell_.descriptors();
-      extras.descriptors.push_back(memory.number());
-    }
-    calls_.emplace(link.id, Call{{switchboard_, address, hello, extras}, std::move(memory), now});
+    calls_.emplace(link.id,
+                   Call{{switchboard_, address, hello, {.descriptors = descriptors_for(link)}}, now});
     lookout_.watch(peer, now);
   }
   switchboard_.wake_by(now);
 }
 
+std::vector<int> LinkBroker::descriptors_for(const LinkOrder& link) const {
+  if (!link.pool) return {};
+  std::vector<int> descriptors = doorbell_.descriptors();
+  descriptors.push_back(link.pool->number());
+  return descriptors;
+}
+
 std::optional<std::map<LinkId, LinkParts>> LinkBroker::collect() {
-  if (!std::ranges::all_of(ordered_, [&](LinkId id) { return finished_.contains(id); })) {
-    return std::nullopt;
-  }
+  const auto is_finished = [&](const LinkOrder& link) { return finished_.contains(link.id); };
+  if (!std::ranges::all_of(ordered_, is_finished)) return std::nullopt;
   conveyor_.reset();
+  ordered_.clear();
   return std::exchange(finished_, {});
 }
 
@@ -63,9 +63,9 @@ void LinkBroker::welcome(Rank rank, const LinkRequest& request, std::unique_ptr<
   Visit visit{.plan = request.plan};
   if (channel->socket().is_local()) {
     visit.parts = parts_from(channel->take_descriptors());
-    tell(*channel, Accepted{}, doorbell_.descriptors());
   } else {
     tell(*channel, Accepted{});
+    visit.is_answered = true;
   }
   visit.channel = std::move(channel);
   visits_.insert_or_assign({request.conveyor, {request.hop, rank}}, std::move(visit));
@@ -76,6 +76,7 @@ void LinkBroker::step(Time now) {
     calls_.clear();
     visits_.clear();
     finished_.clear();
+    ordered_.clear();
   }
   sweep(calls_, [&](auto& entry) { return continue_call(entry.first, entry.second, now); });
   sweep(visits_, [&](auto& entry) {
@@ -88,9 +89,8 @@ bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
     if (!std::holds_alternative<Accepted>(*message)) continue;
     std::unique_ptr<Channel> channel = call.line.release();
     LinkParts& parts = finished_[id];
-    if (call.shared_memory) {
+    if (channel->socket().is_local()) {
       parts = parts_from(channel->take_descriptors());
-      parts.shared_memory = std::move(call.shared_memory);
     } else {
       channel->leave_poller();
       parts.connection = std::move(channel);
@@ -114,7 +114,13 @@ bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
 }
 
 bool LinkBroker::continue_visit(ConveyorId conveyor, LinkId id, Visit& visit, Time now) {
-  if (visit.channel) {
+  if (!visit.is_answered && conveyor == conveyor_ && visit.plan == plan_) {
+    const auto order = std::ranges::find(ordered_, id, &LinkOrder::id);
+    if (order == ordered_.end()) return false;
+    tell(*visit.channel, Accepted{}, descriptors_for(*order));
+    visit.is_answered = true;
+  }
+  if (visit.channel && visit.is_answered) {
     if (!visit.channel->flush()) {
       switchboard_.wake_by(now + 2ms);
       return false;

@@ -15,14 +15,14 @@ namespace relay {
 
 struct LinkOrder {
   LinkId id;
-  /// For a peer on this node, if this process dials: the link's shared memory.
-  std::size_t shared_bytes = 0;
+  /// For a peer on this node: the memory that it is to write into.
+  std::shared_ptr<const os::Descriptor> pool;
 };
 
 /// What a link is built from: a connection, or else the other three.
 struct LinkParts {
   std::unique_ptr<Channel> connection;
-  os::Descriptor shared_memory;
+  os::Descriptor pool;
   os::Descriptor doorbell_memory;
   os::Descriptor doorbell_bell;
 };
@@ -44,7 +44,6 @@ class LinkBroker {
  private:
   struct Call {
     Line line;
-    os::Descriptor shared_memory;
     Time last_look;
     /// For how long this process has been running and has seen no connection stand.
     Duration unanswered{};
@@ -52,11 +51,14 @@ class LinkBroker {
 
   struct Visit {
     std::uint64_t plan = 0;
+    /// A neighbour is answered only once there is a pool to give it.
+    bool is_answered = false;
     /// Until the answer has been sent.
     std::unique_ptr<Channel> channel;
     LinkParts parts;
   };
 
+  std::vector<int> descriptors_for(const LinkOrder& link) const;
   /// Both return whether the link is now among the finished.
   bool continue_call(LinkId id, Call& call, Time now);
   bool continue_visit(ConveyorId conveyor, LinkId id, Visit& visit, Time now);
@@ -68,7 +70,7 @@ class LinkBroker {
 
   std::optional<ConveyorId> conveyor_;
   std::uint64_t plan_ = 0;
-  std::vector<LinkId> ordered_;
+  std::vector<LinkOrder> ordered_;
   std::map<LinkId, Call> calls_;
   std::map<std::pair<ConveyorId, LinkId>, Visit> visits_;
   std::map<LinkId, LinkParts> finished_;

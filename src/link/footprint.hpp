@@ -19,22 +19,21 @@ constexpr std::size_t round_up(std::size_t bytes, std::size_t unit) {
   return (bytes + unit - 1) / unit * unit;
 }
 
-/// A ring's counters, and the slack behind its last window.
-inline constexpr std::size_t ring_overhead_bytes = 512;
-
-/// One direction of a shared-memory link. A link maps two, shared between its two ends; a link
-/// from a process to itself maps one.
-constexpr std::size_t ring_mapping_bytes(const BufferSizes& sizes) {
-  return round_up(sizes.ring_bytes + ring_overhead_bytes, page_bytes);
-}
-
 /// See porter/stage.hpp.
 inline constexpr std::size_t stage_bytes = 1280;
 
-constexpr std::size_t ring_link_footprint(const BufferSizes& sizes) {
+/// A link within a node, in a process that has so many of those on one hop. Everyone who writes to
+/// a pool maps all of it, which takes page tables.
+constexpr std::size_t shared_link_footprint(const BufferSizes& sizes, std::size_t links) {
   constexpr std::size_t object_bytes = 1024;
+  constexpr std::size_t queue_bytes = 1024;
+  constexpr std::size_t block_overhead_bytes = 72;
+  constexpr std::size_t mapped_per_table_byte = 512;
   constexpr std::size_t peer_doorbell_bytes = page_bytes / 2;
-  return ring_mapping_bytes(sizes) + peer_doorbell_bytes + stage_bytes + object_bytes;
+  const std::size_t share_bytes =
+      sizes.ring_bytes + sizes.ring_bytes / sizes.block_bytes * block_overhead_bytes + queue_bytes;
+  return share_bytes + share_bytes * links / mapped_per_table_byte + peer_doorbell_bytes +
+         stage_bytes + object_bytes;
 }
 
 // A UCX link spends what the kernel would hold for a TCP link on its inbox and, over UCX's TCP

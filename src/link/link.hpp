@@ -37,6 +37,13 @@ enum class SendReason : std::uint8_t {
   last,     ///< No more is known to be coming, so nobody further on should wait for it.
 };
 
+/// What a link is keeping from its peer's notice after a send, until more has joined it.
+enum class Holding : std::uint8_t {
+  nothing,
+  begun,      ///< Only what was just sent.
+  continued,  ///< Earlier blocks too.
+};
+
 enum class LinkFault : std::uint8_t {
   none,
   closed,      ///< The peer has let go of the link, and all that it sent has been read.
@@ -69,12 +76,13 @@ class Link {
   virtual std::span<std::byte> reserve() = 0;
   /// Sends the front of the room last reserved, and gives up the rest. With no bytes, it needs no
   /// room, and only the reason counts.
-  virtual void send(std::size_t bytes, SendReason reason) = 0;
+  virtual Holding send(std::size_t bytes, SendReason reason) = 0;
   /// Carries on with earlier sends. Returns whether they have all left this process.
   virtual bool drain() { return true; }
 
-  /// False if what has arrived can wait, in which case the peer will say when it can't.
-  virtual bool is_pressing() const { return true; }
+  /// False if what has arrived can wait, in which case the peer will say when it can't. It may say
+  /// so only once, for all the links of its hop.
+  virtual bool is_pressing() { return true; }
   /// The oldest records not yet released, or none for now.
   virtual std::span<const std::byte> peek() = 0;
   /// Whether the peer had said, by the last peek(), that more is coming than has arrived.

@@ -43,11 +43,17 @@ Mapping::~Mapping() {
 }
 
 Mapping Mapping::shared(const Descriptor& memory, std::size_t bytes) {
+  Mapping mapping = shared(memory);
+  if (mapping.bytes_.size() != bytes) {
+    throw Error(concat("a peer's shared memory has ", mapping.bytes_.size(), " bytes, not ", bytes));
+  }
+  return mapping;
+}
+
+Mapping Mapping::shared(const Descriptor& memory) {
   struct stat status {};
   if (::fstat(memory.number(), &status) != 0) throw_system_error("inspect shared memory");
-  if (static_cast<std::size_t>(status.st_size) != bytes) {
-    throw Error(concat("a peer's shared memory has ", status.st_size, " bytes, not ", bytes));
-  }
+  const auto bytes = static_cast<std::size_t>(status.st_size);
   constexpr int flags = MAP_SHARED | MAP_POPULATE;
   return {::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags, memory.number(), 0), bytes};
 }

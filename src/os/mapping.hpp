@@ -22,6 +22,7 @@ class Mapping {
 
   /// Throws if the memory is not of this size.
   static Mapping shared(const Descriptor& memory, std::size_t bytes);
+  static Mapping shared(const Descriptor& memory);
   /// On huge pages, as far as they fit inside it and the system gives them.
   static Mapping anonymous(std::size_t bytes);
 

@@ -8,7 +8,6 @@
 namespace relay {
 namespace {
 
-constexpr int patiences_per_chain = 4;
 constexpr Duration shortest_look_interval = 50us;
 constexpr Duration longest_look_interval = 100ms;
 
@@ -70,11 +69,6 @@ Time Gateway::release_chains() {
   int soon_free = pool_.free_count() - empty_links_;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
-    if (link->blocks_held_back() > 0) {
-      const Time due = link->held_since_ + patiences_per_chain * settings_.patience;
-      if (now_ >= due) link->stop_holding_back();
-      next = std::min(next, due);
-    }
     const int on_their_way = link->due_blocks_ + link->leaving_.size();
     if (const Time stall = link->due_since_ + settings_.patience; on_their_way > 0 && now_ < stall) {
       soon_free += on_their_way;

@@ -11,6 +11,7 @@
 #include <memory>
 #include <vector>
 
+#include "link/shared_pool.hpp"
 #include "porter/network_link.hpp"
 
 namespace relay {
@@ -21,8 +22,7 @@ class Gateway {
     GatewaySizes sizes;
     /// About what this end sends. It reads packed blocks either way.
     bool may_pack = false;
-    /// A link that has not moved for this long is no longer waited for, and no full block is held
-    /// back for more than four times this.
+    /// A link that has not moved for this long is no longer waited for.
     Duration patience = 100ms;
     /// If not, credit alone bounds what the kernel holds, and every peer must have these sizes.
     bool counts_acknowledgements = true;
@@ -86,6 +86,8 @@ class Gateway {
 /// One hop's links, or the tree's. Those to other nodes belong to the gateway.
 struct LinkSet {
   std::unique_ptr<Gateway> gateway;
+  /// What the others write into.
+  std::shared_ptr<SharedPool> pool;
   std::vector<std::unique_ptr<Link>> links;
 };
 

@@ -61,21 +61,20 @@ std::span<std::byte> NetworkLink::reserve() {
   return tail_->memory.subspan(Block::records_offset + filled_bytes, records * cargo_.record_bytes);
 }
 
-void NetworkLink::send(std::size_t bytes, SendReason reason) {
+Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
   has_more_ = reason != SendReason::last;
   if (bytes > 0) {
     tail_->payload = {tail_->payload.data(), tail_->payload.size() + bytes};
     if (tail_->payload.size() + cargo_.record_bytes > gateway_.sizes().block_bytes) {
-      if (blocks_held_back() == 0) held_since_ = gateway_.now();
       chain_.push(*std::exchange(tail_, nullptr));
     }
   }
-  if (reason == SendReason::full) {
-    if (blocks_held_back() >= gateway_.sizes().burst) stop_holding_back();
-    return;
+  if (reason == SendReason::full && blocks_held_back() < gateway_.sizes().burst) {
+    return blocks_held_back() == 1 ? Holding::begun : Holding::continued;
   }
   stop_holding_back();
   is_tail_due_ = tail_ != nullptr && !tail_->payload.empty();
+  return Holding::nothing;
 }
 
 bool NetworkLink::drain() {

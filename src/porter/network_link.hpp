@@ -26,7 +26,7 @@ class NetworkLink final : public Link {
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
   bool outlasts_the_cache() const override;
   std::span<std::byte> reserve() override;
-  void send(std::size_t bytes, SendReason reason) override;
+  Holding send(std::size_t bytes, SendReason reason) override;
   bool drain() override;
   std::span<const std::byte> peek() override;
   bool has_more() const override { return peer_has_more_; }
@@ -84,7 +84,6 @@ class NetworkLink final : public Link {
   BlockChain chain_;
   /// At the chain's front.
   int due_blocks_ = 0;
-  Time held_since_ = never;
   /// When its backlog began, or last shrank.
   Time due_since_{};
   BlockChain leaving_;

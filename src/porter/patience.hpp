@@ -23,6 +23,8 @@ class Patience {
     return std::min(per_window_ * static_cast<Duration::rep>(windows), longest_);
   }
   Duration longest() const { return longest_; }
+  /// How long a full block may wait for others to join it.
+  Duration for_a_batch() const { return 4 * longest_; }
 
  private:
   Duration per_window_;

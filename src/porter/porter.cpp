@@ -22,6 +22,7 @@ void read_ahead(std::span<const std::byte> records) {
 Porter::Porter(HopRoutes routes, LinkSet links, int crowding)
     : routes_(std::move(routes)),
       gateway_(std::move(links.gateway)),
+      pool_(std::move(links.pool)),
       links_(std::move(links.links)),
       crowding_(crowding),
       patience_(crowding),
@@ -37,6 +38,8 @@ Porter::Porter(HopRoutes routes, LinkSet links, int crowding)
 void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   taken_in_earlier_epochs_ = taken();
   sent_bytes_ = 0;
+  // A peer that began earlier may have pressed already.
+  is_reading_ = true;
   cargo_ = {epoch, item_bytes, item_bytes + routes_.tag_bytes};
   open_windows_ = 0;
   sent_in_turn_bytes_ = 0;
@@ -90,21 +93,25 @@ Time Porter::flush(bool is_more_coming) {
 }
 
 Time Porter::serve() {
+  if (pool_) pool_->wake_writers();
   return gateway_ ? gateway_->serve() : never;
 }
 
 Time Porter::send_overdue_windows() {
-  if (open_windows_ == 0) return never;
+  if (is_flushed_) return never;
   const Duration longest_wait = patience_.for_one_of(open_windows_);
   Time next_due = never;
   for (std::size_t link = 0; link < links_.size(); ++link) {
-    if (filled_bytes(link) == 0) continue;
-    Time& waiting_since = outgoing_[link].waiting_since;
-    waiting_since = std::min(waiting_since, now_);
-    if (waiting_since + longest_wait <= now_) {
+    Outgoing& outgoing = outgoing_[link];
+    Time due = outgoing.held_since == never ? never : outgoing.held_since + patience_.for_a_batch();
+    if (filled_bytes(link) > 0) {
+      outgoing.waiting_since = std::min(outgoing.waiting_since, now_);
+      due = std::min(due, outgoing.waiting_since + longest_wait);
+    }
+    if (due <= now_) {
       send_window(link, SendReason::overdue);
     } else {
-      next_due = std::min(next_due, waiting_since + longest_wait);
+      next_due = std::min(next_due, due);
     }
   }
   return next_due;
@@ -231,12 +238,15 @@ void Porter::send_window(std::size_t link, SendReason reason) {
   const std::size_t bytes = filled_bytes(link);
   if (Stage* const stage = outgoing_[link].stage) stage->close(windows_[link].next);
   if (outgoing_[link].window_start != nullptr) --open_windows_;
-  links_[link]->send(bytes, reason);
+  const Holding holding = links_[link]->send(bytes, reason);
   sent_in_turn_bytes_ += bytes;
   sent_bytes_ += bytes;
   loads_[link].sent_bytes += bytes;
   windows_[link] = {};
-  outgoing_[link] = {.has_promised_more = reason != SendReason::last};
+  const Time held_since = holding == Holding::nothing ? never
+                          : holding == Holding::begun ? now_
+                                                      : std::min(outgoing_[link].held_since, now_);
+  outgoing_[link] = {.held_since = held_since, .has_promised_more = reason != SendReason::last};
 }
 
 template <std::size_t ItemBytes>

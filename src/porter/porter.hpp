@@ -90,6 +90,8 @@ class Porter {
     std::byte* window_start = nullptr;
     /// When flush() first saw something in the window.
     Time waiting_since = never;
+    /// When the link began to hold full blocks back.
+    Time held_since = never;
     /// The peer has been told that more is coming.
     bool has_promised_more = false;
     /// Set while the window is on the link's stage.
@@ -115,6 +117,7 @@ class Porter {
 
   HopRoutes routes_;
   std::unique_ptr<Gateway> gateway_;
+  std::shared_ptr<SharedPool> pool_;
   std::vector<std::unique_ptr<Link>> links_;
   int crowding_;
   Patience patience_;

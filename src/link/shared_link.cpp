@@ -1,0 +1,132 @@
+#include "link/shared_link.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace relay {
+
+SharedLink::SharedLink(const End& self, const End& peer,
+                       std::shared_ptr<const Doorbell> peers_doorbell, const Settings& settings)
+    : settings_(settings),
+      peers_doorbell_(std::move(peers_doorbell)),
+      out_{peer.pool, peer.pool->place_of(self.rank)},
+      in_{self.pool, self.pool->place_of(peer.rank)} {
+  in_.pool->set_doorbell(in_.place, peers_doorbell_);
+}
+
+SharedLink::~SharedLink() {
+  out_.queue->is_closed.store(true);
+  press_peer();
+}
+
+/// Both ends start again at the front of the block that they are in.
+void SharedLink::begin(const Cargo& cargo) {
+  cargo_ = cargo;
+  block_records_ = settings_.block_bytes / cargo.record_bytes;
+  has_announced_cargo_ = false;
+  out_.records_in_block = 0;
+  in_.records_in_block = 0;
+}
+
+std::span<std::byte> SharedLink::reserve() {
+  if (fault_ != LinkFault::none) return {};
+  if (out_.block == nullptr && !take_block()) {
+    if (out_.queue->waiting.load() == out_.blocks + 1) return {};
+    out_.pool->wait_for_room(out_.place, out_.blocks);
+    press_peer();
+    if (!take_block()) return {};
+  }
+  return {out_.block + out_.records_in_block * cargo_.record_bytes,
+          (block_records_ - out_.records_in_block) * cargo_.record_bytes};
+}
+
+bool SharedLink::take_block() {
+  // Pairs with the store in SharedPool::free_block().
+  const std::uint64_t freed = out_.queue->freed_blocks.load();
+  if (out_.blocks - freed >= out_.pool->longest_queue()) return false;
+  std::optional block = SharedPool::own_block(out_.place);
+  if (freed >= own_block_free_at_) {
+    own_block_free_at_ = out_.blocks + 1;
+  } else {
+    block = out_.pool->take_shared_block();
+    if (!block) return false;
+  }
+  // The next store of written_records publishes this.
+  out_.pool->entry(out_.place, out_.blocks) = *block;
+  out_.block = out_.pool->memory_of(*block);
+  if (out_.queue->waiting.load(std::memory_order_relaxed) != 0) out_.queue->waiting.store(0);
+  return true;
+}
+
+Holding SharedLink::send(std::size_t bytes, SendReason reason) {
+  SharedPool::Queue& queue = *out_.queue;
+  if (!std::exchange(has_announced_cargo_, true)) {
+    // The store of written_records publishes these.
+    queue.epoch.store(cargo_.epoch, std::memory_order_relaxed);
+    queue.item_bytes.store(cargo_.item_bytes, std::memory_order_relaxed);
+  }
+  const std::uint64_t blocks_before = out_.blocks;
+  move_on(out_, bytes);
+  // These pair with the loads in look_for_records(): a reader that sees the end of a stream sees all
+  // its records. The second also orders them before the look at the peer's flag and doorbell.
+  queue.written_records.store(out_.records, std::memory_order_release);
+  queue.has_more.store(reason != SendReason::last);
+
+  if (reason == SendReason::full && settings_.sends_in_batches) {
+    const std::uint64_t freed = queue.freed_blocks.load(std::memory_order_relaxed);
+    if (out_.blocks - freed + 1 < out_.pool->longest_queue() && !out_.pool->is_nearly_full()) {
+      return std::max(freed, pressed_blocks_) >= blocks_before ? Holding::begun : Holding::continued;
+    }
+  }
+  press_peer();
+  return Holding::nothing;
+}
+
+void SharedLink::press_peer() {
+  pressed_blocks_ = out_.blocks;
+  out_.pool->press();
+  if (peers_doorbell_) peers_doorbell_->ring();
+}
+
+std::span<const std::byte> SharedLink::peek() {
+  if (written_records_ == in_.records) look_for_records();
+  if (written_records_ == in_.records) return {};
+  if (in_.block == nullptr) in_.block = in_.pool->memory_of(in_.pool->entry(in_.place, in_.blocks));
+  const auto records = std::min<std::uint64_t>(written_records_ - in_.records,
+                                               block_records_ - in_.records_in_block);
+  return {in_.block + in_.records_in_block * cargo_.record_bytes, records * cargo_.record_bytes};
+}
+
+void SharedLink::release(std::size_t bytes) {
+  if (move_on(in_, bytes)) in_.pool->free_block(in_.place);
+}
+
+bool SharedLink::move_on(Cursor& cursor, std::size_t bytes) const {
+  const std::size_t records = bytes / cargo_.record_bytes;
+  cursor.records += records;
+  cursor.records_in_block += records;
+  if (cursor.records_in_block < block_records_) return false;
+  ++cursor.blocks;
+  cursor.block = nullptr;
+  cursor.records_in_block = 0;
+  return true;
+}
+
+void SharedLink::look_for_records() {
+  const SharedPool::Queue& queue = *in_.queue;
+  // In this order, so that nothing sent before the close, or the end of a stream, is missed.
+  const bool is_closed = queue.is_closed.load();
+  has_more_ = queue.has_more.load();
+  const std::uint64_t written = queue.written_records.load();
+  if (written == in_.records) {
+    if (is_closed) fault_ = LinkFault::closed;
+  } else if (queue.epoch.load(std::memory_order_relaxed) != cargo_.epoch) {
+    // The peer has started the next epoch, and these records will keep.
+  } else if (queue.item_bytes.load(std::memory_order_relaxed) != cargo_.item_bytes) {
+    fault_ = LinkFault::mismatched;
+  } else {
+    written_records_ = written;
+  }
+}
+
+}  // namespace relay

@@ -1,0 +1,108 @@
+// Blocks in shared memory, which a process's neighbours on one hop fill and it reads in place.
+//
+// They share the blocks, so the pool is full only when nearly all of its memory is in use, however
+// unevenly they write. On a shared core the reader can therefore sleep until it has a long turn.
+// Each writer also has a block of its own, so none can be starved.
+//
+// Taking a block and giving one back are each one atomic step, and nothing is ever locked. A process
+// that stops at any point keeps only the block that it was filling.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "link/doorbell.hpp"
+#include "os/mapping.hpp"
+#include "relay/base/options.hpp"
+#include "relay/base/rank.hpp"
+
+namespace relay {
+
+class SharedPool {
+ public:
+  using BlockNumber = std::uint32_t;
+
+  /// One writer's queue of blocks. Processors fetch cache lines in pairs, so what different
+  /// processes write is kept 128 bytes apart.
+  struct Queue {
+    // The writer's. Counts run on from epoch to epoch.
+    alignas(128) std::atomic<std::uint64_t> written_records;
+    std::atomic<std::uint64_t> epoch;
+    std::atomic<std::uint64_t> item_bytes;
+    std::atomic<bool> has_more;
+    std::atomic<bool> is_closed;
+    // The reader's.
+    alignas(128) std::atomic<std::uint64_t> freed_blocks;
+    Rank writer;
+    /// The writer sets this to how many blocks it has ever taken, plus one, when it can't have
+    /// another. The reader clears it as it wakes the writer.
+    std::atomic<std::uint64_t> waiting;
+  };
+
+  /// Zeroed memory of this size becomes a pool for so many writers.
+  static std::size_t bytes_for(std::size_t writers, const BufferSizes& sizes);
+
+  /// This process's own, before any writer has the memory.
+  SharedPool(os::Mapping memory, std::span<const Rank> writers, const BufferSizes& sizes);
+  /// A neighbour's. Throws Error if it was not made with these sizes.
+  SharedPool(os::Mapping memory, const BufferSizes& sizes);
+
+  /// Throws Error if there is none.
+  std::size_t place_of(Rank writer) const;
+  Queue& queue(std::size_t place) const { return queues_[place]; }
+  /// Which block is the writer's nth. It can have only longest_queue() at a time.
+  BlockNumber& entry(std::size_t place, std::uint64_t nth) const {
+    return entries_[place * longest_queue_ + nth % longest_queue_];
+  }
+  std::size_t longest_queue() const { return longest_queue_; }
+  std::byte* memory_of(BlockNumber block) const { return blocks_ + block * stride_; }
+  static BlockNumber own_block(std::size_t place) { return static_cast<BlockNumber>(place); }
+
+  // For writers.
+
+  std::optional<BlockNumber> take_shared_block();
+  bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / 8; }
+  /// Has the reader look at all its queues, once it has been woken.
+  void press();
+  void wait_for_room(std::size_t place, std::uint64_t blocks_taken);
+
+  // For the reader.
+
+  void set_doorbell(std::size_t place, std::shared_ptr<const Doorbell> doorbell);
+  /// Whether any writer has pressed since the last call.
+  bool take_pressing();
+  /// Frees the first block of that queue.
+  void free_block(std::size_t place);
+  /// Call at the end of each turn. Waking every writer for the same few blocks would waste all but
+  /// one wake-up, so this wakes only one, unless the pool is as good as empty.
+  void wake_writers();
+
+ private:
+  struct Header;
+  struct Layout;
+
+  void lay_out(std::size_t writers, const BufferSizes& sizes);
+  std::size_t free_blocks() const;
+  void wake(std::size_t place);
+
+  os::Mapping memory_;
+  Header* header_;
+  /// A bit for each shared block, set while it is free.
+  std::span<std::atomic<std::uint64_t>> free_;
+  std::span<Queue> queues_;
+  BlockNumber* entries_ = nullptr;
+  std::byte* blocks_ = nullptr;
+  std::size_t stride_ = 0;
+  std::size_t shared_blocks_ = 0;
+  std::size_t longest_queue_ = 0;
+
+  std::vector<std::shared_ptr<const Doorbell>> doorbells_;
+  std::size_t freed_since_waking_ = 0;
+  std::size_t last_woken_ = 0;
+};
+
+}  // namespace relay
