@@ -53,7 +53,11 @@ void Watch::look(Time now) {
   if (!last_answer_) last_answer_ = line_.last_answer(now);
   const Duration overdue_after = keepalive_ + keepalive_grace;
   const bool was_on_time = looks_in_silence_ == 0 && !is_hesitating_;
-  if (last_answer_ && was_on_time) next_look_ = std::min(next_look_, *last_answer_ + overdue_after);
+  if (last_answer_ && was_on_time) {
+    // A process that is awake anyway takes an answer that has come, and so saves a wake-up.
+    if (now >= *last_answer_ + keepalive_) collect_answers(now);
+    next_look_ = *last_answer_ + overdue_after;
+  }
   if (now >= next_look_) {
     // A late first look means a pause, which may have come before the first call was made.
     if (!last_answer_ && was_on_time) start_ += now - next_look_;
