@@ -9,12 +9,17 @@ namespace relay {
 FrameSequence::FrameSequence(std::uint64_t key_low, std::uint64_t key_high)
     : key_{key_low, key_high}, seed_(derive(Use::seed)[0]), masks_(derive(Use::masks)) {}
 
-void FrameSequence::seal(FrameHeader& header, FramePayload payload) {
+std::uint64_t FrameSequence::checksum_of_block(std::span<const std::byte> block) const {
+  return checksum(block, seed_);
+}
+
+void FrameSequence::seal(FrameHeader& header, FramePayload payload,
+                         const BlockChecksums& checksums) {
   header.blocks = static_cast<std::uint8_t>(payload.size());
   for (std::size_t block = 0; block < payload.size(); ++block) {
     header.block_bytes[block] = static_cast<std::uint32_t>(payload[block].size());
   }
-  header.payload_checksum = checksum_of(payload);
+  header.payload_checksum = checksum_of(checksums);
   header.header_checksum = checksum_of(header);
   move_on();
 }
@@ -24,7 +29,7 @@ bool FrameSequence::check_header(const FrameHeader& header) const {
 }
 
 bool FrameSequence::check_payload(const FrameHeader& header, FramePayload payload) {
-  if (header.payload_checksum != checksum_of(payload)) return false;
+  if (header.payload_checksum != checksum_of(checksums_of(payload))) return false;
   move_on();
   return true;
 }
@@ -44,10 +49,16 @@ void FrameSequence::move_on() {
   masks_ = derive(Use::masks, ++number_);
 }
 
-std::uint64_t FrameSequence::checksum_of(FramePayload payload) const {
-  std::uint64_t sum = seed_;
-  for (const std::span<const std::byte> block : payload) sum = checksum(block, sum);
-  return sum ^ masks_[0];
+BlockChecksums FrameSequence::checksums_of(FramePayload payload) const {
+  BlockChecksums checksums{};
+  for (std::size_t block = 0; block < payload.size(); ++block) {
+    checksums[block] = checksum_of_block(payload[block]);
+  }
+  return checksums;
+}
+
+std::uint64_t FrameSequence::checksum_of(const BlockChecksums& checksums) const {
+  return checksum(std::as_bytes(std::span{checksums}), seed_) ^ masks_[0];
 }
 
 std::uint32_t FrameSequence::checksum_of(const FrameHeader& header) const {

@@ -47,6 +47,8 @@ static_assert(frame_header_bytes == 64);
 
 /// A frame's blocks, wherever in memory each may be.
 using FramePayload = std::span<const std::span<std::byte>>;
+/// Zero beyond the last block.
+using BlockChecksums = std::array<std::uint64_t, FrameHeader::max_blocks>;
 
 /// One direction of a connection. The writer seals frames with one copy, and the reader checks them
 /// with another.
@@ -55,8 +57,13 @@ class FrameSequence {
   FrameSequence() : FrameSequence(0) {}
   explicit FrameSequence(std::uint64_t key_low, std::uint64_t key_high = 0);
 
-  /// Fills in the sizes and the checksums.
-  void seal(FrameHeader& header, FramePayload payload);
+  /// The same for whichever frame takes the block, so it can be had while that is in the cache.
+  std::uint64_t checksum_of_block(std::span<const std::byte> block) const;
+  /// Fills in the sizes and the checksums, using those of the blocks if they are given.
+  void seal(FrameHeader& header, FramePayload payload, const BlockChecksums& checksums);
+  void seal(FrameHeader& header, FramePayload payload) {
+    seal(header, payload, checksums_of(payload));
+  }
 
   /// Whether this is the next frame's header, undamaged.
   bool check_header(const FrameHeader& header) const;
@@ -69,7 +76,8 @@ class FrameSequence {
 
   Words derive(Use use, std::uint64_t number = 0) const;
   void move_on();
-  std::uint64_t checksum_of(FramePayload payload) const;
+  BlockChecksums checksums_of(FramePayload payload) const;
+  std::uint64_t checksum_of(const BlockChecksums& checksums) const;
   std::uint32_t checksum_of(const FrameHeader& header) const;
 
   Words key_;

@@ -22,10 +22,12 @@ struct Block {
   Block* next = nullptr;
   /// What it holds, as records or packed.
   std::span<std::byte> payload;
+  bool is_packed = false;
+  /// Of a block that is to be sent.
+  std::uint64_t checksum = 0;
   // Of a block that has been received.
   std::uint32_t epoch = 0;
   std::uint32_t item_bytes = 0;
-  bool is_packed = false;
 };
 
 /// First in, first out.

@@ -24,15 +24,6 @@ Parts skip(Parts parts, std::size_t bytes) {
   return parts;
 }
 
-/// Returns whether that paid.
-bool try_to_pack(Block& block, std::size_t record_bytes) {
-  const auto buffer = block.memory.subspan(Block::records_offset - packing_headroom_bytes,
-                                           packing_headroom_bytes + block.payload.size());
-  const std::optional<std::size_t> packed_bytes = pack(buffer, record_bytes);
-  if (packed_bytes) block.payload = buffer.first(*packed_bytes);
-  return packed_bytes.has_value();
-}
-
 }  // namespace
 
 NetworkLink::NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream,
@@ -66,7 +57,7 @@ Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
   if (bytes > 0) {
     tail_->payload = {tail_->payload.data(), tail_->payload.size() + bytes};
     if (tail_->payload.size() + cargo_.record_bytes > gateway_.sizes().block_bytes) {
-      chain_.push(*std::exchange(tail_, nullptr));
+      chain_.push(close_tail());
     }
   }
   if (reason == SendReason::full && blocks_held_back() < gateway_.sizes().burst) {
@@ -75,6 +66,18 @@ Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
   stop_holding_back();
   is_tail_due_ = tail_ != nullptr && !tail_->payload.empty();
   return Holding::nothing;
+}
+
+/// Now, while the block is still in the cache.
+Block& NetworkLink::close_tail() {
+  Block& block = *std::exchange(tail_, nullptr);
+  const auto buffer = block.memory.subspan(Block::records_offset - packing_headroom_bytes,
+                                           packing_headroom_bytes + block.payload.size());
+  const auto packed_bytes = gateway_.may_pack() ? pack(buffer, cargo_.record_bytes) : std::nullopt;
+  block.is_packed = packed_bytes.has_value();
+  if (packed_bytes) block.payload = buffer.first(*packed_bytes);
+  block.checksum = sequences_.sending.checksum_of_block(block.payload);
+  return block;
 }
 
 bool NetworkLink::drain() {
@@ -116,19 +119,21 @@ void NetworkLink::append_frame(int blocks) {
                      .saw_loss = std::exchange(has_untold_loss_, false)};
   is_grant_urgent_ = false;
 
+  BlockChecksums checksums{};
   const std::size_t header_part = parts_to_write_.size();
   parts_to_write_.push_back(bytes_of(lone_header_));
   for (int index = 0; index < blocks; ++index) {
     Block& block = next_due_block();
     leaving_.push(block);
-    if (gateway_.may_pack() && try_to_pack(block, cargo_.record_bytes)) header.packed |= 1 << index;
+    header.packed |= (block.is_packed ? 1 : 0) << index;
+    checksums[index] = block.checksum;
     if (index == 0) parts_to_write_[header_part] = block.memory.first(frame_header_bytes);
     parts_to_write_.push_back(block.payload);
   }
 
   header.backlog = told_backlog_ = backlog();
   header.has_more = told_has_more_ = (has_more_ && (blocks > 0 || told_has_more_)) || backlog() > 0;
-  sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1));
+  sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
   std::memcpy(parts_to_write_[header_part].data(), &header, sizeof header);
   ++traffic_.frames_sent;
 }
@@ -136,7 +141,7 @@ void NetworkLink::append_frame(int blocks) {
 Block& NetworkLink::next_due_block() {
   if (due_blocks_ == 0) {
     is_tail_due_ = false;
-    return *std::exchange(tail_, nullptr);
+    return close_tail();
   }
   --due_blocks_;
   return chain_.pop();

@@ -53,6 +53,7 @@ class NetworkLink final : public Link {
   void transmit(int blocks);
   void append_frame(int blocks);
   Block& next_due_block();
+  Block& close_tail();
   bool is_writing() const { return !unwritten_.empty(); }
   void continue_writing();
   /// Brings unacknowledged_ up to date, and tells the window what it has learnt.
