@@ -194,6 +194,12 @@ void NetworkLink::grant(int blocks) {
   granted_.blocks = peers_credit_ + arriving_.size() + arrived_.size();
 }
 
+/// The few blocks that bring a request can wait for the burst that has been granted.
+bool NetworkLink::is_pressing() {
+  if (std::exchange(has_stream_ended_, false) || stream_->fault() != LinkFault::none) return true;
+  return arrived_.size() > (granted_.in_flight > 0 ? gateway_.sizes().first_credit : 0);
+}
+
 std::span<const std::byte> NetworkLink::peek() {
   if (!records_.empty() || fault_ != LinkFault::none) return records_;
   while (arrived_.empty() && read_frame()) {
@@ -301,6 +307,7 @@ void NetworkLink::accept_frame() {
     return note_fault(LinkFault::damaged);
   }
   while (!arriving_.empty()) arrived_.push(arriving_.pop());
+  has_stream_ended_ |= peer_has_more_ && header_.has_more == 0;
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
   granted_.moved_at = gateway_.now();

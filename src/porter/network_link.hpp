@@ -28,6 +28,7 @@ class NetworkLink final : public Link {
   std::span<std::byte> reserve() override;
   Holding send(std::size_t bytes, SendReason reason) override;
   bool drain() override;
+  bool is_pressing() override;
   std::span<const std::byte> peek() override;
   bool has_more() const override { return peer_has_more_; }
   void release(std::size_t bytes) override;
@@ -108,6 +109,8 @@ class NetworkLink final : public Link {
   int peers_credit_ = 0;
   int peers_backlog_ = 0;
   bool peer_has_more_ = false;
+  /// Since is_pressing() was last asked.
+  bool has_stream_ended_ = false;
 
   // A frame's blocks are read together with the header that follows.
   FrameHeader header_;
