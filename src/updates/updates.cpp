@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <exception>
 #include <new>
 
@@ -11,6 +12,7 @@
 namespace relay {
 
 using detail::Chute;
+using detail::Holder;
 using detail::Reach;
 
 namespace {
@@ -32,11 +34,11 @@ Updates::~Updates() {
 
 Status Updates::finish() {
   reject_if_in_handler("finish");
+  if (std::ranges::any_of(holders_, &Holder::is_letting_go)) {
+    throw MisuseError("finish: a combiner's send function can't call this");
+  }
   begin_phase_if_needed();
-  // What one holder lets go of may end up in another, which has already had its turn.
-  do {
-    for (detail::Holder* const holder : holders_) holder->release();
-  } while (std::ranges::any_of(holders_, &detail::Holder::holds_updates));
+  release_holders();
   while (take_turn(/*is_finishing=*/true)) {
   }
   end_phase();
@@ -54,7 +56,7 @@ void Updates::progress() {
 std::size_t Updates::memory_bound_bytes() const {
   std::size_t bytes = 0;
   for (const Chute* const chute : chutes_) bytes += chute->memory_bound_bytes();
-  for (const detail::Holder* const holder : holders_) bytes += holder->memory_bound_bytes();
+  for (const Holder* const holder : holders_) bytes += holder->memory_bound_bytes();
   return bytes;
 }
 
@@ -80,6 +82,24 @@ void Updates::begin_phase_if_needed() {
     chute->status_ = Status::working;
   }
   set_handling(nullptr);
+}
+
+/// What one holder lets go of may end up in another, which has already had its turn. That can go on
+/// for ever, as handlers can, so the others are served meanwhile and a failure ends it.
+void Updates::release_holders() {
+  using Clock = std::chrono::steady_clock;
+  // A turn in every round would look like a loop with nothing to do, and take naps.
+  constexpr std::chrono::milliseconds turn_interval{1};
+  Clock::time_point next_turn;
+  while (true) {
+    // By index, since a send function may make or destroy other holders.
+    for (std::size_t index = 0; index < holders_.size(); ++index) holders_[index]->release();
+    if (std::ranges::none_of(holders_, &Holder::holds_updates)) return;
+    if (Clock::now() < next_turn) continue;
+    take_turn(/*is_finishing=*/false);
+    has_given_up_ = has_given_up_ || job_.failure();
+    next_turn = Clock::now() + turn_interval;
+  }
 }
 
 void Updates::end_phase() {
@@ -162,7 +182,7 @@ void Updates::enter(State state) {
   const bool was_in_phase = state_ == State::in_phase;
   state_ = state;
   for (Chute* const chute : chutes_) chute->update_clearance();
-  for (detail::Holder* const holder : holders_) holder->update_allowance(was_in_phase);
+  for (Holder* const holder : holders_) holder->update_allowance(was_in_phase);
 }
 
 bool Updates::may_send_on(const Chute& chute) const {

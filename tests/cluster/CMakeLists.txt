@@ -113,6 +113,7 @@ set(container_scenarios
   Containers.GatherAnswersInTheOrderAsked
   Containers.ProcessesThatFloodDifferentContainersDoNotDeadlock
   Combining.CountsWhatHandlersAddDuringTheFinish
+  Combining.ARollUpThroughCombinersThatFeedEachOtherIsExact
   Handlers.NobodyIsDoneBeforeEveryWalkHasEnded
   Handlers.OrderHoldsThroughOverflowMemory
   Handlers.FeedingAnEarlierContainerWaitsInsteadOfOverflowing
@@ -137,6 +138,9 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Combining.DestroyingACombinerThatHoldsUpdatesFailsThePhase
   Containers.KeysInTheOrderOfOneHashMapSpreadOverAnother
   Combining.ASendThatThrowsFailsThePhase
+  Combining.AnOperationThatThrowsWhileMergingFailsThePhase
+  Combining.ASendFunctionCannotFinishThePhase
+  Combining.AnEndlessCycleServesTheOthersAndEndsWithAFailure
   Containers.GatherAsksNothingOfABatchWithABadIndex
   Containers.AnUnfinishedPhaseOfAFailedJobDoesNotBlockTheNextJob
   Containers.ArraysOfDifferentSizesFailThePhase

@@ -4,6 +4,9 @@
 // Looking up every key would cost more than a tenth of sending it. So the combiner surveys a short
 // run of updates, and for a long stretch after that looks only for the keys that repeated in it. If
 // none did, the stretch costs one decrement an update. If they cool off, it ends early.
+//
+// The send function may feed any combiner, this one too. So the tables are off limits while they
+// are being emptied: both countdowns have run out then, and the slow path refuses.
 #pragma once
 
 #include <cstddef>
@@ -25,7 +28,7 @@ class Combiner final : public detail::Holder {
   using Send = std::function<void(const Key&, const Value&)>;
 
   /// What is absorbed goes to `send` later, merged, and at the latest in Updates::finish().
-  /// If `send` throws, the phase fails.
+  /// `send` may use any container or combiner. If it or the operation throws, the phase fails.
   Combiner(Updates& updates, Send send, Operation operation = {})
       : Holder(updates), send_(std::move(send)), operation_(std::move(operation)) {}
 
@@ -56,12 +59,22 @@ class Combiner final : public detail::Holder {
   [[gnu::always_inline]] bool merge_if_hot(const Key& key, const Value& value) {
     auto* const seat = hot_keys_.find(key);
     if (seat == nullptr) return false;
-    operation_(seat->value, value);
+    merge(seat->value, value);
     ++merged_in_watch_;
     return true;
   }
 
+  [[gnu::always_inline]] void merge(Value& held, const Value& value) {
+    try {
+      operation_(held, value);
+    } catch (...) {
+      fail_phase_for_exception("operation");
+      throw;
+    }
+  }
+
   [[gnu::noinline]] bool absorb_outside_a_watch(Key key, Value value) {
+    if (is_letting_go() || has_given_up()) return false;
     if (!hot_keys_.empty()) {
       if (watches_left_ > 0 && merged_in_watch_ >= fewest_merged_) {
         start_watch();
@@ -69,7 +82,7 @@ class Combiner final : public detail::Holder {
       }
       release();
     }
-    survey_.add(key, value, operation_);
+    survey_.add(key, value, std::bind_front(&Combiner::merge, this));
     if (survey_.is_complete()) start_stretch();
     return true;
   }
@@ -112,10 +125,11 @@ class Combiner final : public detail::Holder {
   /// After an exception, what has left is still on the books, and must not be sent again.
   void let_go(const Key& key, const Value& value) {
     if (has_given_up()) return;
+    const LettingGo letting_go{*this};
     try {
       send_(key, value);
     } catch (...) {
-      fail_phase(Reason::aborted, "has a combiner whose send function threw an exception");
+      fail_phase_for_exception("send function");
       throw;
     }
   }

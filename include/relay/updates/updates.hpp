@@ -57,6 +57,7 @@ class Updates {
 
   void add(detail::Chute& chute);
   void begin_phase_if_needed();
+  void release_holders();
   void end_phase();
   void reject_if_in_handler(const char* call) const;
 

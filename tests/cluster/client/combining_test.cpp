@@ -1,6 +1,11 @@
 // Combining keeps results exact, and keeps the updates of hot keys from travelling.
+#include <gmock/gmock.h>
+
 #include <algorithm>
 #include <array>
+#include <deque>
+#include <functional>
+#include <optional>
 #include <random>
 #include <stdexcept>
 
@@ -98,6 +103,90 @@ TEST_F(Combining, CountsWhatACombinerPassesToAnEarlierOneDuringTheFinish) {
   }
   finish();
   for (const Word sum : total.local().values()) EXPECT_EQ(sum, 5000 * ranks);
+}
+
+/// Rolls counts up a binary tree, in which key k also counts for k / 2. The combiners take the
+/// levels in turn. Returns the root's count, in its owner.
+std::optional<Word> roll_up(relay::Updates& updates, std::size_t combiner_count, Word count) {
+  constexpr Word leaves = 1 << 16;
+  relay::Array<Word> totals{updates, 2 * leaves};
+  std::deque<relay::Combiner<Word, Word>> combiners;
+  std::function<void(std::size_t, Word, Word)> add;
+  const auto send = [&](std::size_t turn, Word key, Word sum) {
+    totals.add(key, sum);
+    if (key > 1) add((turn + 1) % combiner_count, key / 2, sum);
+  };
+  add = [&](std::size_t turn, Word key, Word sum) {
+    if (!combiners[turn].absorb(key, sum)) send(turn, key, sum);
+  };
+  for (std::size_t turn = 0; turn < combiner_count; ++turn) {
+    combiners.emplace_back(updates, std::bind_front(send, turn));
+  }
+  std::mt19937_64 random(updates.job().rank());
+  for (Word step = 0; step < count; ++step) add(0, leaves + random() % leaves, 1);
+  EXPECT_EQ(updates.finish(), relay::Status::done);
+  if (totals.owner(1) != updates.job().rank()) return std::nullopt;
+  return totals.local().values()[1 / updates.job().size()];
+}
+
+TEST_F(Combining, ARollUpThroughCombinersThatFeedEachOtherIsExact) {
+  for (const std::size_t combiner_count : {1, 2, 3}) {
+    for (const Word count : {100, 3000, 30'000}) {
+      EXPECT_EQ(roll_up(updates, combiner_count, count).value_or(count * ranks), count * ranks)
+          << "with " << combiner_count << " combiners";
+    }
+  }
+}
+
+// The cycle sends nothing, so no call in it ever has to wait. Rank 1 floods its process meanwhile.
+TEST_F(Combining, AnEndlessCycleServesTheOthersAndEndsWithAFailure) {
+  relay::Array<Word> total{updates, 1, tight};
+  std::array<std::optional<relay::Combiner<Word, Word>>, 2> pair;
+  for (const std::size_t side : {0, 1}) {
+    pair[side].emplace(
+        updates, [&, side](Word key, Word sum) { EXPECT_TRUE(pair[1 - side]->absorb(key, sum)); });
+  }
+  updates.progress();
+  if (self == 0) {
+    EXPECT_TRUE(pair[0]->absorb(0, 1));
+  } else if (self == 1) {
+    for (int step = 0; step < 10'000; ++step) total.add(0, 1);
+    job.abort("enough");
+  }
+  ASSERT_EQ(updates.finish(), relay::Status::failed);
+  EXPECT_EQ(updates.failure()->reason, relay::Reason::aborted);
+  expect_recovery(ranks);
+}
+
+TEST_F(Combining, ASendFunctionCannotFinishThePhase) {
+  relay::Array<Word> total{updates, 1};
+  relay::Combiner<Word, Word> front{updates, [&](Word key, Word sum) {
+                                      EXPECT_THROW((void)updates.finish(), relay::MisuseError);
+                                      total.add(key, sum);
+                                    }};
+  updates.progress();
+  EXPECT_TRUE(front.absorb(0, 1));
+  finish();
+  for (const Word sum : total.local().values()) EXPECT_EQ(sum, ranks);
+}
+
+// As it does at the key's owner, so that the outcome does not depend on which keys were merged.
+TEST_F(Combining, AnOperationThatThrowsWhileMergingFailsThePhase) {
+  struct AddUnlessZero {
+    void operator()(Word& sum, Word amount) const {
+      if (amount == 0) throw std::runtime_error("nothing to add");
+      sum += amount;
+    }
+  };
+  relay::Array<Word, relay::Combining<AddUnlessZero>> total{updates, 1};
+  updates.progress();
+  total.update(0, 1);
+  if (self == 1) {
+    EXPECT_THROW(total.update(0, 0), std::runtime_error);
+  }
+  ASSERT_EQ(updates.finish(), relay::Status::failed);
+  EXPECT_THAT(updates.failure()->message, testing::HasSubstr("nothing to add"));
+  expect_recovery(ranks);
 }
 
 // Otherwise a second finish() would send again what had left before the exception.

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "relay/updates/updates.hpp"
 
@@ -16,19 +17,34 @@ class Holder {
   virtual std::size_t memory_bound_bytes() const = 0;
 
  protected:
+  /// Lasts while the holder hands an update to the program's own code, which may call back.
+  class LettingGo {
+   public:
+    explicit LettingGo(Holder& holder) : holder_(holder) { holder_.is_letting_go_ = true; }
+    LettingGo(const LettingGo&) = delete;
+    LettingGo& operator=(const LettingGo&) = delete;
+    ~LettingGo() { holder_.is_letting_go_ = false; }
+
+   private:
+    Holder& holder_;
+  };
+
   explicit Holder(Updates& updates);
   ~Holder();
 
   Updates& updates() const { return updates_; }
   /// Not in a handler, since those still run after the release, nor before the phase has begun.
   bool may_hold() const { return updates_.state_ == Updates::State::in_phase; }
+  bool is_letting_go() const { return is_letting_go_; }
 
   /// A countdown that is set aside while may_hold() is false, so that a fast path tests only this.
   bool spend_allowance() { return --allowance_ >= 0; }
   void allow(std::int64_t count) { (may_hold() ? allowance_ : allowance_set_aside_) = count; }
 
   /// For when held updates are lost, so that the phase must not be done.
-  void fail_phase(Reason reason, const char* what);
+  void fail_phase(Reason reason, const std::string& what);
+  /// The same, inside a catch block. `thrower` is the part of the program's that threw.
+  [[gnu::cold]] void fail_phase_for_exception(const char* thrower);
   bool has_given_up() const { return updates_.has_given_up_; }
 
  private:
@@ -42,6 +58,7 @@ class Holder {
   Updates& updates_;
   std::int64_t allowance_ = 0;
   std::int64_t allowance_set_aside_ = 0;
+  bool is_letting_go_ = false;
 };
 
 }  // namespace relay::detail

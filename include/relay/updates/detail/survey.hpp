@@ -27,7 +27,7 @@ class Survey {
   Survey() { findings_.reserve(long_updates); }
 
   /// Only until is_complete().
-  void add(const Key& key, const Value& value, auto& operation) {
+  void add(const Key& key, const Value& value, const auto& operation) {
     ++updates_;
     std::uint16_t& number = numbers_[index_of(key)];
     if (number == 0) {
