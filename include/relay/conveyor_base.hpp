@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 
@@ -14,6 +15,7 @@
 namespace relay {
 
 class Station;
+class Updates;
 
 class ConveyorBase {
  public:
@@ -85,6 +87,14 @@ class ConveyorBase {
   }
 
  private:
+  friend class Updates;
+
+  // How Updates finds out that processes have different containers. An epoch fails as misuse unless
+  // all began it with one revision, and also if a process has given notice of a later one. That
+  // process need not call again, so the notice works while it waits for a conveyor to connect.
+  void set_revision(std::uint16_t revision);
+  void give_notice(std::uint16_t revision);
+
   // The slow halves of push and pull, which run once a buffer.
   bool admit_push(Rank target);
   bool renew_window(const detail::WriteWindow& window);

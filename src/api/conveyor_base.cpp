@@ -56,6 +56,14 @@ void ConveyorBase::begin_epoch(std::size_t item_bytes, Ending ending) {
   usable(station_).begin(item_bytes, ending);
 }
 
+void ConveyorBase::set_revision(std::uint16_t revision) {
+  usable(station_).engine().set_revision(revision);
+}
+
+void ConveyorBase::give_notice(std::uint16_t revision) {
+  usable(station_).engine().give_notice(revision);
+}
+
 bool ConveyorBase::admit_push(Rank target) {
   return usable(station_).engine().admit_push(target);
 }

@@ -76,7 +76,7 @@ void Engine::begin(std::size_t item_bytes, Ending ending) {
   }
   ending_ = ending;
   for (Porter& porter : porters_) porter.begin(epoch_ + 1, item_bytes);
-  endgame_.begin(++epoch_, {static_cast<std::uint32_t>(item_bytes), ending});
+  endgame_.begin(++epoch_, {static_cast<std::uint32_t>(item_bytes), ending, revision_});
   *push_ = {.turns = first_turns_.data(),
             .windows = porters_.front().windows(),
             .record_bytes = porters_.front().record_bytes()};
@@ -140,6 +140,10 @@ void Engine::unpull() {
   }
   pull_->next -= pull_->record_bytes;
   pulled_after_unpull_ = pulled();
+}
+
+void Engine::give_notice(Revision revision) {
+  if (!ledger_.is_halted()) waves_.send(endgame_.give_notice(revision));
 }
 
 bool Engine::expects_more() const {

@@ -40,6 +40,8 @@ class Engine {
   bool renew_window(std::size_t link);
   bool next_arrivals();
   void unpull();
+  void set_revision(Revision revision) { revision_ = revision; }
+  void give_notice(Revision revision);
 
   bool has_failed() const { return phase_ == Phase::failed; }
   /// Whether a push was refused between the last two calls of advance().
@@ -84,6 +86,7 @@ class Engine {
   Phase phase_ = Phase::unused;
   Epoch epoch_ = 0;
   Ending ending_ = Ending::when_closed;
+  Revision revision_ = 0;
   Time deadline_ = never;
   /// As of the last advance(true).
   std::uint64_t pulled_when_closed_ = 0;

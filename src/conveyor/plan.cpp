@@ -34,7 +34,8 @@ Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions
     : tree_bytes_(tree_bytes_by_rank(shape)),
       choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options)),
       may_pack_(options.packing.value_or(true)),
-      fabric_(options.fabric.value_or(Fabric::tcp)) {}
+      fabric_(options.fabric.value_or(Fabric::tcp)),
+      label_(options.label) {}
 
 std::uint64_t Plan::fingerprint() const {
   const BufferSizes& sizes = buffers();
@@ -43,7 +44,8 @@ std::uint64_t Plan::fingerprint() const {
                                    sizes.block_bytes,
                                    sizes.frame_bytes,
                                    sizes.socket_bytes,
-                                   static_cast<std::uint64_t>(fabric_)};
+                                   static_cast<std::uint64_t>(fabric_),
+                                   label_};
   const Groups& groups = grid().groups();
   for (Rank rank = 0; rank < groups.job_size(); ++rank) {
     const Seat seat = groups.seat_of(rank);

@@ -50,6 +50,7 @@ class Plan {
   Choice choice_;
   bool may_pack_;
   Fabric fabric_;
+  std::uint64_t label_;
 };
 
 }  // namespace relay

@@ -1,6 +1,8 @@
 #include "endgame/endgame.hpp"
 
 #include <algorithm>
+#include <type_traits>
+#include <utility>
 
 #include "os/text.hpp"
 
@@ -12,6 +14,10 @@ using Kind = WaveMessage::Kind;
 // Items that sit in the network keep no process busy, so nothing would slow the waves down.
 constexpr Duration shortest_pause = 50us;
 constexpr Duration longest_pause = 20ms;
+
+constexpr const char* revisions_differ =
+    "the processes have different numbers of containers. Make and destroy the same ones, between "
+    "the same phases, in every process";
 
 std::string describe(const EpochTerms& terms) {
   return concat(terms.item_bytes, "-byte items and Ending::",
@@ -28,6 +34,7 @@ void Endgame::begin(Epoch epoch, EpochTerms terms) {
   terms_ = terms;
   is_done_ = false;
   has_voted_ = false;
+  has_given_notice_ = false;
   previous_sums_.reset();
   pause_ = {};
   resume_at_ = {};
@@ -35,16 +42,32 @@ void Endgame::begin(Epoch epoch, EpochTerms terms) {
   ledger_.await(conveyor_, epoch);
 }
 
+Endgame::Output Endgame::give_notice(Revision revision) {
+  if (std::exchange(has_given_notice_, true)) return {};
+  const WaveMessage notice{.epoch = epoch_ + 1, .kind = Kind::notice, .revision = revision};
+  if (is_root_) return {.to_children = notice};
+  return {.to_parent = notice, .to_children = notice};
+}
+
 Endgame::Output Endgame::hear_parent(const WaveMessage& message) {
   // Another epoch's message comes only once a process has left, when no later epoch can succeed.
   if (message.epoch != epoch_ || is_done_) return {};
+  if (message.kind == Kind::notice) {
+    hear_notice(message);
+    return {};
+  }
   if (message.kind != Kind::done) return start_wave(message.kind);
   return ledger_.finish(conveyor_, epoch_) ? accept_done() : Output{};
 }
 
 void Endgame::hear_child(const WaveMessage& message) {
   if (message.epoch != epoch_) return;
-  if (const EpochTerms theirs{message.item_bytes, message.ending}; theirs != terms_) {
+  if (message.kind == Kind::notice) return hear_notice(message);
+  if (message.revision != terms_.revision) {
+    return ledger_.raise_alarm({Reason::misuse, revisions_differ});
+  }
+  if (const EpochTerms theirs{message.item_bytes, message.ending, message.revision};
+      theirs != terms_) {
     ledger_.raise_alarm(
         {Reason::misuse, concat("one process began an epoch with ", describe(terms_),
                                 ", and another with ", describe(theirs))});
@@ -77,6 +100,11 @@ Endgame::Output Endgame::accept_done() {
   return {.to_children = message_of(Kind::done)};
 }
 
+void Endgame::hear_notice(const WaveMessage& notice) {
+  const auto lead = static_cast<std::make_signed_t<Revision>>(notice.revision - terms_.revision);
+  if (lead > 0) ledger_.raise_alarm({Reason::misuse, revisions_differ});
+}
+
 Endgame::Output Endgame::start_wave(Kind kind) {
   if (has_voted_) ledger_.withdraw_vote(conveyor_);
   has_voted_ = false;
@@ -103,7 +131,8 @@ WaveMessage Endgame::message_of(Kind kind) const {
           .tally = sums_,
           .item_bytes = terms_.item_bytes,
           .ending = terms_.ending,
-          .kind = kind};
+          .kind = kind,
+          .revision = terms_.revision};
 }
 
 }  // namespace relay

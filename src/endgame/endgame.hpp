@@ -7,6 +7,9 @@
 //
 // An answer to a closing wave is also the vote of membership/ledger.hpp. So a process is in doubt
 // about the outcome only after everything has been delivered, for the length of one wave.
+//
+// Waves also compare the terms of the epoch. A process that is making a container which the others
+// never make comes to no wave, so it tells its neighbours in the tree beforehand.
 #pragma once
 
 #include <cstdint>
@@ -25,23 +28,27 @@ struct Tally {
   bool operator==(const Tally&) const = default;
 };
 
+/// How often the updates layer has made or destroyed a container. It may wrap round.
+using Revision = std::uint16_t;
+
 /// What every process must have said alike when it began the epoch.
 struct EpochTerms {
   std::uint32_t item_bytes = 0;
   Ending ending = Ending::when_closed;
+  Revision revision = 0;
 
   bool operator==(const EpochTerms&) const = default;
 };
 
 struct WaveMessage {
-  enum class Kind : std::uint8_t { count, count_and_vote, done, answer };
+  enum class Kind : std::uint8_t { count, count_and_vote, done, answer, notice };
 
   Epoch epoch = 0;
   Tally tally;
   std::uint32_t item_bytes = 0;
   Ending ending = Ending::when_closed;
   Kind kind = Kind::count;
-  std::uint16_t padding = 0;
+  Revision revision = 0;
 };
 
 class Endgame {
@@ -56,6 +63,10 @@ class Endgame {
 
   /// The first wave needs no message: every process joins it by coming to rest.
   void begin(Epoch epoch, EpochTerms terms);
+
+  /// Between epochs: the next will have this revision or a later one. Only the first call before an
+  /// epoch sends anything, which keeps the tree's edges from filling.
+  Output give_notice(Revision revision);
 
   Output hear_parent(const WaveMessage& message);
   void hear_child(const WaveMessage& message);
@@ -74,6 +85,7 @@ class Endgame {
   Time deadline(Time now) const { return now < resume_at_ ? resume_at_ : never; }
 
  private:
+  void hear_notice(const WaveMessage& notice);
   Output start_wave(WaveMessage::Kind kind);
   Output judge_wave(Time now);
   WaveMessage message_of(WaveMessage::Kind kind) const;
@@ -87,6 +99,7 @@ class Endgame {
   EpochTerms terms_;
   bool is_done_ = false;
   bool has_voted_ = false;
+  bool has_given_notice_ = false;
 
   /// The wave that this process has yet to answer, if any, and the sums so far.
   std::optional<WaveMessage::Kind> wave_;

@@ -128,7 +128,9 @@ bool LinkBroker::continue_visit(ConveyorId conveyor, LinkId id, Visit& visit, Ti
         {Reason::misuse,
          concat(
              "ranks ", id.peer, " and ", generation_.self, " made conveyor ", conveyor,
-             " with different item sizes or options, such as RELAY_FABRIC or RELAY_MEMORY_BYTES")});
+             " with different item sizes or options, such as RELAY_FABRIC or RELAY_MEMORY_BYTES, "
+             "or for containers of different kinds, types or sizes. Make the same ones in the "
+             "same order in every process")});
     return false;
   }
   finished_.insert_or_assign(id, std::move(visit.parts));

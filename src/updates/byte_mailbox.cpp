@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "relay/updates/detail/chute.hpp"
+#include "relay/updates/detail/label.hpp"
 #include "updates/sized_conveyor.hpp"
 
 namespace relay {
@@ -29,6 +30,7 @@ class SizedChute final : public detail::Chute {
   std::size_t room_bytes() const { return items_.room_bytes(); }
 
  private:
+  ConveyorBase& conveyor() override { return items_.cells(); }
   void begin(Ending ending) override { items_.begin(ending); }
 
   detail::Offer offer(Rank target, std::span<const std::byte> item) override {
@@ -53,7 +55,9 @@ class SizedChute final : public detail::Chute {
 
 ByteMailbox::ByteMailbox(Updates& updates, std::size_t max_item_bytes, Handler handler,
                          const UpdateOptions& options)
-    : chute_(std::make_unique<SizedChute>(updates, max_item_bytes, std::move(handler), options)) {}
+    : chute_(std::make_unique<SizedChute>(
+          updates, max_item_bytes, std::move(handler),
+          detail::labelled<ByteMailbox>(options, {max_item_bytes, options.assembly_bytes}))) {}
 
 ByteMailbox::~ByteMailbox() = default;
 

@@ -21,9 +21,7 @@ Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
 }
 
 Chute::~Chute() {
-  std::erase(updates_.chutes_, this);
-  // Its conveyor has failed the job by now. A handler that is left might still refer to it.
-  if (status_ == Status::working) updates_.has_given_up_ = true;
+  updates_.remove(*this);
 }
 
 void Chute::send_bytes(Rank target, std::span<const std::byte> item) {

@@ -40,6 +40,7 @@ class SizedConveyor {
   std::size_t room_bytes() const { return assembly_.room_bytes(); }
   /// Counts cells and not items. The memory bound covers everything here.
   Statistics statistics() const;
+  ConveyorBase& cells() { return cells_; }
   const Job& job() const { return cells_.job(); }
 
  private:

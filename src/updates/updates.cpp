@@ -6,6 +6,7 @@
 #include <exception>
 #include <new>
 
+#include "relay/conveyor_base.hpp"
 #include "relay/updates/detail/chute.hpp"
 #include "relay/updates/detail/holder.hpp"
 
@@ -64,8 +65,19 @@ void Updates::add(Chute& chute) {
   if (is_held_up_by_open_phase(*this)) {
     throw MisuseError("a container can't be made during a phase. Call finish() first");
   }
-  chute.number_ = chutes_.empty() ? 0 : chutes_.back()->number_ + 1;
+  chute.number_ = chutes_made_++;
+  ++revision_;
+  // Its conveyor is about to wait for the others. If they begin a phase instead, they wait for this
+  // process, and only this notice tells them why.
+  if (!chutes_.empty()) chutes_.back()->conveyor().give_notice(revision_);
   chutes_.push_back(&chute);
+}
+
+void Updates::remove(Chute& chute) {
+  std::erase(chutes_, &chute);
+  ++revision_;
+  // Its conveyor has failed the job by now. A handler that is left might still refer to it.
+  if (chute.status_ == Status::working) has_given_up_ = true;
 }
 
 void Updates::begin_phase_if_needed() {
@@ -77,6 +89,7 @@ void Updates::begin_phase_if_needed() {
   }
   owner_of_open_phase = this;
   for (Chute* const chute : chutes_) {
+    chute->conveyor().set_revision(revision_);
     chute->begin(chute->reach_ == Reach::own_and_earlier ? Ending::when_quiet
                                                          : Ending::when_closed);
     chute->status_ = Status::working;

@@ -143,9 +143,13 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Combining.AnEndlessCycleServesTheOthersAndEndsWithAFailure
   Containers.GatherAsksNothingOfABatchWithABadIndex
   Containers.AnUnfinishedPhaseOfAFailedJobDoesNotBlockTheNextJob
-  Containers.ArraysOfDifferentSizesFailThePhase
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
   Handlers.SendingToALaterContainerFailsThePhase)
+
+set(differences InOrderApplyNothing InKindOrType InSize InTheSourceOfAGather InNumber
+  AfterOneProcessHasDestroyedOneNobodyIsDone OnlyInHandlersOrInWhenOneIsDestroyedIsNoMisuse)
+list(TRANSFORM differences PREPEND DifferingContainers.)
+add_scenarios(light SHAPES 2:1:1 7:3:3 SCENARIOS ${differences})
 
 # On one hop, room appears while the sender rests. On more, it may have to forward to itself first.
 add_scenarios(light SHAPES 2:1:1 SCENARIOS Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears)

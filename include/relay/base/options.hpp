@@ -68,6 +68,9 @@ struct ConveyorOptions {
   std::optional<bool> packing;
   /// RELAY_FABRIC: tcp, ucx or ucx-tcp. Default: tcp.
   std::optional<Fabric> fabric;
+  /// Any number that stands for what the items mean. Processes whose labels differ fail with
+  /// Reason::misuse before any item passes between them. Containers set it from their types.
+  std::uint64_t label = 0;
 };
 
 struct RegroupOptions {

@@ -28,12 +28,11 @@ class ArrayPart {
         rank_(job.rank()),
         by_ranks_(ranks_),
         quick_indices_(std::min(array_size, by_ranks_.dividend_limit())),
-        size_(array_size / ranks_ + (rank_ < array_size % ranks_ ? 1 : 0)),
-        values_(size_) {}
+        values_(array_size / ranks_ + (rank_ < array_size % ranks_ ? 1 : 0)) {}
 
   std::span<Value> values() { return values_; }
   std::span<const Value> values() const { return values_; }
-  std::size_t size() const { return size_; }
+  std::size_t size() const { return values_.size(); }
 
   /// Calls visit(index, value) for each element, with its index in the whole array.
   void for_each(std::invocable<Key, const Value&> auto visit) const {
@@ -49,7 +48,7 @@ class ArrayPart {
     }
   }
 
-  // For Container and Gather.
+  // For Container and Gather. The sender checks an index: the label says that sizes are the same.
   detail::Place<Key> place_of(Key index) const {
     if (index >= quick_indices_) [[unlikely]] {
       if (index >= array_size_) reject(index);
@@ -58,23 +57,10 @@ class ArrayPart {
     const Key local = by_ranks_.quotient_of(index);
     return {static_cast<Rank>(index - local * ranks_), local};
   }
-  Value& value_at(Key local) { return values_[checked(local)]; }
-  const Value& answer_at(Key local) const { return values_[checked(local)]; }
+  Value& value_at(Key local) { return values_[local]; }
+  const Value& answer_at(Key local) const { return values_[local]; }
 
  private:
-  Key checked(Key local) const {
-    if (local >= size_) [[unlikely]] {
-      reject_arrival(local);
-    }
-    return local;
-  }
-
-  [[noreturn, gnu::noinline]] void reject_arrival(Key local) const {
-    throw MisuseError("rank " + std::to_string(rank_) + " was sent index " +
-                      std::to_string(local * ranks_ + rank_) + " of an array of " +
-                      std::to_string(array_size_) + ". Give it the same size in every process");
-  }
-
   [[noreturn, gnu::noinline]] void reject(Key index) const {
     throw MisuseError("rank " + std::to_string(rank_) + " used index " + std::to_string(index) +
                       " of an array of " + std::to_string(array_size_));
@@ -86,8 +72,6 @@ class ArrayPart {
   detail::Divisor by_ranks_;
   /// All of them, unless the array's size times the job's exceeds 64 bits.
   std::uint64_t quick_indices_;
-  /// Of values_, which would work it out anew for every update.
-  std::size_t size_;
   std::vector<Value> values_;
 };
 
@@ -97,7 +81,8 @@ class Array : public Container<ArrayPart<Value>, Operation, Argument> {
   /// `size` counts the elements of the whole job.
   Array(Updates& updates, std::uint64_t size, const UpdateOptions& options = {},
         Operation operation = {})
-      : Array::Container(updates, {updates.job(), size}, std::move(operation), options) {}
+      : Array::Container(updates, {updates.job(), size}, std::move(operation),
+                         detail::labelled<Array>(options, {size})) {}
 };
 
 /// append(index, element) adds to the end of a list, in each sender's order.

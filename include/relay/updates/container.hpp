@@ -10,6 +10,7 @@
 #include <variant>
 
 #include "relay/updates/combiner.hpp"
+#include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/operations.hpp"
 
@@ -94,7 +95,7 @@ class Container {
  protected:
   Container(Updates& updates, Part part, Operation operation, const UpdateOptions& options)
       : part_(std::move(part)),
-        chute_(updates, detail::Reach::nowhere, options,
+        chute_(updates, detail::Reach::nowhere, detail::labelled<Container>(options),
                [this, operation](const Update& arrived, Rank /*from*/) mutable {
                  operation(part_.value_at(arrived.local_key), arrived.argument);
                }) {
@@ -107,6 +108,10 @@ class Container {
   }
 
  private:
+  template <typename Source>
+  requires Item<typename Source::Value>
+  friend class Gather;
+
   struct Update {
     Key local_key;
     Argument argument;

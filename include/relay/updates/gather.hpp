@@ -30,12 +30,13 @@ class Gather {
          const UpdateOptions& options = {})
       : updates_(updates),
         part_(source.local()),
-        replies_(updates, detail::Reach::nowhere, options,
+        replies_(updates, detail::Reach::nowhere,
+                 detail::labelled<Reply>(options, {source.chute_.number()}),
                  [this](const Reply& reply, Rank /*from*/) {
                    answers_[reply.number] = reply.value;
                    ++answered_;
                  }),
-        questions_(updates, detail::Reach::earlier, options,
+        questions_(updates, detail::Reach::earlier, detail::labelled<Question>(options),
                    [this](const Question& question, Rank from) {
                      replies_.send(from, {question.number, part_.answer_at(question.local_key)});
                    }) {}

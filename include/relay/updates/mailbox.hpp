@@ -9,6 +9,7 @@
 #include <cstddef>
 #include <utility>
 
+#include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 
 namespace relay {
@@ -20,7 +21,8 @@ class Mailbox {
   /// process's own updates, progress() and finish(), and never inside another handler.
   template <std::invocable<const T&, Rank> Handler>
   Mailbox(Updates& updates, Handler handler, const UpdateOptions& options = {})
-      : chute_(updates, detail::Reach::own_and_earlier, options, std::move(handler)) {}
+      : chute_(updates, detail::Reach::own_and_earlier, detail::labelled<Mailbox>(options),
+               std::move(handler)) {}
 
   /// Items from one process to one target are handled in the order sent.
   [[gnu::always_inline]] void send(Rank target, const T& item) { chute_.send(target, item); }

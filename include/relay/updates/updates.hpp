@@ -10,6 +10,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,7 +25,7 @@ class Holder;
 }  // namespace detail
 
 /// Runs the phases of the containers that are made with it, and must outlive them. Every process
-/// makes the same containers in the same order, between phases.
+/// makes and destroys the same containers in the same order, between phases.
 class Updates {
  public:
   explicit Updates(const Job& job) : job_(job) {}
@@ -56,6 +57,7 @@ class Updates {
   enum class State { between_phases, in_phase, in_handler };
 
   void add(detail::Chute& chute);
+  void remove(detail::Chute& chute);
   void begin_phase_if_needed();
   void release_holders();
   void end_phase();
@@ -73,6 +75,9 @@ class Updates {
   /// In the order in which they were made.
   std::vector<detail::Chute*> chutes_;
   std::vector<detail::Holder*> holders_;
+  std::size_t chutes_made_ = 0;
+  /// Counts each chute that is made or destroyed. All processes must begin a phase with the same.
+  std::uint16_t revision_ = 0;
 
   State state_ = State::between_phases;
   /// The chute whose handler is running, if any.

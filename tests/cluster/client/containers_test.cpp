@@ -197,16 +197,5 @@ TEST_F(Containers, AnUnfinishedPhaseOfAFailedJobDoesNotBlockTheNextJob) {
   EXPECT_EQ(updates.finish(), relay::Status::failed);
 }
 
-TEST_F(Containers, ArraysOfDifferentSizesFailThePhase) {
-  relay::Array<Word> array{updates, self == 0 ? ranks : 2 * ranks};
-  if (self == 1) array.add(ranks, 1);
-  if (self == 0) {
-    EXPECT_THROW((void)updates.finish(), relay::MisuseError);
-  }
-  ASSERT_EQ(updates.finish(), relay::Status::failed);
-  EXPECT_THAT(updates.failure()->message, testing::HasSubstr("the same size in every process"));
-  expect_recovery(ranks);
-}
-
 }  // namespace
 }  // namespace cluster

@@ -62,6 +62,27 @@ TEST_F(EndgameRoot, RaisesTheAlarmAtAChildWithAnotherItemSize) {
   EXPECT_EQ(ledger.take_cause().value().reason, Reason::misuse);
 }
 
+TEST_F(EndgameRoot, RaisesTheAlarmAtAChildWithAnotherRevision) {
+  WaveMessage answer = message(Kind::answer);
+  answer.revision = 1;
+  endgame.hear_child(answer);
+  EXPECT_FALSE(endgame.wants_tally(now));
+  EXPECT_EQ(ledger.take_cause().value().reason, Reason::misuse);
+}
+
+TEST_F(EndgameRoot, ANoticeIsNoAnswerAndRaisesTheAlarmOnlyIfItIsAhead) {
+  WaveMessage notice = message(Kind::notice);
+  for (const int revision : {terms.revision - 1, int{terms.revision}}) {
+    notice.revision = static_cast<Revision>(revision);
+    endgame.hear_child(notice);
+  }
+  EXPECT_FALSE(endgame.wants_tally(now));
+  EXPECT_FALSE(ledger.is_halted());
+  ++notice.revision;
+  endgame.hear_child(notice);
+  EXPECT_EQ(ledger.take_cause().value().reason, Reason::misuse);
+}
+
 TEST_F(EndgameLeaf, IgnoresDoneFromAnotherEpoch) {
   endgame.hear_parent(message(Kind::done, {}, epoch - 1));
   endgame.hear_parent(message(Kind::done, {}, epoch + 1));

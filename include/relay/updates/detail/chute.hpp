@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <span>
 
+#include "relay/conveyor_base.hpp"
 #include "relay/updates/detail/backlog.hpp"
 #include "relay/updates/options.hpp"
 #include "relay/updates/updates.hpp"
@@ -28,6 +29,8 @@ class Chute {
   Chute& operator=(const Chute&) = delete;
 
   std::size_t memory_bound_bytes() const { return transport_bytes() + backlog_.capacity_bytes(); }
+  /// Counts the chutes that were made before this one.
+  std::size_t number() const { return number_; }
 
  protected:
   Chute(Updates& updates, Reach reach, const UpdateOptions& options);
@@ -43,6 +46,7 @@ class Chute {
  private:
   friend class relay::Updates;
 
+  virtual ConveyorBase& conveyor() = 0;
   virtual void begin(Ending ending) = 0;
   virtual Offer offer(Rank target, std::span<const std::byte> item) = 0;
   virtual Status advance(bool no_more_pushes) = 0;
@@ -59,7 +63,6 @@ class Chute {
   bool is_clear_ = false;
   Reach reach_;
   Backlog backlog_;
-  /// Grows with the order in which chutes were made.
   std::size_t number_ = 0;
   Status status_ = Status::done;
   /// An item of the program's is Offer::started, so the backlog has to wait.

@@ -57,6 +57,7 @@ class TypedChute final : public Chute {
     send_bytes(target, std::as_bytes(std::span{&item, 1}));
   }
 
+  ConveyorBase& conveyor() override { return conveyor_; }
   void begin(Ending ending) override { conveyor_.begin(ending); }
 
   Offer offer(Rank target, std::span<const std::byte> bytes) override {
