@@ -11,6 +11,8 @@ std::size_t default_overflow_bytes(Reach reach) {
   return reach == Reach::own_and_earlier ? std::size_t{4} << 20 : std::size_t{64} << 10;
 }
 
+constexpr const char* advice_on_walks = "Update another container, or walk a copy of local()";
+
 }  // namespace
 
 Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
@@ -22,6 +24,28 @@ Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
 
 Chute::~Chute() {
   updates_.remove(*this);
+}
+
+void Chute::begin_walk() {
+  ++walks_;
+  // The next send that is allowed clears the way again.
+  if (is_clear_) is_clear_ = false;
+}
+
+void Chute::reject_if_walked() const {
+  // Nothing is delivered while a handler runs, so what one sends can move nothing yet.
+  if (!is_walked() || updates_.state_ == Updates::State::in_handler) return;
+  throw MisuseError("rank " + std::to_string(updates_.job().rank()) +
+                    " updated a container inside that container's for_each(), which could move "
+                    "the entries under it. " +
+                    advice_on_walks);
+}
+
+void Chute::fail_for_arrival_in_walk() {
+  updates_.give_up(Reason::misuse,
+                   std::string{"was sent an update of a container while inside that container's "
+                               "for_each(). "} +
+                       advice_on_walks);
 }
 
 void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
@@ -40,6 +64,7 @@ void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
 
 /// The backlog goes first. That keeps the order, and admits new work only as old work leaves.
 void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
+  reject_if_walked();
   updates_.begin_phase_if_needed();
   while (!updates_.failure()) {
     if (!updates_.has_given_up_ && (is_program_midway_ || backlog_.empty())) {
@@ -86,7 +111,7 @@ void Chute::drain_backlog() {
 
 void Chute::update_clearance() {
   is_clear_ = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
-              !is_program_midway_ && updates_.may_send_on(*this);
+              !is_program_midway_ && !is_walked() && updates_.may_send_on(*this);
 }
 
 }  // namespace relay::detail

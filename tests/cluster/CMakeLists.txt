@@ -130,6 +130,9 @@ add_scenarios(heavy SHAPES 256:16:3 SCENARIOS
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.ProgressAloneDeliversBeforeTheFinish
   Containers.MisuseIsRejectedAndThePhaseGoesOn
+  Containers.AnUpdateInsideItsOwnForEachIsRejectedAndThePhaseGoesOn
+  Containers.AnUpdateThatArrivesInsideForEachFailsThePhase
+  Containers.ACopyOfAMapAndAPlainArrayMayBeWalkedWhileTheyAreUpdated
   Combining.IsExactWhileHotKeysComeAndGo
   Combining.HotKeysHardlyTravel
   Combining.FollowsHotKeysThatChange

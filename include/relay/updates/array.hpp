@@ -3,13 +3,16 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
 #include "relay/updates/container.hpp"
 #include "relay/updates/detail/divisor.hpp"
+#include "relay/updates/detail/walk_guard.hpp"
 
 namespace relay {
 
@@ -34,8 +37,11 @@ class ArrayPart {
   std::span<const Value> values() const { return values_; }
   std::size_t size() const { return values_.size(); }
 
-  /// Calls visit(index, value) for each element, with its index in the whole array.
+  /// Calls visit(index, value) for each element, with its index in the whole array. Plain values
+  /// may be updated meanwhile. For others, such as lists, the rule is that of a hash map.
   void for_each(std::invocable<Key, const Value&> auto visit) const {
+    std::optional<detail::WalkGuard::Walk> walk;
+    if constexpr (!std::is_trivially_copyable_v<Value>) walk.emplace(walk_guard_);
     for (std::size_t local = 0; local < values_.size(); ++local) {
       visit(local * ranks_ + rank_, values_[local]);
     }
@@ -59,6 +65,7 @@ class ArrayPart {
   }
   Value& value_at(Key local) { return values_[local]; }
   const Value& answer_at(Key local) const { return values_[local]; }
+  detail::WalkGuard& walk_guard() { return walk_guard_; }
 
  private:
   [[noreturn, gnu::noinline]] void reject(Key index) const {
@@ -73,6 +80,7 @@ class ArrayPart {
   /// All of them, unless the array's size times the job's exceeds 64 bits.
   std::uint64_t quick_indices_;
   std::vector<Value> values_;
+  detail::WalkGuard walk_guard_;
 };
 
 template <typename Value, typename Operation = Add, Item Argument = Value>

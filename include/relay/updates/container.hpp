@@ -63,7 +63,11 @@ class Container {
   /// update was not taken: call Updates::progress(), look at its failure(), and try again.
   [[nodiscard, gnu::always_inline]] bool try_update(const Key& key, const Argument& argument) {
     const detail::Place<Key> place = part_.place_of(key);
-    return chute_.try_send(place.owner, {place.local_key, argument});
+    if (chute_.try_send(place.owner, {place.local_key, argument})) [[likely]] {
+      return true;
+    }
+    chute_.reject_if_walked();
+    return false;
   }
 
   [[gnu::always_inline]] void add(
@@ -99,6 +103,7 @@ class Container {
                [this, operation](const Update& arrived, Rank /*from*/) mutable {
                  operation(part_.value_at(arrived.local_key), arrived.argument);
                }) {
+    part_.walk_guard().attach(chute_);
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {
         send(part_.place_of(key), merged);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "relay/updates/container.hpp"
+#include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/key.hpp"
 
 namespace relay {
@@ -31,9 +32,11 @@ class HashMapPart {
     return is_free(slot.key) ? nullptr : &slot.value;
   }
 
-  /// Calls visit(key, value) for each entry, in no particular order. It must not update this map,
-  /// since that may let in other processes' updates, which move the entries.
+  /// Calls visit(key, value) for each entry, in no particular order. Updates move the entries, so
+  /// this map must get none meanwhile: one from `visit` throws MisuseError, and one that arrives
+  /// while `visit` updates another container fails the phase.
   void for_each(std::invocable<const Key&, const Value&> auto visit) const {
+    const detail::WalkGuard::Walk walk{walk_guard_};
     if (value_of_free_key_) visit(Key{}, *value_of_free_key_);
     for (const Slot& slot : slots_) {
       if (!is_free(slot.key)) visit(slot.key, slot.value);
@@ -41,6 +44,8 @@ class HashMapPart {
   }
 
   // For Container and Gather.
+  detail::WalkGuard& walk_guard() { return walk_guard_; }
+
   detail::Place<Key> place_of(const Key& key) const {
     return {static_cast<Rank>((detail::hash_key(key) >> 32) * ranks_ >> 32), key};
   }
@@ -100,6 +105,7 @@ class HashMapPart {
   std::vector<Slot> slots_ = std::vector<Slot>(first_slot_count);
   std::size_t used_ = 0;
   std::optional<Value> value_of_free_key_;
+  detail::WalkGuard walk_guard_;
 };
 
 template <KeyType Key, typename Value, typename Operation = Add, Item Argument = Value>

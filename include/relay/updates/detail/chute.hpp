@@ -3,6 +3,7 @@
 // class.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <span>
 
@@ -32,12 +33,21 @@ class Chute {
   /// Counts the chutes that were made before this one.
   std::size_t number() const { return number_; }
 
+  /// Between these, the program may not send, and an arrival fails the phase. Walks may nest.
+  void begin_walk();
+  void end_walk() { --walks_; }
+  /// Throws MisuseError if the program is sending from inside a walk.
+  void reject_if_walked() const;
+
  protected:
   Chute(Updates& updates, Reach reach, const UpdateOptions& options);
   ~Chute();
 
   /// Whether a send may go straight to the conveyor.
   bool is_clear() const { return is_clear_; }
+  bool is_walked() const { return walks_ > 0; }
+  /// For an item that arrives while is_walked().
+  void fail_for_arrival_in_walk();
   /// Ask between two deliveries, and stop delivering if so.
   bool should_yield() const { return updates_.should_handler_yield_; }
   /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.
@@ -67,6 +77,8 @@ class Chute {
   Status status_ = Status::done;
   /// An item of the program's is Offer::started, so the backlog has to wait.
   bool is_program_midway_ = false;
+  /// Between phases, several threads may read a part at once.
+  std::atomic<int> walks_ = 0;
 };
 
 }  // namespace relay::detail

@@ -67,7 +67,12 @@ class TypedChute final : public Chute {
   }
 
   Status advance(bool no_more_pushes) override { return conveyor_.advance(no_more_pushes); }
-  void deliver() override { deliver_(); }
+
+  void deliver() override {
+    if (!is_walked()) return deliver_();
+    if (conveyor_.pull()) fail_for_arrival_in_walk();
+  }
+
   std::size_t transport_bytes() const override { return statistics().memory_bound_bytes; }
 
   Conveyor<T> conveyor_;
