@@ -15,20 +15,20 @@ constexpr Duration short_epoch = 1ms;
 
 }  // namespace
 
-Probe::Probe(insight::Logbook& logbook, insight::Idleness& idleness, const Roster& roster,
-             ConveyorId conveyor, Duration max_nap)
+Probe::Probe(insight::Logbook& logbook, const Roster& roster, ConveyorId conveyor, Duration max_nap)
     : logbook_(logbook),
       page_(logbook.open_page(roster.generation, conveyor)),
-      idleness_(idleness),
       roster_(roster),
       absence_(max_nap + scheduling_allowance) {}
 
 Probe::~Probe() {
+  logbook_.idle_meter().remove(*this);
   logbook_.close_page(page_);
 }
 
 void Probe::attach(Engine& engine) {
   engine_ = &engine;
+  logbook_.idle_meter().add(*this);
   int hop = 0;
   for (const Porter& porter : engine.porters()) {
     for (const Rank peer : porter.peers()) {
@@ -71,7 +71,7 @@ void Probe::sample(const Call& call) {
   logbook_.record(page_, {.from = since_,
                           .to = call.now,
                           .was_away = call.now - since_ > absence_,
-                          .idleness = std::exchange(idleness_, {}),
+                          .idleness = logbook_.idle_meter().take(),
                           .counts = counts - recorded_,
                           .links = links_});
   recorded_ = counts;

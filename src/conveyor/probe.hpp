@@ -1,4 +1,5 @@
-// Samples one conveyor for the logbook. Between samples it costs advance() one comparison.
+// Samples one conveyor for the logbook. Between samples it costs advance() two comparisons,
+// unless a history is kept.
 //
 // Counts are exact. A queue that a sample finds full is taken to have been so since the last one,
 // as a profiler would have it.
@@ -11,18 +12,19 @@
 
 namespace relay {
 
-class Probe {
+class Probe final : private insight::IdleMeter::Source {
  public:
   /// One call of advance().
   struct Call {
     Time now;
     Status status = Status::working;
     bool is_closed = false;
+    /// The caller has closed, or a push has been refused since the last call.
+    bool is_held_up = false;
   };
 
   /// The conveyor shows as connecting until attach().
-  Probe(insight::Logbook& logbook, insight::Idleness& idleness, const Roster& roster,
-        ConveyorId conveyor, Duration max_nap);
+  Probe(insight::Logbook& logbook, const Roster& roster, ConveyorId conveyor, Duration max_nap);
   Probe(const Probe&) = delete;
   Probe& operator=(const Probe&) = delete;
   ~Probe();
@@ -31,16 +33,20 @@ class Probe {
   void attach(Engine& engine);
   void begin(Time now);
   void observe(const Call& call) {
+    if (logbook_.keeps_history() && call.status == Status::working) {
+      logbook_.idle_meter().count(*this, call.is_held_up, call.now);
+    }
     if (call.now >= next_sample_ || call.status != Status::working) look(call);
   }
 
  private:
+  std::uint64_t activity() const override { return engine_->activity(); }
+
   void look(const Call& call);
   void sample(const Call& call);
 
   insight::Logbook& logbook_;
   insight::Logbook::Page& page_;
-  insight::Idleness& idleness_;
   const Roster& roster_;
   /// No nap explains a gap between two samples that is longer than this.
   Duration absence_;

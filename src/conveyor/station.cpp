@@ -41,8 +41,7 @@ void Station::connect(const ConveyorOptions& options) {
   // From here on the others count on this process, so they must hear if it can't go on.
   const ConveyorId conveyor = generation.ledger.add_conveyor();
   try {
-    probe_.emplace(process_->logbook(), process_->waiter().idleness(), generation.roster, conveyor,
-                   max_nap_);
+    probe_.emplace(process_->logbook(), generation.roster, conveyor, max_nap_);
     Routes routes = plan.routes_of(generation.self);
     const TreePosition tree = tree_position(generation.shape, generation.self);
     Wiring wiring{*process_, generation, conveyor, plan, routes, tree, adapter_};
@@ -95,7 +94,7 @@ Status Station::advance(bool no_more_pushes) {
   const Waiter::Call call{now, is_ending, is_held_up, has_unpulled, max_nap_};
   if (waiter.rest(*this, call)) ++own_statistics_.naps;
   // A sample must end where the count of idleness does, or the difference would pass for work.
-  probe_->observe({waiter.last_return(), status, no_more_pushes});
+  probe_->observe({waiter.last_return(), status, no_more_pushes, is_held_up});
   return Status::working;
 }
 

@@ -60,6 +60,8 @@ class Logbook {
   explicit Logbook(bool keeps_history);
 
   bool keeps_history() const { return keeps_history_; }
+  /// For the application's thread alone. Only the history needs it.
+  IdleMeter& idle_meter() { return idle_meter_; }
 
   Page& open_page(int generation, ConveyorId conveyor);
   void close_page(const Page& page);
@@ -79,6 +81,7 @@ class Logbook {
   const Time opened_ = Clock::now();
   /// The calendar is read once, so that setting the clock can't bend a timeline.
   const Microseconds opening_date_;
+  IdleMeter idle_meter_;
 
   mutable std::mutex mutex_;
   std::list<Page> pages_;

@@ -61,10 +61,7 @@ bool Waiter::rest(Client& client, const Call& call) {
   } else if (is_crowded || call.now >= idle_since_ + selfish_spin) {
     std::this_thread::yield();
   }
-  const Time turn_start = std::exchange(last_return_, Clock::now());
-  if (is_idle && turn_start != Time{}) {
-    (call.is_held_up ? idleness_.blocked : idleness_.waiting) += last_return_ - turn_start;
-  }
+  last_return_ = Clock::now();
   return has_napped_;
 }
 

@@ -9,7 +9,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "insight/idleness.hpp"
 #include "job/vigil.hpp"
 #include "link/doorbell.hpp"
 
@@ -65,9 +64,7 @@ class Waiter {
   void disarm();
   /// Call at the end of every advance() that returns `working`. Returns whether it napped.
   bool rest(Client& client, const Call& call);
-  /// Whoever samples this clears it.
-  insight::Idleness& idleness() { return idleness_; }
-  /// When rest() last returned. Idleness is counted up to then.
+  /// When rest() last returned.
   Time last_return() const { return last_return_; }
 
  private:
@@ -83,7 +80,6 @@ class Waiter {
   os::Readiness bell_readiness_;
   std::vector<Client*> clients_;
 
-  insight::Idleness idleness_;
   Time idle_since_{};
   Time last_return_{};
   /// In the last call.

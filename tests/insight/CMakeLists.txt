@@ -2,6 +2,8 @@
 
 add_executable(insight-subject subject.cpp)
 target_link_libraries(insight-subject PRIVATE relay_program)
+add_executable(insight-busy-subject busy_subject.cpp)
+target_link_libraries(insight-busy-subject PRIVATE relay_program)
 
 foreach(name status stats mpi)
   add_python_test(insight.${name} ${name}_test.py ARGS -v

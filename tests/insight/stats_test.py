@@ -7,7 +7,7 @@ import unittest
 from xml.etree import ElementTree
 
 from harness import values
-from programs import is_alive, wait_until
+from programs import is_alive, program, wait_until
 from subjects import SUBJECT, SubjectTest, relay
 
 ITEM_BYTES = 256
@@ -78,6 +78,11 @@ class Statistics(SubjectTest):
         self.finish(job)
         lengths = re.findall(r"Stalled for ([\d.]+) s from [^,]*, with rank 2 paused", self.report())
         self.assertGreater(max(map(float, lengths), default=0), 2.5)
+
+    def test_containers_without_traffic_do_not_turn_work_into_waiting(self):
+        job = self.start("-n", 1, "--stats", self.path, program("insight-busy-subject"))
+        [process] = self.finish(job)["processes"]
+        self.assertGreater(process["working_s"], process["waiting_s"] + process["blocked_s"])
 
     def test_is_written_after_the_loss_of_rank_0(self):
         job = self.start_recorded_job(6, 3)
