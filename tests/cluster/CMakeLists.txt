@@ -149,6 +149,10 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
   Handlers.SendingToALaterContainerFailsThePhase)
 
+add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS RandomPrograms.AgreeWithTheModel)
+add_scenarios(heavy SHAPES 8:4:3 SCENARIOS RandomPrograms.AgreeWithTheModel)
+add_scenarios(light SHAPES 3:1:1 SCENARIOS RandomPrograms.APlantedErrorIsFound)
+
 set(differences InOrderApplyNothing InKindOrType InSize InTheSourceOfAGather InNumber
   AfterOneProcessHasDestroyedOneNobodyIsDone OnlyInHandlersOrInWhenOneIsDestroyedIsNoMisuse)
 list(TRANSFORM differences PREPEND DifferingContainers.)
