@@ -30,7 +30,7 @@ enum class Ending : std::uint8_t {
 /// a process that fails for any other reason lets go of its links, so a broken link comes last.
 enum class Reason : std::uint8_t {
   excluded,     ///< The others named this very process lost, and went on without it.
-  misuse,       ///< The processes disagree on item size or options, or one gave up an epoch.
+  misuse,       ///< Item sizes, options or containers differ, or a process gave up an epoch.
   aborted,      ///< A process called Job::abort().
   overflow,     ///< Handlers filled their overflow memory; see UpdateOptions::overflow_bytes.
   lost,         ///< Processes crashed, left, became unreachable or passed the pause limit.
