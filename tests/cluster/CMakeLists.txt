@@ -119,6 +119,7 @@ set(container_scenarios
   Containers.GatherAnswersInTheOrderAsked
   Containers.ProcessesThatFloodDifferentContainersDoNotDeadlock
   Combining.CountsWhatHandlersAddDuringTheFinish
+  Combining.ARollUpThroughCombinersThatFeedEachOtherIsExact
   Handlers.NobodyIsDoneBeforeEveryWalkHasEnded
   Handlers.OrderHoldsThroughOverflowMemory
   Handlers.FeedingAnEarlierContainerWaitsInsteadOfOverflowing
@@ -135,6 +136,9 @@ add_scenarios(heavy SHAPES 256:16:3 SCENARIOS
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.ProgressAloneDeliversBeforeTheFinish
   Containers.MisuseIsRejectedAndThePhaseGoesOn
+  Containers.AnUpdateInsideItsOwnForEachIsRejectedAndThePhaseGoesOn
+  Containers.AnUpdateThatArrivesInsideForEachFailsThePhase
+  Containers.ACopyOfAMapAndAPlainArrayMayBeWalkedWhileTheyAreUpdated
   Combining.IsExactWhileHotKeysComeAndGo
   Combining.HotKeysHardlyTravel
   Combining.FollowsHotKeysThatChange
@@ -143,11 +147,22 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Combining.DestroyingACombinerThatHoldsUpdatesFailsThePhase
   Containers.KeysInTheOrderOfOneHashMapSpreadOverAnother
   Combining.ASendThatThrowsFailsThePhase
+  Combining.AnOperationThatThrowsWhileMergingFailsThePhase
+  Combining.ASendFunctionCannotFinishThePhase
+  Combining.AnEndlessCycleServesTheOthersAndEndsWithAFailure
   Containers.GatherAsksNothingOfABatchWithABadIndex
   Containers.AnUnfinishedPhaseOfAFailedJobDoesNotBlockTheNextJob
-  Containers.ArraysOfDifferentSizesFailThePhase
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
   Handlers.SendingToALaterContainerFailsThePhase)
+
+add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS RandomPrograms.AgreeWithTheModel)
+add_scenarios(heavy SHAPES 8:4:3 SCENARIOS RandomPrograms.AgreeWithTheModel)
+add_scenarios(light SHAPES 3:1:1 SCENARIOS RandomPrograms.APlantedErrorIsFound)
+
+set(differences InOrderApplyNothing InKindOrType InSize InTheSourceOfAGather InNumber
+  AfterOneProcessHasDestroyedOneNobodyIsDone OnlyInHandlersOrInWhenOneIsDestroyedIsNoMisuse)
+list(TRANSFORM differences PREPEND DifferingContainers.)
+add_scenarios(light SHAPES 2:1:1 7:3:3 SCENARIOS ${differences})
 
 # On one hop, room appears while the sender rests. On more, it may have to forward to itself first.
 add_scenarios(light SHAPES 2:1:1 SCENARIOS Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears)
