@@ -25,15 +25,6 @@ Parts skip(Parts parts, std::size_t bytes) {
   return parts;
 }
 
-/// Returns whether that paid.
-bool try_to_pack(Block& block, std::size_t record_bytes) {
-  const auto buffer = block.memory.subspan(Block::records_offset - packing_headroom_bytes,
-                                           packing_headroom_bytes + block.payload.size());
-  const std::optional<std::size_t> packed_bytes = pack(buffer, record_bytes);
-  if (packed_bytes) block.payload = buffer.first(*packed_bytes);
-  return packed_bytes.has_value();
-}
-
 }  // namespace
 
 NetworkLink::NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream,
@@ -62,21 +53,32 @@ std::span<std::byte> NetworkLink::reserve() {
   return tail_->memory.subspan(Block::records_offset + filled_bytes, records * cargo_.record_bytes);
 }
 
-void NetworkLink::send(std::size_t bytes, SendReason reason) {
+Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
   has_more_ = reason != SendReason::last;
   if (bytes > 0) {
     tail_->payload = {tail_->payload.data(), tail_->payload.size() + bytes};
     if (tail_->payload.size() + cargo_.record_bytes > gateway_.sizes().block_bytes) {
-      if (blocks_held_back() == 0) held_since_ = gateway_.now();
-      chain_.push(*std::exchange(tail_, nullptr));
+      chain_.push(close_tail());
     }
   }
-  if (reason == SendReason::full) {
-    if (blocks_held_back() >= gateway_.sizes().burst) stop_holding_back();
-    return;
+  if (reason == SendReason::full && blocks_held_back() < gateway_.sizes().burst) {
+    return blocks_held_back() == 1 ? Holding::begun : Holding::continued;
   }
   stop_holding_back();
   is_tail_due_ = tail_ != nullptr && !tail_->payload.empty();
+  return Holding::nothing;
+}
+
+/// Now, while the block is still in the cache.
+Block& NetworkLink::close_tail() {
+  Block& block = *std::exchange(tail_, nullptr);
+  const auto buffer = block.memory.subspan(Block::records_offset - packing_headroom_bytes,
+                                           packing_headroom_bytes + block.payload.size());
+  const auto packed_bytes = gateway_.may_pack() ? pack(buffer, cargo_.record_bytes) : std::nullopt;
+  block.is_packed = packed_bytes.has_value();
+  if (packed_bytes) block.payload = buffer.first(*packed_bytes);
+  block.checksum = sequences_.sending.checksum_of_block(block.payload);
+  return block;
 }
 
 bool NetworkLink::drain() {
@@ -128,19 +130,21 @@ void NetworkLink::append_frame(int blocks) {
                      .saw_loss = static_cast<std::uint8_t>(std::exchange(untold_loss_, 0))};
   is_grant_urgent_ = false;
 
+  BlockChecksums checksums{};
   const std::size_t header_part = parts_to_write_.size();
   parts_to_write_.push_back(bytes_of(lone_header_));
   for (int index = 0; index < blocks; ++index) {
     Block& block = next_due_block();
     leaving_.push(block);
-    if (gateway_.may_pack() && try_to_pack(block, cargo_.record_bytes)) header.packed |= 1 << index;
+    header.packed |= (block.is_packed ? 1 : 0) << index;
+    checksums[index] = block.checksum;
     if (index == 0) parts_to_write_[header_part] = block.memory.first(frame_header_bytes);
     parts_to_write_.push_back(block.payload);
   }
 
   header.backlog = told_backlog_ = backlog();
   header.has_more = told_has_more_ = (has_more_ && (blocks > 0 || told_has_more_)) || backlog() > 0;
-  sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1));
+  sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
   std::memcpy(parts_to_write_[header_part].data(), &header, sizeof header);
   ++traffic_.frames_sent;
 }
@@ -148,7 +152,7 @@ void NetworkLink::append_frame(int blocks) {
 Block& NetworkLink::next_due_block() {
   if (due_blocks_ == 0) {
     is_tail_due_ = false;
-    return *std::exchange(tail_, nullptr);
+    return close_tail();
   }
   --due_blocks_;
   return chain_.pop();
@@ -200,6 +204,12 @@ void NetworkLink::grant(int blocks) {
   peers_credit_ += blocks;
   untold_credit_ += blocks;
   granted_.blocks = peers_credit_ + arriving_.size() + arrived_.size();
+}
+
+/// The few blocks that bring a request can wait for the burst that has been granted.
+bool NetworkLink::is_pressing() {
+  if (std::exchange(has_stream_ended_, false) || stream_->fault() != LinkFault::none) return true;
+  return arrived_.size() > (granted_.in_flight > 0 ? gateway_.sizes().first_credit : 0);
 }
 
 std::span<const std::byte> NetworkLink::peek() {
@@ -309,6 +319,7 @@ void NetworkLink::accept_frame() {
     return note_fault(LinkFault::damaged);
   }
   while (!arriving_.empty()) arrived_.push(arriving_.pop());
+  has_stream_ended_ |= peer_has_more_ && header_.has_more == 0;
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
   granted_.moved_at = gateway_.now();

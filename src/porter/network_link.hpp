@@ -26,8 +26,9 @@ class NetworkLink final : public Link {
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
   bool outlasts_the_cache() const override;
   std::span<std::byte> reserve() override;
-  void send(std::size_t bytes, SendReason reason) override;
+  Holding send(std::size_t bytes, SendReason reason) override;
   bool drain() override;
+  bool is_pressing() override;
   std::span<const std::byte> peek() override;
   bool has_more() const override { return peer_has_more_; }
   void release(std::size_t bytes) override;
@@ -53,6 +54,7 @@ class NetworkLink final : public Link {
   void transmit(int blocks);
   void append_frame(int blocks);
   Block& next_due_block();
+  Block& close_tail();
   bool is_writing() const { return !unwritten_.empty(); }
   void continue_writing();
   /// Brings unacknowledged_ up to date, and tells the window what it has learnt.
@@ -84,7 +86,6 @@ class NetworkLink final : public Link {
   BlockChain chain_;
   /// At the chain's front.
   int due_blocks_ = 0;
-  Time held_since_ = never;
   /// When its backlog began, or last shrank.
   Time due_since_{};
   BlockChain leaving_;
@@ -109,6 +110,8 @@ class NetworkLink final : public Link {
   int peers_credit_ = 0;
   int peers_backlog_ = 0;
   bool peer_has_more_ = false;
+  /// Since is_pressing() was last asked.
+  bool has_stream_ended_ = false;
 
   // A frame's blocks are read together with the header that follows.
   FrameHeader header_;

@@ -3,9 +3,11 @@
 // class.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <span>
 
+#include "relay/conveyor_base.hpp"
 #include "relay/updates/detail/backlog.hpp"
 #include "relay/updates/options.hpp"
 #include "relay/updates/updates.hpp"
@@ -28,6 +30,14 @@ class Chute {
   Chute& operator=(const Chute&) = delete;
 
   std::size_t memory_bound_bytes() const { return transport_bytes() + backlog_.capacity_bytes(); }
+  /// Counts the chutes that were made before this one.
+  std::size_t number() const { return number_; }
+
+  /// Between these, the program may not send, and an arrival fails the phase. Walks may nest.
+  void begin_walk();
+  void end_walk() { --walks_; }
+  /// Throws MisuseError if the program is sending from inside a walk.
+  void reject_if_walked() const;
 
  protected:
   Chute(Updates& updates, Reach reach, const UpdateOptions& options);
@@ -35,6 +45,9 @@ class Chute {
 
   /// Whether a send may go straight to the conveyor.
   bool is_clear() const { return is_clear_; }
+  bool is_walked() const { return walks_ > 0; }
+  /// For an item that arrives while is_walked().
+  void fail_for_arrival_in_walk();
   /// Ask between two deliveries, and stop delivering if so.
   bool should_yield() const { return updates_.should_handler_yield_; }
   /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.
@@ -43,6 +56,7 @@ class Chute {
  private:
   friend class relay::Updates;
 
+  virtual ConveyorBase& conveyor() = 0;
   virtual void begin(Ending ending) = 0;
   virtual Offer offer(Rank target, std::span<const std::byte> item) = 0;
   virtual Status advance(bool no_more_pushes) = 0;
@@ -59,11 +73,12 @@ class Chute {
   bool is_clear_ = false;
   Reach reach_;
   Backlog backlog_;
-  /// Grows with the order in which chutes were made.
   std::size_t number_ = 0;
   Status status_ = Status::done;
   /// An item of the program's is Offer::started, so the backlog has to wait.
   bool is_program_midway_ = false;
+  /// Between phases, several threads may read a part at once.
+  std::atomic<int> walks_ = 0;
 };
 
 }  // namespace relay::detail
