@@ -5,6 +5,7 @@
 #include "link/tcp_stream.hpp"
 #include "os/cores.hpp"
 #include "porter/knob.hpp"
+#include "porter/knob.hpp"
 
 namespace relay {
 namespace {
@@ -79,7 +80,9 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
   const auto remote_count = static_cast<int>(std::ranges::count_if(peers, std::bind_front(&Wiring::is_remote, this)));
   std::size_t credit_bytes = 0;
   if (parts_ && remote_count > 0) {
-    const Gateway::Settings settings = gateway_settings(hop, remote_count);
+    Gateway::Settings settings = gateway_settings(hop, remote_count);
+    settings.first_link = std::ranges::count_if(
+        peers, [&](Rank peer) { return peer < generation_.self && is_remote(peer); });
     set.gateway = std::make_unique<Gateway>(settings);
     credit_bytes = settings.sizes.link_credit() * settings.sizes.block_bytes;
   }
@@ -145,7 +148,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // While this process is paused its kernel must take all that was granted, or it might drop
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;
-  socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
+  socket.widen_receive_buffer(credit_bytes * knob("WIDEN", overhead_of_small_packets * 100) / 100);
   return gateway.add_link(
       std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller()), sequences);
 }

@@ -90,6 +90,7 @@ class Socket {
   void reset_on_close();
   /// Sends the acknowledgement that the kernel may be holding back for a reply to carry.
   void acknowledge_now();
+  void delay_acknowledgements();
   PeerSigns peer_signs() const;
   std::size_t unacknowledged_bytes() const;
   /// Whether a TCP peer's kernel has acknowledged all that was sent.

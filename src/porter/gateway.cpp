@@ -17,9 +17,9 @@ Gateway::Gateway(const Settings& settings)
     : settings_(settings),
       pool_(sizes().pool, sizes().block_bytes),
       empty_links_(sizes().links),
-      sends_(sizes(), knob("STALL_MS", 100) * 1ms, false),
+      sends_(sizes(), knob("STALL_MS", 0) ? Duration{knob("STALL_MS", 0) * 1ms} : settings.patience, false),
       inbox_(sizes().total_credit(), sizes().block_bytes),
-      grants_(sizes(), knob("STALL_MS", 100) * 1ms, true) {
+      grants_(sizes(), knob("STALL_MS", 0) ? Duration{knob("STALL_MS", 0) * 1ms} : settings.patience, true) {
   if (knob("SHOW", 0)) fprintf(stderr, "links %d block %zu pool %d burst %d standing %d floating %d\n", sizes().links, sizes().block_bytes, sizes().pool, sizes().burst, sizes().standing, sizes().floating);
 }
 
@@ -27,6 +27,9 @@ std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
                                         const FrameSequences& sequences) {
   auto link = std::make_unique<NetworkLink>(*this, std::move(stream), sequences);
   links_.push_back(link.get());
+  if (std::ssize(links_) == sizes().links) {
+    std::ranges::rotate(links_, links_.begin() + settings_.first_link % links_.size());
+  }
   return link;
 }
 
@@ -71,6 +74,8 @@ Time Gateway::release_chains() {
   int soon_free = pool_.free_count() - empty_links_;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
+    static const int by_window = knob("BY_WINDOW", 0);
+    if (by_window && link->blocks_held_back() * 100 >= grants_.window().blocks() * by_window) link->stop_holding_back();
     const int on_their_way = link->due_blocks_ + link->leaving_.size();
     if (const Time stall = link->due_since_ + settings_.patience; on_their_way > 0 && now_ < stall) {
       soon_free += on_their_way;

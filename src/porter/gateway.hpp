@@ -26,6 +26,9 @@ class Gateway {
     Duration patience = 100ms;
     /// If not, credit alone bounds what the kernel holds, and every peer must have these sizes.
     bool counts_acknowledgements = true;
+    /// Of the links in the order of add_link(), the one that is served first. If all nodes began
+    /// with the same, they would all send to one node at a time.
+    std::size_t first_link = 0;
   };
 
   explicit Gateway(const Settings& settings);
