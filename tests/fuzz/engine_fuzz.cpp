@@ -7,9 +7,9 @@
 #include <set>
 
 #include "../unit/frames.hpp"
+#include "../unit/shared_links.hpp"
 #include "conveyor/engine.hpp"
 #include "conveyor/plan.hpp"
-#include "link/ring_link.hpp"
 #include "link/tcp_stream.hpp"
 #include "peers.hpp"
 
@@ -114,7 +114,8 @@ class Receiver {
       const auto others = static_cast<int>(peers.size() - std::ranges::count(peers, self));
       LinkSet set{others > 0 ? make_gateway(others, is_tree) : nullptr};
       for (const Rank peer : peers) {
-        set.links.push_back(peer == self ? std::make_unique<RingLink>(buffers)
+        set.links.push_back(peer == self ? test::make_loop({self, test::make_pool({self}, buffers)},
+                                                           {.block_bytes = buffers.block_bytes})
                                          : connect(*set.gateway, cargo, !is_tree));
       }
       return set;

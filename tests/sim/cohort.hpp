@@ -9,7 +9,7 @@
 
 #include "conveyor/plan.hpp"
 #include "delivery_checker.hpp"
-#include "fake_ring.hpp"
+#include "fake_shared_link.hpp"
 #include "fake_stream.hpp"
 #include "membership/ledger.hpp"
 

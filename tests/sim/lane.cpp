@@ -82,7 +82,7 @@ LinkSet Lane::make_links(int hop, std::span<const Rank> peers) {
   for (const Rank peer : peers) {
     peers_.push_back(peer);
     set.links.push_back(is_remote(peer) ? set.gateway->add_link(make_stream({hop, peer}), {})
-                                        : make_ring({hop, peer}));
+                                        : make_shared_link({hop, peer}));
   }
   return set;
 }
@@ -107,12 +107,12 @@ Gateway::Settings Lane::draw_gateway(int hop, int links) const {
           .patience = random.pick<Duration>({1ms, Patience{scenario.crowding}.longest()})};
 }
 
-std::unique_ptr<Link> Lane::make_ring(LinkId id) {
+std::unique_ptr<Link> Lane::make_shared_link(LinkId id) {
   Pipe& out = post_.cohort.pipes[{epoch_.conveyor, id.hop, post_.rank, id.peer}];
   Pipe& in = post_.cohort.pipes[{epoch_.conveyor, id.hop, id.peer, post_.rank}];
   far_ends_.push_back(&in.has_writer);
-  return std::make_unique<FakeRing>(post_.stage, post_.body, post_.cohort.body_of(id.peer), out, in,
-                                    id.hop == LinkId::tree);
+  return std::make_unique<FakeSharedLink>(post_.stage, post_.body, post_.cohort.body_of(id.peer),
+                                          out, in, id.hop == LinkId::tree);
 }
 
 std::unique_ptr<Stream> Lane::make_stream(LinkId id) {

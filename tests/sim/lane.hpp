@@ -1,5 +1,6 @@
-// One process's end of a conveyor: the real engine and gateways, on fake rings and streams. It does
-// what the public ConveyorBase does, and tells the checkers of every push, pull and outcome.
+// One process's end of a conveyor: the real engine and gateways, on fake shared memory and streams.
+// It does what the public ConveyorBase does, and tells the checkers of every push, pull and
+// outcome.
 #pragma once
 
 #include <optional>
@@ -35,7 +36,7 @@ class Lane {
  private:
   LinkSet make_links(int hop, std::span<const Rank> peers);
   Gateway::Settings draw_gateway(int hop, int links) const;
-  std::unique_ptr<Link> make_ring(LinkId id);
+  std::unique_ptr<Link> make_shared_link(LinkId id);
   std::unique_ptr<Stream> make_stream(LinkId id);
   Rank sender_of(const std::byte* record) const;
   bool has_voted() const;

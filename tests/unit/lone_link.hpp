@@ -26,9 +26,10 @@ class LoneLink final : public Link {
     serve();
     return link_->reserve();
   }
-  void send(std::size_t bytes, SendReason reason) override {
-    link_->send(bytes, reason);
+  Holding send(std::size_t bytes, SendReason reason) override {
+    const Holding holding = link_->send(bytes, reason);
     serve();
+    return holding;
   }
   bool drain() override {
     serve();

@@ -12,6 +12,7 @@
 #include "../route/sample_shapes.hpp"
 #include "conveyor/plan.hpp"
 #include "conveyor/tuning.hpp"
+#include "conveyor/wave_links.hpp"
 #include "link/footprint.hpp"
 #include "porter/block_pool.hpp"
 #include "route/tree.hpp"
@@ -122,32 +123,57 @@ class PlanChecker {
     }
   }
 
-  /// What the rings and the gateway of one hop, or of the tree, are made with.
-  std::size_t link_bytes(Rank rank, const std::vector<Rank>& peers, bool is_tree) const {
+  /// What one hop, or the tree, is made with.
+  struct Made {
+    std::size_t pool_bytes = 0;
+    std::size_t gateway_bytes = 0;
+  };
+
+  Made made_for(Rank rank, const std::vector<Rank>& peers, bool is_tree) const {
     const BufferSizes& sizes = is_tree ? tree_link_buffers : plan_.buffers();
     const auto is_remote = [&](Rank peer) { return !shape_.share_node(rank, peer); };
     const auto remote = static_cast<int>(std::ranges::count_if(peers, is_remote));
-    const std::size_t ring_bytes = (peers.size() - remote) * ring_link_footprint(sizes);
-    if (remote == 0) return ring_bytes;
+    const std::size_t writers = peers.size() - remote;
+    Made made{.pool_bytes = writers == 0 ? 0 : SharedPool::bytes_for(writers, sizes)};
+    if (remote == 0) return made;
     const GatewaySizes gateway = is_tree ? GatewaySizes::for_notes(remote, sizes.frame_bytes)
                                          : plan_.gateway_of(rank, remote);
     EXPECT_GE(gateway.pool, remote);
     EXPECT_GE(gateway.standing, gateway.first_credit);
     EXPECT_GE(gateway.floating, 0);
-    return ring_bytes + gateway.footprint();
+    made.gateway_bytes = gateway.footprint();
+    return made;
+  }
+
+  void check_links(Rank rank) {
+    const MemoryUse use = plan_.memory_use_of(rank);
+    const Made tree = made_for(rank, WaveLinks::peers_of(tree_position(shape_, rank)), true);
+    ASSERT_LE(tree.pool_bytes + tree.gateway_bytes, use.tree_bytes);
+
+    Made hops;
+    // A gateway's share need not come to whole blocks.
+    std::size_t rounding_bytes = plan_.demand_of(rank).tcp_links;
+    for (const HopRoutes& hop : routes_of(rank).hops) {
+      const Made made = made_for(rank, hop.peers, false);
+      hops.pool_bytes += made.pool_bytes;
+      hops.gateway_bytes += made.gateway_bytes;
+      if (made.gateway_bytes > 0)
+        rounding_bytes += BlockPool::footprint(plan_.buffers().frame_bytes);
+    }
+    ASSERT_LE(hops.pool_bytes, use.ring_link_bytes);
+    ASSERT_LE(hops.gateway_bytes, use.tcp_link_bytes);
+    ASSERT_GE(hops.gateway_bytes + rounding_bytes, use.tcp_link_bytes);
+    ASSERT_EQ(plan_.memory_bytes_of(rank), use.ring_link_bytes + use.tcp_link_bytes +
+                                               use.tree_bytes + plan_.demand_of(rank).table_bytes +
+                                               tuning::other_bytes);
   }
 
   void check_report(Rank rank) {
     const Routes& routes = routes_of(rank);
-    TreePosition tree = tree_position(shape_, rank);
-    if (tree.parent) tree.children.push_back(*tree.parent);
-
     std::set<Rank> neighbours;
-    std::size_t links = link_bytes(rank, tree.children, /*is_tree=*/true);
     std::size_t tables = routes.first_turns.capacity() * sizeof(Turn);
     for (const HopRoutes& hop : routes.hops) {
       neighbours.insert(hop.peers.begin(), hop.peers.end());
-      links += link_bytes(rank, hop.peers, /*is_tree=*/false);
       for (const auto& row : hop.turns) tables += sizeof row + row.capacity() * sizeof(Turn);
       for (const auto& row : hop.senders) tables += sizeof row + row.capacity() * sizeof(Rank);
     }
@@ -156,15 +182,7 @@ class PlanChecker {
     const std::size_t allowed_for_tables = plan_.demand_of(rank).table_bytes;
     ASSERT_EQ(plan_.neighbours_of(rank), std::ssize(neighbours));
     ASSERT_LE(tables, allowed_for_tables);
-    const std::size_t used_bytes = links + allowed_for_tables + tuning::other_bytes;
-    // A gateway's share need not come to whole blocks.
-    const std::size_t rounding_bytes =
-        plan_.demand_of(rank).tcp_links == 0
-            ? 0
-            : routes.hops.size() * (BlockPool::footprint(plan_.buffers().frame_bytes) +
-                                    plan_.demand_of(rank).tcp_links);
-    ASSERT_LE(used_bytes, plan_.memory_bytes_of(rank));
-    ASSERT_GE(used_bytes + rounding_bytes, plan_.memory_bytes_of(rank));
+    ASSERT_NO_FATAL_FAILURE(check_links(rank));
     ASSERT_LE(plan_.memory_bytes_of(rank), plan_.bound_bytes());
     most_neighbours_ = std::max(most_neighbours_, plan_.neighbours_of(rank));
     most_bytes_ = std::max(most_bytes_, plan_.memory_bytes_of(rank));

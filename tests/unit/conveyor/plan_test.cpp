@@ -9,7 +9,6 @@
 #include "../os/scoped_variable.hpp"
 #include "../route/sample_shapes.hpp"
 #include "conveyor/tuning.hpp"
-#include "link/footprint.hpp"
 #include "relay/base/error.hpp"
 
 namespace relay {
@@ -136,11 +135,11 @@ TEST(Plan, RefusesOptionsOutOfRange) {
 
 TEST(Plan, BuffersStopAtTheirCapsWhichGrowWithTheBound) {
   const BufferSizes usual = plan_for(uniform(2, 1)).buffers();
-  EXPECT_EQ(usual.ring_bytes + ring_overhead_bytes, tuning::max_ring_bytes);
+  EXPECT_EQ(usual.ring_bytes, tuning::max_ring_bytes);
   EXPECT_EQ(usual.socket_bytes, tuning::max_socket_bytes);
 
   const BufferSizes raised = plan_for(uniform(2, 1), {.memory_bytes = 32 * mib}).buffers();
-  EXPECT_EQ(raised.ring_bytes + ring_overhead_bytes, 4 * tuning::max_ring_bytes);
+  EXPECT_EQ(raised.ring_bytes, 4 * tuning::max_ring_bytes);
   EXPECT_EQ(raised.socket_bytes, 4 * tuning::max_socket_bytes);
   EXPECT_EQ(raised.block_bytes, tuning::max_block_bytes);
   EXPECT_EQ(raised.frame_bytes, tuning::max_frame_bytes);

@@ -12,7 +12,7 @@ class EndedLink final : public Link {
 
   void begin(const Cargo&) override {}
   std::span<std::byte> reserve() override { return {}; }
-  void send(std::size_t, SendReason) override {}
+  Holding send(std::size_t, SendReason) override { return Holding::nothing; }
   std::span<const std::byte> peek() override { return {}; }
   void release(std::size_t) override {}
 };

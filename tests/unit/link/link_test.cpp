@@ -1,12 +1,12 @@
-// What the seam in link/link.hpp promises, of rings and TCP alike, and what only TCP can suffer.
+// What the seam in link/link.hpp promises, of every kind, and what only TCP can suffer.
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
 #include "../frames.hpp"
 #include "../lone_link.hpp"
+#include "../shared_links.hpp"
 #include "../sockets.hpp"
-#include "link/ring_link.hpp"
 #include "link/tcp_stream.hpp"
 #include "relay/base/window.hpp"
 
@@ -44,13 +44,11 @@ struct EveryLink : testing::TestWithParam<std::string> {
       receiver = tcp_link_on(std::move(far), poller);
       return;
     }
-    const std::size_t bytes = RingLink::shared_bytes(sizes);
-    const os::Descriptor memory = os::make_shared_memory(bytes);
-    const auto end = [&](RingLink::End which) {
-      return std::make_unique<RingLink>(os::Mapping::shared(memory, bytes), which, sizes, nullptr);
-    };
-    sender = end(RingLink::End::first);
-    receiver = end(RingLink::End::second);
+    const SharedLink::End first{0, make_pool({1}, sizes)};
+    const SharedLink::End second{1, make_pool({0}, sizes)};
+    const SharedLink::Settings settings{.block_bytes = sizes.block_bytes};
+    sender = std::make_unique<SharedLink>(first, second, nullptr, settings);
+    receiver = std::make_unique<SharedLink>(second, first, nullptr, settings);
   }
 
   void send_record(std::size_t bytes, std::byte value) {
@@ -71,7 +69,7 @@ struct EveryLink : testing::TestWithParam<std::string> {
   }
 
   /// The sender fills all the room that it gets and scribbles on the slack, and the receiver takes
-  /// one record at a time, so that a ring is always full.
+  /// one record at a time, so that a pool is always full.
   void stream(std::size_t record_bytes, std::size_t total_bytes) {
     const auto byte_at = [](std::size_t place) { return static_cast<std::byte>(place % 251); };
     std::size_t sent = 0;
@@ -165,7 +163,7 @@ TEST_P(EveryLink, ReportsACloseOnlyAfterAllThatWasSent) {
   EXPECT_EQ(receiver->fault(), LinkFault::closed);
 }
 
-INSTANTIATE_TEST_SUITE_P(Link, EveryLink, testing::Values("ring", "tcp"),
+INSTANTIATE_TEST_SUITE_P(Link, EveryLink, testing::Values("shared", "tcp"),
                          [](const auto& kind) { return kind.param; });
 
 /// A link that is fed by hand, with one sound frame at the ready.

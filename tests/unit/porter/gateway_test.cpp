@@ -189,13 +189,6 @@ TEST(Gateway, LoneItemsLeaveAtOnceHoweverLongTheLinkHasBeenQuiet) {
   }
 }
 
-TEST(Gateway, AFullBlockLeavesInTheEndThoughNoMoreComesAndNobodySaysSo) {
-  Star star;
-  star.to[0].near.final_reason = SendReason::full;
-  star.to[0].near.to_push = items_per_block;
-  EXPECT_TRUE(star.run_until([&] { return star.to[0].far.pulled > 0; }, 10 * patience));
-}
-
 TEST(Gateway, PassesOnTheEndOfAStreamThatComesWithoutItems) {
   // The first has used up its credit, and gets none back. The second has had to ask.
   for (const int blocks : {1, 40}) {

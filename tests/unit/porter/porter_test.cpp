@@ -3,8 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "../shared_links.hpp"
 #include "../sockets.hpp"
-#include "link/ring_link.hpp"
 #include "link/tcp_stream.hpp"
 
 namespace relay {
@@ -14,12 +14,11 @@ constexpr Time start = Time{} + 1h;
 
 /// Two links that both lead back to the porter itself. Link 0 forwards onto link 1, and back.
 Porter make_porter(int crowding = 1, std::size_t ring_bytes = 64) {
-  LinkSet set;
-  for (int link = 0; link < 2; ++link) {
-    auto ring =
-        std::make_unique<RingLink>(BufferSizes{.ring_bytes = ring_bytes, .block_bytes = 16});
-    if (crowding > 1) ring->send_in_batches();
-    set.links.push_back(std::move(ring));
+  const BufferSizes sizes{.ring_bytes = ring_bytes, .block_bytes = 16};
+  LinkSet set{.pool = test::make_pool({0, 1}, sizes)};
+  for (const Rank rank : {0, 1}) {
+    set.links.push_back(test::make_loop(
+        {rank, set.pool}, {.block_bytes = sizes.block_bytes, .sends_in_batches = crowding > 1}));
   }
   Porter porter{{.peers = {0, 1}, .turns = {{{.link = 1}}, {{.link = 0}}}, .senders = {{0}, {1}}},
                 std::move(set),
@@ -157,10 +156,11 @@ TEST(Porter, StopsExpectingMoreFromASenderThatWasRefusedAndGaveUp) {
   EXPECT_FALSE(first.expects_more());
 }
 
-TEST(Porter, OnASharedCoreItemsPileUpUntilARingIsNearlyFullOrIsFlushed) {
+TEST(Porter, OnASharedCoreItemsPileUpUntilThePoolIsNearlyFullOrIsFlushed) {
   for (const bool is_flushed : {false, true}) {
     Porter porter = make_porter(/*crowding=*/2);
     detail::PullState state;
+    ASSERT_FALSE(pull(porter, state));
     for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(porter, 0, item));
     EXPECT_FALSE(pull(porter, state));
     if (is_flushed) {
@@ -172,11 +172,18 @@ TEST(Porter, OnASharedCoreItemsPileUpUntilARingIsNearlyFullOrIsFlushed) {
   }
 }
 
-TEST(Porter, OnASharedCoreAnItemWaitsForFourBuffersAtMostHoweverLargeTheRing) {
-  constexpr int items_per_buffer = 4;
-  Porter porter = make_porter(/*crowding=*/2, /*ring_bytes=*/1024);
+TEST(Porter, OnASharedCoreAnItemWaitsForABatchOnlySoLongHoweverLargeThePool) {
+  constexpr int crowding = 2;
+  const Duration limit = Patience{crowding}.for_a_batch();
+  Porter porter = make_porter(crowding, /*ring_bytes=*/1 << 20);
   detail::PullState state;
-  for (int item = 0; item <= 4 * items_per_buffer; ++item) ASSERT_TRUE(push(porter, 0, item));
+  ASSERT_FALSE(pull(porter, state));
+  // A block fills in each turn, and there is never an old window.
+  for (int turn = 0; turn <= 20; ++turn) {
+    porter.set_time(start + limit * turn / 20);
+    for (int item = 0; item < (turn == 0 ? 5 : 4); ++item) ASSERT_TRUE(push(porter, 0, turn));
+    porter.flush(/*is_more_coming=*/true);
+  }
   EXPECT_EQ(pull(porter, state), 0);
 }
 
@@ -185,14 +192,13 @@ TEST(Porter, AnItemInAFullBlockDoesNotWaitForEverForABurst) {
   os::Socket listener = test::listen_on_loopback();
   os::Poller poller;
   const GatewaySizes sizes{.links = 1, .block_bytes = 16, .pool = 100'000, .burst = 50'000};
-  const Gateway::Settings settings{.sizes = sizes, .patience = 10ms};
-  LinkSet set{std::make_unique<Gateway>(settings)};
+  LinkSet set{std::make_unique<Gateway>(Gateway::Settings{.sizes = sizes})};
   set.links.push_back(set.gateway->add_link(
       std::make_unique<TcpStream>(test::connect_to(listener.own_address()), poller), {}));
   Porter porter{{.peers = {1}}, std::move(set), /*crowding=*/1};
   porter.begin(1, sizeof(int));
 
-  for (Time now = start; now <= start + 100ms; now += 100us) {
+  for (Time now = start; now <= start + Patience{}.for_a_batch(); now += 100us) {
     porter.set_time(now);
     for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(porter, 0, 7));
     porter.flush(/*is_more_coming=*/true);

@@ -1,4 +1,4 @@
-// A link within a host, with a few small buffers and arbitrary delays. Like a real ring, it shows
+// A link within a host, with a few small buffers and arbitrary delays. Like a real one, it shows
 // nothing when its peer dies.
 #pragma once
 
@@ -31,15 +31,15 @@ struct Pipe {
   Time ends_at = never;
 };
 
-class FakeRing final : public Link {
+class FakeSharedLink final : public Link {
  public:
-  FakeRing(Stage& stage, Body& self, Body& peer, Pipe& out, Pipe& in, bool is_in_tree);
-  ~FakeRing() override;
+  FakeSharedLink(Stage& stage, Body& self, Body& peer, Pipe& out, Pipe& in, bool is_in_tree);
+  ~FakeSharedLink() override;
 
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
   std::span<std::byte> reserve() override;
-  void send(std::size_t bytes, SendReason reason) override;
-  bool is_pressing() const override;
+  Holding send(std::size_t bytes, SendReason reason) override;
+  bool is_pressing() override;
   std::span<const std::byte> peek() override;
   bool has_more() const override { return has_more_; }
   void release(std::size_t bytes) override;

@@ -1,4 +1,4 @@
-#include "fake_ring.hpp"
+#include "fake_shared_link.hpp"
 
 #include <algorithm>
 #include <cstring>
@@ -14,20 +14,21 @@ constexpr int messages_per_tree_link = 2;
 
 }  // namespace
 
-FakeRing::FakeRing(Stage& stage, Body& self, Body& peer, Pipe& out, Pipe& in, bool is_in_tree)
+FakeSharedLink::FakeSharedLink(Stage& stage, Body& self, Body& peer, Pipe& out, Pipe& in,
+                               bool is_in_tree)
     : stage_(stage), self_(self), peer_(peer), out_(out), in_(in), is_in_tree_(is_in_tree) {
   out_.has_writer = true;
   peer_.application.wake();
 }
 
-FakeRing::~FakeRing() {
+FakeSharedLink::~FakeSharedLink() {
   if (self_.has_crashed) return;
   out_.ends_at =
       std::max(stage_.network.arrival(self_.host, peer_.host, stage_.now()), out_.last_arrival);
   wake_peer_at(out_.ends_at);
 }
 
-std::span<std::byte> FakeRing::reserve() {
+std::span<std::byte> FakeSharedLink::reserve() {
   const int capacity = is_in_tree_ ? messages_per_tree_link : stage_.scenario.buffers_per_link;
   if (fault_ != LinkFault::none || std::ssize(out_.buffers) >= capacity) return {};
   const int records =
@@ -37,14 +38,15 @@ std::span<std::byte> FakeRing::reserve() {
   return std::span{room_}.first(bytes);
 }
 
-void FakeRing::send(std::size_t bytes, SendReason reason) {
+Holding FakeSharedLink::send(std::size_t bytes, SendReason reason) {
   stage_.on_moment(Moment::step, self_.id);
-  if (!self_.is_alive()) return;
+  if (!self_.is_alive()) return Holding::nothing;
   const Time departure = self_.application.runs_at();
   const Time arrival = stage_.network.arrival(self_.host, peer_.host, departure);
   out_.last_arrival = std::max(out_.last_arrival, arrival);
   const bool has_more = stage_.scenario.makes_promises && reason != SendReason::last;
   out_.promise_ends_at = has_more ? never : out_.last_arrival;
+  const bool was_holding = !out_.buffers.empty() && !out_.buffers.back().is_pressing;
   if (bytes > 0) {
     std::vector<std::byte> records(room_.begin(), room_.begin() + static_cast<long>(bytes));
     apply_plant(records);
@@ -53,12 +55,13 @@ void FakeRing::send(std::size_t bytes, SendReason reason) {
   }
   const bool can_wait = has_more && reason == SendReason::full && stage_.scenario.crowding > 1 &&
                         std::ssize(out_.buffers) < stage_.scenario.buffers_per_link;
-  if (can_wait) return;
+  if (can_wait) return was_holding ? Holding::continued : Holding::begun;
   if (!out_.buffers.empty()) out_.buffers.back().is_pressing = true;
   wake_peer_at(out_.last_arrival);
+  return Holding::nothing;
 }
 
-bool FakeRing::is_pressing() const {
+bool FakeSharedLink::is_pressing() {
   const auto presses = [&](const Pipe::Buffer& buffer) {
     return buffer.is_pressing && buffer.arrival <= stage_.now();
   };
@@ -67,7 +70,7 @@ bool FakeRing::is_pressing() const {
          std::ranges::any_of(in_.buffers, presses);
 }
 
-std::span<const std::byte> FakeRing::peek() {
+std::span<const std::byte> FakeSharedLink::peek() {
   if (fault_ != LinkFault::none) return {};
   has_more_ = stage_.now() < in_.promise_ends_at;
   if (in_.buffers.empty() || in_.buffers.front().arrival > stage_.now()) {
@@ -80,7 +83,7 @@ std::span<const std::byte> FakeRing::peek() {
   return std::span{buffer.bytes}.first(end).subspan(buffer.released);
 }
 
-void FakeRing::release(std::size_t bytes) {
+void FakeSharedLink::release(std::size_t bytes) {
   Pipe::Buffer& buffer = in_.buffers.front();
   buffer.released += bytes;
   if (buffer.released + detail::window_slack_bytes < buffer.bytes.size()) return;
@@ -88,11 +91,11 @@ void FakeRing::release(std::size_t bytes) {
   peer_.application.wake();
 }
 
-void FakeRing::wake_peer_at(Time time) {
+void FakeSharedLink::wake_peer_at(Time time) {
   stage_.timeline.at(time, [&thread = peer_.application] { thread.wake(); });
 }
 
-void FakeRing::apply_plant(std::vector<std::byte>& records) {
+void FakeSharedLink::apply_plant(std::vector<std::byte>& records) {
   if (is_in_tree_) {
     WaveMessage message;
     std::memcpy(&message, records.data(), sizeof message);

@@ -1,0 +1,23 @@
+// Pools and links in shared memory, for tests that play all their ends in one process.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "link/shared_link.hpp"
+
+namespace relay::test {
+
+inline std::shared_ptr<SharedPool> make_pool(const std::vector<Rank>& writers,
+                                             const BufferSizes& sizes) {
+  return std::make_shared<SharedPool>(
+      os::Mapping::anonymous(SharedPool::bytes_for(writers.size(), sizes)), writers, sizes);
+}
+
+/// What it sends comes back to it.
+inline std::unique_ptr<Link> make_loop(const SharedLink::End& end,
+                                       const SharedLink::Settings& settings) {
+  return std::make_unique<SharedLink>(end, end, nullptr, settings);
+}
+
+}  // namespace relay::test
