@@ -228,8 +228,8 @@ void NetworkLink::release(std::size_t bytes) {
   if (bytes == 0 || !records_.empty() || (unpacker_ && !unpacker_->is_finished())) return;
   unpacker_.reset();
   gateway_.inbox().give_back(arrived_.pop());
+  // This is no progress to wait for: a link that is read slowly would hold up all the others.
   --granted_.blocks;
-  granted_.moved_at = gateway_.now();
 }
 
 bool NetworkLink::read_frame() {

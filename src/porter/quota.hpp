@@ -21,7 +21,7 @@ struct Claim {
   int blocks = 0;
   /// Those of them that are, or soon will be, on the network.
   int in_flight = 0;
-  /// When it last got more, or made any progress with what it has.
+  /// When it last got more, or any of what it has crossed the network.
   Time moved_at{};
 };
 
