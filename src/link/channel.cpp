@@ -128,6 +128,7 @@ void Channel::continue_greeting() {
     queue_handshake_output();
     if (handshake_.state() == Handshake::State::succeeded) {
       macs_ = handshake_.message_macs();
+      socket_.allow_descriptors();
       state_ = State::open;
     } else if (handshake_.state() != Handshake::State::in_progress) {
       state_ = State::denied;
@@ -179,7 +180,7 @@ bool Channel::fill(std::size_t bytes) {
 }
 
 os::Transfer Channel::read_into(std::span<std::byte> room) {
-  // A stranger's descriptors are left for the kernel to discard.
+  // A kernel that can't refuse a stranger's descriptors is left to discard them.
   if (state_ != State::open) return socket_.receive(room);
   try {
     return socket_.receive(room, descriptors_);

@@ -58,7 +58,8 @@ class Channel {
   Callee callee() const { return handshake_.callee(); }
 
   /// Queues a message, which leaves once the channel is open. The descriptors must stay open until
-  /// is_flushed(). On a closed channel it does nothing.
+  /// is_flushed(), and an acceptor may send none until it has had a message. On a closed channel it
+  /// does nothing.
   void send(std::span<const std::byte> message, std::vector<int> descriptors = {});
   /// Makes what progress it can in both directions, and returns the next message if there is one.
   /// Messages that arrived before the peer closed are all returned before the channel closes.

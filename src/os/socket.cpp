@@ -15,6 +15,8 @@ namespace relay::os {
 namespace {
 
 constexpr std::size_t max_descriptors = 4;
+/// SO_PASSRIGHTS, which older headers lack.
+constexpr int takes_descriptors = 83;
 
 struct alignas(cmsghdr) DescriptorSpace {
   std::array<std::byte, CMSG_SPACE(max_descriptors * sizeof(int))> bytes{};
@@ -45,6 +47,8 @@ Socket Socket::open(const Address& kind) {
   // packets, acknowledgements included.
   constexpr int widest_window_bytes = 65535 * 16;
   if (!kind.is_local()) socket.set_option(IPPROTO_TCP, TCP_WINDOW_CLAMP, widest_window_bytes);
+  // A listener hands this on to each connection, even before it is accepted.
+  if (kind.is_local()) socket.set_option(SOL_SOCKET, takes_descriptors, 0);
   return socket;
 }
 
@@ -142,6 +146,10 @@ Transfer Socket::receive(std::span<std::byte> room, std::vector<Descriptor>& des
     throw_system_error("receive a neighbour's shared memory");
   }
   return transfer;
+}
+
+void Socket::allow_descriptors() {
+  if (is_local_) set_option(SOL_SOCKET, takes_descriptors, 1);
 }
 
 void Socket::limit_buffers(std::size_t bytes) {
@@ -243,7 +251,8 @@ Address Socket::own_address() const {
   return {reinterpret_cast<const sockaddr*>(&storage), length};
 }
 
-/// These fail only on a connection that has already broken, which its next use will show.
+/// These fail only on a kernel that lacks the option, or on a connection that has already broken,
+/// which its next use will show.
 void Socket::set_option(int level, int name, int value) {
   ::setsockopt(descriptor_.number(), level, name, &value, sizeof value);
 }

@@ -91,6 +91,9 @@ class Socket {
   Transfer send(std::span<const std::byte> bytes, std::span<const int> descriptors = {});
   Transfer receive(std::span<std::byte> room);
   Transfer receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors);
+  /// Until this is called, a peer's attempt to send any fails, from Linux 6.16. Even to discard a
+  /// stranger's is not safe: closing a socket that lingers blocks for as long as its maker likes.
+  void allow_descriptors();
 
   /// Fixes the kernel's buffers: for receiving at this size, as `ss -m` shows it, and for sending
   /// at send_buffer_bytes() of it. The peer must do the same.

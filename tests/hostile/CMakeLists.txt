@@ -15,6 +15,7 @@ add_hostile_tests("cluster;sanitize" strangers
   DuringEpochs WhileConveyorsAreMade DuringRegroups Crash.test_undisturbed Crash.test_under_siege)
 add_hostile_tests("cluster;sanitize" listening Listening)
 add_hostile_tests("cluster;sanitize" relaying Relaying)
+add_hostile_tests("cluster;sanitize" lingering Lingering)
 
 # A sanitizer needs descriptors and files of its own.
 add_hostile_tests(cluster strangers FewDescriptors)

@@ -17,6 +17,8 @@ CHALLENGE_BYTES = 24
 ANSWER_BYTES = 48
 REFUSAL = bytes(32)
 
+SO_PASSRIGHTS = 83
+
 
 def is_local(address):
     return isinstance(address, str)
@@ -34,7 +36,11 @@ def call(address):
 def send_and_be_dropped(address, message, descriptors=()):
     heard = b""
     with call(address) as caller, contextlib.suppress(ConnectionError):
-        socket.send_fds(caller, [message], descriptors)
+        try:
+            socket.send_fds(caller, [message], descriptors)
+        except PermissionError:
+            assert descriptors
+            caller.sendall(message)
         while part := caller.recv(4096):
             heard += part
     assert REFUSAL.startswith(heard[CHALLENGE_BYTES:]), f"{address!r} answered {heard!r}"
@@ -53,6 +59,31 @@ def send_garbage(address):
     if is_local(address):
         with open(os.devnull) as null:
             send_and_be_dropped(address, bytes(ANSWER_BYTES), [null.fileno()] * 200)
+
+
+def can_refuse_descriptors():
+    """From Linux 6.16."""
+    with socket.socket(socket.AF_UNIX) as probe, contextlib.suppress(OSError):
+        return probe.getsockopt(socket.SOL_SOCKET, SO_PASSRIGHTS) == 1
+    return False
+
+
+def pass_a_lingering_socket(connection):
+    """Whoever discards it waits for as long as the returned listener stays open.
+
+    The connection's other end must be paused, so that it is left with the last reference."""
+    deaf = socket.create_server(("127.0.0.1", 0))
+    with socket.create_connection(deaf.getsockname()) as lingering:
+        lingering.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                lingering.send(bytes(1 << 16))
+        lingering.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 3600))
+        try:
+            socket.send_fds(connection, [b"h"], [lingering.fileno()])
+        except PermissionError:
+            lingering.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    return deaf
 
 
 def start_handshakes(address):

@@ -5,14 +5,12 @@ import os
 import signal
 import socket
 import threading
-import time
 import unittest
-from pathlib import Path
 
 import attacks
 import forgery
 from programs import PATIENCE_S, launcher
-from victims import VictimTest, listeners_of
+from victims import VictimTest, listeners_of, wait_for_state
 
 RANKS = 3
 DEAD = 2
@@ -74,18 +72,6 @@ class Usurper:
             caller.sendall(b"".join(forgery.frames(messages, forgery.seed_of(reply))))
             while caller.recv(4096):
                 continue
-
-
-def wait_for_state(pid, states):
-    """Until every thread is in one of those states, or has gone."""
-    deadline = time.monotonic() + PATIENCE_S
-    while time.monotonic() < deadline:
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            rows = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
-            if all(row.rpartition(") ")[2][0] in states for row in rows):
-                return
-        time.sleep(0.01)
-    raise AssertionError(f"process {pid} is still running")
 
 
 class Relaying(VictimTest):

@@ -1,12 +1,14 @@
 """Runs jobs of victim.cpp, follows what they say, and finds their listening sockets."""
 
 import collections
+import contextlib
 import resource
 import socket
 import subprocess
 import threading
 import time
 import unittest
+from pathlib import Path
 
 from programs import PATIENCE_S, clean_environment, program, socket_inodes, temporary_folder
 
@@ -44,6 +46,18 @@ def listeners_of(pids, count):
         found.update(listed_among(held))
     assert len(found) == count, found
     return sorted(found, key=str)
+
+
+def wait_for_state(pid, states):
+    """Until every thread is in one of those states, or has gone."""
+    deadline = time.monotonic() + PATIENCE_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            rows = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+            if all(row.rpartition(") ")[2][0] in states for row in rows):
+                return
+        time.sleep(0.01)
+    raise AssertionError(f"process {pid} is still running")
 
 
 class Job:

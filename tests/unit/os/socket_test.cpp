@@ -39,6 +39,7 @@ TEST_F(SocketTest, AClosedPeerIsAResultRatherThanASignal) {
 
 TEST_F(SocketTest, ADescriptorWithNoRoomForItIsAnErrorRatherThanLost) {
   const Descriptor memory = make_shared_memory(1);
+  far.allow_descriptors();
   near.send(bytes, std::array{memory.number()});
   std::vector<Descriptor> descriptors;
   const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
