@@ -30,6 +30,7 @@ Message from_front_of(std::span<const std::byte> bytes) {
 
 /// The same at both ends, although a listener on `::` sees its IPv4 addresses in another form.
 std::string text_of(const os::Address& address) {
+  if (address.is_local()) return {reinterpret_cast<const char*>(address.data()), address.length()};
   constexpr std::string_view mapped = "::ffff:";
   std::string ip = address.ip();
   if (ip.starts_with(mapped)) ip.erase(0, mapped.size());

@@ -86,6 +86,20 @@ TEST(Handshake, ANewcomersWordCountsOnlyAtTheAddressThatWasDialled) {
   EXPECT_EQ(outcome_at(address("::ffff:10.0.0.1")), misdirected);
 }
 
+TEST(Handshake, ANewcomersWordCountsOnlyAtTheLocalSocketThatWasDialled) {
+  const Secret secret{"sesame"};
+  const auto outcome_at = [&](const char* name) {
+    Handshake caller = Handshake::of_dialler(secret, callee, os::Address::local("relay-7"));
+    Handshake listener = acceptor(secret, {callee.purpose, 8}, os::Address::local(name));
+    pass(listener, caller);
+    pass(caller, listener);
+    pass(listener, caller);
+    return caller.state();
+  };
+  EXPECT_EQ(outcome_at("relay-8"), failed);
+  EXPECT_EQ(outcome_at("relay-7"), misdirected);
+}
+
 TEST(Handshake, ACallCannotBeReaddressedOnTheWay) {
   constexpr std::size_t purpose_offset = 16;
   constexpr std::size_t id_offset = 24;
