@@ -17,9 +17,21 @@ namespace {
 constexpr const char* file_name = "relay-card";
 constexpr std::size_t max_card_bytes = 4096;
 
-std::optional<Card> read_card(const std::filesystem::path& path) {
+/// A stranger can hand a card to a set-user-ID program, whose process is then another user's.
+bool is_planted(const os::Descriptor& file, const std::filesystem::path& process) {
+  struct stat of_file {};
+  struct stat of_process {};
+  if (::fstat(file.number(), &of_file) != 0 || ::stat(process.c_str(), &of_process) != 0) {
+    return true;
+  }
+  return of_file.st_uid != 0 && of_file.st_uid != of_process.st_uid;
+}
+
+std::optional<Card> read_card(const std::filesystem::path& path,
+                              const std::filesystem::path& process) {
   // The number may have gone to a pipe or a terminal since its link was read.
   const os::Descriptor file{::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY)};
+  if (is_planted(file, process)) return std::nullopt;
   std::array<std::byte, max_card_bytes> bytes{};
   const ssize_t count = ::pread(file.number(), bytes.data(), bytes.size(), 0);
   if (count < 0) return std::nullopt;
@@ -57,11 +69,12 @@ os::Descriptor post_card(const Card& card) {
 std::optional<Card> read_card_of(int process_id) {
   namespace fs = std::filesystem;
   const std::string wanted = concat("/memfd:", file_name, " (deleted)");
+  const fs::path process = concat("/proc/", process_id);
   // The process may close descriptors, or end, at any moment.
   std::error_code error;
-  for (fs::directory_iterator entry{concat("/proc/", process_id, "/fd"), error};
-       entry != fs::directory_iterator{}; entry.increment(error)) {
-    if (fs::read_symlink(entry->path(), error) == wanted) return read_card(entry->path());
+  for (fs::directory_iterator entry{process / "fd", error}; entry != fs::directory_iterator{};
+       entry.increment(error)) {
+    if (fs::read_symlink(entry->path(), error) == wanted) return read_card(entry->path(), process);
   }
   return std::nullopt;
 }
