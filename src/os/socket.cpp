@@ -15,12 +15,9 @@ namespace relay::os {
 namespace {
 
 constexpr std::size_t max_descriptors = 4;
-<<<<<<< HEAD
 constexpr std::size_t largest_buffer_bytes = 1 << 30;
-=======
 /// SO_PASSRIGHTS, which older headers lack.
 constexpr int takes_descriptors = 83;
->>>>>>> main
 
 struct alignas(cmsghdr) DescriptorSpace {
   std::array<std::byte, CMSG_SPACE(max_descriptors * sizeof(int))> bytes{};
@@ -159,7 +156,6 @@ Transfer Socket::receive(std::span<std::byte> room, std::vector<Descriptor>& des
   return transfer;
 }
 
-<<<<<<< HEAD
 Transfer Socket::send_parts(std::span<const std::span<std::byte>> parts) {
   Vectors vectors;
   const msghdr message = message_of(parts, vectors);
@@ -170,10 +166,10 @@ Transfer Socket::receive_parts(std::span<const std::span<std::byte>> parts) {
   Vectors vectors;
   msghdr message = message_of(parts, vectors);
   return transfer_of(::recvmsg(descriptor_.number(), &message, 0));
-=======
+}
+
 void Socket::allow_descriptors() {
   if (is_local_) set_option(SOL_SOCKET, takes_descriptors, 1);
->>>>>>> main
 }
 
 void Socket::limit_buffers(std::size_t bytes) {
