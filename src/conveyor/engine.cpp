@@ -74,7 +74,10 @@ Status Engine::advance(bool no_more_pushes, Time now) {
   if (phase_ == Phase::unused) throw MisuseError("advance: no epoch has begun. Call begin() first");
   if (!is_running()) return has_failed() ? Status::failed : Status::done;
 
+  const bool has_left_some = pull_->next != pull_->end;
   porters_.back().release_arrivals(*pull_);
+  const bool has_asked = std::exchange(has_asked_for_arrivals_, false);
+  leaves_arrivals_ = has_left_some || (!has_asked && porters_.back().has_arrivals());
   note_closing(no_more_pushes);
   pulled_after_unpull_.reset();
   is_congested_ = std::exchange(refused_by_last_advance_, refused_) != refused_;
@@ -131,6 +134,7 @@ bool Engine::renew_window(std::size_t link) {
 
 bool Engine::next_arrivals() {
   if (phase_ == Phase::unused) throw MisuseError("pull: no epoch has begun. Call begin() first");
+  has_asked_for_arrivals_ = true;
   // A failed epoch leaves records in the links, and they must never come out in a later one.
   return is_running() && !ledger_.is_halted() && porters_.back().next_arrivals(*pull_);
 }
@@ -166,10 +170,12 @@ Statistics Engine::statistics() const {
   for (const Porter& porter : std::span{porters_}.subspan(1)) {
     statistics.forwarded += porter.taken();
   }
-  for (const Link* const link : links()) {
-    statistics.frames_sent += link->traffic().frames_sent;
-    statistics.wire_bytes += link->traffic().wire_bytes;
-  }
+  const auto add = [&](const LinkTraffic& traffic) {
+    statistics.frames_sent += traffic.frames_sent;
+    statistics.wire_bytes += traffic.wire_bytes;
+  };
+  add(waves_.traffic());
+  for (const Porter& porter : porters_) add(porter.traffic());
   return statistics;
 }
 

@@ -47,8 +47,8 @@ class Engine {
   bool is_congested() const { return is_congested_; }
   /// Whether a neighbour is in the middle of a stream to this process, so the end is not near.
   bool expects_more() const;
-  /// Whether the caller has just put an item back.
-  bool has_unpulled() const { return pulled() == pulled_after_unpull_; }
+  /// Whether the caller could have pulled more before the last advance(), and did not.
+  bool leaves_arrivals() const { return leaves_arrivals_; }
   /// Changes whenever anything is pushed, forwarded or pulled, or a wave moves.
   std::uint64_t activity() const;
   /// When advance() has something to do even if no link stirs.
@@ -63,6 +63,8 @@ class Engine {
 
   bool is_running() const { return phase_ == Phase::open || phase_ == Phase::closed; }
   std::uint64_t pulled() const;
+  /// Whether the caller has just put an item back.
+  bool has_unpulled() const { return pulled() == pulled_after_unpull_; }
   void set_phase(Phase phase);
   void note_closing(bool no_more_pushes);
   void reopen();
@@ -94,6 +96,8 @@ class Engine {
   std::uint64_t refused_ = 0;
   std::uint64_t refused_by_last_advance_ = 0;
   bool is_congested_ = false;
+  bool has_asked_for_arrivals_ = false;
+  bool leaves_arrivals_ = false;
   // What is_caller_streaming() goes by.
   bool has_asked_for_room_ = false;
   std::uint64_t pushed_by_last_advance_ = 0;

@@ -79,7 +79,6 @@ Status Station::advance(bool no_more_pushes) {
     }
   }
 
-  const bool has_unpulled = engine_->has_unpulled();
   const Status status = engine_->advance(no_more_pushes, now);
   if (status != Status::working) {
     probe_->observe({now, status, no_more_pushes});
@@ -90,7 +89,7 @@ Status Station::advance(bool no_more_pushes) {
   if (adapter_ && waiter.is_armed() && !adapter_->arm()) waiter.disarm();
   const bool is_ending = no_more_pushes && !engine_->expects_more();
   const bool is_held_up = no_more_pushes || engine_->is_congested();
-  const Waiter::Call call{now, is_ending, is_held_up, has_unpulled, max_nap_};
+  const Waiter::Call call{now, is_ending, is_held_up, engine_->leaves_arrivals(), max_nap_};
   if (waiter.rest(*this, call)) ++own_statistics_.naps;
   // A sample must end where the count of idleness does, or the difference would pass for work.
   probe_->observe({waiter.last_return(), status, no_more_pushes, is_held_up});

@@ -28,6 +28,7 @@ class WaveLinks {
 
   /// Sent and received, over all epochs.
   std::uint64_t messages() const { return messages_; }
+  LinkTraffic traffic() const { return gateway_ ? gateway_->traffic() : LinkTraffic{}; }
   /// A child may let go of its link as soon as it has learnt the outcome from anyone. Over TCP that
   /// is a reset. If the connection has really broken, the child reports it.
   std::optional<FaultyLink> find_fault(bool may_children_close) const;

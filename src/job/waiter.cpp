@@ -57,8 +57,7 @@ bool Waiter::rest(Client& client, const Call& call) {
   if (!is_idle || was_absent || call.max_nap == 0s) {
     stay_awake(call.now);
   } else if (call.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
-    const Manner& napping = call.has_unpulled ? when_free_to_push : manner;
-    has_napped_ = prepare_or_nap(client, call, napping.shortest_nap);
+    has_napped_ = prepare_or_nap(client, call, length_of_nap(call, manner.shortest_nap));
   } else if (is_crowded || call.now >= idle_since_ + selfish_spin) {
     std::this_thread::yield();
   }
@@ -66,7 +65,14 @@ bool Waiter::rest(Client& client, const Call& call) {
   return has_napped_;
 }
 
-bool Waiter::prepare_or_nap(Client& client, const Call& call, Duration shortest_nap) {
+Duration Waiter::length_of_nap(const Call& call, Duration shortest) const {
+  const Duration waited = call.now - idle_since_;
+  if (call.leaves_arrivals) return std::max(waited / 4, when_free_to_push.shortest_nap);
+  // On a shared core, waking for nothing takes time from the busy.
+  return std::max(waited, call.is_held_up ? shortest * crowding_ : shortest);
+}
+
+bool Waiter::prepare_or_nap(Client& client, const Call& call, Duration length) {
   if (!is_armed_ || !doorbell_.is_armed()) {
     doorbell_.arm();
     is_armed_ = true;
@@ -74,7 +80,7 @@ bool Waiter::prepare_or_nap(Client& client, const Call& call, Duration shortest_
     armed_at_ = call.now;
     shortest_nap_ = Duration::max();
   }
-  shortest_nap_ = std::min(shortest_nap_, shortest_nap);
+  shortest_nap_ = std::min(shortest_nap_, length);
   return std::exchange(client.arming_seen_, arming_) == arming_ && nap(call);
 }
 
@@ -93,7 +99,7 @@ void Waiter::disarm() {
 }
 
 bool Waiter::nap(const Call& call) {
-  Time until = call.now + std::min(std::max(call.now - idle_since_, shortest_nap_), call.max_nap);
+  Time until = call.now + std::min(shortest_nap_, call.max_nap);
   for (Client* const client : clients_) {
     if (has_moved(*client)) {
       stay_awake(call.now);

@@ -43,8 +43,9 @@ class Waiter {
     bool is_ending = false;
     /// The caller has closed, or a push has been refused since the last call.
     bool is_held_up = false;
-    /// The caller has put an item back, and may be waiting for something that Relay can't see.
-    bool has_unpulled = false;
+    /// The caller is not taking items that have arrived, so it may be waiting for something that
+    /// Relay can't see.
+    bool leaves_arrivals = false;
     Duration max_nap{};
   };
 
@@ -70,7 +71,8 @@ class Waiter {
  private:
   bool has_moved(Client& client);
   void stay_awake(Time now);
-  bool prepare_or_nap(Client& client, const Call& call, Duration shortest_nap);
+  Duration length_of_nap(const Call& call, Duration shortest) const;
+  bool prepare_or_nap(Client& client, const Call& call, Duration length);
   bool nap(const Call& call);
 
   Doorbell& doorbell_;

@@ -48,6 +48,15 @@ Time Gateway::serve() {
   return std::min({next_release, next_grant, next_send});
 }
 
+LinkTraffic Gateway::traffic() const {
+  LinkTraffic sum;
+  for (const NetworkLink* const link : links_) {
+    sum.frames_sent += link->traffic().frames_sent;
+    sum.wire_bytes += link->traffic().wire_bytes;
+  }
+  return sum;
+}
+
 Block* Gateway::take_block_for(const NetworkLink& link) {
   // A link to a hot or paused node leaves the others enough for bursts that are worth sending.
   const int most = sizes().links == 1 ? sizes().pool : sizes().pool - sizes().pool / 4;

@@ -42,6 +42,7 @@ class Gateway {
   Time serve();
   /// Changes whenever a byte moves.
   std::uint64_t activity() const { return activity_; }
+  LinkTraffic traffic() const;
 
  private:
   friend class NetworkLink;

@@ -185,13 +185,15 @@ Time Porter::expects_more_until() const {
   return links_with_more_ == 0 ? Time{} : std::ranges::max(more_until_);
 }
 
+bool Porter::has_arrivals() {
+  return std::ranges::any_of(links_, [](const auto& link) { return !link->peek().empty(); });
+}
+
 bool Porter::holds_items() {
   for (std::size_t link = 0; link < links_.size(); ++link) {
-    if (filled_bytes(link) > 0 || !links_[link]->drain() || !links_[link]->peek().empty()) {
-      return true;
-    }
+    if (filled_bytes(link) > 0 || !links_[link]->drain()) return true;
   }
-  return false;
+  return has_arrivals();
 }
 
 std::optional<FaultyLink> Porter::find_fault() const {

@@ -78,11 +78,13 @@ class Porter {
   /// Items forwarded or given up, over all epochs.
   std::uint64_t passed_on() const { return passed_on_; }
 
+  bool has_arrivals();
   /// Whether any item is waiting in this process, to leave or to be taken.
   bool holds_items();
   std::optional<FaultyLink> find_fault() const;
   std::span<const std::unique_ptr<Link>> links() const { return links_; }
   std::span<const Rank> peers() const { return routes_.peers; }
+  LinkTraffic traffic() const { return gateway_ ? gateway_->traffic() : LinkTraffic{}; }
   std::span<LinkLoad> loads() { return loads_; }
 
  private:
