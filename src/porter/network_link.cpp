@@ -94,8 +94,10 @@ bool NetworkLink::has_news() const {
   if (is_writing()) return false;
   // A single block needs no request: standing credit comes back unasked.
   const bool must_ask = credit_ == 0 && told_backlog_ == 0 && backlog() > 1;
+  // A receiver that knows what is being held back here will not hurry other links' items along.
+  const bool has_stream_begun = !told_has_more_ && blocks_held_back() > 0;
   const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
-  return must_ask || has_stream_ended || is_grant_urgent_;
+  return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_;
 }
 
 void NetworkLink::transmit(int blocks) {
@@ -132,7 +134,7 @@ void NetworkLink::append_frame(int blocks) {
   }
 
   header.backlog = told_backlog_ = backlog();
-  header.has_more = told_has_more_ = (has_more_ && (blocks > 0 || told_has_more_)) || backlog() > 0;
+  header.has_more = told_has_more_ = has_more_ || backlog() > 0;
   sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
   std::memcpy(parts_to_write_[header_part].data(), &header, sizeof header);
   ++traffic_.frames_sent;
@@ -196,7 +198,7 @@ void NetworkLink::grant(int blocks) {
 
 /// The few blocks that bring a request can wait for the burst that has been granted.
 bool NetworkLink::is_pressing() {
-  if (std::exchange(has_stream_ended_, false) || stream_->fault() != LinkFault::none) return true;
+  if (std::exchange(has_news_of_stream_, false) || stream_->fault() != LinkFault::none) return true;
   return arrived_.size() > (granted_.in_flight > 0 ? gateway_.sizes().first_credit : 0);
 }
 
@@ -307,7 +309,7 @@ void NetworkLink::accept_frame() {
     return note_fault(LinkFault::damaged);
   }
   while (!arriving_.empty()) arrived_.push(arriving_.pop());
-  has_stream_ended_ |= peer_has_more_ && header_.has_more == 0;
+  has_news_of_stream_ |= peer_has_more_ != (header_.has_more != 0);
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
   granted_.moved_at = gateway_.now();

@@ -109,8 +109,8 @@ class NetworkLink final : public Link {
   int peers_credit_ = 0;
   int peers_backlog_ = 0;
   bool peer_has_more_ = false;
-  /// Since is_pressing() was last asked.
-  bool has_stream_ended_ = false;
+  /// That has changed since is_pressing() was last asked.
+  bool has_news_of_stream_ = false;
 
   // A frame's blocks are read together with the header that follows.
   FrameHeader header_;

@@ -213,12 +213,13 @@ bool Porter::is_time_to_read() {
 std::span<const std::byte> Porter::peek(std::size_t link) {
   const std::span<const std::byte> records = links_[link]->peek();
   Time& more_until = more_until_[link];
-  if (!records.empty()) {
-    if (more_until == Time{}) ++links_with_more_;
-    more_until = now_ + patience_.longest();
-  } else if (more_until != Time{} && !links_[link]->has_more()) {
-    --links_with_more_;
+  const bool had_more = more_until != Time{};
+  const bool has_more = !records.empty() || links_[link]->has_more();
+  links_with_more_ += static_cast<int>(has_more) - static_cast<int>(had_more);
+  if (!has_more) {
     more_until = {};
+  } else if (!had_more || !records.empty()) {
+    more_until = now_ + patience_.for_a_batch() + patience_.longest();
   }
   return records;
 }

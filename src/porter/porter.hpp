@@ -146,7 +146,7 @@ class Porter {
   bool is_reading_ = false;
   /// By link: until when its peer is believed to have more.
   std::vector<Time> more_until_;
-  std::size_t links_with_more_ = 0;
+  int links_with_more_ = 0;
   bool has_left_some_ = false;
   const std::byte* arrivals_start_ = nullptr;
   /// Since the last flush(). If the first pull after it could be refused, a nap might follow.
