@@ -44,7 +44,8 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   open_windows_ = 0;
   sent_in_turn_bytes_ = 0;
   std::ranges::fill(windows_, detail::WriteWindow{});
-  std::ranges::fill(outgoing_, Outgoing{});
+  // A promise that is still open must be taken back in this epoch.
+  for (Outgoing& outgoing : outgoing_) outgoing = {.has_promised_more = outgoing.has_promised_more};
   for (const auto& link : links_) link->begin(cargo_);
 }
 
