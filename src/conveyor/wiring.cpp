@@ -18,6 +18,12 @@ class DeadLink final : public Link {
   void release(std::size_t) override {}
 };
 
+/// The first hop that has the same peers. Their pools are one piece of memory, which is thus more
+/// likely to fill a huge page.
+int first_alike(int hop) {
+  return repeats_first_peers(hop) ? 0 : hop;
+}
+
 /// By hop: whether its rings leave the cache before they are read. Where they stay, a stage only
 /// costs time (porter/stage.hpp). They stay if the rings of all the processes on this machine fit
 /// half of its largest cache, or if the hop has so few that each is soon written again.
@@ -49,25 +55,41 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
   check_built(plan.fabric());
   std::vector<LinkOrder> orders;
   const auto order = [&](int hop, std::span<const Rank> peers) {
-    const auto memory = make_pool(hop, peers);
+    make_pool(hop, peers);
     for (const Rank peer : peers) {
-      if (peer != generation.self) orders.push_back({{hop, peer}, is_remote(peer) ? nullptr : memory});
+      if (peer == generation.self) continue;
+      orders.push_back({{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(first_alike(hop))});
     }
   };
   order(LinkId::tree, WaveLinks::peers_of(tree));
   for (int hop = 0; hop < plan.hops(); ++hop) order(hop, routes.hops[hop].peers);
   parts_ = process.connect_links(generation, conveyor, plan.fingerprint(), orders);
+  descriptors_.clear();
 }
 
-std::shared_ptr<const os::Descriptor> Wiring::make_pool(int hop, std::span<const Rank> peers) {
+void Wiring::make_pool(int hop, std::span<const Rank> peers) {
   std::vector<Rank> writers{peers.begin(), peers.end()};
   std::erase_if(writers, std::bind_front(&Wiring::is_remote, this));
-  if (writers.empty()) return nullptr;
+  if (writers.empty()) return;
   const BufferSizes& buffers = buffers_of(hop);
-  auto memory = std::make_shared<os::Descriptor>(
-      os::make_shared_memory(SharedPool::bytes_for(writers.size(), buffers)));
-  pools_[hop] = std::make_shared<SharedPool>(os::Mapping::shared(*memory), writers, buffers);
-  return memory;
+  if (hop == first_alike(hop)) {
+    const std::size_t bytes = SharedPool::bytes_for(writers.size(), buffers) * pools_alike(hop);
+    descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
+    os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
+    if (knob("HUGE", 1)) mapping.move_to_huge_pages();
+    mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
+  }
+  pools_[hop] = std::make_shared<SharedPool>(memory_of({hop, generation_.self}), writers, buffers);
+}
+
+int Wiring::pools_alike(int hop) const {
+  return first_alike(hop) == first_alike(plan_.hops() - 1) && plan_.hops() == max_hops ? 2 : 1;
+}
+
+SharedPool::Memory Wiring::memory_of(LinkId owner) const {
+  const auto& mapping = mappings_.at({first_alike(owner.hop), owner.peer});
+  const std::size_t bytes = mapping->bytes().size() / pools_alike(owner.hop);
+  return {mapping, mapping->bytes().subspan(owner.hop == first_alike(owner.hop) ? 0 : bytes, bytes)};
 }
 
 bool Wiring::is_remote(Rank peer) const {
@@ -116,8 +138,10 @@ std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
   if (id.peer == generation_.self) return std::make_unique<SharedLink>(self, self, nullptr, settings);
 
   LinkParts parts = std::move(parts_->at(id));
-  const SharedLink::End peer{
-      id.peer, std::make_shared<SharedPool>(os::Mapping::shared(parts.pool), buffers)};
+  if (id.hop == first_alike(id.hop)) {
+    mappings_[id] = std::make_shared<os::Mapping>(os::Mapping::shared(parts.pool));
+  }
+  const SharedLink::End peer{id.peer, std::make_shared<SharedPool>(memory_of(id), buffers)};
   return std::make_unique<SharedLink>(
       self, peer, process_.doorbell_of(generation_.roster.members[id.peer], parts), settings);
 }

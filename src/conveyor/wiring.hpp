@@ -26,8 +26,10 @@ class Wiring {
   bool has_sockets() const { return has_sockets_; }
 
  private:
-  /// Returns its memory, or null if no peer is on this node.
-  std::shared_ptr<const os::Descriptor> make_pool(int hop, std::span<const Rank> peers);
+  /// This process's own, if any peer is on this node.
+  void make_pool(int hop, std::span<const Rank> peers);
+  int pools_alike(int hop) const;
+  SharedPool::Memory memory_of(LinkId owner) const;
   bool is_remote(Rank peer) const;
   Gateway::Settings gateway_settings(int hop, int links) const;
   std::unique_ptr<Link> make_shared_link(LinkId id);
@@ -41,7 +43,10 @@ class Wiring {
   std::unique_ptr<Adapter>& adapter_;
   std::optional<Rank> parent_;
   std::vector<bool> is_hop_cold_;
-  /// By hop.
+  /// By the hop and the process whose pool comes first in it.
+  std::map<LinkId, std::shared_ptr<const os::Mapping>> mappings_;
+  // This process's own, by hop.
+  std::map<int, std::shared_ptr<const os::Descriptor>> descriptors_;
   std::map<int, std::shared_ptr<SharedPool>> pools_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   bool has_sockets_ = false;

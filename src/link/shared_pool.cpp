@@ -46,9 +46,9 @@ std::size_t SharedPool::bytes_for(std::size_t writers, const BufferSizes& sizes)
   return Layout{writers, sizes}.end;
 }
 
-SharedPool::SharedPool(os::Mapping memory, std::span<const Rank> writers, const BufferSizes& sizes)
+SharedPool::SharedPool(Memory memory, std::span<const Rank> writers, const BufferSizes& sizes)
     : memory_(std::move(memory)),
-      header_(reinterpret_cast<Header*>(memory_.bytes().data())),
+      header_(reinterpret_cast<Header*>(memory_.bytes.data())),
       doorbells_(writers.size()) {
   header_->writers = writers.size();
   lay_out(writers.size(), sizes);
@@ -58,18 +58,18 @@ SharedPool::SharedPool(os::Mapping memory, std::span<const Rank> writers, const 
   }
 }
 
-SharedPool::SharedPool(os::Mapping memory, const BufferSizes& sizes)
-    : memory_(std::move(memory)), header_(reinterpret_cast<Header*>(memory_.bytes().data())) {
+SharedPool::SharedPool(Memory memory, const BufferSizes& sizes)
+    : memory_(std::move(memory)), header_(reinterpret_cast<Header*>(memory_.bytes.data())) {
   lay_out(header_->writers, sizes);
 }
 
 void SharedPool::lay_out(std::size_t writers, const BufferSizes& sizes) {
   const Layout layout{writers, sizes};
-  if (layout.end != memory_.bytes().size()) {
-    throw Error(concat("a neighbour's shared memory has ", memory_.bytes().size(), " bytes, not ",
+  if (layout.end != memory_.bytes.size()) {
+    throw Error(concat("a neighbour's shared memory has ", memory_.bytes.size(), " bytes, not ",
                        layout.end));
   }
-  std::byte* const start = memory_.bytes().data();
+  std::byte* const start = memory_.bytes.data();
   free_ = {reinterpret_cast<std::atomic<std::uint64_t>*>(start + sizeof(Header)), layout.words};
   queues_ = {reinterpret_cast<Queue*>(start + layout.queues), writers};
   entries_ = reinterpret_cast<BlockNumber*>(start + layout.entries);

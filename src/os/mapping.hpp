@@ -26,10 +26,14 @@ class Mapping {
   /// On huge pages, as far as they fit inside it and the system gives them.
   static Mapping anonymous(std::size_t bytes);
 
+  /// The same for shared memory, before anyone else has it.
+  void move_to_huge_pages();
+
   std::span<std::byte> bytes() const { return bytes_; }
 
  private:
   Mapping(void* start, std::size_t bytes);
+  static Mapping aligned(std::size_t bytes, int flags, int descriptor);
 
   std::span<std::byte> bytes_;
 };

@@ -42,6 +42,7 @@ struct PeerSigns {
   int unanswered = 0;
   /// Packets sent again since the connection began, less those that then arrived twice.
   std::uint32_t retransmissions = 0;
+  std::uint64_t lost_bytes = 0;
 
   /// Retries can be minutes apart, so on a lossy network the time alone proves nothing.
   bool is_deaf(Duration patience) const {
@@ -72,6 +73,9 @@ class Socket {
   /// Gather and scatter. Each may stop short of the last parts, if there are very many.
   Transfer send_parts(std::span<const std::span<std::byte>> parts);
   Transfer receive_parts(std::span<const std::span<std::byte>> parts);
+  /// Until this is called, a peer's attempt to send any fails, from Linux 6.16. Even to discard a
+  /// stranger's is not safe: closing a socket that lingers blocks for as long as its maker likes.
+  void allow_descriptors();
 
   /// Fixes each of the kernel's two buffers at this size, as `ss -m` shows it.
   void limit_buffers(std::size_t bytes);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "porter/gateway.hpp"
+#include "porter/knob.hpp"
 
 namespace relay {
 namespace {
@@ -94,13 +95,25 @@ bool NetworkLink::has_news() const {
   if (is_writing()) return false;
   // A single block needs no request: standing credit comes back unasked.
   const bool must_ask = credit_ == 0 && told_backlog_ == 0 && backlog() > 1;
+  // A receiver that knows what is being held back here will not hurry other links' items along.
+  const bool has_stream_begun = !told_has_more_ && blocks_held_back() > 0;
   const bool has_stream_ended = told_has_more_ && !has_more_ && backlog() == 0;
-  return must_ask || has_stream_ended || is_grant_urgent_;
+  return must_ask || has_stream_begun || has_stream_ended || is_grant_urgent_;
 }
 
 void NetworkLink::transmit(int blocks) {
   if (blocks_asked_for() <= 0) grant(standing_owed());
   credit_ -= blocks;
+  static const int rule = knob("RULE", 1);
+  if (rule != 0 && blocks > 1) {
+    const std::uint64_t lost = stream_->lost_bytes();
+    const std::size_t block_bytes = gateway_.sizes().block_bytes;
+    if (lost > lost_bytes_) {
+      untold_loss_ = std::min<int>((lost - lost_bytes_ + block_bytes / 2) / block_bytes, 255);
+      lost_bytes_ += untold_loss_ * block_bytes;
+      if (untold_loss_ > 0) gateway_.sends_.window().note_loss(untold_loss_);
+    }
+  }
   if (blocks > 0) due_since_ = gateway_.now();
   parts_to_write_.clear();
   do {
@@ -116,7 +129,7 @@ void NetworkLink::append_frame(int blocks) {
   FrameHeader header{.epoch = static_cast<std::uint32_t>(cargo_.epoch),
                      .item_bytes = static_cast<std::uint32_t>(cargo_.item_bytes),
                      .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
-                     .saw_loss = std::exchange(has_untold_loss_, false)};
+                     .saw_loss = static_cast<std::uint8_t>(std::exchange(untold_loss_, 0))};
   is_grant_urgent_ = false;
 
   BlockChecksums checksums{};
@@ -132,7 +145,7 @@ void NetworkLink::append_frame(int blocks) {
   }
 
   header.backlog = told_backlog_ = backlog();
-  header.has_more = told_has_more_ = (has_more_ && (blocks > 0 || told_has_more_)) || backlog() > 0;
+  header.has_more = told_has_more_ = has_more_ || backlog() > 0;
   sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
   std::memcpy(parts_to_write_[header_part].data(), &header, sizeof header);
   ++traffic_.frames_sent;
@@ -177,10 +190,11 @@ void NetworkLink::look_at_progress(CongestionWindow& window) {
   }
   unacknowledged_.blocks = std::min(unacknowledged_.blocks, blocks);
 
-  if (progress.retransmissions > retransmissions_) {
+  static const int rule = knob("RULE", 1);
+  if (rule == 0 && progress.retransmissions > retransmissions_) {
     retransmissions_ = progress.retransmissions;
-    window.note_loss();
-    has_untold_loss_ = true;
+    window.note_loss(1);
+    untold_loss_ = 1;
   }
 }
 
@@ -196,7 +210,7 @@ void NetworkLink::grant(int blocks) {
 
 /// The few blocks that bring a request can wait for the burst that has been granted.
 bool NetworkLink::is_pressing() {
-  if (std::exchange(has_stream_ended_, false) || stream_->fault() != LinkFault::none) return true;
+  if (std::exchange(has_news_of_stream_, false) || stream_->fault() != LinkFault::none) return true;
   return arrived_.size() > (granted_.in_flight > 0 ? gateway_.sizes().first_credit : 0);
 }
 
@@ -292,7 +306,7 @@ bool NetworkLink::accept_header() {
   peers_credit_ -= header_.blocks;
   peers_backlog_ = static_cast<int>(header_.backlog);
   granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
-  if (header_.saw_loss != 0) gateway_.receiving_window().note_loss();
+  if (header_.saw_loss != 0) gateway_.receiving_window().note_loss(header_.saw_loss);
   if (arriving_.empty()) accept_frame();
   return true;
 }
@@ -307,7 +321,7 @@ void NetworkLink::accept_frame() {
     return note_fault(LinkFault::damaged);
   }
   while (!arriving_.empty()) arrived_.push(arriving_.pop());
-  has_stream_ended_ |= peer_has_more_ && header_.has_more == 0;
+  has_news_of_stream_ |= peer_has_more_ != (header_.has_more != 0);
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
   granted_.moved_at = gateway_.now();

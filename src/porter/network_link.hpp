@@ -101,7 +101,8 @@ class NetworkLink final : public Link {
   bool told_has_more_ = false;
   int told_backlog_ = 0;
   int untold_credit_ = 0;
-  bool has_untold_loss_ = false;
+  int untold_loss_ = 0;
+  std::uint64_t lost_bytes_ = 0;
   bool is_grant_urgent_ = false;
 
   /// The peer's credit, and the blocks that have arrived and are not yet released.
@@ -109,8 +110,8 @@ class NetworkLink final : public Link {
   int peers_credit_ = 0;
   int peers_backlog_ = 0;
   bool peer_has_more_ = false;
-  /// Since is_pressing() was last asked.
-  bool has_stream_ended_ = false;
+  /// That has changed since is_pressing() was last asked.
+  bool has_news_of_stream_ = false;
 
   // A frame's blocks are read together with the header that follows.
   FrameHeader header_;

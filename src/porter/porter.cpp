@@ -44,7 +44,8 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   open_windows_ = 0;
   sent_in_turn_bytes_ = 0;
   std::ranges::fill(windows_, detail::WriteWindow{});
-  std::ranges::fill(outgoing_, Outgoing{});
+  // A promise that is still open must be taken back in this epoch.
+  for (Outgoing& outgoing : outgoing_) outgoing = {.has_promised_more = outgoing.has_promised_more};
   for (const auto& link : links_) link->begin(cargo_);
 }
 
@@ -185,13 +186,15 @@ Time Porter::expects_more_until() const {
   return links_with_more_ == 0 ? Time{} : std::ranges::max(more_until_);
 }
 
+bool Porter::has_arrivals() {
+  return std::ranges::any_of(links_, [](const auto& link) { return !link->peek().empty(); });
+}
+
 bool Porter::holds_items() {
   for (std::size_t link = 0; link < links_.size(); ++link) {
-    if (filled_bytes(link) > 0 || !links_[link]->drain() || !links_[link]->peek().empty()) {
-      return true;
-    }
+    if (filled_bytes(link) > 0 || !links_[link]->drain()) return true;
   }
-  return false;
+  return has_arrivals();
 }
 
 std::optional<FaultyLink> Porter::find_fault() const {
@@ -211,12 +214,13 @@ bool Porter::is_time_to_read() {
 std::span<const std::byte> Porter::peek(std::size_t link) {
   const std::span<const std::byte> records = links_[link]->peek();
   Time& more_until = more_until_[link];
-  if (!records.empty()) {
-    if (more_until == Time{}) ++links_with_more_;
-    more_until = now_ + patience_.longest();
-  } else if (more_until != Time{} && !links_[link]->has_more()) {
-    --links_with_more_;
+  const bool had_more = more_until != Time{};
+  const bool has_more = !records.empty() || links_[link]->has_more();
+  links_with_more_ += static_cast<int>(has_more) - static_cast<int>(had_more);
+  if (!has_more) {
     more_until = {};
+  } else if (!had_more || !records.empty()) {
+    more_until = now_ + patience_.for_a_batch() + patience_.longest();
   }
   return records;
 }
