@@ -66,7 +66,7 @@ Holding SharedLink::send(std::size_t bytes, SendReason reason) {
     queue.item_bytes.store(cargo_.item_bytes, std::memory_order_relaxed);
   }
   const std::uint64_t blocks_before = out_.blocks;
-  move_on(out_, bytes);
+  if (move_on(out_, bytes)) out_.pool->prefetch_for_writer(out_.place, out_.blocks);
   // These pair with the loads in look_for_records(): a reader that sees the end of a stream sees all
   // its records. The second also orders them before the look at the peer's flag and doorbell.
   queue.written_records.store(out_.records, std::memory_order_release);
@@ -114,6 +114,7 @@ bool SharedLink::move_on(Cursor& cursor, std::size_t bytes) const {
 
 void SharedLink::look_for_records() {
   const SharedPool::Queue& queue = *in_.queue;
+  if (has_more_) __builtin_prefetch(&in_.pool->entry(in_.place, in_.blocks));
   // In this order, so that nothing sent before the close, or the end of a stream, is missed.
   const bool is_closed = queue.is_closed.load();
   has_more_ = queue.has_more.load();

@@ -127,6 +127,8 @@ void SharedPool::set_doorbell(std::size_t place, std::shared_ptr<const Doorbell>
 
 void SharedPool::free_block(std::size_t place) {
   std::atomic<std::uint64_t>& freed = queues_[place].freed_blocks;
+  __builtin_prefetch(&freed, /*for writing*/ 1);
+  __builtin_prefetch(free_.data(), /*for writing*/ 1);
   const std::uint64_t nth = freed.load(std::memory_order_relaxed);
   if (const BlockNumber block = entry(place, nth); block != own_block(place)) {
     const std::size_t bit = block - queues_.size();

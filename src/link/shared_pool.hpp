@@ -70,6 +70,12 @@ class SharedPool {
 
   // For writers.
 
+  /// Starts on the lines that taking its nth block will need, so that their misses overlap.
+  void prefetch_for_writer(std::size_t place, std::uint64_t nth) const {
+    __builtin_prefetch(&queues_[place].freed_blocks);
+    __builtin_prefetch(free_.data(), /*for writing*/ 1);
+    __builtin_prefetch(&entry(place, nth), /*for writing*/ 1);
+  }
   std::optional<BlockNumber> take_shared_block();
   bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / 8; }
   /// Has the reader look at all its queues, once it has been woken.
