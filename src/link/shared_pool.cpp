@@ -46,9 +46,9 @@ std::size_t SharedPool::bytes_for(std::size_t writers, const BufferSizes& sizes)
   return Layout{writers, sizes}.end;
 }
 
-SharedPool::SharedPool(os::Mapping memory, std::span<const Rank> writers, const BufferSizes& sizes)
+SharedPool::SharedPool(Memory memory, std::span<const Rank> writers, const BufferSizes& sizes)
     : memory_(std::move(memory)),
-      header_(reinterpret_cast<Header*>(memory_.bytes().data())),
+      header_(reinterpret_cast<Header*>(memory_.bytes.data())),
       doorbells_(writers.size()) {
   header_->writers = writers.size();
   lay_out(writers.size(), sizes);
@@ -58,18 +58,18 @@ SharedPool::SharedPool(os::Mapping memory, std::span<const Rank> writers, const 
   }
 }
 
-SharedPool::SharedPool(os::Mapping memory, const BufferSizes& sizes)
-    : memory_(std::move(memory)), header_(reinterpret_cast<Header*>(memory_.bytes().data())) {
+SharedPool::SharedPool(Memory memory, const BufferSizes& sizes)
+    : memory_(std::move(memory)), header_(reinterpret_cast<Header*>(memory_.bytes.data())) {
   lay_out(header_->writers, sizes);
 }
 
 void SharedPool::lay_out(std::size_t writers, const BufferSizes& sizes) {
   const Layout layout{writers, sizes};
-  if (layout.end != memory_.bytes().size()) {
-    throw Error(concat("a neighbour's shared memory has ", memory_.bytes().size(), " bytes, not ",
+  if (layout.end != memory_.bytes.size()) {
+    throw Error(concat("a neighbour's shared memory has ", memory_.bytes.size(), " bytes, not ",
                        layout.end));
   }
-  std::byte* const start = memory_.bytes().data();
+  std::byte* const start = memory_.bytes.data();
   free_ = {reinterpret_cast<std::atomic<std::uint64_t>*>(start + sizeof(Header)), layout.words};
   queues_ = {reinterpret_cast<Queue*>(start + layout.queues), writers};
   entries_ = reinterpret_cast<BlockNumber*>(start + layout.entries);
@@ -127,6 +127,8 @@ void SharedPool::set_doorbell(std::size_t place, std::shared_ptr<const Doorbell>
 
 void SharedPool::free_block(std::size_t place) {
   std::atomic<std::uint64_t>& freed = queues_[place].freed_blocks;
+  __builtin_prefetch(&freed, /*for writing*/ 1);
+  __builtin_prefetch(free_.data(), /*for writing*/ 1);
   const std::uint64_t nth = freed.load(std::memory_order_relaxed);
   if (const BlockNumber block = entry(place, nth); block != own_block(place)) {
     const std::size_t bit = block - queues_.size();

@@ -43,13 +43,19 @@ class SharedPool {
     std::atomic<std::uint64_t> waiting;
   };
 
+  /// A mapping may hold several pools.
+  struct Memory {
+    std::shared_ptr<const os::Mapping> mapping;
+    std::span<std::byte> bytes = mapping->bytes();
+  };
+
   /// Zeroed memory of this size becomes a pool for so many writers.
   static std::size_t bytes_for(std::size_t writers, const BufferSizes& sizes);
 
   /// This process's own, before any writer has the memory.
-  SharedPool(os::Mapping memory, std::span<const Rank> writers, const BufferSizes& sizes);
+  SharedPool(Memory memory, std::span<const Rank> writers, const BufferSizes& sizes);
   /// A neighbour's. Throws Error if it was not made with these sizes.
-  SharedPool(os::Mapping memory, const BufferSizes& sizes);
+  SharedPool(Memory memory, const BufferSizes& sizes);
 
   /// Throws Error if there is none.
   std::size_t place_of(Rank writer) const;
@@ -64,6 +70,12 @@ class SharedPool {
 
   // For writers.
 
+  /// Starts on the lines that taking its nth block will need, so that their misses overlap.
+  void prefetch_for_writer(std::size_t place, std::uint64_t nth) const {
+    __builtin_prefetch(&queues_[place].freed_blocks);
+    __builtin_prefetch(free_.data(), /*for writing*/ 1);
+    __builtin_prefetch(&entry(place, nth), /*for writing*/ 1);
+  }
   std::optional<BlockNumber> take_shared_block();
   bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / 8; }
   /// Has the reader look at all its queues, once it has been woken.
@@ -89,7 +101,7 @@ class SharedPool {
   std::size_t free_blocks() const;
   void wake(std::size_t place);
 
-  os::Mapping memory_;
+  Memory memory_;
   Header* header_;
   /// A bit for each shared block, set while it is free.
   std::span<std::atomic<std::uint64_t>> free_;

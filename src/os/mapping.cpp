@@ -8,11 +8,16 @@
 
 #include <cerrno>
 #include <cstdint>
-#include <cstdlib>
 
 #include "os/text.hpp"
 
 namespace relay::os {
+namespace {
+
+constexpr std::size_t smallest_page_bytes = 4096;
+constexpr std::size_t huge_page_bytes = 2 << 20;
+
+}  // namespace
 
 Descriptor make_shared_memory(std::size_t bytes, const char* label) {
   const std::string action = concat("allocate ", bytes, " bytes of shared memory");
@@ -53,31 +58,46 @@ Mapping Mapping::shared(const Descriptor& memory, std::size_t bytes) {
 Mapping Mapping::shared(const Descriptor& memory) {
   struct stat status {};
   if (::fstat(memory.number(), &status) != 0) throw_system_error("inspect shared memory");
-  const auto bytes = static_cast<std::size_t>(status.st_size);
-  constexpr int flags = MAP_SHARED | MAP_POPULATE;
-  return {::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags, memory.number(), 0), bytes};
+  return aligned(static_cast<std::size_t>(status.st_size), MAP_SHARED | MAP_POPULATE,
+                 memory.number());
 }
 
 Mapping Mapping::anonymous(std::size_t bytes) {
-  constexpr std::size_t huge_page_bytes = 2 << 20;
-  constexpr int flags = MAP_PRIVATE | MAP_ANONYMOUS;
-  constexpr int access = PROT_READ | PROT_WRITE;
-  if (bytes < huge_page_bytes || std::getenv("RELAY_X_SMALL_PAGES")) {
-    return {::mmap(nullptr, bytes, access, flags | MAP_POPULATE, -1, 0), bytes};
-  }
+  Mapping mapping = aligned(bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+  ::madvise(mapping.bytes_.data(), bytes, MADV_HUGEPAGE);
+  for (std::size_t at = 0; at < bytes; at += smallest_page_bytes) mapping.bytes_[at] = {};
+  return mapping;
+}
 
-  // A huge page must be aligned, so more is mapped and then trimmed at both ends.
+void Mapping::move_to_huge_pages() {
+  // MADV_COLLAPSE, of Linux 6.1, which the C library may not know.
+  constexpr int collapse = 25;
+  const std::size_t bytes = bytes_.size() / huge_page_bytes * huge_page_bytes;
+  // It gives up if anything else has a hold on a page just then.
+  constexpr int attempts = 3;
+  for (int attempt = 0; attempt < attempts && bytes > 0; ++attempt) {
+    if (::madvise(bytes_.data(), bytes, collapse) == 0 || errno != EAGAIN) return;
+  }
+}
+
+/// A huge page must be aligned, so a wider range is reserved, and then trimmed at both ends.
+Mapping Mapping::aligned(std::size_t bytes, int flags, int descriptor) {
+  constexpr int access = PROT_READ | PROT_WRITE;
+  if (bytes < huge_page_bytes) return {::mmap(nullptr, bytes, access, flags, descriptor, 0), bytes};
+
   const auto page_bytes = static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));
   const std::size_t kept_bytes = (bytes + page_bytes - 1) / page_bytes * page_bytes;
   const std::size_t wide_bytes = kept_bytes + huge_page_bytes;
-  Mapping mapping{::mmap(nullptr, wide_bytes, access, flags, -1, 0), wide_bytes};
+  Mapping mapping{::mmap(nullptr, wide_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
+                  wide_bytes};
   std::byte* const wide = mapping.bytes_.data();
   const std::size_t head_bytes = -reinterpret_cast<std::uintptr_t>(wide) % huge_page_bytes;
   if (head_bytes > 0) ::munmap(wide, head_bytes);
   ::munmap(wide + head_bytes + kept_bytes, huge_page_bytes - head_bytes);
   mapping.bytes_ = {wide + head_bytes, bytes};
-  ::madvise(wide + head_bytes, bytes, MADV_HUGEPAGE);
-  for (std::size_t at = 0; at < bytes; at += page_bytes) mapping.bytes_[at] = {};
+  if (::mmap(wide + head_bytes, bytes, access, flags | MAP_FIXED, descriptor, 0) == MAP_FAILED) {
+    throw_system_error(concat("map ", bytes, " bytes of memory"));
+  }
   return mapping;
 }
 

@@ -78,11 +78,13 @@ class Porter {
   /// Items forwarded or given up, over all epochs.
   std::uint64_t passed_on() const { return passed_on_; }
 
+  bool has_arrivals();
   /// Whether any item is waiting in this process, to leave or to be taken.
   bool holds_items();
   std::optional<FaultyLink> find_fault() const;
   std::span<const std::unique_ptr<Link>> links() const { return links_; }
   std::span<const Rank> peers() const { return routes_.peers; }
+  LinkTraffic traffic() const { return gateway_ ? gateway_->traffic() : LinkTraffic{}; }
   std::span<LinkLoad> loads() { return loads_; }
 
  private:
@@ -144,7 +146,7 @@ class Porter {
   bool is_reading_ = false;
   /// By link: until when its peer is believed to have more.
   std::vector<Time> more_until_;
-  std::size_t links_with_more_ = 0;
+  int links_with_more_ = 0;
   bool has_left_some_ = false;
   const std::byte* arrivals_start_ = nullptr;
   /// Since the last flush(). If the first pull after it could be refused, a nap might follow.
