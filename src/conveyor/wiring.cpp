@@ -155,7 +155,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   std::unique_ptr<Channel> connection = std::move(parts_->at(id).connection);
   os::Socket& socket = connection->socket();
   // Links send in bursts that the receiver has paced. Pacing those again only costs timers.
-  socket.avoid_pacing();
+  if (!knob("KEEP_BBR", 0)) socket.avoid_pacing();
   // Nothing may follow the end of a burst to show that a packet was lost.
   socket.retry_steadily();
   // An end that only waits would never find out that the other end has been reset.

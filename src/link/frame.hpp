@@ -34,8 +34,8 @@ struct FrameHeader {
   std::uint8_t packed = 0;
   /// See Link::has_more().
   std::uint8_t has_more = 0;
-  /// Packets to this receiver have been lost since the last frame.
-  std::uint8_t saw_loss = 0;
+  /// How many more blocks' worth of packets to this receiver had to be sent again.
+  std::uint8_t lost_blocks = 0;
   /// As they travel.
   std::array<std::uint32_t, max_blocks> block_bytes{};
   /// The header is checked by itself, or a damaged length would leave its reader waiting for ever.

@@ -10,14 +10,6 @@
 
 namespace relay {
 
-/// What has become of the bytes that a stream has taken.
-struct StreamProgress {
-  /// This host's kernel still holds them.
-  std::size_t unacknowledged_bytes = 0;
-  /// Packets that had to be sent again, since the stream began. It falls when one proves needless.
-  std::uint32_t retransmissions = 0;
-};
-
 class Stream {
  public:
   Stream() = default;
@@ -32,9 +24,12 @@ class Stream {
   /// Fills the parts in order, and returns how many bytes it moved.
   virtual std::size_t read(std::span<const std::span<std::byte>> parts) = 0;
 
-  /// May cost a system call or two.
-  virtual StreamProgress progress() { return {}; }
+  // What has become of the bytes that it has taken. Each may cost a system call.
+  /// Those that this host's kernel still holds.
+  virtual std::size_t unacknowledged_bytes() { return 0; }
+  /// About how many had to be sent again, in all. It falls when that proves to have been needless.
   virtual std::uint64_t lost_bytes() { return 0; }
+
   /// See Link::examine().
   virtual void examine(Duration /*patience*/) {}
 

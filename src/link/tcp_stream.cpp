@@ -30,8 +30,6 @@ std::size_t TcpStream::read(std::span<const std::span<std::byte>> parts) {
   if (transfer.result == Result::finished) fault_ = LinkFault::closed;
   if (transfer.result == Result::broken) fault_ = LinkFault::reset;
 
-  static const bool quick = knob("QUICKACK", 0);
-  if (quick && transfer.bytes > 1000) socket_.acknowledge_now();
   // A short read has emptied the socket, and the poller will report whatever comes next.
   std::size_t room_bytes = 0;
   for (const std::span<std::byte> part : parts) room_bytes += part.size();
@@ -39,10 +37,6 @@ std::size_t TcpStream::read(std::span<const std::span<std::byte>> parts) {
     readiness_.readable = readiness_.hung_up;
   }
   return transfer.bytes;
-}
-
-StreamProgress TcpStream::progress() {
-  return {socket_.unacknowledged_bytes(), socket_.peer_signs().retransmissions};
 }
 
 /// A silent host is the watch connections' business. This is for one connection that fails alone.

@@ -14,8 +14,8 @@ class TcpStream final : public Stream {
   std::size_t write(std::span<const std::span<std::byte>> parts) override;
   bool is_readable() const override { return readiness_.readable; }
   std::size_t read(std::span<const std::span<std::byte>> parts) override;
-  StreamProgress progress() override;
-  std::uint64_t lost_bytes() override { return socket_.peer_signs().lost_bytes; }
+  std::size_t unacknowledged_bytes() override { return socket_.unacknowledged_bytes(); }
+  std::uint64_t lost_bytes() override { return socket_.lost_bytes(); }
   void examine(Duration patience) override;
 
  private:

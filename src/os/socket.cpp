@@ -235,9 +235,17 @@ PeerSigns Socket::peer_signs() const {
   // Steady retries come so fast that their number says little.
   const auto slowing_retries = std::min(info.tcpi_retransmits, info.tcpi_backoff);
   return {.silence = std::chrono::milliseconds{info.tcpi_last_ack_recv},
-          .unanswered = std::max(slowing_retries, info.tcpi_probes),
-          .retransmissions = info.tcpi_total_retrans - std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans),
-          .lost_bytes = info.tcpi_total_retrans == 0 ? 0 : info.tcpi_bytes_retrans * (info.tcpi_total_retrans - std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans)) / info.tcpi_total_retrans};
+          .unanswered = std::max(slowing_retries, info.tcpi_probes)};
+}
+
+/// Linux counts needless retransmissions only in packets, so they are taken to be of average size.
+std::uint64_t Socket::lost_bytes() const {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  if (::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return 0;
+  if (info.tcpi_total_retrans <= info.tcpi_dsack_dups) return 0;
+  const std::uint64_t packet_bytes = info.tcpi_bytes_retrans / info.tcpi_total_retrans;
+  return (info.tcpi_total_retrans - info.tcpi_dsack_dups) * packet_bytes;
 }
 
 std::size_t Socket::unacknowledged_bytes() const {

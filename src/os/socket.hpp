@@ -40,9 +40,6 @@ struct PeerSigns {
   Duration silence{};
   /// Retransmissions and probes in a row that have had no answer, not counting steady retries.
   int unanswered = 0;
-  /// Packets sent again since the connection began, less those that then arrived twice.
-  std::uint32_t retransmissions = 0;
-  std::uint64_t lost_bytes = 0;
 
   /// Retries can be minutes apart, so on a lossy network the time alone proves nothing.
   bool is_deaf(Duration patience) const {
@@ -95,6 +92,8 @@ class Socket {
   void acknowledge_now();
   void delay_acknowledgements();
   PeerSigns peer_signs() const;
+  /// Bytes sent again since the connection began, less those that then arrived twice.
+  std::uint64_t lost_bytes() const;
   std::size_t unacknowledged_bytes() const;
   /// Whether a TCP peer's kernel has acknowledged all that was sent.
   bool is_acknowledged() const;

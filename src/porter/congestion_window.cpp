@@ -1,58 +1,48 @@
 #include "porter/congestion_window.hpp"
 
 #include <algorithm>
+#include <cmath>
 
-#include "porter/knob.hpp"
+#include "porter/knob.hpp"  // TEMP
 
 namespace relay {
 namespace {
 
-double blocks_in(std::size_t bytes, const GatewaySizes& sizes) {
-  const double blocks = static_cast<double>(bytes / sizes.block_bytes);
-  return std::clamp<double>(blocks, 1, sizes.total_credit());
-}
+// journal/61-how-much-to-grant.md has the measurements behind these.
+const double least_bytes = knob("LEAST_KB", 48) << 10;
+const double first_bytes = knob("FIRST_KB", 128) << 10;
+const double least_step_bytes = knob("STEP", 1024);
+const double windows_to_double_the_step = knob("DOUBLE", 8);
+/// As a share of the window. News of a loss takes several windows to come.
+const double largest_step = knob("START_PERCENT", 25) / 100.0;
 
 }  // namespace
 
-CongestionWindow::CongestionWindow(const GatewaySizes& sizes, bool is_receiving)
-    : is_receiving_(is_receiving), block_bytes_(sizes.block_bytes), least_(blocks_in(knob("WINDOW_LEAST_KB", 48) << 10, sizes)),
-      most_(blocks_in(knob("WINDOW_MOST_KB", 1 << 20) << 10, sizes)),
-      blocks_(std::clamp(blocks_in(knob("WINDOW_FIRST_KB", 64) << 10, sizes), least_, most_)) {
-  if (const int kb = knob(is_receiving ? "RW" : "SW", 0)) least_ = most_ = blocks_ = blocks_in(kb << 10, sizes);
+// At its largest, even the half that one link may have is more than memory allows.
+CongestionWindow::CongestionWindow(const GatewaySizes& sizes)
+    : least_(std::max(least_bytes / sizes.block_bytes, 2.0)),
+      most_(std::max(2.0 * sizes.total_credit(), least_)),
+      blocks_(std::clamp(first_bytes / sizes.block_bytes, least_, most_)),
+      least_step_(least_step_bytes / sizes.block_bytes),
+      step_(most_) {
+  kb_ = sizes.block_bytes / 1024.0;  // TEMP
+  if (const int kb = knob("RW", 0)) least_ = most_ = blocks_ = kb / kb_;  // TEMP
 }
+
+CongestionWindow::~CongestionWindow() { if (delivered_ * kb_ > 1e3 && knob("TRACE", 0)) fprintf(stderr, "W 1 %.0f %.0f %.4f\n", sum_ / delivered_ * kb_, blocks_ * kb_, lost_ / delivered_); }  // TEMP
 
 void CongestionWindow::note_delivered(int blocks) {
-  sum_ += blocks * blocks_;
-  delivered_ += blocks;
-  static const int rule = knob("RULE", 1);
-  if (rule == 1) {
-    static const double step = knob("STEP", 1024), start = knob("START_PERCENT", 12) / 100.0;
-    blocks_ = std::min(blocks_ + (has_seen_loss_ ? step / block_bytes_ * blocks / blocks_ : start * blocks), most_);
-    return;
-  }
-  static const double gain = knob("WINDOW_GAIN_PERCENT", 25) / 100.0;
-  still_to_deliver_ -= std::min(blocks, still_to_deliver_);
-  blocks_ = std::min(blocks_ + (has_seen_loss_ ? gain * blocks / blocks_ : blocks), most_);
+  sum_ += blocks * blocks_, delivered_ += blocks;  // TEMP
+  const double windows = blocks / blocks_;
+  step_ = std::min(step_ * std::exp2(windows / windows_to_double_the_step), largest_step * blocks_);
+  blocks_ = std::min(blocks_ + windows * step_, most_);
 }
 
-CongestionWindow::~CongestionWindow() {
-  if (delivered_ * block_bytes_ > 1e6) fprintf(stderr, "W %d %.0f %.0f %.4f\n", is_receiving_, sum_ / delivered_ * block_bytes_ / 1024, blocks_ * block_bytes_ / 1024, lost_ / delivered_);
-}
-
-void CongestionWindow::note_loss(int lost) {
-  lost_ += lost;
-  static const int rule = knob("RULE", 1);
-  if (rule == 1) {
-    static const double share = knob("SHRINK_PERCENT", 50) / 100.0;
-    has_seen_loss_ = true;
-    blocks_ = std::max(blocks_ - share * lost, least_);
-    return;
-  }
-  static const double cut = knob("WINDOW_CUT_PERCENT", 60) / 100.0;
-  if (still_to_deliver_ > 0) return;
+void CongestionWindow::note_lost(int blocks) {
+  lost_ += blocks;  // TEMP
   has_seen_loss_ = true;
-  still_to_deliver_ = blocks();
-  blocks_ = std::max(blocks_ * cut, least_);
+  step_ = least_step_;
+  blocks_ = std::max(blocks_ - blocks * knob("SHRINK_PERCENT", 100) / 100.0, least_);
 }
 
 }  // namespace relay

@@ -1,8 +1,9 @@
-// How many blocks a gateway may have in flight in one direction, over all its links.
+// How many blocks a gateway may have granted and not yet received, over all its links.
 //
 // TCP's own window is for one connection, and starts afresh with each burst. So it can't keep the
-// hundreds of connections of a node from overflowing the one queue that they share. This window
-// grows and shrinks as TCP's does, but is for all of them.
+// hundreds of connections of a node from overflowing the one queue that they share. This window is
+// for all of them. It shrinks by just what was lost, as in Mathis's Relentless TCP, so a stray loss
+// costs next to nothing. It grows slowly after a loss, and ever faster while there is none.
 #pragma once
 
 #include "porter/gateway_sizes.hpp"
@@ -11,23 +12,26 @@ namespace relay {
 
 class CongestionWindow {
  public:
-  explicit CongestionWindow(const GatewaySizes& sizes, bool is_receiving);
+  explicit CongestionWindow(const GatewaySizes& sizes);
+  ~CongestionWindow();  // TEMP
 
   int blocks() const { return static_cast<int>(blocks_); }
+  /// Whether it is the network, and not memory, that limits what is granted.
+  bool is_congested() const { return has_seen_loss_ && blocks_ < most_ / 2; }
+
   void note_delivered(int blocks);
-  void note_loss(int blocks);
-  ~CongestionWindow();
+  void note_lost(int blocks);
 
  private:
-  bool is_receiving_;
-  double block_bytes_;
-  double sum_ = 0, delivered_ = 0, lost_ = 0;
+  double sum_ = 0, delivered_ = 0, lost_ = 0, kb_;  // TEMP
+  // All in blocks.
   double least_;
   double most_;
   double blocks_;
+  /// It grows by a step for each window's worth that is delivered.
+  double least_step_;
+  double step_;
   bool has_seen_loss_ = false;
-  /// Losses count as one until what was in flight at the first has been delivered.
-  int still_to_deliver_ = 0;
 };
 
 }  // namespace relay

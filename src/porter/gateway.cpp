@@ -17,11 +17,10 @@ Gateway::Gateway(const Settings& settings)
     : settings_(settings),
       pool_(sizes().pool, sizes().block_bytes),
       empty_links_(sizes().links),
-      sends_(sizes(), knob("STALL_MS", 0) ? Duration{knob("STALL_MS", 0) * 1ms} : settings.patience, false),
+      sends_(sizes(), settings.patience),
       inbox_(sizes().total_credit(), sizes().block_bytes),
-      grants_(sizes(), knob("STALL_MS", 0) ? Duration{knob("STALL_MS", 0) * 1ms} : settings.patience, true) {
-  if (knob("SHOW", 0)) fprintf(stderr, "links %d block %zu pool %d burst %d standing %d floating %d\n", sizes().links, sizes().block_bytes, sizes().pool, sizes().burst, sizes().standing, sizes().floating);
-}
+      grants_(sizes(), settings.patience),
+      window_(sizes()) {}
 
 std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
                                         const FrameSequences& sequences) {
@@ -83,8 +82,10 @@ Time Gateway::release_chains() {
   int soon_free = pool_.free_count() - empty_links_;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
-    static const int by_window = knob("BY_WINDOW", 0);
-    if (by_window && link->blocks_held_back() * 100 >= grants_.window().blocks() * by_window) link->stop_holding_back();
+    // Small grants gain nothing from long chains, and keep the wire busy only if many links ask.
+    if (window_.is_congested() && link->blocks_held_back() >= window_.blocks()) {
+      link->stop_holding_back();
+    }
     const int on_their_way = link->due_blocks_ + link->leaving_.size();
     if (const Time stall = link->due_since_ + settings_.patience; on_their_way > 0 && now_ < stall) {
       soon_free += on_their_way;
@@ -112,7 +113,7 @@ Time Gateway::grant_credit() {
   }
   if (!is_anyone_asking) return never;
 
-  grants_.start_count(now_);
+  grants_.start_count(now_, window_.blocks());
   for (const NetworkLink* const link : links_) grants_.count(link->granted_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_grant_];
@@ -144,19 +145,17 @@ Time Gateway::send_bursts() {
   if (ready == 0) return never;
 
   // Looking at acknowledgements costs system calls, so it waits until they stand in the way.
-  const int limit = std::min(sends_.window().blocks(), sizes().link_credit());
-  if (ready + unacknowledged <= limit && send_within_quota()) return never;
+  if (ready + unacknowledged <= sizes().link_credit() && send_within_quota()) return never;
   if (waiting_since != never && now_ < next_look_) {
     waiting_since_ = waiting_since;
     return next_look_;
   }
   const std::uint64_t activity_before = activity_;
-  for (NetworkLink* const link : links_) link->look_at_progress(sends_.window());
+  for (NetworkLink* const link : links_) link->look_at_acknowledgements();
   if (send_within_quota()) return never;
 
   waiting_since_ = activity_ == activity_before ? std::min(waiting_since, now_) : now_;
-  static const Duration shortest = knob("LOOK_US", 50) * 1us;
-  next_look_ = now_ + std::clamp((now_ - waiting_since_) / 2, shortest, longest_look_interval);
+  next_look_ = now_ + std::clamp((now_ - waiting_since_) / 2, shortest_look_interval, longest_look_interval);
   return next_look_;
 }
 

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "link/shared_pool.hpp"
+#include "porter/congestion_window.hpp"
 #include "porter/network_link.hpp"
 
 namespace relay {
@@ -59,7 +60,7 @@ class Gateway {
   Block* take_block_for(const NetworkLink& link);
   void give_back(const NetworkLink& link, Block& block);
   BlockPool& inbox() { return inbox_; }
-  CongestionWindow& receiving_window() { return grants_.window(); }
+  CongestionWindow& window() { return window_; }
 
   // Each returns when it wants to be called again.
   Time release_chains();
@@ -84,6 +85,7 @@ class Gateway {
 
   BlockPool inbox_;
   Quota grants_;
+  CongestionWindow window_;
   std::size_t next_to_grant_ = 0;
 };
 

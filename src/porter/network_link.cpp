@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <cstring>
+#include <limits>
 #include <utility>
 
 #include "porter/gateway.hpp"
-#include "porter/knob.hpp"
 
 namespace relay {
 namespace {
@@ -104,16 +104,7 @@ bool NetworkLink::has_news() const {
 void NetworkLink::transmit(int blocks) {
   if (blocks_asked_for() <= 0) grant(standing_owed());
   credit_ -= blocks;
-  static const int rule = knob("RULE", 1);
-  if (rule != 0 && blocks > 1) {
-    const std::uint64_t lost = stream_->lost_bytes();
-    const std::size_t block_bytes = gateway_.sizes().block_bytes;
-    if (lost > lost_bytes_) {
-      untold_loss_ = std::min<int>((lost - lost_bytes_ + block_bytes / 2) / block_bytes, 255);
-      lost_bytes_ += untold_loss_ * block_bytes;
-      if (untold_loss_ > 0) gateway_.sends_.window().note_loss(untold_loss_);
-    }
-  }
+  if (blocks > 1) look_for_losses();
   if (blocks > 0) due_since_ = gateway_.now();
   parts_to_write_.clear();
   do {
@@ -129,7 +120,7 @@ void NetworkLink::append_frame(int blocks) {
   FrameHeader header{.epoch = static_cast<std::uint32_t>(cargo_.epoch),
                      .item_bytes = static_cast<std::uint32_t>(cargo_.item_bytes),
                      .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
-                     .saw_loss = static_cast<std::uint8_t>(std::exchange(untold_loss_, 0))};
+                     .lost_blocks = std::exchange(untold_losses_, 0)};
   is_grant_urgent_ = false;
 
   BlockChecksums checksums{};
@@ -171,10 +162,9 @@ void NetworkLink::continue_writing() {
   while (!leaving_.empty()) gateway_.give_back(*this, leaving_.pop());
 }
 
-void NetworkLink::look_at_progress(CongestionWindow& window) {
+void NetworkLink::look_at_acknowledgements() {
   if (unacknowledged_.blocks == 0) return;
-  const StreamProgress progress = stream_->progress();
-  std::size_t bytes = progress.unacknowledged_bytes;
+  std::size_t bytes = stream_->unacknowledged_bytes();
   for (const std::span<std::byte> part : unwritten_) bytes += part.size();
 
   // A kernel may be slow to acknowledge a small last packet, which then holds memory but is no load
@@ -184,18 +174,20 @@ void NetworkLink::look_at_progress(CongestionWindow& window) {
   const int whole_blocks = static_cast<int>(bytes / block_bytes);
   const int blocks = whole_blocks + (bytes % block_bytes > negligible_bytes ? 1 : 0);
   if (whole_blocks < unacknowledged_.in_flight) {
-    window.note_delivered(unacknowledged_.in_flight - whole_blocks);
     unacknowledged_.in_flight = whole_blocks;
     unacknowledged_.moved_at = gateway_.now();
   }
   unacknowledged_.blocks = std::min(unacknowledged_.blocks, blocks);
+}
 
-  static const int rule = knob("RULE", 1);
-  if (rule == 0 && progress.retransmissions > retransmissions_) {
-    retransmissions_ = progress.retransmissions;
-    window.note_loss(1);
-    untold_loss_ = 1;
-  }
+/// Just before a burst, since by then TCP mostly knows which of its retransmissions were needless.
+void NetworkLink::look_for_losses() {
+  constexpr std::uint64_t most_in_a_frame = std::numeric_limits<std::uint8_t>::max();
+  const std::size_t block_bytes = gateway_.sizes().block_bytes;
+  const std::uint64_t lost_blocks = (stream_->lost_bytes() + block_bytes / 2) / block_bytes;
+  if (lost_blocks <= lost_blocks_) return;
+  untold_losses_ = static_cast<std::uint8_t>(std::min(lost_blocks - lost_blocks_, most_in_a_frame));
+  lost_blocks_ += untold_losses_;
 }
 
 int NetworkLink::standing_owed() const {
@@ -306,7 +298,7 @@ bool NetworkLink::accept_header() {
   peers_credit_ -= header_.blocks;
   peers_backlog_ = static_cast<int>(header_.backlog);
   granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
-  if (header_.saw_loss != 0) gateway_.receiving_window().note_loss(header_.saw_loss);
+  if (header_.lost_blocks > 0) gateway_.window().note_lost(header_.lost_blocks);
   if (arriving_.empty()) accept_frame();
   return true;
 }
@@ -325,7 +317,7 @@ void NetworkLink::accept_frame() {
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
   granted_.moved_at = gateway_.now();
-  gateway_.receiving_window().note_delivered(header_.blocks);
+  gateway_.window().note_delivered(header_.blocks);
 }
 
 void NetworkLink::examine(Duration patience) {

@@ -57,8 +57,9 @@ class NetworkLink final : public Link {
   Block& close_tail();
   bool is_writing() const { return !unwritten_.empty(); }
   void continue_writing();
-  /// Brings unacknowledged_ up to date, and tells the window what it has learnt.
-  void look_at_progress(CongestionWindow& window);
+  /// Brings unacknowledged_ up to date.
+  void look_at_acknowledgements();
+  void look_for_losses();
 
   // Receiving.
 
@@ -95,14 +96,14 @@ class NetworkLink final : public Link {
 
   int credit_ = 0;
   Claim unacknowledged_;
-  std::uint32_t retransmissions_ = 0;
+  /// The most that the stream has ever reported.
+  std::uint64_t lost_blocks_ = 0;
   bool has_more_ = false;
   // As the last frame had it, or for the next.
   bool told_has_more_ = false;
   int told_backlog_ = 0;
   int untold_credit_ = 0;
-  int untold_loss_ = 0;
-  std::uint64_t lost_bytes_ = 0;
+  std::uint8_t untold_losses_ = 0;
   bool is_grant_urgent_ = false;
 
   /// The peer's credit, and the blocks that have arrived and are not yet released.

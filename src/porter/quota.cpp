@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include "porter/knob.hpp"
-
 namespace relay {
 
-void Quota::start_count(Time now) {
+void Quota::start_count(Time now, int window) {
   now_ = now;
+  window_ = window;
   next_stall_ = never;
   borrowed_ = borrowed_by_stalled_ = in_flight_ = 0;
 }
@@ -25,10 +24,9 @@ void Quota::count(const Claim& claim) {
 Quota::Answer Quota::admit(Claim& claim, int wanted) {
   if (claim.in_flight > 0 && has_stalled(claim)) return {};
   const int usable = sizes_.standing + sizes_.floating - borrowed_by_stalled_;
-  static const int parts = knob("PARTS", 1);
-  const int largest_part = std::min({sizes_.link_credit(), usable, std::max(window_.blocks() / parts, 1)});
+  const int largest_part = std::min({sizes_.link_credit(), usable, window_ / 2});
   const int worth_it = std::min(wanted, (largest_part + 1) / 2);
-  const int blocks = std::min({wanted, largest_part, room_for(claim), window_.blocks() - in_flight_});
+  const int blocks = std::min({wanted, largest_part, room_for(claim), window_ - in_flight_});
   if (blocks < worth_it) {
     return {.keeps_its_turn = std::min(sizes_.link_credit(), usable) - claim.blocks >= worth_it};
   }

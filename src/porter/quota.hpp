@@ -1,17 +1,19 @@
 // Decides how many blocks a link may put under way. A gateway has one quota for the credit that it
-// grants, and another for what it leaves in the kernel unacknowledged. Each has two limits.
+// grants, and another for what it leaves in the kernel unacknowledged.
 //
-// Memory: a link has its standing blocks whatever the others do, so nothing can deadlock, and may
-// borrow most of the floating ones, but never all.
+// Both are limited by memory: a link has its standing blocks whatever the others do, so nothing can
+// deadlock, and may borrow most of the floating ones, but never all.
 //
-// The network: the blocks in flight on all links stay within a congestion window.
+// Grants are limited by the network too: the blocks in flight on all links stay within a window.
+// One link gets at most half of it at a time, so that a slow sender leaves the wire to another.
 //
 // Blocks are handed out in large parts, and a link waits its turn for one. It does not wait for a
 // link that has stalled: that one's peer may be paused for a day.
 #pragma once
 
+#include <limits>
+
 #include "os/clock.hpp"
-#include "porter/congestion_window.hpp"
 #include "porter/gateway_sizes.hpp"
 
 namespace relay {
@@ -27,6 +29,8 @@ struct Claim {
 
 class Quota {
  public:
+  static constexpr int no_window = std::numeric_limits<int>::max();
+
   struct Answer {
     int blocks = 0;
     /// If there are none: it is other links that it waits for, so later ones should wait too.
@@ -34,13 +38,10 @@ class Quota {
   };
 
   /// A claim that has not moved for `patience` has stalled.
-  Quota(const GatewaySizes& sizes, Duration patience, bool is_receiving)
-      : sizes_(sizes), patience_(patience), window_(sizes, is_receiving) {}
-
-  CongestionWindow& window() { return window_; }
+  Quota(const GatewaySizes& sizes, Duration patience) : sizes_(sizes), patience_(patience) {}
 
   // To be asked anything, it must first be shown all claims as they now stand.
-  void start_count(Time now);
+  void start_count(Time now, int window = no_window);
   void count(const Claim& claim);
   /// When the next of them will have stalled.
   Time next_stall() const { return next_stall_; }
@@ -59,9 +60,9 @@ class Quota {
 
   GatewaySizes sizes_;
   Duration patience_;
-  CongestionWindow window_;
 
   Time now_{};
+  int window_ = no_window;
   Time next_stall_ = never;
   int borrowed_ = 0;
   int borrowed_by_stalled_ = 0;

@@ -77,14 +77,23 @@ std::size_t FakeStream::read(std::span<const std::span<std::byte>> parts) {
   return moved;
 }
 
-StreamProgress FakeStream::progress() {
+std::size_t FakeStream::unacknowledged_bytes() {
+  take_acknowledgements();
+  return unacknowledged_bytes_;
+}
+
+std::uint64_t FakeStream::lost_bytes() {
+  take_acknowledgements();
+  return lost_bytes_;
+}
+
+void FakeStream::take_acknowledgements() {
   // They are cumulative, so none overtakes another.
   while (!acknowledgements_.empty() && acknowledgements_.front().arrival <= stage_.now()) {
-    progress_.unacknowledged_bytes -= acknowledgements_.front().bytes;
-    progress_.retransmissions += acknowledgements_.front().was_retransmitted ? 1 : 0;
+    unacknowledged_bytes_ -= acknowledgements_.front().bytes;
+    if (acknowledgements_.front().was_retransmitted) lost_bytes_ += acknowledgements_.front().bytes;
     acknowledgements_.pop_front();
   }
-  return progress_;
 }
 
 std::size_t FakeStream::some_of(std::size_t bytes) {
@@ -105,7 +114,7 @@ void FakeStream::transmit(std::vector<std::byte> bytes, Time departure) {
                                              out_.last_arrival + random.skewed_up_to(delay));
   }
   acknowledgements_.push_back({acknowledged_at, bytes.size(), random.one_in(16)});
-  progress_.unacknowledged_bytes += bytes.size();
+  unacknowledged_bytes_ += bytes.size();
   out_.packets.push_back({out_.last_arrival, std::move(bytes)});
 }
 

@@ -36,7 +36,8 @@ class FakeStream final : public Stream {
   std::size_t write(std::span<const std::span<std::byte>> parts) override;
   bool is_readable() const override { return has_arrivals() || stage_.now() >= in_.ends_at; }
   std::size_t read(std::span<const std::span<std::byte>> parts) override;
-  StreamProgress progress() override;
+  std::size_t unacknowledged_bytes() override;
+  std::uint64_t lost_bytes() override;
 
  private:
   struct Acknowledgement {
@@ -48,6 +49,7 @@ class FakeStream final : public Stream {
   bool has_arrivals() const {
     return !in_.packets.empty() && in_.packets.front().arrival <= stage_.now();
   }
+  void take_acknowledgements();
   /// Mostly all of them.
   std::size_t some_of(std::size_t bytes);
   void transmit(std::vector<std::byte> bytes, Time departure);
@@ -61,7 +63,8 @@ class FakeStream final : public Stream {
   Use use_;
   Time writable_at_{};
   std::list<Acknowledgement> acknowledgements_;
-  StreamProgress progress_;
+  std::size_t unacknowledged_bytes_ = 0;
+  std::uint64_t lost_bytes_ = 0;
 };
 
 }  // namespace relay::sim

@@ -59,7 +59,7 @@ class Path {
 
   /// Nothing arrives and nothing is acknowledged.
   bool is_cut = false;
-  std::uint32_t retransmissions = 0;
+  std::uint64_t lost_bytes = 0;
   // Sums over all headers.
   long blocks = 0;
   long credit = 0;
@@ -107,7 +107,8 @@ class MemoryStream final : public Stream {
     for (const std::span<std::byte> room : parts) bytes += in_.take(room);
     return bytes;
   }
-  StreamProgress progress() override { return {out_.unacknowledged_bytes(), out_.retransmissions}; }
+  std::size_t unacknowledged_bytes() override { return out_.unacknowledged_bytes(); }
+  std::uint64_t lost_bytes() override { return out_.lost_bytes; }
 
  private:
   Path& out_;

@@ -267,7 +267,7 @@ class Mesh : public Rig {
     flow.near.to_push += below(2) == 0 ? 1 : below(600);
     flow.far.next_pull = below(4) == 0 ? never : Time{};
     flow.near.out.is_cut = below(6) == 0;
-    flow.near.out.retransmissions += below(2);
+    flow.near.out.lost_bytes += below(2) * (64 << 10);
     nodes_[below(std::ssize(nodes_))]->is_paused = below(5) == 0;
     run_for(below(16) * round_trip);
   }

@@ -101,7 +101,7 @@ TEST(NetworkLink, APeerThatAsksAndOffersWithoutMeasureGetsNoMoreThanItsShare) {
   fed.victim.out.is_cut = true;
   fed.victim.to_push = endless;
   for (int frame = 0; frame < 1000; ++frame) {
-    fed.feed({.credit = 100'000, .backlog = frame % 2 * 100'000U, .has_more = 1, .saw_loss = 1});
+    fed.feed({.credit = 100'000, .backlog = frame % 2 * 100'000U, .has_more = 1, .lost_blocks = 1});
     fed.run_for(latency);
   }
   EXPECT_EQ(fed.outcome(), LinkFault::none);
