@@ -29,7 +29,7 @@ CongestionWindow::CongestionWindow(const GatewaySizes& sizes)
   if (const int kb = knob("RW", 0)) least_ = most_ = blocks_ = kb / kb_;  // TEMP
 }
 
-CongestionWindow::~CongestionWindow() { if (delivered_ * kb_ > 1e3 && knob("TRACE", 0)) fprintf(stderr, "W 1 %.0f %.0f %.4f\n", sum_ / delivered_ * kb_, blocks_ * kb_, lost_ / delivered_); }  // TEMP
+CongestionWindow::~CongestionWindow() { if (delivered_ * kb_ > 1e3 && knob("TRACE", 0)) fprintf(stderr, "W %d %.0f %.0f %.4f\n", id, sum_ / delivered_ * kb_, blocks_ * kb_, lost_ / delivered_); }  // TEMP
 
 void CongestionWindow::note_delivered(int blocks) {
   sum_ += blocks * blocks_, delivered_ += blocks;  // TEMP

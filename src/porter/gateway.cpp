@@ -20,7 +20,14 @@ Gateway::Gateway(const Settings& settings)
       sends_(sizes(), settings.patience),
       inbox_(sizes().total_credit(), sizes().block_bytes),
       grants_(sizes(), settings.patience),
-      window_(sizes()) {}
+      window_(sizes()),
+      send_window_(sizes()) { send_window_.id = 0; }
+
+int Gateway::send_limit() const {
+  static const int mode = knob("SEND", 0), percent = knob("SEND_PERCENT", 100);
+  const CongestionWindow& window = mode == 1 ? send_window_ : window_;
+  return mode != 0 && window.is_congested() ? window.blocks() * percent / 100 : Quota::no_window;
+}
 
 std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
                                         const FrameSequences& sequences) {
@@ -145,7 +152,7 @@ Time Gateway::send_bursts() {
   if (ready == 0) return never;
 
   // Looking at acknowledgements costs system calls, so it waits until they stand in the way.
-  if (ready + unacknowledged <= sizes().link_credit() && send_within_quota()) return never;
+  if (ready + unacknowledged <= std::min(send_limit(), sizes().link_credit()) && send_within_quota()) return never;
   if (waiting_since != never && now_ < next_look_) {
     waiting_since_ = waiting_since;
     return next_look_;
@@ -155,12 +162,12 @@ Time Gateway::send_bursts() {
   if (send_within_quota()) return never;
 
   waiting_since_ = activity_ == activity_before ? std::min(waiting_since, now_) : now_;
-  next_look_ = now_ + std::clamp((now_ - waiting_since_) / 2, shortest_look_interval, longest_look_interval);
+  next_look_ = now_ + std::clamp((now_ - waiting_since_) / 2, send_limit() != Quota::no_window ? Duration{knob("LOOK_US", 2000) * 1us} : shortest_look_interval, longest_look_interval);
   return next_look_;
 }
 
 bool Gateway::send_within_quota() {
-  sends_.start_count(now_);
+  sends_.start_count(now_, send_limit());
   for (const NetworkLink* const link : links_) sends_.count(link->unacknowledged_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_send_];

@@ -86,6 +86,8 @@ class Gateway {
   BlockPool inbox_;
   Quota grants_;
   CongestionWindow window_;
+  CongestionWindow send_window_;
+  int send_limit() const;
   std::size_t next_to_grant_ = 0;
 };
 

@@ -105,6 +105,7 @@ void NetworkLink::transmit(int blocks) {
   if (blocks_asked_for() <= 0) grant(standing_owed());
   credit_ -= blocks;
   if (blocks > 1) look_for_losses();
+  gateway_.send_window_.note_delivered(blocks);
   if (blocks > 0) due_since_ = gateway_.now();
   parts_to_write_.clear();
   do {
@@ -188,6 +189,7 @@ void NetworkLink::look_for_losses() {
   if (lost_blocks <= lost_blocks_) return;
   untold_losses_ = static_cast<std::uint8_t>(std::min(lost_blocks - lost_blocks_, most_in_a_frame));
   lost_blocks_ += untold_losses_;
+  gateway_.send_window_.note_lost(untold_losses_);
 }
 
 int NetworkLink::standing_owed() const {
