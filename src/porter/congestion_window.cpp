@@ -11,7 +11,7 @@ namespace {
 // journal/61-how-much-to-grant.md has the measurements behind these.
 const double least_bytes = knob("LEAST_KB", 48) << 10;
 const double first_bytes = knob("FIRST_KB", 128) << 10;
-const double least_step_bytes = knob("STEP", 1024);
+const double least_step_bytes = knob("STEP", 2048);
 const double windows_to_double_the_step = knob("DOUBLE", 8);
 /// As a share of the window. News of a loss takes several windows to come.
 const double largest_step = knob("START_PERCENT", 25) / 100.0;
@@ -31,7 +31,7 @@ CongestionWindow::CongestionWindow(const GatewaySizes& sizes)
 
 CongestionWindow::~CongestionWindow() { if (delivered_ * kb_ > 1e3 && knob("TRACE", 0)) fprintf(stderr, "W %d %.0f %.0f %.4f\n", id, sum_ / delivered_ * kb_, blocks_ * kb_, lost_ / delivered_); }  // TEMP
 
-void CongestionWindow::note_delivered(int blocks) {
+void CongestionWindow::note_moved(int blocks) {
   sum_ += blocks * blocks_, delivered_ += blocks;  // TEMP
   const double windows = blocks / blocks_;
   step_ = std::min(step_ * std::exp2(windows / windows_to_double_the_step), largest_step * blocks_);

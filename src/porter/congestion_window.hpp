@@ -1,4 +1,4 @@
-// How many blocks a gateway may have granted and not yet received, over all its links.
+// How many blocks a gateway may have in flight in one direction, over all its links.
 //
 // TCP's own window is for one connection, and starts afresh with each burst. So it can't keep the
 // hundreds of connections of a node from overflowing the one queue that they share. This window is
@@ -17,10 +17,10 @@ class CongestionWindow {
   ~CongestionWindow();  // TEMP
 
   int blocks() const { return static_cast<int>(blocks_); }
-  /// Whether it is the network, and not memory, that limits what is granted.
+  /// Whether it is the network, and not memory, that limits what is in flight.
   bool is_congested() const { return has_seen_loss_ && blocks_ < most_ / 2; }
 
-  void note_delivered(int blocks);
+  void note_moved(int blocks);
   void note_lost(int blocks);
 
  private:
@@ -29,7 +29,7 @@ class CongestionWindow {
   double least_;
   double most_;
   double blocks_;
-  /// It grows by a step for each window's worth that is delivered.
+  /// It grows by a step for each window's worth that moves.
   double least_step_;
   double step_;
   bool has_seen_loss_ = false;

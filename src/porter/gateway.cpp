@@ -18,15 +18,11 @@ Gateway::Gateway(const Settings& settings)
       pool_(sizes().pool, sizes().block_bytes),
       empty_links_(sizes().links),
       sends_(sizes(), settings.patience),
+      send_window_(sizes()),
       inbox_(sizes().total_credit(), sizes().block_bytes),
       grants_(sizes(), settings.patience),
-      window_(sizes()),
-      send_window_(sizes()) { send_window_.id = 0; }
-
-int Gateway::send_limit() const {
-  static const int mode = knob("SEND", 0), percent = knob("SEND_PERCENT", 100);
-  const CongestionWindow& window = mode == 1 ? send_window_ : window_;
-  return mode != 0 && window.is_congested() ? window.blocks() * percent / 100 : Quota::no_window;
+      grant_window_(sizes()) {
+  send_window_.id = 0;  // TEMP
 }
 
 std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
@@ -89,8 +85,8 @@ Time Gateway::release_chains() {
   int soon_free = pool_.free_count() - empty_links_;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
-    // Small grants gain nothing from long chains, and keep the wire busy only if many links ask.
-    if (window_.is_congested() && link->blocks_held_back() >= window_.blocks()) {
+    // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
+    if (link->blocks_held_back() >= send_limit()) {
       link->stop_holding_back();
     }
     const int on_their_way = link->due_blocks_ + link->leaving_.size();
@@ -120,7 +116,7 @@ Time Gateway::grant_credit() {
   }
   if (!is_anyone_asking) return never;
 
-  grants_.start_count(now_, window_.blocks());
+  grants_.start_count(now_, grant_window_.blocks());
   for (const NetworkLink* const link : links_) grants_.count(link->granted_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_grant_];
@@ -162,8 +158,13 @@ Time Gateway::send_bursts() {
   if (send_within_quota()) return never;
 
   waiting_since_ = activity_ == activity_before ? std::min(waiting_since, now_) : now_;
-  next_look_ = now_ + std::clamp((now_ - waiting_since_) / 2, send_limit() != Quota::no_window ? Duration{knob("LOOK_US", 2000) * 1us} : shortest_look_interval, longest_look_interval);
+  next_look_ = now_ + std::clamp((now_ - waiting_since_) / 2, shortest_look_interval, longest_look_interval);
   return next_look_;
+}
+
+/// Grants pace a sender, unless it has fallen behind and everyone grants to it at once.
+int Gateway::send_limit() const {
+  return send_window_.is_congested() ? send_window_.blocks() : Quota::no_window;
 }
 
 bool Gateway::send_within_quota() {

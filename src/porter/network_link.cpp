@@ -105,7 +105,7 @@ void NetworkLink::transmit(int blocks) {
   if (blocks_asked_for() <= 0) grant(standing_owed());
   credit_ -= blocks;
   if (blocks > 1) look_for_losses();
-  gateway_.send_window_.note_delivered(blocks);
+  if (blocks > 0) gateway_.send_window().note_moved(blocks);
   if (blocks > 0) due_since_ = gateway_.now();
   parts_to_write_.clear();
   do {
@@ -189,7 +189,7 @@ void NetworkLink::look_for_losses() {
   if (lost_blocks <= lost_blocks_) return;
   untold_losses_ = static_cast<std::uint8_t>(std::min(lost_blocks - lost_blocks_, most_in_a_frame));
   lost_blocks_ += untold_losses_;
-  gateway_.send_window_.note_lost(untold_losses_);
+  gateway_.send_window().note_lost(untold_losses_);
 }
 
 int NetworkLink::standing_owed() const {
@@ -300,7 +300,7 @@ bool NetworkLink::accept_header() {
   peers_credit_ -= header_.blocks;
   peers_backlog_ = static_cast<int>(header_.backlog);
   granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
-  if (header_.lost_blocks > 0) gateway_.window().note_lost(header_.lost_blocks);
+  if (header_.lost_blocks > 0) gateway_.grant_window().note_lost(header_.lost_blocks);
   if (arriving_.empty()) accept_frame();
   return true;
 }
@@ -319,7 +319,7 @@ void NetworkLink::accept_frame() {
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
   granted_.moved_at = gateway_.now();
-  gateway_.window().note_delivered(header_.blocks);
+  gateway_.grant_window().note_moved(header_.blocks);
 }
 
 void NetworkLink::examine(Duration patience) {

@@ -4,8 +4,8 @@
 // Both are limited by memory: a link has its standing blocks whatever the others do, so nothing can
 // deadlock, and may borrow most of the floating ones, but never all.
 //
-// Grants are limited by the network too: the blocks in flight on all links stay within a window.
-// One link gets at most half of it at a time, so that a slow sender leaves the wire to another.
+// They may be limited by the network too: the blocks in flight on all links stay within a window.
+// One link gets at most half of it at a time, so that a slow peer leaves the wire to another.
 //
 // Blocks are handed out in large parts, and a link waits its turn for one. It does not wait for a
 // link that has stalled: that one's peer may be paused for a day.
