@@ -1,6 +1,7 @@
 #include "porter/quota.hpp"
 
 #include <algorithm>
+#include "porter/knob.hpp"
 
 namespace relay {
 
@@ -24,7 +25,8 @@ void Quota::count(const Claim& claim) {
 Quota::Answer Quota::admit(Claim& claim, int wanted) {
   if (claim.in_flight > 0 && has_stalled(claim)) return {};
   const int usable = sizes_.standing + sizes_.floating - borrowed_by_stalled_;
-  const int largest_part = std::min({sizes_.link_credit(), usable, window_ / 2});
+  static const int parts = knob("PARTS", 2);
+  const int largest_part = std::min({sizes_.link_credit(), usable, std::max(window_ / parts, 1)});
   const int worth_it = std::min(wanted, (largest_part + 1) / 2);
   const int blocks = std::min({wanted, largest_part, room_for(claim), window_ - in_flight_});
   if (blocks < worth_it) {
