@@ -37,6 +37,9 @@ class FakeStream final : public Stream {
   bool is_readable() const override { return has_arrivals() || stage_.now() >= in_.ends_at; }
   std::size_t read(std::span<const std::span<std::byte>> parts) override;
   StreamProgress progress() override;
+  std::uint64_t lost_bytes() override {
+    return progress().retransmissions * stage_.scenario.block_bytes;
+  }
 
  private:
   struct Acknowledgement {

@@ -10,8 +10,9 @@ namespace relay::test {
 
 inline std::shared_ptr<SharedPool> make_pool(const std::vector<Rank>& writers,
                                              const BufferSizes& sizes) {
-  return std::make_shared<SharedPool>(
-      os::Mapping::anonymous(SharedPool::bytes_for(writers.size(), sizes)), writers, sizes);
+  const SharedPool::Memory memory{std::make_shared<os::Mapping>(
+      os::Mapping::anonymous(SharedPool::bytes_for(writers.size(), sizes)))};
+  return std::make_shared<SharedPool>(memory, writers, sizes);
 }
 
 /// What it sends comes back to it.

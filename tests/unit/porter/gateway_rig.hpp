@@ -108,6 +108,7 @@ class MemoryStream final : public Stream {
     return bytes;
   }
   StreamProgress progress() override { return {out_.unacknowledged_bytes(), out_.retransmissions}; }
+  std::uint64_t lost_bytes() override { return out_.retransmissions * 8 * rig_block_bytes; }
 
  private:
   Path& out_;
