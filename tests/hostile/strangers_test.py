@@ -58,8 +58,9 @@ class Siege(VictimTest):
 
     def call_for_its_owner(self, address):
         """Calls for everyone in turn, with the run's key. Returns the one call that gets in."""
-        run = int(self.genuine_environment()["RELAY_TICKET"].split()[TICKET_RUN])
-        key = attacks.key_of_run(SECRET, run)
+        genuine = self.genuine_environment()
+        run = int(genuine["RELAY_TICKET"].split()[TICKET_RUN])
+        key = attacks.key_of_run(genuine["RELAY_TICKET_SECRET"], run)
         calls = [attacks.call_with_key(address, key, *callee) for callee in self.callees()]
         self.assertEqual(sum(got_in for _, got_in in calls), 1, address)
         return next(recording for recording, got_in in calls if got_in)
