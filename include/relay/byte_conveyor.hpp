@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <span>
 
@@ -37,6 +38,14 @@ class ByteConveyor : public ConveyorBase {
     const std::byte* const record = pull_record();
     if (record == nullptr) return std::nullopt;
     return {{{record, item_bytes_}, sender_of(record, item_bytes_)}};
+  }
+
+  [[nodiscard]] Arrivals<std::span<const std::byte>> pull_batch(std::size_t max_items = SIZE_MAX) {
+    return Arrivals<std::span<const std::byte>>{pull_records(item_bytes_, max_items)};
+  }
+
+  [[nodiscard]] Arrivals<std::span<const std::byte>> peek_batch() {
+    return Arrivals<std::span<const std::byte>>{peek_records(item_bytes_)};
   }
 
   /// Pushes items that lie end to end until one is refused, and returns how many were accepted.

@@ -13,11 +13,13 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
 #include <optional>
 #include <span>
 #include <type_traits>
 
+#include "relay/arrivals.hpp"
 #include "relay/conveyor_base.hpp"
 
 namespace relay {
@@ -26,12 +28,6 @@ namespace relay {
 template <typename T>
 concept Item =
     std::is_trivially_copyable_v<T> && std::is_default_constructible_v<T> && !std::is_pointer_v<T>;
-
-template <typename T>
-struct Arrival {
-  T item;
-  Rank from;
-};
 
 template <Item T>
 class Conveyor : public ConveyorBase {
@@ -74,6 +70,15 @@ class Conveyor : public ConveyorBase {
     arrival.from = sender_of(record, sizeof(T));
     return arrival;
   }
+
+  /// Pulls as many items as lie together, up to `max_items`, and lends them without a copy. Empty
+  /// means nothing for now.
+  [[nodiscard]] Arrivals<T> pull_batch(std::size_t max_items = SIZE_MAX) {
+    return Arrivals<T>{pull_records(sizeof(T), max_items)};
+  }
+
+  /// What pull_batch() would return. The next pulls return these items, and leave the view valid.
+  [[nodiscard]] Arrivals<T> peek_batch() { return Arrivals<T>{peek_records(sizeof(T))}; }
 
   /// Fills the front of `items`, and of `senders` unless that is empty, and returns how many.
   [[nodiscard]] std::size_t pull(std::span<T> items, std::span<Rank> senders = {}) {

@@ -1,6 +1,7 @@
 // What the typed conveyor and the byte conveyor have in common: everything but the item's type.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -71,6 +72,24 @@ class ConveyorBase {
     __builtin_prefetch(record + detail::read_ahead_bytes);
     pull_.next = record + pull_.record_bytes;
     return record;
+  }
+
+  /// The records that have arrived in one piece of buffer, if any. They are not pulled yet.
+  detail::Records peek_records(std::size_t item_bytes) {
+    if (pull_.next == pull_.end && !next_arrivals()) return {};
+    return {.first = pull_.next,
+            .count = static_cast<std::size_t>(pull_.end - pull_.next) / pull_.record_bytes,
+            .item_bytes = item_bytes,
+            .record_bytes = pull_.record_bytes,
+            .senders = pull_.senders,
+            .tag_mask = pull_.tag_mask};
+  }
+
+  detail::Records pull_records(std::size_t item_bytes, std::size_t max_count) {
+    detail::Records records = peek_records(item_bytes);
+    records.count = std::min(records.count, max_count);
+    pull_.next += records.count * records.record_bytes;
+    return records;
   }
 
   /// Whether push_item() would succeed without a call, and the same for pull_record().

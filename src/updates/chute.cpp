@@ -41,6 +41,13 @@ void Chute::reject_if_walked() const {
                     advice_on_walks);
 }
 
+void Chute::reject_reserve_if_in_use() const {
+  if (!is_walked() && updates_.handling_ != this) return;
+  throw MisuseError("reserve: rank " + std::to_string(updates_.job().rank()) +
+                    " called it inside that container's for_each() or operation, and it could move "
+                    "the entries under them. Call it before or after");
+}
+
 void Chute::fail_for_arrival_in_walk() {
   updates_.give_up(Reason::misuse,
                    std::string{"was sent an update of a container while inside that container's "

@@ -54,6 +54,16 @@ struct PullState {
   Tag tag_mask = 0;
 };
 
+/// Records that are lent to the caller where they lie.
+struct Records {
+  const std::byte* first = nullptr;
+  std::size_t count = 0;
+  std::size_t item_bytes = 0;
+  std::size_t record_bytes = 0;
+  const Rank* senders = nullptr;  ///< By tag.
+  Tag tag_mask = 0;
+};
+
 /// The window must have room.
 [[gnu::always_inline]] inline void write_record(WriteWindow& window, const void* item,
                                                 std::size_t item_bytes, Tag tag,

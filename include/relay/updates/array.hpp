@@ -12,6 +12,7 @@
 
 #include "relay/updates/container.hpp"
 #include "relay/updates/detail/divisor.hpp"
+#include "relay/updates/detail/huge_pages.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 
 namespace relay {
@@ -36,6 +37,8 @@ class ArrayPart {
   std::span<Value> values() { return values_; }
   std::span<const Value> values() const { return values_; }
   std::size_t size() const { return values_.size(); }
+  /// Without what the values themselves allocate.
+  std::size_t memory_bytes() const { return size() * sizeof(Value); }
 
   /// Calls visit(index, value) for each element, with its index in the whole array. Plain values
   /// may be updated meanwhile. For others, such as lists, the rule is that of a hash map.
@@ -63,7 +66,11 @@ class ArrayPart {
     const Key local = by_ranks_.quotient_of(index);
     return {static_cast<Rank>(index - local * ranks_), local};
   }
-  Value& value_at(Key local) { return values_[local]; }
+  [[gnu::always_inline]] Key prefetch(Key local) const {
+    __builtin_prefetch(values_.data() + local, /*for writing*/ 1);
+    return local;
+  }
+  Value& value_at(Key local, Key /*hint*/ = 0) { return values_[local]; }
   const Value& answer_at(Key local) const { return values_[local]; }
   detail::WalkGuard& walk_guard() { return walk_guard_; }
 
@@ -79,7 +86,7 @@ class ArrayPart {
   detail::Divisor by_ranks_;
   /// All of them, unless the array's size times the job's exceeds 64 bits.
   std::uint64_t quick_indices_;
-  std::vector<Value> values_;
+  detail::LargeVector<Value> values_;
   detail::WalkGuard walk_guard_;
 };
 

@@ -11,6 +11,7 @@
 
 #include "relay/updates/combiner.hpp"
 #include "relay/updates/detail/label.hpp"
+#include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/operations.hpp"
 
@@ -100,9 +101,11 @@ class Container {
   Container(Updates& updates, Part part, Operation operation, const UpdateOptions& options)
       : part_(std::move(part)),
         chute_(updates, detail::Reach::nowhere, detail::labelled<Container>(options),
-               [this, operation](const Update& arrived, Rank /*from*/) mutable {
-                 operation(part_.value_at(arrived.local_key), arrived.argument);
-               }) {
+               detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
+                 const Arrivals<Update> batch = conveyor.pull_batch();
+                 apply(batch, operation);
+                 return !batch.empty();
+               }}) {
     part_.walk_guard().attach(chute_);
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {
@@ -124,6 +127,21 @@ class Container {
 
   [[gnu::always_inline]] void send(const detail::Place<Key>& place, const Argument& argument) {
     chute_.send(place.owner, {place.local_key, argument});
+  }
+
+  void apply(const Arrivals<Update> batch, Operation& operation) {
+    if (part_.memory_bytes() <= detail::cached_table_bytes) {
+      for (const auto& [update, from] : batch) {
+        operation(part_.value_at(update.local_key), update.argument);
+      }
+      return;
+    }
+    detail::look_ahead(
+        batch, [&](const Update& update) { return part_.prefetch(update.local_key); },
+        [&](const Arrival<Update>& arrival, auto hint) {
+          operation(part_.value_at(arrival.item.local_key, hint), arrival.item.argument);
+          return true;
+        });
   }
 
   Part part_;

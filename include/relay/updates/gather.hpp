@@ -37,9 +37,7 @@ class Gather {
                    ++answered_;
                  }),
         questions_(updates, detail::Reach::earlier, detail::labelled<Question>(options),
-                   [this](const Question& question, Rank from) {
-                     replies_.send(from, {question.number, part_.answer_at(question.local_key)});
-                   }) {}
+                   detail::Puller{[this](Conveyor<Question>& asked) { return answer(asked); }}) {}
 
   /// A key that a hash map lacks is answered with Value{}. An answer may or may not reflect updates
   /// of the same phase.
@@ -92,6 +90,24 @@ class Gather {
     std::uint64_t number;
     Value value;
   };
+
+  /// Questions are pulled one at a time, since those behind a reply that has to wait must stay.
+  bool answer(Conveyor<Question>& asked) {
+    const Arrivals<Question> batch = asked.peek_batch();
+    const auto reply = [&](const Arrival<Question>& arrival, auto /*hint*/) {
+      const auto& [question, from] = arrival;
+      static_cast<void>(asked.pull());
+      replies_.send(from, {question.number, part_.answer_at(question.local_key)});
+      return !questions_.should_yield();
+    };
+    if (part_.memory_bytes() > detail::cached_table_bytes) {
+      const auto prefetch = [&](const Question& next) { return part_.prefetch(next.local_key); };
+      detail::look_ahead(batch, prefetch, reply);
+    } else {
+      for (std::size_t index = 0; index < batch.size() && reply(batch[index], 0);) ++index;
+    }
+    return !batch.empty();
+  }
 
   const Updates& updates_;
   const Part& part_;

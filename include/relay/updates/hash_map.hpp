@@ -1,20 +1,21 @@
 // A hash map that is spread over the job. An update of a key that is not yet there inserts it.
 #pragma once
 
+#include <cmath>
+#include <cstddef>
 #include <cstdint>
-#include <optional>
-#include <random>
 #include <utility>
 #include <vector>
 
 #include "relay/updates/container.hpp"
+#include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/key.hpp"
 
 namespace relay {
 
-/// One process's entries, in a table with linear probing. The upper half of a key's hash chooses
-/// its owner. Its slot follows from a hash that is the table's own.
+/// One process's entries. The upper half of a key's hash chooses its owner. Its slot follows from a
+/// hash that is the table's own.
 template <KeyType K, typename T>
 class HashMapPart {
  public:
@@ -23,24 +24,27 @@ class HashMapPart {
 
   explicit HashMapPart(const Job& job) : ranks_(job.size()) {}
 
-  std::size_t size() const { return used_ + (value_of_free_key_ ? 1 : 0); }
+  std::size_t size() const { return table_.size(); }
+
+  /// Of the table, without what the values themselves allocate.
+  std::size_t memory_bytes() const { return table_.memory_bytes(); }
+
+  /// Makes room for this many entries in this process, so that the table need not grow meanwhile.
+  /// It moves the entries, as an update may.
+  void reserve(std::size_t entries) {
+    walk_guard_.reject_reserve_if_in_use();
+    table_.reserve(entries);
+  }
 
   /// Null unless this process owns the key and it has been updated. Valid until the next update.
-  const Value* find(const Key& key) const {
-    if (is_free(key)) return value_of_free_key_ ? &*value_of_free_key_ : nullptr;
-    const Slot& slot = slots_[index_of(key)];
-    return is_free(slot.key) ? nullptr : &slot.value;
-  }
+  const Value* find(const Key& key) const { return table_.find(key); }
 
   /// Calls visit(key, value) for each entry, in no particular order. Updates move the entries, so
   /// this map must get none meanwhile: one from `visit` throws MisuseError, and one that arrives
   /// while `visit` updates another container fails the phase.
   void for_each(std::invocable<const Key&, const Value&> auto visit) const {
     const detail::WalkGuard::Walk walk{walk_guard_};
-    if (value_of_free_key_) visit(Key{}, *value_of_free_key_);
-    for (const Slot& slot : slots_) {
-      if (!is_free(slot.key)) visit(slot.key, slot.value);
-    }
+    table_.for_each(visit);
   }
 
   // For Container and Gather.
@@ -50,20 +54,15 @@ class HashMapPart {
     return {static_cast<Rank>((detail::hash_key(key) >> 32) * ranks_ >> 32), key};
   }
 
-  Value& value_at(const Key& key) {
-    if (is_free(key)) [[unlikely]] {
-      return value_of_free_key_ ? *value_of_free_key_ : value_of_free_key_.emplace();
-    }
-    Slot& slot = slots_[index_of(key)];
-    if (!is_free(slot.key)) return slot.value;
-    if (4 * used_ >= 3 * slots_.size()) [[unlikely]] {
-      grow();
-      return value_at(key);
-    }
-    ++used_;
-    slot.key = key;
-    return slot.value;
+  /// Starts to fetch a key's entry, and returns a hint that spares value_at() some work.
+  [[gnu::always_inline]] std::uint64_t prefetch(const Key& key) const {
+    const std::uint64_t hash = table_.hash_of(key);
+    table_.prefetch(hash);
+    return hash;
   }
+
+  Value& value_at(const Key& key, std::uint64_t hint) { return table_.find_or_insert(key, hint); }
+  Value& value_at(const Key& key) { return value_at(key, table_.hash_of(key)); }
 
   Value answer_at(const Key& key) const {
     const Value* const value = find(key);
@@ -71,40 +70,8 @@ class HashMapPart {
   }
 
  private:
-  static constexpr std::size_t first_slot_count = 256;
-
-  struct Slot {
-    Key key{};
-    Value value{};
-  };
-
-  /// Key{} marks a free slot, so its own value is kept aside.
-  static bool is_free(const Key& key) { return detail::is_same_key(key, Key{}); }
-
-  /// The slot that holds the key, or the free one where it belongs.
-  std::size_t index_of(const Key& key) const {
-    const std::size_t mask = slots_.size() - 1;
-    std::size_t index = detail::hash_key(key, multiplier_) & mask;
-    while (!detail::is_same_key(slots_[index].key, key) && !is_free(slots_[index].key)) {
-      index = (index + 1) & mask;
-    }
-    return index;
-  }
-
-  [[gnu::noinline]] void grow() {
-    std::vector<Slot> old = std::exchange(slots_, std::vector<Slot>(2 * slots_.size()));
-    for (Slot& slot : old) {
-      if (!is_free(slot.key)) slots_[index_of(slot.key)] = std::move(slot);
-    }
-  }
-
   std::uint64_t ranks_;
-  /// With one for all tables, keys that come in another's order, say from its for_each() or from a
-  /// file that it wrote, would pile up in one run of slots, and take quadratic time to insert.
-  std::uint64_t multiplier_ = detail::hash_key(std::random_device{}()) | 1;
-  std::vector<Slot> slots_ = std::vector<Slot>(first_slot_count);
-  std::size_t used_ = 0;
-  std::optional<Value> value_of_free_key_;
+  detail::HashTable<Key, Value> table_;
   detail::WalkGuard walk_guard_;
 };
 
@@ -113,7 +80,19 @@ class HashMap : public Container<HashMapPart<Key, Value>, Operation, Argument> {
  public:
   explicit HashMap(Updates& updates, const UpdateOptions& options = {}, Operation operation = {})
       : HashMap::Container(updates, HashMapPart<Key, Value>{updates.job()}, std::move(operation),
-                           options) {}
+                           options),
+        ranks_(updates.job().size()) {}
+
+  /// Makes room for this process's share of `keys`, which counts those of the whole job. It involves
+  /// no other process, and the map still grows if more come.
+  void reserve(std::uint64_t keys) {
+    // Chance gives some processes more than the mean.
+    const std::uint64_t mean = keys / ranks_ + 1;
+    this->local().reserve(mean + 5 * static_cast<std::uint64_t>(std::sqrt(mean)));
+  }
+
+ private:
+  std::uint64_t ranks_;
 };
 
 /// Remote lists that are named by keys.

@@ -38,6 +38,8 @@ class Chute {
   void end_walk() { --walks_; }
   /// Throws MisuseError if the program is sending from inside a walk.
   void reject_if_walked() const;
+  /// Throws MisuseError during a walk or this chute's own handler, which both refer to entries.
+  void reject_reserve_if_in_use() const;
 
  protected:
   Chute(Updates& updates, Reach reach, const UpdateOptions& options);

@@ -11,6 +11,14 @@
 
 namespace relay::detail {
 
+/// A handler that pulls a batch for itself: pull_from(conveyor) returns whether there was one.
+template <typename Function>
+struct Puller {
+  explicit Puller(Function function) : pull_from(std::move(function)) {}
+
+  Function pull_from;
+};
+
 template <Item T>
 class TypedChute final : public Chute {
  public:
@@ -36,6 +44,8 @@ class TypedChute final : public Chute {
     return push(target, item);
   }
 
+  using Chute::should_yield;
+
   Statistics statistics() const { return conveyor_.statistics(); }
 
  private:
@@ -49,6 +59,12 @@ class TypedChute final : public Chute {
       if (should_yield()) [[unlikely]] {
         break;
       }
+    }
+  }
+
+  template <typename Function>
+  [[gnu::flatten]] void deliver_to(Puller<Function>& puller) {
+    while (puller.pull_from(conveyor_) && !should_yield()) {
     }
   }
 

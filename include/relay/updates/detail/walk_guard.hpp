@@ -31,6 +31,10 @@ class WalkGuard {
 
   void attach(Chute& chute) { chute_ = &chute; }
 
+  void reject_reserve_if_in_use() const {
+    if (chute_ != nullptr) chute_->reject_reserve_if_in_use();
+  }
+
  private:
   Chute* chute_ = nullptr;
 };

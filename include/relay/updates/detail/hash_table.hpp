@@ -1,0 +1,219 @@
+// The table behind a HashMap: extendible hashing over segments with linear probing.
+//
+// The upper half of a key's hash chooses a segment through a directory, and the lower half a slot
+// in it. The first segment doubles until it fills a huge page. From then on a segment that is full
+// splits in two, so no insertion moves more than one segment's entries, however large the table.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <random>
+#include <utility>
+#include <vector>
+
+#include "relay/updates/detail/huge_pages.hpp"
+#include "relay/updates/key.hpp"
+
+#ifndef SEGMENT_PAGES
+#define SEGMENT_PAGES 1
+#endif
+#ifndef PF2
+#define PF2 0
+#endif
+namespace relay::detail {
+
+template <KeyType Key, typename Value>
+class HashTable {
+ public:
+  /// Stays true of a key while the table grows.
+  using Hash = std::uint64_t;
+
+  std::size_t size() const {
+    std::size_t entries = value_of_free_key_ ? 1 : 0;
+    for (const Segment& segment : segments_) entries += segment.used;
+    return entries;
+  }
+
+  std::size_t memory_bytes() const { return segments_.size() * segment_slots_ * sizeof(Slot); }
+
+  /// Makes room for this many entries in all. A segment that gets more than its share still splits.
+  void reserve(std::size_t entries) {
+    while (segment_slots_ < most_slots && entries > segments_.front().limit) double_only_segment();
+    if (segments_.size() == 1 && entries <= segments_.front().limit) return;
+    const std::size_t share = least_limit() - least_limit() / 32;
+    const int depth = std::bit_width((std::max(entries, share) - 1) / share);
+    for (std::size_t index = 0; index < segments_.size(); ++index) {
+      while (segments_[index].depth < depth) split(index);
+    }
+  }
+
+  Hash hash_of(const Key& key) const { return hash_key(key, multiplier_); }
+
+  [[gnu::always_inline]] void prefetch(Hash hash) const {
+    const Slot* const slot = segments_[segment_of(hash)].slots.data() + first_slot_of(hash);
+    __builtin_prefetch(slot, /*for writing*/ 1);
+    __builtin_prefetch(reinterpret_cast<const std::byte*>(slot) + PF2, 1);
+  }
+
+  const Value* find(const Key& key) const {
+    if (is_free(key)) return value_of_free_key_ ? &*value_of_free_key_ : nullptr;
+    const Hash hash = hash_of(key);
+    const Slot& slot = probe(segments_[segment_of(hash)], key, hash);
+    return is_free(slot.key) ? nullptr : &slot.value;
+  }
+
+  /// A new value is Value{}. If there is no memory for it, the entries stay as they were.
+  [[gnu::always_inline]] Value& find_or_insert(const Key& key, Hash hash) {
+    if (is_free(key)) [[unlikely]] {
+      return value_of_free_key_ ? *value_of_free_key_ : value_of_free_key_.emplace();
+    }
+    Segment& segment = segments_[segment_of(hash)];
+    Slot& slot = probe(segment, key, hash);
+    if (!is_free(slot.key)) return slot.value;
+    if (segment.used >= segment.limit) [[unlikely]] {
+      return grow_and_insert(key, hash);
+    }
+    ++segment.used;
+    slot.key = key;
+    return slot.value;
+  }
+
+  void for_each(auto&& visit) const {
+    if (value_of_free_key_) visit(Key{}, *value_of_free_key_);
+    for (const Segment& segment : segments_) {
+      for (const Slot& slot : segment.slots) {
+        if (!is_free(slot.key)) visit(slot.key, slot.value);
+      }
+    }
+  }
+
+ private:
+  struct Slot {
+    Key key{};
+    Value value{};
+  };
+
+  struct Segment {
+    LargeVector<Slot> slots;
+    std::size_t used = 0;
+    std::size_t limit = 0;
+    /// Its keys are those whose hashes have this prefix in the lowest `depth` bits of the upper half.
+    std::uint32_t prefix = 0;
+    int depth = 0;
+  };
+
+  static constexpr std::size_t fewest_slots = 256;
+  static constexpr std::size_t most_slots =
+      std::max(fewest_slots, (SEGMENT_PAGES * huge_page_bytes + sizeof(Slot) - 1) / sizeof(Slot));
+
+  /// Key{} marks a free slot, so its own value is kept aside.
+  static bool is_free(const Key& key) { return is_same_key(key, Key{}); }
+
+  std::size_t segment_of(Hash hash) const { return directory_[(hash >> 32) & directory_mask_]; }
+  std::size_t first_slot_of(Hash hash) const { return (hash & 0xffffffff) * segment_slots_ >> 32; }
+
+  /// The slot that holds the key, or the free one where it belongs.
+  [[gnu::always_inline]] auto& probe(auto& segment, const Key& key, Hash hash) const {
+    auto* slot = segment.slots.data() + first_slot_of(hash);
+    while (!is_same_key(slot->key, key) && !is_free(slot->key)) {
+      if (++slot == segment.slots.data() + segment_slots_) slot = segment.slots.data();
+    }
+    return *slot;
+  }
+
+  std::size_t least_limit() const { return segment_slots_ * 5 / 8; }
+
+  /// Segments fill at the same pace. Their limits lie between 5/8 and 3/4 of their slots, or all
+  /// would split at the same moment.
+  static Segment make_segment(std::size_t slots, std::size_t index) {
+    constexpr std::uint32_t golden_ratio = 0x9e3779b9;
+    const std::uint64_t fraction = static_cast<std::uint32_t>(index * golden_ratio);
+    return {.slots = LargeVector<Slot>(slots),
+            .limit = slots * 3 / 4 - (slots / 8 * fraction >> 32)};
+  }
+
+  [[gnu::noinline]] Value& grow_and_insert(Key key, Hash hash) {
+    while (segments_[segment_of(hash)].used >= segments_[segment_of(hash)].limit) {
+      if (segment_slots_ < most_slots) {
+        double_only_segment();
+      } else {
+        split(segment_of(hash));
+      }
+    }
+    Segment& segment = segments_[segment_of(hash)];
+    return place(segment, {.key = key}, hash).value;
+  }
+
+  Slot& place(Segment& segment, Slot&& entry, Hash hash) {
+    ++segment.used;
+    return probe(segment, entry.key, hash) = std::move(entry);
+  }
+
+  void double_only_segment() {
+    const std::size_t slots = std::min(2 * segment_slots_, most_slots);
+    Segment old = std::exchange(segments_.front(), make_segment(slots, 0));
+    segment_slots_ = slots;
+    for (Slot& slot : old.slots) {
+      if (!is_free(slot.key)) place(segments_.front(), std::move(slot), hash_of(slot.key));
+    }
+  }
+
+  void split(std::size_t index) {
+    const std::size_t new_bit = std::size_t{1} << segments_[index].depth;
+    if (new_bit == directory_.size()) double_directory();
+    segments_.push_back(make_segment(segment_slots_, segments_.size()));
+
+    Segment& old = segments_[index];
+    Segment& added = segments_.back();
+    added.depth = ++old.depth;
+    added.prefix = static_cast<std::uint32_t>(old.prefix | new_bit);
+    for (std::size_t entry = added.prefix; entry < directory_.size(); entry += 2 * new_bit) {
+      directory_[entry] = static_cast<std::uint32_t>(segments_.size() - 1);
+    }
+    if (old.used > 0) place_again(old);
+  }
+
+  void double_directory() {
+    const std::size_t entries = directory_.size();
+    directory_.resize(2 * entries);
+    std::copy_n(directory_.data(), entries, directory_.data() + entries);
+    directory_mask_ = directory_.size() - 1;
+  }
+
+  /// Starting from a free slot, each run of entries is met from its front. So an entry that stays
+  /// can only move back, into the part that is already in order.
+  void place_again(Segment& segment) {
+    const auto start = std::ranges::find_if(segment.slots, is_free, &Slot::key);
+    const auto move_all = [&](auto slot, auto end) {
+      for (; slot != end; ++slot) {
+        if (is_free(slot->key)) continue;
+        const Hash hash = hash_of(slot->key);
+        --segment.used;
+        place(segments_[segment_of(hash)], std::exchange(*slot, Slot{}), hash);
+      }
+    };
+    move_all(start, segment.slots.end());
+    move_all(segment.slots.begin(), start);
+  }
+
+  static std::vector<Segment> first_segments() {
+    std::vector<Segment> segments;
+    segments.push_back(make_segment(fewest_slots, 0));
+    return segments;
+  }
+
+  /// With one for all tables, keys that come in another's order, say from its for_each() or from a
+  /// file that it wrote, would pile up in one run of slots, and take quadratic time to insert.
+  std::uint64_t multiplier_ = hash_key(std::random_device{}()) | 1;
+  std::size_t segment_slots_ = fewest_slots;
+  std::vector<Segment> segments_ = first_segments();
+  /// Indices into segments_.
+  std::vector<std::uint32_t> directory_{0};
+  std::size_t directory_mask_ = 0;
+  std::optional<Value> value_of_free_key_;
+};
+
+}  // namespace relay::detail
