@@ -66,10 +66,8 @@ class ArrayPart {
     const Key local = by_ranks_.quotient_of(index);
     return {static_cast<Rank>(index - local * ranks_), local};
   }
-  [[gnu::always_inline]] Key prefetch(Key local) const {
-    __builtin_prefetch(values_.data() + local, /*for writing*/ 1);
-    return local;
-  }
+  static constexpr std::size_t search_bytes = 0;
+  detail::Whereabouts whereabouts_of(Key local) const { return {&values_[local], 0}; }
   Value& value_at(Key local, Key /*hint*/ = 0) { return values_[local]; }
   const Value& answer_at(Key local) const { return values_[local]; }
   detail::WalkGuard& walk_guard() { return walk_guard_; }

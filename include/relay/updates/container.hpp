@@ -4,6 +4,7 @@
 
 #include <concepts>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <type_traits>
 #include <utility>
@@ -136,12 +137,10 @@ class Container {
       }
       return;
     }
-    detail::look_ahead(
-        batch, [&](const Update& update) { return part_.prefetch(update.local_key); },
-        [&](const Arrival<Update>& arrival, auto hint) {
-          operation(part_.value_at(arrival.item.local_key, hint), arrival.item.argument);
-          return true;
-        });
+    detail::look_ahead(part_, batch, [&](const Arrival<Update>& arrival, std::uint64_t hint) {
+      operation(part_.value_at(arrival.item.local_key, hint), arrival.item.argument);
+      return true;
+    });
   }
 
   Part part_;

@@ -54,11 +54,12 @@ class HashMapPart {
     return {static_cast<Rank>((detail::hash_key(key) >> 32) * ranks_ >> 32), key};
   }
 
-  /// Starts to fetch a key's entry, and returns a hint that spares value_at() some work.
-  [[gnu::always_inline]] std::uint64_t prefetch(const Key& key) const {
+  /// Most searches end within this distance of their start.
+  static constexpr std::size_t search_bytes = 48;
+
+  [[gnu::always_inline]] detail::Whereabouts whereabouts_of(const Key& key) const {
     const std::uint64_t hash = table_.hash_of(key);
-    table_.prefetch(hash);
-    return hash;
+    return {table_.address_of(hash), hash};
   }
 
   Value& value_at(const Key& key, std::uint64_t hint) { return table_.find_or_insert(key, hint); }

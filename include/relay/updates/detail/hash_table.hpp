@@ -17,12 +17,6 @@
 #include "relay/updates/detail/huge_pages.hpp"
 #include "relay/updates/key.hpp"
 
-#ifndef SEGMENT_PAGES
-#define SEGMENT_PAGES 1
-#endif
-#ifndef PF2
-#define PF2 0
-#endif
 namespace relay::detail {
 
 template <KeyType Key, typename Value>
@@ -52,10 +46,9 @@ class HashTable {
 
   Hash hash_of(const Key& key) const { return hash_key(key, multiplier_); }
 
-  [[gnu::always_inline]] void prefetch(Hash hash) const {
-    const Slot* const slot = segments_[segment_of(hash)].slots.data() + first_slot_of(hash);
-    __builtin_prefetch(slot, /*for writing*/ 1);
-    __builtin_prefetch(reinterpret_cast<const std::byte*>(slot) + PF2, 1);
+  /// Where the search for a key starts.
+  [[gnu::always_inline]] const void* address_of(Hash hash) const {
+    return segments_[segment_of(hash)].slots.data() + first_slot_of(hash);
   }
 
   const Value* find(const Key& key) const {
@@ -107,7 +100,7 @@ class HashTable {
 
   static constexpr std::size_t fewest_slots = 256;
   static constexpr std::size_t most_slots =
-      std::max(fewest_slots, (SEGMENT_PAGES * huge_page_bytes + sizeof(Slot) - 1) / sizeof(Slot));
+      std::max(fewest_slots, (huge_page_bytes + sizeof(Slot) - 1) / sizeof(Slot));
 
   /// Key{} marks a free slot, so its own value is kept aside.
   static bool is_free(const Key& key) { return is_same_key(key, Key{}); }
