@@ -49,6 +49,8 @@ add_scenarios(light SHAPES 1:1:1 4:1:1 5:2:2 7:3:3 SCENARIOS
   Spans.ToManyTargets
   Spans.ToOneTargetAtATime
   Spans.OfBytes
+  Spans.LentWithoutACopy
+  Spans.OfBytesLentWithoutACopy
   Progress.SeveralConveyorsRunAtOnce
   Progress.LoneItemArrivesWithoutAClose
   Deadlock.NoneWithEveryTinyBufferFull
@@ -148,6 +150,12 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.AnUnfinishedPhaseOfAFailedJobDoesNotBlockTheNextJob
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
   Handlers.SendingToALaterContainerFailsThePhase)
+
+add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
+  LargeTables.ApplyEachUpdateOnceAndInOrderWhileTheyGrow
+  LargeTables.AGatherStopsInMidBatchWhenRepliesHaveNoRoom
+  LargeTables.AReservedMapDoesNotGrow
+  LargeTables.AnOperationThatThrowsInMidBatchFailsThePhase)
 
 add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS RandomPrograms.AgreeWithTheModel)
 add_scenarios(heavy SHAPES 8:4:3 SCENARIOS RandomPrograms.AgreeWithTheModel)

@@ -84,8 +84,8 @@ class HashMap : public Container<HashMapPart<Key, Value>, Operation, Argument> {
                            options),
         ranks_(updates.job().size()) {}
 
-  /// Makes room for this process's share of `keys`, which counts those of the whole job. It involves
-  /// no other process, and the map still grows if more come.
+  /// Makes room for this process's share of `keys`, which counts those of the whole job. It
+  /// involves no other process, and the map still grows if more come.
   void reserve(std::uint64_t keys) {
     // Chance gives some processes more than the mean.
     const std::uint64_t mean = keys / ranks_ + 1;

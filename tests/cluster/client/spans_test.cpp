@@ -68,6 +68,49 @@ TEST_F(Spans, ToOneTargetAtATime) {
   }
 }
 
+TEST_F(Spans, LentWithoutACopy) {
+  relay::Conveyor<std::uint64_t> conveyor{job, tiny_buffers};
+  std::size_t next = 0;
+  const auto push = [&] {
+    if (next == items.size()) return;
+    next += conveyor.push(std::span(targets).subspan(next), std::span(items).subspan(next));
+  };
+  conveyor.begin();
+  while (still_working(conveyor, next == items.size())) {
+    push();
+    // Only part of what is there, so that the rest has to outlast an advance.
+    const std::size_t waiting = conveyor.peek_batch().size();
+    const auto batch = conveyor.pull_batch(pull_room);
+    ASSERT_LE(batch.size(), pull_room);
+    ASSERT_GE(batch.size(), std::min(waiting, pull_room));
+    push();
+    for (const auto& [item, from] : batch) ASSERT_EQ(item, pulled.at(from)++) << "from " << from;
+    if (const auto one = conveyor.pull()) {
+      ASSERT_EQ(one->item, pulled.at(one->from)++);
+    }
+  }
+  EXPECT_EQ(conveyor.statistics().pulled, items.size());
+  EXPECT_TRUE(conveyor.pull_batch().empty());
+}
+
+TEST_F(Spans, OfBytesLentWithoutACopy) {
+  relay::ByteConveyor conveyor{job};
+  std::size_t next = 0;
+  conveyor.begin(sizeof(std::uint64_t));
+  while (still_working(conveyor, next == items.size())) {
+    if (next < items.size()) {
+      next += conveyor.push_many(std::span(targets).subspan(next),
+                                 std::as_bytes(std::span(items).subspan(next)));
+    }
+    while (const auto batch = conveyor.pull_batch()) {
+      for (const auto& [bytes, from] : batch) {
+        const std::uint64_t expected = pulled.at(from)++;
+        ASSERT_TRUE(std::ranges::equal(bytes, std::as_bytes(std::span(&expected, 1))));
+      }
+    }
+  }
+}
+
 TEST_F(Spans, OfBytes) {
   relay::ByteConveyor conveyor{job};
   const auto room = std::as_writable_bytes(std::span(arrived));

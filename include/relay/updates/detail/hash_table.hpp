@@ -9,6 +9,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <new>
 #include <optional>
 #include <random>
 #include <utility>
@@ -35,6 +36,7 @@ class HashTable {
 
   /// Makes room for this many entries in all. A segment that gets more than its share still splits.
   void reserve(std::size_t entries) {
+    if (entries > most_bytes / sizeof(Slot)) throw std::bad_alloc{};
     while (segment_slots_ < most_slots && entries > segments_.front().limit) double_only_segment();
     if (segments_.size() == 1 && entries <= segments_.front().limit) return;
     const std::size_t share = least_limit() - least_limit() / 32;
@@ -93,11 +95,14 @@ class HashTable {
     LargeVector<Slot> slots;
     std::size_t used = 0;
     std::size_t limit = 0;
-    /// Its keys are those whose hashes have this prefix in the lowest `depth` bits of the upper half.
+    /// Its keys are those whose hashes have this prefix in the lowest `depth` bits of the upper
+    /// half.
     std::uint32_t prefix = 0;
     int depth = 0;
   };
 
+  /// Beyond this, a reserve() is a mistake, and should not first use up the memory.
+  static constexpr std::size_t most_bytes = std::size_t{1} << 44;
   static constexpr std::size_t fewest_slots = 256;
   static constexpr std::size_t most_slots =
       std::max(fewest_slots, (huge_page_bytes + sizeof(Slot) - 1) / sizeof(Slot));

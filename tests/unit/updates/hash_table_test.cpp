@@ -1,0 +1,84 @@
+// The table keeps every entry while it grows, and grows in small steps.
+#include "relay/updates/detail/hash_table.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+namespace relay::detail {
+namespace {
+
+using Word = std::uint64_t;
+
+template <typename Value>
+Value& at(HashTable<Word, Value>& table, Word key) {
+  return table.find_or_insert(key, table.hash_of(key));
+}
+
+/// Large, so that a segment holds few entries and splits often.
+struct Bulky {
+  std::unique_ptr<Word> owned;
+  std::array<Word, 123> padding;
+};
+
+TEST(HashTable, KeepsEveryEntryThroughManySplits) {
+  constexpr Word keys = 40'000;
+  HashTable<Word, Bulky> table;
+  for (Word key = 0; key < keys; ++key) {
+    Bulky& value = at(table, key);
+    ASSERT_EQ(value.owned, nullptr);
+    value.owned = std::make_unique<Word>(key);
+  }
+  ASSERT_GE(table.memory_bytes(), 16 * huge_page_bytes);
+  EXPECT_EQ(table.size(), keys);
+  for (Word key = 0; key < 2 * keys; ++key) {
+    const Bulky* const found = table.find(key);
+    ASSERT_EQ(found != nullptr, key < keys) << key;
+    ASSERT_TRUE(found == nullptr || *found->owned == key) << key;
+  }
+  std::vector<int> visits(keys);
+  table.for_each([&](Word key, const Bulky& /*value*/) { ++visits.at(key); });
+  EXPECT_EQ(visits, std::vector(keys, 1));
+}
+
+TEST(HashTable, GrowsByOneHugePageAtATimeAndNotAllAtOnce) {
+  HashTable<Word, Word> table;
+  std::vector<Word> keys_at_growth;
+  for (Word key = 0; table.memory_bytes() < 16 * huge_page_bytes; ++key) {
+    const std::size_t before = table.memory_bytes();
+    at(table, key) = 1;
+    ASSERT_LE(table.memory_bytes(), before + huge_page_bytes);
+    if (table.memory_bytes() > std::max(before, 8 * huge_page_bytes)) keys_at_growth.push_back(key);
+  }
+  EXPECT_GT(keys_at_growth.back() - keys_at_growth.front(), keys_at_growth.front() / 10);
+}
+
+TEST(HashTable, DoesNotGrowWithinWhatWasReserved) {
+  for (const Word keys : {0, 192, 193, 5000, 98'304, 98'305, 158'000, 170'000, 700'000}) {
+    HashTable<Word, Word> table;
+    for (Word key = 1; key <= keys / 3; ++key) at(table, key) = key;
+    table.reserve(keys);
+    const std::size_t reserved_bytes = table.memory_bytes();
+    EXPECT_LE(reserved_bytes, std::max<Word>(keys, 128) * 4 * 2 * sizeof(Word));
+    for (Word key = 1; key <= keys; ++key) ASSERT_EQ(at(table, key), key <= keys / 3 ? key : 0);
+    EXPECT_EQ(table.memory_bytes(), reserved_bytes) << keys;
+  }
+}
+
+TEST(HashTable, RefusesToReserveMoreThanAnyMachineHas) {
+  HashTable<Word, Word> table;
+  EXPECT_THROW(table.reserve(SIZE_MAX), std::bad_alloc);
+}
+
+TEST(HugePages, ALargeVectorStartsOnOne) {
+  LargeVector<char> bytes(3 * huge_page_bytes + 1, 'x');
+  EXPECT_EQ(reinterpret_cast<std::uintptr_t>(bytes.data()) % huge_page_bytes, 0);
+  EXPECT_EQ(bytes.back(), 'x');
+}
+
+}  // namespace
+}  // namespace relay::detail
