@@ -1,6 +1,7 @@
 # The shared libraries for C programs: librelay for relay.h, and librelay-convey for convey.h.
 
-# Raise it whenever a struct, a constant or a signature in either header changes.
+# Raise it whenever a struct, a constant or a signature in either header changes, or in
+# relay/base/window.h.
 set(relay_abi_version 0)
 
 # Builds the sources in the folder NAME. Only what its exports.map lists can be seen from outside.
@@ -28,5 +29,6 @@ if(RELAY_SANITIZE AND CMAKE_C_COMPILER_ID STREQUAL "Clang")
 endif()
 
 add_c_library(convey relay-convey)
+target_compile_definitions(relay_convey PRIVATE CONVEY_NO_INLINE)
 target_link_libraries(relay_convey PUBLIC relay_c)
 set_target_properties(relay_convey PROPERTIES INSTALL_RPATH $ORIGIN)

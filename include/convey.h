@@ -162,6 +162,11 @@ enum { convey_error_FAILED = -6 };
  * the first call of this joins it, and exit() leaves it; don't free it. NULL if it did not form. */
 relay_job* convey_job(void);
 
+/* Define CONVEY_NO_INLINE to have every push and pull call the library. */
+#if defined(__GNUC__) && !defined(CONVEY_NO_INLINE)
+#include "relay/base/convey_inline.h"
+#endif
+
 #ifdef __cplusplus
 }
 #endif

@@ -227,6 +227,17 @@ ptrdiff_t relay_push_many_to(relay_conveyor* conveyor, int target, const void* i
 /* Pulls up to `capacity` items, with their senders unless that is NULL, and returns how many. */
 ptrdiff_t relay_pull_many(relay_conveyor* conveyor, void* items, int* senders, size_t capacity);
 
+/* Items where they arrived: unaligned, and valid until the next pull or advance. */
+typedef struct relay_batch {
+  const void* first;
+  size_t stride_bytes; /* From one item to the next. */
+} relay_batch;
+
+/* Pulls up to max_items that lie together, lends them without a copy, and returns how many. Unless
+ * `senders` is NULL, it must have room for max_items. Not for elastic conveyors. */
+ptrdiff_t relay_pull_batch(relay_conveyor* conveyor, relay_batch* batch, int* senders,
+                           size_t max_items);
+
 typedef struct relay_item {
   const void* data; /* Unaligned, and valid until the next pull. */
   size_t bytes;
@@ -255,6 +266,11 @@ typedef struct relay_statistics {
 } relay_statistics;
 
 int relay_conveyor_statistics(const relay_conveyor* conveyor, relay_statistics* statistics);
+
+/* Not for users. It lets convey.h push and pull inline, and does nothing for an elastic conveyor.
+ */
+struct relay_windows;
+void relay_conveyor_lend_windows(relay_conveyor* conveyor, struct relay_windows* windows);
 
 #ifdef __cplusplus
 }

@@ -10,6 +10,7 @@
 #include "job.hpp"
 #include "options.hpp"
 #include "relay.h"
+#include "relay/base/window.h"
 
 using relay::MisuseError;
 using relay::c::ElasticConveyor;
@@ -170,6 +171,30 @@ int relay_unpull(relay_conveyor* handle) {
       return conveyor.pull(first + index * bytes, senders ? senders + index : nullptr, bytes);
     });
   });
+}
+
+ptrdiff_t relay_pull_batch(relay_conveyor* handle, relay_batch* batch, int* senders,
+                           size_t max_items) {
+  return guarded([&]() -> std::ptrdiff_t {
+    required(batch, "the place for the batch");
+    FixedConveyor* const fixed = as_fixed(required(handle, "the conveyor"));
+    if (fixed == nullptr) throw MisuseError("an elastic conveyor has no batches to lend");
+    const relay::detail::Records records = fixed->pull_records(fixed->item_bytes(), max_items);
+    *batch = {records.first, records.record_bytes};
+    const relay::Arrivals<std::span<const std::byte>> arrivals{records};
+    for (std::size_t index = 0; senders != nullptr && index < records.count; ++index) {
+      senders[index] = arrivals[index].from;
+    }
+    return static_cast<std::ptrdiff_t>(records.count);
+  });
+}
+
+void relay_conveyor_lend_windows(relay_conveyor* handle, relay_windows* windows) {
+  FixedConveyor* const fixed = as_fixed(handle);
+  if (fixed == nullptr) return;
+  // windows.cpp checks that the layouts agree.
+  windows->push = reinterpret_cast<const relay_push_state*>(&fixed->push_state());
+  windows->pull = reinterpret_cast<relay_pull_state*>(&fixed->pull_state());
 }
 
 int relay_push_sized(relay_conveyor* handle, int target, const void* item, size_t bytes) {

@@ -12,6 +12,9 @@ namespace relay::c {
 class FixedConveyor : public ByteConveyor {
  public:
   using ByteConveyor::ByteConveyor;
+  using ByteConveyor::pull_records;
+  using ByteConveyor::pull_state;
+  using ByteConveyor::push_state;
 
   /// Calls `body` with the epoch's item size, as a constant where that is a usual one.
   template <typename Body>

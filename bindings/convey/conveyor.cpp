@@ -11,11 +11,16 @@ namespace {
 
 /// Room for this much costs nothing, and spares most programs a second set of connections.
 constexpr std::size_t least_max_item_bytes = 256;
+constexpr std::size_t most_inline_bytes = 64;
 constexpr std::size_t least_memory_bytes = std::size_t{64} << 10;
 constexpr std::size_t usual_memory_bytes = std::size_t{8} << 20;
 constexpr std::size_t most_memory_bytes = std::size_t{1} << 30;
 
 }  // namespace
+
+Conveyor::Conveyor(relay_job* job, const Settings& settings) : job_(job), settings_(settings) {
+  close_windows();
+}
 
 int Conveyor::begin(std::size_t item_bytes) {
   const char* const call = "convey_begin";
@@ -23,6 +28,7 @@ int Conveyor::begin(std::size_t item_bytes) {
   if (!is_dormant()) return reject(call, wrong_state);
   if (item_bytes == 0) return reject(call, zero_size);
 
+  close_windows();
   item_bytes_ = item_bytes;
   int result = make_room_for(item_bytes);
   if (result == RELAY_OK) result = wait_for_all();
@@ -30,6 +36,7 @@ int Conveyor::begin(std::size_t item_bytes) {
   if (result != RELAY_OK) return fail(call, result);
   ++counts_[convey_BEGINS];
   state_ = State::working;
+  open_windows();
   return convey_OK;
 }
 
@@ -104,6 +111,20 @@ std::int64_t Conveyor::statistic(int which) const {
   if (which < 0 || which >= 2 * convey_CUMULATIVE) return -1;
   if (which >= convey_CUMULATIVE) return totals()[which - convey_CUMULATIVE];
   return totals()[which] - totals_at_reset_[which];
+}
+
+/// The library copies large items faster than a loop over their words does.
+void Conveyor::open_windows() {
+  if (item_bytes_ % sizeof(std::uint64_t) != 0 || item_bytes_ > most_inline_bytes) return;
+  windows_.item_bytes = item_bytes_;
+  windows_.aligned_item = aligned_item_.get();
+  relay_conveyor_lend_windows(inner_.get(), &windows_);
+}
+
+void Conveyor::close_windows() {
+  static constexpr relay_push_state no_room{};
+  static relay_pull_state no_arrivals{};
+  windows_ = {.push = &no_room, .pull = &no_arrivals};
 }
 
 int Conveyor::make_room_for(std::size_t item_bytes) {
@@ -184,6 +205,7 @@ int Conveyor::fail(const char* call, int relay_result) {
   if (relay_result != RELAY_FAILED) relay_job_abort(job_, message);
   if ((settings_.options & convey_opt_SURVIVE) == 0) give_up(call, message);
   state_ = State::failed;
+  close_windows();
   return epoch_failed;
 }
 

@@ -11,6 +11,7 @@
 #include "convey.h"
 #include "errors.hpp"
 #include "relay.h"
+#include "relay/base/window.h"
 
 namespace relay::convey {
 
@@ -24,7 +25,7 @@ struct Settings {
 /// The public members are the functions of convey.h.
 class Conveyor {
  public:
-  Conveyor(relay_job* job, const Settings& settings) : job_(job), settings_(settings) {}
+  Conveyor(relay_job* job, const Settings& settings);
 
   int begin(std::size_t item_bytes);
   int advance(bool done);
@@ -85,6 +86,11 @@ class Conveyor {
   void give_up_if_failed(const char* call) const;
   Counts totals() const;
 
+  void open_windows();
+  void close_windows();
+
+  /// First, because that is where the inline push and pull look for it.
+  relay_windows windows_{};
   /// Made by begin(), which is the first to know the item size.
   std::unique_ptr<relay_conveyor, FreeWith<relay_conveyor_free>> inner_;
   std::unique_ptr<void, FreeWith<std::free>> aligned_item_;

@@ -105,6 +105,10 @@ class ConveyorBase {
     return pull_.senders[detail::read_tag(record, item_bytes, pull_.tag_mask)];
   }
 
+  /// For a binding with an inline push and pull of its own. Valid until this conveyor is moved.
+  const detail::PushState& push_state() const { return push_; }
+  detail::PullState& pull_state() { return pull_; }
+
  private:
   friend class Updates;
 

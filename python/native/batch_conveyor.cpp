@@ -4,6 +4,8 @@
 #include <string>
 #include <type_traits>
 
+#include "relay/arrivals.hpp"
+
 namespace relay::python {
 namespace {
 
@@ -72,11 +74,15 @@ std::size_t BatchConveyor::push_sized(Column<Target> targets, const Outgoing& ba
 
 template <typename Size>
 std::size_t BatchConveyor::pull_sized(Incoming batch, std::size_t next, Size item_bytes) {
-  for (; next < batch.room; ++next) {
-    const std::byte* const record = pull_record();
-    if (record == nullptr) break;
-    batch.senders[next] = sender_of(record, item_bytes);
-    std::memcpy(batch.items + next * item_bytes, record, item_bytes);
+  while (next < batch.room) {
+    const Arrivals<std::span<const std::byte>> arrivals{
+        pull_records(item_bytes, batch.room - next)};
+    if (arrivals.empty()) break;
+    for (const auto& [item, from] : arrivals) {
+      batch.senders[next] = from;
+      std::memcpy(batch.items + next * item_bytes, item.data(), item_bytes);
+      ++next;
+    }
   }
   return next;
 }

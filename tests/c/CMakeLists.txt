@@ -37,6 +37,7 @@ endfunction()
 add_c_scenarios(relay SHAPES 1:1 6:3 SCENARIOS
   items_arrive_once_and_in_order
   sized_items_arrive_whole_though_some_are_put_back
+  batches_are_lent_in_order
   an_item_put_back_holds_back_done
   a_quiet_ending_waits_for_what_deliveries_push
   misuse_is_an_error_code_and_changes_nothing)
@@ -51,6 +52,7 @@ add_c_scenarios(relay SHAPES 6:3 SCENARIOS
 
 add_c_scenarios(convey SHAPES 1:1 6:3 SCENARIOS
   each_begin_chooses_an_item_size
+  inline_calls_and_the_librarys_can_be_mixed
   every_constructor_makes_a_conveyor_that_works
   elastic_items_arrive_whole_and_aligned
   each_state_allows_what_bale_allows
@@ -75,9 +77,15 @@ elseif(NOT RELAY_SANITIZE)
   add_custom_command(OUTPUT ${bin}/convey-shmem DEPENDS ${sources} relay_convey
     COMMAND ${OSHCC} -I${PROJECT_SOURCE_DIR}/include ${sources} -o ${bin}/convey-shmem
             -L${libraries} -lrelay-convey -lrelay -Wl,-rpath,${libraries})
-  add_custom_target(convey-shmem-program ALL DEPENDS ${bin}/convey-shmem)
+  set(main_job ${PROJECT_SOURCE_DIR}/bench/convey/main_job.c)
+  add_custom_command(OUTPUT ${bin}/convey-main-job DEPENDS ${main_job} relay_convey
+    COMMAND ${OSHCC} -O3 -I${PROJECT_SOURCE_DIR}/include ${main_job} -o ${bin}/convey-main-job
+            -L${libraries} -lrelay-convey -Wl,-rpath,${libraries})
+  add_custom_target(convey-shmem-programs ALL DEPENDS ${bin}/convey-shmem ${bin}/convey-main-job)
   add_c_test(convey.under_oshrun ${OSHRUN} --allow-run-as-root --oversubscribe
     --mca memory ^patcher -n 4 ${bin}/convey-shmem)
+  add_c_test(convey.main_job ${OSHRUN} --allow-run-as-root --oversubscribe
+    --mca memory ^patcher -n 4 ${bin}/convey-main-job 300000 hot)
 endif()
 
 set(headers ${PROJECT_SOURCE_DIR}/include)

@@ -65,6 +65,41 @@ static void each_begin_chooses_an_item_size(void) {
   CHECK(convey_free(conveyor) == convey_OK);
 }
 
+// A name in brackets is the library's function. The sizes change between the two kinds of path.
+static void inline_calls_and_the_librarys_can_be_mixed(void) {
+  enum { each = 4000, guard = 0x5a };
+  const size_t sizes[] = {8, 12, 16, 72, 24, 512, 64};
+  char item[513];
+  convey_t* const conveyor = make_quiet();
+  for (size_t epoch = 0; epoch < COUNT_OF(sizes); ++epoch) {
+    const size_t bytes = sizes[epoch];
+    int pulled_from[most_ranks] = {0};
+    int next = 0;
+    item[bytes] = guard;
+    CHECK(convey_begin(conveyor, bytes, 0) == convey_OK);
+    while (convey_advance(conveyor, next == each * size)) {
+      for (; next < each * size; ++next) {
+        const int pe = next % size;
+        write_item(item, bytes, rank, pe, next / size);
+        CHECK(convey_push(conveyor, item, pe + (INT64_C(1) << 32)) == bad_pe);
+        CHECK(convey_push(conveyor, NULL, pe) < 0);
+        if (!(next % 5 ? convey_push(conveyor, item, pe) : (convey_push)(conveyor, item, pe)))
+          break;
+      }
+      int64_t from;
+      for (int pulls = 1;
+           pulls % 5 ? convey_pull(conveyor, item, &from) : (convey_pull)(conveyor, item, &from);
+           ++pulls) {
+        CHECK(is_item(item, bytes, (int)from, rank, pulled_from[from]++) && item[bytes] == guard);
+      }
+    }
+    for (int from = 0; from < size; ++from) CHECK(pulled_from[from] == each);
+    CHECK(convey_push(conveyor, item, 0) == wrong_state);
+    CHECK(convey_reset(conveyor) == convey_OK && convey_pull(conveyor, item, NULL) == wrong_state);
+  }
+  CHECK(convey_free(conveyor) == convey_OK);
+}
+
 static void every_constructor_makes_a_conveyor_that_works(void) {
   convey_t* const conveyors[] = {convey_new_elastic(100, 1, 0, NULL, 0),
                                  convey_new_etensor(1000, 0, 2, 1, 2, NULL, convey_opt_DYNAMIC),
@@ -199,6 +234,7 @@ static void begin_and_reset_wait_for_everyone(void) {
 int main(int argc, char** argv) {
   const scenario scenarios[] = {
       SCENARIO(each_begin_chooses_an_item_size),
+      SCENARIO(inline_calls_and_the_librarys_can_be_mixed),
       SCENARIO(every_constructor_makes_a_conveyor_that_works),
       SCENARIO(elastic_items_arrive_whole_and_aligned),
       SCENARIO(each_state_allows_what_bale_allows),

@@ -96,6 +96,30 @@ static int exchange(relay_conveyor* conveyor, manner how, size_t bytes, int each
   return status;
 }
 
+static void batches_are_lent_in_order(void) {
+  enum { bytes = 12, each = 3000 };
+  relay_conveyor* const conveyor = make_conveyor(false);
+  relay_conveyor* const elastic = make_conveyor(true);
+  relay_batch lent;
+  int senders[batch];
+  int pulled_from[most_ranks] = {0};
+  int next = 0;
+  CHECK(relay_pull_batch(elastic, &lent, senders, batch) == RELAY_ERROR_MISUSE);
+  CHECK(relay_begin(conveyor, bytes, RELAY_WHEN_CLOSED) == RELAY_OK);
+  while (relay_advance(conveyor, next == each * size) == RELAY_WORKING) {
+    if (next < each * size) next += (int)push_some(conveyor, to_many_targets, bytes, next, each);
+    const ptrdiff_t count = relay_pull_batch(conveyor, &lent, senders, batch);
+    CHECK(count >= 0 && count <= batch);
+    for (ptrdiff_t index = 0; index < count; ++index) {
+      const char* const item = (const char*)lent.first + index * lent.stride_bytes;
+      CHECK(is_item(item, bytes, senders[index], rank, pulled_from[senders[index]]++));
+    }
+  }
+  for (int from = 0; from < size; ++from) CHECK(pulled_from[from] == each);
+  relay_conveyor_free(elastic);
+  relay_conveyor_free(conveyor);
+}
+
 static void exchange_in_every_way(relay_conveyor* conveyor) {
   const size_t sizes[] = {1, 4, 8, 16, 24, 32, 33, most_fixed_bytes};
   uint64_t items = 0;
@@ -380,6 +404,7 @@ int main(int argc, char** argv) {
   const scenario scenarios[] = {
       SCENARIO(items_arrive_once_and_in_order),
       SCENARIO(sized_items_arrive_whole_though_some_are_put_back),
+      SCENARIO(batches_are_lent_in_order),
       SCENARIO(an_item_put_back_holds_back_done),
       SCENARIO(a_quiet_ending_waits_for_what_deliveries_push),
       SCENARIO(misuse_is_an_error_code_and_changes_nothing),

@@ -1,0 +1,98 @@
+/* The usual case of convey_push(), convey_pull() and convey_apull(), without a call. Everything
+ * else, such as a full buffer or misuse, is left to the library's function. Only convey.h includes
+ * this. */
+#ifndef RELAY_BASE_CONVEY_INLINE_H
+#define RELAY_BASE_CONVEY_INLINE_H
+
+#include "window.h"
+
+#define RELAY_INLINE static __inline__ __attribute__((always_inline, unused))
+
+RELAY_INLINE const relay_windows* relay_windows_of(const convey_t* conveyor) {
+  return (const relay_windows*)(const void*)conveyor;
+}
+
+/* A word at a time, because the caller has usually just stored the item field by field, and a wider
+ * load would have to wait until those stores have reached the cache. */
+RELAY_INLINE void relay_copy_words(void* target, const void* source, size_t bytes) {
+  size_t offset;
+  /* Hides the objects, or the compiler would warn of sizes that this conveyor never has. */
+  __asm__("" : "+r"(target), "+r"(source));
+  __builtin_memcpy(target, source, 8);
+  if (bytes == 8) return;
+  __builtin_memcpy((char*)target + 8, (const char*)source + 8, 8);
+  for (offset = 16; __builtin_expect(offset < bytes, 0); offset += 8) {
+    __builtin_memcpy((char*)target + offset, (const char*)source + offset, 8);
+  }
+}
+
+/* Null unless there is room. */
+RELAY_INLINE relay_write_window* relay_window_to(const relay_push_state* push, int64_t pe) {
+  relay_write_window* window;
+  if ((uint64_t)pe >= push->targets) return NULL;
+  window = &push->windows[push->turns[pe].link];
+  return window->next != window->end ? window : NULL;
+}
+
+RELAY_INLINE int relay_convey_push(convey_t* conveyor, const void* item, int64_t pe) {
+  if (__builtin_expect(conveyor != NULL && item != NULL, 1)) {
+    const relay_push_state* const push = relay_windows_of(conveyor)->push;
+    relay_write_window* const window = relay_window_to(push, pe);
+    if (__builtin_expect(window != NULL, 1)) {
+      const size_t bytes = relay_windows_of(conveyor)->item_bytes;
+      const uint16_t tag = push->turns[pe].tag;
+      char* const record = window->next;
+      window->next = record + push->record_bytes;
+      __builtin_prefetch(record + relay_write_ahead_bytes, 1);
+      relay_copy_words(record, item, bytes);
+      __builtin_memcpy(record + bytes, &tag, sizeof tag);
+      return convey_OK;
+    }
+  }
+  return convey_push(conveyor, item, pe);
+}
+
+RELAY_INLINE bool relay_has_arrival(const convey_t* conveyor) {
+  if (conveyor == NULL) return false;
+  return relay_windows_of(conveyor)->pull->next != relay_windows_of(conveyor)->pull->end;
+}
+
+RELAY_INLINE void relay_take_arrival(const relay_windows* windows, void* item, int64_t* from) {
+  relay_pull_state* const pull = windows->pull;
+  const char* const record = pull->next;
+  const size_t bytes = windows->item_bytes;
+  pull->next = record + pull->record_bytes;
+  __builtin_prefetch(record + relay_read_ahead_bytes);
+  relay_copy_words(item, record, bytes);
+  if (from != NULL) {
+    uint16_t tag;
+    __builtin_memcpy(&tag, record + bytes, sizeof tag);
+    *from = pull->senders[tag & pull->tag_mask];
+  }
+}
+
+RELAY_INLINE int relay_convey_pull(convey_t* conveyor, void* item, int64_t* from) {
+  if (__builtin_expect(item == NULL || !relay_has_arrival(conveyor), 0)) {
+    return convey_pull(conveyor, item, from);
+  }
+  relay_take_arrival(relay_windows_of(conveyor), item, from);
+  return convey_OK;
+}
+
+RELAY_INLINE void* relay_convey_apull(convey_t* conveyor, int64_t* from) {
+  void* item;
+  if (__builtin_expect(!relay_has_arrival(conveyor), 0)) return convey_apull(conveyor, from);
+  item = relay_windows_of(conveyor)->aligned_item;
+  if (item == NULL) __builtin_unreachable();
+  relay_take_arrival(relay_windows_of(conveyor), item, from);
+  return item;
+}
+
+#undef RELAY_INLINE
+
+/* Variadic, since an argument may be a compound literal with commas in it. */
+#define convey_push(...) relay_convey_push(__VA_ARGS__)
+#define convey_pull(...) relay_convey_pull(__VA_ARGS__)
+#define convey_apull(...) relay_convey_apull(__VA_ARGS__)
+
+#endif

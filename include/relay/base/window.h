@@ -1,0 +1,45 @@
+/* The state behind push and pull, as window.hpp has it, for the inline half of convey.h. Not for
+ * users. Programs compile this layout in, so it changes only with the libraries' ABI version. */
+#ifndef RELAY_BASE_WINDOW_H
+#define RELAY_BASE_WINDOW_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+enum { relay_write_ahead_bytes = 320, relay_read_ahead_bytes = 1024 };
+
+typedef struct relay_turn {
+  uint16_t link;
+  uint16_t tag;
+} relay_turn;
+
+typedef struct relay_write_window {
+  char* next;
+  char* end;
+} relay_write_window;
+
+typedef struct relay_push_state {
+  const relay_turn* turns;
+  relay_write_window* windows;
+  size_t record_bytes;
+  unsigned targets;
+} relay_push_state;
+
+typedef struct relay_pull_state {
+  const char* next;
+  const char* end;
+  const int* senders;
+  size_t record_bytes;
+  uint16_t tag_mask;
+} relay_pull_state;
+
+/* The first member of a convey_t. The pointers are never null: where the library has to see every
+ * call, they lead to states without room and without arrivals. */
+typedef struct relay_windows {
+  const relay_push_state* push;
+  relay_pull_state* pull;
+  size_t item_bytes; /* A multiple of 8. */
+  void* aligned_item;
+} relay_windows;
+
+#endif
