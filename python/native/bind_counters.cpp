@@ -109,6 +109,11 @@ class CountersHandle {
   /// Of an array.
   Elements<Value> local_values() const { return {container_->local().values(), phases_}; }
 
+  /// Of a hash map.
+  void reserve(std::uint64_t keys) {
+    session_.call([&] { container_->reserve(keys); });
+  }
+
   /// Of a hash map: a copy of the keys, and one of their values.
   py::tuple local_entries() const {
     std::vector<std::uint64_t> keys;
@@ -176,6 +181,7 @@ void bind_containers_of(py::module_& module, const std::string& type) {
       .def("local_values", &ArrayHandle::local_values);
   bind_container<MapHandle>(module, "HashMap_" + type)
       .def(py::init<const UpdatesHandle&, const ConveyorOptions&>())
+      .def("reserve", &MapHandle::reserve)
       .def("local_entries", &MapHandle::local_entries);
 }
 

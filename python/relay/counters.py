@@ -105,6 +105,10 @@ class HashMap(_Counters):
     def __init__(self, updates, dtype=np.int64, **options):
         super().__init__("HashMap", updates, dtype, options)
 
+    def reserve(self, keys):
+        """Makes room for this process's share of that many distinct keys in the whole job."""
+        self._native.reserve(keys)
+
     def local_entries(self):
         """A copy of this process's Entries, in no particular order. The keys are uint64."""
         keys, values = self._native.local_entries()

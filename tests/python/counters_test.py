@@ -48,6 +48,21 @@ class Counters(unittest.TestCase):
 
         self.assertEqual(sum(run_cleanly(program)), 50_000)
 
+    def test_reserving_keeps_the_entries_and_refuses_the_impossible(self):
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.HashMap(updates)
+            counts.add(np.arange(1000))
+            updates.finish()
+            counts.reserve(1_000_000)
+            try:
+                counts.reserve(2**63)
+            except MemoryError:
+                return len(counts.local_entries().keys)
+
+        self.assertEqual(sum(run_cleanly(program)), 1000)
+
     def test_counters_that_one_process_drops_still_take_part(self):
         def program():
             job = relay.Job.join()
