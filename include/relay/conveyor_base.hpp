@@ -1,6 +1,7 @@
 // What the typed conveyor and the byte conveyor have in common: everything but the item's type.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -77,6 +78,24 @@ class ConveyorBase {
     return record;
   }
 
+  /// The records that have arrived in one piece of buffer, if any. They are not pulled yet.
+  detail::Records peek_records(std::size_t item_bytes) {
+    if (pull_.next == pull_.end && !next_arrivals()) return {};
+    return {.first = pull_.next,
+            .count = static_cast<std::size_t>(pull_.end - pull_.next) / pull_.record_bytes,
+            .item_bytes = item_bytes,
+            .record_bytes = pull_.record_bytes,
+            .senders = pull_.senders,
+            .tag_mask = pull_.tag_mask};
+  }
+
+  detail::Records pull_records(std::size_t item_bytes, std::size_t max_count) {
+    detail::Records records = peek_records(item_bytes);
+    records.count = std::min(records.count, max_count);
+    pull_.next += records.count * records.record_bytes;
+    return records;
+  }
+
   /// Whether push_item() would succeed without a call, and the same for pull_record().
   bool has_room_for(Rank target) const {
     if (static_cast<unsigned>(target) >= push_.targets) return false;
@@ -89,6 +108,10 @@ class ConveyorBase {
   Rank sender_of(const std::byte* record, std::size_t item_bytes) const {
     return pull_.senders[detail::read_tag(record, item_bytes, pull_.tag_mask)];
   }
+
+  /// For a binding with an inline push and pull of its own. Valid until this conveyor is moved.
+  const detail::PushState& push_state() const { return push_; }
+  detail::PullState& pull_state() { return pull_; }
 
  private:
   friend class Updates;
