@@ -29,7 +29,7 @@ inline int neighbour_limit(int job_size) {
 // about a quarter.
 inline constexpr std::size_t half_units_per_network_link = 11;
 inline constexpr std::size_t sockets_per_network_link = 4;
-inline constexpr std::size_t blocks_per_ring = 8;
+inline constexpr std::size_t blocks_per_ring = 4;
 inline constexpr std::size_t min_blocks_per_ring = 2;
 
 /// From here on, larger buffers are not worth another hop.

@@ -66,6 +66,8 @@ Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
   }
   stop_holding_back();
   is_tail_due_ = tail_ != nullptr && !tail_->payload.empty();
+  // Its blocks are then filled again while they are still in the cache.
+  if (reason == SendReason::full && credit_ >= backlog()) gateway_.send_bursts();
   return Holding::nothing;
 }
 
@@ -204,8 +206,13 @@ void NetworkLink::grant(int blocks) {
 
 /// The few blocks that bring a request can wait for the burst that has been granted.
 bool NetworkLink::is_pressing() {
+  // Reading no further ahead than this, each frame can be passed on while it is still in the cache.
+  const int few = gateway_.sizes().first_credit;
+  bool has_read = false;
+  while (arrived_.size() <= few && read_frame()) has_read = true;
   if (std::exchange(has_news_of_stream_, false) || stream_->fault() != LinkFault::none) return true;
-  return arrived_.size() > (granted_.in_flight > 0 ? gateway_.sizes().first_credit : 0);
+  const bool is_burst_coming = granted_.in_flight > 0 || (has_read && blocks_asked_for() > 0);
+  return arrived_.size() > (is_burst_coming ? few : 0);
 }
 
 std::span<const std::byte> NetworkLink::peek() {

@@ -7,7 +7,8 @@ namespace {
 
 // For each link, how much is written and how much is read before the caller gets its turn again.
 constexpr std::size_t turn_sending_bytes = 32 << 10;
-constexpr std::size_t turn_reading_bytes = 128 << 10;
+constexpr std::size_t turn_forwarding_bytes = 512 << 10;
+constexpr std::size_t turn_pulling_bytes = 128 << 10;
 
 /// Starts on the lines that the reader's own prefetch, some way ahead of it, will not ask for.
 void read_ahead(std::span<const std::byte> records) {
@@ -146,7 +147,7 @@ void Porter::forward_to(Porter& next) {
 bool Porter::next_arrivals(detail::PullState& pull) {
   release_arrivals(pull);
   if (!is_time_to_read()) return false;
-  if (pulled_in_turn_bytes_ < turn_reading_bytes * links_.size()) {
+  if (pulled_in_turn_bytes_ < turn_pulling_bytes * links_.size()) {
     for (std::size_t visited = 0; visited < links_.size(); ++visited) {
       reading_link_ = link_after(reading_link_);
       const std::span<const std::byte> records = peek(reading_link_);
@@ -293,7 +294,7 @@ bool Porter::forward_link(std::size_t link, Porter& next) {
   const std::uint64_t passed_on_before = passed_on_;
   std::size_t moved_bytes = 0;
   for (auto records = peek(link); !records.empty(); records = peek(link)) {
-    const bool has_its_turn = moved_bytes < turn_reading_bytes;
+    const bool has_its_turn = moved_bytes < turn_forwarding_bytes;
     if (has_its_turn) read_ahead(records);
     const std::size_t moved = has_its_turn ? sort(records) : 0;
     if (moved > 0) links_[link]->release(moved);
