@@ -74,10 +74,6 @@ Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
 /// Now, while the block is still in the cache.
 Block& NetworkLink::close_tail() {
   Block& block = *std::exchange(tail_, nullptr);
-  return gateway_.outlasts_the_cache() ? block : seal(block);
-}
-
-Block& NetworkLink::seal(Block& block) {
   const auto buffer = block.memory.subspan(Block::records_offset - packing_headroom_bytes,
                                            packing_headroom_bytes + block.payload.size());
   const auto packed_bytes = gateway_.may_pack() ? pack(buffer, cargo_.record_bytes) : std::nullopt;
@@ -136,7 +132,6 @@ void NetworkLink::append_frame(int blocks) {
   for (int index = 0; index < blocks; ++index) {
     Block& block = next_due_block();
     leaving_.push(block);
-    if (gateway_.outlasts_the_cache()) seal(block);
     header.packed |= (block.is_packed ? 1 : 0) << index;
     checksums[index] = block.checksum;
     if (index == 0) parts_to_write_[header_part] = block.memory.first(frame_header_bytes);

@@ -55,7 +55,6 @@ class NetworkLink final : public Link {
   void append_frame(int blocks);
   Block& next_due_block();
   Block& close_tail();
-  Block& seal(Block& block);
   bool is_writing() const { return !unwritten_.empty(); }
   void continue_writing();
   /// Brings unacknowledged_ up to date.
