@@ -269,7 +269,7 @@ void Engine::report_faults() {
   // After the vote no item is on its way, and peers that have heard `done` may let go of their
   // links.
   if (!endgame_.has_voted()) {
-    for (const Porter& porter : porters_) faulty = faulty ? faulty : porter.find_fault();
+    for (Porter& porter : porters_) faulty = faulty ? faulty : porter.find_fault();
   }
   if (faulty) ledger_.raise_alarm(cause_of(*faulty, self_));
 }

@@ -154,8 +154,10 @@ Time Gateway::send_bursts() {
     return next_look_;
   }
   const std::uint64_t activity_before = activity_;
-  for (NetworkLink* const link : links_) link->look_at_acknowledgements();
-  if (send_within_quota()) return never;
+  for (std::optional<std::uint64_t> seen; std::exchange(seen, activity_) != activity_;) {
+    for (NetworkLink* const link : links_) link->look_at_acknowledgements();
+    if (send_within_quota()) return never;
+  }
 
   waiting_since_ = activity_ == activity_before ? std::min(waiting_since, now_) : now_;
   next_look_ = now_ + std::clamp((now_ - waiting_since_) / 2, shortest_look_interval, longest_look_interval);

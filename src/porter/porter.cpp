@@ -188,6 +188,7 @@ Time Porter::expects_more_until() const {
 }
 
 bool Porter::has_arrivals() {
+  has_peeked_ = true;
   return std::ranges::any_of(links_, [](const auto& link) { return !link->peek().empty(); });
 }
 
@@ -198,7 +199,9 @@ bool Porter::holds_items() {
   return has_arrivals();
 }
 
-std::optional<FaultyLink> Porter::find_fault() const {
+std::optional<FaultyLink> Porter::find_fault() {
+  // A link within the node finds a fault only when it is read.
+  if (!gateway_ && !std::exchange(has_peeked_, false)) return std::nullopt;
   for (std::size_t link = 0; link < links_.size(); ++link) {
     const LinkFault fault = links_[link]->fault();
     if (fault != LinkFault::none) return FaultyLink{routes_.peers[link], fault};
@@ -208,12 +211,16 @@ std::optional<FaultyLink> Porter::find_fault() const {
 
 /// On a shared core each turn starts with cold caches, so items are left to pile up for a long one.
 bool Porter::is_time_to_read() {
-  is_reading_ = is_reading_ || crowding_ == 1 || std::ranges::any_of(links_, &Link::is_pressing);
+  if (is_reading_ || crowding_ == 1) return true;
+  // The links of a pool all give the same answer.
+  const std::size_t to_ask = pool_ && !gateway_ ? 1 : links_.size();
+  is_reading_ = std::ranges::any_of(std::span{links_}.first(to_ask), &Link::is_pressing);
   return is_reading_;
 }
 
 std::span<const std::byte> Porter::peek(std::size_t link) {
   const std::span<const std::byte> records = links_[link]->peek();
+  has_peeked_ = true;
   Time& more_until = more_until_[link];
   const bool had_more = more_until != Time{};
   const bool has_more = !records.empty() || links_[link]->has_more();

@@ -81,7 +81,7 @@ class Porter {
   bool has_arrivals();
   /// Whether any item is waiting in this process, to leave or to be taken.
   bool holds_items();
-  std::optional<FaultyLink> find_fault() const;
+  std::optional<FaultyLink> find_fault();
   std::span<const std::unique_ptr<Link>> links() const { return links_; }
   std::span<const Rank> peers() const { return routes_.peers; }
   LinkTraffic traffic() const { return gateway_ ? gateway_->traffic() : LinkTraffic{}; }
@@ -148,6 +148,8 @@ class Porter {
   std::vector<Time> more_until_;
   int links_with_more_ = 0;
   bool has_left_some_ = false;
+  /// Since the last find_fault().
+  bool has_peeked_ = false;
   const std::byte* arrivals_start_ = nullptr;
   /// Since the last flush(). If the first pull after it could be refused, a nap might follow.
   std::size_t pulled_in_turn_bytes_ = 0;
