@@ -117,7 +117,7 @@ Time Gateway::grant_credit() {
   if (!is_anyone_asking) return never;
 
   grants_.start_count(now_, grant_window_.blocks());
-  for (const NetworkLink* const link : links_) grants_.count(link->granted_);
+  for (NetworkLink* const link : links_) grants_.count(link->granted_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_grant_];
     if (const int wanted = link.blocks_asked_for(); wanted > 0) {
@@ -169,7 +169,7 @@ int Gateway::send_limit() const {
 
 bool Gateway::send_within_quota() {
   sends_.start_count(now_, send_limit());
-  for (const NetworkLink* const link : links_) sends_.count(link->unacknowledged_);
+  for (NetworkLink* const link : links_) sends_.count(link->unacknowledged_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_send_];
     if (const int wanted = link.blocks_ready(); wanted > 0) {

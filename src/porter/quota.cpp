@@ -1,9 +1,17 @@
 #include "porter/quota.hpp"
 
 #include <algorithm>
+#include <utility>
+
 #include "porter/knob.hpp"
 
 namespace relay {
+namespace {
+
+const int typical_waits_in_a_stall = knob("WAITS", 4);
+constexpr Duration shortest_stall = 5ms;
+
+}  // namespace
 
 void Quota::start_count(Time now, int window) {
   now_ = now;
@@ -12,13 +20,17 @@ void Quota::start_count(Time now, int window) {
   borrowed_ = borrowed_by_stalled_ = in_flight_ = 0;
 }
 
-void Quota::count(const Claim& claim) {
+void Quota::count(Claim& claim) {
+  if (claim.moved_at > claim.timed_since) {
+    const Duration wait = claim.moved_at - std::exchange(claim.timed_since, never);
+    typical_wait_ += (std::min(wait, patience_in_flight()) - typical_wait_) / 8;
+  }
   borrowed_ += borrowed_by(claim);
   if (has_stalled(claim)) {
     borrowed_by_stalled_ += borrowed_by(claim);
   } else {
     in_flight_ += claim.in_flight;
-    next_stall_ = std::min(next_stall_, claim.moved_at + patience_);
+    next_stall_ = std::min(next_stall_, stalls_at(claim));
   }
 }
 
@@ -33,10 +45,11 @@ Quota::Answer Quota::admit(Claim& claim, int wanted) {
     return {.keeps_its_turn = std::min(sizes_.link_credit(), usable) - claim.blocks >= worth_it};
   }
   add(claim, blocks);
+  claim.timed_since = claim.in_flight == 0 ? now_ : never;
   claim.in_flight += blocks;
   claim.moved_at = now_;
   in_flight_ += blocks;
-  next_stall_ = std::min(next_stall_, now_ + patience_);
+  next_stall_ = std::min(next_stall_, stalls_at(claim));
   return {.blocks = blocks};
 }
 
@@ -44,6 +57,15 @@ int Quota::admit_idle(Claim& claim, int wanted) {
   const int blocks = std::clamp(room_for(claim), 0, wanted);
   add(claim, blocks);
   return blocks;
+}
+
+/// A lost packet may take TCP 200 ms to mend, which on a fast network is a hundred bursts.
+Duration Quota::patience_in_flight() const {
+  return std::min(std::max(typical_waits_in_a_stall * typical_wait_, shortest_stall), patience_);
+}
+
+Time Quota::stalls_at(const Claim& claim) const {
+  return claim.moved_at + (claim.in_flight > 0 ? patience_in_flight() : patience_);
 }
 
 int Quota::borrowed_by(const Claim& claim) const {

@@ -25,6 +25,8 @@ struct Claim {
   int in_flight = 0;
   /// When it last got more, or any of what it has crossed the network.
   Time moved_at{};
+  /// When it got blocks, having none in flight, if none of them has been seen to cross yet.
+  Time timed_since = never;
 };
 
 class Quota {
@@ -37,12 +39,13 @@ class Quota {
     bool keeps_its_turn = false;
   };
 
-  /// A claim that has not moved for `patience` has stalled.
+  /// A claim that has not moved for `patience` has stalled. So has one with blocks in flight that
+  /// takes several times as long as they usually do.
   Quota(const GatewaySizes& sizes, Duration patience) : sizes_(sizes), patience_(patience) {}
 
   // To be asked anything, it must first be shown all claims as they now stand.
   void start_count(Time now, int window = no_window);
-  void count(const Claim& claim);
+  void count(Claim& claim);
   /// When the next of them will have stalled.
   Time next_stall() const { return next_stall_; }
 
@@ -52,7 +55,9 @@ class Quota {
   int admit_idle(Claim& claim, int wanted);
 
  private:
-  bool has_stalled(const Claim& claim) const { return now_ >= claim.moved_at + patience_; }
+  Duration patience_in_flight() const;
+  Time stalls_at(const Claim& claim) const;
+  bool has_stalled(const Claim& claim) const { return now_ >= stalls_at(claim); }
   int borrowed_by(const Claim& claim) const;
   /// As far as memory goes.
   int room_for(const Claim& claim) const;
@@ -60,6 +65,8 @@ class Quota {
 
   GatewaySizes sizes_;
   Duration patience_;
+  /// Until the first of a claim's blocks has crossed the network.
+  Duration typical_wait_ = patience_ / 4;
 
   Time now_{};
   int window_ = no_window;
