@@ -28,8 +28,8 @@ class ConveyorBase {
   /// It waits for nobody, but may nap for up to ConveyorOptions::max_nap if its caller is stuck.
   [[nodiscard]] Status advance(bool no_more_pushes);
 
-  /// Sends what has been pushed without waiting for more. Otherwise that takes a turn of the loop in
-  /// which nothing is pushed. It never waits, and what it can't send leaves in later advances.
+  /// Sends what has been pushed without waiting for more. Otherwise that takes a turn of the loop
+  /// in which nothing is pushed. It never waits, and what it can't send leaves in later advances.
   void flush();
 
   /// Puts back the item pulled last, so that the next pull returns it again. Only directly after a

@@ -18,7 +18,8 @@ class GroupDemand {
   GroupDemand(const Grid& grid, std::span<const std::size_t> tree_bytes, Fabric fabric, int group)
       : grid_(grid), tree_bytes_(tree_bytes), fabric_(fabric), group_(group), hops_(grid.hops()) {
     const Groups& groups = grid.groups();
-    widest_pool_ = std::min(groups.node_of({group, 0}).width(), std::max(groups.width_of(group), groups.count()));
+    widest_pool_ = std::min(groups.node_of({group, 0}).width(),
+                            std::max(groups.width_of(group), groups.count()));
     for (int hop = 0; hop < hops_; ++hop) row_bytes_[hop] = table_bytes_per_link(grid, hop, group);
   }
 
@@ -51,8 +52,8 @@ class GroupDemand {
 
 /// Whether `one` needs at least the memory of `other`, whatever the buffer sizes.
 bool covers(const Demand& one, const Demand& other) {
-  return one.ring_links >= other.ring_links && one.widest_pool >= other.widest_pool && one.tcp_links >= other.tcp_links &&
-         one.fixed_bytes() >= other.fixed_bytes();
+  return one.ring_links >= other.ring_links && one.widest_pool >= other.widest_pool &&
+         one.tcp_links >= other.tcp_links && one.fixed_bytes() >= other.fixed_bytes();
 }
 
 std::size_t full_shares(int tcp_links, const BufferSizes& buffers) {
@@ -62,11 +63,12 @@ std::size_t full_shares(int tcp_links, const BufferSizes& buffers) {
 }  // namespace
 
 MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers, std::size_t bound_bytes) {
-  MemoryUse use{.ring_link_bytes = demand.ring_links * shared_link_footprint(buffers, demand.widest_pool),
-                .table_bytes = demand.table_bytes,
-                .tree_bytes = demand.tree_bytes,
-                .fabric_bytes = demand.fabric_bytes,
-                .other_bytes = tuning::other_bytes};
+  MemoryUse use{
+      .ring_link_bytes = demand.ring_links * shared_link_footprint(buffers, demand.widest_pool),
+      .table_bytes = demand.table_bytes,
+      .tree_bytes = demand.tree_bytes,
+      .fabric_bytes = demand.fabric_bytes,
+      .other_bytes = tuning::other_bytes};
   const std::size_t left_bytes = bound_bytes - std::min(bound_bytes, use.total());
   use.tcp_link_bytes = std::max(std::min(full_shares(demand.tcp_links, buffers), left_bytes),
                                 GatewaySizes::least_bytes(demand.tcp_links, buffers.frame_bytes));
@@ -78,9 +80,10 @@ std::vector<std::size_t> tree_bytes_by_rank(const Shape& shape) {
   for (Rank rank = 0; rank < shape.size(); ++rank) {
     const auto parent = tree_position(shape, rank).parent;
     if (!parent) continue;
-    const std::size_t link_bytes = shape.share_node(rank, *parent)
-                                       ? shared_link_footprint(tree_link_buffers, 1)
-                                       : GatewaySizes::for_notes(1, tree_link_buffers.frame_bytes).footprint();
+    const std::size_t link_bytes =
+        shape.share_node(rank, *parent)
+            ? shared_link_footprint(tree_link_buffers, 1)
+            : GatewaySizes::for_notes(1, tree_link_buffers.frame_bytes).footprint();
     bytes[rank] += link_bytes;
     bytes[*parent] += link_bytes;
   }

@@ -40,8 +40,8 @@ struct MemoryUse {
   }
 };
 
-/// Each link to another node gets its full share, as far as the bound allows. None gets less than it
-/// needs to work at all.
+/// Each link to another node gets its full share, as far as the bound allows. None gets less than
+/// it needs to work at all.
 MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers, std::size_t bound_bytes);
 
 /// By rank: the memory of its links in the endgame's tree, which is the same on any grid.
@@ -58,8 +58,8 @@ class PeakDemand {
   int neighbours() const { return neighbours_; }
   int tcp_links() const { return tcp_links_; }
   std::size_t memory_bytes(const BufferSizes& buffers, std::size_t bound_bytes) const;
-  /// The smallest bound that allows these buffers. A process with far more links to other nodes than
-  /// most have, such as one that is alone on its node, makes do with smaller shares for them.
+  /// The smallest bound that allows these buffers. A process with far more links to other nodes
+  /// than most have, such as one that is alone on its node, makes do with smaller shares for them.
   std::size_t least_bytes(const BufferSizes& buffers) const;
 
  private:

@@ -47,7 +47,9 @@ class Plan {
   /// No route crosses the network more often.
   int network_crossings() const { return choice_.network_crossings; }
   int max_neighbours() const { return choice_.peak.neighbours(); }
-  std::size_t max_memory_bytes() const { return choice_.peak.memory_bytes(buffers(), bound_bytes()); }
+  std::size_t max_memory_bytes() const {
+    return choice_.peak.memory_bytes(buffers(), bound_bytes());
+  }
 
  private:
   std::vector<std::size_t> tree_bytes_;

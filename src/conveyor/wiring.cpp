@@ -5,7 +5,6 @@
 #include "link/tcp_stream.hpp"
 #include "os/cores.hpp"
 #include "porter/knob.hpp"
-#include "porter/knob.hpp"
 
 namespace relay {
 namespace {
@@ -59,7 +58,8 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
     make_pool(hop, peers);
     for (const Rank peer : peers) {
       if (peer == generation.self) continue;
-      orders.push_back({{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(first_alike(hop))});
+      orders.push_back(
+          {{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(first_alike(hop))});
     }
   };
   order(LinkId::tree, WaveLinks::peers_of(tree));
@@ -90,7 +90,8 @@ int Wiring::pools_alike(int hop) const {
 SharedPool::Memory Wiring::memory_of(LinkId owner) const {
   const auto& mapping = mappings_.at({first_alike(owner.hop), owner.peer});
   const std::size_t bytes = mapping->bytes().size() / pools_alike(owner.hop);
-  return {mapping, mapping->bytes().subspan(owner.hop == first_alike(owner.hop) ? 0 : bytes, bytes)};
+  return {mapping,
+          mapping->bytes().subspan(owner.hop == first_alike(owner.hop) ? 0 : bytes, bytes)};
 }
 
 bool Wiring::is_remote(Rank peer) const {
@@ -99,7 +100,8 @@ bool Wiring::is_remote(Rank peer) const {
 
 LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
   LinkSet set{.pool = pools_[hop]};
-  const auto remote_count = static_cast<int>(std::ranges::count_if(peers, std::bind_front(&Wiring::is_remote, this)));
+  const auto remote_count =
+      static_cast<int>(std::ranges::count_if(peers, std::bind_front(&Wiring::is_remote, this)));
   std::size_t credit_bytes = 0;
   if (parts_ && remote_count > 0) {
     Gateway::Settings settings = gateway_settings(hop, remote_count);
@@ -138,7 +140,8 @@ std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
       .sends_in_batches = carries_items && process_.waiter().crowding() > 1,
       .outlasts_the_cache = carries_items && is_hop_cold_[id.hop] && knob("STAGE", 1)};
   const SharedLink::End self{generation_.self, pools_[id.hop]};
-  if (id.peer == generation_.self) return std::make_unique<SharedLink>(self, self, nullptr, settings);
+  if (id.peer == generation_.self)
+    return std::make_unique<SharedLink>(self, self, nullptr, settings);
 
   LinkParts parts = std::move(parts_->at(id));
   if (id.hop == first_alike(id.hop)) {
@@ -174,16 +177,17 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   constexpr std::size_t overhead_of_small_packets = 4;
   socket.widen_receive_buffer(credit_bytes * knob("WIDEN", overhead_of_small_packets * 100) / 100);
   return gateway.add_link(
-      std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller()), sequences);
+      std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller()),
+      sequences);
 }
 
 std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> connection) {
   if (!adapter_) {
-    adapter_ =
-        open_adapter(process_.waiter().poller(), {.fabric = plan_.fabric(),
-                                                  .buffers = plan_.buffers(),
-                                                  .timeout = process_.timeouts().timeout,
-                                                  .own_address = connection->socket().own_address()});
+    adapter_ = open_adapter(process_.waiter().poller(),
+                            {.fabric = plan_.fabric(),
+                             .buffers = plan_.buffers(),
+                             .timeout = process_.timeouts().timeout,
+                             .own_address = connection->socket().own_address()});
   }
   return adapter_->make_stream(std::move(connection));
 }

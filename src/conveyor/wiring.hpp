@@ -1,5 +1,5 @@
-// Turns a conveyor's plan into real links: shared memory to the neighbours on this node, TCP or UCX to the
-// others.
+// Turns a conveyor's plan into real links: shared memory to the neighbours on this node, TCP or UCX
+// to the others.
 #pragma once
 
 #include <map>

@@ -37,8 +37,8 @@ void LinkBroker::order(ConveyorId conveyor, std::uint64_t plan, const std::vecto
     Hello hello = hello_to(peer, Purpose::link, generation_);
     hello.link = {conveyor, link.id.hop, plan};
     const os::Address address = address_of(peer, generation_);
-    calls_.emplace(link.id,
-                   Call{{switchboard_, address, hello, {.descriptors = descriptors_for(link)}}, now});
+    calls_.emplace(
+        link.id, Call{{switchboard_, address, hello, {.descriptors = descriptors_for(link)}}, now});
     lookout_.watch(peer, now);
   }
   switchboard_.wake_by(now);

@@ -21,9 +21,7 @@ struct LinkRequest {
   /// The fingerprint of the dialler's plan for the conveyor.
   std::uint64_t plan = 0;
 
-  static auto fields(auto& self) {
-    return std::tie(self.conveyor, self.hop, self.plan);
-  }
+  static auto fields(auto& self) { return std::tie(self.conveyor, self.hop, self.plan); }
 };
 
 struct Hello {

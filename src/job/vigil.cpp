@@ -15,8 +15,9 @@ Vigil::Findings Vigil::review(const std::vector<Rank>& neighbours, Time now) {
   const bool was_paused_too = now > last_review_ + lapse;
   last_review_ = now;
   const bool is_waiting = now < attendance_.last_call.load(std::memory_order_relaxed) + lapse;
-  const bool is_busy = !timeouts_.pause_limit &&
-                       now < attendance_.last_progress.load(std::memory_order_relaxed) + 2 * interval_;
+  const bool is_busy =
+      !timeouts_.pause_limit &&
+      now < attendance_.last_progress.load(std::memory_order_relaxed) + 2 * interval_;
 
   Findings findings{.reported_absence = Duration::max()};
   for (const Rank rank : neighbours) {

@@ -1,5 +1,5 @@
-// A conveyor's way onto a fabric other than TCP. It makes the streams of the conveyor's links, which
-// must not outlive it, and moves their bytes only while it is being polled.
+// A conveyor's way onto a fabric other than TCP. It makes the streams of the conveyor's links,
+// which must not outlive it, and moves their bytes only while it is being polled.
 #pragma once
 
 #include <memory>

@@ -67,15 +67,16 @@ Holding SharedLink::send(std::size_t bytes, SendReason reason) {
   }
   const std::uint64_t blocks_before = out_.blocks;
   if (move_on(out_, bytes)) out_.pool->prefetch_for_writer(out_.place, out_.blocks);
-  // These pair with the loads in look_for_records(): a reader that sees the end of a stream sees all
-  // its records. The second also orders them before the look at the peer's flag and doorbell.
+  // These pair with the loads in look_for_records(): a reader that sees the end of a stream sees
+  // all its records. The second also orders them before the look at the peer's flag and doorbell.
   queue.written_records.store(out_.records, std::memory_order_release);
   queue.has_more.store(reason != SendReason::last);
 
   if (reason == SendReason::full && settings_.sends_in_batches) {
     const std::uint64_t freed = queue.freed_blocks.load(std::memory_order_relaxed);
     if (out_.blocks - freed + 1 < out_.pool->longest_queue() && !out_.pool->is_nearly_full()) {
-      return std::max(freed, pressed_blocks_) >= blocks_before ? Holding::begun : Holding::continued;
+      return std::max(freed, pressed_blocks_) >= blocks_before ? Holding::begun
+                                                               : Holding::continued;
     }
   }
   press_peer();

@@ -1,4 +1,5 @@
-// A link inside a node. Each end writes into blocks of the other's pool, and reads its own in place.
+// A link inside a node. Each end writes into blocks of the other's pool, and reads its own in
+// place.
 #pragma once
 
 #include <memory>

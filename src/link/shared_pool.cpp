@@ -52,7 +52,8 @@ SharedPool::SharedPool(Memory memory, std::span<const Rank> writers, const Buffe
       doorbells_(writers.size()) {
   header_->writers = writers.size();
   lay_out(writers.size(), sizes);
-  for (std::size_t place = 0; place < writers.size(); ++place) queues_[place].writer = writers[place];
+  for (std::size_t place = 0; place < writers.size(); ++place)
+    queues_[place].writer = writers[place];
   for (std::size_t bit = 0; bit < shared_blocks_; ++bit) {
     free_[bit / bits_per_word] |= std::uint64_t{1} << bit % bits_per_word;
   }
@@ -93,7 +94,8 @@ std::optional<SharedPool::BlockNumber> SharedPool::take_shared_block() {
     // Pairs with free_block(): the reader has finished with the block.
     for (std::uint64_t bits = free_[word].load(); bits != 0;) {
       if (!free_[word].compare_exchange_weak(bits, bits & (bits - 1))) continue;
-      return static_cast<BlockNumber>(queues_.size() + word * bits_per_word + std::countr_zero(bits));
+      return static_cast<BlockNumber>(queues_.size() + word * bits_per_word +
+                                      std::countr_zero(bits));
     }
   }
   return std::nullopt;

@@ -4,8 +4,8 @@
 // unevenly they write. On a shared core the reader can therefore sleep until it has a long turn.
 // Each writer also has a block of its own, so none can be starved.
 //
-// Taking a block and giving one back are each one atomic step, and nothing is ever locked. A process
-// that stops at any point keeps only the block that it was filling.
+// Taking a block and giving one back are each one atomic step, and nothing is ever locked. A
+// process that stops at any point keeps only the block that it was filling.
 #pragma once
 
 #include <atomic>

@@ -50,7 +50,8 @@ Mapping::~Mapping() {
 Mapping Mapping::shared(const Descriptor& memory, std::size_t bytes) {
   Mapping mapping = shared(memory);
   if (mapping.bytes_.size() != bytes) {
-    throw Error(concat("a peer's shared memory has ", mapping.bytes_.size(), " bytes, not ", bytes));
+    throw Error(
+        concat("a peer's shared memory has ", mapping.bytes_.size(), " bytes, not ", bytes));
   }
   return mapping;
 }

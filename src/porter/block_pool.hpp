@@ -1,5 +1,5 @@
-// Equal blocks of private memory, and the chains in which they wait. Nothing here allocates once the
-// pool is made.
+// Equal blocks of private memory, and the chains in which they wait. Nothing here allocates once
+// the pool is made.
 #pragma once
 
 #include <cstddef>

@@ -25,11 +25,15 @@ CongestionWindow::CongestionWindow(const GatewaySizes& sizes)
       blocks_(std::clamp(first_bytes / sizes.block_bytes, least_, most_)),
       least_step_(least_step_bytes / sizes.block_bytes),
       step_(most_) {
-  kb_ = sizes.block_bytes / 1024.0;  // TEMP
+  kb_ = sizes.block_bytes / 1024.0;                                       // TEMP
   if (const int kb = knob("RW", 0)) least_ = most_ = blocks_ = kb / kb_;  // TEMP
 }
 
-CongestionWindow::~CongestionWindow() { if (delivered_ * kb_ > 1e3 && knob("TRACE", 0)) fprintf(stderr, "W %d %.0f %.0f %.4f\n", id, sum_ / delivered_ * kb_, blocks_ * kb_, lost_ / delivered_); }  // TEMP
+CongestionWindow::~CongestionWindow() {
+  if (delivered_ * kb_ > 1e3 && knob("TRACE", 0))
+    fprintf(stderr, "W %d %.0f %.0f %.4f\n", id, sum_ / delivered_ * kb_, blocks_ * kb_,
+            lost_ / delivered_);
+}  // TEMP
 
 void CongestionWindow::note_moved(int blocks) {
   sum_ += blocks * blocks_, delivered_ += blocks;  // TEMP

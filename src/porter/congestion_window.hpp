@@ -13,7 +13,7 @@ namespace relay {
 class CongestionWindow {
  public:
   explicit CongestionWindow(const GatewaySizes& sizes);
-  int id = 1;  // TEMP
+  int id = 1;           // TEMP
   ~CongestionWindow();  // TEMP
 
   int blocks() const { return static_cast<int>(blocks_); }

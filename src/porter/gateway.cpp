@@ -90,7 +90,8 @@ Time Gateway::release_chains() {
       link->stop_holding_back();
     }
     const int on_their_way = link->due_blocks_ + link->leaving_.size();
-    if (const Time stall = link->due_since_ + settings_.patience; on_their_way > 0 && now_ < stall) {
+    if (const Time stall = link->due_since_ + settings_.patience;
+        on_their_way > 0 && now_ < stall) {
       soon_free += on_their_way;
       next = std::min(next, stall);
     }
@@ -148,7 +149,9 @@ Time Gateway::send_bursts() {
   if (ready == 0) return never;
 
   // Looking at acknowledgements costs system calls, so it waits until they stand in the way.
-  if (ready + unacknowledged <= std::min(send_limit(), sizes().link_credit()) && send_within_quota()) return never;
+  if (ready + unacknowledged <= std::min(send_limit(), sizes().link_credit()) &&
+      send_within_quota())
+    return never;
   if (waiting_since != never && now_ < next_look_) {
     waiting_since_ = waiting_since;
     return next_look_;
@@ -160,7 +163,8 @@ Time Gateway::send_bursts() {
   }
 
   waiting_since_ = activity_ == activity_before ? std::min(waiting_since, now_) : now_;
-  next_look_ = now_ + std::clamp((now_ - waiting_since_) / 2, shortest_look_interval, longest_look_interval);
+  next_look_ =
+      now_ + std::clamp((now_ - waiting_since_) / 2, shortest_look_interval, longest_look_interval);
   return next_look_;
 }
 

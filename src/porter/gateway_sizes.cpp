@@ -26,8 +26,12 @@ GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t bloc
 
   const std::size_t credit_cost = one_block.inbox_bytes() + one_block.kernel_bytes();
   const bool has_few_links = bytes / links >= (std::size_t)knob("FEW_KB", 600) << 10;
-  const int credit = static_cast<int>(spare_bytes * (has_few_links ? knob("FEW_CREDIT", 75) : knob("CREDIT_PERCENT", 36)) / 100 / credit_cost);
-  sizes.standing += credit * (has_few_links ? knob("FEW_STANDING", 75) : knob("STANDING_PERCENT", 25)) / 100 / links;
+  const int credit = static_cast<int>(
+      spare_bytes * (has_few_links ? knob("FEW_CREDIT", 75) : knob("CREDIT_PERCENT", 36)) / 100 /
+      credit_cost);
+  sizes.standing += credit *
+                    (has_few_links ? knob("FEW_STANDING", 75) : knob("STANDING_PERCENT", 25)) /
+                    100 / links;
   sizes.floating = credit - (sizes.standing - 1) * links;
 
   const std::size_t left_bytes = bytes - std::min(bytes, sizes.footprint());

@@ -17,7 +17,7 @@ std::uint64_t checksum_of(const Envelope& envelope) {
 }  // namespace
 
 UcxStream::UcxStream(Worker& worker, std::unique_ptr<Channel> connection, os::Poller& poller,
-                 const BufferSizes& sizes)
+                     const BufferSizes& sizes)
     : worker_(worker),
       token_(random_number()),
       escort_(std::move(connection), poller, {worker.address(), token_}),
