@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "porter/knob.hpp"
+
 namespace relay {
 
 SharedLink::SharedLink(const End& self, const End& peer,
@@ -72,6 +74,12 @@ Holding SharedLink::send(std::size_t bytes, SendReason reason) {
   queue.written_records.store(out_.records, std::memory_order_release);
   queue.has_more.store(reason != SendReason::last);
 
+  const bool is_streaming = settings_.sends_in_batches && reason != SendReason::last;
+  if (std::exchange(is_streaming_, is_streaming) != is_streaming) {
+    // Streams tend to end at about the same time, and the last of them wakes the reader for all.
+    const int streams = out_.pool->count_stream(is_streaming ? 1 : -1);
+    if (!is_streaming && streams > 0 && knob("TAILS", 1)) return Holding::begun;
+  }
   if (reason == SendReason::full && settings_.sends_in_batches) {
     const std::uint64_t freed = queue.freed_blocks.load(std::memory_order_relaxed);
     if (out_.blocks - freed + 1 < out_.pool->longest_queue() && !out_.pool->is_nearly_full()) {

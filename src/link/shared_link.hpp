@@ -66,6 +66,8 @@ class SharedLink final : public Link {
   std::size_t block_records_ = 0;
 
   bool has_announced_cargo_ = false;
+  /// It counts among the streams of the peer's pool.
+  bool is_streaming_ = false;
   /// This end's own block is free once the peer has freed so many.
   std::uint64_t own_block_free_at_ = 0;
   /// The peer has been pressed to read so many blocks, or was seen to have read them.

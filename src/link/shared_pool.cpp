@@ -21,6 +21,7 @@ static_assert(std::atomic<std::uint64_t>::is_always_lock_free);
 struct SharedPool::Header {
   alignas(line_pair_bytes) std::uint64_t writers;
   std::atomic<bool> is_pressed;
+  std::atomic<int> streams;
   alignas(line_pair_bytes) std::atomic<bool> has_waiters;
 };
 
@@ -110,6 +111,10 @@ std::size_t SharedPool::free_blocks() const {
 void SharedPool::press() {
   // Pairs with take_pressing(). A reader that never clears the flag keeps its line shared.
   if (!header_->is_pressed.load()) header_->is_pressed.store(true);
+}
+
+int SharedPool::count_stream(int change) {
+  return header_->streams += change;
 }
 
 bool SharedPool::take_pressing() {

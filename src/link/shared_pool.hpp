@@ -80,6 +80,8 @@ class SharedPool {
   bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / 8; }
   /// Has the reader look at all its queues, once it has been woken.
   void press();
+  /// Changes the number of writers that have more to send in batches, and returns it.
+  int count_stream(int change);
   void wait_for_room(std::size_t place, std::uint64_t blocks_taken);
 
   // For the reader.

@@ -15,7 +15,8 @@ class Patience {
   /// caches, and that time is taken from the busy.
   explicit Patience(int crowding = 1)
       : per_window_(crowding == 1 ? Duration{400us} : crowding * 4ms),
-        longest_(std::clamp<Duration>(crowding * 64ms, 100ms, 1s)) {}
+        longest_(std::clamp<Duration>(crowding * 64ms, 100ms, 1s)),
+        for_a_batch_(crowding == 1 ? longest_ : 4 * longest_) {}
 
   /// How long a window may wait, if so many of its porter's are waiting. So early windows take a
   /// fixed share of the time, and one that waits alone is soon gone.
@@ -24,11 +25,12 @@ class Patience {
   }
   Duration longest() const { return longest_; }
   /// How long a full block may wait for others to join it.
-  Duration for_a_batch() const { return 4 * longest_; }
+  Duration for_a_batch() const { return for_a_batch_; }
 
  private:
   Duration per_window_;
   Duration longest_;
+  Duration for_a_batch_;
 };
 
 }  // namespace relay

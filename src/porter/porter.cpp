@@ -43,6 +43,7 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   is_reading_ = true;
   cargo_ = {epoch, item_bytes, item_bytes + routes_.tag_bytes};
   open_windows_ = 0;
+  tails_due_ = never;
   sent_in_turn_bytes_ = 0;
   std::ranges::fill(windows_, detail::WriteWindow{});
   // A promise that is still open must be taken back in this epoch.
@@ -86,12 +87,26 @@ Time Porter::flush(bool is_more_coming) {
     for (std::size_t link = 0; link < links_.size(); ++link) {
       if (filled_bytes(link) > 0 || outgoing_[link].has_promised_more) {
         send_window(link, SendReason::last);
+        if (outgoing_[link].held_since != never) {
+          tails_due_ = std::min(tails_due_, now_ + patience_.for_one_of(links_.size()));
+        }
       }
     }
   }
+  if (now_ >= tails_due_) press_held_tails();
   sent_in_turn_bytes_ = 0;
   pulled_in_turn_bytes_ = 0;
-  return next_flush;
+  return std::min(next_flush, tails_due_);
+}
+
+void Porter::press_held_tails() {
+  tails_due_ = never;
+  for (std::size_t link = 0; link < links_.size(); ++link) {
+    const Outgoing& outgoing = outgoing_[link];
+    if (outgoing.held_since != never && !outgoing.has_promised_more) {
+      send_window(link, SendReason::last);
+    }
+  }
 }
 
 Time Porter::serve() {

@@ -105,6 +105,7 @@ class Porter {
   bool refill_window(std::size_t link);
   void send_window(std::size_t link, SendReason reason);
   Time send_overdue_windows();
+  void press_held_tails();
   /// Also notes whether the peer has more.
   std::span<const std::byte> peek(std::size_t link);
   bool is_time_to_read();
@@ -137,6 +138,8 @@ class Porter {
   std::size_t sent_in_turn_bytes_ = 0;
   /// Nothing has been written, and no more promised, since all windows last left.
   bool is_flushed_ = true;
+  /// A link may hold back the end of a stream for the ends of others, until then.
+  Time tails_due_ = never;
   std::uint64_t taken_in_earlier_epochs_ = 0;
   std::uint64_t sent_bytes_ = 0;
 
