@@ -58,7 +58,8 @@ class Surroundings {
     const auto& generation = plane_.generation();
     if (action == regroup && generation) plane_.mesh().membership().ask_to_regroup({}, now_);
     if (action == order_link && generation && generation->roster.members == roster_.members) {
-      plane_.link_broker().order(0, 0, {{.id = {0, 1}, .shared_bytes = 4096}}, now_);
+      const auto pool = std::make_shared<os::Descriptor>(memory_holding(wire::Bytes(4096)));
+      plane_.link_broker().order(0, 0, {{.id = {0, 1}, .pool = pool}}, now_);
     }
     run();
   }
