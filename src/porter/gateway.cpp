@@ -30,7 +30,8 @@ std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
   auto link = std::make_unique<NetworkLink>(*this, std::move(stream), sequences);
   links_.push_back(link.get());
   if (std::ssize(links_) == sizes().links) {
-    std::ranges::rotate(links_, links_.begin() + settings_.first_link % links_.size());
+    const auto first = links_.begin() + settings_.first_link % links_.size();
+    std::rotate(links_.begin(), first, links_.end());
   }
   return link;
 }
