@@ -4,6 +4,7 @@
 #include "relay/byte_conveyor.hpp"
 #include "relay/conveyor.hpp"
 #include "relay/job.hpp"
+#include "relay/state/state.hpp"
 #include "relay/updates/array.hpp"
 #include "relay/updates/byte_mailbox.hpp"
 #include "relay/updates/combiner.hpp"

@@ -39,6 +39,8 @@ class ArrayPart {
   std::size_t size() const { return values_.size(); }
   /// Without what the values themselves allocate.
   std::size_t memory_bytes() const { return size() * sizeof(Value); }
+  /// Counts the elements of the whole job.
+  std::uint64_t array_size() const { return array_size_; }
 
   /// Calls visit(index, value) for each element, with its index in the whole array. Plain values
   /// may be updated meanwhile. For others, such as lists, the rule is that of a hash map.

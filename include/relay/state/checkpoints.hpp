@@ -1,0 +1,45 @@
+// Where a program's commits are held: in the memory of its processes, and perhaps in a directory.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+
+#include "relay/base/options.hpp"
+
+namespace relay {
+
+namespace state {
+struct Store;
+}
+
+/// They must be the same in every process.
+struct CheckpointOptions {
+  /// On how many other nodes a commit is held, and so how many nodes may be lost at once. A job
+  /// with fewer nodes makes fewer copies, and a job of one node gives them to other processes.
+  int copies = 1;
+  /// If set, a commit is also written here, and a new job goes on from it. Every process must see
+  /// the same directory, and one job at a time may use it.
+  std::filesystem::path directory;
+  /// For the conveyor that carries the copies.
+  ConveyorOptions conveyor;
+};
+
+/// It must outlive the regroups, so make it outside Job::run_with_recovery(). A State fills it.
+class Checkpoints {
+ public:
+  explicit Checkpoints(CheckpointOptions options = {});
+  Checkpoints(const Checkpoints&) = delete;
+  Checkpoints& operator=(const Checkpoints&) = delete;
+  ~Checkpoints();
+
+  /// What this process holds now, of its own data and of others'.
+  std::size_t held_bytes() const;
+
+ private:
+  friend class State;
+
+  std::unique_ptr<state::Store> store_;
+};
+
+}  // namespace relay

@@ -1,0 +1,97 @@
+// Values as bytes, for commits. Numbers keep the machine's byte order, as items do.
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "relay/conveyor.hpp"
+
+namespace relay::detail {
+
+using Bytes = std::string;
+
+template <typename T>
+concept Sequence =
+    std::same_as<T, std::string> || std::same_as<T, std::vector<typename T::value_type>>;
+
+template <typename T>
+void put(Bytes& bytes, const T& value);
+
+template <typename T>
+void put_each(Bytes& bytes, std::span<const T> values) {
+  if constexpr (Item<T>) {
+    bytes.append(reinterpret_cast<const char*>(values.data()), values.size_bytes());
+  } else {
+    for (const T& value : values) put(bytes, value);
+  }
+}
+
+/// Appends an Item, a Sequence, or a struct whose static fields(self) ties its members.
+template <typename T>
+void put(Bytes& bytes, const T& value) {
+  if constexpr (Item<T>) {
+    put_each(bytes, std::span{&value, 1});
+  } else if constexpr (Sequence<T>) {
+    put(bytes, std::uint64_t{value.size()});
+    put_each(bytes, std::span{value});
+  } else {
+    static_assert(
+        requires { T::fields(value); },
+        "a commit holds plain values, strings, and vectors of those");
+    std::apply([&](const auto&... field) { (put(bytes, field), ...); }, T::fields(value));
+  }
+}
+
+/// Takes values from the front of what put() wrote.
+class Reader {
+ public:
+  explicit Reader(std::string_view bytes) : rest_(bytes) {}
+
+  bool empty() const { return rest_.empty(); }
+
+  template <typename T>
+  T take() {
+    T value{};
+    if constexpr (Item<T>) {
+      require(sizeof value);
+      std::memcpy(&value, rest_.data(), sizeof value);
+      rest_.remove_prefix(sizeof value);
+    } else if constexpr (Sequence<T>) {
+      const auto count = take<std::uint64_t>();
+      require(count);
+      value.resize(count);
+      for (auto& element : value) element = take<typename T::value_type>();
+    } else {
+      const auto take_into = [this]<typename Field>(Field& field) { field = this->take<Field>(); };
+      std::apply([&](auto&... field) { (take_into(field), ...); }, T::fields(value));
+    }
+    return value;
+  }
+
+ private:
+  void require(std::uint64_t bytes) const {
+    if (bytes > rest_.size()) throw Error("a record of a commit ends too soon");
+  }
+
+  std::string_view rest_;
+};
+
+template <typename T>
+Bytes encode(const T& value) {
+  Bytes bytes;
+  put(bytes, value);
+  return bytes;
+}
+
+template <typename T>
+T decode(std::string_view bytes) {
+  return Reader{bytes}.take<T>();
+}
+
+}  // namespace relay::detail

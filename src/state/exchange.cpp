@@ -1,0 +1,123 @@
+#include "state/exchange.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <utility>
+
+namespace relay::state {
+namespace {
+
+using detail::Bytes;
+
+/// Large enough that a cell costs little more than its bytes, and small enough to waste little on
+/// the short messages that a restore sends between all pairs of a large job.
+constexpr std::size_t cell_bytes = 512;
+
+/// Targets take turns, so that all their routes are busy at once.
+constexpr int cells_per_turn = 32;
+
+}  // namespace
+
+Exchange::Exchange(const Job& job, const ConveyorOptions& options)
+    : conveyor_(job, options, cell_bytes), by_sender_(job.size()) {}
+
+void Exchange::begin(Receive receive) {
+  receive_ = std::move(receive);
+  conveyor_.begin(cell_bytes);
+}
+
+void Exchange::send(std::span<const Message> messages) {
+  // Each starts from its own rank, so that not all crowd the same target at once.
+  const Rank self = conveyor_.job().rank();
+  std::vector<Message> sorted(messages.begin(), messages.end());
+  std::ranges::stable_sort(sorted, {}, [&](const Message& message) {
+    return std::pair{message.target < self, message.target};
+  });
+  std::vector<Outgoing> by_target;
+  for (auto first = sorted.begin(); first != sorted.end();) {
+    const auto is_for_another = [&](const Message& next) { return next.target != first->target; };
+    const auto end = std::find_if(first, sorted.end(), is_for_another);
+    by_target.push_back({{first, end}});
+    first = end;
+  }
+
+  while (!by_target.empty()) {
+    bool has_moved = false;
+    for (Outgoing& outgoing : by_target) {
+      for (int cell = 0; cell < cells_per_turn && push_cell(outgoing); ++cell) has_moved = true;
+    }
+    std::erase_if(by_target, [](const Outgoing& outgoing) { return outgoing.messages.empty(); });
+    if (!has_moved) advance_and_pull(/*no_more_pushes=*/false);
+  }
+}
+
+void Exchange::finish() {
+  while (advance_and_pull(/*no_more_pushes=*/true)) {
+  }
+}
+
+std::vector<Bytes> Exchange::gather(std::string_view bytes) {
+  std::vector<Bytes> by_rank(conveyor_.job().rank() == 0 ? by_sender_.size() : 0);
+  begin([&](Rank from, std::uint64_t /*tag*/, Bytes got) { by_rank[from] = std::move(got); });
+  send(std::array{Message{0, 0, bytes}});
+  finish();
+  return by_rank;
+}
+
+Bytes Exchange::scatter(std::span<const Bytes> by_rank) {
+  std::vector<Message> messages;
+  for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
+    messages.push_back({rank, 0, by_rank[rank]});
+  }
+  Bytes own;
+  begin([&](Rank /*from*/, std::uint64_t /*tag*/, Bytes got) { own = std::move(got); });
+  send(messages);
+  finish();
+  return own;
+}
+
+bool Exchange::push_cell(Outgoing& outgoing) {
+  if (outgoing.messages.empty()) return false;
+  const Message& message = outgoing.messages.front();
+  const std::size_t header_bytes = outgoing.cells_sent == 0 ? sizeof(Header) : 0;
+  const std::size_t offset = outgoing.cells_sent * cell_bytes + header_bytes - sizeof(Header);
+  const std::string_view piece = message.bytes.substr(offset, cell_bytes - header_bytes);
+
+  std::array<char, cell_bytes> padded;
+  std::span<const char> cell = piece;
+  if (piece.size() < cell_bytes) {
+    const Header header{message.tag, message.bytes.size()};
+    padded.fill(0);
+    std::memcpy(padded.data(), &header, header_bytes);
+    std::ranges::copy(piece, padded.begin() + header_bytes);
+    cell = padded;
+  }
+  if (!conveyor_.push(message.target, std::as_bytes(cell))) return false;
+
+  ++outgoing.cells_sent;
+  if (offset + piece.size() == message.bytes.size()) outgoing = {outgoing.messages.subspan(1)};
+  return true;
+}
+
+bool Exchange::advance_and_pull(bool no_more_pushes) {
+  const Status status = conveyor_.advance(no_more_pushes);
+  if (status == Status::failed) throw EpochFailed{};
+  while (const auto arrival = conveyor_.pull()) {
+    take_cell(arrival->from, {reinterpret_cast<const char*>(arrival->item.data()), cell_bytes});
+  }
+  return status == Status::working;
+}
+
+void Exchange::take_cell(Rank from, std::string_view cell) {
+  auto& [header, bytes] = by_sender_[from];
+  if (bytes.empty()) {
+    header = detail::decode<Header>(cell);
+    cell.remove_prefix(sizeof header);
+    bytes.reserve(header.size);
+  }
+  bytes.append(cell.substr(0, header.size - bytes.size()));
+  if (bytes.size() == header.size) receive_(from, header.tag, std::exchange(bytes, {}));
+}
+
+}  // namespace relay::state

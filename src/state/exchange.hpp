@@ -1,0 +1,70 @@
+// Messages of any size between any processes, an epoch at a time, on a conveyor of small cells.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "relay/byte_conveyor.hpp"
+#include "relay/state/detail/encoding.hpp"
+
+namespace relay::state {
+
+/// Thrown by all the calls of an Exchange. The job's failure() says why.
+struct EpochFailed {};
+
+struct Message {
+  Rank target;
+  std::uint64_t tag;
+  std::string_view bytes;
+};
+
+class Exchange {
+ public:
+  /// Gets only whole messages, and must not call the Exchange.
+  using Receive = std::function<void(Rank from, std::uint64_t tag, detail::Bytes bytes)>;
+
+  Exchange(const Job& job, const ConveyorOptions& options);
+
+  void begin(Receive receive);
+  /// Returns once the conveyor has taken them all. It receives meanwhile.
+  void send(std::span<const Message> messages);
+  void finish();
+
+  // Each of these is a whole epoch.
+  /// Returns everyone's bytes in rank 0, and nothing elsewhere.
+  std::vector<detail::Bytes> gather(std::string_view bytes);
+  /// Rank 0 gives the bytes for every rank, and the others none.
+  detail::Bytes scatter(std::span<const detail::Bytes> by_rank);
+  void barrier() { scatter({}); }
+
+ private:
+  /// A message's first cell starts with this, and its last is padded.
+  struct Header {
+    std::uint64_t tag = 0;
+    std::uint64_t size = 0;
+  };
+
+  /// The messages for one target, which must go one after the other.
+  struct Outgoing {
+    std::span<const Message> messages;
+    std::size_t cells_sent = 0;  ///< Of the first.
+  };
+
+  struct Incoming {
+    Header header;
+    detail::Bytes bytes;
+  };
+
+  bool push_cell(Outgoing& outgoing);
+  bool advance_and_pull(bool no_more_pushes);
+  void take_cell(Rank from, std::string_view cell);
+
+  ByteConveyor conveyor_;
+  Receive receive_;
+  std::vector<Incoming> by_sender_;
+};
+
+}  // namespace relay::state

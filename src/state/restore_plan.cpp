@@ -1,0 +1,108 @@
+#include "state/restore_plan.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <random>
+
+#include "os/text.hpp"
+
+namespace relay::state {
+namespace {
+
+constexpr Rank nobody = -1;
+
+struct Candidate {
+  Manifest manifest;
+  /// By shard: who would deal it out.
+  std::vector<Rank> dealers;
+
+  bool is_whole() const { return std::ranges::count(dealers, nobody) == 0; }
+};
+
+/// By serial, the newest first.
+using Candidates = std::map<std::uint64_t, Candidate, std::greater<>>;
+
+Candidates find_candidates(std::span<const Inventory> by_rank) {
+  Candidates candidates;
+  for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
+    for (const Inventory::Commit& held : by_rank[rank].commits) {
+      Candidate& candidate = candidates[held.manifest.serial];
+      candidate.manifest = held.manifest;
+      candidate.dealers.resize(held.manifest.shard_count(), nobody);
+      for (const ShardId shard : held.shards) {
+        // Each deals its own, so that only the copies of the lost add to anyone's work.
+        Rank& dealer = candidate.dealers.at(shard);
+        if (dealer == nobody || held.manifest.origin_of(shard) == held.origin) dealer = rank;
+      }
+    }
+  }
+  return candidates;
+}
+
+void take_from_memory(RestorePlan& plan, const Candidate& candidate) {
+  plan.choice.source = Source::memory;
+  plan.choice.manifest = candidate.manifest;
+  for (ShardId shard = 0; shard < candidate.dealers.size(); ++shard) {
+    plan.tasks_by_rank[candidate.dealers[shard]].push_back({shard, {}});
+  }
+}
+
+void take_from_disk(RestorePlan& plan, const WrittenCommit& commit) {
+  plan.choice.source = Source::disk;
+  plan.choice.manifest = commit.manifest;
+  plan.choice.writer = commit.writer;
+  // In runs, so that a file has few readers. Containers differ in size, so each is shared out.
+  const Manifest& manifest = commit.manifest;
+  for (ShardId shard = 0; shard < commit.extents.size(); ++shard) {
+    const std::size_t place = manifest.origin_of(shard) * shards_per_part + shard % shards_per_part;
+    const std::size_t rank = place * plan.tasks_by_rank.size() / (manifest.ranks * shards_per_part);
+    plan.tasks_by_rank[rank].push_back({shard, commit.extents[shard]});
+  }
+}
+
+[[noreturn]] void report_gone(const std::string& why) {
+  throw Error("the committed state is gone: " + why +
+              ". Start the job again, with more copies or a directory for its checkpoints");
+}
+
+}  // namespace
+
+Inventory take_inventory(const Store& store) {
+  Inventory inventory{{}, store.confirmed_phases};
+  for (const auto& [serial, held] : store.commits) {
+    inventory.commits.push_back({held.manifest, held.origin, {}});
+    for (const auto& [shard, bytes] : held.shards) inventory.commits.back().shards.push_back(shard);
+  }
+  return inventory;
+}
+
+RestorePlan plan_restore(std::span<const Inventory> by_rank,
+                         const std::optional<Directory>& directory) {
+  const Candidates candidates = find_candidates(by_rank);
+  RestorePlan plan;
+  plan.tasks_by_rank.resize(by_rank.size());
+  plan.choice.next_serial = 1 + std::max(candidates.empty() ? 0 : candidates.begin()->first,
+                                         directory ? directory->highest_serial() : 0);
+  plan.choice.next_writer = std::random_device{}();
+
+  std::optional<std::uint64_t> confirmed;
+  for (const Inventory& held : by_rank) confirmed = std::max(confirmed, held.confirmed_phases);
+
+  for (const auto& [serial, candidate] : candidates) {
+    if (!candidate.is_whole() || candidate.manifest.phases < confirmed) continue;
+    take_from_memory(plan, candidate);
+    return plan;
+  }
+  if (const auto written = directory ? directory->newest() : std::nullopt)
+    take_from_disk(plan, *written);
+
+  if (!confirmed && !directory) report_gone("all the processes that knew of it have been lost");
+  if (plan.choice.manifest.phases < confirmed) {
+    report_gone(
+        concat("every copy of some of it was lost, with ", *confirmed, " phase(s) committed"));
+  }
+  return plan;
+}
+
+}  // namespace relay::state

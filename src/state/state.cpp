@@ -1,0 +1,89 @@
+// State and Checkpoints: the order of calls, and how an error in one process reaches them all.
+#include "relay/state/state.hpp"
+
+#include <chrono>
+#include <exception>
+#include <thread>
+
+#include "os/text.hpp"
+#include "state/keeper.hpp"
+
+namespace relay {
+namespace {
+
+/// Returns once the job's failure() is set, as it is after an epoch that failed.
+void abort_for(Job job, const std::exception& error, Reason reason) {
+  const Rank rank = job.rank();
+  job.abort(concat("rank ", rank, " (on ", job.host_of(rank), "): ", error.what()), reason);
+  while (!job.failure()) std::this_thread::sleep_for(std::chrono::milliseconds{1});
+}
+
+}  // namespace
+
+Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_unique<state::Store>()) {
+  if (options.copies < 0) throw MisuseError("the number of copies can't be negative");
+  store_->options = std::move(options);
+}
+
+Checkpoints::~Checkpoints() = default;
+
+std::size_t Checkpoints::held_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [serial, commit] : store_->commits) {
+    for (const auto& [id, shard] : commit.shards) bytes += shard.size();
+  }
+  return bytes;
+}
+
+State::State(Checkpoints& checkpoints, Updates& updates, detail::Kept&& kept) : updates_(updates) {
+  // Making a conveyor serves no open phase, so others might wait for this process for ever.
+  has_failed_ = updates.finish() == Status::failed;
+  keeper_ = std::make_unique<state::Keeper>(*checkpoints.store_, updates.job(), std::move(kept));
+}
+
+State::~State() = default;
+
+Status State::restore() {
+  if (std::exchange(was_restored_, true)) {
+    throw MisuseError("restore: call this once. To go back, make new containers and a new State");
+  }
+  return finish_phase_and([this] { keeper_->restore(); });
+}
+
+Status State::commit() {
+  if (!was_restored_) throw MisuseError("commit: call restore() first, even in a new job");
+  return finish_phase_and([this] { keeper_->commit(); });
+}
+
+std::uint64_t State::phase() const {
+  return keeper_->phases();
+}
+
+Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& body) {
+  if (!was_restored_ && restore() == Status::failed) return Status::failed;
+  while (!has_failed_ && phase() < end) {
+    const std::uint64_t current = phase();
+    body(current);
+    if (phase() == current && commit() == Status::failed) break;
+  }
+  return has_failed_ ? Status::failed : Status::done;
+}
+
+Status State::finish_phase_and(const std::function<void()>& step) {
+  has_failed_ = has_failed_ || updates_.finish() == Status::failed;
+  if (has_failed_) return Status::failed;
+  try {
+    step();
+    return Status::done;
+  } catch (const state::EpochFailed&) {
+    // The job knows why.
+  } catch (const MisuseError& error) {
+    abort_for(updates_.job(), error, Reason::misuse);
+  } catch (const std::exception& error) {
+    abort_for(updates_.job(), error, Reason::aborted);
+  }
+  has_failed_ = true;
+  return Status::failed;
+}
+
+}  // namespace relay

@@ -1,0 +1,67 @@
+// What a commit is made of, and what one process holds of it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "relay/base/rank.hpp"
+#include "relay/state/checkpoints.hpp"
+#include "relay/state/detail/encoding.hpp"
+
+namespace relay::state {
+
+using detail::Bytes;
+
+/// A process saves each container as this many shards, whose copies go to as many processes. So a
+/// commit uses all of a node's gateways, and many serve a loss.
+constexpr std::size_t shards_per_part = 16;
+
+/// Shards are numbered by the rank that saved them, which is their origin, and then by container.
+using ShardId = std::uint64_t;
+
+/// The same in every process.
+struct Manifest {
+  /// Later commits have higher ones, whether or not the earlier were done.
+  std::uint64_t serial = 0;
+  /// How many phases it covers. A restore commits again what it found, with the same number.
+  std::uint64_t phases = 0;
+  /// The size of the job that made it.
+  Rank ranks = 0;
+  std::uint64_t containers = 0;
+  std::uint64_t label = 0;
+  Bytes values;
+
+  static auto fields(auto& self) {
+    return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values);
+  }
+
+  std::uint64_t shards_per_rank() const { return containers * shards_per_part; }
+  std::uint64_t shard_count() const { return ranks * shards_per_rank(); }
+  Rank origin_of(ShardId shard) const { return static_cast<Rank>(shard / shards_per_rank()); }
+  std::size_t container_of(ShardId shard) const { return shard / shards_per_part % containers; }
+  ShardId first_shard(Rank origin, std::size_t container) const {
+    return origin * shards_per_rank() + container * shards_per_part;
+  }
+};
+
+struct HeldCommit {
+  Manifest manifest;
+  /// This process's rank in the job that made the commit.
+  Rank origin = 0;
+  /// All of its own, and those copies that have arrived whole.
+  std::map<ShardId, Bytes> shards;
+};
+
+struct Store {
+  CheckpointOptions options;
+  /// By serial. One whose epoch failed is kept too, since it may have been done for a lost process.
+  std::map<std::uint64_t, HeldCommit> commits;
+  /// No restore may go back to fewer phases. Empty in a newcomer, until it has seen a commit done.
+  std::optional<std::uint64_t> confirmed_phases;
+  bool was_used = false;
+};
+
+}  // namespace relay::state
