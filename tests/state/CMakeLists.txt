@@ -1,0 +1,15 @@
+# Committed state (P11) on real processes, which are killed at random moments.
+
+file(GLOB client_sources CONFIGURE_DEPENDS client/*.cpp)
+add_executable(state-client ${client_sources})
+target_link_libraries(state-client PRIVATE relay_program)
+
+function(add_state_tests file)
+  foreach(case IN LISTS ARGN)
+    add_python_test(state.${file}.${case} ${file}_test.py ARGS ${case} TIMEOUT 600 PROCESSORS 4
+                    LABELS state sanitize)
+  endforeach()
+endfunction()
+
+add_state_tests(memory OneLossAtATime LossesInARestore TooManyLosses Misuse PlantedErrors)
+add_state_tests(directory NewJobs BadFiles FullDisk)

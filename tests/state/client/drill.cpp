@@ -1,0 +1,60 @@
+#include "drill.hpp"
+
+#include <csignal>
+#include <ctime>
+#include <sstream>
+#include <utility>
+
+namespace client {
+namespace {
+
+void die_after(std::chrono::duration<double> delay) {
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = SIGKILL;
+  const auto nanoseconds = std::chrono::duration_cast<std::chrono::nanoseconds>(delay).count() + 1;
+  const itimerspec when{{}, {nanoseconds / 1'000'000'000, nanoseconds % 1'000'000'000}};
+  timer_t timer{};
+  if (::timer_create(CLOCK_MONOTONIC, &event, &timer) != 0) std::raise(SIGKILL);
+  ::timer_settime(timer, 0, &when, nullptr);
+}
+
+}  // namespace
+
+void Drill::begin_generation(const relay::Job& job) {
+  fate_.reset();
+  const bool follows_a_restore = std::exchange(was_restored_, false);
+  if (job.generation() >= std::ssize(faults_)) return;
+
+  std::istringstream words{faults_[job.generation()]};
+  Fate fate;
+  std::string unit;
+  words >> fate.step >> fate.steps_left >> unit;
+  // So at most two faults come between two restores that were done.
+  if (fate.step == "restore" && !follows_a_restore) return;
+  for (int number = 0; words >> number;) {
+    const bool is_victim = unit == "rank" ? number % job.size() == job.rank()
+                                          : number % job.node_count() == job.node_of(job.rank());
+    if (is_victim) fate_ = fate;
+  }
+}
+
+relay::Status Drill::run_step(const std::string& step, const std::function<relay::Status()>& body) {
+  const auto began = std::chrono::steady_clock::now();
+  Seconds& duration = last_durations_.try_emplace(step, 0.005).first->second;
+  const bool is_fatal = fate_ && fate_->step == step && --fate_->steps_left < 0;
+  if (is_fatal) die_after(duration * (fate_->steps_left + 1));
+
+  const relay::Status status = body();
+  // A failure may reach one of a node's victims before that one has come to its step.
+  const bool has_missed_its_step = fate_ && was_restored_ && status == relay::Status::failed;
+  if (is_fatal || has_missed_its_step) std::raise(SIGKILL);
+
+  if (status == relay::Status::done) {
+    duration = std::chrono::steady_clock::now() - began;
+    was_restored_ = true;
+  }
+  return status;
+}
+
+}  // namespace client

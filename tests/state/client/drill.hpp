@@ -1,0 +1,40 @@
+// Kills this process, if it is its turn, at a chosen moment inside a step of the program.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "relay/job.hpp"
+
+namespace client {
+
+class Drill {
+ public:
+  /// One fault for each generation, as "STEP WHEN UNIT NUMBER...". The step is `restore`, `update`
+  /// or `commit`. WHEN counts such steps of the generation: 1.5 is halfway through the second. The
+  /// unit is `rank` or `node`, and its numbers are taken modulo how many there are.
+  explicit Drill(std::vector<std::string> faults) : faults_(std::move(faults)) {}
+
+  void begin_generation(const relay::Job& job);
+  /// A victim does not outlive its step, however fast that goes.
+  relay::Status run_step(const std::string& step, const std::function<relay::Status()>& body);
+
+ private:
+  using Seconds = std::chrono::duration<double>;
+
+  struct Fate {
+    std::string step;
+    double steps_left = 0;
+  };
+
+  std::vector<std::string> faults_;
+  std::optional<Fate> fate_;
+  bool was_restored_ = true;
+  std::map<std::string, Seconds> last_durations_;
+};
+
+}  // namespace client

@@ -1,0 +1,107 @@
+// state-client runs a program of several phases with commits, while its processes kill themselves.
+// Each prints a line for what it was told and what it found, and ../jobs.py judges those.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+
+#include "drill.hpp"
+#include "program.hpp"
+
+namespace client {
+namespace {
+
+using relay::Status;
+
+struct Settings {
+  std::uint64_t phases = 0;
+  relay::CheckpointOptions checkpoints;
+  std::vector<std::string> faults;
+  std::string plant;
+};
+
+/// In one write, so that lines stay whole and outlive the process.
+void say(const relay::Job& job, std::string_view event, std::uint64_t phase,
+         std::string_view text = "") {
+  const std::string line = fmt::format("{}|{}|{}|{}|{}|{}\n", event, job.generation(), job.rank(),
+                                       job.size(), phase, text);
+  if (::write(STDOUT_FILENO, line.data(), line.size()) < 0) std::abort();
+}
+
+class Client {
+ public:
+  explicit Client(const Settings& settings)
+      : settings_(settings), checkpoints_(settings.checkpoints), drill_(settings.faults) {}
+
+  Status attempt(const relay::Job& job) {
+    drill_.begin_generation(job);
+    relay::Updates updates{job};
+    Program program{updates};
+    relay::Checkpoints forgetful{settings_.checkpoints};
+    int number = settings_.plant == "unequal" ? job.rank() / 2 : 0;
+    relay::Array<int> resized{updates, settings_.plant == "resized" ? 2U : 1U};
+    if (settings_.plant == "open-phase" && job.rank() == 1) {
+      for (int update = 0; update < 5'000'000; ++update) resized.add(0, 0);
+    }
+    relay::State state{settings_.plant == "forget" ? forgetful : checkpoints_,
+                       updates,
+                       program.sums,
+                       program.counts,
+                       program.diary,
+                       program.lists,
+                       number,
+                       resized};
+
+    const auto restore = [&] { return told(job, "restored", state, state.restore()); };
+    if (drill_.run_step("restore", restore) == Status::failed) return Status::failed;
+    say(job, "checked", state.phase(), program.find_error(state.phase()));
+    if (settings_.plant == "repeat" && job.generation() > 0) program.sums.add(0, 1);
+
+    const Status status = state.run(settings_.phases, [&](std::uint64_t phase) {
+      const auto update = [&] {
+        program.update(phase);
+        return updates.finish();
+      };
+      drill_.run_step("update", update);
+      drill_.run_step("commit", [&] { return told(job, "committed", state, state.commit()); });
+    });
+    if (status == Status::failed) return status;
+    say(job, "checked", state.phase(), program.find_error(state.phase()));
+    say(job, "ended", state.phase(), std::to_string(checkpoints_.held_bytes()));
+    return updates.finish();
+  }
+
+ private:
+  static Status told(const relay::Job& job, const char* event, relay::State& state, Status status) {
+    if (status == Status::done) say(job, event, state.phase());
+    return status;
+  }
+
+  const Settings& settings_;
+  relay::Checkpoints checkpoints_;
+  Drill drill_;
+};
+
+}  // namespace
+}  // namespace client
+
+int main(int argc, char** argv) {
+  client::Settings settings;
+  CLI::App app;
+  app.add_option("--phases", settings.phases);
+  app.add_option("--copies", settings.checkpoints.copies);
+  app.add_option("--directory", settings.checkpoints.directory);
+  app.add_option("--fault", settings.faults, "See drill.hpp");
+  app.add_option("--plant", settings.plant, "forget, repeat, unequal, resized or open-phase");
+  CLI11_PARSE(app, argc, argv);
+
+  try {
+    auto job = relay::Job::join();
+    client::Client client{settings};
+    const auto failure = job.run_with_recovery(std::bind_front(&client::Client::attempt, &client));
+    if (failure) client::say(job, "failed", 0, failure->message);
+    return failure ? 1 : 0;
+  } catch (const relay::NotAdmitted&) {
+    return 0;
+  }
+}

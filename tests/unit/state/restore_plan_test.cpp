@@ -1,0 +1,54 @@
+#include "state/restore_plan.hpp"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+namespace relay::state {
+namespace {
+
+/// Of a job of two, in which a commit's serial is also its number of phases.
+Inventory::Commit held_by(Rank origin, std::uint64_t serial, std::size_t shards) {
+  Inventory::Commit commit{{serial, serial, 2, 1, 0, {}}, origin, std::vector<ShardId>(shards)};
+  std::iota(commit.shards.begin(), commit.shards.end(), 0);
+  return commit;
+}
+
+constexpr std::size_t all = 2 * shards_per_part;
+
+RestorePlan plan_for(const std::vector<Inventory>& by_rank) {
+  return plan_restore(by_rank, std::nullopt);
+}
+
+TEST(RestorePlan, TakesAWholeCommitThatNoSurvivorSawDone) {
+  const RestorePlan plan = plan_for({{{held_by(0, 4, all), held_by(0, 5, all)}, 4}});
+  EXPECT_EQ(plan.choice.manifest.serial, 5U);
+}
+
+TEST(RestorePlan, PassesOverACommitThatLacksAShardAndNeverUsesItsSerialAgain) {
+  const RestorePlan plan = plan_for({{{held_by(0, 4, all), held_by(0, 5, all - 1)}, 4}});
+  EXPECT_EQ(plan.choice.manifest.serial, 4U);
+  EXPECT_EQ(plan.choice.next_serial, 6U);
+}
+
+TEST(RestorePlan, NeverGoesBackBeforeWhatOneSurvivorSawDone) {
+  EXPECT_THROW(plan_for({{{held_by(0, 4, all)}, 4}, {{held_by(1, 5, all - 1)}, 5}}), Error);
+}
+
+TEST(RestorePlan, NewcomersAloneDoNotStartAfresh) {
+  EXPECT_THROW(plan_for({{}, {}}), Error);
+  EXPECT_EQ(plan_for({{}, {{}, 0}}).choice.source, Source::nothing);
+}
+
+TEST(RestorePlan, EachSurvivorDealsOutItsOwnShards) {
+  const RestorePlan plan = plan_for({{{held_by(0, 4, all)}, 4}, {{held_by(1, 4, all)}, 4}});
+  for (const Rank rank : {0, 1}) {
+    ASSERT_EQ(plan.tasks_by_rank[rank].size(), shards_per_part);
+    for (const auto& task : plan.tasks_by_rank[rank]) {
+      EXPECT_EQ(plan.choice.manifest.origin_of(task.shard), rank);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace relay::state
