@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
   const std::map<std::string, decltype(&bench::compare_loops)> parts{
       {"loops", bench::compare_loops},
       {"combining", bench::compare_combining},
+      {"commits", bench::measure_commits},
       {"sizes", bench::measure_sizes}};
 
   CLI::App app{"Times the updates layer on fresh keys. Prints medians of runs in turn."};
@@ -25,6 +26,7 @@ int main(int argc, char** argv) {
   app.add_option("--part", part,
                  "loops: hand-written loops, then Array and Gather.\n"
                  "combining: containers without it, then with it.\n"
+                 "commits: sending --items once, then committing or restoring as many bytes.\n"
                  "sizes: a ByteMailbox, with 16 bytes for each of --items")
       ->check(CLI::IsMember(parts))
       ->capture_default_str();

@@ -15,5 +15,7 @@ void compare_loops(Comparison& comparison, std::uint64_t items, std::uint64_t se
 void compare_combining(Comparison& comparison, std::uint64_t items, std::uint64_t seed);
 /// A ByteMailbox's rate at several sizes of item. Each process sends 16 bytes for each of `items`.
 void measure_sizes(Comparison& comparison, std::uint64_t items, std::uint64_t seed);
+/// A commit and a restore of 16 bytes a process for each of `items`, after sending as much once.
+void measure_commits(Comparison& comparison, std::uint64_t items, std::uint64_t seed);
 
 }  // namespace bench

@@ -1,0 +1,59 @@
+// The time of a commit and of a restore, against that of sending the same bytes once.
+#include <optional>
+#include <string>
+
+#include "updates_cost/parts.hpp"
+#include "workload/stream.hpp"
+
+namespace bench {
+namespace {
+
+void require_done(relay::Status status, const relay::Job& job) {
+  if (status == relay::Status::failed) throw JobFailed(job.failure().value());
+}
+
+/// As the main job does: 16-byte items to random targets, which keep nothing.
+void send_once(relay::Conveyor<Update<16>>& conveyor, KeyStream keys) {
+  const std::uint64_t targets = conveyor.job().size();
+  conveyor.begin();
+  while (still_working(conveyor, keys.empty())) {
+    for (; !keys.empty(); keys.pop()) {
+      const auto target = static_cast<relay::Rank>((keys.front() >> 32) * targets >> 32);
+      if (!conveyor.push(target, Update<16>::from_key(keys.front()))) break;
+    }
+    while (conveyor.pull()) {
+    }
+  }
+}
+
+}  // namespace
+
+void measure_commits(Comparison& comparison, std::uint64_t items, std::uint64_t seed) {
+  const relay::Job& job = comparison.job();
+  relay::Conveyor<Update<16>> conveyor{job};
+  const auto send = [&] { send_once(conveyor, {seed, job.rank(), items}); };
+
+  relay::Updates updates{job};
+  const auto compare = [&](const std::string& name, auto& container) {
+    relay::Checkpoints checkpoints;
+    std::optional<relay::State> state;
+    const auto restore = [&] {
+      require_done(state.emplace(checkpoints, updates, container).restore(), job);
+    };
+    restore();
+    comparison.print(name + ", commit", send, [&] { require_done(state->commit(), job); });
+    comparison.print(name + ", restore", send, restore);
+  };
+  {
+    relay::Array<std::uint64_t> array{updates, 2 * items * job.size()};
+    array.local().fill(scramble);
+    compare("Array", array);
+  }
+  relay::HashMap<std::uint64_t, std::uint64_t> map{updates};
+  for (KeyStream keys{seed, job.rank(), items}; !keys.empty(); keys.pop()) {
+    map.add(keys.front(), scramble(keys.front()));
+  }
+  compare("HashMap", map);
+}
+
+}  // namespace bench
