@@ -1,0 +1,59 @@
+# What is a commit made of, and where do its copies go?
+
+## The problem
+
+A program's containers must come back after a loss, evenly spread over a job that now has another size.
+The same must work from disk, in a new job. A program that does not use this must pay nothing.
+
+## What is saved
+
+| Design | For | Against |
+|---|---|---|
+| The table's memory as it is, taken over by a buddy (as Fenix and Charm++ do) | No packing | It needs a spare, or the buddy has twice the load for ever. Lists have pointers. Free slots travel too. |
+| Fixed partitions, with a table from partition to rank | Only the lost share moves | One more lookup in every update of every program, and an array's `local()` would no longer be r, r + n and so on. |
+| **Entries under their global keys, dealt out again by a restore** | The containers stay as they are. Memory, disk, fewer ranks and more ranks are one path. | A restore moves everything. |
+
+Only the third was built. Its price is in the table below: a restore takes as long as sending the state three
+to five times. If that matters beside a phase, partitions are the next step.
+
+A `State` is told what to keep, instead of taking every container of its `Updates`. Otherwise each container
+would compile code to save itself, one with values that can't be saved would fail only at run time, and scratch
+space would be copied. The price is that a container which is forgotten comes back empty.
+
+A program's own values must be equal in all processes, and each compares its own with its neighbour's. Taking
+rank 0's in silence would turn a count kept by each process into a wrong answer.
+
+## Where the copies go
+
+This was settled by counting, for 256 nodes of 16 with one copy.
+
+| A process's copy goes to | Gateways that a node's copies use | Extra work of a holder after a loss | Pairs of nodes whose loss is fatal |
+|---|---|---|---|
+| One buddy on the next node | 1 of 16 | 100% | 0.8% |
+| **16 processes on the next 16 nodes** | 16 | 6% | 12.5% |
+| All other nodes, as in ReStore | 16 | 0.4% | 100% |
+
+Holders are counted by process and not by node. Otherwise the last survivor of a node would get a whole node's copies.
+
+## Time
+
+`relay-updates-cost --part commits`, with 256 MiB a process as 4 emulated nodes, on 12 hardware threads of a
+shared machine that was busy with other work. Time over that of sending as many bytes as 16-byte updates: the
+median of three runs in turn, and the range.
+
+| Shards are held | Processes | `Array`, commit | `HashMap`, commit | `Array`, restore | `HashMap`, restore |
+|---|---|---|---|---|---|
+| **On the heap** | 12 | 1.61 (1.58 to 1.73) | 1.53 (1.32 to 2.17) | 4.39 (2.52 to 5.93) | 5.16 (4.70 to 5.42) |
+| **On the heap** | 8 | 2.53 (2.30 to 2.56) | 1.74 (1.52 to 2.15) | 2.77 (2.73 to 6.89) | 4.83 (4.24 to 6.63) |
+| On fresh huge pages | 8 | 7.80 (2.54 to 10.98) | 4.41 (2.24 to 9.51) | 5.35 (3.88 to 7.50) | stopped |
+
+**The target of 1.3 is missed.** The yardstick keeps nothing, while a commit fills 512 MiB of fresh memory, and on
+one machine there is no slow wire for that to hide behind. It has not been measured on a real network.
+
+## What failed
+
+- **Huge pages** were meant to save the page faults, and made a commit two to three times slower. We guess that
+  finding them is dear on a busy virtual machine. Reusing the buffers of the commit before last was not tried,
+  since it would hold the peak of memory for ever.
+- **The benchmark hung**, because it made its `State` in an open phase. Making a conveyor serves no container,
+  so those still sending waited for those who had arrived. A `State` now finishes the phase first.

@@ -1,0 +1,55 @@
+// The loops of docs/state.md, each of which loses a process.
+#include <cassert>
+#include <csignal>
+#include <cstdint>
+#include <relay/relay.hpp>
+#include <vector>
+
+namespace {
+
+constexpr std::uint64_t rounds = 4;
+
+void lose_rank_1(const relay::Job& job, int generation) {
+  if (job.generation() == generation && job.rank() == 1) std::raise(SIGKILL);
+}
+
+std::vector<std::uint64_t> share_of(std::uint64_t round, const relay::Job& job) {
+  if (round == 2) lose_rank_1(job, 0);
+  std::vector<std::uint64_t> keys;
+  for (std::uint64_t key = job.rank(); key < 1000; key += job.size()) keys.push_back(key);
+  return keys;
+}
+
+void use(const relay::HashMapPart<std::uint64_t, int>& part) {
+  assert(part.size() > 0);
+  part.for_each([](std::uint64_t /*key*/, int count) { assert(count == rounds); });
+}
+
+void count_in_rounds(relay::Job& job) {
+#include "rounds.inc"
+  assert(!failure && job.size() == 3);
+}
+
+relay::Status count_down(const relay::Job& job, relay::Checkpoints& checkpoints) {
+  relay::Updates updates{job};
+  relay::Array<int> labels{updates, 100};
+  labels.local().fill([](std::uint64_t /*index*/) { return 5; });
+  const auto improve = [&](relay::Array<int>& array) {
+    for (int& label : array.local().values()) --label;
+    if (array.local().values()[0] == 2) lose_rank_1(job, 1);
+    return array.local().values()[0];
+  };
+#include "until.inc"
+  assert(state.phase() == 5 && job.size() == 2);
+  return relay::Status::done;
+}
+
+}  // namespace
+
+int main() {
+  auto job = relay::Job::join();
+  count_in_rounds(job);
+  relay::Checkpoints checkpoints;
+  const auto phase = [&](relay::Job& survivors) { return count_down(survivors, checkpoints); };
+  return job.run_with_recovery(phase) ? 1 : 0;
+}
