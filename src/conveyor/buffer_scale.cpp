@@ -5,7 +5,6 @@
 
 #include "conveyor/tuning.hpp"
 #include "link/footprint.hpp"
-#include "porter/knob.hpp"
 #include "relay/base/window.hpp"
 
 namespace relay {
@@ -35,8 +34,7 @@ BufferScale::BufferScale(std::size_t bound_bytes, std::size_t max_item_bytes,
       max_socket_bytes_(cap_under(bound_bytes, max_socket_bytes)) {}
 
 BufferSizes BufferScale::at(std::size_t unit_bytes) const {
-  const std::size_t network_link_bytes =
-      unit_bytes * knob("HALF_UNITS", half_units_per_network_link) / 2;
+  const std::size_t network_link_bytes = unit_bytes * half_units_per_network_link / 2;
   const std::size_t socket =
       unless_overridden(std::clamp(network_link_bytes / sockets_per_network_link, min_socket_bytes,
                                    max_socket_bytes_),
@@ -47,8 +45,8 @@ BufferSizes BufferScale::at(std::size_t unit_bytes) const {
                         overrides_.frame_bytes);
   const std::size_t ring = unless_overridden(
       std::clamp(unit_bytes, min_ring_bytes, max_ring_bytes_), overrides_.ring_bytes);
-  const std::size_t block = unless_overridden(
-      std::min(ring / knob("BLOCKS", blocks_per_ring), max_block_bytes), overrides_.block_bytes);
+  const std::size_t block =
+      unless_overridden(std::min(ring / blocks_per_ring, max_block_bytes), overrides_.block_bytes);
 
   BufferSizes sizes{.block_bytes = std::max(block, record_bytes_),
                     .frame_bytes = std::max(frame, record_bytes_),

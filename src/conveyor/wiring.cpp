@@ -4,7 +4,6 @@
 #include "link/shared_link.hpp"
 #include "link/tcp_stream.hpp"
 #include "os/cores.hpp"
-#include "porter/knob.hpp"
 
 namespace relay {
 namespace {
@@ -77,7 +76,7 @@ void Wiring::make_pool(int hop, std::span<const Rank> peers) {
     const std::size_t bytes = SharedPool::bytes_for(writers.size(), buffers) * pools_alike(hop);
     descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
     os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
-    if (knob("HUGE", 1)) mapping.move_to_huge_pages();
+    mapping.move_to_huge_pages();
     mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
   }
   pools_[hop] = std::make_shared<SharedPool>(memory_of({hop, generation_.self}), writers, buffers);
@@ -138,7 +137,7 @@ std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
   const SharedLink::Settings settings{
       .block_bytes = buffers.block_bytes,
       .sends_in_batches = carries_items && process_.waiter().crowding() > 1,
-      .outlasts_the_cache = carries_items && is_hop_cold_[id.hop] && knob("STAGE", 1)};
+      .outlasts_the_cache = carries_items && is_hop_cold_[id.hop]};
   const SharedLink::End self{generation_.self, pools_[id.hop]};
   if (id.peer == generation_.self)
     return std::make_unique<SharedLink>(self, self, nullptr, settings);
@@ -158,7 +157,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   std::unique_ptr<Channel> connection = std::move(parts_->at(id).connection);
   os::Socket& socket = connection->socket();
   // Links send in bursts that the receiver has paced. Pacing those again only costs timers.
-  if (!knob("KEEP_BBR", 0)) socket.avoid_pacing();
+  socket.avoid_pacing();
   // Nothing may follow the end of a burst to show that a packet was lost.
   socket.retry_steadily();
   // An end that only waits would never find out that the other end has been reset.
@@ -175,7 +174,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // While this process is paused its kernel must take all that was granted, or it might drop
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;
-  socket.widen_receive_buffer(credit_bytes * knob("WIDEN", overhead_of_small_packets * 100) / 100);
+  socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
   return gateway.add_link(
       std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller()),
       sequences);

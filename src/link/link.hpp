@@ -72,7 +72,8 @@ class Link {
 
   /// Whether the room that this end fills is read only after it has left the cache.
   virtual bool outlasts_the_cache() const { return false; }
-  /// Room to fill in place, or none for now.
+  /// Room to fill in place, or none for now. Until the send() that must follow, the link may hold
+  /// back what was sent before.
   virtual std::span<std::byte> reserve() = 0;
   /// Sends the front of the room last reserved, and gives up the rest. With no bytes, it needs no
   /// room, and only the reason counts.

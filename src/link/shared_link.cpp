@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "porter/knob.hpp"
-
 namespace relay {
 
 SharedLink::SharedLink(const End& self, const End& peer,
@@ -78,7 +76,7 @@ Holding SharedLink::send(std::size_t bytes, SendReason reason) {
   if (std::exchange(is_streaming_, is_streaming) != is_streaming) {
     // Streams tend to end at about the same time, and the last of them wakes the reader for all.
     const int streams = out_.pool->count_stream(is_streaming ? 1 : -1);
-    if (!is_streaming && streams > 0 && knob("TAILS", 1)) return Holding::begun;
+    if (!is_streaming && streams > 0) return Holding::begun;
   }
   if (reason == SendReason::full && settings_.sends_in_batches) {
     const std::uint64_t freed = queue.freed_blocks.load(std::memory_order_relaxed);

@@ -224,10 +224,6 @@ void Socket::acknowledge_now() {
   if (!is_local_) set_option(IPPROTO_TCP, TCP_QUICKACK, 1);
 }
 
-void Socket::delay_acknowledgements() {
-  if (!is_local_) set_option(IPPROTO_TCP, TCP_QUICKACK, 0);
-}
-
 PeerSigns Socket::peer_signs() const {
   tcp_info info{};
   socklen_t length = sizeof info;

@@ -90,7 +90,6 @@ class Socket {
   void reset_on_close();
   /// Sends the acknowledgement that the kernel may be holding back for a reply to carry.
   void acknowledge_now();
-  void delay_acknowledgements();
   PeerSigns peer_signs() const;
   /// Bytes sent again since the connection began, less those that then arrived twice.
   std::uint64_t lost_bytes() const;

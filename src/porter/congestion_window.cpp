@@ -3,18 +3,16 @@
 #include <algorithm>
 #include <cmath>
 
-#include "porter/knob.hpp"  // TEMP
-
 namespace relay {
 namespace {
 
-// journal/61-how-much-to-grant.md has the measurements behind these.
-const double least_bytes = knob("LEAST_KB", 48) << 10;
-const double first_bytes = knob("FIRST_KB", 128) << 10;
-const double least_step_bytes = knob("STEP", 2048);
-const double windows_to_double_the_step = knob("DOUBLE", 8);
+// The journal has the measurements behind these.
+constexpr double least_bytes = 48 << 10;
+constexpr double first_bytes = 128 << 10;
+constexpr double least_step_bytes = 2048;
+constexpr double windows_to_double_the_step = 8;
 /// As a share of the window. News of a loss takes several windows to come.
-const double largest_step = knob("START_PERCENT", 25) / 100.0;
+constexpr double largest_step = 0.25;
 
 }  // namespace
 
@@ -24,29 +22,18 @@ CongestionWindow::CongestionWindow(const GatewaySizes& sizes)
       most_(std::max(2.0 * sizes.total_credit(), least_)),
       blocks_(std::clamp(first_bytes / sizes.block_bytes, least_, most_)),
       least_step_(least_step_bytes / sizes.block_bytes),
-      step_(most_) {
-  kb_ = sizes.block_bytes / 1024.0;                                       // TEMP
-  if (const int kb = knob("RW", 0)) least_ = most_ = blocks_ = kb / kb_;  // TEMP
-}
-
-CongestionWindow::~CongestionWindow() {
-  if (delivered_ * kb_ > 1e3 && knob("TRACE", 0))
-    fprintf(stderr, "W %d %.0f %.0f %.4f\n", id, sum_ / delivered_ * kb_, blocks_ * kb_,
-            lost_ / delivered_);
-}  // TEMP
+      step_(most_) {}
 
 void CongestionWindow::note_moved(int blocks) {
-  sum_ += blocks * blocks_, delivered_ += blocks;  // TEMP
   const double windows = blocks / blocks_;
   step_ = std::min(step_ * std::exp2(windows / windows_to_double_the_step), largest_step * blocks_);
   blocks_ = std::min(blocks_ + windows * step_, most_);
 }
 
 void CongestionWindow::note_lost(int blocks) {
-  lost_ += blocks;  // TEMP
   has_seen_loss_ = true;
   step_ = least_step_;
-  blocks_ = std::max(blocks_ - blocks * knob("SHRINK_PERCENT", 100) / 100.0, least_);
+  blocks_ = std::max(blocks_ - blocks, least_);
 }
 
 }  // namespace relay

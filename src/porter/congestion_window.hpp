@@ -13,8 +13,6 @@ namespace relay {
 class CongestionWindow {
  public:
   explicit CongestionWindow(const GatewaySizes& sizes);
-  int id = 1;           // TEMP
-  ~CongestionWindow();  // TEMP
 
   int blocks() const { return static_cast<int>(blocks_); }
   /// Whether it is the network, and not memory, that limits what is in flight.
@@ -24,7 +22,6 @@ class CongestionWindow {
   void note_lost(int blocks);
 
  private:
-  double sum_ = 0, delivered_ = 0, lost_ = 0, kb_;  // TEMP
   // All in blocks.
   double least_;
   double most_;

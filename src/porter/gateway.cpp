@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "porter/knob.hpp"
-
 namespace relay {
 namespace {
 
+/// The pool is low with this share of it left.
+constexpr int low_water_divisor = 16;
 constexpr Duration shortest_look_interval = 50us;
 constexpr Duration longest_look_interval = 100ms;
 
@@ -21,9 +21,7 @@ Gateway::Gateway(const Settings& settings)
       send_window_(sizes()),
       inbox_(sizes().total_credit(), sizes().block_bytes),
       grants_(sizes(), settings.patience),
-      grant_window_(sizes()) {
-  send_window_.id = 0;  // TEMP
-}
+      grant_window_(sizes()) {}
 
 std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
                                         const FrameSequences& sequences) {
@@ -34,11 +32,6 @@ std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
     std::rotate(links_.begin(), first, links_.end());
   }
   return link;
-}
-
-bool Gateway::outlasts_the_cache() const {
-  static const bool is_staged = knob("STAGE_POOL", 0) != 0;
-  return is_staged;
 }
 
 Time Gateway::serve() {
@@ -98,8 +91,7 @@ Time Gateway::release_chains() {
     }
     if (link->blocks_held_back() > (longest ? longest->blocks_held_back() : 0)) longest = link;
   }
-  static const int low_divisor = knob("LOW_DIVISOR", 16);
-  if (longest != nullptr && soon_free <= sizes().pool / low_divisor) {
+  if (longest != nullptr && soon_free <= sizes().pool / low_water_divisor) {
     longest->stop_holding_back();
     next = std::min(next, now_ + settings_.patience);
   }

@@ -53,7 +53,6 @@ class Gateway {
 
   const GatewaySizes& sizes() const { return settings_.sizes; }
   bool may_pack() const { return settings_.may_pack; }
-  bool outlasts_the_cache() const;
   Time now() const { return now_; }
   void note_activity() { ++activity_; }
   /// Null if that link can't have one now.

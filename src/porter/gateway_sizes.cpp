@@ -4,40 +4,46 @@
 
 #include "link/footprint.hpp"
 #include "porter/block_pool.hpp"
-#include "porter/knob.hpp"
 
 namespace relay {
 namespace {
 
-/// A link, its stream and its stage.
-constexpr std::size_t link_object_bytes = 2048 + stage_bytes;
+/// A link and its stream.
+constexpr std::size_t link_object_bytes = 2048;
 /// The kernel's bookkeeping for the few frames without blocks that a link can have under way.
 constexpr std::size_t link_kernel_bytes = page_bytes;
+
+struct Split {
+  /// Of the memory, and of that credit. The rest of the memory is the pool.
+  int credit_percent;
+  int standing_percent;
+  std::size_t longest_burst_bytes;
+};
+
+/// Each request costs packets and wake-ups, so bursts are as long as they can be.
+constexpr Split with_many_links{36, 25, 4 << 20};
+/// No link needs to ask, so a burst is one large packet, and leaves while it is still in the cache.
+constexpr Split with_few_links{75, 75, 48 << 10};
+constexpr int few_links = 12;
+constexpr std::size_t ample_link_bytes = 600 << 10;
 
 }  // namespace
 
 GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t block_bytes) {
   GatewaySizes sizes{.links = links, .block_bytes = block_bytes, .pool = links};
-  const auto blocks_in = [&](std::size_t some_bytes) {
-    return static_cast<int>(std::max<std::size_t>(some_bytes / block_bytes, 1));
-  };
-  const std::size_t spare_bytes = bytes - std::min(bytes, sizes.footprint());
+  const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
   const GatewaySizes one_block{.block_bytes = block_bytes, .pool = 1, .floating = 1};
+  const Split split =
+      links <= few_links && bytes / links >= ample_link_bytes ? with_few_links : with_many_links;
 
   const std::size_t credit_cost = one_block.inbox_bytes() + one_block.kernel_bytes();
-  const bool has_few_links = bytes / links >= (std::size_t)knob("FEW_KB", 600) << 10;
-  const int credit = static_cast<int>(
-      spare_bytes * (has_few_links ? knob("FEW_CREDIT", 75) : knob("CREDIT_PERCENT", 36)) / 100 /
-      credit_cost);
-  sizes.standing += credit *
-                    (has_few_links ? knob("FEW_STANDING", 75) : knob("STANDING_PERCENT", 25)) /
-                    100 / links;
+  const auto credit = static_cast<int>(spare_bytes() * split.credit_percent / 100 / credit_cost);
+  sizes.standing += credit * split.standing_percent / 100 / links;
   sizes.floating = credit - (sizes.standing - 1) * links;
+  sizes.pool += static_cast<int>(spare_bytes() / one_block.pool_bytes());
 
-  const std::size_t left_bytes = bytes - std::min(bytes, sizes.footprint());
-  sizes.pool += static_cast<int>(left_bytes / one_block.pool_bytes());
-  sizes.burst = std::min({sizes.link_credit(), std::max(sizes.pool / 2, 1),
-                          blocks_in(knob("BURST_KB", has_few_links ? 48 : 4096) << 10)});
+  const auto longest_burst = static_cast<int>(split.longest_burst_bytes / block_bytes);
+  sizes.burst = std::max(std::min({sizes.link_credit(), sizes.pool / 2, longest_burst}), 1);
   return sizes;
 }
 

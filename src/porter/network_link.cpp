@@ -38,10 +38,6 @@ NetworkLink::NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream,
       parts_to_read_{bytes_of(next_header_)},
       unread_(parts_to_read_.data(), 1) {}
 
-bool NetworkLink::outlasts_the_cache() const {
-  return gateway_.outlasts_the_cache();
-}
-
 std::span<std::byte> NetworkLink::reserve() {
   if (fault_ != LinkFault::none) return {};
   if (tail_ == nullptr) tail_ = gateway_.take_block_for(*this);

@@ -24,7 +24,6 @@ class NetworkLink final : public Link {
   NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream, const FrameSequences& sequences);
 
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
-  bool outlasts_the_cache() const override;
   std::span<std::byte> reserve() override;
   Holding send(std::size_t bytes, SendReason reason) override;
   bool drain() override;

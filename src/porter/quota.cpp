@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "porter/knob.hpp"
-
 namespace relay {
 namespace {
 
-const int typical_waits_in_a_stall = knob("WAITS", 4);
+constexpr int typical_waits_in_a_stall = 4;
 constexpr Duration shortest_stall = 5ms;
 
 }  // namespace
@@ -37,8 +35,7 @@ void Quota::count(Claim& claim) {
 Quota::Answer Quota::admit(Claim& claim, int wanted) {
   if (claim.in_flight > 0 && has_stalled(claim)) return {};
   const int usable = sizes_.standing + sizes_.floating - borrowed_by_stalled_;
-  static const int parts = knob("PARTS", 2);
-  const int largest_part = std::min({sizes_.link_credit(), usable, std::max(window_ / parts, 1)});
+  const int largest_part = std::min({sizes_.link_credit(), usable, std::max(window_ / 2, 1)});
   const int worth_it = std::min(wanted, (largest_part + 1) / 2);
   const int blocks = std::min({wanted, largest_part, room_for(claim), window_ - in_flight_});
   if (blocks < worth_it) {

@@ -33,14 +33,14 @@ struct JobOptions {
 
 /// Sizes that Relay otherwise derives from the memory bound. Zero leaves one to Relay.
 struct BufferSizes {
-  /// One direction of a shared-memory link.
+  /// What each link within a node adds to its reader's pool.
   std::size_t ring_bytes = 0;
-  /// How much of a ring is filled before it is handed over.
+  /// A block of such a pool.
   std::size_t block_bytes = 0;
-  /// The payload of a full frame on a TCP link.
+  /// A block between nodes.
   std::size_t frame_bytes = 0;
-  /// The kernel's buffer for receiving on a TCP link, as `ss -m` shows it. That for sending is
-  /// smaller by half, or by 64 KiB if that is less.
+  /// Each link to another node brings its process four times this, for its pools and for what its
+  /// grants let the kernel hold.
   std::size_t socket_bytes = 0;
 };
 
@@ -63,7 +63,7 @@ struct ConveyorOptions {
   std::optional<std::chrono::microseconds> max_nap;
   /// RELAY_RING_BYTES, RELAY_BLOCK_BYTES, RELAY_FRAME_BYTES and RELAY_SOCKET_BYTES.
   BufferSizes buffers;
-  /// RELAY_PACKING, on or off. Bytes that are the same in all the items of a frame cross the
+  /// RELAY_PACKING, on or off. Bytes that are the same in all the items of a block cross the
   /// network only once, where that saves an eighth or more. Default: on.
   std::optional<bool> packing;
   /// RELAY_FABRIC: tcp, ucx or ucx-tcp. Default: tcp.

@@ -187,6 +187,47 @@ TEST(Porter, OnASharedCoreAnItemWaitsForABatchOnlySoLongHoweverLargeThePool) {
   EXPECT_EQ(pull(porter, state), 0);
 }
 
+/// Two porters on shared cores in the middle of streams into one pool, of which the first has just
+/// ended its own.
+struct TwoStreams : testing::Test {
+  static constexpr BufferSizes sizes{.ring_bytes = 1024, .block_bytes = 16};
+
+  Porter make_writer(Rank rank) {
+    LinkSet set;
+    set.links.push_back(test::make_loop(
+        {rank, pool}, {.block_bytes = sizes.block_bytes, .sends_in_batches = true}));
+    Porter porter{{.peers = {rank}}, std::move(set), /*crowding=*/2};
+    porter.set_time(start);
+    porter.begin(1, sizeof(int));
+    for (int item = 0; item < 5; ++item) EXPECT_TRUE(push(porter, 0, item));
+    return porter;
+  }
+
+  std::shared_ptr<SharedPool> pool = test::make_pool({0, 1}, sizes);
+  Porter first = make_writer(0);
+  Porter second = make_writer(1);
+  Time due = first.flush(/*is_more_coming=*/false);
+};
+
+TEST_F(TwoStreams, OnlyTheLastToEndWakesTheReader) {
+  EXPECT_FALSE(pool->take_pressing());
+  second.flush(/*is_more_coming=*/false);
+  EXPECT_TRUE(pool->take_pressing());
+}
+
+TEST_F(TwoStreams, OneThatNeverEndsHoldsTheOtherBackOnlySoLong) {
+  ASSERT_LE(due, start + Patience{2}.longest());
+  first.set_time(due);
+  EXPECT_EQ(first.flush(/*is_more_coming=*/false), never);
+  EXPECT_TRUE(pool->take_pressing());
+}
+
+TEST_F(TwoStreams, ALoneItemDoesNotWaitForEither) {
+  ASSERT_TRUE(push(first, 0, 7));
+  first.flush(/*is_more_coming=*/false);
+  EXPECT_TRUE(pool->take_pressing());
+}
+
 // No window is old when it is full, and the pool and the burst are far from used up.
 TEST(Porter, AnItemInAFullBlockDoesNotWaitForEverForABurst) {
   os::Socket listener = test::listen_on_loopback();
