@@ -68,9 +68,12 @@ class ArrayPart {
     const Key local = by_ranks_.quotient_of(index);
     return {static_cast<Rank>(index - local * ranks_), local};
   }
-  static constexpr std::size_t search_bytes = 0;
+  bool is_large() const { return memory_bytes() >= detail::huge_page_bytes; }
   detail::Whereabouts whereabouts_of(Key local) const { return {&values_[local], 0}; }
-  Value& value_at(Key local, Key /*hint*/ = 0) { return values_[local]; }
+  [[gnu::always_inline]] static void prefetch(const void* address) {
+    __builtin_prefetch(address, /*for writing*/ 1);
+  }
+  Value& value_at(Key local, const detail::Whereabouts& /*unused*/ = {}) { return values_[local]; }
   const Value& answer_at(Key local) const { return values_[local]; }
   detail::WalkGuard& walk_guard() { return walk_guard_; }
 

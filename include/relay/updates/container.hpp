@@ -4,7 +4,6 @@
 
 #include <concepts>
 #include <cstddef>
-#include <cstdint>
 #include <optional>
 #include <type_traits>
 #include <utility>
@@ -131,14 +130,15 @@ class Container {
   }
 
   void apply(const Arrivals<Update> batch, Operation& operation) {
-    if (part_.memory_bytes() <= detail::cached_table_bytes) {
+    // A small part stays in the cache, where looking ahead only costs.
+    if (!part_.is_large()) {
       for (const auto& [update, from] : batch) {
         operation(part_.value_at(update.local_key), update.argument);
       }
       return;
     }
-    detail::look_ahead(part_, batch, [&](const Arrival<Update>& arrival, std::uint64_t hint) {
-      operation(part_.value_at(arrival.item.local_key, hint), arrival.item.argument);
+    detail::look_ahead(part_, batch, [&](const Arrival<Update>& arrival, const auto& whereabouts) {
+      operation(part_.value_at(arrival.item.local_key, whereabouts), arrival.item.argument);
       return true;
     });
   }

@@ -94,16 +94,16 @@ class Gather {
   /// Questions are pulled one at a time, since those behind a reply that has to wait must stay.
   bool answer(Conveyor<Question>& asked) {
     const Arrivals<Question> batch = asked.peek_batch();
-    const auto reply = [&](const Arrival<Question>& arrival, std::uint64_t /*hint*/) {
+    const auto reply = [&](const Arrival<Question>& arrival, detail::Whereabouts /*unused*/) {
       const auto& [question, from] = arrival;
       static_cast<void>(asked.pull());
       replies_.send(from, {question.number, part_.answer_at(question.local_key)});
       return !questions_.should_yield();
     };
-    if (part_.memory_bytes() > detail::cached_table_bytes) {
+    if (part_.is_large()) {
       detail::look_ahead(part_, batch, reply);
     } else {
-      for (std::size_t index = 0; index < batch.size() && reply(batch[index], 0);) ++index;
+      for (std::size_t index = 0; index < batch.size() && reply(batch[index], {});) ++index;
     }
     return !batch.empty();
   }

@@ -54,16 +54,16 @@ class HashMapPart {
     return {static_cast<Rank>((detail::hash_key(key) >> 32) * ranks_ >> 32), key};
   }
 
-  /// Most searches end within this distance of their start.
-  static constexpr std::size_t search_bytes = 48;
-
-  [[gnu::always_inline]] detail::Whereabouts whereabouts_of(const Key& key) const {
-    const std::uint64_t hash = table_.hash_of(key);
-    return {table_.address_of(hash), hash};
+  bool is_large() const { return table_.is_large(); }
+  detail::Whereabouts whereabouts_of(const Key& key) const { return table_.whereabouts_of(key); }
+  [[gnu::always_inline]] static void prefetch(const void* address) {
+    detail::HashTable<Key, Value>::prefetch(address);
   }
 
-  Value& value_at(const Key& key, std::uint64_t hint) { return table_.find_or_insert(key, hint); }
-  Value& value_at(const Key& key) { return value_at(key, table_.hash_of(key)); }
+  Value& value_at(const Key& key) { return table_.find_or_insert(key); }
+  Value& value_at(const Key& key, const detail::Whereabouts& whereabouts) {
+    return table_.find_or_insert(key, whereabouts);
+  }
 
   Value answer_at(const Key& key) const {
     const Value* const value = find(key);

@@ -19,7 +19,7 @@ struct Chain {
 };
 
 TEST_F(LargeTables, ApplyEachUpdateOnceAndInOrderWhileTheyGrow) {
-  const Word keys = 220'000 * ranks;
+  const Word keys = 270'000 * ranks;
   relay::HashMap<Word, Word, Chain> map{updates};
   relay::Array<Word, Chain> array{updates, keys};
   // A key has one sender, and its two updates usually arrive in one batch.
@@ -41,7 +41,7 @@ TEST_F(LargeTables, ApplyEachUpdateOnceAndInOrderWhileTheyGrow) {
 }
 
 TEST_F(LargeTables, AGatherStopsInMidBatchWhenRepliesHaveNoRoom) {
-  const Word size = 200'000 * ranks;
+  const Word size = 270'000 * ranks;
   relay::Array<Word> table{updates, size};
   // Room for a few replies, and a batch has a hundred questions or more.
   relay::Gather gather{updates, table, {.conveyor = tiny_buffers, .overflow_bytes = 256}};
@@ -74,7 +74,7 @@ TEST_F(LargeTables, AnOperationThatThrowsInMidBatchFailsThePhase) {
   const auto refuse_one = [](Word& /*value*/, Word number) {
     if (number == 100) throw std::runtime_error("refused");
   };
-  relay::Array<Word, decltype(refuse_one)> array{updates, 200'000 * ranks};
+  relay::Array<Word, decltype(refuse_one)> array{updates, 270'000 * ranks};
   relay::Status status = relay::Status::working;
   try {
     for (Word number = 0; number < 200 && self == 1; ++number) array.update(0, number);

@@ -16,7 +16,7 @@ using Word = std::uint64_t;
 
 template <typename Value>
 Value& at(HashTable<Word, Value>& table, Word key) {
-  return table.find_or_insert(key, table.hash_of(key));
+  return table.find_or_insert(key);
 }
 
 /// Large, so that a segment holds few entries and splits often.
@@ -67,6 +67,20 @@ TEST(HashTable, DoesNotGrowWithinWhatWasReserved) {
     for (Word key = 1; key <= keys; ++key) ASSERT_EQ(at(table, key), key <= keys / 3 ? key : 0);
     EXPECT_EQ(table.memory_bytes(), reserved_bytes) << keys;
   }
+}
+
+TEST(HashTable, WhereaboutsOutlastSplits) {
+  // A slot of 24 bytes, so that buckets lie across lines.
+  HashTable<Word, std::array<Word, 2>> table;
+  Word keys = 0;
+  while (!table.is_large()) at(table, keys++)[0] = 1;
+  std::vector<Whereabouts> stale;
+  for (Word key = 0; key < 8 * keys; ++key) stale.push_back(table.whereabouts_of(key));
+  for (int round = 0; round < 2; ++round) {
+    for (Word key = stale.size(); key-- > 0;) ++table.find_or_insert(key, stale[key])[0];
+  }
+  EXPECT_EQ(table.size(), stale.size());
+  for (Word key = 0; key < stale.size(); ++key) ASSERT_EQ(at(table, key)[0], key < keys ? 3 : 2);
 }
 
 TEST(HashTable, RefusesToReserveMoreThanAnyMachineHas) {

@@ -1,6 +1,6 @@
 // The table behind a HashMap: extendible hashing over segments with linear probing.
 //
-// The upper half of a key's hash chooses a segment through a directory, and the lower half a slot
+// The upper half of a key's hash chooses a segment through a directory, and the lower half a bucket
 // in it. The first segment doubles until it fills a huge page. From then on a segment that is full
 // splits in two, so no insertion moves more than one segment's entries, however large the table.
 #pragma once
@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "relay/updates/detail/huge_pages.hpp"
+#include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/key.hpp"
 
 namespace relay::detail {
@@ -23,9 +24,6 @@ namespace relay::detail {
 template <KeyType Key, typename Value>
 class HashTable {
  public:
-  /// Stays true of a key while the table grows.
-  using Hash = std::uint64_t;
-
   std::size_t size() const {
     std::size_t entries = value_of_free_key_ ? 1 : 0;
     for (const Segment& segment : segments_) entries += segment.used;
@@ -46,11 +44,20 @@ class HashTable {
     }
   }
 
-  Hash hash_of(const Key& key) const { return hash_key(key, multiplier_); }
+  /// Whether it fills a huge page. From then on no slot is ever freed.
+  bool is_large() const { return segment_slots_ == most_slots; }
 
-  /// Where the search for a key starts.
-  [[gnu::always_inline]] const void* address_of(Hash hash) const {
-    return segments_[segment_of(hash)].slots.data() + first_slot_of(hash);
+  [[gnu::always_inline]] Whereabouts whereabouts_of(const Key& key) const {
+    const Hash hash = hash_of(key);
+    return {segments_[segment_of(hash)].slots.data() + first_slot_of(hash), hash};
+  }
+
+  [[gnu::always_inline]] static void prefetch(const void* bucket) {
+    __builtin_prefetch(bucket, /*for writing*/ 1);
+    if constexpr (line_bytes % (bucket_slots * sizeof(Slot)) != 0) {
+      constexpr std::size_t last_byte = std::min(bucket_slots * sizeof(Slot), line_bytes) - 1;
+      __builtin_prefetch(static_cast<const std::byte*>(bucket) + last_byte, 1);
+    }
   }
 
   const Value* find(const Key& key) const {
@@ -61,19 +68,25 @@ class HashTable {
   }
 
   /// A new value is Value{}. If there is no memory for it, the entries stay as they were.
-  [[gnu::always_inline]] Value& find_or_insert(const Key& key, Hash hash) {
+  Value& find_or_insert(const Key& key) { return find_or_insert(key, whereabouts_of(key)); }
+
+  /// Whereabouts in a large table may be from before other insertions. If the entry has moved
+  /// since, it is not found there, and the search starts afresh.
+  [[gnu::always_inline]] Value& find_or_insert(const Key& key, const Whereabouts& whereabouts) {
     if (is_free(key)) [[unlikely]] {
       return value_of_free_key_ ? *value_of_free_key_ : value_of_free_key_.emplace();
     }
-    Segment& segment = segments_[segment_of(hash)];
-    Slot& slot = probe(segment, key, hash);
-    if (!is_free(slot.key)) return slot.value;
-    if (segment.used >= segment.limit) [[unlikely]] {
-      return grow_and_insert(key, hash);
+    // Without branches, since which slot of the bucket it is can't be predicted.
+    auto* const bucket = static_cast<Slot*>(const_cast<void*>(whereabouts.address));
+    unsigned matches = 0;
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < bucket_slots; ++index) {
+      matches |= static_cast<unsigned>(is_same_key(bucket[index].key, key)) << index;
     }
-    ++segment.used;
-    slot.key = key;
-    return slot.value;
+    if (matches != 0) [[likely]] {
+      return bucket[std::countr_zero(matches)].value;
+    }
+    return search_or_insert(key, whereabouts.hash);
   }
 
   void for_each(auto&& visit) const {
@@ -86,6 +99,8 @@ class HashTable {
   }
 
  private:
+  using Hash = std::uint64_t;
+
   struct Slot {
     Key key{};
     Value value{};
@@ -104,14 +119,27 @@ class HashTable {
   /// Beyond this, a reserve() is a mistake, and should not first use up the memory.
   static constexpr std::size_t most_bytes = std::size_t{1} << 44;
   static constexpr std::size_t fewest_slots = 256;
-  static constexpr std::size_t most_slots =
-      std::max(fewest_slots, (huge_page_bytes + sizeof(Slot) - 1) / sizeof(Slot));
+  static constexpr std::size_t line_bytes = 64;
+  /// Searches start only at the first slot of a bucket, so most end within one line of the cache.
+  static constexpr std::size_t bucket_slots =
+      std::clamp<std::size_t>(std::bit_floor(line_bytes / sizeof(Slot)), 1, 4);
+  static constexpr std::size_t most_slots = std::max(
+      fewest_slots, ((huge_page_bytes - 1) / (bucket_slots * sizeof(Slot)) + 1) * bucket_slots);
 
   /// Key{} marks a free slot, so its own value is kept aside.
-  static bool is_free(const Key& key) { return is_same_key(key, Key{}); }
+  static bool is_free(const Key& key) {
+    return is_same_key(key, Key{});
+  }
 
-  std::size_t segment_of(Hash hash) const { return directory_[(hash >> 32) & directory_mask_]; }
-  std::size_t first_slot_of(Hash hash) const { return (hash & 0xffffffff) * segment_slots_ >> 32; }
+  Hash hash_of(const Key& key) const {
+    return hash_key(key, multiplier_);
+  }
+  std::size_t segment_of(Hash hash) const {
+    return directory_[(hash >> 32) & directory_mask_];
+  }
+  std::size_t first_slot_of(Hash hash) const {
+    return ((hash & 0xffffffff) * segment_slots_ >> 32) & ~(bucket_slots - 1);
+  }
 
   /// The slot that holds the key, or the free one where it belongs.
   [[gnu::always_inline]] auto& probe(auto& segment, const Key& key, Hash hash) const {
@@ -122,7 +150,21 @@ class HashTable {
     return *slot;
   }
 
-  std::size_t least_limit() const { return segment_slots_ * 5 / 8; }
+  [[gnu::always_inline]] Value& search_or_insert(const Key& key, Hash hash) {
+    Segment& segment = segments_[segment_of(hash)];
+    Slot& slot = probe(segment, key, hash);
+    if (!is_free(slot.key)) return slot.value;
+    if (segment.used >= segment.limit) [[unlikely]] {
+      return grow_and_insert(key, hash);
+    }
+    ++segment.used;
+    slot.key = key;
+    return slot.value;
+  }
+
+  std::size_t least_limit() const {
+    return segment_slots_ * 5 / 8;
+  }
 
   /// Segments fill at the same pace. Their limits lie between 5/8 and 3/4 of their slots, or all
   /// would split at the same moment.

@@ -1,4 +1,4 @@
-// Works through a batch of arrivals in groups, and fetches what a group needs all at once.
+// Works through a batch of arrivals while the entries that later ones need are being fetched.
 #pragma once
 
 #include <algorithm>
@@ -10,35 +10,36 @@
 
 namespace relay::detail {
 
-/// A table up to this size stays in a core's own cache, where looking ahead only costs.
-inline constexpr std::size_t cached_table_bytes = std::size_t{1} << 20;
-
 /// Where the search for a key will start, and what the part would have to work out again.
 struct Whereabouts {
   const void* address;
-  std::uint64_t hint;
+  std::uint64_t hash;
 };
 
-/// Calls use(arrival, hint) for each arrival in order, until it returns false. Items have a
+/// Calls use(arrival, whereabouts) for each arrival in order, until it returns false. Items have a
 /// `local_key` of the part.
 template <typename Part, typename T>
 [[gnu::always_inline]] inline void look_ahead(const Part& part, const Arrivals<T> batch, auto use) {
-  constexpr std::size_t group_items = 64;
-  std::array<Whereabouts, group_items> group;
-  for (std::size_t first = 0; first < batch.size(); first += group_items) {
-    const std::size_t count = std::min(group_items, batch.size() - first);
+  constexpr std::size_t chunk_items = 512;
+  constexpr std::size_t step_items = 8;
+  constexpr std::size_t lead_items = 16;
+
+  // All addresses come first. A prefetch that misses the TLB holds up the instructions behind it,
+  // so misses overlap only where prefetches stand close together.
+  std::array<Whereabouts, chunk_items> chunk;
+  for (std::size_t first = 0; first < batch.size(); first += chunk_items) {
+    const std::size_t count = std::min(chunk_items, batch.size() - first);
     for (std::size_t index = 0; index < count; ++index) {
-      group[index] = part.whereabouts_of(batch[first + index].item.local_key);
+      chunk[index] = part.whereabouts_of(batch[first + index].item.local_key);
     }
-    // A prefetch that misses the TLB holds up the instructions behind it. So misses overlap only as
-    // far as the processor can see ahead, and this loop must do nothing else.
-    for (std::size_t index = 0; index < count; ++index) {
-      const auto* const start = static_cast<const std::byte*>(group[index].address);
-      __builtin_prefetch(start, /*for writing*/ 1);
-      if constexpr (Part::search_bytes > 0) __builtin_prefetch(start + Part::search_bytes, 1);
-    }
-    for (std::size_t index = 0; index < count; ++index) {
-      if (!use(batch[first + index], group[index].hint)) return;
+    for (std::size_t index = 0, fetched = 0; index < count;) {
+      const std::size_t step_end = std::min(index + step_items, count);
+      for (; fetched < std::min(step_end + lead_items, count); ++fetched) {
+        Part::prefetch(chunk[fetched].address);
+      }
+      for (; index < step_end; ++index) {
+        if (!use(batch[first + index], chunk[index])) return;
+      }
     }
   }
 }
