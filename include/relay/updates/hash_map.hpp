@@ -50,18 +50,20 @@ class HashMapPart {
   // For Container and Gather.
   detail::WalkGuard& walk_guard() { return walk_guard_; }
 
-  detail::Place<Key> place_of(const Key& key) const {
+  [[gnu::always_inline]] detail::Place<Key> place_of(const Key& key) const {
     return {static_cast<Rank>((detail::hash_key(key) >> 32) * ranks_ >> 32), key};
   }
 
   bool is_large() const { return table_.is_large(); }
-  detail::Whereabouts whereabouts_of(const Key& key) const { return table_.whereabouts_of(key); }
+  [[gnu::always_inline]] detail::Whereabouts whereabouts_of(const Key& key) const {
+    return table_.whereabouts_of(key);
+  }
   [[gnu::always_inline]] static void prefetch(const void* address) {
     detail::HashTable<Key, Value>::prefetch(address);
   }
 
-  Value& value_at(const Key& key) { return table_.find_or_insert(key); }
-  Value& value_at(const Key& key, const detail::Whereabouts& whereabouts) {
+  [[gnu::always_inline]] Value& value_at(const Key& key) { return table_.find_or_insert(key); }
+  [[gnu::always_inline]] Value& value_at(const Key& key, const detail::Whereabouts& whereabouts) {
     return table_.find_or_insert(key, whereabouts);
   }
 

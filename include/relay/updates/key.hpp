@@ -18,13 +18,13 @@ concept KeyType = Item<T> && std::has_unique_object_representations_v<T>;
 namespace detail {
 
 template <KeyType Key>
-bool is_same_key(const Key& one, const Key& other) {
+[[gnu::always_inline]] inline bool is_same_key(const Key& one, const Key& other) {
   return std::memcmp(&one, &other, sizeof(Key)) == 0;
 }
 
 /// Folds a key into one word. With an odd multiplier, the upper bits depend on all of the key.
 template <KeyType Key>
-std::uint64_t fold_key(const Key& key, std::uint64_t multiplier) {
+[[gnu::always_inline]] inline std::uint64_t fold_key(const Key& key, std::uint64_t multiplier) {
   const auto* const bytes = reinterpret_cast<const std::byte*>(&key);
   std::uint64_t folded = 0;
   for (std::size_t offset = 0; offset < sizeof(Key); offset += sizeof folded) {
@@ -37,7 +37,8 @@ std::uint64_t fold_key(const Key& key, std::uint64_t multiplier) {
 
 /// Every bit depends on all of the key. Each odd multiplier gives another hash.
 template <KeyType Key>
-std::uint64_t hash_key(const Key& key, std::uint64_t multiplier = 0x9e3779b97f4a7c15) {
+[[gnu::always_inline]] inline std::uint64_t hash_key(
+    const Key& key, std::uint64_t multiplier = 0x9e3779b97f4a7c15) {
   std::uint64_t hash = fold_key(key, multiplier);
   hash = (hash ^ (hash >> 32)) * 0xd6e8feb86659fd93;
   return hash ^ (hash >> 32);

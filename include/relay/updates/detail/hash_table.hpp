@@ -68,7 +68,9 @@ class HashTable {
   }
 
   /// A new value is Value{}. If there is no memory for it, the entries stay as they were.
-  Value& find_or_insert(const Key& key) { return find_or_insert(key, whereabouts_of(key)); }
+  [[gnu::always_inline]] Value& find_or_insert(const Key& key) {
+    return find_or_insert(key, whereabouts_of(key));
+  }
 
   /// Whereabouts in a large table may be from before other insertions. If the entry has moved
   /// since, it is not found there, and the search starts afresh.
@@ -131,7 +133,7 @@ class HashTable {
     return is_same_key(key, Key{});
   }
 
-  Hash hash_of(const Key& key) const {
+  [[gnu::always_inline]] Hash hash_of(const Key& key) const {
     return hash_key(key, multiplier_);
   }
   std::size_t segment_of(Hash hash) const {
