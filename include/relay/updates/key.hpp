@@ -17,20 +17,33 @@ concept KeyType = Item<T> && std::has_unique_object_representations_v<T>;
 
 namespace detail {
 
+/// The last word is filled up with zeros.
+template <KeyType Key>
+[[gnu::always_inline]] inline std::uint64_t word_of(const Key& key, std::size_t offset) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, reinterpret_cast<const std::byte*>(&key) + offset,
+              std::min(sizeof word, sizeof(Key) - offset));
+  return word;
+}
+
+/// Not by memcmp(), which becomes a call wherever the compiler takes the code for cold.
 template <KeyType Key>
 [[gnu::always_inline]] inline bool is_same_key(const Key& one, const Key& other) {
-  return std::memcmp(&one, &other, sizeof(Key)) == 0;
+  std::uint64_t difference = 0;
+#pragma GCC unroll 4
+  for (std::size_t offset = 0; offset < sizeof(Key); offset += sizeof difference) {
+    difference |= word_of(one, offset) ^ word_of(other, offset);
+  }
+  return difference == 0;
 }
 
 /// Folds a key into one word. With an odd multiplier, the upper bits depend on all of the key.
 template <KeyType Key>
 [[gnu::always_inline]] inline std::uint64_t fold_key(const Key& key, std::uint64_t multiplier) {
-  const auto* const bytes = reinterpret_cast<const std::byte*>(&key);
   std::uint64_t folded = 0;
+#pragma GCC unroll 4
   for (std::size_t offset = 0; offset < sizeof(Key); offset += sizeof folded) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, bytes + offset, std::min(sizeof word, sizeof(Key) - offset));
-    folded = (folded ^ (folded >> 32) ^ word) * multiplier;
+    folded = (folded ^ (folded >> 32) ^ word_of(key, offset)) * multiplier;
   }
   return folded;
 }
