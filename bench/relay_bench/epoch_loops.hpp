@@ -137,13 +137,10 @@ class EpochLoops {
   }
 
   [[gnu::noinline]] Tally pull_spans() {
-    std::array<Item, span_items> items;
-    std::array<relay::Rank, Probe::needs_senders ? span_items : 0> senders;
+    Work& work = work_;
     Tally pulled;
-    while (const std::size_t count = conveyor_.pull(items, senders)) {
-      for (std::size_t index = 0; index < count; ++index) {
-        absorb(items[index], Probe::needs_senders ? senders[index] : 0, work_, pulled);
-      }
+    while (const auto batch = conveyor_.pull_batch()) {
+      for (auto [item, from] : batch) absorb(item, from, work, pulled);
     }
     return {pulled.count, pulled.key_sum};
   }

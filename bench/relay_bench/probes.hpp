@@ -15,16 +15,12 @@ namespace bench {
 
 /// Compiles to nothing.
 struct NoProbes {
-  static constexpr bool needs_senders = false;
-
   void before_push(auto& /*item*/) const {}
   void after_pull(auto& /*item*/, relay::Rank /*sender*/) {}
 };
 
 class Probes {
  public:
-  static constexpr bool needs_senders = true;
-
   Probes(const Settings& settings, int job_size)
       : timing_(settings.latency), sample_mask_(settings.lone ? 0 : one_in_1024) {
     if (settings.check_order) order_.emplace(job_size);
