@@ -50,3 +50,17 @@ about 9 ns an update, 3.4 of them in `bincount`. C++ needs 11 ns for the whole j
 
 Only Debian's NumPy 1.24 and pybind11 2.10 were at hand, and no package index. pip's ordinary isolated
 build was tried by hand, with wheels made of Debian's packages.
+
+## A second look, with a target of 0.6
+
+On 32 processes of a Zen 3 machine, at 1e76ae6, `Array.add` took 24 ns an update and C++ 13. A profile gave
+the native loop of `add` 29% of the time, applying arrivals 11%, and NumPy and the interpreter 27%, nearly all of
+it in the benchmark's making of keys. Most of the rest was waiting for other processes. With `stream`, NumPy and
+the interpreter took 44% of 47 ns, and the native push and pull 18%. So `stream` would miss 0.6 even if those cost nothing.
+
+| Tried, at fd88d1f | Million updates a second | Without |
+|---|---|---|
+| `add` in batches of 8,192, to spare the cache | 1,291, 1,175, 1,253 | 1,276, 1,314, 707 |
+| `stream` with four times the room for arrivals, so that it yields less often | 518, 559, 560 | 569, 578, 635 |
+
+Neither was kept. Both ways now take their arrivals as [lent batches](64-prefetching.md).
