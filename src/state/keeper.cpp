@@ -12,8 +12,12 @@ using detail::decode;
 using detail::encode;
 using detail::Reader;
 
+constexpr const char* must_resume_alike =
+    "this phase was begun by run_resumable(). Call that again, with the same container and slices";
+
 Keeper::Keeper(Store& store, const Job& job, detail::Kept kept)
     : store_(store), job_(job), kept_(std::move(kept)), exchange_(job, store.options.conveyor) {
+  kept_.containers.push_back(receipts_.as_container());
   if (!store.options.directory.empty()) directory_.emplace(store.options.directory);
   const bool is_newcomer = job.generation() > 0 && !job.previous_rank(job.rank());
   if (!std::exchange(store.was_used, true) && !is_newcomer) store.confirmed_phases = 0;
@@ -44,7 +48,7 @@ void Keeper::restore() {
   }
 
   // The loss took copies along, so make new ones. A program makes its first state again by itself.
-  HeldCommit& commit = open_commit(choice.manifest.phases);
+  HeldCommit& commit = open_commit(choice.manifest.phases, choice.manifest.attempts);
   if (choice.source != Source::nothing) save_containers(commit);
   send_copies(commit);
   if (choice.source != Source::disk) write_to_disk(commit);
@@ -52,7 +56,73 @@ void Keeper::restore() {
 }
 
 void Keeper::commit() {
-  HeldCommit& commit = open_commit(phases_ + 1);
+  if (!last_commit_->manifest.attempts.empty()) throw MisuseError(must_resume_alike);
+  commit_phase();
+}
+
+void Keeper::run_feed(Updates& updates, const detail::Feed& feed) {
+  Progress progress = start_feed(feed);
+  try {
+    run_rounds(updates, feed, progress);
+    commit_phase();
+  } catch (const EpochFailed&) {
+    if (feed.applied_by_sender != nullptr) salvage(progress, *feed.applied_by_sender);
+    throw;
+  }
+  receipts_.clear();
+  if (feed.applied_by_sender != nullptr) feed.applied_by_sender->clear();
+}
+
+Progress Keeper::start_feed(const detail::Feed& feed) const {
+  const auto fed = std::ranges::find(kept_.containers, feed.part, &detail::KeptContainer::part);
+  if (fed == kept_.containers.end()) {
+    throw MisuseError("run_resumable: the State must keep the container");
+  }
+  const std::uint64_t container = fed - kept_.containers.begin();
+  for (const Attempt& attempt : last_commit_->manifest.attempts) {
+    if (attempt.progress.container != container || attempt.progress.slices != feed.slices) {
+      throw MisuseError(must_resume_alike);
+    }
+  }
+  return {container, feed.slices, 0};
+}
+
+void Keeper::run_rounds(Updates& updates, const detail::Feed& feed, Progress& progress) {
+  std::uint64_t sent = sent_at_last_commit_[progress.container];
+  for (;; ++progress.rounds_done) {
+    if (feed.applied_by_sender != nullptr) {
+      feed.applied_by_sender->assign(job_.size(), 0);
+      if (kept_.containers[progress.container].updates_sent() != sent) {
+        throw MisuseError("run_resumable: its container got other updates since the last commit");
+      }
+    }
+    const std::uint64_t first_slice = progress.rounds_done * job_.size();
+    if (first_slice >= feed.slices) return;
+
+    if (const std::uint64_t slice = first_slice + job_.rank(); slice < feed.slices) {
+      auto skips = receipts_.skips_for(slice, last_commit_->manifest.attempts);
+      sent += feed.send_slice(slice, skips);
+      if (!updates.failure() && is_any_left(skips)) {
+        throw MisuseError("run_resumable: slice " + std::to_string(slice) +
+                          " gave other updates than before the loss");
+      }
+    }
+    if (updates.finish() == Status::failed) throw EpochFailed{};
+  }
+}
+
+/// The copies that others hold stay as they are. So a restore gets this part either as it is now,
+/// with its receipts, or as it was, without them.
+void Keeper::salvage(const Progress& progress, std::span<const std::uint64_t> applied_by_sender) {
+  const auto attempt = static_cast<std::uint32_t>(last_commit_->manifest.attempts.size());
+  receipts_.write(attempt, job_.rank(), progress.rounds_done, applied_by_sender);
+  save_container(*last_commit_, progress.container);
+  save_container(*last_commit_, kept_.containers.size() - 1);
+  last_commit_->salvaged = progress;
+}
+
+void Keeper::commit_phase() {
+  HeldCommit& commit = open_commit(phases_ + 1, {});
   save_containers(commit);
   send_copies(commit);
   write_to_disk(commit);
@@ -93,10 +163,11 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
   exchange_.finish();
 }
 
-HeldCommit& Keeper::open_commit(std::uint64_t phases) {
-  Manifest manifest{next_serial_++, phases, job_.size(), kept_.containers.size(), kept_.label, {}};
+HeldCommit& Keeper::open_commit(std::uint64_t phases, std::vector<Attempt> attempts) {
+  Manifest manifest{next_serial_++, phases, job_.size(),        kept_.containers.size(),
+                    kept_.label,    {},     std::move(attempts)};
   for (const detail::KeptValue& value : kept_.values) value.save(manifest.values);
-  HeldCommit& commit = store_.commits[manifest.serial] = {manifest, job_.rank(), {}};
+  HeldCommit& commit = store_.commits[manifest.serial] = {manifest, job_.rank(), {}, {}};
   for (std::size_t shard = 0; shard < manifest.shards_per_rank(); ++shard) {
     commit.shards[manifest.first_shard(job_.rank(), 0) + shard] = {};
   }
@@ -111,9 +182,9 @@ void Keeper::save_container(HeldCommit& commit, std::size_t container) const {
 }
 
 void Keeper::save_containers(HeldCommit& commit) const {
-  for (std::size_t container = 0; container < kept_.containers.size(); ++container) {
-    save_container(commit, container);
-  }
+  // The last is the receipts, which a phase that is over no longer needs.
+  const std::size_t count = kept_.containers.size() - (commit.manifest.attempts.empty() ? 1 : 0);
+  for (std::size_t container = 0; container < count; ++container) save_container(commit, container);
 }
 
 void Keeper::send_copies(HeldCommit& commit) {
@@ -160,7 +231,10 @@ void Keeper::write_to_disk(const HeldCommit& commit) {
   if (job_.rank() == 0) directory_->remove_before(manifest.serial);
 }
 
-void Keeper::confirm(const HeldCommit& commit) {
+void Keeper::confirm(HeldCommit& commit) {
+  last_commit_ = &commit;
+  sent_at_last_commit_.clear();
+  for (const auto& kept : kept_.containers) sent_at_last_commit_.push_back(kept.updates_sent());
   store_.confirmed_phases = phases_ = commit.manifest.phases;
   store_.commits.erase(store_.commits.begin(), store_.commits.find(commit.manifest.serial));
 }

@@ -16,6 +16,8 @@ struct Candidate {
   Manifest manifest;
   /// By shard: who would deal it out.
   std::vector<Rank> dealers;
+  /// By origin.
+  std::map<Rank, Progress> salvaged;
 
   bool is_whole() const { return std::ranges::count(dealers, nobody) == 0; }
 };
@@ -30,8 +32,9 @@ Candidates find_candidates(std::span<const Inventory> by_rank) {
       Candidate& candidate = candidates[held.manifest.serial];
       candidate.manifest = held.manifest;
       candidate.dealers.resize(held.manifest.shard_count(), nobody);
+      if (held.salvaged) candidate.salvaged[held.origin] = *held.salvaged;
       for (const ShardId shard : held.shards) {
-        // Each deals its own, so that only the copies of the lost add to anyone's work.
+        // Each deals its own, since those may be salvaged and their copies are not.
         Rank& dealer = candidate.dealers.at(shard);
         if (dealer == nobody || held.manifest.origin_of(shard) == held.origin) dealer = rank;
       }
@@ -40,9 +43,24 @@ Candidates find_candidates(std::span<const Inventory> by_rank) {
   return candidates;
 }
 
+Attempt attempt_of(const Candidate& candidate) {
+  Attempt attempt{{}, candidate.manifest.ranks, {}};
+  for (Rank origin = 0; origin < attempt.ranks; ++origin) {
+    const auto found = candidate.salvaged.find(origin);
+    if (found == candidate.salvaged.end()) {
+      attempt.lost.push_back(origin);
+    } else if (found->second.rounds_done >= attempt.progress.rounds_done) {
+      // A round that was done for anyone has been applied by all (P3).
+      attempt.progress = found->second;
+    }
+  }
+  return attempt;
+}
+
 void take_from_memory(RestorePlan& plan, const Candidate& candidate) {
   plan.choice.source = Source::memory;
   plan.choice.manifest = candidate.manifest;
+  if (!candidate.salvaged.empty()) plan.choice.manifest.attempts.push_back(attempt_of(candidate));
   for (ShardId shard = 0; shard < candidate.dealers.size(); ++shard) {
     plan.tasks_by_rank[candidate.dealers[shard]].push_back({shard, {}});
   }
@@ -71,7 +89,7 @@ void take_from_disk(RestorePlan& plan, const WrittenCommit& commit) {
 Inventory take_inventory(const Store& store) {
   Inventory inventory{{}, store.confirmed_phases};
   for (const auto& [serial, held] : store.commits) {
-    inventory.commits.push_back({held.manifest, held.origin, {}});
+    inventory.commits.push_back({held.manifest, held.origin, {}, held.salvaged});
     for (const auto& [shard, bytes] : held.shards) inventory.commits.back().shards.push_back(shard);
   }
   return inventory;

@@ -19,8 +19,11 @@ struct Inventory {
     Manifest manifest;
     Rank origin = 0;
     std::vector<ShardId> shards;
+    std::optional<Progress> salvaged;
 
-    static auto fields(auto& self) { return std::tie(self.manifest, self.origin, self.shards); }
+    static auto fields(auto& self) {
+      return std::tie(self.manifest, self.origin, self.shards, self.salvaged);
+    }
   };
 
   std::vector<Commit> commits;

@@ -51,7 +51,7 @@ Status State::restore() {
 }
 
 Status State::commit() {
-  if (!was_restored_) throw MisuseError("commit: call restore() first, even in a new job");
+  require_restore("commit");
   return finish_phase_and([this] { keeper_->commit(); });
 }
 
@@ -67,6 +67,15 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
     if (phase() == current && commit() == Status::failed) break;
   }
   return has_failed_ ? Status::failed : Status::done;
+}
+
+Status State::run_feed(const detail::Feed& feed) {
+  require_restore("run_resumable");
+  return finish_phase_and([&] { keeper_->run_feed(updates_, feed); });
+}
+
+void State::require_restore(const char* call) const {
+  if (!was_restored_) throw MisuseError(concat(call, ": call restore() first, even in a new job"));
 }
 
 Status State::finish_phase_and(const std::function<void()>& step) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <tuple>
+#include <vector>
 
 #include "relay/base/rank.hpp"
 #include "relay/state/checkpoints.hpp"
@@ -22,6 +23,23 @@ constexpr std::size_t shards_per_part = 16;
 /// Shards are numbered by the rank that saved them, which is their origin, and then by container.
 using ShardId = std::uint64_t;
 
+/// How far a resumable phase has got.
+struct Progress {
+  std::uint64_t container = 0;
+  std::uint64_t slices = 0;
+  std::uint64_t rounds_done = 0;
+};
+
+/// A try at a resumable phase that failed, and whose work is in a commit.
+struct Attempt {
+  Progress progress;
+  Rank ranks = 0;
+  /// Their parts went back to how they were before it.
+  std::vector<Rank> lost;
+
+  static auto fields(auto& self) { return std::tie(self.progress, self.ranks, self.lost); }
+};
+
 /// The same in every process.
 struct Manifest {
   /// Later commits have higher ones, whether or not the earlier were done.
@@ -33,9 +51,12 @@ struct Manifest {
   std::uint64_t containers = 0;
   std::uint64_t label = 0;
   Bytes values;
+  /// At the phase that comes next, the oldest first.
+  std::vector<Attempt> attempts;
 
   static auto fields(auto& self) {
-    return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values);
+    return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
+                    self.attempts);
   }
 
   std::uint64_t shards_per_rank() const { return containers * shards_per_part; }
@@ -53,6 +74,8 @@ struct HeldCommit {
   Rank origin = 0;
   /// All of its own, and those copies that have arrived whole.
   std::map<ShardId, Bytes> shards;
+  /// Set if its own shards have been replaced, by what it had when a resumable phase failed.
+  std::optional<Progress> salvaged;
 };
 
 struct Store {

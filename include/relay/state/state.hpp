@@ -15,9 +15,11 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <utility>
 
 #include "relay/state/checkpoints.hpp"
+#include "relay/state/detail/feed.hpp"
 #include "relay/state/detail/kept.hpp"
 #include "relay/updates/updates.hpp"
 
@@ -53,6 +55,27 @@ class State {
   /// commits, unless the body has.
   [[nodiscard]] Status run(std::uint64_t end, const std::function<void(std::uint64_t)>& body);
 
+  /// Runs a whole phase and commits it. After a loss, the same call sends only what the survivors
+  /// lack. For each slice, one process calls make(slice, update), which must call
+  /// update(key, argument) with the same updates in the same order every time, in any process.
+  /// The container must not change in any other way between the last commit and the end of this.
+  template <typename Part, typename Operation, typename Argument>
+  [[nodiscard]] Status run_resumable(Container<Part, Operation, Argument>& container,
+                                     std::uint64_t slices, auto make) {
+    const auto send_slice = [&](std::uint64_t slice, std::span<detail::Skips> attempts) {
+      std::uint64_t sent = 0;
+      make(slice,
+           [&container, &sent, attempts](const typename Part::Key& key, const Argument& argument) {
+             if (detail::skip<Part>(attempts, key)) return;
+             container.update(key, argument);
+             ++sent;
+           });
+      return sent;
+    };
+    auto* const counts = detail::is_combining<Operation> ? nullptr : &container.applied_by_sender_;
+    return run_feed({&container.local(), slices, counts, send_slice});
+  }
+
  private:
   State(Checkpoints& checkpoints, Updates& updates, detail::Kept&& kept);
 
@@ -62,6 +85,8 @@ class State {
     return kept;
   }
 
+  Status run_feed(const detail::Feed& feed);
+  void require_restore(const char* call) const;
   Status finish_phase_and(const std::function<void()>& step);
 
   Updates& updates_;

@@ -63,10 +63,13 @@ class ArrayPart {
   detail::Place<Key> place_of(Key index) const {
     if (index >= quick_indices_) [[unlikely]] {
       if (index >= array_size_) reject(index);
-      return {static_cast<Rank>(index % ranks_), index / ranks_};
+      return {owner_among(ranks_, index), index / ranks_};
     }
     const Key local = by_ranks_.quotient_of(index);
     return {static_cast<Rank>(index - local * ranks_), local};
+  }
+  static Rank owner_among(std::uint64_t ranks, Key index) {
+    return static_cast<Rank>(index % ranks);
   }
   bool is_large() const { return memory_bytes() >= detail::huge_page_bytes; }
   detail::Whereabouts whereabouts_of(Key local) const { return {&values_[local], 0}; }

@@ -8,6 +8,7 @@
 #include <type_traits>
 #include <utility>
 #include <variant>
+#include <vector>
 
 #include "relay/updates/combiner.hpp"
 #include "relay/updates/detail/label.hpp"
@@ -16,6 +17,8 @@
 #include "relay/updates/operations.hpp"
 
 namespace relay {
+
+class State;
 
 namespace detail {
 
@@ -104,6 +107,7 @@ class Container {
                detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
                  const Arrivals<Update> batch = conveyor.pull_batch();
                  apply(batch, operation);
+                 if (!applied_by_sender_.empty()) count_senders(batch);
                  return !batch.empty();
                }}) {
     part_.walk_guard().attach(chute_);
@@ -119,6 +123,7 @@ class Container {
   template <typename Source>
   requires Item<typename Source::Value>
   friend class Gather;
+  friend class State;
 
   struct Update {
     Key local_key;
@@ -143,7 +148,14 @@ class Container {
     });
   }
 
+  [[gnu::noinline]] void count_senders(const Arrivals<Update> batch) {
+    std::uint64_t* const counts = applied_by_sender_.data();
+    for (const Arrival<Update>& arrival : batch) ++counts[arrival.from];
+  }
+
   Part part_;
+  /// Empty, except in a phase that a State can resume.
+  std::vector<std::uint64_t> applied_by_sender_;
   detail::TypedChute<Update> chute_;
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
 };

@@ -51,7 +51,10 @@ class HashMapPart {
   detail::WalkGuard& walk_guard() { return walk_guard_; }
 
   [[gnu::always_inline]] detail::Place<Key> place_of(const Key& key) const {
-    return {static_cast<Rank>((detail::hash_key(key) >> 32) * ranks_ >> 32), key};
+    return {owner_among(ranks_, key), key};
+  }
+  [[gnu::always_inline]] static Rank owner_among(std::uint64_t ranks, const Key& key) {
+    return static_cast<Rank>((detail::hash_key(key) >> 32) * ranks >> 32);
   }
 
   bool is_large() const { return table_.is_large(); }

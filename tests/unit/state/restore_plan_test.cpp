@@ -9,7 +9,8 @@ namespace {
 
 /// Of a job of two, in which a commit's serial is also its number of phases.
 Inventory::Commit held_by(Rank origin, std::uint64_t serial, std::size_t shards) {
-  Inventory::Commit commit{{serial, serial, 2, 1, 0, {}}, origin, std::vector<ShardId>(shards)};
+  Inventory::Commit commit{
+      {serial, serial, 2, 1, 0, {}, {}}, origin, std::vector<ShardId>(shards), {}};
   std::iota(commit.shards.begin(), commit.shards.end(), 0);
   return commit;
 }
@@ -48,6 +49,15 @@ TEST(RestorePlan, EachSurvivorDealsOutItsOwnShards) {
       EXPECT_EQ(plan.choice.manifest.origin_of(task.shard), rank);
     }
   }
+}
+
+TEST(RestorePlan, AnOriginThatSalvagedNothingCountsAsLostInTheAttempt) {
+  std::vector<Inventory> by_rank{{{held_by(0, 4, all)}, 4}, {{held_by(1, 4, all)}, 4}};
+  EXPECT_TRUE(plan_for(by_rank).choice.manifest.attempts.empty());
+  by_rank[1].commits[0].salvaged = Progress{.rounds_done = 3};
+  const Attempt attempt = plan_for(by_rank).choice.manifest.attempts.at(0);
+  EXPECT_EQ(attempt.lost, std::vector{0});
+  EXPECT_EQ(attempt.progress.rounds_done, 3U);
 }
 
 }  // namespace

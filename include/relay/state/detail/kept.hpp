@@ -24,6 +24,10 @@ struct KeptContainer {
   std::function<void(Reader shard, std::span<Bytes> by_owner)> deal;
   /// Takes in what was dealt to this process.
   std::function<void(Reader entries)> load;
+  /// Tells it from the others.
+  const void* part = nullptr;
+  /// Of all time, from this process.
+  std::function<std::uint64_t()> updates_sent = [] { return 0; };
 };
 
 struct KeptValue {
@@ -104,7 +108,8 @@ void keep(Kept& kept, const Job& job, Container<Part, Operation, Argument>& cont
       value = entries.take<Value>();
     }
   };
-  kept.containers.push_back({save, deal, load});
+  const auto updates_sent = [&container] { return container.statistics().pushed; };
+  kept.containers.push_back({save, deal, load, &part, updates_sent});
 
   std::uint64_t size = 0;
   if constexpr (std::same_as<Part, ArrayPart<Value>>) size = part.array_size();
