@@ -12,4 +12,5 @@ function(add_state_tests file)
 endfunction()
 
 add_state_tests(memory OneLossAtATime LossesInARestore TooManyLosses Misuse PlantedErrors)
+add_state_tests(resume Resuming OnlyWhatIsMissing Misuse)
 add_state_tests(directory NewJobs BadFiles FullDisk)

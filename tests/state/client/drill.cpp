@@ -1,5 +1,6 @@
 #include "drill.hpp"
 
+#include <algorithm>
 #include <csignal>
 #include <ctime>
 #include <sstream>
@@ -43,7 +44,7 @@ relay::Status Drill::run_step(const std::string& step, const std::function<relay
   const auto began = std::chrono::steady_clock::now();
   Seconds& duration = last_durations_.try_emplace(step, 0.005).first->second;
   const bool is_fatal = fate_ && fate_->step == step && --fate_->steps_left < 0;
-  if (is_fatal) die_after(duration * (fate_->steps_left + 1));
+  if (is_fatal && step != "resumable") die_after(duration * (fate_->steps_left + 1));
 
   const relay::Status status = body();
   // A failure may reach one of a node's victims before that one has come to its step.
@@ -55,6 +56,15 @@ relay::Status Drill::run_step(const std::string& step, const std::function<relay
     was_restored_ = true;
   }
   return status;
+}
+
+void Drill::note_progress(double share_of_updates) {
+  constexpr double last_share = 0.9;
+  if (!fate_ || fate_->steps_left >= 0) return;
+  const double when = fate_->steps_left + 1;
+  if (share_of_updates < std::min(when, last_share)) return;
+  if (when <= last_share) std::raise(SIGKILL);
+  die_after(last_durations_["resumable"] * (when - last_share) * 5);
 }
 
 }  // namespace client

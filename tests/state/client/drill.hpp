@@ -14,14 +14,16 @@ namespace client {
 
 class Drill {
  public:
-  /// One fault for each generation, as "STEP WHEN UNIT NUMBER...". The step is `restore`, `update`
-  /// or `commit`. WHEN counts such steps of the generation: 1.5 is halfway through the second. The
-  /// unit is `rank` or `node`, and its numbers are taken modulo how many there are.
+  /// One fault for each generation, as "STEP WHEN UNIT NUMBER...". The step is `restore`, `update`,
+  /// `commit` or `resumable`. WHEN counts such steps of the generation: 1.5 is halfway through the
+  /// second. The unit is `rank` or `node`, and its numbers are taken modulo how many there are.
   explicit Drill(std::vector<std::string> faults) : faults_(std::move(faults)) {}
 
   void begin_generation(const relay::Job& job);
   /// A victim does not outlive its step, however fast that goes.
   relay::Status run_step(const std::string& step, const std::function<relay::Status()>& body);
+  /// In a resumable step, WHEN goes by this and not by the clock. Past 0.9, a timer takes over.
+  void note_progress(double share_of_updates);
 
  private:
   using Seconds = std::chrono::duration<double>;

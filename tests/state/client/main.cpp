@@ -18,6 +18,7 @@ struct Settings {
   relay::CheckpointOptions checkpoints;
   std::vector<std::string> faults;
   std::string plant;
+  bool resumes = false;
 };
 
 /// In one write, so that lines stay whole and outlive the process.
@@ -36,7 +37,7 @@ class Client {
   Status attempt(const relay::Job& job) {
     drill_.begin_generation(job);
     relay::Updates updates{job};
-    Program program{updates};
+    Program program{updates, settings_.resumes};
     relay::Checkpoints forgetful{settings_.checkpoints};
     int number = settings_.plant == "unequal" ? job.rank() / 2 : 0;
     relay::Array<int> resized{updates, settings_.plant == "resized" ? 2U : 1U};
@@ -54,10 +55,12 @@ class Client {
 
     const auto restore = [&] { return told(job, "restored", state, state.restore()); };
     if (drill_.run_step("restore", restore) == Status::failed) return Status::failed;
-    say(job, "checked", state.phase(), program.find_error(state.phase()));
+    // A resumable phase may have left some of its updates, so then only its end is checked.
+    if (!settings_.resumes) say(job, "checked", state.phase(), program.find_error(state.phase()));
     if (settings_.plant == "repeat" && job.generation() > 0) program.sums.add(0, 1);
 
     const Status status = state.run(settings_.phases, [&](std::uint64_t phase) {
+      if (settings_.resumes) return run_resumable(program, state);
       const auto update = [&] {
         program.update(phase);
         return updates.finish();
@@ -72,6 +75,31 @@ class Client {
   }
 
  private:
+  void run_resumable(Program& program, relay::State& state) {
+    const relay::Job& job = program.job;
+    const bool is_planted = job.generation() > 0;
+    if (is_planted && settings_.plant == "other-phase") return;
+    const bool is_unsteady = is_planted && settings_.plant == "unsteady";
+
+    // Victims also die by the count of their updates, which does not depend on the machine's speed.
+    std::uint64_t made = 0;
+    const auto before_update = [&] {
+      if (++made % 50 == 0) program.updates.progress();
+      drill_.note_progress(static_cast<double>(made * job.size()) / Program::updates_per_phase());
+      return !is_unsteady || made % 2 == 0;
+    };
+    const auto sent = [&] {
+      return program.sums.statistics().pushed + program.lists.statistics().pushed;
+    };
+    const std::uint64_t sent_before = sent();
+    const auto run = [&] {
+      return told(job, "committed", state,
+                  program.run_resumable(state.phase(), state, before_update));
+    };
+    if (drill_.run_step("resumable", run) == Status::failed) return;
+    say(job, "sent", state.phase(), std::to_string(sent() - sent_before));
+  }
+
   static Status told(const relay::Job& job, const char* event, relay::State& state, Status status) {
     if (status == Status::done) say(job, event, state.phase());
     return status;
@@ -92,7 +120,9 @@ int main(int argc, char** argv) {
   app.add_option("--copies", settings.checkpoints.copies);
   app.add_option("--directory", settings.checkpoints.directory);
   app.add_option("--fault", settings.faults, "See drill.hpp");
-  app.add_option("--plant", settings.plant, "forget, repeat, unequal, resized or open-phase");
+  app.add_flag("--resumable", settings.resumes);
+  app.add_option("--plant", settings.plant,
+                 "forget, repeat, unequal, resized, open-phase, other-phase or unsteady");
   CLI11_PARSE(app, argc, argv);
 
   try {

@@ -12,6 +12,8 @@ constexpr std::uint64_t slices = 97;
 constexpr std::uint64_t slice_updates = 300;
 constexpr std::uint64_t array_size = 100'003;
 
+enum Turn { of_lists, of_sums, of_counts, turns };
+
 /// An update's number has its phase, its slice and its place in that, from the top down.
 void for_each_update(std::uint64_t phase, std::uint64_t slice, auto visit) {
   for (std::uint64_t place = 0; place < slice_updates; ++place) {
@@ -39,15 +41,18 @@ char letter_of(std::uint64_t phase) {
 }
 
 struct SerialAnswer {
-  explicit SerialAnswer(std::uint64_t phases) {
+  SerialAnswer(std::uint64_t phases, bool takes_turns) {
     for (std::uint64_t index = 0; index < array_size; ++index) sums[index] = first_value(index);
     for (std::uint64_t phase = 0; phase < phases; ++phase) {
+      const auto has_turn = [&](std::uint64_t turn) {
+        return !takes_turns || phase % turns == turn;
+      };
       diary += letter_of(phase);
       for (std::uint64_t slice = 0; slice < slices; ++slice) {
         for_each_update(phase, slice, [&](std::uint64_t number, std::uint64_t random) {
-          sums[random % array_size] += random;
-          ++counts[count_key(random)];
-          lists[list_key(random)].push_back(number);
+          if (has_turn(of_sums)) sums[random % array_size] += random;
+          if (has_turn(of_counts)) ++counts[count_key(random)];
+          if (has_turn(of_lists)) lists[list_key(random)].push_back(number);
         });
       }
     }
@@ -80,8 +85,13 @@ bool has_its_part_of(const auto& expected, const auto& map, relay::Rank rank, au
 
 }  // namespace
 
-Program::Program(relay::Updates& updates)
-    : job(updates.job()), sums(updates, array_size), counts(updates), lists(updates) {
+Program::Program(relay::Updates& phases, bool in_turn)
+    : updates(phases),
+      job(updates.job()),
+      takes_turns(in_turn),
+      sums(updates, array_size),
+      counts(updates),
+      lists(updates) {
   sums.local().fill(first_value);
 }
 
@@ -96,8 +106,32 @@ void Program::update(std::uint64_t phase) {
   }
 }
 
+relay::Status Program::run_resumable(std::uint64_t phase, relay::State& state,
+                                     const std::function<bool()>& before_update) {
+  diary += letter_of(phase);
+  const auto feed = [&](auto& container, auto update_of) {
+    return state.run_resumable(container, slices, [&](std::uint64_t slice, auto update) {
+      for_each_update(phase, slice, [&](std::uint64_t number, std::uint64_t random) {
+        if (before_update()) std::apply(update, update_of(number, random));
+      });
+    });
+  };
+  using Word = std::uint64_t;
+  if (phase % turns == of_sums) {
+    return feed(sums, [](Word, Word random) { return std::pair{random % array_size, random}; });
+  }
+  if (phase % turns == of_counts) {
+    return feed(counts, [](Word, Word random) { return std::pair{count_key(random), Word{1}}; });
+  }
+  return feed(lists, [](Word number, Word random) { return std::pair{list_key(random), number}; });
+}
+
+std::uint64_t Program::updates_per_phase() {
+  return slices * slice_updates;
+}
+
 std::string Program::find_error(std::uint64_t phases) const {
-  const SerialAnswer answer{phases};
+  const SerialAnswer answer{phases, takes_turns};
   std::string error;
   sums.local().for_each([&](std::uint64_t index, std::uint64_t sum) {
     if (sum != answer.sums[index]) error = "sums ";
