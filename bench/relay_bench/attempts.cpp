@@ -10,6 +10,7 @@
 #include "common/job_failed.hpp"
 #include "relay_bench/figures.hpp"
 #include "relay_bench/output.hpp"
+#include "relay_bench/resumable_run.hpp"
 #include "relay_bench/timed_run.hpp"
 
 namespace bench {
@@ -33,7 +34,7 @@ class Attempts {
 
   Outcome run() && {
     try {
-      if (settings_.recover) {
+      if (settings_.recover || settings_.resume) {
         try_with_recovery();
       } else {
         try_phase();
@@ -65,7 +66,8 @@ class Attempts {
     outcome_.nodes = job_.node_count();
     outcome_.generation = job_.generation();
     try {
-      const TimedRun run = run_timed_epochs(job_, settings_, outcome_.seed);
+      const TimedRun run = settings_.resume ? resumable_.attempt(job_, outcome_.seed)
+                                            : run_timed_epochs(job_, settings_, outcome_.seed);
       Exchange exchange{job_, settings_.conveyor};
       if (job_.generation() > 0) share_losses(exchange);
       outcome_.figures = verify_and_add_up(exchange, settings_, run);
@@ -110,6 +112,7 @@ class Attempts {
 
   relay::Job& job_;
   const Settings& settings_;
+  ResumableRun resumable_{settings_};
   Outcome outcome_;
 };
 

@@ -45,6 +45,8 @@ std::vector<Seconds> durations_by_clock(const std::vector<Account>& accounts) {
   };
   std::map<std::uint64_t, Interval> intervals;
   for (const Account& account : accounts) {
+    // A newcomer may have come after a resumed phase had ended.
+    if (account.last_done == Clock::time_point{}) continue;
     Interval& interval = intervals[account.clock_identity];
     interval.start = std::min(interval.start, account.first_push);
     interval.end = std::max(interval.end, account.last_done);
@@ -69,9 +71,8 @@ bool got_exactly_its_items(Exchange& exchange, const TimedRun& run) {
 }
 
 /// Whether every process was heard from and is right, and no update is missing from the total.
-bool is_job_right(const std::vector<Account>& accounts, std::uint64_t pulled,
-                  const Settings& settings, int job_size) {
-  const std::uint64_t pushed = settings.items * settings.epochs * settings.senders(job_size);
+bool is_job_right(const std::vector<Account>& accounts, std::uint64_t pulled, std::uint64_t pushed,
+                  int job_size) {
   if (std::ssize(accounts) != job_size || pulled != pushed) {
     print_notice(fmt::format("verification failed: {} of {} processes account for {} of {} updates",
                              accounts.size(), job_size, pulled, pushed));
@@ -129,8 +130,9 @@ Figures verify_and_add_up(Exchange& exchange, const Settings& settings, const Ti
     }
   }
 
+  const std::uint64_t pushed = settings.items * settings.epochs * run.senders;
   const std::vector<int> verdict{job.rank() == 0 &&
-                                 is_job_right(accounts, figures.updates, settings, job.size())};
+                                 is_job_right(accounts, figures.updates, pushed, job.size())};
   figures.verified = exchange.broadcast(verdict) == std::vector{1} && own.is_right;
   return figures;
 }

@@ -1,7 +1,8 @@
 // relay-bench runs the main job through Relay's public interface, and verifies it.
 //
 // A phase has two parts, each with a conveyor of its own and never both at once: the timed epochs
-// (timed_run.hpp), then verification (figures.hpp). attempts.hpp redoes it after a loss.
+// (timed_run.hpp), then verification (figures.hpp). attempts.hpp redoes it after a loss,
+// or resumes it (resumable_run.hpp).
 #include <cstdlib>
 #include <exception>
 #include <filesystem>

@@ -64,7 +64,8 @@ void print_table(const Settings& settings, const Outcome& outcome) {
   print_row("memory", "at most " + in_mebibytes(figures.max_bytes_per_process) + " a process");
   if (outcome.nodes > 1) print_row("network", in_mebibytes(figures.wire_bytes));
   if (!outcome.lost.empty()) {
-    print_row("lost", fmt::format("{} (the phase was redone)", fmt::join(outcome.lost, ", ")));
+    print_row("lost", fmt::format("{} (the phase was {})", fmt::join(outcome.lost, ", "),
+                                  settings.resume ? "resumed" : "redone"));
   }
   print_row("verified", figures.verified
                             ? fmt::format("yes: {} arrived exactly once{}",
@@ -122,7 +123,8 @@ void print_json(const Settings& settings, const Outcome& outcome) {
                    {"pattern", name_of(settings.pattern)},
                    {"work", name_of(settings.work)},
                    {"values", name_of(settings.values)},
-                   {"combine", settings.combine}});
+                   {"combine", settings.combine},
+                   {"resume", settings.resume}});
   fmt::print("{}", as_line(json));
 }
 

@@ -41,6 +41,9 @@ void add_run_options(CLI::App& app, Settings& settings) {
       ->excludes(spans, latency, order);
   app.add_flag("--recover", settings.recover,
                "After a loss, regroup and redo the phase from the start, up to 20 times");
+  app.add_flag("--resume", settings.resume,
+               "After a loss, regroup and redo only what is missing of the original phase")
+      ->excludes(spans, latency, order, "--combine", "--recover");
   app.add_flag("--json", settings.json, "Print the job's figures as one line of JSON");
   app.add_option("--report-dir", settings.report_dir,
                  "Every process writes its outcome to DIR/RANK.json as it ends")
@@ -64,6 +67,12 @@ void check_combination(const Settings& settings) {
   if (settings.values == Values::one && !is_plain_table) {
     throw CLI::ValidationError(
         "--values", "one takes 16-byte updates and table work, without hot-keys or --combine");
+  }
+  if (settings.resume &&
+      (!is_plain_table || settings.values == Values::one || settings.epochs > 1)) {
+    throw CLI::ValidationError(
+        "--resume",
+        "it takes one epoch of random 16-byte updates and table work, without hot-keys");
   }
   if (settings.latency && settings.item_bytes < 16) {
     throw CLI::ValidationError("--latency", "an item needs 16 bytes or more to carry a time");

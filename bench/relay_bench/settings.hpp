@@ -32,6 +32,7 @@ struct Settings : Workload {
   bool lone = false;
   bool combine = false;
   bool recover = false;
+  bool resume = false;
 
   bool json = false;
   std::filesystem::path report_dir;  ///< Empty for no reports.

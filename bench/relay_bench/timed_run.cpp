@@ -61,6 +61,7 @@ class Runner {
       while (auto stray = conveyor.pull()) result_.got.note(stray->item.key());
     }
 
+    result_.senders = settings_.senders(job_.size());
     result_.got.checksum = work_.checksum();
     result_.got.order = probes_.sealed_order();
     result_.waits = probes_.waits();

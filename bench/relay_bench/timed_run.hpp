@@ -18,6 +18,7 @@ struct TimedRun {
   Clock::time_point first_push;
   Clock::time_point last_done;
   relay::Statistics statistics;  ///< Its wire_bytes cover the timed epochs only.
+  int senders = 0;               ///< How many processes' updates the phase has.
   WaitHistogram waits;
   Tally got;
   std::vector<Tally> sent;  ///< By target.

@@ -1,0 +1,129 @@
+#include "relay_bench/resumable_run.hpp"
+
+#include <cstdlib>
+#include <random>
+#include <variant>
+
+#include "common/exchange.hpp"
+#include "relay/state/state.hpp"
+#include "relay_bench/output.hpp"
+#include "workload/patterns.hpp"
+
+namespace bench {
+namespace {
+
+std::uint64_t experiment(const char* name, std::uint64_t otherwise) {
+  const char* const text = std::getenv(name);
+  return text == nullptr ? otherwise : std::strtoull(text, nullptr, 10);
+}
+
+const std::uint64_t entries_per_process = experiment("BENCH_ENTRIES", 65536);
+const std::uint64_t slices_per_process = experiment("BENCH_SLICES", 32);
+
+/// The low bits of an entry count the updates that were added to it.
+constexpr std::uint64_t count_mask = (1 << 24) - 1;
+
+/// Slice s is a piece of the stream of launch rank s % processes.
+template <typename Pattern>
+struct Slices {
+  std::uint64_t count() const { return slices_per_process * processes; }
+
+  /// Calls update(index, amount). Before any loss, an index is at the rank that the pattern says.
+  [[gnu::flatten]] void make(std::uint64_t slice, auto update) const {
+    const std::uint64_t length = (items + slices_per_process - 1) / slices_per_process;
+    KeyStream stream{seed, static_cast<int>(slice % processes), items};
+    stream.take(slice / processes * length);
+    const Pattern targets = pattern;
+    const std::uint64_t stride = processes;
+    const std::uint64_t mask = entries_per_process - 1;
+    for (KeyStream keys = stream.take(length); !keys.empty(); keys.pop()) {
+      const auto item = Update<16>::from_key(keys.front());
+      update((item.key() & mask) * stride + targets.owner(item.key()),
+             (item.value() & ~count_mask) | 1);
+    }
+  }
+
+  Pattern pattern;
+  std::uint64_t seed;
+  std::uint64_t processes;
+  std::uint64_t items;
+};
+
+void require_done(relay::Status status, const relay::Job& job) {
+  if (status == relay::Status::failed) throw JobFailed(job.failure().value());
+}
+
+void note(Tally& tally, std::uint64_t index, std::uint64_t amount) {
+  tally.count += amount & count_mask;
+  tally.checksum += weigh(index, amount);
+}
+
+}  // namespace
+
+TimedRun ResumableRun::run(const relay::Job& job, const auto& slices) {
+  // An index has bytes that would pack, and the main job's items have none.
+  relay::UpdateOptions options{settings_.conveyor};
+  options.conveyor.packing = false;
+  relay::Updates updates{job};
+  relay::Array<std::uint64_t> table{updates, entries_per_process * slices.processes, options};
+  relay::State state{checkpoints_, updates, table};
+  require_done(state.restore(), job);
+
+  const auto make = [&](std::uint64_t slice, auto update) { slices.make(slice, update); };
+  if (const std::uint64_t commits = experiment("BENCH_COMMITS", 0); state.phase() < commits) {
+    if (!first_push_) first_push_ = Clock::now();
+    const auto run_part = [&](std::uint64_t part) {
+      const std::uint64_t end = slices.count() * (part + 1) / commits;
+      for (std::uint64_t slice = slices.count() * part / commits + job.rank(); slice < end;
+           slice += job.size()) {
+        make(slice, [&](std::uint64_t index, std::uint64_t amount) { table.add(index, amount); });
+      }
+    };
+    require_done(state.run(commits, run_part), job);
+    last_done_ = Clock::now();
+  }
+  if (state.phase() == 0) {
+    if (!first_push_) first_push_ = Clock::now();
+    require_done(state.run_resumable(table, slices.count(), make), job);
+    last_done_ = Clock::now();
+  }
+  TimedRun result{.first_push = first_push_.value_or(last_done_),
+                  .last_done = last_done_,
+                  .statistics = table.statistics(),
+                  .senders = static_cast<int>(slices.processes),
+                  .sent = std::vector<Tally>(job.size())};
+  // Where processes share cores, an early start on verification would delay the others' `done`.
+  require_done(updates.finish(), job);
+
+  table.local().for_each(
+      [&](std::uint64_t index, std::uint64_t sum) { note(result.got, index, sum); });
+  for (std::uint64_t slice = job.rank(); slice < slices.count(); slice += job.size()) {
+    if (auto failure = job.failure()) throw JobFailed(*failure);
+    make(slice, [&](std::uint64_t index, std::uint64_t amount) {
+      note(result.sent[table.owner(index)], index, amount);
+    });
+  }
+  return result;
+}
+
+TimedRun ResumableRun::attempt(const relay::Job& job, std::optional<std::uint64_t>& seed) {
+  launch_ = agree_on_launch(job);
+  seed = launch_->seed;
+  if (job.rank() == 0 && job.generation() == 0) print_heading(job, settings_, *seed);
+  const auto run_with = [&]<typename Pattern>(const Pattern& pattern) {
+    const auto processes = static_cast<std::uint64_t>(launch_->processes);
+    return run(job, Slices<Pattern>{pattern, *seed, processes, settings_.items});
+  };
+  return std::visit(run_with, make_pattern(settings_.pattern, launch_->processes));
+}
+
+/// The array's size follows from it, so a newcomer must have it before the restore.
+ResumableRun::Launch ResumableRun::agree_on_launch(const relay::Job& job) const {
+  Exchange exchange{job, settings_.conveyor};
+  std::vector<Launch> known =
+      exchange.gather(launch_ ? std::vector{*launch_} : std::vector<Launch>{});
+  known.push_back({settings_.seed.value_or(std::random_device{}()), job.size()});
+  return exchange.broadcast(std::vector{known.front()}).front();
+}
+
+}  // namespace bench
