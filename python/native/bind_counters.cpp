@@ -6,6 +6,7 @@
 
 #include "bindings.hpp"
 #include "buffers.hpp"
+#include "phases.hpp"
 #include "relay/updates/array.hpp"
 #include "relay/updates/hash_map.hpp"
 #include "session.hpp"
@@ -14,42 +15,6 @@ namespace relay::python {
 namespace {
 
 namespace py = pybind11;
-
-/// The containers go when their Updates does. Every one of them takes part in every phase, so the
-/// garbage collector must not drop one in some processes and keep it in others.
-struct Phases {
-  explicit Phases(const Job& job) : updates(job) {}
-
-  void throw_if_failed() const {
-    if (updates.failure()) throw JobFailed{*updates.failure()};
-  }
-
-  void progress() {
-    updates.progress();
-    throw_if_failed();
-  }
-
-  Updates updates;
-  std::vector<std::shared_ptr<void>> containers;
-};
-
-struct UpdatesHandle {
-  explicit UpdatesHandle(const JobHandle& job)
-      : session(job.session), phases(session->make<Phases>(job.job)) {}
-
-  void finish() const {
-    session->wait_for([shared = phases] {
-      if (shared->updates.finish() == Status::failed) shared->throw_if_failed();
-    });
-  }
-
-  void progress() const {
-    session->call([&] { phases->progress(); });
-  }
-
-  Session* session;
-  std::shared_ptr<Phases> phases;
-};
 
 /// An array that can be handed to Python whole, without a turn or a copy.
 template <typename T>
@@ -76,6 +41,7 @@ class CountersHandle {
       const auto container =
           std::make_shared<Container>(phases->updates, extent..., UpdateOptions{options});
       phases->containers.push_back(container);
+      detail::keep(phases->kept, phases->updates.job(), *container);
       return container.get();
     });
   }

@@ -17,5 +17,6 @@ struct JobFailed {
 void bind_job(pybind11::module_& module);
 void bind_conveyor(pybind11::module_& module);
 void bind_counters(pybind11::module_& module);
+void bind_state(pybind11::module_& module);
 
 }  // namespace relay::python

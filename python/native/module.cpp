@@ -44,4 +44,5 @@ PYBIND11_MODULE(_native, module) {
   bind_job(module);
   bind_conveyor(module);
   bind_counters(module);
+  bind_state(module);
 }

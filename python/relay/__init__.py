@@ -12,9 +12,10 @@ from relay.conveyor import Arrivals, Conveyor, Statistics
 from relay.counters import Array, Entries, HashMap, Updates
 from relay.errors import Error, JobFailed, MisuseError, NotAdmitted, RegroupRefused, StartupError
 from relay.job import Job
+from relay.state import Checkpoints, State
 
 __all__ = [
-    "Array", "Arrivals", "Conveyor", "Entries", "Error", "HashMap", "Job", "JobFailed",
-    "MisuseError", "NotAdmitted", "RegroupRefused", "StartupError", "Statistics", "Updates",
-    "__version__",
+    "Array", "Arrivals", "Checkpoints", "Conveyor", "Entries", "Error", "HashMap", "Job",
+    "JobFailed", "MisuseError", "NotAdmitted", "RegroupRefused", "StartupError", "State",
+    "Statistics", "Updates", "__version__",
 ]

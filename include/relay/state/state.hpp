@@ -37,6 +37,8 @@ class State {
   template <typename... Things>
   State(Checkpoints& checkpoints, Updates& updates, Things&... things)
       : State(checkpoints, updates, list(updates.job(), things...)) {}
+  /// For bindings, which learn only at run time what is kept.
+  State(Checkpoints& checkpoints, Updates& updates, detail::Kept&& kept);
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State();
@@ -77,8 +79,6 @@ class State {
   }
 
  private:
-  State(Checkpoints& checkpoints, Updates& updates, detail::Kept&& kept);
-
   static detail::Kept list([[maybe_unused]] const Job& job, auto&... things) {
     detail::Kept kept;
     (detail::keep(kept, job, things), ...);

@@ -1,0 +1,52 @@
+// What Python holds of an Updates, which its counters and its State share.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "bindings.hpp"
+#include "relay/state/detail/kept.hpp"
+#include "relay/updates/updates.hpp"
+#include "session.hpp"
+
+namespace relay::python {
+
+/// The containers go when their Updates does. Every one of them takes part in every phase, so the
+/// garbage collector must not drop one in some processes and keep it in others.
+struct Phases {
+  explicit Phases(const Job& job) : updates(job) {}
+
+  void throw_if_failed() const {
+    if (updates.failure()) throw JobFailed{*updates.failure()};
+  }
+
+  void progress() {
+    updates.progress();
+    throw_if_failed();
+  }
+
+  Updates updates;
+  std::vector<std::shared_ptr<void>> containers;
+  /// All of them, for a State.
+  detail::Kept kept;
+};
+
+struct UpdatesHandle {
+  explicit UpdatesHandle(const JobHandle& job)
+      : session(job.session), phases(session->make<Phases>(job.job)) {}
+
+  void finish() const {
+    session->wait_for([shared = phases] {
+      if (shared->updates.finish() == Status::failed) shared->throw_if_failed();
+    });
+  }
+
+  void progress() const {
+    session->call([&] { phases->progress(); });
+  }
+
+  Session* session;
+  std::shared_ptr<Phases> phases;
+};
+
+}  // namespace relay::python

@@ -1,0 +1,60 @@
+"""Counters and values come back after a loss, and in a new job."""
+
+import unittest
+
+from harness import run
+from programs import temporary_folder
+
+
+def count(end, victims, directory):
+    checkpoints = relay.Checkpoints(directory=directory)
+    begun = []
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        sums = relay.Array(updates, 1001, np.float64)
+        counts = relay.HashMap(updates)
+        state = relay.State(checkpoints, updates, diary=[])
+        for number in state.phases(end):
+            begun.append(number)
+            state.values["diary"].append(number)
+            share = np.arange(job.rank, 1001, job.size)
+            sums.add(share, share / 2)
+            counts.add(share % 10 + 10 * number)
+            if number == 2 and launch_rank in victims:
+                os.kill(os.getpid(), signal.SIGKILL)
+        assert (sums.local == end * sums.local_indices / 2).all()
+        assert state.values == {"diary": list(range(end))}
+        keys, values = counts.local_entries()
+        assert (values == 100 + (keys % np.uint64(10) == 0)).all()
+        return len(keys)
+
+    try:
+        return relay.Job.join().run_with_recovery(attempt), begun
+    except relay.JobFailed as failure:
+        return str(failure)
+
+
+class State(unittest.TestCase):
+    def assert_right(self, outcome, size, end, begun):
+        self.assertEqual([result[1] for result in outcome.results.values()], [begun] * size)
+        self.assertEqual(sum(result[0] for result in outcome.results.values()), 10 * end)
+
+    def test_a_lost_node_costs_one_phase(self):
+        outcome = run(count, 4, [0, 1], None, processes=6, nodes=3)
+        self.assert_right(outcome, size=4, end=4, begun=[0, 1, 2, 2, 3])
+
+    def test_a_new_job_of_another_size_goes_on(self):
+        directory = str(temporary_folder(self))
+        run(count, 4, [0, 1, 2, 3], directory)
+        self.assert_right(run(count, 4, [], directory, processes=3), size=3, end=4, begun=[2, 3])
+
+    def test_all_are_told_when_it_is_gone(self):
+        results = run(count, 4, [0, 1], None, processes=5, nodes=5).results
+        self.assertEqual(sorted(results), [2, 3, 4])
+        for message in results.values():
+            self.assertIn("the committed state is gone", message)
+
+
+if __name__ == "__main__":
+    unittest.main()
