@@ -63,8 +63,10 @@ class StateHandle {
 
 void bind_state(py::module_& module) {
   py::class_<Checkpoints, std::shared_ptr<Checkpoints>>(module, "Checkpoints")
-      .def(py::init([](int copies, const std::string& directory, const ConveyorOptions& options) {
-        return std::make_shared<Checkpoints>(CheckpointOptions{copies, directory, options});
+      .def(py::init([](int copies, const std::string& directory, bool may_start_afresh,
+                       const ConveyorOptions& options) {
+        return std::make_shared<Checkpoints>(
+            CheckpointOptions{copies, directory, may_start_afresh, options});
       }));
   py::class_<StateHandle>(module, "State")
       .def(py::init<const std::shared_ptr<Checkpoints>&, const UpdatesHandle&>())

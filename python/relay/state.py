@@ -10,12 +10,14 @@ class Checkpoints:
     """Holds the commits. Make it outside the function that Job.run_with_recovery() retries.
 
     `copies` is on how many other nodes a commit is held. With a `directory`, which all processes
-    must share, a new job goes on from the last commit. The other options are those of Conveyor.
+    must share, a new job goes on from the last commit. With `may_start_afresh`, a commit that is
+    gone is no error, and the phases start again. The other options are those of Conveyor.
     """
 
-    def __init__(self, *, copies=1, directory=None, **options):
+    def __init__(self, *, copies=1, directory=None, may_start_afresh=False, **options):
         path = b"" if directory is None else os.fsencode(directory)
-        self._native = _native.Checkpoints(copies, path, _arguments.conveyor_options(**options))
+        self._native = _native.Checkpoints(copies, path, may_start_afresh,
+                                           _arguments.conveyor_options(**options))
 
 
 class State:

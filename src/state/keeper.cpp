@@ -30,7 +30,7 @@ void Keeper::restore() {
   }
   std::vector<Bytes> orders_by_rank;
   if (job_.rank() == 0) {
-    const RestorePlan plan = plan_restore(inventories, directory_);
+    const RestorePlan plan = plan_restore(inventories, directory_, store_.options.may_start_afresh);
     for (const auto& tasks : plan.tasks_by_rank) {
       orders_by_rank.push_back(encode(plan.choice) + encode(tasks));
     }

@@ -96,7 +96,7 @@ Inventory take_inventory(const Store& store) {
 }
 
 RestorePlan plan_restore(std::span<const Inventory> by_rank,
-                         const std::optional<Directory>& directory) {
+                         const std::optional<Directory>& directory, bool may_start_afresh) {
   const Candidates candidates = find_candidates(by_rank);
   RestorePlan plan;
   plan.tasks_by_rank.resize(by_rank.size());
@@ -112,9 +112,11 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
     take_from_memory(plan, candidate);
     return plan;
   }
-  if (const auto written = directory ? directory->newest() : std::nullopt)
+  if (const auto written = directory ? directory->newest() : std::nullopt) {
     take_from_disk(plan, *written);
+  }
 
+  if (may_start_afresh) return plan;
   if (!confirmed && !directory) report_gone("all the processes that knew of it have been lost");
   if (plan.choice.manifest.phases < confirmed) {
     report_gone(

@@ -61,8 +61,8 @@ struct RestorePlan {
 };
 
 /// Takes the newest commit that is whole in memory, or else the directory's. Throws Error if that
-/// would undo a phase that has been confirmed.
+/// would undo a phase that has been confirmed, unless the program may start afresh.
 RestorePlan plan_restore(std::span<const Inventory> by_rank,
-                         const std::optional<Directory>& directory);
+                         const std::optional<Directory>& directory, bool may_start_afresh);
 
 }  // namespace relay::state

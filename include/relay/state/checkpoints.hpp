@@ -21,6 +21,9 @@ struct CheckpointOptions {
   /// If set, a commit is also written here, and a new job goes on from it. Every process must see
   /// the same directory, and one job at a time may use it.
   std::filesystem::path directory;
+  /// For a program that can make everything again: if the last commit is gone, a restore finds
+  /// nothing, as in a new job, instead of failing.
+  bool may_start_afresh = false;
   /// For the conveyor that carries the copies.
   ConveyorOptions conveyor;
 };

@@ -18,7 +18,7 @@ Inventory::Commit held_by(Rank origin, std::uint64_t serial, std::size_t shards)
 constexpr std::size_t all = 2 * shards_per_part;
 
 RestorePlan plan_for(const std::vector<Inventory>& by_rank) {
-  return plan_restore(by_rank, std::nullopt);
+  return plan_restore(by_rank, std::nullopt, /*may_start_afresh=*/false);
 }
 
 TEST(RestorePlan, TakesAWholeCommitThatNoSurvivorSawDone) {
