@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "count/counting.hpp"
+#include "dna/hash.hpp"
 #include "graph/cleaning.hpp"
 #include "graph/compaction.hpp"
 #include "graph/fragments.hpp"
@@ -32,9 +33,10 @@ void require_same_settings(Team& team, const Settings& settings) {
 template <KmerWord Word>
 class Pipeline {
  public:
-  Pipeline(Team& team, const Settings& settings)
+  Pipeline(Team& team, const Settings& settings, GraphCheckpoint& checkpoint)
       : team_(team),
         settings_(settings),
+        checkpoint_(checkpoint),
         reads_(team, settings.reads, settings.k),
         outputs_(team, settings),
         partition_(partition_for(reads_, team.size())) {}
@@ -44,7 +46,9 @@ class Pipeline {
     if (settings_.command == Command::count) {
       count_and_dump();
     } else {
-      write_unitigs(build_graph());
+      Segments unitigs = load_or_build_graph();
+      if (settings_.cleans) clean_graph(unitigs);
+      write_unitigs(unitigs);
     }
     add_memory();
     team_.move_to(Step::publishing);
@@ -86,6 +90,22 @@ class Pipeline {
     merge_counts();
   }
 
+  Segments load_or_build_graph() {
+    const std::uint64_t recipe =
+        hash_text(fmt::format("{} {} {}", reads_.fingerprint(), settings_.k, settings_.min_count));
+    std::optional<BuiltGraph> graph = checkpoint_.load(team_, recipe, settings_.k);
+    if (graph) {
+      spectrum_ = graph->spectrum;
+      summary_ = Summary{graph->summary};
+      summary_.add("restored", "the graph, without counting the reads again");
+    } else {
+      Segments unitigs = build_graph();
+      graph = {std::move(unitigs), spectrum_, summary_.lines()};
+      checkpoint_.save(team_, recipe, *graph);
+    }
+    return std::move(graph->unitigs);
+  }
+
   Segments build_graph() {
     KmerBuckets<Word> solid;
     std::vector<CountedKmer<Word>> kept;
@@ -101,15 +121,16 @@ class Pipeline {
     Segments unitigs =
         compact(team_, glue_fragments(team_, std::move(solid), partition_, settings_.k));
     add_graph("graph", unitigs);
-    if (!settings_.cleans) return unitigs;
+    return unitigs;
+  }
 
+  void clean_graph(Segments& unitigs) {
     team_.move_to(Step::cleaning);
     const Cleaning cleaning = clean(team_, unitigs);
     summary_.add("removed", fmt::format("{} and {} in {}", counted(cleaning.tips, "tip"),
                                         counted(cleaning.bubbles, "bubble"),
                                         counted(cleaning.rounds, "round")));
     add_graph("cleaned", unitigs);
-    return unitigs;
   }
 
   void write_unitigs(const Segments& unitigs) {
@@ -174,6 +195,7 @@ class Pipeline {
 
   Team& team_;
   const Settings& settings_;
+  GraphCheckpoint& checkpoint_;
   Reads reads_;
   Outputs outputs_;
   Partition partition_;
@@ -183,10 +205,10 @@ class Pipeline {
 
 }  // namespace
 
-Summary run_pipeline(Team& team, const Settings& settings) {
+Summary run_pipeline(Team& team, const Settings& settings, GraphCheckpoint& checkpoint) {
   require_same_settings(team, settings);
-  if (settings.k <= max_narrow_k) return Pipeline<Narrow>{team, settings}.run();
-  return Pipeline<Wide>{team, settings}.run();
+  if (settings.k <= max_narrow_k) return Pipeline<Narrow>{team, settings, checkpoint}.run();
+  return Pipeline<Wide>{team, settings, checkpoint}.run();
 }
 
 }  // namespace kmer

@@ -117,6 +117,10 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
   const CLI::Option* const min_count = add_min_count(
       command, settings, fmt::format("Leave out rarer k-mers ({})", default_unitig_min_count));
   command.add_flag("--clean", settings.cleans, "Clip tips and pop bubbles");
+  command
+      .add_option("--checkpoint", settings.checkpoint_directory,
+                  "Save the graph here before cleaning, or go on from the one that is here")
+      ->type_name("DIR");
   add_running_flags(command, settings);
   command.callback([&settings, min_count] {
     settings.command = Command::unitigs;
@@ -161,10 +165,10 @@ void refuse_overwriting(const Settings& settings) {
 }  // namespace
 
 std::uint64_t Settings::fingerprint() const {
-  const std::string text =
-      fmt::format("{} {} {} {} {} {} {} {} {} {}", static_cast<int>(command), reads.size(), k,
-                  min_count, sends_updates, cleans, result_path.empty(),
-                  static_cast<int>(graph_format), writes_parts, histogram_max);
+  const std::string text = fmt::format(
+      "{} {} {} {} {} {} {} {} {} {} {}", static_cast<int>(command), reads.size(), k, min_count,
+      sends_updates, cleans, result_path.empty(), static_cast<int>(graph_format), writes_parts,
+      histogram_max, checkpoint_directory.empty());
   return hash_text(text);
 }
 

@@ -32,6 +32,7 @@ struct Settings {
   GraphFormat graph_format = GraphFormat::fasta;
   bool writes_parts = false;
   bool may_replace_reads = false;
+  std::string checkpoint_directory;
 
   std::optional<int> processes;
   std::optional<std::uint64_t> max_memory_bytes;

@@ -9,7 +9,7 @@ import time
 import unittest
 
 from harness import KMER, KmerTest
-from programs import TIMEOUT_S, finish, launcher
+from programs import TIMEOUT_S, finish, launcher, temporary_folder
 from reads import REAL_READS
 
 UNITIGS = ["unitigs", "--min-count", 3, "--clean", REAL_READS, "-o", "out.gfa", "--histo", "histo"]
@@ -65,6 +65,27 @@ class Drills(RecoveryTest):
                                    "--kill", "1@writing"])
             self.assertNotEqual(result.returncode, 0)
             self.assertEqual(self.files(), set())
+
+
+class Checkpoints(RecoveryTest):
+    def test_a_loss_while_cleaning_does_not_count_again(self):
+        result = self.kmer(*UNITIGS, "--kill", "0@cleaning", "--kill", "3@writing", shape=(6, 3))
+        self.assertIn("without counting the reads again", result.stderr)
+        self.assertRegex(result.stderr, "31-mers .* distinct")
+        self.assert_same(self.take_output(), self.expected)
+
+    def test_it_counts_again_if_too_many_copies_are_gone(self):
+        result = self.kmer(*UNITIGS, "--kill", "1@cleaning", "--kill", "2@cleaning", shape=(5, 5))
+        self.assertIn("3 processes on 3 nodes", result.stderr)
+        self.assert_same(self.take_output(), self.expected)
+
+    def test_a_new_job_goes_on_from_a_directory_but_only_with_the_same_recipe(self):
+        saving = [*UNITIGS, "--checkpoint", temporary_folder(self)]
+        self.attempt([*launcher(2), KMER, *saving, "--kill", "0@cleaning", "--kill", "1@cleaning"])
+        self.assertEqual(self.files(), set())
+        self.assert_one_error(self.attempt([*launcher(2), KMER, *saving, "-k", 25]), "another -k")
+        self.assertIn("without counting the reads again", self.kmer(*saving, shape=(5, 2)).stderr)
+        self.assert_same(self.take_output(), self.expected)
 
 
 class Outside(RecoveryTest):

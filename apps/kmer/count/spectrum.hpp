@@ -38,12 +38,11 @@ class Spectrum {
   /// How many occurrences are missed by whoever adds up that histogram.
   std::uint64_t occurrences_hidden(std::uint64_t max_count) const;
 
- private:
   /// The number of k-mers, by how often they were seen. Few of all possible counts occur.
   using Bins = std::map<std::uint64_t, std::uint64_t>;
-
   Bins exact_bins() const;
 
+ private:
   std::vector<std::uint64_t> bins_ = std::vector<std::uint64_t>(last_bin + 1);
   Bins high_counts_;
   std::uint64_t occurrences_ = 0;

@@ -6,6 +6,7 @@
 #include <iterator>
 #include <stdexcept>
 
+#include "dna/hash.hpp"
 #include "input/gzip_split.hpp"
 #include "system/host.hpp"
 #include "team/collectives.hpp"
@@ -59,6 +60,12 @@ Intake Reads::conclude() const {
 }
 
 /// Each process checks its predecessor's files against its own.
+std::uint64_t Reads::fingerprint() const {
+  std::string text;
+  for (const InputFile& input : inputs_) text += fmt::format("{} ", input.fingerprint);
+  return hash_text(text);
+}
+
 void Reads::require_same_everywhere() const {
   struct Fingerprint {
     std::uint64_t input = 0;

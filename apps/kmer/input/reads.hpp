@@ -24,6 +24,8 @@ class Reads {
   int k() const { return k_; }
   /// A rough guess, and the same in every process.
   std::uint64_t estimate_bases() const;
+  /// Of the files' sizes and ends, and the same in every process.
+  std::uint64_t fingerprint() const;
 
   /// Reads this process's shares. Every k-mer of the input is in one block of one process.
   void scan(const std::function<void(const TextBlock&)>& scan_block);

@@ -1,0 +1,107 @@
+#include "graph_checkpoint.hpp"
+
+#include <cstring>
+#include <span>
+#include <stdexcept>
+#include <string_view>
+#include <vector>
+
+namespace kmer {
+namespace {
+
+using Shelf = std::vector<char>;
+
+/// Any process may hold any unitig, so each just fills its own lists. The first list, which is the
+/// lead's, has the summary and the spectrum instead. This is made for each load and save, so that
+/// its conveyors take no memory while the reads are counted.
+struct Shelves {
+  /// Enough to spread evenly over the largest job.
+  static constexpr std::uint64_t count = 1 << 17;
+
+  Shelves(Team& team, relay::Checkpoints& checkpoints)
+      : updates(team.job()), state(checkpoints, updates, lists, recipe) {
+    require_done(state.restore());
+  }
+
+  void require_done(relay::Status status) const {
+    if (status == relay::Status::failed) throw JobFailed{updates.job().failure().value()};
+  }
+
+  std::span<Shelf> for_unitigs() {
+    return lists.local().values().subspan(updates.job().rank() == lead ? 1 : 0);
+  }
+  Shelf& for_the_lead() { return lists.local().values().front(); }
+
+  relay::Updates updates;
+  relay::Lists<char> lists{updates, count};
+  std::uint64_t recipe = 0;
+  relay::State state;
+};
+
+void put_number(Shelf& shelf, std::uint64_t number) {
+  shelf.resize(shelf.size() + sizeof number);
+  std::memcpy(&shelf[shelf.size() - sizeof number], &number, sizeof number);
+}
+
+void put_text(Shelf& shelf, std::string_view text) {
+  put_number(shelf, text.size());
+  shelf.insert(shelf.end(), text.begin(), text.end());
+}
+
+std::uint64_t take_number(std::span<const char>& rest) {
+  std::uint64_t number = 0;
+  std::memcpy(&number, rest.data(), sizeof number);
+  rest = rest.subspan(sizeof number);
+  return number;
+}
+
+std::string_view take_text(std::span<const char>& rest) {
+  const std::uint64_t size = take_number(rest);
+  const std::string_view text{rest.data(), size};
+  rest = rest.subspan(size);
+  return text;
+}
+
+}  // namespace
+
+std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, std::uint64_t recipe, int k) {
+  Shelves shelves{team, checkpoints_};
+  if (shelves.state.phase() == 0) return std::nullopt;
+  if (shelves.recipe != recipe) {
+    throw std::runtime_error(
+        "the checkpoint is of other reads, or another -k or --min-count. Use another directory");
+  }
+  BuiltGraph graph{Segments{k}, {}, {}};
+  for (std::span<const char> rest : shelves.for_unitigs()) {
+    while (!rest.empty()) graph.unitigs.add({take_text(rest), take_number(rest)});
+  }
+  if (team.is_lead()) {
+    std::span<const char> rest = shelves.for_the_lead();
+    graph.summary = take_text(rest);
+    while (!rest.empty()) {
+      const std::uint64_t times = take_number(rest);
+      graph.spectrum.add(times, take_number(rest));
+    }
+  }
+  return graph;
+}
+
+void GraphCheckpoint::save(Team& team, std::uint64_t recipe, const BuiltGraph& graph) {
+  Shelves shelves{team, checkpoints_};
+  shelves.recipe = recipe;
+  const std::span<Shelf> own = shelves.for_unitigs();
+  for (std::size_t index = 0; index < graph.unitigs.size(); ++index) {
+    put_text(own[index % own.size()], graph.unitigs[index].bases);
+    put_number(own[index % own.size()], graph.unitigs[index].occurrences);
+  }
+  if (team.is_lead()) {
+    put_text(shelves.for_the_lead(), graph.summary);
+    for (const auto& [times, kmers] : graph.spectrum.exact_bins()) {
+      put_number(shelves.for_the_lead(), times);
+      put_number(shelves.for_the_lead(), kmers);
+    }
+  }
+  shelves.require_done(shelves.state.commit());
+}
+
+}  // namespace kmer
