@@ -6,7 +6,7 @@ target_link_libraries(checker-tests PRIVATE chaos_checker GTest::gmock GTest::gt
 gtest_discover_tests(checker-tests TEST_PREFIX fault. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS fault)
 
-foreach(case Recover Outside Interrupted Unprivileged)
+foreach(case Recover Resume Outside Interrupted Unprivileged)
   add_python_test(fault.${case} programs_test.py ARGS ${case} LABELS fault TIMEOUT 600 PROCESSORS 2)
 endforeach()
 

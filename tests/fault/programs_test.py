@@ -1,9 +1,10 @@
-"""relay-bench --recover, and relay-chaos as a user meets it."""
+"""relay-bench --recover and --resume, and relay-chaos as a user meets it."""
 
 import json
 import os
 import re
 import signal
+import subprocess
 import time
 import unittest
 
@@ -57,6 +58,28 @@ class Recover(ProgramTest):
 
     def test_a_replacement_takes_part_in_the_redone_phase(self):
         self.assertEqual(self.bench_that_loses(3, "--restart")["processes"], 6)
+
+
+class Resume(ProgramTest):
+    def bench_that_loses(self, rank, *flags):
+        pid_file = self.directory / "pid"
+        note_pid = f'[ $RELAY_RANK = {rank} ] && echo $$ >{pid_file}; exec "$@"'
+        job = self.start(*launcher(6, 3), *flags, "sh", "-c", note_pid, "sh", program("relay-bench"),
+                         "--items", 60_000_001, "--resume", "--json", stderr=subprocess.PIPE)
+        self.assertIn("6 processes", job.stderr.readline())
+        time.sleep(0.2)
+        os.kill(int(pid_file.read_text()), signal.SIGKILL)
+        code, output = self.finish(job)
+        figures = json.loads(output)
+        self.assertEqual((code, figures["verified"], figures["lost"]), (0, True, [rank]), figures)
+        self.assertEqual(figures["updates"], 6 * 60_000_001)
+        return figures
+
+    def test_the_survivors_finish_the_updates_of_rank_0_too(self):
+        self.assertEqual(self.bench_that_loses(0)["processes"], 5)
+
+    def test_a_replacement_takes_part(self):
+        self.assertEqual(self.bench_that_loses(0, "--restart")["processes"], 6)
 
 
 class Outside(ProgramTest):
