@@ -44,12 +44,29 @@ relay::Status count_down(const relay::Job& job, relay::Checkpoints& checkpoints)
   return relay::Status::done;
 }
 
+relay::Status count_slices(const relay::Job& job, relay::Checkpoints& checkpoints) {
+  constexpr std::uint64_t slices = rounds;
+  const auto keys_of = [&](std::uint64_t slice) {
+    if (slice == 3) lose_rank_1(job, 2);
+    return std::vector<std::uint64_t>{1, 2, 3, 4, 5};
+  };
+  relay::Updates updates{job};
+  relay::HashMap<std::uint64_t, int> counts{updates};
+#include "slices.inc"
+  assert(job.size() == 1 && counts.local().size() == 5);
+  use(counts.local());
+  return relay::Status::done;
+}
+
+bool recovers(relay::Job& job, auto attempt) {
+  relay::Checkpoints checkpoints;
+  return !job.run_with_recovery([&](relay::Job& now) { return attempt(now, checkpoints); });
+}
+
 }  // namespace
 
 int main() {
   auto job = relay::Job::join();
   count_in_rounds(job);
-  relay::Checkpoints checkpoints;
-  const auto phase = [&](relay::Job& survivors) { return count_down(survivors, checkpoints); };
-  return job.run_with_recovery(phase) ? 1 : 0;
+  return recovers(job, count_down) && recovers(job, count_slices) ? 0 : 1;
 }
