@@ -1,6 +1,5 @@
 #include "relay_bench/resumable_run.hpp"
 
-#include <cstdlib>
 #include <random>
 #include <variant>
 
@@ -12,13 +11,8 @@
 namespace bench {
 namespace {
 
-std::uint64_t experiment(const char* name, std::uint64_t otherwise) {
-  const char* const text = std::getenv(name);
-  return text == nullptr ? otherwise : std::strtoull(text, nullptr, 10);
-}
-
-const std::uint64_t entries_per_process = experiment("BENCH_ENTRIES", 65536);
-const std::uint64_t slices_per_process = experiment("BENCH_SLICES", 32);
+constexpr std::uint64_t entries_per_process = 65536;
+constexpr std::uint64_t slices_per_process = 32;
 
 /// The low bits of an entry count the updates that were added to it.
 constexpr std::uint64_t count_mask = (1 << 24) - 1;
@@ -35,10 +29,9 @@ struct Slices {
     stream.take(slice / processes * length);
     const Pattern targets = pattern;
     const std::uint64_t stride = processes;
-    const std::uint64_t mask = entries_per_process - 1;
     for (KeyStream keys = stream.take(length); !keys.empty(); keys.pop()) {
       const auto item = Update<16>::from_key(keys.front());
-      update((item.key() & mask) * stride + targets.owner(item.key()),
+      update(item.key() % entries_per_process * stride + targets.owner(item.key()),
              (item.value() & ~count_mask) | 1);
     }
   }
@@ -70,18 +63,6 @@ TimedRun ResumableRun::run(const relay::Job& job, const auto& slices) {
   require_done(state.restore(), job);
 
   const auto make = [&](std::uint64_t slice, auto update) { slices.make(slice, update); };
-  if (const std::uint64_t commits = experiment("BENCH_COMMITS", 0); state.phase() < commits) {
-    if (!first_push_) first_push_ = Clock::now();
-    const auto run_part = [&](std::uint64_t part) {
-      const std::uint64_t end = slices.count() * (part + 1) / commits;
-      for (std::uint64_t slice = slices.count() * part / commits + job.rank(); slice < end;
-           slice += job.size()) {
-        make(slice, [&](std::uint64_t index, std::uint64_t amount) { table.add(index, amount); });
-      }
-    };
-    require_done(state.run(commits, run_part), job);
-    last_done_ = Clock::now();
-  }
   if (state.phase() == 0) {
     if (!first_push_) first_push_ = Clock::now();
     require_done(state.run_resumable(table, slices.count(), make), job);
