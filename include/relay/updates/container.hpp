@@ -4,11 +4,11 @@
 
 #include <concepts>
 #include <cstddef>
-#include <cstdint>
 #include <optional>
 #include <type_traits>
 #include <utility>
 #include <variant>
+#include <vector>
 
 #include "relay/updates/combiner.hpp"
 #include "relay/updates/detail/label.hpp"
@@ -17,6 +17,8 @@
 #include "relay/updates/operations.hpp"
 
 namespace relay {
+
+class State;
 
 namespace detail {
 
@@ -105,6 +107,7 @@ class Container {
                detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
                  const Arrivals<Update> batch = conveyor.pull_batch();
                  apply(batch, operation);
+                 if (!applied_by_sender_.empty()) count_senders(batch);
                  return !batch.empty();
                }}) {
     part_.walk_guard().attach(chute_);
@@ -120,6 +123,7 @@ class Container {
   template <typename Source>
   requires Item<typename Source::Value>
   friend class Gather;
+  friend class State;
 
   struct Update {
     Key local_key;
@@ -131,19 +135,27 @@ class Container {
   }
 
   void apply(const Arrivals<Update> batch, Operation& operation) {
-    if (part_.memory_bytes() <= detail::cached_table_bytes) {
+    // A small part stays in the cache, where looking ahead only costs.
+    if (!part_.is_large()) {
       for (const auto& [update, from] : batch) {
         operation(part_.value_at(update.local_key), update.argument);
       }
       return;
     }
-    detail::look_ahead(part_, batch, [&](const Arrival<Update>& arrival, std::uint64_t hint) {
-      operation(part_.value_at(arrival.item.local_key, hint), arrival.item.argument);
+    detail::look_ahead(part_, batch, [&](const Arrival<Update>& arrival, const auto& whereabouts) {
+      operation(part_.value_at(arrival.item.local_key, whereabouts), arrival.item.argument);
       return true;
     });
   }
 
+  [[gnu::noinline]] void count_senders(const Arrivals<Update> batch) {
+    std::uint64_t* const counts = applied_by_sender_.data();
+    for (const Arrival<Update>& arrival : batch) ++counts[arrival.from];
+  }
+
   Part part_;
+  /// Empty, except in a phase that a State can resume.
+  std::vector<std::uint64_t> applied_by_sender_;
   detail::TypedChute<Update> chute_;
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
 };

@@ -50,20 +50,25 @@ class HashMapPart {
   // For Container and Gather.
   detail::WalkGuard& walk_guard() { return walk_guard_; }
 
-  detail::Place<Key> place_of(const Key& key) const {
-    return {static_cast<Rank>((detail::hash_key(key) >> 32) * ranks_ >> 32), key};
+  [[gnu::always_inline]] detail::Place<Key> place_of(const Key& key) const {
+    return {owner_among(ranks_, key), key};
+  }
+  [[gnu::always_inline]] static Rank owner_among(std::uint64_t ranks, const Key& key) {
+    return static_cast<Rank>((detail::hash_key(key) >> 32) * ranks >> 32);
   }
 
-  /// Most searches end within this distance of their start.
-  static constexpr std::size_t search_bytes = 48;
-
+  bool is_large() const { return table_.is_large(); }
   [[gnu::always_inline]] detail::Whereabouts whereabouts_of(const Key& key) const {
-    const std::uint64_t hash = table_.hash_of(key);
-    return {table_.address_of(hash), hash};
+    return table_.whereabouts_of(key);
+  }
+  [[gnu::always_inline]] static void prefetch(const void* address) {
+    detail::HashTable<Key, Value>::prefetch(address);
   }
 
-  Value& value_at(const Key& key, std::uint64_t hint) { return table_.find_or_insert(key, hint); }
-  Value& value_at(const Key& key) { return value_at(key, table_.hash_of(key)); }
+  [[gnu::always_inline]] Value& value_at(const Key& key) { return table_.find_or_insert(key); }
+  [[gnu::always_inline]] Value& value_at(const Key& key, const detail::Whereabouts& whereabouts) {
+    return table_.find_or_insert(key, whereabouts);
+  }
 
   Value answer_at(const Key& key) const {
     const Value* const value = find(key);

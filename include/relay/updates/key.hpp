@@ -17,27 +17,41 @@ concept KeyType = Item<T> && std::has_unique_object_representations_v<T>;
 
 namespace detail {
 
+/// The last word is filled up with zeros.
 template <KeyType Key>
-bool is_same_key(const Key& one, const Key& other) {
-  return std::memcmp(&one, &other, sizeof(Key)) == 0;
+[[gnu::always_inline]] inline std::uint64_t word_of(const Key& key, std::size_t offset) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, reinterpret_cast<const std::byte*>(&key) + offset,
+              std::min(sizeof word, sizeof(Key) - offset));
+  return word;
+}
+
+/// Not by memcmp(), which becomes a call wherever the compiler takes the code for cold.
+template <KeyType Key>
+[[gnu::always_inline]] inline bool is_same_key(const Key& one, const Key& other) {
+  std::uint64_t difference = 0;
+#pragma GCC unroll 4
+  for (std::size_t offset = 0; offset < sizeof(Key); offset += sizeof difference) {
+    difference |= word_of(one, offset) ^ word_of(other, offset);
+  }
+  return difference == 0;
 }
 
 /// Folds a key into one word. With an odd multiplier, the upper bits depend on all of the key.
 template <KeyType Key>
-std::uint64_t fold_key(const Key& key, std::uint64_t multiplier) {
-  const auto* const bytes = reinterpret_cast<const std::byte*>(&key);
+[[gnu::always_inline]] inline std::uint64_t fold_key(const Key& key, std::uint64_t multiplier) {
   std::uint64_t folded = 0;
+#pragma GCC unroll 4
   for (std::size_t offset = 0; offset < sizeof(Key); offset += sizeof folded) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, bytes + offset, std::min(sizeof word, sizeof(Key) - offset));
-    folded = (folded ^ (folded >> 32) ^ word) * multiplier;
+    folded = (folded ^ (folded >> 32) ^ word_of(key, offset)) * multiplier;
   }
   return folded;
 }
 
 /// Every bit depends on all of the key. Each odd multiplier gives another hash.
 template <KeyType Key>
-std::uint64_t hash_key(const Key& key, std::uint64_t multiplier = 0x9e3779b97f4a7c15) {
+[[gnu::always_inline]] inline std::uint64_t hash_key(
+    const Key& key, std::uint64_t multiplier = 0x9e3779b97f4a7c15) {
   std::uint64_t hash = fold_key(key, multiplier);
   hash = (hash ^ (hash >> 32)) * 0xd6e8feb86659fd93;
   return hash ^ (hash >> 32);
