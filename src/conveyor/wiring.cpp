@@ -105,8 +105,9 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
   std::size_t credit_bytes = 0;
   if (parts_ && remote_count > 0) {
     Gateway::Settings settings = gateway_settings(hop, remote_count);
-    settings.first_link = std::ranges::count_if(
-        peers, [&](Rank peer) { return peer < generation_.self && is_remote(peer); });
+    // Fibonacci hashing, which spreads any even sequence of ranks.
+    const std::uint32_t fraction = static_cast<std::uint32_t>(generation_.self) * 0x9e3779b9U;
+    settings.first_link = std::uint64_t{fraction} * remote_count >> 32;
     set.gateway = std::make_unique<Gateway>(settings);
     credit_bytes = settings.sizes.link_credit() * settings.sizes.block_bytes;
   }

@@ -17,7 +17,7 @@ TcpStream::TcpStream(os::Socket socket, os::Poller& poller)
 
 std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts) {
   if (!readiness_.writable) return 0;
-  static const bool slow = knob("SLOWACK", 0);
+  static const bool slow = knob("SLOWACK", 1);
   if (slow) socket_.delay_acknowledgements();
   const os::Transfer transfer = socket_.send_parts(parts);
   if (transfer.result == Result::would_block) readiness_.writable = false;

@@ -23,10 +23,11 @@ CongestionWindow::CongestionWindow(const GatewaySizes& sizes)
     : least_(std::max(least_bytes / sizes.block_bytes, 2.0)),
       most_(std::max(2.0 * sizes.total_credit(), least_)),
       blocks_(std::clamp(first_bytes / sizes.block_bytes, least_, most_)),
+      small_part_(std::max((knob("PART_KB", 56) << 10) / static_cast<double>(sizes.block_bytes), 1.0)),
       least_step_(least_step_bytes / sizes.block_bytes),
       step_(most_) {
   kb_ = sizes.block_bytes / 1024.0;                                       // TEMP
-  if (const int kb = knob("RW", 0)) least_ = most_ = blocks_ = kb / kb_;  // TEMP
+  if (const int kb = knob("RW", 0)) cap_ = least_ = most_ = blocks_ = kb / kb_;  // TEMP
 }
 
 CongestionWindow::~CongestionWindow() {
@@ -34,6 +35,10 @@ CongestionWindow::~CongestionWindow() {
     fprintf(stderr, "W %d %.0f %.0f %.4f\n", id, sum_ / delivered_ * kb_, blocks_ * kb_,
             lost_ / delivered_);
 }  // TEMP
+
+int CongestionWindow::part() const {
+  return static_cast<int>(is_congested() ? std::min(blocks_ / 2, small_part_) : blocks_ / 2);
+}
 
 void CongestionWindow::note_moved(int blocks) {
   sum_ += blocks * blocks_, delivered_ += blocks;  // TEMP
@@ -44,6 +49,7 @@ void CongestionWindow::note_moved(int blocks) {
 
 void CongestionWindow::note_lost(int blocks) {
   lost_ += blocks;  // TEMP
+  if (!has_seen_loss_) blocks_ *= knob("HALVE", 100) / 100.0;
   has_seen_loss_ = true;
   step_ = least_step_;
   blocks_ = std::max(blocks_ - blocks * knob("SHRINK_PERCENT", 100) / 100.0, least_);

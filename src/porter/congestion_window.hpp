@@ -17,19 +17,23 @@ class CongestionWindow {
   ~CongestionWindow();  // TEMP
 
   int blocks() const { return static_cast<int>(blocks_); }
+  /// The most that one link should get at a time.
+  int part() const;
   /// Whether it is the network, and not memory, that limits what is in flight.
-  bool is_congested() const { return has_seen_loss_ && blocks_ < most_ / 2; }
+  bool is_congested() const { return cap_ > 0 || (has_seen_loss_ && blocks_ < most_ / 2); }
 
   void note_moved(int blocks);
   void note_lost(int blocks);
 
  private:
   double sum_ = 0, delivered_ = 0, lost_ = 0, kb_;  // TEMP
+  double cap_ = 0;  // TEMP
   // All in blocks.
   double least_;
   double most_;
   double blocks_;
   /// It grows by a step for each window's worth that moves.
+  double small_part_;
   double least_step_;
   double step_;
   bool has_seen_loss_ = false;

@@ -86,7 +86,8 @@ Time Gateway::release_chains() {
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
-    if (link->blocks_held_back() >= send_limit()) {
+    static const int hold = knob("HOLD", 1);
+    if (send_window_.is_congested() && link->blocks_held_back() >= hold * send_window_.part()) {
       link->stop_holding_back();
     }
     const int on_their_way = link->due_blocks_ + link->leaving_.size();
@@ -117,7 +118,7 @@ Time Gateway::grant_credit() {
   }
   if (!is_anyone_asking) return never;
 
-  grants_.start_count(now_, grant_window_.blocks());
+  grants_.start_count(now_, grant_window_.blocks(), grant_window_.part());
   for (NetworkLink* const link : links_) grants_.count(link->granted_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_grant_];
@@ -170,11 +171,12 @@ Time Gateway::send_bursts() {
 
 /// Grants pace a sender, unless it has fallen behind and everyone grants to it at once.
 int Gateway::send_limit() const {
-  return send_window_.is_congested() ? send_window_.blocks() : Quota::no_window;
+  static const int percent = knob("SEND", 100);
+  return send_window_.is_congested() ? send_window_.blocks() * percent / 100 : Quota::no_window;
 }
 
 bool Gateway::send_within_quota() {
-  sends_.start_count(now_, send_limit());
+  sends_.start_count(now_, send_limit(), send_limit() / 2);
   for (NetworkLink* const link : links_) sends_.count(link->unacknowledged_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_send_];

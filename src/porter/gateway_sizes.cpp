@@ -36,7 +36,9 @@ GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t bloc
 
   const std::size_t left_bytes = bytes - std::min(bytes, sizes.footprint());
   sizes.pool += static_cast<int>(left_bytes / one_block.pool_bytes());
-  sizes.burst = std::min({sizes.link_credit(), std::max(sizes.pool / 2, 1),
+  // One grant should cover a burst and the standing credit for afterwards.
+  const int one_grant = std::max(sizes.link_credit() - sizes.standing, sizes.standing);
+  sizes.burst = std::min({one_grant, std::max(sizes.pool / 2, 1),
                           blocks_in(knob("BURST_KB", has_few_links ? 48 : 4096) << 10)});
   return sizes;
 }

@@ -13,9 +13,10 @@ constexpr Duration shortest_stall = 5ms;
 
 }  // namespace
 
-void Quota::start_count(Time now, int window) {
+void Quota::start_count(Time now, int window, int part) {
   now_ = now;
   window_ = window;
+  part_ = part;
   next_stall_ = never;
   borrowed_ = borrowed_by_stalled_ = in_flight_ = 0;
 }
@@ -37,9 +38,9 @@ void Quota::count(Claim& claim) {
 Quota::Answer Quota::admit(Claim& claim, int wanted) {
   if (claim.in_flight > 0 && has_stalled(claim)) return {};
   const int usable = sizes_.standing + sizes_.floating - borrowed_by_stalled_;
-  static const int parts = knob("PARTS", 2);
-  const int largest_part = std::min({sizes_.link_credit(), usable, std::max(window_ / parts, 1)});
-  const int worth_it = std::min(wanted, (largest_part + 1) / 2);
+  static const int worth = knob("WORTH", 50);
+  const int largest_part = std::min({sizes_.link_credit(), usable, part_});
+  const int worth_it = std::min(wanted, (largest_part * worth + 99) / 100);
   const int blocks = std::min({wanted, largest_part, room_for(claim), window_ - in_flight_});
   if (blocks < worth_it) {
     return {.keeps_its_turn = std::min(sizes_.link_credit(), usable) - claim.blocks >= worth_it};

@@ -44,7 +44,7 @@ class Quota {
   Quota(const GatewaySizes& sizes, Duration patience) : sizes_(sizes), patience_(patience) {}
 
   // To be asked anything, it must first be shown all claims as they now stand.
-  void start_count(Time now, int window = no_window);
+  void start_count(Time now, int window, int part);
   void count(Claim& claim);
   /// When the next of them will have stalled.
   Time next_stall() const { return next_stall_; }
@@ -70,6 +70,7 @@ class Quota {
 
   Time now_{};
   int window_ = no_window;
+  int part_ = no_window;
   Time next_stall_ = never;
   int borrowed_ = 0;
   int borrowed_by_stalled_ = 0;
