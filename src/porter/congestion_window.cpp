@@ -9,50 +9,68 @@ namespace relay {
 namespace {
 
 // journal/61-how-much-to-grant.md has the measurements behind these.
-const double least_bytes = knob("LEAST_KB", 48) << 10;
 const double first_bytes = knob("FIRST_KB", 128) << 10;
-const double least_step_bytes = knob("STEP", 2048);
-const double windows_to_double_the_step = knob("DOUBLE", 8);
-/// As a share of the window. News of a loss takes several windows to come.
-const double largest_step = knob("START_PERCENT", 25) / 100.0;
+
+// While clear.
+const double growth = knob("START_PERCENT", 12) / 100.0;
+constexpr double tolerated_loss = 0.005;
+/// More than the largest packet.
+const double most_excess_loss_bytes = knob("EXCESS_KB", 72) << 10;
+
+// While congested.
+const double least_bytes = knob("LEAST_KB", 96) << 10;
+const double first_step_bytes = knob("STEP", 256);
+const double windows_to_double_the_step = knob("DOUBLE", 64);
+constexpr double shrinkage_for_a_lost_byte = 0.25;
+const double clear_again_bytes = 4 * first_bytes;
+const int parts = knob("PARTS", 3);
 
 }  // namespace
 
-// At its largest, even the half that one link may have is more than memory allows.
+// At its largest, even one part is more than memory allows.
 CongestionWindow::CongestionWindow(const GatewaySizes& sizes)
-    : least_(std::max(least_bytes / sizes.block_bytes, 2.0)),
-      most_(std::max(2.0 * sizes.total_credit(), least_)),
-      blocks_(std::clamp(first_bytes / sizes.block_bytes, least_, most_)),
-      small_part_(std::max((knob("PART_KB", 56) << 10) / static_cast<double>(sizes.block_bytes), 1.0)),
-      least_step_(least_step_bytes / sizes.block_bytes),
-      step_(most_) {
-  kb_ = sizes.block_bytes / 1024.0;                                       // TEMP
-  if (const int kb = knob("RW", 0)) cap_ = least_ = most_ = blocks_ = kb / kb_;  // TEMP
-}
+    : block_bytes_(static_cast<double>(sizes.block_bytes)),
+      most_bytes_(std::max(2 * sizes.total_credit() * block_bytes_, clear_again_bytes)),
+      bytes_(first_bytes) {}
 
-CongestionWindow::~CongestionWindow() {
-  if (delivered_ * kb_ > 1e3 && knob("TRACE", 0))
-    fprintf(stderr, "W %d %.0f %.0f %.4f\n", id, sum_ / delivered_ * kb_, blocks_ * kb_,
-            lost_ / delivered_);
-}  // TEMP
+CongestionWindow::~CongestionWindow() { if (delivered_ * block_bytes_ > 1e6 && knob("TRACE", 0)) fprintf(stderr, "W 1 %.0f %.0f %.4f\nW 0 %.0f 0 0\n", sum_ / delivered_ / 1024, bytes_ / 1024, lost_ / delivered_, entries_ * 100); }  // TEMP
 
 int CongestionWindow::part() const {
-  return static_cast<int>(is_congested() ? std::min(blocks_ / 2, small_part_) : blocks_ / 2);
+  return in_blocks(bytes_ / (is_congested_ ? parts : 2));
 }
 
 void CongestionWindow::note_moved(int blocks) {
-  sum_ += blocks * blocks_, delivered_ += blocks;  // TEMP
-  const double windows = blocks / blocks_;
-  step_ = std::min(step_ * std::exp2(windows / windows_to_double_the_step), largest_step * blocks_);
-  blocks_ = std::min(blocks_ + windows * step_, most_);
+  sum_ += blocks * bytes_, delivered_ += blocks;  // TEMP
+  const double moved_bytes = blocks * block_bytes_;
+  if (is_congested_) {
+    const double windows = moved_bytes / bytes_;
+    step_bytes_ *= std::exp2(windows / windows_to_double_the_step);
+    bytes_ += windows * step_bytes_;
+    is_congested_ = bytes_ < clear_again_bytes;
+  } else {
+    excess_loss_bytes_ = std::max(excess_loss_bytes_ - tolerated_loss * moved_bytes, 0.0);
+    bytes_ = std::min(bytes_ + growth * moved_bytes, most_bytes_);
+  }
 }
 
 void CongestionWindow::note_lost(int blocks) {
   lost_ += blocks;  // TEMP
-  if (!has_seen_loss_) blocks_ *= knob("HALVE", 100) / 100.0;
-  has_seen_loss_ = true;
-  step_ = least_step_;
-  blocks_ = std::max(blocks_ - blocks * knob("SHRINK_PERCENT", 100) / 100.0, least_);
+  const double lost_bytes = blocks * block_bytes_;
+  step_bytes_ = first_step_bytes;
+  if (is_congested_) {
+    bytes_ = std::max(bytes_ - shrinkage_for_a_lost_byte * lost_bytes, least_bytes);
+    return;
+  }
+  excess_loss_bytes_ += lost_bytes;
+  if (excess_loss_bytes_ <= most_excess_loss_bytes) return;
+  ++entries_;  // TEMP
+  is_congested_ = true;
+  excess_loss_bytes_ = 0;
+  bytes_ = first_bytes;
+}
+
+int CongestionWindow::in_blocks(double bytes) const {
+  return std::max(static_cast<int>(std::lround(bytes / block_bytes_)), 1);
 }
 
 }  // namespace relay

@@ -1,9 +1,15 @@
-// How many blocks a gateway may have in flight in one direction, over all its links.
+// How many blocks a gateway may have in flight over all its links, and in what parts.
 //
 // TCP's own window is for one connection, and starts afresh with each burst. So it can't keep the
 // hundreds of connections of a node from overflowing the one queue that they share. This window is
-// for all of them. It shrinks by just what was lost, as in Mathis's Relentless TCP, so a stray loss
-// costs next to nothing. It grows slowly after a loss, and ever faster while there is none.
+// for all of them, and has two states.
+//
+// While the network is clear, the window soon outgrows memory, and bursts are as large as can be.
+// A stray loss changes nothing.
+//
+// Steady losses show that it is congested. The window then falls to its first size, and is handed
+// out in small parts. It shrinks in proportion to what is lost, as in Mathis's Relentless TCP, and
+// grows slowly, but ever faster while nothing is lost, until the network counts as clear again.
 #pragma once
 
 #include "porter/gateway_sizes.hpp"
@@ -13,30 +19,29 @@ namespace relay {
 class CongestionWindow {
  public:
   explicit CongestionWindow(const GatewaySizes& sizes);
-  int id = 1;           // TEMP
   ~CongestionWindow();  // TEMP
 
-  int blocks() const { return static_cast<int>(blocks_); }
-  /// The most that one link should get at a time.
+  bool is_congested() const { return is_congested_; }
+  int blocks() const { return in_blocks(bytes_); }
+  /// The most that one link should get at a time, so that a slow peer leaves the wire to others.
   int part() const;
-  /// Whether it is the network, and not memory, that limits what is in flight.
-  bool is_congested() const { return cap_ > 0 || (has_seen_loss_ && blocks_ < most_ / 2); }
 
+  // Both count for either direction.
   void note_moved(int blocks);
   void note_lost(int blocks);
 
  private:
-  double sum_ = 0, delivered_ = 0, lost_ = 0, kb_;  // TEMP
-  double cap_ = 0;  // TEMP
-  // All in blocks.
-  double least_;
-  double most_;
-  double blocks_;
-  /// It grows by a step for each window's worth that moves.
-  double small_part_;
-  double least_step_;
-  double step_;
-  bool has_seen_loss_ = false;
+  int in_blocks(double bytes) const;
+
+  double sum_ = 0, delivered_ = 0, lost_ = 0, entries_ = 0;  // TEMP
+  double block_bytes_;
+  double most_bytes_;
+  double bytes_;
+  bool is_congested_ = false;
+  /// While clear: what was lost beyond the share that is tolerated.
+  double excess_loss_bytes_ = 0;
+  /// While congested: by how much it grows for each window's worth that moves.
+  double step_bytes_ = 0;
 };
 
 }  // namespace relay

@@ -8,6 +8,7 @@
 namespace relay {
 namespace {
 
+constexpr Duration loss_look_interval = 100ms;
 constexpr Duration shortest_look_interval = 50us;
 constexpr Duration longest_look_interval = 100ms;
 
@@ -18,12 +19,9 @@ Gateway::Gateway(const Settings& settings)
       pool_(sizes().pool, sizes().block_bytes),
       empty_links_(sizes().links),
       sends_(sizes(), settings.patience),
-      send_window_(sizes()),
       inbox_(sizes().total_credit(), sizes().block_bytes),
       grants_(sizes(), settings.patience),
-      grant_window_(sizes()) {
-  send_window_.id = 0;  // TEMP
-}
+      window_(sizes()) {}
 
 std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
                                         const FrameSequences& sequences) {
@@ -87,7 +85,7 @@ Time Gateway::release_chains() {
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
     static const int hold = knob("HOLD", 1);
-    if (send_window_.is_congested() && link->blocks_held_back() >= hold * send_window_.part()) {
+    if (window_.is_congested() && link->blocks_held_back() >= hold * window_.part()) {
       link->stop_holding_back();
     }
     const int on_their_way = link->due_blocks_ + link->leaving_.size();
@@ -118,7 +116,7 @@ Time Gateway::grant_credit() {
   }
   if (!is_anyone_asking) return never;
 
-  grants_.start_count(now_, grant_window_.blocks(), grant_window_.part());
+  grants_.start_count(now_, window_.blocks(), window_.part());
   for (NetworkLink* const link : links_) grants_.count(link->granted_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_grant_];
@@ -148,6 +146,7 @@ Time Gateway::send_bursts() {
   }
   const Time waiting_since = std::exchange(waiting_since_, never);
   if (ready == 0) return never;
+  look_for_losses();
 
   // Looking at acknowledgements costs system calls, so it waits until they stand in the way.
   if (ready + unacknowledged <= std::min(send_limit(), sizes().link_credit()) &&
@@ -169,10 +168,16 @@ Time Gateway::send_bursts() {
   return next_look_;
 }
 
+void Gateway::look_for_losses() {
+  if (now_ < next_look_for_losses_) return;
+  next_look_for_losses_ = now_ + loss_look_interval;
+  for (NetworkLink* const link : links_) link->look_for_losses();
+}
+
 /// Grants pace a sender, unless it has fallen behind and everyone grants to it at once.
 int Gateway::send_limit() const {
-  static const int percent = knob("SEND", 100);
-  return send_window_.is_congested() ? send_window_.blocks() * percent / 100 : Quota::no_window;
+  static const int percent = knob("SEND", 150);
+  return window_.is_congested() ? window_.blocks() * percent / 100 : Quota::no_window;
 }
 
 bool Gateway::send_within_quota() {

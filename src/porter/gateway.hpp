@@ -60,13 +60,13 @@ class Gateway {
   Block* take_block_for(const NetworkLink& link);
   void give_back(const NetworkLink& link, Block& block);
   BlockPool& inbox() { return inbox_; }
-  CongestionWindow& send_window() { return send_window_; }
-  CongestionWindow& grant_window() { return grant_window_; }
+  CongestionWindow& window() { return window_; }
 
   // Each returns when it wants to be called again.
   Time release_chains();
   Time grant_credit();
   Time send_bursts();
+  void look_for_losses();
   /// The most blocks that may be unacknowledged, as far as the network goes.
   int send_limit() const;
   /// Returns whether all that was ready could be sent.
@@ -81,7 +81,6 @@ class Gateway {
   /// Links that have no block. One is kept for each, so that no link waits for another's peer.
   int empty_links_;
   Quota sends_;
-  CongestionWindow send_window_;
   std::size_t next_to_send_ = 0;
   /// Nothing tells a sender of an acknowledgement, so one that waits for it has to keep looking.
   Time waiting_since_ = never;
@@ -89,7 +88,9 @@ class Gateway {
 
   BlockPool inbox_;
   Quota grants_;
-  CongestionWindow grant_window_;
+
+  CongestionWindow window_;
+  Time next_look_for_losses_{};
   std::size_t next_to_grant_ = 0;
 };
 

@@ -10,6 +10,9 @@
 namespace relay {
 namespace {
 
+/// Enough for TCP to time out, and for two looks after that.
+constexpr int looks_for_losses_after_a_burst = 6;
+
 using Parts = std::span<std::span<std::byte>>;
 
 std::span<std::byte> bytes_of(FrameHeader& header) {
@@ -106,9 +109,11 @@ bool NetworkLink::has_news() const {
 void NetworkLink::transmit(int blocks) {
   if (blocks_asked_for() <= 0) grant(standing_owed());
   credit_ -= blocks;
-  if (blocks > 1) look_for_losses();
-  if (blocks > 0) gateway_.send_window().note_moved(blocks);
-  if (blocks > 0) due_since_ = gateway_.now();
+  if (blocks > 0) {
+    gateway_.window().note_moved(blocks);
+    looks_for_losses_left_ = looks_for_losses_after_a_burst;
+    due_since_ = gateway_.now();
+  }
   parts_to_write_.clear();
   do {
     const int frame_blocks = std::min<int>(blocks, FrameHeader::max_blocks);
@@ -183,15 +188,18 @@ void NetworkLink::look_at_acknowledgements() {
   unacknowledged_.blocks = std::min(unacknowledged_.blocks, blocks);
 }
 
-/// Just before a burst, since by then TCP mostly knows which of its retransmissions were needless.
+/// A loss counts once two looks have seen it. By then TCP knows if its retransmission was needless.
 void NetworkLink::look_for_losses() {
-  constexpr std::uint64_t most_in_a_frame = std::numeric_limits<std::uint8_t>::max();
+  if (looks_for_losses_left_ == 0) return;
+  --looks_for_losses_left_;
   const std::size_t block_bytes = gateway_.sizes().block_bytes;
-  const std::uint64_t lost_blocks = (stream_->lost_bytes() + block_bytes / 2) / block_bytes;
-  if (lost_blocks <= lost_blocks_) return;
-  untold_losses_ = static_cast<std::uint8_t>(std::min(lost_blocks - lost_blocks_, most_in_a_frame));
-  lost_blocks_ += untold_losses_;
-  gateway_.send_window().note_lost(untold_losses_);
+  const std::uint64_t seen = (stream_->lost_bytes() + block_bytes / 2) / block_bytes;
+  const std::uint64_t certain = std::min(seen, std::exchange(lost_blocks_seen_, seen));
+  if (certain <= lost_blocks_) return;
+  const auto blocks = static_cast<int>(certain - std::exchange(lost_blocks_, certain));
+  gateway_.window().note_lost(blocks);
+  constexpr int most_in_a_frame = std::numeric_limits<std::uint8_t>::max();
+  untold_losses_ = static_cast<std::uint8_t>(std::min(untold_losses_ + blocks, most_in_a_frame));
 }
 
 int NetworkLink::standing_owed() const {
@@ -307,7 +315,7 @@ bool NetworkLink::accept_header() {
   peers_credit_ -= header_.blocks;
   peers_backlog_ = static_cast<int>(header_.backlog);
   granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
-  if (header_.lost_blocks > 0) gateway_.grant_window().note_lost(header_.lost_blocks);
+  if (header_.lost_blocks > 0) gateway_.window().note_lost(header_.lost_blocks);
   if (arriving_.empty()) accept_frame();
   return true;
 }
@@ -326,7 +334,7 @@ void NetworkLink::accept_frame() {
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
   granted_.moved_at = gateway_.now();
-  gateway_.grant_window().note_moved(header_.blocks);
+  gateway_.window().note_moved(header_.blocks);
 }
 
 void NetworkLink::examine(Duration patience) {

@@ -96,7 +96,9 @@ class NetworkLink final : public Link {
 
   int credit_ = 0;
   Claim unacknowledged_;
-  /// The most that the stream has ever reported.
+  int looks_for_losses_left_ = 0;
+  /// Since the stream began: as the last look had it, and as far as is certain.
+  std::uint64_t lost_blocks_seen_ = 0;
   std::uint64_t lost_blocks_ = 0;
   bool has_more_ = false;
   // As the last frame had it, or for the next.
