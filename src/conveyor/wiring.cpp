@@ -159,7 +159,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   std::unique_ptr<Channel> connection = std::move(parts_->at(id).connection);
   os::Socket& socket = connection->socket();
   // Links send in bursts that the receiver has paced. Pacing those again only costs timers.
-  if (!knob("KEEP_BBR", 0)) socket.avoid_pacing();
+  socket.avoid_pacing();
   // Nothing may follow the end of a burst to show that a packet was lost.
   socket.retry_steadily();
   // An end that only waits would never find out that the other end has been reset.
@@ -176,7 +176,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // While this process is paused its kernel must take all that was granted, or it might drop
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;
-  socket.widen_receive_buffer(credit_bytes * knob("WIDEN", overhead_of_small_packets * 100) / 100);
+  socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
   return gateway.add_link(
       std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller()),
       sequences);

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "porter/knob.hpp"
-
 namespace relay {
 
 using Result = os::Transfer::Result;
@@ -17,8 +15,8 @@ TcpStream::TcpStream(os::Socket socket, os::Poller& poller)
 
 std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts) {
   if (!readiness_.writable) return 0;
-  static const bool slow = knob("SLOWACK", 1);
-  if (slow) socket_.delay_acknowledgements();
+  // A link is idle between its bursts, and Linux would then acknowledge each packet by itself.
+  socket_.delay_acknowledgements();
   const os::Transfer transfer = socket_.send_parts(parts);
   if (transfer.result == Result::would_block) readiness_.writable = false;
   if (transfer.result == Result::broken) fault_ = LinkFault::reset;

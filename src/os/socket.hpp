@@ -90,6 +90,7 @@ class Socket {
   void reset_on_close();
   /// Sends the acknowledgement that the kernel may be holding back for a reply to carry.
   void acknowledge_now();
+  /// Has the kernel hold them back, until one has waited in vain.
   void delay_acknowledgements();
   PeerSigns peer_signs() const;
   /// Bytes sent again since the connection began, less those that then arrived twice.

@@ -3,27 +3,25 @@
 #include <algorithm>
 #include <cmath>
 
-#include "porter/knob.hpp"  // TEMP
-
 namespace relay {
 namespace {
 
 // journal/61-how-much-to-grant.md has the measurements behind these.
-const double first_bytes = knob("FIRST_KB", 128) << 10;
+constexpr double first_bytes = 128 << 10;
 
 // While clear.
-const double growth = knob("START_PERCENT", 12) / 100.0;
+constexpr double growth = 0.12;
 constexpr double tolerated_loss = 0.005;
 /// More than the largest packet.
-const double most_excess_loss_bytes = knob("EXCESS_KB", 72) << 10;
+constexpr double most_excess_loss_bytes = 72 << 10;
 
 // While congested.
-const double least_bytes = knob("LEAST_KB", 96) << 10;
-const double first_step_bytes = knob("STEP", 256);
-const double windows_to_double_the_step = knob("DOUBLE", 64);
-constexpr double shrinkage_for_a_lost_byte = 0.25;
-const double clear_again_bytes = 4 * first_bytes;
-const int parts = knob("PARTS", 3);
+constexpr double least_bytes = 96 << 10;
+constexpr double first_step_bytes = 256;
+constexpr double windows_to_double_the_step = 64;
+constexpr double shrinkage_for_a_lost_byte = 0.5;
+constexpr double clear_again_bytes = 4 * first_bytes;
+constexpr int small_parts = 3;
 
 }  // namespace
 
@@ -33,14 +31,11 @@ CongestionWindow::CongestionWindow(const GatewaySizes& sizes)
       most_bytes_(std::max(2 * sizes.total_credit() * block_bytes_, clear_again_bytes)),
       bytes_(first_bytes) {}
 
-CongestionWindow::~CongestionWindow() { if (delivered_ * block_bytes_ > 1e6 && knob("TRACE", 0)) fprintf(stderr, "W 1 %.0f %.0f %.4f\nW 0 %.0f 0 0\n", sum_ / delivered_ / 1024, bytes_ / 1024, lost_ / delivered_, entries_ * 100); }  // TEMP
-
 int CongestionWindow::part() const {
-  return in_blocks(bytes_ / (is_congested_ ? parts : 2));
+  return in_blocks(bytes_ / (is_congested_ ? small_parts : 2));
 }
 
 void CongestionWindow::note_moved(int blocks) {
-  sum_ += blocks * bytes_, delivered_ += blocks;  // TEMP
   const double moved_bytes = blocks * block_bytes_;
   if (is_congested_) {
     const double windows = moved_bytes / bytes_;
@@ -54,7 +49,6 @@ void CongestionWindow::note_moved(int blocks) {
 }
 
 void CongestionWindow::note_lost(int blocks) {
-  lost_ += blocks;  // TEMP
   const double lost_bytes = blocks * block_bytes_;
   step_bytes_ = first_step_bytes;
   if (is_congested_) {
@@ -63,7 +57,6 @@ void CongestionWindow::note_lost(int blocks) {
   }
   excess_loss_bytes_ += lost_bytes;
   if (excess_loss_bytes_ <= most_excess_loss_bytes) return;
-  ++entries_;  // TEMP
   is_congested_ = true;
   excess_loss_bytes_ = 0;
   bytes_ = first_bytes;

@@ -19,7 +19,6 @@ namespace relay {
 class CongestionWindow {
  public:
   explicit CongestionWindow(const GatewaySizes& sizes);
-  ~CongestionWindow();  // TEMP
 
   bool is_congested() const { return is_congested_; }
   int blocks() const { return in_blocks(bytes_); }
@@ -33,7 +32,6 @@ class CongestionWindow {
  private:
   int in_blocks(double bytes) const;
 
-  double sum_ = 0, delivered_ = 0, lost_ = 0, entries_ = 0;  // TEMP
   double block_bytes_;
   double most_bytes_;
   double bytes_;

@@ -84,8 +84,7 @@ Time Gateway::release_chains() {
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
-    static const int hold = knob("HOLD", 1);
-    if (window_.is_congested() && link->blocks_held_back() >= hold * window_.part()) {
+    if (window_.is_congested() && link->blocks_held_back() >= window_.part()) {
       link->stop_holding_back();
     }
     const int on_their_way = link->due_blocks_ + link->leaving_.size();
@@ -174,10 +173,10 @@ void Gateway::look_for_losses() {
   for (NetworkLink* const link : links_) link->look_for_losses();
 }
 
-/// Grants pace a sender, unless it has fallen behind and everyone grants to it at once.
+/// Grants pace a sender, unless it has fallen behind and everyone grants to it at once. So its own
+/// limit is a loose one.
 int Gateway::send_limit() const {
-  static const int percent = knob("SEND", 150);
-  return window_.is_congested() ? window_.blocks() * percent / 100 : Quota::no_window;
+  return window_.is_congested() ? window_.blocks() * 3 / 2 : Quota::no_window;
 }
 
 bool Gateway::send_within_quota() {

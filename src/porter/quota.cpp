@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "porter/knob.hpp"
-
 namespace relay {
 namespace {
 
-const int typical_waits_in_a_stall = knob("WAITS", 4);
+constexpr int typical_waits_in_a_stall = 4;
 constexpr Duration shortest_stall = 5ms;
 
 }  // namespace
@@ -38,9 +36,9 @@ void Quota::count(Claim& claim) {
 Quota::Answer Quota::admit(Claim& claim, int wanted) {
   if (claim.in_flight > 0 && has_stalled(claim)) return {};
   const int usable = sizes_.standing + sizes_.floating - borrowed_by_stalled_;
-  static const int worth = knob("WORTH", 50);
   const int largest_part = std::min({sizes_.link_credit(), usable, part_});
-  const int worth_it = std::min(wanted, (largest_part * worth + 99) / 100);
+  // Splitting a burst costs packets. A longer backlog goes in halves, so that two are under way.
+  const int worth_it = wanted <= largest_part ? wanted : (largest_part + 1) / 2;
   const int blocks = std::min({wanted, largest_part, room_for(claim), window_ - in_flight_});
   if (blocks < worth_it) {
     return {.keeps_its_turn = std::min(sizes_.link_credit(), usable) - claim.blocks >= worth_it};

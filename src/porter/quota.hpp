@@ -5,7 +5,6 @@
 // deadlock, and may borrow most of the floating ones, but never all.
 //
 // They may be limited by the network too: the blocks in flight on all links stay within a window.
-// One link gets at most half of it at a time, so that a slow peer leaves the wire to another.
 //
 // Blocks are handed out in large parts, and a link waits its turn for one. It does not wait for a
 // link that has stalled: that one's peer may be paused for a day.
@@ -44,6 +43,7 @@ class Quota {
   Quota(const GatewaySizes& sizes, Duration patience) : sizes_(sizes), patience_(patience) {}
 
   // To be asked anything, it must first be shown all claims as they now stand.
+  /// No link gets more than `part` blocks at a time.
   void start_count(Time now, int window, int part);
   void count(Claim& claim);
   /// When the next of them will have stalled.
