@@ -8,6 +8,7 @@ namespace {
 
 /// The pool is low with this share of it left.
 constexpr int low_water_divisor = 16;
+constexpr Duration loss_look_interval = 100ms;
 constexpr Duration shortest_look_interval = 50us;
 constexpr Duration longest_look_interval = 100ms;
 
@@ -18,10 +19,9 @@ Gateway::Gateway(const Settings& settings)
       pool_(sizes().pool, sizes().block_bytes),
       empty_links_(sizes().links),
       sends_(sizes(), settings.patience),
-      send_window_(sizes()),
       inbox_(sizes().total_credit(), sizes().block_bytes),
       grants_(sizes(), settings.patience),
-      grant_window_(sizes()) {}
+      window_(sizes()) {}
 
 std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
                                         const FrameSequences& sequences) {
@@ -80,7 +80,7 @@ Time Gateway::release_chains() {
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
-    if (link->blocks_held_back() >= send_limit()) {
+    if (window_.is_congested() && link->blocks_held_back() >= window_.part()) {
       link->stop_holding_back();
     }
     const int on_their_way = link->due_blocks_ + link->leaving_.size();
@@ -110,7 +110,7 @@ Time Gateway::grant_credit() {
   }
   if (!is_anyone_asking) return never;
 
-  grants_.start_count(now_, grant_window_.blocks());
+  grants_.start_count(now_, window_.blocks(), window_.part());
   for (NetworkLink* const link : links_) grants_.count(link->granted_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_grant_];
@@ -140,6 +140,7 @@ Time Gateway::send_bursts() {
   }
   const Time waiting_since = std::exchange(waiting_since_, never);
   if (ready == 0) return never;
+  look_for_losses();
 
   // Looking at acknowledgements costs system calls, so it waits until they stand in the way.
   if (ready + unacknowledged <= std::min(send_limit(), sizes().link_credit()) &&
@@ -161,13 +162,20 @@ Time Gateway::send_bursts() {
   return next_look_;
 }
 
-/// Grants pace a sender, unless it has fallen behind and everyone grants to it at once.
+void Gateway::look_for_losses() {
+  if (now_ < next_look_for_losses_) return;
+  next_look_for_losses_ = now_ + loss_look_interval;
+  for (NetworkLink* const link : links_) link->look_for_losses();
+}
+
+/// Grants pace a sender, unless it has fallen behind and everyone grants to it at once. So its own
+/// limit is a loose one.
 int Gateway::send_limit() const {
-  return send_window_.is_congested() ? send_window_.blocks() : Quota::no_window;
+  return window_.is_congested() ? window_.blocks() * 3 / 2 : Quota::no_window;
 }
 
 bool Gateway::send_within_quota() {
-  sends_.start_count(now_, send_limit());
+  sends_.start_count(now_, send_limit(), send_limit() / 2);
   for (NetworkLink* const link : links_) sends_.count(link->unacknowledged_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_send_];

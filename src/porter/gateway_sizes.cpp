@@ -42,8 +42,10 @@ GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t bloc
   sizes.floating = credit - (sizes.standing - 1) * links;
   sizes.pool += static_cast<int>(spare_bytes() / one_block.pool_bytes());
 
+  // One grant should cover a burst and the standing credit for afterwards.
+  const int one_grant = std::max(sizes.link_credit() - sizes.standing, sizes.standing);
   const auto longest_burst = static_cast<int>(split.longest_burst_bytes / block_bytes);
-  sizes.burst = std::max(std::min({sizes.link_credit(), sizes.pool / 2, longest_burst}), 1);
+  sizes.burst = std::max(std::min({one_grant, sizes.pool / 2, longest_burst}), 1);
   return sizes;
 }
 

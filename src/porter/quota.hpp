@@ -5,7 +5,6 @@
 // deadlock, and may borrow most of the floating ones, but never all.
 //
 // They may be limited by the network too: the blocks in flight on all links stay within a window.
-// One link gets at most half of it at a time, so that a slow peer leaves the wire to another.
 //
 // Blocks are handed out in large parts, and a link waits its turn for one. It does not wait for a
 // link that has stalled: that one's peer may be paused for a day.
@@ -44,7 +43,8 @@ class Quota {
   Quota(const GatewaySizes& sizes, Duration patience) : sizes_(sizes), patience_(patience) {}
 
   // To be asked anything, it must first be shown all claims as they now stand.
-  void start_count(Time now, int window = no_window);
+  /// No link gets more than `part` blocks at a time.
+  void start_count(Time now, int window, int part);
   void count(Claim& claim);
   /// When the next of them will have stalled.
   Time next_stall() const { return next_stall_; }
@@ -70,6 +70,7 @@ class Quota {
 
   Time now_{};
   int window_ = no_window;
+  int part_ = no_window;
   Time next_stall_ = never;
   int borrowed_ = 0;
   int borrowed_by_stalled_ = 0;
