@@ -79,7 +79,10 @@ void Wiring::make_pool(int hop, std::span<const Rank> peers) {
     mapping.move_to_huge_pages();
     mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
   }
-  pools_[hop] = std::make_shared<SharedPool>(memory_of({hop, generation_.self}), writers, buffers);
+  const bool is_read_in_batches = hop != LinkId::tree && process_.waiter().crowding() > 1;
+  pools_[hop] = std::make_shared<SharedPool>(
+      memory_of({hop, generation_.self}), writers, buffers,
+      is_read_in_batches ? SharedPool::Blocks::shared : SharedPool::Blocks::dealt_out);
 }
 
 int Wiring::pools_alike(int hop) const {

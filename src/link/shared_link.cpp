@@ -41,19 +41,20 @@ std::span<std::byte> SharedLink::reserve() {
 }
 
 bool SharedLink::take_block() {
+  SharedPool& pool = *out_.pool;
   // Pairs with the store in SharedPool::free_block().
   const std::uint64_t freed = out_.queue->freed_blocks.load();
-  if (out_.blocks - freed >= out_.pool->longest_queue()) return false;
-  std::optional block = SharedPool::own_block(out_.place);
-  if (freed >= own_block_free_at_) {
-    own_block_free_at_ = out_.blocks + 1;
-  } else {
-    block = out_.pool->take_shared_block();
-    if (!block) return false;
+  if (out_.blocks - freed >= pool.longest_queue()) return false;
+  // The next store of written_records publishes which block it is.
+  if (pool.are_blocks_shared()) {
+    if (freed >= own_block_free_at_) {
+      pool.take_own_block(out_.place, out_.blocks);
+      own_block_free_at_ = out_.blocks + 1;
+    } else if (!pool.take_shared_block(out_.place, out_.blocks)) {
+      return false;
+    }
   }
-  // The next store of written_records publishes this.
-  out_.pool->entry(out_.place, out_.blocks) = *block;
-  out_.block = out_.pool->memory_of(*block);
+  out_.block = pool.memory_of(out_.place, out_.blocks);
   if (out_.queue->waiting.load(std::memory_order_relaxed) != 0) out_.queue->waiting.store(0);
   return true;
 }
@@ -98,7 +99,7 @@ void SharedLink::press_peer() {
 std::span<const std::byte> SharedLink::peek() {
   if (written_records_ == in_.records) look_for_records();
   if (written_records_ == in_.records) return {};
-  if (in_.block == nullptr) in_.block = in_.pool->memory_of(in_.pool->entry(in_.place, in_.blocks));
+  if (in_.block == nullptr) in_.block = in_.pool->memory_of(in_.place, in_.blocks);
   const auto records = std::min<std::uint64_t>(written_records_ - in_.records,
                                                block_records_ - in_.records_in_block);
   return {in_.block + in_.records_in_block * cargo_.record_bytes, records * cargo_.record_bytes};
@@ -121,7 +122,6 @@ bool SharedLink::move_on(Cursor& cursor, std::size_t bytes) const {
 
 void SharedLink::look_for_records() {
   const SharedPool::Queue& queue = *in_.queue;
-  if (has_more_) __builtin_prefetch(&in_.pool->entry(in_.place, in_.blocks));
   // In this order, so that nothing sent before the close, or the end of a stream, is missed.
   const bool is_closed = queue.is_closed.load();
   has_more_ = queue.has_more.load();

@@ -20,6 +20,7 @@ static_assert(std::atomic<std::uint64_t>::is_always_lock_free);
 
 struct SharedPool::Header {
   alignas(line_pair_bytes) std::uint64_t writers;
+  Blocks blocks;
   std::atomic<bool> is_pressed;
   std::atomic<int> streams;
   alignas(line_pair_bytes) std::atomic<bool> has_waiters;
@@ -47,12 +48,14 @@ std::size_t SharedPool::bytes_for(std::size_t writers, const BufferSizes& sizes)
   return Layout{writers, sizes}.end;
 }
 
-SharedPool::SharedPool(Memory memory, std::span<const Rank> writers, const BufferSizes& sizes)
+SharedPool::SharedPool(Memory memory, std::span<const Rank> writers, const BufferSizes& sizes,
+                       Blocks blocks)
     : memory_(std::move(memory)),
       header_(reinterpret_cast<Header*>(memory_.bytes.data())),
       doorbells_(writers.size()) {
   header_->writers = writers.size();
-  lay_out(writers.size(), sizes);
+  header_->blocks = blocks;
+  lay_out(sizes);
   for (std::size_t place = 0; place < writers.size(); ++place)
     queues_[place].writer = writers[place];
   for (std::size_t bit = 0; bit < shared_blocks_; ++bit) {
@@ -62,21 +65,24 @@ SharedPool::SharedPool(Memory memory, std::span<const Rank> writers, const Buffe
 
 SharedPool::SharedPool(Memory memory, const BufferSizes& sizes)
     : memory_(std::move(memory)), header_(reinterpret_cast<Header*>(memory_.bytes.data())) {
-  lay_out(header_->writers, sizes);
+  lay_out(sizes);
 }
 
-void SharedPool::lay_out(std::size_t writers, const BufferSizes& sizes) {
+void SharedPool::lay_out(const BufferSizes& sizes) {
+  const std::size_t writers = header_->writers;
   const Layout layout{writers, sizes};
   if (layout.end != memory_.bytes.size()) {
     throw Error(concat("a neighbour's shared memory has ", memory_.bytes.size(), " bytes, not ",
                        layout.end));
   }
   std::byte* const start = memory_.bytes.data();
-  free_ = {reinterpret_cast<std::atomic<std::uint64_t>*>(start + sizeof(Header)), layout.words};
   queues_ = {reinterpret_cast<Queue*>(start + layout.queues), writers};
   entries_ = reinterpret_cast<BlockNumber*>(start + layout.entries);
   blocks_ = start + layout.blocks;
   stride_ = layout.stride;
+  longest_queue_ = layout.each;
+  if (header_->blocks == Blocks::dealt_out) return;
+  free_ = {reinterpret_cast<std::atomic<std::uint64_t>*>(start + sizeof(Header)), layout.words};
   shared_blocks_ = layout.shared_blocks;
   longest_queue_ = layout.longest_queue;
 }
@@ -90,16 +96,17 @@ std::size_t SharedPool::place_of(Rank writer) const {
 }
 
 /// The lowest, so that a reader who keeps up has its writers reuse a few that stay in the cache.
-std::optional<SharedPool::BlockNumber> SharedPool::take_shared_block() {
+bool SharedPool::take_shared_block(std::size_t place, std::uint64_t nth) {
   for (std::size_t word = 0; word < free_.size(); ++word) {
     // Pairs with free_block(): the reader has finished with the block.
     for (std::uint64_t bits = free_[word].load(); bits != 0;) {
       if (!free_[word].compare_exchange_weak(bits, bits & (bits - 1))) continue;
-      return static_cast<BlockNumber>(queues_.size() + word * bits_per_word +
-                                      std::countr_zero(bits));
+      entry(place, nth) =
+          static_cast<BlockNumber>(queues_.size() + word * bits_per_word + std::countr_zero(bits));
+      return true;
     }
   }
-  return std::nullopt;
+  return false;
 }
 
 std::size_t SharedPool::free_blocks() const {
@@ -125,7 +132,7 @@ bool SharedPool::take_pressing() {
 /// sees what the other did.
 void SharedPool::wait_for_room(std::size_t place, std::uint64_t blocks_taken) {
   queues_[place].waiting.store(blocks_taken + 1);
-  header_->has_waiters.store(true);
+  if (are_blocks_shared()) header_->has_waiters.store(true);
 }
 
 void SharedPool::set_doorbell(std::size_t place, std::shared_ptr<const Doorbell> doorbell) {
@@ -134,10 +141,14 @@ void SharedPool::set_doorbell(std::size_t place, std::shared_ptr<const Doorbell>
 
 void SharedPool::free_block(std::size_t place) {
   std::atomic<std::uint64_t>& freed = queues_[place].freed_blocks;
-  __builtin_prefetch(&freed, /*for writing*/ 1);
-  __builtin_prefetch(free_.data(), /*for writing*/ 1);
   const std::uint64_t nth = freed.load(std::memory_order_relaxed);
-  if (const BlockNumber block = entry(place, nth); block != own_block(place)) {
+  if (!are_blocks_shared()) {
+    freed.store(nth + 1);
+    // Waking a writer for less than half its blocks would have the two trade places all the time.
+    if (length_if_waiting(place).value_or(longest_queue_) <= longest_queue_ / 2) wake(place);
+    return;
+  }
+  if (const BlockNumber block = entry(place, nth); block != place) {
     const std::size_t bit = block - queues_.size();
     free_[bit / bits_per_word] |= std::uint64_t{1} << bit % bits_per_word;
   }
@@ -155,22 +166,27 @@ void SharedPool::wake_writers() {
   std::size_t waiters = 0;
   for (std::size_t step = 1; step <= queues_.size(); ++step) {
     const std::size_t place = (last_woken_ + step) % queues_.size();
-    const std::uint64_t waiting = queues_[place].waiting.load();
-    if (waiting == 0) continue;
-    const std::uint64_t freed = queues_[place].freed_blocks.load(std::memory_order_relaxed);
-    const std::uint64_t length = waiting - 1 - std::min(freed, waiting - 1);
-    if (is_empty && length <= longest_queue_ / 2) {
+    const auto length = length_if_waiting(place);
+    if (!length) continue;
+    if (is_empty && *length <= longest_queue_ / 2) {
       wake(place);
       continue;
     }
     ++waiters;
-    if (length < shortest) {
-      shortest = length;
+    if (*length < shortest) {
+      shortest = *length;
       chosen = place;
     }
   }
   if (chosen) wake(last_woken_ = *chosen);
   if (waiters > (chosen ? 1U : 0U)) header_->has_waiters.store(true);
+}
+
+std::optional<std::uint64_t> SharedPool::length_if_waiting(std::size_t place) const {
+  const std::uint64_t waiting = queues_[place].waiting.load();
+  if (waiting == 0) return std::nullopt;
+  const std::uint64_t freed = queues_[place].freed_blocks.load(std::memory_order_relaxed);
+  return waiting - 1 - std::min(freed, waiting - 1);
 }
 
 void SharedPool::wake(std::size_t place) {

@@ -1,8 +1,9 @@
 // Blocks in shared memory, which a process's neighbours on one hop fill and it reads in place.
 //
-// They share the blocks, so the pool is full only when nearly all of its memory is in use, however
-// unevenly they write. On a shared core the reader can therefore sleep until it has a long turn.
-// Each writer also has a block of its own, so none can be starved.
+// On a shared core the reader should sleep until it has a long turn. So its writers share the
+// blocks, and the pool is full only when nearly all are in use, however unevenly they write. Each
+// also has one block of its own, so none can be starved. A reader that is always awake gains
+// nothing from that, and saves some cache misses by dealing all the blocks out for good.
 //
 // Taking a block and giving one back are each one atomic step, and nothing is ever locked. A
 // process that stops at any point keeps only the block that it was filling.
@@ -25,6 +26,7 @@ namespace relay {
 class SharedPool {
  public:
   using BlockNumber = std::uint32_t;
+  enum class Blocks : std::uint8_t { shared, dealt_out };
 
   /// One writer's queue of blocks. Processors fetch cache lines in pairs, so what different
   /// processes write is kept 128 bytes apart.
@@ -53,30 +55,36 @@ class SharedPool {
   static std::size_t bytes_for(std::size_t writers, const BufferSizes& sizes);
 
   /// This process's own, before any writer has the memory.
-  SharedPool(Memory memory, std::span<const Rank> writers, const BufferSizes& sizes);
+  SharedPool(Memory memory, std::span<const Rank> writers, const BufferSizes& sizes,
+             Blocks blocks = Blocks::shared);
   /// A neighbour's. Throws Error if it was not made with these sizes.
   SharedPool(Memory memory, const BufferSizes& sizes);
 
   /// Throws Error if there is none.
   std::size_t place_of(Rank writer) const;
   Queue& queue(std::size_t place) const { return queues_[place]; }
-  /// Which block is the writer's nth. It can have only longest_queue() at a time.
-  BlockNumber& entry(std::size_t place, std::uint64_t nth) const {
-    return entries_[place * longest_queue_ + nth % longest_queue_];
-  }
+  /// A writer can have only so many blocks at a time.
   std::size_t longest_queue() const { return longest_queue_; }
-  std::byte* memory_of(BlockNumber block) const { return blocks_ + block * stride_; }
-  static BlockNumber own_block(std::size_t place) { return static_cast<BlockNumber>(place); }
+  /// The nth block that the writer has taken.
+  std::byte* memory_of(std::size_t place, std::uint64_t nth) const {
+    return blocks_ + stride_ * (are_blocks_shared() ? entry(place, nth) : slot_of(place, nth));
+  }
+  bool are_blocks_shared() const { return !free_.empty(); }
 
   // For writers.
 
   /// Starts on the lines that taking its nth block will need, so that their misses overlap.
   void prefetch_for_writer(std::size_t place, std::uint64_t nth) const {
     __builtin_prefetch(&queues_[place].freed_blocks);
+    if (!are_blocks_shared()) return;
     __builtin_prefetch(free_.data(), /*for writing*/ 1);
     __builtin_prefetch(&entry(place, nth), /*for writing*/ 1);
   }
-  std::optional<BlockNumber> take_shared_block();
+  /// Only if blocks are shared. Each makes a block the writer's nth.
+  void take_own_block(std::size_t place, std::uint64_t nth) {
+    entry(place, nth) = static_cast<BlockNumber>(place);
+  }
+  bool take_shared_block(std::size_t place, std::uint64_t nth);
   bool is_nearly_full() const { return free_blocks() <= shared_blocks_ / 8; }
   /// Has the reader look at all its queues, once it has been woken.
   void press();
@@ -99,7 +107,15 @@ class SharedPool {
   struct Header;
   struct Layout;
 
-  void lay_out(std::size_t writers, const BufferSizes& sizes);
+  void lay_out(const BufferSizes& sizes);
+  std::size_t slot_of(std::size_t place, std::uint64_t nth) const {
+    return place * longest_queue_ + nth % longest_queue_;
+  }
+  BlockNumber& entry(std::size_t place, std::uint64_t nth) const {
+    return entries_[slot_of(place, nth)];
+  }
+  /// How many blocks a writer has, if it is waiting for another.
+  std::optional<std::uint64_t> length_if_waiting(std::size_t place) const;
   std::size_t free_blocks() const;
   void wake(std::size_t place);
 

@@ -238,7 +238,10 @@ std::span<const std::byte> Porter::peek(std::size_t link) {
   has_peeked_ = true;
   Time& more_until = more_until_[link];
   const bool had_more = more_until != Time{};
-  const bool has_more = !records.empty() || links_[link]->has_more();
+  // Only a shared core gains from hearing of a stream before its first items.
+  const bool has_more =
+      !records.empty() || ((had_more || crowding_ > 1) && links_[link]->has_more());
+  if (!has_more && !had_more) return records;
   links_with_more_ += static_cast<int>(has_more) - static_cast<int>(had_more);
   if (!has_more) {
     more_until = {};

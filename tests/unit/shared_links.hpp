@@ -8,11 +8,12 @@
 
 namespace relay::test {
 
-inline std::shared_ptr<SharedPool> make_pool(const std::vector<Rank>& writers,
-                                             const BufferSizes& sizes) {
+inline std::shared_ptr<SharedPool> make_pool(
+    const std::vector<Rank>& writers, const BufferSizes& sizes,
+    SharedPool::Blocks blocks = SharedPool::Blocks::shared) {
   const SharedPool::Memory memory{std::make_shared<os::Mapping>(
       os::Mapping::anonymous(SharedPool::bytes_for(writers.size(), sizes)))};
-  return std::make_shared<SharedPool>(memory, writers, sizes);
+  return std::make_shared<SharedPool>(memory, writers, sizes, blocks);
 }
 
 /// What it sends comes back to it.

@@ -44,8 +44,10 @@ struct EveryLink : testing::TestWithParam<std::string> {
       receiver = tcp_link_on(std::move(far), poller);
       return;
     }
-    const SharedLink::End first{0, make_pool({1}, sizes)};
-    const SharedLink::End second{1, make_pool({0}, sizes)};
+    const auto blocks =
+        GetParam() == "dealt_out" ? SharedPool::Blocks::dealt_out : SharedPool::Blocks::shared;
+    const SharedLink::End first{0, make_pool({1}, sizes, blocks)};
+    const SharedLink::End second{1, make_pool({0}, sizes, blocks)};
     const SharedLink::Settings settings{.block_bytes = sizes.block_bytes};
     sender = std::make_unique<SharedLink>(first, second, nullptr, settings);
     receiver = std::make_unique<SharedLink>(second, first, nullptr, settings);
@@ -163,7 +165,7 @@ TEST_P(EveryLink, ReportsACloseOnlyAfterAllThatWasSent) {
   EXPECT_EQ(receiver->fault(), LinkFault::closed);
 }
 
-INSTANTIATE_TEST_SUITE_P(Link, EveryLink, testing::Values("shared", "tcp"),
+INSTANTIATE_TEST_SUITE_P(Link, EveryLink, testing::Values("dealt_out", "shared", "tcp"),
                          [](const auto& kind) { return kind.param; });
 
 /// A link that is fed by hand, with one sound frame at the ready.
