@@ -22,7 +22,6 @@ std::uint64_t share_seed(relay::Conveyor<Item>& conveyor, std::uint64_t proposal
   std::uint64_t seed = proposal;
   Item message{};
   message.words[0] = proposal;
-  if constexpr (std::same_as<Item, KmerUpdate>) message.words[1] = 1;
   conveyor.begin();
   while (still_working(conveyor, uninformed == 0)) {
     while (uninformed > 0 && conveyor.push(uninformed - 1, message)) --uninformed;

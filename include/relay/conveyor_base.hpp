@@ -61,17 +61,6 @@ class ConveyorBase {
     if (window.next == window.end) [[unlikely]] {
       if (!renew_window(window)) return false;
     }
-    // A trial: a record that is shorter than its item leaves out the second word.
-    if (item_bytes == 2 * sizeof(std::uint64_t) && push_.record_bytes < item_bytes) {
-      std::uint64_t second_word = 0;
-      std::memcpy(&second_word, static_cast<const std::byte*>(item) + sizeof second_word,
-                  sizeof second_word);
-      if (second_word != narrowed_word_) [[unlikely]] {
-        reject_wide_item();
-      }
-      detail::write_record(window, item, sizeof second_word, turn.tag, push_.record_bytes);
-      return true;
-    }
     detail::write_record(window, item, item_bytes, turn.tag, push_.record_bytes);
     return true;
   }
@@ -137,11 +126,9 @@ class ConveyorBase {
   bool admit_push(Rank target);
   bool renew_window(const detail::WriteWindow& window);
   bool next_arrivals();
-  [[noreturn]] static void reject_wide_item();
 
   detail::PushState push_;
   detail::PullState pull_;
-  std::uint64_t narrowed_word_ = 0;
   Job job_;
   std::unique_ptr<Station> station_;
 };

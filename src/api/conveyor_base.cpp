@@ -29,7 +29,6 @@ ConveyorBase& ConveyorBase::operator=(ConveyorBase&& other) noexcept {
   push_ = std::exchange(other.push_, {});
   pull_ = std::exchange(other.pull_, {});
   station_ = std::move(other.station_);
-  narrowed_word_ = other.narrowed_word_;
   job_ = other.job_;
   if (station_) station_->engine().attach(push_, pull_);
   return *this;
@@ -59,7 +58,6 @@ Statistics ConveyorBase::statistics() const {
 
 void ConveyorBase::begin_epoch(std::size_t item_bytes, Ending ending) {
   usable(station_).begin(item_bytes, ending);
-  narrowed_word_ = Porter::narrowed_word();
 }
 
 void ConveyorBase::set_revision(std::uint16_t revision) {
@@ -76,10 +74,6 @@ bool ConveyorBase::admit_push(Rank target) {
 
 bool ConveyorBase::renew_window(const detail::WriteWindow& window) {
   return station_->engine().renew_window(static_cast<std::size_t>(&window - push_.windows));
-}
-
-void ConveyorBase::reject_wide_item() {
-  throw MisuseError("push: the trial of narrowing can't carry an item with another second word");
 }
 
 bool ConveyorBase::next_arrivals() {

@@ -1,10 +1,6 @@
 #include "porter/porter.hpp"
 
 #include <algorithm>
-#include <cstring>
-#include <utility>
-
-#include "porter/knob.hpp"
 
 namespace relay {
 namespace {
@@ -40,34 +36,7 @@ Porter::Porter(HopRoutes routes, LinkSet links, int crowding)
   }
 }
 
-std::uint64_t Porter::narrowed_word() {
-  static const std::uint64_t word = knob("NARROW", 0);
-  return word;
-}
-
-std::span<const std::byte> Porter::widen(std::span<const std::byte> records) {
-  constexpr std::size_t most_records = 256;
-  const std::uint64_t word = narrowed_word();
-  const std::size_t in_bytes = cargo_.record_bytes;
-  const std::size_t out_bytes = whole_record_bytes_;
-  const std::size_t count = std::min(records.size() / in_bytes, most_records);
-  has_more_to_widen_ = count * in_bytes < records.size();
-  widened_.resize(most_records * out_bytes + detail::window_slack_bytes);
-  const std::byte* from = records.data();
-  std::byte* to = widened_.data();
-  for (std::size_t left = count; left > 0; --left, from += in_bytes, to += out_bytes) {
-    __builtin_prefetch(from + detail::read_ahead_bytes);
-    std::memcpy(to, from, sizeof word);
-    std::memcpy(to + sizeof word, &word, sizeof word);
-    std::memcpy(to + 2 * sizeof word, from + sizeof word, sizeof(detail::Tag));
-  }
-  return std::span{widened_}.first(count * out_bytes);
-}
-
 void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
-  whole_record_bytes_ = item_bytes + routes_.tag_bytes;
-  is_narrowed_ = narrowed_word() != 0 && item_bytes == 2 * sizeof(std::uint64_t);
-  if (is_narrowed_) item_bytes = sizeof(std::uint64_t);
   taken_in_earlier_epochs_ = taken();
   sent_bytes_ = 0;
   // A peer that began earlier may have pressed already.
@@ -181,17 +150,16 @@ bool Porter::next_arrivals(detail::PullState& pull) {
   if (pulled_in_turn_bytes_ < turn_pulling_bytes * links_.size()) {
     for (std::size_t visited = 0; visited < links_.size(); ++visited) {
       reading_link_ = link_after(reading_link_);
-      std::span<const std::byte> records = peek(reading_link_);
+      const std::span<const std::byte> records = peek(reading_link_);
       if (records.empty()) continue;
       const std::vector<Rank>& senders = routes_.senders[reading_link_];
       read_ahead(records);
-      if (is_narrowed_) records = widen(records);
       pulled_in_turn_bytes_ += records.size();
       arrivals_start_ = records.data();
       pull = {.next = records.data(),
               .end = records.data() + records.size(),
               .senders = senders.data(),
-              .record_bytes = whole_record_bytes_,
+              .record_bytes = cargo_.record_bytes,
               .tag_mask = static_cast<detail::Tag>(senders.size() - 1)};
       return true;
     }
@@ -207,14 +175,12 @@ void Porter::release_arrivals(detail::PullState& pull) {
     passed_on_ += records;
   }
   // An item that was put back must be the next one pulled, so its link keeps the turn.
-  if (std::exchange(has_more_to_widen_, false) || pull.next != pull.end) {
-    reading_link_ = (reading_link_ + links_.size() - 1) % links_.size();
-  }
+  if (pull.next != pull.end) reading_link_ = (reading_link_ + links_.size() - 1) % links_.size();
   arrivals_start_ = pull.next = pull.end = nullptr;
 }
 
 std::size_t Porter::pulled_from(const detail::PullState& pull) const {
-  return static_cast<std::size_t>(pull.next - arrivals_start_) / whole_record_bytes_;
+  return static_cast<std::size_t>(pull.next - arrivals_start_) / cargo_.record_bytes;
 }
 
 Time Porter::expects_more_until() const {

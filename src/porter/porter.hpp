@@ -35,9 +35,6 @@ class Porter {
   /// links[i] leads to routes.peers[i]. `crowding` processes share this one's core.
   Porter(HopRoutes routes, LinkSet links, int crowding);
 
-  /// A trial. If this is not zero, every 16-byte item must end in it, and travels without it.
-  static std::uint64_t narrowed_word();
-
   void begin(std::uint64_t epoch, std::size_t item_bytes);
   /// Call at the start of each turn.
   void set_time(Time now);
@@ -111,8 +108,6 @@ class Porter {
   /// Also notes whether the peer has more.
   std::span<const std::byte> peek(std::size_t link);
   bool is_time_to_read();
-  /// The first few of these records, whole again.
-  std::span<const std::byte> widen(std::span<const std::byte> records);
   /// Returns how many bytes it moved. ItemBytes is 0 for a size known only at run time.
   template <std::size_t ItemBytes>
   std::size_t sort_onto(Porter& next, std::span<const std::byte> records,
@@ -159,12 +154,6 @@ class Porter {
   /// Since the last flush(). If the first pull after it could be refused, a nap might follow.
   std::size_t pulled_in_turn_bytes_ = 0;
   std::uint64_t passed_on_ = 0;
-
-  bool is_narrowed_ = false;
-  /// As the caller pulls them.
-  std::size_t whole_record_bytes_ = 1;
-  std::vector<std::byte> widened_;
-  bool has_more_to_widen_ = false;
 };
 
 }  // namespace relay
