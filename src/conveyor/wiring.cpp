@@ -53,12 +53,6 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       parent_(tree.parent),
       is_hop_cold_(find_cold_hops(process, generation, plan, routes)) {
   check_built(plan.fabric());
-  if (node_pool_rule() != NodePoolRule::off) {
-    if (plan.hops() != max_hops) throw MisuseError("the trial of a node's pool needs three hops");
-    const auto links = static_cast<int>(
-        std::ranges::count_if(routes.hops[1].peers, std::bind_front(&Wiring::is_remote, this)));
-    if (links > 0) slice_bytes_ = NodePool::slice_bytes(plan.gateway_of(generation.self, links));
-  }
   std::vector<LinkOrder> orders;
   const auto order = [&](int hop, std::span<const Rank> peers) {
     make_pool(hop, peers);
@@ -81,9 +75,7 @@ void Wiring::make_pool(int hop, std::span<const Rank> peers) {
   const BufferSizes& buffers = buffers_of(hop);
   if (hop == first_alike(hop)) {
     const std::size_t bytes = SharedPool::bytes_for(writers.size(), buffers) * pools_alike(hop);
-    descriptors_[hop] = std::make_shared<os::Descriptor>(
-        os::make_shared_memory(bytes + (hop == 0 ? slice_bytes_ : 0)));
-    if (hop == 0) first_pools_bytes_ = bytes;
+    descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
     os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
     if (knob("HUGE", 1)) mapping.move_to_huge_pages();
     mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
@@ -97,23 +89,9 @@ int Wiring::pools_alike(int hop) const {
 
 SharedPool::Memory Wiring::memory_of(LinkId owner) const {
   const auto& mapping = mappings_.at({first_alike(owner.hop), owner.peer});
-  const bool has_slice = node_pool_rule() != NodePoolRule::off && first_alike(owner.hop) == 0;
-  const std::size_t bytes =
-      (has_slice ? first_pools_bytes_ : mapping->bytes().size()) / pools_alike(owner.hop);
+  const std::size_t bytes = mapping->bytes().size() / pools_alike(owner.hop);
   return {mapping,
           mapping->bytes().subspan(owner.hop == first_alike(owner.hop) ? 0 : bytes, bytes)};
-}
-
-/// Each gateway's slice follows its pools of the first hop, which the whole node has mapped.
-std::shared_ptr<NodePool> Wiring::make_node_pool(const GatewaySizes& sizes) const {
-  std::vector<SharedPool::Memory> slices;
-  std::size_t own = 0;
-  for (const auto& [owner, mapping] : mappings_) {
-    if (owner.hop != 0 || mapping->bytes().size() == first_pools_bytes_) continue;
-    if (owner.peer == generation_.self) own = slices.size();
-    slices.push_back({mapping, mapping->bytes().subspan(first_pools_bytes_)});
-  }
-  return std::make_shared<NodePool>(std::move(slices), own, sizes);
 }
 
 bool Wiring::is_remote(Rank peer) const {
@@ -129,7 +107,6 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
     Gateway::Settings settings = gateway_settings(hop, remote_count);
     settings.first_link = std::ranges::count_if(
         peers, [&](Rank peer) { return peer < generation_.self && is_remote(peer); });
-    if (hop == 1 && slice_bytes_ > 0) settings.node_pool = make_node_pool(settings.sizes);
     set.gateway = std::make_unique<Gateway>(settings);
     credit_bytes = settings.sizes.link_credit() * settings.sizes.block_bytes;
   }

@@ -30,7 +30,6 @@ class Wiring {
   void make_pool(int hop, std::span<const Rank> peers);
   int pools_alike(int hop) const;
   SharedPool::Memory memory_of(LinkId owner) const;
-  std::shared_ptr<NodePool> make_node_pool(const GatewaySizes& sizes) const;
   bool is_remote(Rank peer) const;
   Gateway::Settings gateway_settings(int hop, int links) const;
   std::unique_ptr<Link> make_shared_link(LinkId id);
@@ -51,8 +50,6 @@ class Wiring {
   std::map<int, std::shared_ptr<SharedPool>> pools_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   bool has_sockets_ = false;
-  std::size_t first_pools_bytes_ = 0;
-  std::size_t slice_bytes_ = 0;
 };
 
 }  // namespace relay

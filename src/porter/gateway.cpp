@@ -15,7 +15,7 @@ constexpr Duration longest_look_interval = 100ms;
 
 Gateway::Gateway(const Settings& settings)
     : settings_(settings),
-      pool_(settings.node_pool ? 1 : sizes().pool, sizes().block_bytes),
+      pool_(sizes().pool, sizes().block_bytes),
       empty_links_(sizes().links),
       sends_(sizes(), settings.patience),
       send_window_(sizes()),
@@ -64,38 +64,7 @@ LinkTraffic Gateway::traffic() const {
   return sum;
 }
 
-Block* Gateway::take_from_the_node(const NetworkLink& link) {
-  static const int cap_percent = knob("LINK_CAP_PERCENT", 50);
-  NodePool& pool = *settings_.node_pool;
-  const bool is_first = link.blocks_taken() == 0;
-  const bool is_capped = node_pool_rule() == NodePoolRule::no_borrowing
-                             ? blocks_taken_ + empty_links_ == sizes().pool ||
-                                   link.blocks_taken() >= sizes().pool - sizes().pool / 4
-                             : link.blocks_taken() >= pool.blocks() * cap_percent / 100;
-  if (!is_first && is_capped) return nullptr;
-  Block* const block = pool.take(is_first);
-  has_found_none_spare_ |= block == nullptr;
-  if (block != nullptr) ++blocks_taken_;
-  if (is_first) --empty_links_;
-  return block;
-}
-
-bool Gateway::is_pool_low(int on_their_way) {
-  static const int low_divisor = knob("LOW_DIVISOR", 16);
-  const int few = sizes().pool / low_divisor;
-  NodePool* const pool = settings_.node_pool.get();
-  if (pool == nullptr) return pool_.free_count() - empty_links_ + on_their_way <= few;
-  // Nothing wakes this gateway when another frees blocks, so it must free some of its own.
-  const bool is_stuck = std::exchange(has_found_none_spare_, false) && on_their_way <= few;
-  if (node_pool_rule() != NodePoolRule::node_is_low) {
-    return is_stuck || sizes().pool - blocks_taken_ - empty_links_ + on_their_way <= few;
-  }
-  pool->set_on_their_way(on_their_way);
-  return is_stuck || pool->soon_free() <= pool->blocks() / low_divisor;
-}
-
 Block* Gateway::take_block_for(const NetworkLink& link) {
-  if (settings_.node_pool) return take_from_the_node(link);
   // A link to a hot or paused node leaves the others enough for bursts that are worth sending.
   const int most = sizes().links == 1 ? sizes().pool : sizes().pool - sizes().pool / 4;
   if (link.blocks_taken() == 0) {
@@ -107,18 +76,13 @@ Block* Gateway::take_block_for(const NetworkLink& link) {
 }
 
 void Gateway::give_back(const NetworkLink& link, Block& block) {
-  if (settings_.node_pool) {
-    settings_.node_pool->give_back(block, link.blocks_taken() == 0);
-    --blocks_taken_;
-  } else {
-    pool_.give_back(block);
-  }
+  pool_.give_back(block);
   if (link.blocks_taken() == 0) ++empty_links_;
 }
 
 Time Gateway::release_chains() {
   Time next = never;
-  int soon_free = 0;
+  int soon_free = pool_.free_count() - empty_links_;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
@@ -133,7 +97,8 @@ Time Gateway::release_chains() {
     }
     if (link->blocks_held_back() > (longest ? longest->blocks_held_back() : 0)) longest = link;
   }
-  if (is_pool_low(soon_free) && longest != nullptr) {
+  static const int low_divisor = knob("LOW_DIVISOR", 16);
+  if (longest != nullptr && soon_free <= sizes().pool / low_divisor) {
     longest->stop_holding_back();
     next = std::min(next, now_ + settings_.patience);
   }

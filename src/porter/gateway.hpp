@@ -14,7 +14,6 @@
 #include "link/shared_pool.hpp"
 #include "porter/congestion_window.hpp"
 #include "porter/network_link.hpp"
-#include "porter/node_pool.hpp"
 
 namespace relay {
 
@@ -31,8 +30,6 @@ class Gateway {
     /// Of the links in the order of add_link(), the one that is served first. If all nodes began
     /// with the same, they would all send to one node at a time.
     std::size_t first_link = 0;
-    /// If set, outgoing blocks come from here.
-    std::shared_ptr<NodePool> node_pool{};
   };
 
   explicit Gateway(const Settings& settings);
@@ -62,8 +59,6 @@ class Gateway {
   /// Null if that link can't have one now.
   Block* take_block_for(const NetworkLink& link);
   void give_back(const NetworkLink& link, Block& block);
-  Block* take_from_the_node(const NetworkLink& link);
-  bool is_pool_low(int on_their_way);
   BlockPool& inbox() { return inbox_; }
   CongestionWindow& send_window() { return send_window_; }
   CongestionWindow& grant_window() { return grant_window_; }
@@ -85,9 +80,6 @@ class Gateway {
   BlockPool pool_;
   /// Links that have no block. One is kept for each, so that no link waits for another's peer.
   int empty_links_;
-  /// Of the node's pool.
-  int blocks_taken_ = 0;
-  bool has_found_none_spare_ = false;
   Quota sends_;
   CongestionWindow send_window_;
   std::size_t next_to_send_ = 0;
