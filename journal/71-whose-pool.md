@@ -30,8 +30,8 @@ One run does not separate them. All the runs below have rule 2.
 ## Measurements
 
 Millions of verified updates a second, with emulated nodes on one machine of 32 cores. Other work
-disturbed it: builds ran throughout, and other timed runs came between these. Each of three rounds ran
-both ways, at most three minutes apart, from one build (f17770e). These are all the runs of these cases.
+disturbed it: it was shared with builds, and other timed runs came between these. Each of three rounds ran
+both ways, up to several minutes apart, from one build (f17770e). These are all the runs of these cases.
 
     RELAY_X_NODE_POOL=2 relay run -n 4096 --emulate-nodes 256 relay-bench --items 1000000
 

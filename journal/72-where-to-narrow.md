@@ -24,8 +24,8 @@ and the widening, but not for finding the constant or for carrying exceptions.
 ## Measurements
 
 Millions of verified updates a second, with emulated nodes on one machine of 32 cores. Other work
-disturbed it: builds ran throughout, and other timed runs came between these. Each of three rounds ran
-every way, at most seven minutes apart. These are all the runs of these cases. A process pushed 1 million
+disturbed it: it was shared with builds, and other timed runs came between these. Each of three rounds ran
+every way, up to several minutes apart. These are all the runs of these cases. A process pushed 1 million
 items at 256 x 16, and 3 million at 16 x 16.
 
     RELAY_X_NARROW=1 relay run -n 4096 --emulate-nodes 256 relay-bench --values one --items 1000000
