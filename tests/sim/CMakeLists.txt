@@ -50,6 +50,9 @@ add_sim_test(taken-port-beside-a-sleeper sim
              --seed 1 --runs 5000 --story crash-hidden-beside-a-sleeper --taken-ports)
 
 # Few of these runs meet the moment that matters.
-foreach(story split-heals-at-the-timeout one-way-split restarted-host-with-taken-ports)
+foreach(story split-heals-at-the-timeout one-way-split restarted-host-with-taken-ports
+        cut-off-with-no-watch-left)
   add_sim_test(${story} sim --seed 1 --runs 3000 --story ${story})
 endforeach()
+add_sim_test(ports-taken-before-the-closes sim
+             --seed 1 --runs 30000 --story ports-taken-before-the-closes)

@@ -252,6 +252,32 @@ Scenario leaver_without_successors(std::uint64_t seed) {
   return scenario;
 }
 
+/// The job and the faults of one seed under --taken-ports, with the timing of another. A seed alone
+/// loses its race whenever the protocols change.
+Scenario retimed(std::uint64_t original, std::uint64_t seed) {
+  Scenario scenario = draw_scenario(original, Scale::mixed);
+  add_taken_ports(scenario);
+  scenario.seed = seed;
+  return scenario;
+}
+
+/// A host dies at a new generation's first `done`, and newcomers answer at its ports before the
+/// tethers have closed. After one more crash, the survivors need those exits to count.
+Scenario ports_taken_before_the_closes(std::uint64_t seed) {
+  Scenario scenario = retimed(2853301259, seed);
+  Random random{seed + 1};
+  for (Fault& fault : scenario.faults) {
+    if (fault.moment == Moment::alarm) fault.delay = random.up_to(400ms);
+    if (fault.kind == Kind::stall) fault.length = 1s;
+  }
+  return scenario;
+}
+
+/// A process is cut off in a regroup, when all that it watched are gone.
+Scenario cut_off_with_no_watch_left(std::uint64_t seed) {
+  return retimed(3470987877, seed);
+}
+
 }  // namespace
 
 const std::map<std::string, Story>& stories() {
@@ -268,6 +294,8 @@ const std::map<std::string, Story>& stories() {
       {"one-way-split", one_way_split},
       {"leaver-without-successors", leaver_without_successors},
       {"restarted-host-with-taken-ports", restarted_host_with_taken_ports},
+      {"ports-taken-before-the-closes", ports_taken_before_the_closes},
+      {"cut-off-with-no-watch-left", cut_off_with_no_watch_left},
       {"crash-hidden-beside-a-dead-link", crash_hidden_beside_a_dead_link},
       {"crash-hidden-beside-a-sleeper", crash_hidden_beside_a_sleeper}};
   return by_name;
