@@ -105,7 +105,7 @@ void Engine::flush(Time now) {
   has_asked_for_room_ = false;
   streaming_until_ = {};
   porters_.front().set_time(now);
-  porters_.front().flush(/*is_more_coming=*/false);
+  porters_.front().flush_now();
   porters_.front().serve();
 }
 

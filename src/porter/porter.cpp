@@ -99,6 +99,11 @@ Time Porter::flush(bool is_more_coming) {
   return std::min(next_flush, tails_due_);
 }
 
+void Porter::flush_now() {
+  flush(/*is_more_coming=*/false);
+  press_held_tails();
+}
+
 void Porter::press_held_tails() {
   tails_due_ = never;
   for (std::size_t link = 0; link < links_.size(); ++link) {

@@ -53,6 +53,8 @@ class Porter {
   Time flush(bool is_more_coming);
   /// Call at the end of each turn, to move bytes and credit between nodes. It returns the same.
   Time serve();
+  /// Sends every window, and leaves nothing to a timer: the caller may not be back for a while.
+  void flush_now();
   /// Items written to this porter, over all epochs.
   std::uint64_t taken() const;
   /// Changes whenever anything is sent, received or passed on.

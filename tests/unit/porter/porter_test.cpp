@@ -228,6 +228,12 @@ TEST_F(TwoStreams, ALoneItemDoesNotWaitForEither) {
   EXPECT_TRUE(pool->take_pressing());
 }
 
+// The caller may not be back for the timer, and the other writer may be paused.
+TEST_F(TwoStreams, AFlushOnDemandWaitsForNeitherTheOtherNorATimer) {
+  first.flush_now();
+  EXPECT_TRUE(pool->take_pressing());
+}
+
 // No window is old when it is full, and the pool and the burst are far from used up.
 TEST(Porter, AnItemInAFullBlockDoesNotWaitForEverForABurst) {
   os::Socket listener = test::listen_on_loopback();
