@@ -147,28 +147,40 @@ void SharedPool::free_block(std::size_t place) {
 
 void SharedPool::wake_writers() {
   if (std::exchange(freed_since_waking_, 0) == 0 || !header_->has_waiters.load()) return;
-  header_->has_waiters.store(false);
   // Each writer may be in the middle of a block.
   const bool is_empty = free_blocks() + queues_.size() >= shared_blocks_;
+  wake_waiters(/*wakes_all=*/is_empty);
+}
+
+void SharedPool::wake_passed_over() {
+  wake_waiters(/*wakes_all=*/true);
+}
+
+void SharedPool::wake_waiters(bool wakes_all) {
+  header_->has_waiters.store(false);
   std::optional<std::size_t> chosen;
   std::uint64_t shortest = longest_queue_ / 2 + 1;
   std::size_t waiters = 0;
+  std::size_t candidates = 0;
   for (std::size_t step = 1; step <= queues_.size(); ++step) {
     const std::size_t place = (last_woken_ + step) % queues_.size();
     const std::uint64_t waiting = queues_[place].waiting.load();
     if (waiting == 0) continue;
     const std::uint64_t freed = queues_[place].freed_blocks.load(std::memory_order_relaxed);
     const std::uint64_t length = waiting - 1 - std::min(freed, waiting - 1);
-    if (is_empty && length <= longest_queue_ / 2) {
+    const bool is_short = length <= longest_queue_ / 2;
+    if (wakes_all && is_short) {
       wake(place);
       continue;
     }
     ++waiters;
+    if (is_short) ++candidates;
     if (length < shortest) {
       shortest = length;
       chosen = place;
     }
   }
+  has_passed_over_ = candidates > 1;
   if (chosen) wake(last_woken_ = *chosen);
   if (waiters > (chosen ? 1U : 0U)) header_->has_waiters.store(true);
 }

@@ -94,6 +94,10 @@ class SharedPool {
   /// Call at the end of each turn. Waking every writer for the same few blocks would waste all but
   /// one wake-up, so this wakes only one, unless the pool is as good as empty.
   void wake_writers();
+  /// Whether that left any asleep who could have written. The one that it woke may be paused, or
+  /// have given up, and then no more blocks are freed to wake the next.
+  bool has_passed_over() const { return has_passed_over_; }
+  void wake_passed_over();
 
  private:
   struct Header;
@@ -101,6 +105,8 @@ class SharedPool {
 
   void lay_out(std::size_t writers, const BufferSizes& sizes);
   std::size_t free_blocks() const;
+  /// Of those whose queues are short: all, or the one with the shortest.
+  void wake_waiters(bool wakes_all);
   void wake(std::size_t place);
 
   Memory memory_;
@@ -117,6 +123,7 @@ class SharedPool {
   std::vector<std::shared_ptr<const Doorbell>> doorbells_;
   std::size_t freed_since_waking_ = 0;
   std::size_t last_woken_ = 0;
+  bool has_passed_over_ = false;
 };
 
 }  // namespace relay

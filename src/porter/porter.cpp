@@ -115,8 +115,16 @@ void Porter::press_held_tails() {
 }
 
 Time Porter::serve() {
-  if (pool_) pool_->wake_writers();
-  return gateway_ ? gateway_->serve() : never;
+  const Time next_waking = pool_ ? wake_writers() : never;
+  return std::min(next_waking, gateway_ ? gateway_->serve() : never);
+}
+
+Time Porter::wake_writers() {
+  pool_->wake_writers();
+  if (now_ >= passed_over_due_) pool_->wake_passed_over();
+  passed_over_due_ =
+      pool_->has_passed_over() ? std::min(passed_over_due_, now_ + patience_.longest()) : never;
+  return passed_over_due_;
 }
 
 Time Porter::send_overdue_windows() {

@@ -108,6 +108,8 @@ class Porter {
   void send_window(std::size_t link, SendReason reason);
   Time send_overdue_windows();
   void press_held_tails();
+  /// Returns when to call again.
+  Time wake_writers();
   /// Also notes whether the peer has more.
   std::span<const std::byte> peek(std::size_t link);
   bool is_time_to_read();
@@ -153,6 +155,8 @@ class Porter {
   std::vector<Time> more_until_;
   int links_with_more_ = 0;
   bool has_left_some_ = false;
+  /// When to wake the writers that were left asleep in favour of another.
+  Time passed_over_due_ = never;
   /// Since the last find_fault().
   bool has_peeked_ = false;
   const std::byte* arrivals_start_ = nullptr;

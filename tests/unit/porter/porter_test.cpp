@@ -234,6 +234,39 @@ TEST_F(TwoStreams, AFlushOnDemandWaitsForNeitherTheOtherNorATimer) {
   EXPECT_TRUE(pool->take_pressing());
 }
 
+/// Writers 0 and 1 were refused by a pool that 2 and 3 have filled. The reader can't pass on what
+/// is from those, as if its target were paused, but takes all from the first two.
+struct TwoWaiters : testing::Test {
+  static constexpr BufferSizes sizes{.ring_bytes = 64, .block_bytes = 16};
+
+  TwoWaiters() {
+    LinkSet set{.pool = pool};
+    for (const Rank rank : {0, 1, 2, 3}) {
+      set.links.push_back(test::make_loop({rank, pool}, {.block_bytes = sizes.block_bytes}));
+    }
+    porter.emplace(HopRoutes{.peers = {0, 1, 2, 3}}, std::move(set), /*crowding=*/1);
+    porter->set_time(start);
+    porter->begin(1, sizeof(int));
+    for (const std::size_t link : {2, 3, 0, 1}) fill(*porter, link);
+    for (const auto& link : porter->links().first(2)) link->release(link->peek().size());
+  }
+
+  int waiters() const { return (pool->queue(0).waiting != 0) + (pool->queue(1).waiting != 0); }
+
+  std::shared_ptr<SharedPool> pool = test::make_pool({0, 1, 2, 3}, sizes);
+  std::optional<Porter> porter;
+};
+
+// The one that was woken may be paused, or have nothing more to send.
+TEST_F(TwoWaiters, OneIsWokenAtOnceAndTheOtherSoonEvenIfTheFirstNeverWrites) {
+  const Time due = porter->serve();
+  EXPECT_EQ(waiters(), 1);
+  EXPECT_LE(due, start + Patience{}.longest());
+  porter->set_time(start + Patience{}.longest());
+  EXPECT_EQ(porter->serve(), never);
+  EXPECT_EQ(waiters(), 0);
+}
+
 // No window is old when it is full, and the pool and the burst are far from used up.
 TEST(Porter, AnItemInAFullBlockDoesNotWaitForEverForABurst) {
   os::Socket listener = test::listen_on_loopback();
