@@ -136,7 +136,8 @@ static void exchange_in_every_way(relay_conveyor* conveyor) {
   CHECK(statistics.epochs_done == 3 * COUNT_OF(sizes));
   // On three hops a process may have no link to another node, but the root of the tree has.
   const bool has_network = relay_job_node_count(job) > 1;
-  if (rank == 0 || !has_network) CHECK((statistics.wire_bytes > 0) == has_network);
+  const bool may_lack_links = has_network && rank != 0 && statistics.hops == 3;
+  if (!may_lack_links) CHECK((statistics.wire_bytes > 0) == has_network);
 }
 
 static void items_arrive_once_and_in_order(void) {
