@@ -39,6 +39,12 @@ folder. The manifest has the checksum of every shard, which catches a stale file
 A damaged commit is an error even if an older one is there. The older one is right but not what was confirmed, and
 whether that will do is for a person to say.
 
+## Can the tests fail?
+
+Five errors were planted in the library by hand, one at a time, and `tests/state/` caught each at the first try:
+dropping the old commit before the new one is sent, placing copies without regard to nodes, checking only a shard's
+size on disk, writing no receipts for a [resumed phase](69-resuming-a-phase.md), and skipping the updates of the lost.
+
 ## What has not been shown
 
 The tests kill whole jobs, which leaves the page cache alive. So no test would notice a missing `fsync`. That
