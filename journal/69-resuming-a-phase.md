@@ -31,6 +31,15 @@ Replay's loss then costs 2.6 s and not 0.7, because [a restore moves the whole t
 Replay was kept, since real k-mer tables are gigabytes. Slices were removed from `relay-bench`, but a program gets
 them from `State::run`, and the documents say when to prefer that.
 
+## The targets have not been shown to be met
+
+At 16 x 16, with 16 million updates a process, the machine was too busy to tell. The plain phase took 23.8 and 34.4 s
+in two runs. Between them `--resume` took 13.5 s without a fault, 19.2 s with a process killed after 6.8 s, and 23.5 s
+with one killed after 12.2 s. All were verified. Taken at face value, a loss costs 1.4 and 1.7 times the resumable
+phase, which would miss the target, but the same program differed by 1.4 times from one run to the next. This needs
+an idle machine. If replay does prove slow, suspect the division that finds an index's old owner, and the rounds that
+are nearly empty but still wait for everyone.
+
 ## How does a count become a position?
 
 A target knows how many updates it took from a sender, not where in the input they were.
