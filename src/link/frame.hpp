@@ -29,11 +29,13 @@ struct FrameHeader {
   std::uint32_t credit = 0;
   /// How many blocks are ready to follow this frame. Beyond its credit, this is how a sender asks.
   std::uint32_t backlog = 0;
-  std::uint8_t blocks = 0;
+  std::uint8_t blocks : 7 = 0;
+  /// See Link::has_more().
+  std::uint8_t has_more : 1 = 0;
   /// A bit for each block that is in the form of packing.hpp.
   std::uint8_t packed = 0;
-  /// See Link::has_more().
-  std::uint8_t has_more = 0;
+  /// A bit for each block that is in the form of runs.hpp.
+  std::uint8_t sorted = 0;
   /// How many more blocks' worth of packets to this receiver had to be sent again.
   std::uint8_t lost_blocks = 0;
   /// As they travel.

@@ -20,9 +20,10 @@ struct Block {
 
   std::span<std::byte> memory;
   Block* next = nullptr;
-  /// What it holds, as records or packed.
+  /// What it holds, as records, or sorted, packed or both.
   std::span<std::byte> payload;
   bool is_packed = false;
+  bool is_sorted = false;
   /// Of a block that is to be sent.
   std::uint64_t checksum = 0;
   // Of a block that has been received.

@@ -35,6 +35,12 @@ std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
   return link;
 }
 
+/// TRIAL. 1: the link restores the tags. 2: the porter takes runs. 3: as 1, but only if congested.
+bool Gateway::should_sort() const {
+  static const int way = knob("RUNS", 0);
+  return way == 3 ? send_window_.is_congested() : way != 0;
+}
+
 bool Gateway::outlasts_the_cache() const {
   static const bool is_staged = knob("STAGE_POOL", 0) != 0;
   return is_staged;

@@ -53,6 +53,7 @@ class Gateway {
 
   const GatewaySizes& sizes() const { return settings_.sizes; }
   bool may_pack() const { return settings_.may_pack; }
+  bool should_sort() const;
   bool outlasts_the_cache() const;
   Time now() const { return now_; }
   void note_activity() { ++activity_; }

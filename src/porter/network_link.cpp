@@ -5,7 +5,9 @@
 #include <limits>
 #include <utility>
 
+#include "link/runs.hpp"
 #include "porter/gateway.hpp"
+#include "porter/knob.hpp"
 
 namespace relay {
 namespace {
@@ -25,6 +27,10 @@ Parts skip(Parts parts, std::size_t bytes) {
   return parts;
 }
 
+bool has_one_byte_tags(const Cargo& cargo) {
+  return cargo.item_bytes > 0 && cargo.record_bytes == cargo.item_bytes + 1;
+}
+
 }  // namespace
 
 NetworkLink::NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream,
@@ -37,6 +43,10 @@ NetworkLink::NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream,
       peers_credit_(credit_),
       parts_to_read_{bytes_of(next_header_)},
       unread_(parts_to_read_.data(), 1) {}
+
+NetworkLink::~NetworkLink() {
+  if (stat_items_ > 0) fprintf(stderr, "RUNS %zu %zu\n", stat_runs_, stat_items_);
+}
 
 bool NetworkLink::outlasts_the_cache() const {
   return gateway_.outlasts_the_cache();
@@ -74,11 +84,23 @@ Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
 /// Now, while the block is still in the cache.
 Block& NetworkLink::close_tail() {
   Block& block = *std::exchange(tail_, nullptr);
-  const auto buffer = block.memory.subspan(Block::records_offset - packing_headroom_bytes,
-                                           packing_headroom_bytes + block.payload.size());
-  const auto packed_bytes = gateway_.may_pack() ? pack(buffer, cargo_.record_bytes) : std::nullopt;
+  const auto runs = has_one_byte_tags(cargo_) && gateway_.should_sort()
+                        ? RunWriter::sort(block.payload, cargo_.item_bytes)
+                        : std::nullopt;
+  block.is_sorted = runs.has_value();
+  if (runs) block.payload = runs->items();
+  static const bool counts = knob("COUNT_RUNS", 0) != 0;
+  if (runs && counts)
+    stat_runs_ += runs->runs(), stat_items_ += block.payload.size() / cargo_.item_bytes;
+
+  const std::span buffer{block.payload.data() - packing_headroom_bytes,
+                         packing_headroom_bytes + block.payload.size()};
+  const std::size_t row_bytes = runs ? cargo_.item_bytes : cargo_.record_bytes;
+  const auto packed_bytes = gateway_.may_pack() ? pack(buffer, row_bytes) : std::nullopt;
   block.is_packed = packed_bytes.has_value();
   if (packed_bytes) block.payload = buffer.first(*packed_bytes);
+
+  if (runs) block.payload = runs->put_table_before(block.payload);
   block.checksum = sequences_.sending.checksum_of_block(block.payload);
   return block;
 }
@@ -133,6 +155,7 @@ void NetworkLink::append_frame(int blocks) {
     Block& block = next_due_block();
     leaving_.push(block);
     header.packed |= (block.is_packed ? 1 : 0) << index;
+    header.sorted |= (block.is_sorted ? 1 : 0) << index;
     checksums[index] = block.checksum;
     if (index == 0) parts_to_write_[header_part] = block.memory.first(frame_header_bytes);
     parts_to_write_.push_back(block.payload);
@@ -231,6 +254,11 @@ void NetworkLink::open_next_block() {
   if (block.epoch != epoch) return note_fault(LinkFault::damaged);
   if (block.item_bytes != cargo_.item_bytes) return note_fault(LinkFault::mismatched);
 
+  if (block.is_sorted) {
+    records_ = restore_sorted(block);
+    if (records_.empty()) note_fault(LinkFault::damaged);
+    return;
+  }
   if (!block.is_packed) {
     if (block.payload.size() % cargo_.record_bytes != 0) return note_fault(LinkFault::damaged);
     records_ = block.payload;
@@ -244,10 +272,30 @@ void NetworkLink::open_next_block() {
   records_ = unpacker_->unpack(block.memory.data());
 }
 
+std::span<const std::byte> NetworkLink::restore_sorted(const Block& block) {
+  RunReader runs;
+  const std::size_t max_records = gateway_.sizes().block_bytes / cargo_.record_bytes;
+  if (cargo_.takes_runs) {
+    runs.open_as_runs(block.payload, runs_);
+  } else if (!has_one_byte_tags(cargo_) || !runs.open(block.payload, max_records))
+    return {};
+  std::span<const std::byte> items = runs.items();
+  if (block.is_packed) {
+    // The block has room for all of them at once, with a byte to spare for each.
+    auto unpacker = Unpacker::open(items, cargo_.item_bytes, runs.count());
+    if (!unpacker) return {};
+    items = unpacker->unpack(block.memory.data() + runs.count());
+  }
+  if (items.size() != runs.count() * cargo_.item_bytes) return {};
+  if (cargo_.takes_runs) return items;
+  return runs.restore(items.data(), cargo_.item_bytes, block.memory.data());
+}
+
 void NetworkLink::release(std::size_t bytes) {
   records_ = records_.subspan(bytes);
   if (bytes == 0 || !records_.empty() || (unpacker_ && !unpacker_->is_finished())) return;
   unpacker_.reset();
+  runs_.clear();
   gateway_.inbox().give_back(arrived_.pop());
   // This is no progress to wait for: a link that is read slowly would hold up all the others.
   --granted_.blocks;
@@ -293,10 +341,12 @@ bool NetworkLink::accept_header() {
     block.epoch = header_.epoch;
     block.item_bytes = header_.item_bytes;
     block.is_packed = (header_.packed >> index & 1) != 0;
-    // Packed records go to the back, and are unpacked to the front.
+    block.is_sorted = (header_.sorted >> index & 1) != 0;
+    // Anything but plain records goes to the back, and becomes records at the front.
+    const bool is_plain = !block.is_packed && !block.is_sorted;
     const std::size_t bytes = header_.block_bytes[index];
     const std::size_t back = block.memory.size() - packing_slack_bytes - bytes;
-    block.payload = block.memory.subspan(block.is_packed ? back : Block::records_offset, bytes);
+    block.payload = block.memory.subspan(is_plain ? Block::records_offset : back, bytes);
     arriving_.push(block);
     parts_to_read_[index] = block.payload;
   }

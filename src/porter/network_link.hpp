@@ -31,6 +31,8 @@ class NetworkLink final : public Link {
   bool is_pressing() override;
   std::span<const std::byte> peek() override;
   bool has_more() const override { return peer_has_more_; }
+  std::span<Run> runs() override { return runs_; }
+  ~NetworkLink() override;
   void release(std::size_t bytes) override;
   void examine(Duration patience) override;
 
@@ -74,6 +76,8 @@ class NetworkLink final : public Link {
   void accept_frame();
   bool read_parts();
   void open_next_block();
+  /// Returns nothing if it is malformed.
+  std::span<const std::byte> restore_sorted(const Block& block);
   void note_fault(LinkFault fault);
 
   Gateway& gateway_;
@@ -125,6 +129,8 @@ class NetworkLink final : public Link {
   /// What is left of the first of those.
   std::span<const std::byte> records_;
   std::optional<Unpacker> unpacker_;
+  std::vector<Run> runs_;                       // TRIAL
+  std::size_t stat_runs_ = 0, stat_items_ = 0;  // TRIAL
 };
 
 }  // namespace relay
