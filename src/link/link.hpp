@@ -28,12 +28,6 @@ struct Cargo {
   std::size_t item_bytes = 0;
   /// An item and its tag.
   std::size_t record_bytes = 0;
-  bool takes_runs = false;  // TRIAL
-};
-
-struct Run {  // TRIAL
-  std::uint16_t tag;
-  std::uint16_t count;
 };
 
 /// Why a block is being sent.
@@ -93,8 +87,6 @@ class Link {
   virtual std::span<const std::byte> peek() = 0;
   /// Whether the peer had said, by the last peek(), that more is coming than has arrived.
   virtual bool has_more() const { return false; }
-  /// TRIAL: if not empty, what was last peeked is bare items. The caller counts these down.
-  virtual std::span<Run> runs() { return {}; }
   /// Gives up the front of what was last peeked.
   virtual void release(std::size_t bytes) = 0;
 

@@ -86,12 +86,6 @@ std::span<std::byte> RunWriter::put_table_before(std::span<std::byte> items) con
   return {table - sizeof size, items.data() + items.size()};
 }
 
-std::size_t RunWriter::runs() const {
-  std::size_t runs = ends_[0] != 0;
-  for (std::size_t tag = 1; tag <= last_tag_; ++tag) runs += ends_[tag] != ends_[tag - 1];
-  return runs;
-}
-
 bool RunReader::open(std::span<const std::byte> payload, std::size_t max_records) {
   TableSize size = 0;
   if (payload.size() < sizeof size) return false;
@@ -112,27 +106,6 @@ bool RunReader::open(std::span<const std::byte> payload, std::size_t max_records
   }
   count_ = count;
   return count > 0;
-}
-
-bool RunReader::open_as_runs(std::span<const std::byte> payload, std::vector<Run>& runs) {
-  TableSize size = 0;
-  std::memcpy(&size, payload.data(), sizeof size);
-  const std::span<const std::byte> table = payload.subspan(sizeof size, size);
-  items_ = payload.subspan(sizeof size + size);
-  runs.resize(258);
-  std::size_t used = 0, tag = 0, count = 0;
-  for (std::size_t offset = 0; offset <= table.size(); offset += sizeof(std::uint64_t)) {
-    std::uint64_t word = offset < table.size() ? ~word_at(table, offset) : ~std::uint64_t{0};
-    for (; word != 0 && tag < 256; word &= word - 1, ++tag) {
-      const std::size_t end = offset * 8 + std::countr_zero(word) - tag;
-      runs[used] = {static_cast<std::uint16_t>(tag), static_cast<std::uint16_t>(end - count)};
-      used += end != count;
-      count = end;
-    }
-  }
-  runs.resize(used);
-  count_ = count;
-  return true;
 }
 
 std::span<const std::byte> RunReader::restore(const std::byte* items, std::size_t item_bytes,

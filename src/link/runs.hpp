@@ -14,9 +14,6 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <vector>
-
-#include "link/link.hpp"
 
 namespace relay {
 
@@ -33,7 +30,6 @@ class RunWriter {
   std::span<std::byte> items() const { return items_; }
   /// Writes the table just before the items, which may have been packed since. Returns both.
   std::span<std::byte> put_table_before(std::span<std::byte> items) const;
-  std::size_t runs() const;  // TRIAL
 
  private:
   RunWriter() = default;
@@ -50,7 +46,6 @@ class RunReader {
  public:
   /// Returns false unless the payload begins with a table of 1 to `max_records` items.
   bool open(std::span<const std::byte> payload, std::size_t max_records);
-  bool open_as_runs(std::span<const std::byte> payload, std::vector<Run>& runs);  // TRIAL
 
   std::size_t count() const { return count_; }
   /// What follows the table. The table itself may be overwritten.

@@ -35,10 +35,10 @@ std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
   return link;
 }
 
-/// TRIAL. 1: the link restores the tags. 2: the porter takes runs. 3: as 1, but only if congested.
+/// Sorting costs a few percent of the processor and saves a few percent of the bytes, so it pays
+/// only while the network is the limit.
 bool Gateway::should_sort() const {
-  static const int way = knob("RUNS", 0);
-  return way == 3 ? send_window_.is_congested() : way != 0;
+  return settings_.always_sorts || send_window_.is_congested();
 }
 
 bool Gateway::outlasts_the_cache() const {

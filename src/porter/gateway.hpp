@@ -23,6 +23,8 @@ class Gateway {
     GatewaySizes sizes;
     /// About what this end sends. It reads packed blocks either way.
     bool may_pack = false;
+    /// If not, it sends blocks in the form of link/runs.hpp only while the network is congested.
+    bool always_sorts = false;
     /// A link that has not moved for this long is no longer waited for.
     Duration patience = 100ms;
     /// If not, credit alone bounds what the kernel holds, and every peer must have these sizes.

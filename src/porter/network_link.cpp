@@ -7,7 +7,6 @@
 
 #include "link/runs.hpp"
 #include "porter/gateway.hpp"
-#include "porter/knob.hpp"
 
 namespace relay {
 namespace {
@@ -43,10 +42,6 @@ NetworkLink::NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream,
       peers_credit_(credit_),
       parts_to_read_{bytes_of(next_header_)},
       unread_(parts_to_read_.data(), 1) {}
-
-NetworkLink::~NetworkLink() {
-  if (stat_items_ > 0) fprintf(stderr, "RUNS %zu %zu\n", stat_runs_, stat_items_);
-}
 
 bool NetworkLink::outlasts_the_cache() const {
   return gateway_.outlasts_the_cache();
@@ -89,9 +84,6 @@ Block& NetworkLink::close_tail() {
                         : std::nullopt;
   block.is_sorted = runs.has_value();
   if (runs) block.payload = runs->items();
-  static const bool counts = knob("COUNT_RUNS", 0) != 0;
-  if (runs && counts)
-    stat_runs_ += runs->runs(), stat_items_ += block.payload.size() / cargo_.item_bytes;
 
   const std::span buffer{block.payload.data() - packing_headroom_bytes,
                          packing_headroom_bytes + block.payload.size()};
@@ -275,10 +267,7 @@ void NetworkLink::open_next_block() {
 std::span<const std::byte> NetworkLink::restore_sorted(const Block& block) {
   RunReader runs;
   const std::size_t max_records = gateway_.sizes().block_bytes / cargo_.record_bytes;
-  if (cargo_.takes_runs) {
-    runs.open_as_runs(block.payload, runs_);
-  } else if (!has_one_byte_tags(cargo_) || !runs.open(block.payload, max_records))
-    return {};
+  if (!has_one_byte_tags(cargo_) || !runs.open(block.payload, max_records)) return {};
   std::span<const std::byte> items = runs.items();
   if (block.is_packed) {
     // The block has room for all of them at once, with a byte to spare for each.
@@ -287,7 +276,6 @@ std::span<const std::byte> NetworkLink::restore_sorted(const Block& block) {
     items = unpacker->unpack(block.memory.data() + runs.count());
   }
   if (items.size() != runs.count() * cargo_.item_bytes) return {};
-  if (cargo_.takes_runs) return items;
   return runs.restore(items.data(), cargo_.item_bytes, block.memory.data());
 }
 
@@ -295,7 +283,6 @@ void NetworkLink::release(std::size_t bytes) {
   records_ = records_.subspan(bytes);
   if (bytes == 0 || !records_.empty() || (unpacker_ && !unpacker_->is_finished())) return;
   unpacker_.reset();
-  runs_.clear();
   gateway_.inbox().give_back(arrived_.pop());
   // This is no progress to wait for: a link that is read slowly would hold up all the others.
   --granted_.blocks;

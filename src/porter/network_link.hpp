@@ -31,8 +31,6 @@ class NetworkLink final : public Link {
   bool is_pressing() override;
   std::span<const std::byte> peek() override;
   bool has_more() const override { return peer_has_more_; }
-  std::span<Run> runs() override { return runs_; }
-  ~NetworkLink() override;
   void release(std::size_t bytes) override;
   void examine(Duration patience) override;
 
@@ -129,8 +127,6 @@ class NetworkLink final : public Link {
   /// What is left of the first of those.
   std::span<const std::byte> records_;
   std::optional<Unpacker> unpacker_;
-  std::vector<Run> runs_;                       // TRIAL
-  std::size_t stat_runs_ = 0, stat_items_ = 0;  // TRIAL
 };
 
 }  // namespace relay

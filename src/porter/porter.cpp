@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "porter/knob.hpp"
-
 namespace relay {
 namespace {
 
@@ -44,7 +42,6 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   // A peer that began earlier may have pressed already.
   is_reading_ = true;
   cargo_ = {epoch, item_bytes, item_bytes + routes_.tag_bytes};
-  cargo_.takes_runs = knob("RUNS", 0) == 2 && !routes_.turns.empty();
   open_windows_ = 0;
   sent_in_turn_bytes_ = 0;
   std::ranges::fill(windows_, detail::WriteWindow{});
@@ -287,40 +284,8 @@ std::size_t Porter::sort_onto(Porter& next, std::span<const std::byte> records,
   return static_cast<std::size_t>(record - records.data());
 }
 
-template <std::size_t ItemBytes>
-std::size_t Porter::copy_runs_onto(Porter& next, const std::byte* items, std::span<Run> runs,
-                                   std::span<const detail::Turn> turns) const {
-  const std::size_t item_bytes = ItemBytes != 0 ? ItemBytes : cargo_.item_bytes;
-  const std::size_t out_bytes = next.record_bytes();
-  detail::WriteWindow* const windows = next.windows();
-  const std::byte* item = items;
-  for (Run& run : runs) {
-    const detail::Turn turn = turns[run.tag & (turns.size() - 1)];
-    detail::WriteWindow& window = windows[turn.link];
-    while (run.count > 0) {
-      if (window.next == window.end && !next.renew_window(turn.link)) return item - items;
-      detail::WriteWindow local = window;
-      std::size_t count = run.count;
-      const auto room = static_cast<std::size_t>(local.end - local.next);
-      if (count * out_bytes > room) count = room / out_bytes;
-      run.count -= count;
-      for (; count > 0; --count, item += item_bytes) {
-        detail::write_record(local, item, item_bytes, turn.tag, out_bytes);
-      }
-      window.next = local.next;
-    }
-  }
-  return item - items;
-}
-
 bool Porter::forward_link(std::size_t link, Porter& next) {
-  std::span<Run> runs;
   const auto sort = [&](std::span<const std::byte> records) {
-    if (!runs.empty()) {
-      return cargo_.item_bytes == 16
-                 ? copy_runs_onto<16>(next, records.data(), runs, routes_.turns[link])
-                 : copy_runs_onto<0>(next, records.data(), runs, routes_.turns[link]);
-    }
     switch (cargo_.item_bytes) {
       case 8:
         return sort_onto<8>(next, records, routes_.turns[link]);
@@ -337,11 +302,10 @@ bool Porter::forward_link(std::size_t link, Porter& next) {
   std::size_t moved_bytes = 0;
   for (auto records = peek(link); !records.empty(); records = peek(link)) {
     const bool has_its_turn = moved_bytes < turn_forwarding_bytes;
-    if (cargo_.takes_runs) runs = links_[link]->runs();
     if (has_its_turn) read_ahead(records);
     const std::size_t moved = has_its_turn ? sort(records) : 0;
     if (moved > 0) links_[link]->release(moved);
-    passed_on_ += moved / (runs.empty() ? cargo_.record_bytes : cargo_.item_bytes);
+    passed_on_ += moved / cargo_.record_bytes;
     moved_bytes += moved;
     if (moved < records.size()) {
       has_left_some_ = true;

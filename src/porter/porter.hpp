@@ -112,9 +112,6 @@ class Porter {
   template <std::size_t ItemBytes>
   std::size_t sort_onto(Porter& next, std::span<const std::byte> records,
                         std::span<const detail::Turn> turns) const;
-  template <std::size_t ItemBytes>
-  std::size_t copy_runs_onto(Porter& next, const std::byte* items, std::span<Run> runs,
-                             std::span<const detail::Turn> turns) const;
   bool forward_link(std::size_t link, Porter& next);
   std::size_t link_after(std::size_t link) const {
     return link + 1 == links_.size() ? 0 : link + 1;

@@ -104,6 +104,7 @@ Gateway::Settings Lane::draw_gateway(int hop, int links) const {
   }
   return {.sizes = sizes,
           .may_pack = !random.one_in(4),
+          .always_sorts = scenario.always_sorts,
           .patience = random.pick<Duration>({1ms, Patience{scenario.crowding}.longest()})};
 }
 

@@ -29,6 +29,7 @@ struct Settings {
   bool is_exhaustive = false;
   bool is_traced = false;
   bool has_batches = false;
+  bool always_sorts = false;
   bool has_silent_cuts = false;
   bool has_taken_ports = false;
   // A rank, and one of its steps.
@@ -80,6 +81,7 @@ class Sweep {
     scenario.has_firewalls = !settings_.has_silent_cuts;
     scenario.makes_promises = settings_.has_batches;
     if (settings_.has_batches) scenario.crowding = Random{seed}.pick({1, 2, 16});
+    scenario.always_sorts = settings_.always_sorts;
     if (settings_.has_taken_ports) add_taken_ports(scenario);
     if (!crash.empty()) {
       scenario.faults.push_back({.moment = Moment::step, .count = crash[1], .victim = crash[0]});
@@ -131,6 +133,8 @@ void add_options(CLI::App& app, Settings& settings) {
       "Repeat each seed with a crash, and with a pause, of each rank before each of its sends");
   app.add_flag("--batches", settings.has_batches,
                "Full buffers promise more, and in two runs of three the cores are shared");
+  app.add_flag("--sorted", settings.always_sorts,
+               "Gateways sort their blocks even if the network is not congested");
   app.add_flag("--silent-cuts", settings.has_silent_cuts, "No cut is a firewall that answers");
   app.add_flag("--taken-ports", settings.has_taken_ports,
                "Others take the ports of the dead, and each seed gets one fault more");

@@ -78,6 +78,7 @@ struct Scenario {
   bool unpulls = false;
   bool flushes = false;
   bool has_packable_items = false;
+  bool always_sorts = false;
   /// After `failed`, this share of the processes regroups and the rest leave.
   int regrouping_percent = 0;
   int spares = 0;
