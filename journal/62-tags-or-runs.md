@@ -30,8 +30,8 @@ until the slowest of 16 targets had pulled. Run by run shows no gain that would 
 ## Measurements
 
 Millions of verified updates a second, on a virtual machine with 32 AMD EPYC cores and emulated nodes.
-**Other work was running**, and minutes passed between two ways of a round, so runs of one way differ by
-up to 20%, and by half when hot. Runs are in the order of their rounds. Ratios are of means, against tags
+**Other work was running**, and minutes passed between two ways of a round, so runs of one way often differ
+by 15%, and at worst by half. Runs are in the order of their rounds. Ratios are of means, against tags
 in the same rounds. A case gives the items that a process pushed. Wire bytes are for an item that leaves its node.
 
     RELAY_X_RUNS=1 relay run -n 4096 --emulate-nodes 256 relay-bench --items 1000000
