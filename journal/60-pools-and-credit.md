@@ -51,6 +51,10 @@ rings went the way of the sockets. A reader has one pool for all its writers, an
 Its turns with something to pull fell from 140 to between 30 and 50. Nothing is locked, so a writer that is stopped at any
 point keeps one block and jams nobody.
 
+Sharing has a price where every process has a core: two more cache misses a block, in lines that all the writers want. At
+1 x 32 that gave 2,551, 2,226 and 2,321 against 2,581, 2,432 and 2,586, and with a hot target 803 to 823 against 818 to 1,129
+(1722abc). Such a reader is never asleep, so it now deals its blocks out for good, and those rates are level again.
+
 ## Few links want the opposite
 
 With long bursts everywhere, smaller jobs became slower. These are from a machine that ran nothing else, and whose

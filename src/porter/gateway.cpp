@@ -34,6 +34,12 @@ std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
   return link;
 }
 
+/// Sorting costs a few percent of the processor and saves a few percent of the bytes, so it pays
+/// only while the network is the limit.
+bool Gateway::should_sort() const {
+  return settings_.always_sorts || window_.is_congested();
+}
+
 Time Gateway::serve() {
   for (NetworkLink* const link : links_) {
     while (link->read_frame()) {

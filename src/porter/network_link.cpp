@@ -5,6 +5,7 @@
 #include <limits>
 #include <utility>
 
+#include "link/runs.hpp"
 #include "porter/gateway.hpp"
 
 namespace relay {
@@ -26,6 +27,10 @@ Parts skip(Parts parts, std::size_t bytes) {
   }
   if (bytes > 0) parts.front() = parts.front().subspan(bytes);
   return parts;
+}
+
+bool has_one_byte_tags(const Cargo& cargo) {
+  return cargo.item_bytes > 0 && cargo.record_bytes == cargo.item_bytes + 1;
 }
 
 }  // namespace
@@ -73,11 +78,20 @@ Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
 /// Now, while the block is still in the cache.
 Block& NetworkLink::close_tail() {
   Block& block = *std::exchange(tail_, nullptr);
-  const auto buffer = block.memory.subspan(Block::records_offset - packing_headroom_bytes,
-                                           packing_headroom_bytes + block.payload.size());
-  const auto packed_bytes = gateway_.may_pack() ? pack(buffer, cargo_.record_bytes) : std::nullopt;
+  const auto runs = has_one_byte_tags(cargo_) && gateway_.should_sort()
+                        ? RunWriter::sort(block.payload, cargo_.item_bytes)
+                        : std::nullopt;
+  block.is_sorted = runs.has_value();
+  if (runs) block.payload = runs->items();
+
+  const std::span buffer{block.payload.data() - packing_headroom_bytes,
+                         packing_headroom_bytes + block.payload.size()};
+  const std::size_t row_bytes = runs ? cargo_.item_bytes : cargo_.record_bytes;
+  const auto packed_bytes = gateway_.may_pack() ? pack(buffer, row_bytes) : std::nullopt;
   block.is_packed = packed_bytes.has_value();
   if (packed_bytes) block.payload = buffer.first(*packed_bytes);
+
+  if (runs) block.payload = runs->put_table_before(block.payload);
   block.checksum = sequences_.sending.checksum_of_block(block.payload);
   return block;
 }
@@ -134,6 +148,7 @@ void NetworkLink::append_frame(int blocks) {
     Block& block = next_due_block();
     leaving_.push(block);
     header.packed |= (block.is_packed ? 1 : 0) << index;
+    header.sorted |= (block.is_sorted ? 1 : 0) << index;
     checksums[index] = block.checksum;
     if (index == 0) parts_to_write_[header_part] = block.memory.first(frame_header_bytes);
     parts_to_write_.push_back(block.payload);
@@ -235,6 +250,11 @@ void NetworkLink::open_next_block() {
   if (block.epoch != epoch) return note_fault(LinkFault::damaged);
   if (block.item_bytes != cargo_.item_bytes) return note_fault(LinkFault::mismatched);
 
+  if (block.is_sorted) {
+    records_ = restore_sorted(block);
+    if (records_.empty()) note_fault(LinkFault::damaged);
+    return;
+  }
   if (!block.is_packed) {
     if (block.payload.size() % cargo_.record_bytes != 0) return note_fault(LinkFault::damaged);
     records_ = block.payload;
@@ -246,6 +266,21 @@ void NetworkLink::open_next_block() {
     if (!unpacker_) return note_fault(LinkFault::damaged);
   }
   records_ = unpacker_->unpack(block.memory.data());
+}
+
+std::span<const std::byte> NetworkLink::restore_sorted(const Block& block) {
+  RunReader runs;
+  const std::size_t max_records = gateway_.sizes().block_bytes / cargo_.record_bytes;
+  if (!has_one_byte_tags(cargo_) || !runs.open(block.payload, max_records)) return {};
+  std::span<const std::byte> items = runs.items();
+  if (block.is_packed) {
+    // The block has room for all of them at once, with a byte to spare for each.
+    auto unpacker = Unpacker::open(items, cargo_.item_bytes, runs.count());
+    if (!unpacker) return {};
+    items = unpacker->unpack(block.memory.data() + runs.count());
+  }
+  if (items.size() != runs.count() * cargo_.item_bytes) return {};
+  return runs.restore(items.data(), cargo_.item_bytes, block.memory.data());
 }
 
 void NetworkLink::release(std::size_t bytes) {
@@ -297,10 +332,12 @@ bool NetworkLink::accept_header() {
     block.epoch = header_.epoch;
     block.item_bytes = header_.item_bytes;
     block.is_packed = (header_.packed >> index & 1) != 0;
-    // Packed records go to the back, and are unpacked to the front.
+    block.is_sorted = (header_.sorted >> index & 1) != 0;
+    // Anything but plain records goes to the back, and becomes records at the front.
+    const bool is_plain = !block.is_packed && !block.is_sorted;
     const std::size_t bytes = header_.block_bytes[index];
     const std::size_t back = block.memory.size() - packing_slack_bytes - bytes;
-    block.payload = block.memory.subspan(block.is_packed ? back : Block::records_offset, bytes);
+    block.payload = block.memory.subspan(is_plain ? Block::records_offset : back, bytes);
     arriving_.push(block);
     parts_to_read_[index] = block.payload;
   }

@@ -73,6 +73,8 @@ class NetworkLink final : public Link {
   void accept_frame();
   bool read_parts();
   void open_next_block();
+  /// Returns nothing if it is malformed.
+  std::span<const std::byte> restore_sorted(const Block& block);
   void note_fault(LinkFault fault);
 
   Gateway& gateway_;
