@@ -22,6 +22,7 @@ def wire_bytes_per_leaving_item(run):
 
 RATE = Score("M updates/s", lambda run: run["updates_per_s"] / 1e6, higher_is_better=True)
 EPOCH = Score("us an epoch", lambda run: run["seconds_per_epoch"] * 1e6)
+ROUND = Score("us a round", lambda run: run["seconds_per_round"] * 1e6)
 WAIT = Score("us, 99% wait", lambda run: run["wait_p99_s"] * 1e6)
 WIRE = Score("bytes an item", wire_bytes_per_leaving_item)
 
@@ -60,7 +61,8 @@ class Case:
 
     @property
     def is_for_relay_only(self):
-        return "--latency" in self.flags or self.score is WIRE
+        own_flags = ("--latency", "--batch", "--close-early")
+        return any(flag in self.flags for flag in own_flags) or self.score is WIRE
 
 
 MILLION = 1_000_000
@@ -76,6 +78,10 @@ CASES = {case.name: case for case in [
     Case("empty-256", 1, 256, 0, yardsticks=(), score=EPOCH, epochs=200),
     Case("lone", 8, 4, 500, "--latency --lone", yardsticks=(), score=WAIT, hops=3),
     Case("wait", 8, 4, 10 * MILLION, "--latency", yardsticks=(), score=WAIT),
+    Case("replies-1x2", 1, 2, 5_120_000, "--batch 128", yardsticks=(), score=ROUND),
+    Case("replies-4x4", 4, 4, 256_000, "--batch 128", yardsticks=(), score=ROUND),
+    Case("replies-16x16", 16, 16, 6400, "--batch 128", yardsticks=(), score=ROUND),
+    Case("closed-early", 16, 16, MILLION, "--close-early", yardsticks=(), score=EPOCH, epochs=20),
     Case("zipf", 1, 32, 10 * MILLION, "--pattern zipf", tuning=SKEWED),
     Case("count", 1, 32, 10 * MILLION, "--work count"),
     Case("append", 1, 32, 10 * MILLION, "--work append"),

@@ -7,7 +7,8 @@ import subprocess
 import sys
 
 KEPT_FIELDS = ("seconds", "updates", "updates_per_s", "seconds_per_epoch", "processes", "nodes",
-               "hops", "wire_bytes", "max_bytes_per_process", "wait_p99_s", "node_bytes_per_s")
+               "hops", "wire_bytes", "max_bytes_per_process", "wait_p99_s", "node_bytes_per_s",
+               "seconds_per_round")
 
 
 class Refused(Exception):

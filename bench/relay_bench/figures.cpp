@@ -21,6 +21,7 @@ struct Account {
   Clock::time_point first_push;
   Clock::time_point last_done;
   std::uint64_t pulled;
+  std::uint64_t withheld;
   std::uint64_t wire_bytes;
   std::uint64_t memory_bound_bytes;
   std::int32_t neighbours;
@@ -59,7 +60,11 @@ std::vector<Seconds> durations_by_clock(const std::vector<Account>& accounts) {
 bool got_exactly_its_items(Exchange& exchange, const TimedRun& run) {
   const Tally expected =
       exchange.scatter_and_add(run.sent, [](const Tally& tally) { return tally.count > 0; });
-  const auto mismatch = find_mismatch(run.got, expected);
+  auto mismatch = find_mismatch(run.got, expected);
+  if (!mismatch && find_mismatch(run.replies, run.replies_due)) {
+    mismatch = fmt::format("got {} replies, which are not those to its {} requests",
+                           run.replies.count, run.replies_due.count);
+  }
   if (mismatch) {
     const relay::Job& job = exchange.job();
     print_notice(fmt::format("verification failed: rank {} on {} {}", job.launch_rank(job.rank()),
@@ -71,7 +76,8 @@ bool got_exactly_its_items(Exchange& exchange, const TimedRun& run) {
 /// Whether every process was heard from and is right, and no update is missing from the total.
 bool is_job_right(const std::vector<Account>& accounts, std::uint64_t pulled,
                   const Settings& settings, int job_size) {
-  const std::uint64_t pushed = settings.items * settings.epochs * settings.senders(job_size);
+  std::uint64_t pushed = settings.items * settings.epochs * settings.senders(job_size);
+  for (const Account& account : accounts) pushed -= account.withheld;
   if (std::ssize(accounts) != job_size || pulled != pushed) {
     print_notice(fmt::format("verification failed: {} of {} processes account for {} of {} updates",
                              accounts.size(), job_size, pulled, pushed));
@@ -112,6 +118,7 @@ Figures verify_and_add_up(Exchange& exchange, const Settings& settings, const Ti
                     .first_push = run.first_push,
                     .last_done = run.last_done,
                     .pulled = run.got.count,
+                    .withheld = run.withheld,
                     .wire_bytes = run.statistics.wire_bytes,
                     .memory_bound_bytes = run.statistics.memory_bound_bytes,
                     .neighbours = run.statistics.neighbours,

@@ -40,6 +40,14 @@ double per_second(std::uint64_t count, Seconds duration) {
   return count == 0 ? 0 : static_cast<double>(count) / duration.count();
 }
 
+std::string who_pushes(const Settings& settings) {
+  if (settings.lone) return "from rank 0";
+  if (settings.close_early) return "each or until refused";
+  if (settings.batch > 0)
+    return "each in rounds of " + counted(settings.batch, "request", "requests");
+  return "each";
+}
+
 void print_row(std::string_view label, const std::string& text) {
   fmt::print("  {:<10}{}\n", label, text);
 }
@@ -48,6 +56,7 @@ void print_table(const Settings& settings, const Outcome& outcome) {
   const Figures& figures = outcome.figures.value();
   print_row("time", with_unit(figures.duration));
   if (settings.epochs > 1) print_row("an epoch", with_unit(figures.duration / settings.epochs));
+  if (settings.rounds() > 0) print_row("a round", with_unit(figures.duration / settings.rounds()));
   if (figures.updates > 0 && !settings.lone) {
     print_row("rate", fmt::format("{} updates a second; the busiest target took {:.1f}% of them",
                                   in_words(per_second(figures.updates, figures.duration)),
@@ -122,7 +131,14 @@ void print_json(const Settings& settings, const Outcome& outcome) {
                    {"pattern", name_of(settings.pattern)},
                    {"work", name_of(settings.work)},
                    {"values", name_of(settings.values)},
-                   {"combine", settings.combine}});
+                   {"combine", settings.combine},
+                   {"batch", settings.batch},
+                   {"flush", settings.flush},
+                   {"close_early", settings.close_early}});
+  if (settings.rounds() > 0) {
+    json["seconds_per_round"] =
+        json["seconds"].get<double>() / static_cast<double>(settings.rounds());
+  }
   fmt::print("{}", as_line(json));
 }
 
@@ -138,7 +154,7 @@ void print_heading(const relay::Job& job, const Settings& settings, std::uint64_
              counted(job.size(), "process", "processes"),
              counted(job.node_count(), "node", "nodes"),
              counted(settings.items, "update", "updates"), settings.item_bytes,
-             settings.lone ? "from rank 0" : "each", counted(settings.epochs, "epoch", "epochs"),
+             who_pushes(settings), counted(settings.epochs, "epoch", "epochs"),
              name_of(settings.pattern), name_of(settings.work), seed);
   std::fflush(stream);
 }

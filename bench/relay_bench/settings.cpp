@@ -19,6 +19,7 @@ constexpr const char* footer =
     "Examples:\n"
     "  relay run -n 32 --emulate-nodes 8 relay-bench --items 10000000 --pattern hot\n"
     "  relay run -n 32 relay-bench --items 0 --epochs 10000      # the cost of an empty epoch\n"
+    "  relay run -n 16 --emulate-nodes 4 relay-bench --batch 128  # 100 rounds of requests\n"
     "  relay run -n 32 --emulate-nodes 8 relay-bench --items 500 --hops 3 --latency --lone";
 
 void add_run_options(CLI::App& app, Settings& settings) {
@@ -54,6 +55,24 @@ void add_run_options(CLI::App& app, Settings& settings) {
       ->type_name("FILE");
 }
 
+/// The two kinds of run that are not a stream.
+void add_uneven_options(CLI::App& app, Settings& settings) {
+  CLI::Option* const batch =
+      app.add_option(
+             "--batch", settings.batch,
+             "Request and reply: send this many items, wait for a reply to each, and repeat")
+          ->check(CLI::Range(1.0, 1e15).description(""));
+  app.add_flag("--flush", settings.flush, "Call flush() after a batch of requests or of replies")
+      ->needs(batch);
+  CLI::Option* const close_early =
+      app.add_flag("--close-early", settings.close_early,
+                   "In each epoch, push to one target until the first refusal, and then close")
+          ->excludes(batch);
+  for (CLI::Option* const uneven : {batch, close_early}) {
+    uneven->excludes("--spans", "--check-order", "--latency", "--combine");
+  }
+}
+
 void check_combination(const Settings& settings) {
   check_workload(settings);
   if (settings.combine && (settings.item_bytes != 16 || settings.work == WorkKind::append)) {
@@ -64,6 +83,11 @@ void check_combination(const Settings& settings) {
   if (settings.values == Values::one && !is_plain_table) {
     throw CLI::ValidationError(
         "--values", "one takes 16-byte updates and table work, without hot-keys or --combine");
+  }
+  const bool is_main_job = is_plain_table && settings.values == Values::random;
+  if ((settings.batch > 0 || settings.close_early) && !is_main_job) {
+    throw CLI::ValidationError(settings.close_early ? "--close-early" : "--batch",
+                               "it takes random 16-byte updates and table work, without hot-keys");
   }
   if (settings.latency && settings.item_bytes < 16) {
     throw CLI::ValidationError("--latency", "an item needs 16 bytes or more to carry a time");
@@ -78,6 +102,7 @@ std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
   app.footer(footer);
   add_workload_options(app, settings);
   add_run_options(app, settings);
+  add_uneven_options(app, settings);
   try {
     relay::cli::parse(app, argc, argv);
     check_combination(settings);
@@ -86,6 +111,7 @@ std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
     return EarlyExit{app.exit(error) == 0 ? 0 : usage_status};
   }
   if (settings.lone && app.count("--items") == 0) settings.items = 500;
+  if (settings.batch > 0 && app.count("--items") == 0) settings.items = 100 * settings.batch;
   return settings;
 }
 

@@ -33,11 +33,17 @@ struct Settings : Workload {
   bool combine = false;
   bool recover = false;
 
+  std::uint64_t batch = 0;  ///< Requests in a round, or zero if items get no reply.
+  bool flush = false;
+  bool close_early = false;
+
   bool json = false;
   std::filesystem::path report_dir;  ///< Empty for no reports.
 
   /// The ranks below this number push, and the others only pull.
   int senders(int job_size) const { return lone ? 1 : job_size; }
+  /// Under --batch, in all epochs together. An epoch's last round may be short.
+  std::uint64_t rounds() const { return batch == 0 ? 0 : (items + batch - 1) / batch * epochs; }
 };
 
 /// The status to exit with, after help or an error has been printed.

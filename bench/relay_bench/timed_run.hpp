@@ -21,6 +21,9 @@ struct TimedRun {
   WaitHistogram waits;
   Tally got;
   std::vector<Tally> sent;  ///< By target.
+  Tally replies;            ///< Under --batch, those that came back.
+  Tally replies_due;
+  std::uint64_t withheld = 0;  ///< Under --close-early, the items that were left unpushed.
 };
 
 /// Sets `seed` to rank 0's, which picks a fresh one if it has none. Throws JobFailed.

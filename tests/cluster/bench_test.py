@@ -112,6 +112,52 @@ class Workloads(BenchCase):
             self.assertEqual(waits + [figures["seconds"]], sorted(waits + [figures["seconds"]]))
 
 
+SHAPES = ((1, 1, 1), (2, 1, 1), (5, 2, 2), (7, 3, 3))  # Processes, nodes and hops.
+
+
+class RequestAndReply(BenchCase):
+    def test_every_request_is_answered(self):
+        sizes = ((1, 20, 20), (128, 1000, 8), (200000, 200001, 2))
+        for shape, size, flush in itertools.product(SHAPES, sizes, ([], ["--flush"])):
+            (processes, nodes, hops), (batch, items, rounds) = shape, size
+            with self.subTest(shape=shape, batch=batch, flush=flush):
+                figures = self.run_bench(processes, nodes, "--hops", hops, "--batch", batch,
+                                         "--items", items, "--epochs", 2, *flush)
+                self.assertEqual(figures["updates"], processes * items * 2)
+                self.assertEqual((figures["batch"], figures["flush"]), (batch, bool(flush)))
+                self.assertAlmostEqual(figures["seconds_per_round"] * rounds * 2,
+                                       figures["seconds"])
+
+    def test_a_hundred_rounds_by_default(self):
+        self.assertEqual(self.run_bench(4, 2, "--batch", 7, "--pattern", "hot")["updates"], 2800)
+
+    def test_replies_count_as_bytes_on_the_wire(self):
+        figures = self.run_bench(2, 2, "--batch", 10000, "--items", 100000)
+        self.assertGreater(figures["wire_bytes"], 1.9 * 16 * figures["updates"] / 2)
+
+    def test_flags_that_would_be_ignored_are_refused(self):
+        for flags in ("--flush", "--batch 0", "--batch 1 --close-early", "--batch 1 --spans",
+                      "--batch 1 --work count", "--close-early --check-order",
+                      "--close-early --values one"):
+            with self.subTest(flags):
+                self.assertEqual(programs.run(bench(*flags.split())).returncode, 2)
+
+
+class ClosedEarly(BenchCase):
+    def test_only_what_was_accepted_arrives(self):
+        items = 10 ** 9
+        for processes, nodes, hops in SHAPES:
+            with self.subTest(processes=processes, nodes=nodes, hops=hops):
+                figures = self.run_bench(processes, nodes, "--hops", hops, "--close-early",
+                                         "--items", items, "--epochs", 3)
+                self.assertIs(figures["close_early"], True)
+                self.assertTrue(0 < figures["updates"] < items, figures)
+
+    def test_without_a_refusal_all_items_go(self):
+        for items in (0, 5):
+            self.assertEqual(self.run_bench(1, 1, "--close-early", "--items", items)["updates"], items)
+
+
 class Packing(BenchCase):
     def bytes_an_item(self, packing, *options):
         """For each item that leaves its node, which two thirds do."""

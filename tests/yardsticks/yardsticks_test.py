@@ -55,11 +55,11 @@ class Mpi(YardstickTest):
 
 
 class Compare(unittest.TestCase):
-    def compare(self, peer_figures):
+    def compare(self, peer_figures, cases=("hot",)):
         """Returns the result of two rounds against a peer that prints this, and the runs kept."""
         peer = shlex.join([sys.executable, "-c", f"print({json.dumps(peer_figures)!r})"])
         with tempfile.TemporaryDirectory() as output:
-            result = run([sys.executable, "-B", COMPARE, "hot", "--rounds", "2", "--scale", "0.001",
+            result = run([sys.executable, "-B", COMPARE, *cases, "--rounds", "2", "--scale", "0.001",
                           "--skip", "alltoallv", "--peer", f"other={peer}", "--no-plots",
                           "--launcher", shlex.join(launcher(2)), "--bin", os.environ["RELAY_BIN"],
                           "--output", output])
@@ -73,6 +73,13 @@ class Compare(unittest.TestCase):
         self.assertEqual([kept["seed"] == runs[0]["seed"] for kept in runs],
                          [True, True, False, False])
         self.assertIn("7.00 (7.00 to 7.00)", result.stdout)
+
+    def test_replies_and_early_closes_have_their_own_scores_and_no_foreign_peer(self):
+        result, runs = self.compare({"verified": True}, cases=("replies-1x2", "closed-early"))
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual([kept["contender"] for kept in runs], ["relay"] * 4)
+        self.assertRegex(result.stdout, "replies-1x2 .* us a round")
+        self.assertRegex(result.stdout, "closed-early .* us an epoch")
 
     def test_unverified_run_is_kept_but_does_not_count(self):
         result, runs = self.compare({"verified": False, "updates_per_s": 7e6})
