@@ -122,6 +122,10 @@ class ConveyorBase {
   void set_revision(std::uint16_t revision);
   void give_notice(std::uint16_t revision);
 
+  // The caller could not push in this turn, because it is waiting for room in another conveyor. So
+  // the next advance() does not take the turn for the end of a stream.
+  void note_wait_elsewhere();
+
   // The slow halves of push and pull, which run once a buffer.
   bool admit_push(Rank target);
   bool renew_window(const detail::WriteWindow& window);

@@ -68,6 +68,10 @@ void ConveyorBase::give_notice(std::uint16_t revision) {
   usable(station_).engine().give_notice(revision);
 }
 
+void ConveyorBase::note_wait_elsewhere() {
+  usable(station_).engine().note_wait_elsewhere();
+}
+
 bool ConveyorBase::admit_push(Rank target) {
   return usable(station_).engine().admit_push(target);
 }

@@ -81,6 +81,7 @@ Status Engine::advance(bool no_more_pushes, Time now) {
   note_closing(no_more_pushes);
   pulled_after_unpull_.reset();
   is_congested_ = std::exchange(refused_by_last_advance_, refused_) != refused_;
+  if (std::exchange(is_waiting_elsewhere_, false)) is_congested_ = has_asked_for_room_ = true;
   deadline_ = never;
 
   if (ledger_.has_news()) {
@@ -91,7 +92,8 @@ Status Engine::advance(bool no_more_pushes, Time now) {
   }
   // Where deliveries can't push, a vote means that there is nothing left to move.
   if (!endgame_.has_voted() || ending_ == Ending::when_quiet) {
-    move_items(now, is_caller_streaming(now));
+    is_streaming_ = is_caller_streaming(now);
+    move_items(now, is_streaming_);
   }
   run_endgame(now);
   report_faults();
@@ -102,7 +104,7 @@ void Engine::flush(Time now) {
   if (phase_ == Phase::unused) throw MisuseError("flush: no epoch has begun. Call begin() first");
   if (!is_running() || ledger_.is_halted()) return;
   pushed_by_last_flush_ = pushed_by_last_advance_ = porters_.front().taken();
-  has_asked_for_room_ = false;
+  has_asked_for_room_ = is_streaming_ = false;
   streaming_until_ = {};
   porters_.front().set_time(now);
   porters_.front().flush(/*is_more_coming=*/false);

@@ -41,9 +41,11 @@ class Engine {
   void unpull();
   void set_revision(Revision revision) { revision_ = revision; }
   void give_notice(Revision revision);
+  void note_wait_elsewhere() { is_waiting_elsewhere_ = is_streaming_; }
 
   bool has_failed() const { return phase_ == Phase::failed; }
-  /// Whether a push was refused between the last two calls of advance().
+  /// Whether a push was refused between the last two calls of advance(), or a stream of them was
+  /// held up elsewhere.
   bool is_congested() const { return is_congested_; }
   /// Whether a neighbour is in the middle of a stream to this process, so the end is not near.
   bool expects_more() const;
@@ -100,6 +102,8 @@ class Engine {
   bool leaves_arrivals_ = false;
   // What is_caller_streaming() goes by.
   bool has_asked_for_room_ = false;
+  bool is_streaming_ = false;
+  bool is_waiting_elsewhere_ = false;
   std::uint64_t pushed_by_last_advance_ = 0;
   std::uint64_t pushed_by_last_flush_ = 0;
   Time streaming_until_{};

@@ -73,12 +73,14 @@ void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
 void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
   reject_if_walked();
   updates_.begin_phase_if_needed();
-  while (!updates_.failure()) {
+  for (bool has_waited = false; !updates_.failure(); has_waited = true) {
     if (!updates_.has_given_up_ && (is_program_midway_ || backlog_.empty())) {
       const Offer outcome = offer(target, item);
       is_program_midway_ = outcome == Offer::started;
       if (outcome == Offer::taken) break;
     }
+    // The first turn shows which of the other chutes the program is streaming to.
+    if (has_waited) updates_.note_wait_for(*this);
     updates_.take_turn(/*is_finishing=*/false);
   }
   update_clearance();

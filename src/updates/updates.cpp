@@ -126,6 +126,12 @@ void Updates::reject_if_in_handler(const char* call) const {
   }
 }
 
+void Updates::note_wait_for(const Chute& full) {
+  for (Chute* const chute : chutes_) {
+    if (chute != &full) chute->conveyor().note_wait_elsewhere();
+  }
+}
+
 bool Updates::take_turn(bool is_finishing) {
   if (failure_) return false;
   // From the last to the first: a chute may close once no handler of a later one can send to it.

@@ -1,0 +1,82 @@
+// When the engine takes its caller to have more, and so holds a part-filled block back.
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "../shared_links.hpp"
+#include "conveyor/engine.hpp"
+#include "conveyor/plan.hpp"
+
+namespace relay {
+namespace {
+
+/// A job of one process, on a virtual clock.
+class Streaming : public testing::Test {
+ protected:
+  using Item = std::uint64_t;
+
+  Streaming() {
+    constexpr BufferSizes buffers{.ring_bytes = 512, .block_bytes = 128, .frame_bytes = 256};
+    const Shape shape = Shape::even(1, 1);
+    const auto make_links = [&](int /*hop*/, std::span<const Rank> peers) {
+      LinkSet set;
+      for (const Rank peer : peers) {
+        set.links.push_back(test::make_loop({peer, test::make_pool({peer}, buffers)},
+                                            {.block_bytes = buffers.block_bytes}));
+      }
+      return set;
+    };
+    const Routes routes = Plan{shape, sizeof(Item), {.hops = 1}}.routes_of(0);
+    engine_.emplace(ledger_, ledger_.add_conveyor(), 0, routes, tree_position(shape, 0),
+                    make_links);
+    engine_->attach(push_, pull_);
+    engine_->begin(sizeof(Item), Ending::when_closed);
+  }
+
+  void push_one() {
+    ASSERT_TRUE(engine_->renew_window(0));
+    const Item item = 7;
+    detail::write_record(push_.windows[0], &item, sizeof item, 0, push_.record_bytes);
+  }
+
+  /// Returns whether anything has arrived.
+  bool take_turn(Duration after = 30us) {
+    now_ += after;
+    EXPECT_EQ(engine_->advance(/*no_more_pushes=*/false, now_), Status::working);
+    return engine_->next_arrivals();
+  }
+
+  Ledger ledger_;
+  detail::PushState push_;
+  detail::PullState pull_;
+  std::optional<Engine> engine_;
+  Time now_{1h};
+};
+
+TEST_F(Streaming, AWaitForAnotherConveyorDoesNotEndIt) {
+  push_one();
+  EXPECT_FALSE(take_turn());
+  for (int turn = 0; turn < 3; ++turn) {
+    engine_->note_wait_elsewhere();
+    EXPECT_FALSE(take_turn());
+    EXPECT_GT(engine_->deadline(), now_ + 100us) << "the caller could not nap";
+  }
+  EXPECT_TRUE(take_turn());
+}
+
+TEST_F(Streaming, TheTimerStillBoundsAWaitForAnotherConveyor) {
+  push_one();
+  EXPECT_FALSE(take_turn());
+  engine_->note_wait_elsewhere();
+  EXPECT_TRUE(take_turn(1ms));
+}
+
+TEST_F(Streaming, AWaitForAnotherConveyorDoesNotStartIt) {
+  take_turn();
+  engine_->note_wait_elsewhere();
+  take_turn();
+  EXPECT_FALSE(engine_->is_congested());
+}
+
+}  // namespace
+}  // namespace relay
