@@ -41,6 +41,7 @@ Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
     : ledger_(ledger),
       conveyor_(conveyor),
       self_(self),
+      most_empty_turns_(crowding == 1 ? 8 : 0),
       first_turns_(std::move(routes.first_turns)),
       porters_(make_porters(std::move(routes.hops), make_links, crowding)),
       waves_(tree, make_links(LinkId::tree, WaveLinks::peers_of(tree))),
@@ -106,6 +107,7 @@ void Engine::flush(Time now) {
   pushed_by_last_flush_ = pushed_by_last_advance_ = porters_.front().taken();
   has_asked_for_room_ = is_streaming_ = false;
   streaming_until_ = {};
+  empty_turns_left_ = 0;
   porters_.front().set_time(now);
   porters_.front().flush(/*is_more_coming=*/false);
   porters_.front().serve();
@@ -219,9 +221,11 @@ void Engine::reopen() {
 
 /// A caller that has pushed, or tried to, since the last advance is taken to have more. One that
 /// has had a turn without is not, unless that was only an instant beside the pushing before it.
+/// The instant is counted in turns too, since one turn with sockets may outlast the whole lull.
 bool Engine::is_caller_streaming(Time now) {
   constexpr Duration lull_per_item = 1ns;
   constexpr std::uint64_t most_items = 20'000;
+  constexpr int items_per_empty_turn = 32;
   const std::uint64_t pushed = porters_.front().taken();
   const bool has_pushed = std::exchange(pushed_by_last_advance_, pushed) != pushed;
   const bool has_tried = std::exchange(has_asked_for_room_, false) || has_pushed;
@@ -230,11 +234,14 @@ bool Engine::is_caller_streaming(Time now) {
   if (has_tried) {
     const auto items = static_cast<int>(std::min(pushed - pushed_by_last_flush_, most_items));
     streaming_until_ = now + lull_per_item * items;
+    empty_turns_left_ = std::min(items / items_per_empty_turn, most_empty_turns_);
+  } else if (empty_turns_left_ > 0) {
+    --empty_turns_left_;
   } else if (now >= streaming_until_) {
     return false;
   }
   // A turn without a refusal may be followed by one that does nothing, and that must not nap.
-  if (!is_congested_) deadline_ = streaming_until_;
+  if (!is_congested_) deadline_ = std::max(streaming_until_, now);
   return true;
 }
 

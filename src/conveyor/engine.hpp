@@ -79,6 +79,8 @@ class Engine {
   Ledger& ledger_;
   ConveyorId conveyor_;
   Rank self_;
+  /// That a stream outlasts. None on a shared core, where an empty turn gives the core away.
+  int most_empty_turns_;
   std::vector<detail::Turn> first_turns_;
   std::vector<Porter> porters_;
   WaveLinks waves_;
@@ -107,6 +109,7 @@ class Engine {
   std::uint64_t pushed_by_last_advance_ = 0;
   std::uint64_t pushed_by_last_flush_ = 0;
   Time streaming_until_{};
+  int empty_turns_left_ = 0;
   std::uint64_t epochs_done_ = 0;
 };
 

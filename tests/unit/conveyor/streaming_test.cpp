@@ -15,8 +15,8 @@ class Streaming : public testing::Test {
  protected:
   using Item = std::uint64_t;
 
-  Streaming() {
-    constexpr BufferSizes buffers{.ring_bytes = 512, .block_bytes = 128, .frame_bytes = 256};
+  explicit Streaming(int crowding = 1) {
+    constexpr BufferSizes buffers{.ring_bytes = 32768, .block_bytes = 8192, .frame_bytes = 256};
     const Shape shape = Shape::even(1, 1);
     const auto make_links = [&](int /*hop*/, std::span<const Rank> peers) {
       LinkSet set;
@@ -27,16 +27,18 @@ class Streaming : public testing::Test {
       return set;
     };
     const Routes routes = Plan{shape, sizeof(Item), {.hops = 1}}.routes_of(0);
-    engine_.emplace(ledger_, ledger_.add_conveyor(), 0, routes, tree_position(shape, 0),
-                    make_links);
+    engine_.emplace(ledger_, ledger_.add_conveyor(), 0, routes, tree_position(shape, 0), make_links,
+                    crowding);
     engine_->attach(push_, pull_);
     engine_->begin(sizeof(Item), Ending::when_closed);
   }
 
-  void push_one() {
+  /// No more than fit in a block.
+  void push(Item count) {
     ASSERT_TRUE(engine_->renew_window(0));
-    const Item item = 7;
-    detail::write_record(push_.windows[0], &item, sizeof item, 0, push_.record_bytes);
+    for (Item item = 0; item < count; ++item) {
+      detail::write_record(push_.windows[0], &item, sizeof item, 0, push_.record_bytes);
+    }
   }
 
   /// Returns whether anything has arrived.
@@ -53,8 +55,35 @@ class Streaming : public testing::Test {
   Time now_{1h};
 };
 
+TEST_F(Streaming, AfterOneItemAnEmptyTurnEndsIt) {
+  push(1);
+  EXPECT_FALSE(take_turn());
+  EXPECT_TRUE(take_turn());
+}
+
+TEST_F(Streaming, AfterManyItemsItOutlastsEightEmptyTurnsWithoutANap) {
+  push(500);
+  EXPECT_FALSE(take_turn());
+  for (int turn = 0; turn < 8; ++turn) {
+    EXPECT_FALSE(take_turn());
+    EXPECT_EQ(engine_->deadline(), now_);
+  }
+  EXPECT_TRUE(take_turn());
+}
+
+class StreamingOnASharedCore : public Streaming {
+ protected:
+  StreamingOnASharedCore() : Streaming(/*crowding=*/8) {}
+};
+
+TEST_F(StreamingOnASharedCore, EndsWithTheFirstEmptyTurn) {
+  push(500);
+  EXPECT_FALSE(take_turn());
+  EXPECT_TRUE(take_turn());
+}
+
 TEST_F(Streaming, AWaitForAnotherConveyorDoesNotEndIt) {
-  push_one();
+  push(1);
   EXPECT_FALSE(take_turn());
   for (int turn = 0; turn < 3; ++turn) {
     engine_->note_wait_elsewhere();
@@ -65,7 +94,7 @@ TEST_F(Streaming, AWaitForAnotherConveyorDoesNotEndIt) {
 }
 
 TEST_F(Streaming, TheTimerStillBoundsAWaitForAnotherConveyor) {
-  push_one();
+  push(1);
   EXPECT_FALSE(take_turn());
   engine_->note_wait_elsewhere();
   EXPECT_TRUE(take_turn(1ms));
