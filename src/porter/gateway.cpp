@@ -126,6 +126,8 @@ Time Gateway::grant_credit() {
       if (blocks == wanted) blocks += grants_.admit_idle(link.granted_, sizes().standing);
       link.grant(blocks);
       link.is_grant_urgent_ |= blocks > 0;
+      // Bursts that cross share packets: this grant brings a request, and the peer's burst a grant.
+      if (blocks > 0 && 2 * link.blocks_held_back() >= sizes().burst) link.stop_holding_back();
     }
     next_to_grant_ = (next_to_grant_ + 1) % links_.size();
   }
