@@ -63,6 +63,7 @@ void Engine::begin(std::size_t item_bytes, Ending ending) {
     throw MisuseError("begin: the last epoch has not ended. Call advance() until it does");
   }
   ending_ = ending;
+  pulled_by_tally_before_last_ = pulled_by_last_tally_ = pulled();
   for (Porter& porter : porters_) porter.begin(epoch_ + 1, item_bytes);
   endgame_.begin(++epoch_, {static_cast<std::uint32_t>(item_bytes), ending, revision_});
   *push_ = {.turns = first_turns_.data(),
@@ -156,6 +157,7 @@ void Engine::give_notice(Revision revision) {
 }
 
 bool Engine::expects_more() const {
+  if (ending_ == Ending::when_quiet && pulled() != pulled_by_tally_before_last_) return true;
   return std::ranges::any_of(porters_, &Porter::expects_more);
 }
 
@@ -267,6 +269,7 @@ void Engine::run_endgame(Time now) {
   };
   // Counts run on from epoch to epoch: each earlier one ended with its sums in balance.
   if (endgame_.wants_tally(now) && is_at_rest()) {
+    pulled_by_tally_before_last_ = std::exchange(pulled_by_last_tally_, pulled());
     waves_.send(endgame_.answer({porters_.front().taken(), pulled()}, now));
     if (endgame_.wants_tally(now)) deadline_ = now;
   }

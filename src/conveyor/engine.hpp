@@ -47,7 +47,8 @@ class Engine {
   /// Whether a push was refused between the last two calls of advance(), or a stream of them was
   /// held up elsewhere.
   bool is_congested() const { return is_congested_; }
-  /// Whether a neighbour is in the middle of a stream to this process, so the end is not near.
+  /// Whether the end is not near: a neighbour is in the middle of a stream to this process, or
+  /// deliveries may push and have not stopped for two waves.
   bool expects_more() const;
   /// Whether the caller could have pulled more before the last advance(), and did not.
   bool leaves_arrivals() const { return leaves_arrivals_; }
@@ -97,6 +98,8 @@ class Engine {
   std::uint64_t pulled_when_closed_ = 0;
   /// As of the last unpull(), to catch a second in a row.
   std::optional<std::uint64_t> pulled_after_unpull_;
+  std::uint64_t pulled_by_last_tally_ = 0;
+  std::uint64_t pulled_by_tally_before_last_ = 0;
   std::uint64_t refused_ = 0;
   std::uint64_t refused_by_last_advance_ = 0;
   bool is_congested_ = false;

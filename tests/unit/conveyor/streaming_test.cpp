@@ -1,4 +1,4 @@
-// When the engine takes its caller to have more, and so holds a part-filled block back.
+// When the engine takes more items to be coming: from its caller, and to it.
 #include <gtest/gtest.h>
 
 #include <optional>
@@ -15,7 +15,7 @@ class Streaming : public testing::Test {
  protected:
   using Item = std::uint64_t;
 
-  explicit Streaming(int crowding = 1) {
+  explicit Streaming(int crowding = 1, Ending ending = Ending::when_closed) {
     constexpr BufferSizes buffers{.ring_bytes = 32768, .block_bytes = 8192, .frame_bytes = 256};
     const Shape shape = Shape::even(1, 1);
     const auto make_links = [&](int /*hop*/, std::span<const Rank> peers) {
@@ -30,7 +30,7 @@ class Streaming : public testing::Test {
     engine_.emplace(ledger_, ledger_.add_conveyor(), 0, routes, tree_position(shape, 0), make_links,
                     crowding);
     engine_->attach(push_, pull_);
-    engine_->begin(sizeof(Item), Ending::when_closed);
+    engine_->begin(sizeof(Item), ending);
   }
 
   /// No more than fit in a block.
@@ -105,6 +105,21 @@ TEST_F(Streaming, AWaitForAnotherConveyorDoesNotStartIt) {
   engine_->note_wait_elsewhere();
   take_turn();
   EXPECT_FALSE(engine_->is_congested());
+}
+
+class Cascade : public Streaming {
+ protected:
+  Cascade() : Streaming(/*crowding=*/8, Ending::when_quiet) {}
+};
+
+TEST_F(Cascade, IsNotNearItsEndJustAfterADelivery) {
+  EXPECT_FALSE(engine_->expects_more());
+  push(1);
+  take_turn();
+  ASSERT_TRUE(take_turn());
+  pull_.next = pull_.end;
+  ASSERT_FALSE(take_turn());
+  EXPECT_TRUE(engine_->expects_more());
 }
 
 }  // namespace
