@@ -12,7 +12,7 @@ The porter rarely has to guess.
 
 - **The first hop** has no more coming once its caller has closed, has called `flush()`, or has had a turn in which it
   neither pushed nor was refused. After a long run of pushes that turn must last 1 ns for each, up to 20 us, so that a
-  loop that advances twice is not taken to be waiting.
+  loop that advances twice is not taken to be waiting. [Two more things](#what-the-rule-made-slower) extend it.
 - **Each link says whether its sender has more.** Before, only a block could carry that word, so a sender that was
   refused and then closed never took it back. Now it travels alone if it must.
 - **A later hop** waits only while a link before it has more.
@@ -42,5 +42,39 @@ The second applies only on a shared core, and never to a lone item. If another s
 `advance` napped for 100 ms while items lay unpulled, although such a caller is plainly waiting for something that Relay
 can't see. Those naps now last a quarter of the wait so far. The other way round, a process that is held up on a shared
 core now naps as long as it may: 4,096 processes that woke ten times a second for nothing used several cores.
+
+## What the rule made slower
+
+We swept requests with replies from 1 to 100,000 a batch, in steps of 15 to 30%, with and without `flush()`. No step
+was over 1.5 times what the size explains. These are microseconds a round without `flush()`, near each size, before
+the mends below.
+
+| Batch | 1 | 128 | 1,000 | 10,000 | 100,000 |
+|---|---|---|---|---|---|
+| 1 x 2 | 2.3 | 6.0 | 29 | 165 | 1,400 |
+| 4 x 4 | 88 | 440 | 380 | 500 | 3,000 |
+| 16 x 16 | 2,200 | 11,500 | 9,900 | 23,000 | 78,000 |
+
+Three small programs had become slower than at 3a3a0eb. Times are milliseconds, from runs in turn on a busy machine.
+
+| | 3a3a0eb | The rule alone | Mended |
+|---|---|---|---|
+| 300 pushes, then four advances, 4 x 4 | 22, 23, 24 | 148, 170, 205 | 13, 17, 64 |
+| The same with 1,000 pushes | 43, 54, 81 | 183, 203, 241 | 76, 79, 101 |
+| Walks of 20 steps through a mailbox, 16 x 16, median and range of 12 | 88 (51 to 120) | 144 (124 to 169) | 74 (51 to 121) |
+| Two arrays in turn, one with a hot target, 16 x 16, two sets of runs | 40, 49; 67, 73 | 55, 63; 89, 92 | 44; 84 |
+| Two arrays, one updated 64 times less often, the same | 107, 109; 144, 160 | 135, 139; 153, 170 | 112; 148 |
+
+- **A turn with sockets outlasts the lull**, so every slice was flushed. A stream now also outlasts one empty turn for
+  each 32 items, up to eight. A batch without `flush()` pays for those turns, by up to about 1.4 times. On a shared core
+  an empty turn gives the core away, and the walks took six times as long, so there none is added.
+- **In a cascade everyone is closed, and the links soon say that they have no more.** So each process took the end to be
+  near, and spun for 1 ms on a core that others needed. The end is now not near until deliveries have stopped for two
+  waves. Never spinning gave 54 ms, but the spin is there for short phases, and we did not measure what they would lose.
+- **While an update waited for room, the other containers saw empty turns.** One that was streaming when the wait began
+  now stays so, and the timer still bounds it. The gain is small, and at 4 x 4 it is lost in the noise. A loop over
+  `try_update` or over two bare conveyors does not get it.
+
+A gather, a breadth-first cascade and a loop that computes for 1 ms between pushes showed no cliff.
 
 [docs/performance.md](../docs/performance.md) has the cliffs, before and after.
