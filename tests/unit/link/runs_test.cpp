@@ -212,10 +212,14 @@ TEST_F(SortedLink, SortsOnlyFromALossUntilTheWindowHasRecovered) {
   connect(/*may_pack=*/false, /*always_sorts=*/false);
   begin(16);
   EXPECT_GT(cost_of_a_burst(), 17);
-  there_.lost_bytes = 4 * block_bytes;
-  cost_of_a_burst();
+  // More than a stray packet, and seen at more than one look.
+  there_.lost_bytes = 32 * block_bytes;
+  for (int look = 0; look < 4; ++look) {
+    now_ += 1s;
+    cost_of_a_burst();
+  }
   EXPECT_LT(cost_of_a_burst(), 16.3);
-  for (int burst = 0; burst < 1000; ++burst) cost_of_a_burst();
+  for (int burst = 0; burst < 10000; ++burst) cost_of_a_burst();
   EXPECT_GT(cost_of_a_burst(), 17);
 }
 
