@@ -177,7 +177,7 @@ class Pipeline {
   void add_memory() {
     std::uint64_t total = 0;
     std::uint64_t largest = 0;
-    for (const std::uint64_t bytes : gather(team_, peak_resident_bytes())) {
+    for (const std::uint64_t bytes : gather(team_, team_.memory().peak_bytes())) {
       total += bytes;
       largest = std::max(largest, bytes);
     }

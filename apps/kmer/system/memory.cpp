@@ -75,10 +75,6 @@ std::string describe_bytes(std::uint64_t bytes) {
   return fmt::format("{} bytes", bytes);
 }
 
-std::uint64_t peak_resident_bytes() {
-  return read_figure("/proc/self/status", "VmHWM:").value_or(0) * kib;
-}
-
 std::string out_of_memory(const std::string& cause) {
   return fmt::format("too little memory on {}: {}. Allow more, or spread the job over more hosts",
                      host_name(), cause);
@@ -102,9 +98,28 @@ void MemoryGuard::find_limited_groups(const GroupLayout& layout) {
   }
 }
 
+/// A process maps all its neighbours' pools, and the kernel counts each of them in full.
+std::uint64_t MemoryGuard::peak_bytes() const {
+  const auto status = [](const char* key) {
+    return read_figure("/proc/self/status", key).value_or(0) * kib;
+  };
+  // Finding its share takes a walk through all its pages, so that waits until the pools change.
+  if (const std::uint64_t shared_bytes = status("RssShmem:"); shared_bytes != shared_bytes_) {
+    shared_bytes_ = shared_bytes;
+    const auto share_kib = read_figure("/proc/self/smaps_rollup", "Pss_Shmem:");
+    others_bytes_ =
+        shared_bytes - std::min(share_kib ? *share_kib * kib : shared_bytes, shared_bytes);
+  }
+  // The kernel's own peak has those pools in it, so it serves only a process that is alone.
+  const std::uint64_t resident_bytes = status(others_bytes_ == 0 ? "VmHWM:" : "VmRSS:");
+  peak_bytes_ = std::max(peak_bytes_, resident_bytes - std::min(resident_bytes, others_bytes_));
+  return peak_bytes_;
+}
+
 void MemoryGuard::check() const {
+  const std::uint64_t peak = peak_bytes();
   if (limit_bytes_) {
-    if (peak_resident_bytes() <= *limit_bytes_) return;
+    if (peak <= *limit_bytes_) return;
     throw std::runtime_error(out_of_memory(fmt::format(
         "a process needs more than the {} of --max-memory", describe_bytes(*limit_bytes_))));
   }

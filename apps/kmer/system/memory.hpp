@@ -12,8 +12,6 @@ namespace kmer {
 /// "1.5 GiB"
 std::string describe_bytes(std::uint64_t bytes);
 
-std::uint64_t peak_resident_bytes();
-
 /// The message for a process that has run out, with `cause` as the middle of the sentence.
 std::string out_of_memory(const std::string& cause);
 
@@ -28,6 +26,8 @@ class MemoryGuard {
 
   /// Throws if memory is short.
   void check() const;
+  /// The most that this process was seen to have, with its share of what it shares.
+  std::uint64_t peak_bytes() const;
 
  private:
   struct LimitedGroup {
@@ -41,6 +41,11 @@ class MemoryGuard {
   std::optional<std::uint64_t> limit_bytes_;
   std::uint64_t host_bytes_;
   std::vector<LimitedGroup> groups_;
+
+  // What peak_bytes() has seen.
+  mutable std::uint64_t shared_bytes_ = 0;
+  mutable std::uint64_t others_bytes_ = 0;
+  mutable std::uint64_t peak_bytes_ = 0;
 };
 
 }  // namespace kmer

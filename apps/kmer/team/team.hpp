@@ -38,6 +38,8 @@ class Team {
 
   const std::vector<Progress::Timing>& timings() const { return progress_.timings(); }
 
+  const MemoryGuard& memory() const { return memory_; }
+
  private:
   void die_if_drilled() const;
 
