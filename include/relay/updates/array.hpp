@@ -76,6 +76,7 @@ class ArrayPart {
   [[gnu::always_inline]] static void prefetch(const void* address) {
     __builtin_prefetch(address, /*for writing*/ 1);
   }
+  static void narrow_down(Key /*local*/, detail::Whereabouts& /*exact*/) {}
   Value& value_at(Key local, const detail::Whereabouts& /*unused*/ = {}) { return values_[local]; }
   const Value& answer_at(Key local) const { return values_[local]; }
   detail::WalkGuard& walk_guard() { return walk_guard_; }

@@ -64,6 +64,9 @@ class HashMapPart {
   [[gnu::always_inline]] static void prefetch(const void* address) {
     detail::HashTable<Key, Value>::prefetch(address);
   }
+  [[gnu::always_inline]] static void narrow_down(const Key& key, detail::Whereabouts& whereabouts) {
+    detail::HashTable<Key, Value>::narrow_down(key, whereabouts);
+  }
 
   [[gnu::always_inline]] Value& value_at(const Key& key) { return table_.find_or_insert(key); }
   [[gnu::always_inline]] Value& value_at(const Key& key, const detail::Whereabouts& whereabouts) {

@@ -76,6 +76,7 @@ TEST(HashTable, WhereaboutsOutlastSplits) {
   while (!table.is_large()) at(table, keys++)[0] = 1;
   std::vector<Whereabouts> stale;
   for (Word key = 0; key < 8 * keys; ++key) stale.push_back(table.whereabouts_of(key));
+  for (Word key = 0; key < stale.size(); ++key) table.narrow_down(key, stale[key]);
   for (int round = 0; round < 2; ++round) {
     for (Word key = stale.size(); key-- > 0;) ++table.find_or_insert(key, stale[key])[0];
   }

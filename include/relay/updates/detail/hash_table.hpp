@@ -67,9 +67,24 @@ class HashTable {
     return is_free(slot.key) ? nullptr : &slot.value;
   }
 
+  /// Moves on from the bucket to the key's slot. If the bucket is full of others, that is the start
+  /// of the next one. Without branches, since none of this can be predicted.
+  [[gnu::always_inline]] static void narrow_down(const Key& key, Whereabouts& whereabouts) {
+    const auto* const bucket = static_cast<const Slot*>(whereabouts.address);
+    unsigned stops = (2U + is_free(bucket[bucket_slots - 1].key)) << (bucket_slots - 1);
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < bucket_slots; ++index) {
+      stops |= static_cast<unsigned>(is_same_key(bucket[index].key, key)) << index;
+    }
+    whereabouts.address = bucket + std::countr_zero(stops);
+    __builtin_prefetch(whereabouts.address, /*for writing*/ 1);
+  }
+
   /// A new value is Value{}. If there is no memory for it, the entries stay as they were.
   [[gnu::always_inline]] Value& find_or_insert(const Key& key) {
-    return find_or_insert(key, whereabouts_of(key));
+    Whereabouts whereabouts = whereabouts_of(key);
+    narrow_down(key, whereabouts);
+    return find_or_insert(key, whereabouts);
   }
 
   /// Whereabouts in a large table may be from before other insertions. If the entry has moved
@@ -78,15 +93,9 @@ class HashTable {
     if (is_free(key)) [[unlikely]] {
       return value_of_free_key_ ? *value_of_free_key_ : value_of_free_key_.emplace();
     }
-    // Without branches, since which slot of the bucket it is can't be predicted.
-    auto* const bucket = static_cast<Slot*>(const_cast<void*>(whereabouts.address));
-    unsigned matches = 0;
-#pragma GCC unroll 4
-    for (std::size_t index = 0; index < bucket_slots; ++index) {
-      matches |= static_cast<unsigned>(is_same_key(bucket[index].key, key)) << index;
-    }
-    if (matches != 0) [[likely]] {
-      return bucket[std::countr_zero(matches)].value;
+    auto* const slot = static_cast<Slot*>(const_cast<void*>(whereabouts.address));
+    if (is_same_key(slot->key, key)) [[likely]] {
+      return slot->value;
     }
     return search_or_insert(key, whereabouts.hash);
   }
@@ -139,8 +148,9 @@ class HashTable {
   std::size_t segment_of(Hash hash) const {
     return directory_[(hash >> 32) & directory_mask_];
   }
+  /// Never in the last bucket, so that every search has a next one to look at.
   std::size_t first_slot_of(Hash hash) const {
-    return ((hash & 0xffffffff) * segment_slots_ >> 32) & ~(bucket_slots - 1);
+    return ((hash & 0xffffffff) * (segment_slots_ - bucket_slots) >> 32) & ~(bucket_slots - 1);
   }
 
   /// The slot that holds the key, or the free one where it belongs.

@@ -32,10 +32,13 @@ template <typename Part, typename T>
     for (std::size_t index = 0; index < count; ++index) {
       chunk[index] = part.whereabouts_of(batch[first + index].item.local_key);
     }
-    for (std::size_t index = 0, fetched = 0; index < count;) {
+    for (std::size_t index = 0, narrowed = 0, fetched = 0; index < count;) {
       const std::size_t step_end = std::min(index + step_items, count);
-      for (; fetched < std::min(step_end + lead_items, count); ++fetched) {
+      for (; fetched < std::min(step_end + step_items + lead_items, count); ++fetched) {
         Part::prefetch(chunk[fetched].address);
+      }
+      for (; narrowed < std::min(step_end + step_items, count); ++narrowed) {
+        Part::narrow_down(batch[first + narrowed].item.local_key, chunk[narrowed]);
       }
       for (; index < step_end; ++index) {
         if (!use(batch[first + index], chunk[index])) return;
