@@ -38,10 +38,13 @@ Three were built into the map. Million updates a second on Zen 3, each row on a 
 | 64 at once | 678e33d | 206, 224, 225 | 320, 328, 331 | 363, 340, 354 | 443, 461, 456 |
 | **Lines, 8 at once** | d026d17 | 195, 214, 223 | 419, 424, 400 | 471, 461, 459 | 414, 435, 458 |
 | ... with hashing inlined | 1e76ae6 | 197, 228, 220 | 415, 438, 405 | 445, 456, 444 | 433, 410, 403 |
+| **... and the next line prefetched if the first is full** | c14431a | 197, 223, 240 | 422, 479, 468 | 501, 501, 494 | 452, 456, 431 |
+
+In the last row's rounds, the commit before it gave 442, 431 and 439 while growing.
 
 ## The choice
 
-The way in bold is within 3% of the best on Zen 3, and 14% on Zen 5. An address may be stale when its turn
+Of the 29, the way in bold is within 3% of the best on Zen 3, and 14% on Zen 5. An address may be stale when its turn
 comes, because a segment has split. That is harmless: a large table never frees a slot, and a key that has
 moved is not found in its old place, so the full search runs. Parts under 2 MiB don't look ahead.
 
