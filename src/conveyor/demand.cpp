@@ -26,7 +26,8 @@ class GroupDemand {
   Demand of_member(int member) const {
     const Seat seat{group_, member};
     Demand demand{.table_bytes = first_turns_bytes(grid_),
-                  .tree_bytes = tree_bytes_[grid_.groups().rank_of(seat)]};
+                  .tree_bytes = tree_bytes_[grid_.groups().rank_of(seat)],
+                  .job_bytes = tuning::job_allowance_bytes(grid_.groups().job_size())};
     for (int hop = 0; hop < hops_; ++hop) {
       const LinkCount links = grid_.links(hop, seat);
       if (!repeats_first_peers(hop)) demand.neighbours += links.to_others();
@@ -68,7 +69,7 @@ MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers, std::size
       .table_bytes = demand.table_bytes,
       .tree_bytes = demand.tree_bytes,
       .fabric_bytes = demand.fabric_bytes,
-      .other_bytes = tuning::other_bytes};
+      .other_bytes = tuning::other_bytes + demand.job_bytes};
   const std::size_t left_bytes = bound_bytes - std::min(bound_bytes, use.total());
   use.tcp_link_bytes = std::max(std::min(full_shares(demand.tcp_links, buffers), left_bytes),
                                 GatewaySizes::least_bytes(demand.tcp_links, buffers.frame_bytes));

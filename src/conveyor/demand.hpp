@@ -20,6 +20,7 @@ struct Demand {
   int tcp_links = 0;
   std::size_t table_bytes = 0;
   std::size_t tree_bytes = 0;
+  std::size_t job_bytes = 0;
   /// What a fabric other than TCP needs besides.
   std::size_t fabric_bytes = 0;
 

@@ -1,6 +1,7 @@
 // Every threshold by which a plan is chosen.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 namespace relay::tuning {
@@ -13,6 +14,11 @@ inline constexpr std::size_t default_memory_bytes = 8 * mib;
 inline constexpr int largest_job_with_fixed_default = 4096;
 /// A conveyor's memory besides its links and tables: porters, the endgame, statistics.
 inline constexpr std::size_t other_bytes = 64 * kib;
+/// A large job's own tables and connections are not the conveyor's, but nobody who looks from
+/// outside can tell them apart. So the plan leaves them some of the bound.
+inline std::size_t job_allowance_bytes(int job_size) {
+  return std::min<std::size_t>(job_size, 4096) * 128;
+}
 
 /// The most distinct data peers that a process may have.
 inline int neighbour_limit(int job_size) {

@@ -106,7 +106,7 @@ void print_memory(const Plan& plan) {
   print_row(use.fabric_bytes, "more for those links, as they go over UCX");
   print_row(use.tree_bytes, "links of the endgame's tree");
   print_row(use.table_bytes, "route tables");
-  print_row(use.other_bytes, "everything else");
+  print_row(use.other_bytes, "everything else, with an allowance for the job itself");
   print_row(use.total(), fmt::format("in all, under a bound of {}", size_text(plan.bound_bytes())));
 }
 
