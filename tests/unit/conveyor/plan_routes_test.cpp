@@ -165,7 +165,8 @@ class PlanChecker {
     ASSERT_GE(hops.gateway_bytes + rounding_bytes, use.tcp_link_bytes);
     ASSERT_EQ(plan_.memory_bytes_of(rank), use.ring_link_bytes + use.tcp_link_bytes +
                                                use.tree_bytes + plan_.demand_of(rank).table_bytes +
-                                               tuning::other_bytes);
+                                               tuning::other_bytes +
+                                               tuning::job_allowance_bytes(shape_.size()));
   }
 
   void check_report(Rank rank) {
