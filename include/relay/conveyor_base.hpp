@@ -28,6 +28,10 @@ class ConveyorBase {
   /// It waits for nobody, but may nap for up to ConveyorOptions::max_nap if its caller is stuck.
   [[nodiscard]] Status advance(bool no_more_pushes);
 
+  /// Sends what has been pushed without waiting for more. Otherwise that takes a turn of the loop
+  /// in which nothing is pushed. It never waits, and what it can't send leaves in later advances.
+  void flush();
+
   /// Puts back the item pulled last, so that the next pull returns it again. Only directly after a
   /// pull of one item that returned it, with no advance() in between: not after a pull of many.
   void unpull();
@@ -117,6 +121,10 @@ class ConveyorBase {
   // process need not call again, so the notice works while it waits for a conveyor to connect.
   void set_revision(std::uint16_t revision);
   void give_notice(std::uint16_t revision);
+
+  // The caller could not push in this turn, because it is waiting for room in another conveyor. So
+  // the next advance() does not take the turn for the end of a stream.
+  void note_wait_elsewhere();
 
   // The slow halves of push and pull, which run once a buffer.
   bool admit_push(Rank target);

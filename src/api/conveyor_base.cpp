@@ -40,6 +40,10 @@ Status ConveyorBase::advance(bool no_more_pushes) {
   return usable(station_).advance(no_more_pushes);
 }
 
+void ConveyorBase::flush() {
+  usable(station_).engine().flush(Clock::now());
+}
+
 void ConveyorBase::unpull() {
   usable(station_).engine().unpull();
 }
@@ -62,6 +66,10 @@ void ConveyorBase::set_revision(std::uint16_t revision) {
 
 void ConveyorBase::give_notice(std::uint16_t revision) {
   usable(station_).engine().give_notice(revision);
+}
+
+void ConveyorBase::note_wait_elsewhere() {
+  usable(station_).engine().note_wait_elsewhere();
 }
 
 bool ConveyorBase::admit_push(Rank target) {

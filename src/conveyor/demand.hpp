@@ -15,9 +15,12 @@ struct Demand {
   int neighbours = 0;
   /// Links to itself count among these.
   int ring_links = 0;
+  /// No pool that it maps has more writers.
+  int widest_pool = 0;
   int tcp_links = 0;
   std::size_t table_bytes = 0;
   std::size_t tree_bytes = 0;
+  std::size_t job_bytes = 0;
   /// What a fabric other than TCP needs besides.
   std::size_t fabric_bytes = 0;
 
@@ -38,7 +41,9 @@ struct MemoryUse {
   }
 };
 
-MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers);
+/// Each link to another node gets its full share, as far as the bound allows. None gets less than
+/// it needs to work at all.
+MemoryUse memory_use(const Demand& demand, const BufferSizes& buffers, std::size_t bound_bytes);
 
 /// By rank: the memory of its links in the endgame's tree, which is the same on any grid.
 std::vector<std::size_t> tree_bytes_by_rank(const Shape& shape);
@@ -53,13 +58,18 @@ class PeakDemand {
 
   int neighbours() const { return neighbours_; }
   int tcp_links() const { return tcp_links_; }
-  std::size_t memory_bytes(const BufferSizes& buffers) const;
+  std::size_t memory_bytes(const BufferSizes& buffers, std::size_t bound_bytes) const;
+  /// The smallest bound that allows these buffers. A process with far more links to other nodes
+  /// than most have, such as one that is alone on its node, makes do with smaller shares for them.
+  std::size_t least_bytes(const BufferSizes& buffers) const;
 
  private:
   void include(const Demand& demand);
 
   int neighbours_ = 0;
   int tcp_links_ = 0;
+  /// No process is promised full shares for more than so many.
+  int usual_tcp_links_ = 0;
   /// Which process needs the most memory depends on the buffer sizes. It is one of these.
   std::vector<Demand> contenders_;
 };

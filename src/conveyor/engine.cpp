@@ -9,23 +9,14 @@
 namespace relay {
 namespace {
 
-std::vector<Porter> make_porters(std::vector<HopRoutes> hops, const Engine::MakeLink& make_link) {
+std::vector<Porter> make_porters(std::vector<HopRoutes> hops, const Engine::MakeLinks& make_links,
+                                 int crowding) {
   std::vector<Porter> porters;
   for (HopRoutes& routes : hops) {
-    const int hop = static_cast<int>(porters.size());
-    std::vector<std::unique_ptr<Link>> links;
-    for (const Rank peer : routes.peers) links.push_back(make_link({hop, peer}));
-    porters.emplace_back(std::move(routes), std::move(links));
+    LinkSet links = make_links(static_cast<int>(porters.size()), routes.peers);
+    porters.emplace_back(std::move(routes), std::move(links), crowding);
   }
   return porters;
-}
-
-WaveLinks make_wave_links(const TreePosition& tree, const Engine::MakeLink& make_link) {
-  const auto link_to = [&](Rank peer) { return TreeLink{peer, make_link({LinkId::tree, peer})}; };
-  std::vector<TreeLink> children;
-  for (const Rank child : tree.children) children.push_back(link_to(child));
-  if (!tree.parent) return {std::nullopt, std::move(children)};
-  return {link_to(*tree.parent), std::move(children)};
 }
 
 Cause cause_of(const FaultyLink& link, Rank self) {
@@ -46,13 +37,14 @@ Cause cause_of(const FaultyLink& link, Rank self) {
 }  // namespace
 
 Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
-               const TreePosition& tree, const MakeLink& make_link)
+               const TreePosition& tree, const MakeLinks& make_links, int crowding)
     : ledger_(ledger),
       conveyor_(conveyor),
       self_(self),
+      most_empty_turns_(crowding == 1 ? 8 : 0),
       first_turns_(std::move(routes.first_turns)),
-      porters_(make_porters(std::move(routes.hops), make_link)),
-      waves_(make_wave_links(tree, make_link)),
+      porters_(make_porters(std::move(routes.hops), make_links, crowding)),
+      waves_(tree, make_links(LinkId::tree, WaveLinks::peers_of(tree))),
       endgame_(ledger, conveyor, waves_.is_root(), waves_.child_count()) {}
 
 Engine::~Engine() {
@@ -66,15 +58,12 @@ void Engine::attach(detail::PushState& push, detail::PullState& pull) {
   pull_ = &pull;
 }
 
-void Engine::set_crowding(int crowding) {
-  for (Porter& porter : porters_) porter.set_crowding(crowding);
-}
-
 void Engine::begin(std::size_t item_bytes, Ending ending) {
   if (is_running()) {
     throw MisuseError("begin: the last epoch has not ended. Call advance() until it does");
   }
   ending_ = ending;
+  pulled_by_tally_before_last_ = pulled_by_last_tally_ = pulled();
   for (Porter& porter : porters_) porter.begin(epoch_ + 1, item_bytes);
   endgame_.begin(++epoch_, {static_cast<std::uint32_t>(item_bytes), ending, revision_});
   *push_ = {.turns = first_turns_.data(),
@@ -87,10 +76,14 @@ Status Engine::advance(bool no_more_pushes, Time now) {
   if (phase_ == Phase::unused) throw MisuseError("advance: no epoch has begun. Call begin() first");
   if (!is_running()) return has_failed() ? Status::failed : Status::done;
 
+  const bool has_left_some = pull_->next != pull_->end;
   porters_.back().release_arrivals(*pull_);
+  const bool has_asked = std::exchange(has_asked_for_arrivals_, false);
+  leaves_arrivals_ = has_left_some || (!has_asked && porters_.back().has_arrivals());
   note_closing(no_more_pushes);
   pulled_after_unpull_.reset();
   is_congested_ = std::exchange(refused_by_last_advance_, refused_) != refused_;
+  if (std::exchange(is_waiting_elsewhere_, false)) is_congested_ = has_asked_for_room_ = true;
   deadline_ = never;
 
   if (ledger_.has_news()) {
@@ -100,10 +93,25 @@ Status Engine::advance(bool no_more_pushes, Time now) {
     if (ledger_.is_halted()) return Status::working;
   }
   // Where deliveries can't push, a vote means that there is nothing left to move.
-  if (!endgame_.has_voted() || ending_ == Ending::when_quiet) move_items(now);
+  if (!endgame_.has_voted() || ending_ == Ending::when_quiet) {
+    is_streaming_ = is_caller_streaming(now);
+    move_items(now, is_streaming_);
+  }
   run_endgame(now);
   report_faults();
   return endgame_.is_done() ? end_epoch(Status::done) : Status::working;
+}
+
+void Engine::flush(Time now) {
+  if (phase_ == Phase::unused) throw MisuseError("flush: no epoch has begun. Call begin() first");
+  if (!is_running() || ledger_.is_halted()) return;
+  pushed_by_last_flush_ = pushed_by_last_advance_ = porters_.front().taken();
+  has_asked_for_room_ = is_streaming_ = false;
+  streaming_until_ = {};
+  empty_turns_left_ = 0;
+  porters_.front().set_time(now);
+  porters_.front().flush_now();
+  porters_.front().serve();
 }
 
 bool Engine::admit_push(Rank target) {
@@ -122,6 +130,7 @@ bool Engine::admit_push(Rank target) {
 }
 
 bool Engine::renew_window(std::size_t link) {
+  has_asked_for_room_ = true;
   if (porters_.front().has_had_its_turn()) return false;
   if (!ledger_.is_halted() && porters_.front().renew_window(link)) return true;
   ++refused_;
@@ -130,6 +139,7 @@ bool Engine::renew_window(std::size_t link) {
 
 bool Engine::next_arrivals() {
   if (phase_ == Phase::unused) throw MisuseError("pull: no epoch has begun. Call begin() first");
+  has_asked_for_arrivals_ = true;
   // A failed epoch leaves records in the links, and they must never come out in a later one.
   return is_running() && !ledger_.is_halted() && porters_.back().next_arrivals(*pull_);
 }
@@ -147,14 +157,14 @@ void Engine::give_notice(Revision revision) {
 }
 
 bool Engine::expects_more() const {
+  if (ending_ == Ending::when_quiet && pulled() != pulled_by_tally_before_last_) return true;
   return std::ranges::any_of(porters_, &Porter::expects_more);
 }
 
 std::uint64_t Engine::activity() const {
   std::uint64_t count = porters_.front().taken() + porters_.back().pulled_from(*pull_) +
                         waves_.messages() + epochs_done_;
-  // Sent bytes count too, since a window that leaves for this very process rings no doorbell.
-  for (const Porter& porter : porters_) count += porter.passed_on() + porter.sent_bytes();
+  for (const Porter& porter : porters_) count += porter.activity();
   return count;
 }
 
@@ -166,10 +176,12 @@ Statistics Engine::statistics() const {
   for (const Porter& porter : std::span{porters_}.subspan(1)) {
     statistics.forwarded += porter.taken();
   }
-  for (const Link* const link : links()) {
-    statistics.frames_sent += link->traffic().frames_sent;
-    statistics.wire_bytes += link->traffic().wire_bytes;
-  }
+  const auto add = [&](const LinkTraffic& traffic) {
+    statistics.frames_sent += traffic.frames_sent;
+    statistics.wire_bytes += traffic.wire_bytes;
+  };
+  add(waves_.traffic());
+  for (const Porter& porter : porters_) add(porter.traffic());
   return statistics;
 }
 
@@ -209,17 +221,45 @@ void Engine::reopen() {
   set_phase(Phase::open);
 }
 
-Haste Engine::haste_on(std::size_t hop) const {
-  if (hop > 0 && porters_[hop - 1].expects_more()) return Haste::more_coming;
-  if (phase_ != Phase::closed) return is_congested_ ? Haste::more_coming : Haste::none;
-  return hop == 0 && ending_ == Ending::when_closed ? Haste::finished : Haste::ending;
+/// A caller that has pushed, or tried to, since the last advance is taken to have more. One that
+/// has had a turn without is not, unless that was only an instant beside the pushing before it.
+/// The instant is counted in turns too, since one turn with sockets may outlast the whole lull.
+bool Engine::is_caller_streaming(Time now) {
+  constexpr Duration lull_per_item = 1ns;
+  constexpr std::uint64_t most_items = 20'000;
+  constexpr int items_per_empty_turn = 32;
+  const std::uint64_t pushed = porters_.front().taken();
+  const bool has_pushed = std::exchange(pushed_by_last_advance_, pushed) != pushed;
+  const bool has_tried = std::exchange(has_asked_for_room_, false) || has_pushed;
+  if (phase_ == Phase::closed && ending_ == Ending::when_closed) return false;
+
+  if (has_tried) {
+    const auto items = static_cast<int>(std::min(pushed - pushed_by_last_flush_, most_items));
+    streaming_until_ = now + lull_per_item * items;
+    empty_turns_left_ = std::min(items / items_per_empty_turn, most_empty_turns_);
+  } else if (empty_turns_left_ > 0) {
+    --empty_turns_left_;
+  } else if (now >= streaming_until_) {
+    return false;
+  }
+  // A turn without a refusal may be followed by one that does nothing, and that must not nap.
+  if (!is_congested_) deadline_ = std::max(streaming_until_, now);
+  return true;
 }
 
-void Engine::move_items(Time now) {
-  for (std::size_t hop = 0; hop < porters_.size(); ++hop) {
-    if (hop > 0) porters_[hop - 1].forward_to(porters_[hop]);
-    deadline_ = std::min(deadline_, porters_[hop].flush(now, haste_on(hop)));
+void Engine::move_items(Time now, bool is_caller_streaming) {
+  if (!is_caller_streaming) pushed_by_last_flush_ = pushed_by_last_advance_;
+  for (Porter& porter : porters_) porter.set_time(now);
+  deadline_ = std::min(deadline_, porters_.front().flush(is_caller_streaming));
+  for (std::size_t hop = 1; hop < porters_.size(); ++hop) {
+    Porter& earlier = porters_[hop - 1];
+    earlier.forward_to(porters_[hop]);
+    deadline_ = std::min({deadline_, earlier.serve(), porters_[hop].flush(earlier.expects_more())});
+    if (const Time until = earlier.expects_more_until(); until > now) {
+      deadline_ = std::min(deadline_, until);
+    }
   }
+  deadline_ = std::min(deadline_, porters_.back().serve());
 }
 
 void Engine::run_endgame(Time now) {
@@ -229,6 +269,7 @@ void Engine::run_endgame(Time now) {
   };
   // Counts run on from epoch to epoch: each earlier one ended with its sums in balance.
   if (endgame_.wants_tally(now) && is_at_rest()) {
+    pulled_by_tally_before_last_ = std::exchange(pulled_by_last_tally_, pulled());
     waves_.send(endgame_.answer({porters_.front().taken(), pulled()}, now));
     if (endgame_.wants_tally(now)) deadline_ = now;
   }
@@ -240,7 +281,7 @@ void Engine::report_faults() {
   // After the vote no item is on its way, and peers that have heard `done` may let go of their
   // links.
   if (!endgame_.has_voted()) {
-    for (const Porter& porter : porters_) faulty = faulty ? faulty : porter.find_fault();
+    for (Porter& porter : porters_) faulty = faulty ? faulty : porter.find_fault();
   }
   if (faulty) ledger_.raise_alarm(cause_of(*faulty, self_));
 }

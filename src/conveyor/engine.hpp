@@ -17,11 +17,12 @@ namespace relay {
 
 class Engine {
  public:
-  using MakeLink = std::function<std::unique_ptr<Link>(LinkId)>;
+  using MakeLinks = std::function<LinkSet(int hop, std::span<const Rank> peers)>;
 
-  /// Calls `make_link` once for each of this process's links.
+  /// Calls `make_links` once for each hop, and for LinkId::tree. `crowding` processes share this
+  /// one's core.
   Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes, const TreePosition& tree,
-         const MakeLink& make_link);
+         const MakeLinks& make_links, int crowding = 1);
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
   /// In the middle of an epoch, this fails the job: the others would wait for ever.
@@ -30,26 +31,27 @@ class Engine {
   /// Where the inline push and pull keep their state. Call again if that moves.
   void attach(detail::PushState& push, detail::PullState& pull);
 
-  /// How many processes share this one's core. The more, the longer a jam holds buffers back.
-  void set_crowding(int crowding);
-
   // The operations of relay/conveyor_base.hpp. Misuse throws MisuseError.
   void begin(std::size_t item_bytes, Ending ending);
   Status advance(bool no_more_pushes, Time now);
+  void flush(Time now);
   bool admit_push(Rank target);
   bool renew_window(std::size_t link);
   bool next_arrivals();
   void unpull();
   void set_revision(Revision revision) { revision_ = revision; }
   void give_notice(Revision revision);
+  void note_wait_elsewhere() { is_waiting_elsewhere_ = is_streaming_; }
 
   bool has_failed() const { return phase_ == Phase::failed; }
-  /// Whether a push was refused between the last two calls of advance().
+  /// Whether a push was refused between the last two calls of advance(), or a stream of them was
+  /// held up elsewhere.
   bool is_congested() const { return is_congested_; }
-  /// Whether a neighbour is in the middle of a stream to this process, so the end is not near.
+  /// Whether the end is not near: a neighbour is in the middle of a stream to this process, or
+  /// deliveries may push and have not stopped for two waves.
   bool expects_more() const;
-  /// Whether the caller has just put an item back.
-  bool has_unpulled() const { return pulled() == pulled_after_unpull_; }
+  /// Whether the caller could have pulled more before the last advance(), and did not.
+  bool leaves_arrivals() const { return leaves_arrivals_; }
   /// Changes whenever anything is pushed, forwarded or pulled, or a wave moves.
   std::uint64_t activity() const;
   /// When advance() has something to do even if no link stirs.
@@ -64,11 +66,13 @@ class Engine {
 
   bool is_running() const { return phase_ == Phase::open || phase_ == Phase::closed; }
   std::uint64_t pulled() const;
+  /// Whether the caller has just put an item back.
+  bool has_unpulled() const { return pulled() == pulled_after_unpull_; }
   void set_phase(Phase phase);
   void note_closing(bool no_more_pushes);
   void reopen();
-  Haste haste_on(std::size_t hop) const;
-  void move_items(Time now);
+  bool is_caller_streaming(Time now);
+  void move_items(Time now, bool is_caller_streaming);
   void run_endgame(Time now);
   void report_faults();
   Status end_epoch(Status outcome);
@@ -76,6 +80,8 @@ class Engine {
   Ledger& ledger_;
   ConveyorId conveyor_;
   Rank self_;
+  /// That a stream outlasts. None on a shared core, where an empty turn gives the core away.
+  int most_empty_turns_;
   std::vector<detail::Turn> first_turns_;
   std::vector<Porter> porters_;
   WaveLinks waves_;
@@ -92,9 +98,21 @@ class Engine {
   std::uint64_t pulled_when_closed_ = 0;
   /// As of the last unpull(), to catch a second in a row.
   std::optional<std::uint64_t> pulled_after_unpull_;
+  std::uint64_t pulled_by_last_tally_ = 0;
+  std::uint64_t pulled_by_tally_before_last_ = 0;
   std::uint64_t refused_ = 0;
   std::uint64_t refused_by_last_advance_ = 0;
   bool is_congested_ = false;
+  bool has_asked_for_arrivals_ = false;
+  bool leaves_arrivals_ = false;
+  // What is_caller_streaming() goes by.
+  bool has_asked_for_room_ = false;
+  bool is_streaming_ = false;
+  bool is_waiting_elsewhere_ = false;
+  std::uint64_t pushed_by_last_advance_ = 0;
+  std::uint64_t pushed_by_last_flush_ = 0;
+  Time streaming_until_{};
+  int empty_turns_left_ = 0;
   std::uint64_t epochs_done_ = 0;
 };
 

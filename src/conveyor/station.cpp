@@ -46,8 +46,7 @@ void Station::connect(const ConveyorOptions& options) {
     const TreePosition tree = tree_position(generation.shape, generation.self);
     Wiring wiring{*process_, generation, conveyor, plan, routes, tree, adapter_};
     engine_.emplace(generation.ledger, conveyor, generation.self, std::move(routes), tree,
-                    [&](LinkId id) { return wiring.make_link(id); });
-    engine_->set_crowding(process_->waiter().crowding());
+                    std::bind_front(&Wiring::make_links, &wiring), process_->waiter().crowding());
     probe_->attach(*engine_);
     has_sockets_ = wiring.has_sockets();
   } catch (const std::exception& error) {
@@ -80,7 +79,6 @@ Status Station::advance(bool no_more_pushes) {
     }
   }
 
-  const bool has_unpulled = engine_->has_unpulled();
   const Status status = engine_->advance(no_more_pushes, now);
   if (status != Status::working) {
     probe_->observe({now, status, no_more_pushes});
@@ -91,7 +89,7 @@ Status Station::advance(bool no_more_pushes) {
   if (adapter_ && waiter.is_armed() && !adapter_->arm()) waiter.disarm();
   const bool is_ending = no_more_pushes && !engine_->expects_more();
   const bool is_held_up = no_more_pushes || engine_->is_congested();
-  const Waiter::Call call{now, is_ending, is_held_up, has_unpulled, max_nap_};
+  const Waiter::Call call{now, is_ending, is_held_up, engine_->leaves_arrivals(), max_nap_};
   if (waiter.rest(*this, call)) ++own_statistics_.naps;
   // A sample must end where the count of idleness does, or the difference would pass for work.
   probe_->observe({waiter.last_return(), status, no_more_pushes, is_held_up});

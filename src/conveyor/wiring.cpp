@@ -1,8 +1,8 @@
 #include "conveyor/wiring.hpp"
 
 #include "link/footprint.hpp"
-#include "link/ring_link.hpp"
-#include "link/tcp_link.hpp"
+#include "link/shared_link.hpp"
+#include "link/tcp_stream.hpp"
 #include "os/cores.hpp"
 
 namespace relay {
@@ -12,10 +12,16 @@ class DeadLink final : public Link {
  public:
   void begin(const Cargo&) override {}
   std::span<std::byte> reserve() override { return {}; }
-  void send(std::size_t) override {}
+  Holding send(std::size_t, SendReason) override { return Holding::nothing; }
   std::span<const std::byte> peek() override { return {}; }
   void release(std::size_t) override {}
 };
+
+/// The first hop that has the same peers. Their pools are one piece of memory, which is thus more
+/// likely to fill a huge page.
+int first_alike(int hop) {
+  return repeats_first_peers(hop) ? 0 : hop;
+}
 
 /// By hop: whether its rings leave the cache before they are read. Where they stay, a stage only
 /// costs time (porter/stage.hpp). They stay if the rings of all the processes on this machine fit
@@ -47,74 +53,150 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       is_hop_cold_(find_cold_hops(process, generation, plan, routes)) {
   check_built(plan.fabric());
   std::vector<LinkOrder> orders;
-  const auto order = [&](LinkId id) {
-    if (id.peer == generation.self) return;
-    const BufferSizes& buffers = buffers_of(id);
-    const BufferSizes& connection = is_on_fabric(id) ? escort_buffers : buffers;
-    orders.push_back({id, connection.socket_bytes, RingLink::shared_bytes(buffers)});
+  const auto order = [&](int hop, std::span<const Rank> peers) {
+    make_pool(hop, peers);
+    for (const Rank peer : peers) {
+      if (peer == generation.self) continue;
+      orders.push_back(
+          {{hop, peer}, is_remote(peer) ? nullptr : descriptors_.at(first_alike(hop))});
+    }
   };
-  if (tree.parent) order({LinkId::tree, *tree.parent});
-  for (const Rank child : tree.children) order({LinkId::tree, child});
-  for (int hop = 0; hop < plan.hops(); ++hop) {
-    for (const Rank peer : routes.hops[hop].peers) order({hop, peer});
-  }
+  order(LinkId::tree, WaveLinks::peers_of(tree));
+  for (int hop = 0; hop < plan.hops(); ++hop) order(hop, routes.hops[hop].peers);
   parts_ = process.connect_links(generation, conveyor, plan.fingerprint(), orders);
+  descriptors_.clear();
 }
 
-std::unique_ptr<Link> Wiring::make_link(LinkId id) {
-  if (!parts_) return std::make_unique<DeadLink>();
-  const BufferSizes& buffers = buffers_of(id);
-  const auto paced = [&](std::unique_ptr<RingLink> ring) {
-    if (id.hop != LinkId::tree && process_.waiter().crowding() > 1) ring->send_in_batches();
-    if (id.hop != LinkId::tree && is_hop_cold_[id.hop]) ring->expect_cold_caches();
-    return ring;
-  };
-  if (id.peer == generation_.self) return paced(std::make_unique<RingLink>(buffers));
+void Wiring::make_pool(int hop, std::span<const Rank> peers) {
+  std::vector<Rank> writers{peers.begin(), peers.end()};
+  std::erase_if(writers, std::bind_front(&Wiring::is_remote, this));
+  if (writers.empty()) return;
+  const BufferSizes& buffers = buffers_of(hop);
+  if (hop == first_alike(hop)) {
+    const std::size_t bytes = SharedPool::bytes_for(writers.size(), buffers) * pools_alike(hop);
+    descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
+    os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
+    mapping.move_to_huge_pages();
+    mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
+  }
+  const bool is_read_in_batches = hop != LinkId::tree && process_.waiter().crowding() > 1;
+  pools_[hop] = std::make_shared<SharedPool>(
+      memory_of({hop, generation_.self}), writers, buffers,
+      is_read_in_batches ? SharedPool::Blocks::shared : SharedPool::Blocks::dealt_out);
+}
+
+int Wiring::pools_alike(int hop) const {
+  return first_alike(hop) == first_alike(plan_.hops() - 1) && plan_.hops() == max_hops ? 2 : 1;
+}
+
+SharedPool::Memory Wiring::memory_of(LinkId owner) const {
+  const auto& mapping = mappings_.at({first_alike(owner.hop), owner.peer});
+  const std::size_t bytes = mapping->bytes().size() / pools_alike(owner.hop);
+  return {mapping,
+          mapping->bytes().subspan(owner.hop == first_alike(owner.hop) ? 0 : bytes, bytes)};
+}
+
+bool Wiring::is_remote(Rank peer) const {
+  return !generation_.shape.share_node(generation_.self, peer);
+}
+
+LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
+  LinkSet set{.pool = pools_[hop]};
+  const auto remote_count =
+      static_cast<int>(std::ranges::count_if(peers, std::bind_front(&Wiring::is_remote, this)));
+  std::size_t credit_bytes = 0;
+  if (parts_ && remote_count > 0) {
+    Gateway::Settings settings = gateway_settings(hop, remote_count);
+    // Fibonacci hashing, which spreads any even sequence of ranks.
+    const std::uint32_t fraction = static_cast<std::uint32_t>(generation_.self) * 0x9e3779b9U;
+    settings.first_link = std::uint64_t{fraction} * remote_count >> 32;
+    set.gateway = std::make_unique<Gateway>(settings);
+    credit_bytes = settings.sizes.link_credit() * settings.sizes.block_bytes;
+  }
+  for (const Rank peer : peers) {
+    if (!parts_) {
+      set.links.push_back(std::make_unique<DeadLink>());
+    } else if (is_remote(peer)) {
+      set.links.push_back(make_network_link({hop, peer}, *set.gateway, credit_bytes));
+    } else {
+      set.links.push_back(make_shared_link({hop, peer}));
+    }
+  }
+  return set;
+}
+
+Gateway::Settings Wiring::gateway_settings(int hop, int links) const {
+  if (hop == LinkId::tree) {
+    return {.sizes = GatewaySizes::for_notes(links, tree_link_buffers.frame_bytes),
+            .counts_acknowledgements = false};
+  }
+  return {.sizes = plan_.gateway_of(generation_.self, links),
+          .may_pack = plan_.may_pack(),
+          .patience = Patience{process_.waiter().crowding()}.longest()};
+}
+
+std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
+  const BufferSizes& buffers = buffers_of(id.hop);
+  const bool carries_items = id.hop != LinkId::tree;
+  const SharedLink::Settings settings{
+      .block_bytes = buffers.block_bytes,
+      .sends_in_batches = carries_items && process_.waiter().crowding() > 1,
+      .outlasts_the_cache = carries_items && is_hop_cold_[id.hop]};
+  const SharedLink::End self{generation_.self, pools_[id.hop]};
+  if (id.peer == generation_.self)
+    return std::make_unique<SharedLink>(self, self, nullptr, settings);
 
   LinkParts parts = std::move(parts_->at(id));
-  if (!parts.connection) {
-    return paced(std::make_unique<RingLink>(
-        os::Mapping::shared(parts.shared_memory, RingLink::shared_bytes(buffers)),
-        generation_.self < id.peer ? RingLink::End::first : RingLink::End::second, buffers,
-        process_.doorbell_of(generation_.roster.members[id.peer], parts)));
+  if (id.hop == first_alike(id.hop)) {
+    mappings_[id] = std::make_shared<os::Mapping>(os::Mapping::shared(parts.pool));
   }
+  const SharedLink::End peer{id.peer, std::make_shared<SharedPool>(memory_of(id), buffers)};
+  return std::make_unique<SharedLink>(
+      self, peer, process_.doorbell_of(generation_.roster.members[id.peer], parts), settings);
+}
 
+std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
+                                                std::size_t credit_bytes) {
   has_sockets_ = true;
-  os::Socket& socket = parts.connection->socket;
-  // Links send in bursts, within a window that is already small. Pacing those only costs timers.
+  std::unique_ptr<Channel> connection = std::move(parts_->at(id).connection);
+  os::Socket& socket = connection->socket();
+  // Links send in bursts that the receiver has paced. Pacing those again only costs timers.
   socket.avoid_pacing();
-  // A paused peer's kernel may drop a packet that it had invited. Retries would grow to minutes
-  // apart, and the end of the pause does not hasten them.
+  // Nothing may follow the end of a burst to show that a packet was lost.
   socket.retry_steadily();
   // An end that only waits would never find out that the other end has been reset.
   socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout));
   // A parent in the tree may close with `done` still on its way. No other end has anything left to
   // say, and its reset frees the ports at once, which an orderly close would hold for a minute.
   if (id.hop != LinkId::tree || id.peer == parent_) socket.reset_on_close();
-  if (is_on_fabric(id)) return make_fabric_link(std::move(*parts.connection));
-  return std::make_unique<TcpLink>(std::move(*parts.connection), process_.waiter().poller(),
-                                   buffers, plan_.may_pack());
-}
 
-std::unique_ptr<Link> Wiring::make_fabric_link(Channel::Remains connection) {
-  if (!adapter_) {
-    adapter_ =
-        open_adapter(process_.waiter().poller(), {.fabric = plan_.fabric(),
-                                                  .buffers = plan_.buffers(),
-                                                  .may_pack = plan_.may_pack(),
-                                                  .timeout = process_.timeouts().timeout,
-                                                  .own_address = connection.socket.own_address()});
+  // The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
+  const FrameSequences sequences = connection->frame_sequences();
+  if (plan_.fabric() != Fabric::tcp && id.hop != LinkId::tree) {
+    return gateway.add_link(make_fabric_stream(std::move(connection)), sequences);
   }
-  return adapter_->make_link(std::move(connection));
+  // While this process is paused its kernel must take all that was granted, or it might drop
+  // packets that it had invited. The sender's retries would then grow to minutes apart.
+  constexpr std::size_t overhead_of_small_packets = 4;
+  socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
+  return gateway.add_link(
+      std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller()),
+      sequences);
 }
 
-/// The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
-bool Wiring::is_on_fabric(LinkId id) const {
-  return plan_.fabric() != Fabric::tcp && id.hop != LinkId::tree;
+std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> connection) {
+  if (!adapter_) {
+    adapter_ = open_adapter(process_.waiter().poller(),
+                            {.fabric = plan_.fabric(),
+                             .buffers = plan_.buffers(),
+                             .timeout = process_.timeouts().timeout,
+                             .own_address = connection->socket().own_address()});
+  }
+  return adapter_->make_stream(std::move(connection));
 }
 
-const BufferSizes& Wiring::buffers_of(LinkId id) const {
-  return id.hop == LinkId::tree ? tree_link_buffers : plan_.buffers();
+const BufferSizes& Wiring::buffers_of(int hop) const {
+  return hop == LinkId::tree ? tree_link_buffers : plan_.buffers();
 }
 
 }  // namespace relay

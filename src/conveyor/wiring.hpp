@@ -1,5 +1,5 @@
-// Turns a conveyor's plan into real links: rings to the neighbours on this node, TCP or UCX to the
-// others.
+// Turns a conveyor's plan into real links: shared memory to the neighbours on this node, TCP or UCX
+// to the others.
 #pragma once
 
 #include <map>
@@ -21,14 +21,21 @@ class Wiring {
   Wiring(Process& process, Generation& generation, ConveyorId conveyor, const Plan& plan,
          const Routes& routes, const TreePosition& tree, std::unique_ptr<Adapter>& adapter);
 
-  /// Once for each link. If the generation has failed, the link carries nothing.
-  std::unique_ptr<Link> make_link(LinkId id);
+  /// Once for each hop, and for the tree. If the generation has failed, the links carry nothing.
+  LinkSet make_links(int hop, std::span<const Rank> peers);
   bool has_sockets() const { return has_sockets_; }
 
  private:
-  std::unique_ptr<Link> make_fabric_link(Channel::Remains connection);
-  bool is_on_fabric(LinkId id) const;
-  const BufferSizes& buffers_of(LinkId id) const;
+  /// This process's own, if any peer is on this node.
+  void make_pool(int hop, std::span<const Rank> peers);
+  int pools_alike(int hop) const;
+  SharedPool::Memory memory_of(LinkId owner) const;
+  bool is_remote(Rank peer) const;
+  Gateway::Settings gateway_settings(int hop, int links) const;
+  std::unique_ptr<Link> make_shared_link(LinkId id);
+  std::unique_ptr<Link> make_network_link(LinkId id, Gateway& gateway, std::size_t credit_bytes);
+  std::unique_ptr<Stream> make_fabric_stream(std::unique_ptr<Channel> connection);
+  const BufferSizes& buffers_of(int hop) const;
 
   Process& process_;
   const Generation& generation_;
@@ -36,6 +43,11 @@ class Wiring {
   std::unique_ptr<Adapter>& adapter_;
   std::optional<Rank> parent_;
   std::vector<bool> is_hop_cold_;
+  /// By the hop and the process whose pool comes first in it.
+  std::map<LinkId, std::shared_ptr<const os::Mapping>> mappings_;
+  // This process's own, by hop.
+  std::map<int, std::shared_ptr<const os::Descriptor>> descriptors_;
+  std::map<int, std::shared_ptr<SharedPool>> pools_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   bool has_sockets_ = false;
 };

@@ -22,12 +22,18 @@ class Mapping {
 
   /// Throws if the memory is not of this size.
   static Mapping shared(const Descriptor& memory, std::size_t bytes);
+  static Mapping shared(const Descriptor& memory);
+  /// On huge pages, as far as they fit inside it and the system gives them.
   static Mapping anonymous(std::size_t bytes);
+
+  /// The same for shared memory, before anyone else has it.
+  void move_to_huge_pages();
 
   std::span<std::byte> bytes() const { return bytes_; }
 
  private:
   Mapping(void* start, std::size_t bytes);
+  static Mapping aligned(std::size_t bytes, int flags, int descriptor);
 
   std::span<std::byte> bytes_;
 };

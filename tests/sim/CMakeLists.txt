@@ -16,7 +16,10 @@ add_sim_test(port_taken_before_the_close sim --seed 2853301259 --runs 1 --taken-
 add_sim_test(cut_off_with_no_watch_left sim --seed 3470987877 --runs 1 --taken-ports)
 add_sim_test(fresh_seeds sim --runs 3000)
 add_sim_test(fresh_taken_ports sim --runs 1000 --taken-ports)
-add_sim_test(crash_at_every_step sim --seed 1 --runs 300  --scale small --exhaustive)
+add_sim_test(crash_at_every_step sim --seed 1 --runs 300 --scale small --exhaustive)
+add_sim_test(floods sim --seed 1 --runs 2000 --scale flood)
+add_sim_test(floods_in_batches sim --seed 1 --runs 2000 --scale flood --batches)
+add_sim_test(sorted_floods sim --seed 1 --runs 2000 --scale flood --batches --sorted)
 add_sim_test(large_jobs sim --seed 1 --runs 40 --scale large)
 add_sim_test(wide_jobs sim --seed 1 --runs 60 --scale wide)
 add_sim_test(ambushes sim --seed 1 --runs 60 --scale ambush)
@@ -48,6 +51,9 @@ add_sim_test(taken-port-beside-a-sleeper sim
              --seed 1 --runs 5000 --story crash-hidden-beside-a-sleeper --taken-ports)
 
 # Few of these runs meet the moment that matters.
-foreach(story split-heals-at-the-timeout one-way-split restarted-host-with-taken-ports)
+foreach(story split-heals-at-the-timeout one-way-split restarted-host-with-taken-ports
+        cut-off-with-no-watch-left)
   add_sim_test(${story} sim --seed 1 --runs 3000 --story ${story})
 endforeach()
+add_sim_test(ports-taken-before-the-closes sim
+             --seed 1 --runs 30000 --story ports-taken-before-the-closes)

@@ -3,9 +3,9 @@
 
 #include <gtest/gtest.h>
 
+#include "../shared_links.hpp"
 #include "../sockets.hpp"
-#include "link/ring_link.hpp"
-#include "link/tcp_link.hpp"
+#include "link/tcp_stream.hpp"
 
 namespace relay {
 namespace {
@@ -14,16 +14,16 @@ constexpr Time start = Time{} + 1h;
 
 /// Two links that both lead back to the porter itself. Link 0 forwards onto link 1, and back.
 Porter make_porter(int crowding = 1, std::size_t ring_bytes = 64) {
-  std::vector<std::unique_ptr<Link>> links;
-  for (int link = 0; link < 2; ++link) {
-    auto ring =
-        std::make_unique<RingLink>(BufferSizes{.ring_bytes = ring_bytes, .block_bytes = 16});
-    if (crowding > 1) ring->send_in_batches();
-    links.push_back(std::move(ring));
+  const BufferSizes sizes{.ring_bytes = ring_bytes, .block_bytes = 16};
+  LinkSet set{.pool = test::make_pool({0, 1}, sizes)};
+  for (const Rank rank : {0, 1}) {
+    set.links.push_back(test::make_loop(
+        {rank, set.pool}, {.block_bytes = sizes.block_bytes, .sends_in_batches = crowding > 1}));
   }
   Porter porter{{.peers = {0, 1}, .turns = {{{.link = 1}}, {{.link = 0}}}, .senders = {{0}, {1}}},
-                std::move(links)};
-  porter.set_crowding(crowding);
+                std::move(set),
+                crowding};
+  porter.set_time(start);
   porter.begin(1, sizeof(int));
   return porter;
 }
@@ -64,25 +64,47 @@ TEST(Porter, AnItemThatIsPutBackIsThereAfterEveryFlush) {
     ASSERT_EQ(pull(porter, state), 0) << "in turn " << turn;
     state.next -= state.record_bytes;
     porter.release_arrivals(state);
-    porter.flush(start, Haste::none);
+    porter.flush(/*is_more_coming=*/true);
   }
 }
 
 TEST(Porter, ALoneItemHasLeftByTheTimeThatFlushAskedFor) {
   Porter porter = make_porter();
   ASSERT_TRUE(push(porter, 0, 7));
-  if (const Time due = porter.flush(start, Haste::none); due != never) {
-    porter.flush(due, Haste::none);
+  if (const Time due = porter.flush(/*is_more_coming=*/true); due != never) {
+    porter.set_time(due);
+    porter.flush(/*is_more_coming=*/true);
   }
   detail::PullState state;
   EXPECT_EQ(pull(porter, state), 7);
+}
+
+TEST(Porter, NothingWaitsOnceNoMoreItemsAreComing) {
+  Porter porter = make_porter();
+  ASSERT_TRUE(push(porter, 0, 7));
+  EXPECT_EQ(porter.flush(/*is_more_coming=*/false), never);
+  detail::PullState state;
+  EXPECT_EQ(pull(porter, state), 7);
+}
+
+TEST(Porter, AnEndlessStreamOnAnotherLinkDoesNotHoldAWindowForEver) {
+  Porter porter = make_porter();
+  ASSERT_TRUE(push(porter, 0, 7));
+  Link& busy = *porter.links()[1];
+  for (Time now = start; now <= start + Patience{}.longest(); now += 100us) {
+    porter.set_time(now);
+    fill(porter, 1);
+    porter.flush(/*is_more_coming=*/true);
+    while (!busy.peek().empty()) busy.release(busy.peek().size());
+  }
+  EXPECT_FALSE(porter.links()[0]->peek().empty());
 }
 
 TEST(Porter, HoldsAnItemUntilItHasBeenPulledAndGivenUp) {
   Porter porter = make_porter();
   ASSERT_TRUE(push(porter, 0, 7));
   EXPECT_TRUE(porter.holds_items());
-  porter.flush(start, Haste::finished);
+  porter.flush(/*is_more_coming=*/false);
   detail::PullState state;
   ASSERT_TRUE(pull(porter, state));
   EXPECT_TRUE(porter.holds_items());
@@ -107,7 +129,18 @@ TEST(Porter, ExpectsMoreFromAFullBufferUntilAPartFilledOneEndsTheStream) {
   for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(first, 0, item));
   first.forward_to(second);
   EXPECT_TRUE(first.expects_more());
-  first.flush(start, Haste::finished);
+  first.flush(/*is_more_coming=*/false);
+  first.forward_to(second);
+  EXPECT_FALSE(first.expects_more());
+}
+
+TEST(Porter, StopsExpectingMoreWhenAStreamEndsOnAFullBuffer) {
+  Porter first = make_porter();
+  Porter second = make_porter();
+  fill(first, 0);
+  first.forward_to(second);
+  ASSERT_TRUE(first.expects_more());
+  first.flush(/*is_more_coming=*/false);
   first.forward_to(second);
   EXPECT_FALSE(first.expects_more());
 }
@@ -117,20 +150,21 @@ TEST(Porter, StopsExpectingMoreFromASenderThatWasRefusedAndGaveUp) {
   Porter second = make_porter();
   fill(first, 0);
   first.forward_to(second);
-  first.flush(start, Haste::none);
+  first.flush(/*is_more_coming=*/true);
   ASSERT_TRUE(first.expects_more());
-  first.flush(start + 2s, Haste::none);
+  first.set_time(start + 2s);
   EXPECT_FALSE(first.expects_more());
 }
 
-TEST(Porter, OnASharedCoreItemsPileUpUntilARingIsNearlyFullOrIsFlushed) {
+TEST(Porter, OnASharedCoreItemsPileUpUntilThePoolIsNearlyFullOrIsFlushed) {
   for (const bool is_flushed : {false, true}) {
     Porter porter = make_porter(/*crowding=*/2);
     detail::PullState state;
+    ASSERT_FALSE(pull(porter, state));
     for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(porter, 0, item));
     EXPECT_FALSE(pull(porter, state));
     if (is_flushed) {
-      porter.flush(start, Haste::finished);
+      porter.flush(/*is_more_coming=*/false);
     } else {
       fill(porter, 0);
     }
@@ -138,29 +172,117 @@ TEST(Porter, OnASharedCoreItemsPileUpUntilARingIsNearlyFullOrIsFlushed) {
   }
 }
 
-TEST(Porter, OnASharedCoreAnItemWaitsForFourBuffersAtMostHoweverLargeTheRing) {
-  constexpr int items_per_buffer = 4;
-  Porter porter = make_porter(/*crowding=*/2, /*ring_bytes=*/1024);
+TEST(Porter, OnASharedCoreAnItemWaitsForABatchOnlySoLongHoweverLargeThePool) {
+  constexpr int crowding = 2;
+  const Duration limit = Patience{crowding}.for_a_batch();
+  Porter porter = make_porter(crowding, /*ring_bytes=*/1 << 20);
   detail::PullState state;
-  for (int item = 0; item <= 4 * items_per_buffer; ++item) ASSERT_TRUE(push(porter, 0, item));
+  ASSERT_FALSE(pull(porter, state));
+  // A block fills in each turn, and there is never an old window.
+  for (int turn = 0; turn <= 20; ++turn) {
+    porter.set_time(start + limit * turn / 20);
+    for (int item = 0; item < (turn == 0 ? 5 : 4); ++item) ASSERT_TRUE(push(porter, 0, turn));
+    porter.flush(/*is_more_coming=*/true);
+  }
   EXPECT_EQ(pull(porter, state), 0);
 }
 
-// Items that are all alike pack so well that dozens of windows would fit into one frame's room.
-TEST(Porter, AnItemInAPackedFrameWaitsNoLongerThanOneInAWindow) {
+/// Two porters on shared cores in the middle of streams into one pool, of which the first has just
+/// ended its own.
+struct TwoStreams : testing::Test {
+  static constexpr BufferSizes sizes{.ring_bytes = 1024, .block_bytes = 16};
+
+  Porter make_writer(Rank rank) {
+    LinkSet set;
+    set.links.push_back(test::make_loop(
+        {rank, pool}, {.block_bytes = sizes.block_bytes, .sends_in_batches = true}));
+    Porter porter{{.peers = {rank}}, std::move(set), /*crowding=*/2};
+    porter.set_time(start);
+    porter.begin(1, sizeof(int));
+    for (int item = 0; item < 5; ++item) EXPECT_TRUE(push(porter, 0, item));
+    return porter;
+  }
+
+  std::shared_ptr<SharedPool> pool = test::make_pool({0, 1}, sizes);
+  Porter first = make_writer(0);
+  Porter second = make_writer(1);
+  Time due = first.flush(/*is_more_coming=*/false);
+};
+
+TEST_F(TwoStreams, OnlyTheLastToEndWakesTheReader) {
+  EXPECT_FALSE(pool->take_pressing());
+  second.flush(/*is_more_coming=*/false);
+  EXPECT_TRUE(pool->take_pressing());
+}
+
+TEST_F(TwoStreams, OneThatNeverEndsHoldsTheOtherBackOnlySoLong) {
+  ASSERT_LE(due, start + Patience{2}.longest());
+  first.set_time(due);
+  EXPECT_EQ(first.flush(/*is_more_coming=*/false), never);
+  EXPECT_TRUE(pool->take_pressing());
+}
+
+TEST_F(TwoStreams, ALoneItemDoesNotWaitForEither) {
+  ASSERT_TRUE(push(first, 0, 7));
+  first.flush(/*is_more_coming=*/false);
+  EXPECT_TRUE(pool->take_pressing());
+}
+
+// The caller may not be back for the timer, and the other writer may be paused.
+TEST_F(TwoStreams, AFlushOnDemandWaitsForNeitherTheOtherNorATimer) {
+  first.flush_now();
+  EXPECT_TRUE(pool->take_pressing());
+}
+
+/// Writers 0 and 1 were refused by a pool that 2 and 3 have filled. The reader can't pass on what
+/// is from those, as if its target were paused, but takes all from the first two.
+struct TwoWaiters : testing::Test {
+  static constexpr BufferSizes sizes{.ring_bytes = 64, .block_bytes = 16};
+
+  TwoWaiters() {
+    LinkSet set{.pool = pool};
+    for (const Rank rank : {0, 1, 2, 3}) {
+      set.links.push_back(test::make_loop({rank, pool}, {.block_bytes = sizes.block_bytes}));
+    }
+    porter.emplace(HopRoutes{.peers = {0, 1, 2, 3}}, std::move(set), /*crowding=*/1);
+    porter->set_time(start);
+    porter->begin(1, sizeof(int));
+    for (const std::size_t link : {2, 3, 0, 1}) fill(*porter, link);
+    for (const auto& link : porter->links().first(2)) link->release(link->peek().size());
+  }
+
+  int waiters() const { return (pool->queue(0).waiting != 0) + (pool->queue(1).waiting != 0); }
+
+  std::shared_ptr<SharedPool> pool = test::make_pool({0, 1, 2, 3}, sizes);
+  std::optional<Porter> porter;
+};
+
+// The one that was woken may be paused, or have nothing more to send.
+TEST_F(TwoWaiters, OneIsWokenAtOnceAndTheOtherSoonEvenIfTheFirstNeverWrites) {
+  const Time due = porter->serve();
+  EXPECT_EQ(waiters(), 1);
+  EXPECT_LE(due, start + Patience{}.longest());
+  porter->set_time(start + Patience{}.longest());
+  EXPECT_EQ(porter->serve(), never);
+  EXPECT_EQ(waiters(), 0);
+}
+
+// No window is old when it is full, and the pool and the burst are far from used up.
+TEST(Porter, AnItemInAFullBlockDoesNotWaitForEverForABurst) {
   os::Socket listener = test::listen_on_loopback();
   os::Poller poller;
-  std::vector<std::unique_ptr<Link>> links;
-  links.push_back(
-      std::make_unique<TcpLink>(Channel::Remains{test::connect_to(listener.own_address()), {}},
-                                poller, BufferSizes{.frame_bytes = 4096}, /*may_pack=*/true));
-  Porter porter{{.peers = {1}}, std::move(links)};
+  const GatewaySizes sizes{.links = 1, .block_bytes = 16, .pool = 100'000, .burst = 50'000};
+  LinkSet set{std::make_unique<Gateway>(Gateway::Settings{.sizes = sizes})};
+  set.links.push_back(set.gateway->add_link(
+      std::make_unique<TcpStream>(test::connect_to(listener.own_address()), poller), {}));
+  Porter porter{{.peers = {1}}, std::move(set), /*crowding=*/1};
   porter.begin(1, sizeof(int));
 
-  // No window is as much as 50 ms old when it is full.
-  for (Time now = start; now <= start + 100ms; now += 10ms) {
-    for (int item = 0; item < 300; ++item) ASSERT_TRUE(push(porter, 0, 7));
-    porter.flush(now, Haste::more_coming);
+  for (Time now = start; now <= start + Patience{}.for_a_batch(); now += 100us) {
+    porter.set_time(now);
+    for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(porter, 0, 7));
+    porter.flush(/*is_more_coming=*/true);
+    porter.serve();
   }
   EXPECT_GT(porter.links().front()->traffic().wire_bytes, 0U);
 }
@@ -173,7 +295,7 @@ TEST(Porter, ForwardsInOrderAndLosesNothingWhileTheNextHopIsFull) {
   for (int expected = 0; expected < 200; ++expected) {
     pushed = fill(first, 0, pushed);
     first.forward_to(second);
-    second.flush(start, Haste::finished);
+    second.flush(/*is_more_coming=*/false);
     std::optional<int> item = pull(second, state);
     // It may come back empty once, to give the caller its turn.
     if (!item) item = pull(second, state);

@@ -1,0 +1,42 @@
+// The seam between a link to another node and its transport: a stream of bytes in each direction.
+// No call blocks.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "link/link.hpp"
+
+namespace relay {
+
+class Stream {
+ public:
+  Stream() = default;
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
+  virtual ~Stream() = default;
+
+  /// Returns how many bytes it took. The rest stay in place, and are offered again.
+  virtual std::size_t write(std::span<const std::span<std::byte>> parts) = 0;
+  /// False if read() would certainly find nothing.
+  virtual bool is_readable() const = 0;
+  /// Fills the parts in order, and returns how many bytes it moved.
+  virtual std::size_t read(std::span<const std::span<std::byte>> parts) = 0;
+
+  // What has become of the bytes that it has taken. Each may cost a system call.
+  /// Those that this host's kernel still holds.
+  virtual std::size_t unacknowledged_bytes() { return 0; }
+  /// About how many had to be sent again, in all. It falls when that proves to have been needless.
+  virtual std::uint64_t lost_bytes() { return 0; }
+
+  /// See Link::examine().
+  virtual void examine(Duration /*patience*/) {}
+
+  LinkFault fault() const { return fault_; }
+
+ protected:
+  LinkFault fault_ = LinkFault::none;
+};
+
+}  // namespace relay

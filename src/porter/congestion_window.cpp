@@ -1,0 +1,69 @@
+#include "porter/congestion_window.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace relay {
+namespace {
+
+// journal/61-how-much-to-grant.md has the measurements behind these.
+constexpr double first_bytes = 128 << 10;
+
+// While clear.
+constexpr double growth = 0.12;
+constexpr double tolerated_loss = 0.005;
+/// More than the largest packet.
+constexpr double most_excess_loss_bytes = 72 << 10;
+
+// While congested.
+constexpr double least_bytes = 96 << 10;
+constexpr double first_step_bytes = 256;
+constexpr double windows_to_double_the_step = 64;
+constexpr double shrinkage_for_a_lost_byte = 0.5;
+constexpr double clear_again_bytes = 4 * first_bytes;
+constexpr int small_parts = 3;
+
+}  // namespace
+
+// At its largest, even one part is more than memory allows.
+CongestionWindow::CongestionWindow(const GatewaySizes& sizes)
+    : block_bytes_(static_cast<double>(sizes.block_bytes)),
+      most_bytes_(std::max(2 * sizes.total_credit() * block_bytes_, clear_again_bytes)),
+      bytes_(first_bytes) {}
+
+int CongestionWindow::part() const {
+  return in_blocks(bytes_ / (is_congested_ ? small_parts : 2));
+}
+
+void CongestionWindow::note_moved(int blocks) {
+  const double moved_bytes = blocks * block_bytes_;
+  if (is_congested_) {
+    const double windows = moved_bytes / bytes_;
+    step_bytes_ *= std::exp2(windows / windows_to_double_the_step);
+    bytes_ += windows * step_bytes_;
+    is_congested_ = bytes_ < clear_again_bytes;
+  } else {
+    excess_loss_bytes_ = std::max(excess_loss_bytes_ - tolerated_loss * moved_bytes, 0.0);
+    bytes_ = std::min(bytes_ + growth * moved_bytes, most_bytes_);
+  }
+}
+
+void CongestionWindow::note_lost(int blocks) {
+  const double lost_bytes = blocks * block_bytes_;
+  step_bytes_ = first_step_bytes;
+  if (is_congested_) {
+    bytes_ = std::max(bytes_ - shrinkage_for_a_lost_byte * lost_bytes, least_bytes);
+    return;
+  }
+  excess_loss_bytes_ += lost_bytes;
+  if (excess_loss_bytes_ <= most_excess_loss_bytes) return;
+  is_congested_ = true;
+  excess_loss_bytes_ = 0;
+  bytes_ = first_bytes;
+}
+
+int CongestionWindow::in_blocks(double bytes) const {
+  return std::max(static_cast<int>(std::lround(bytes / block_bytes_)), 1);
+}
+
+}  // namespace relay
