@@ -16,9 +16,10 @@ The same must work from disk, in a new job. A program that does not use this mus
 Only the third was built. Its price is in the table below: a restore takes as long as sending the state three
 to five times. If that matters beside a phase, partitions are the next step.
 
-A `State` is told what to keep, instead of taking every container of its `Updates`. Otherwise each container
-would compile code to save itself, one with values that can't be saved would fail only at run time, and scratch
-space would be copied. The price is that a container which is forgotten comes back empty.
+A `State` keeps every container of its `Updates`, unless one is marked as scratch. At first it was told which to
+keep (b9a677a), so that no other container would compile code to save itself, and one that can't be saved would
+fail to compile. But a container that was forgotten came back empty, and the answer was wrong in silence. Now
+each mistake is an error at run time, or at worst a needless copy.
 
 A program's own values must be equal in all processes, and each compares its own with its neighbour's. Taking
 rank 0's in silence would turn a count kept by each process into a wrong answer.

@@ -19,7 +19,7 @@ struct Shelves {
   static constexpr std::uint64_t count = 1 << 17;
 
   Shelves(Team& team, relay::Checkpoints& checkpoints)
-      : updates(team.job()), state(checkpoints, updates, lists, recipe) {
+      : updates(team.job()), state(checkpoints, updates, recipe) {
     require_done(state.restore());
   }
 

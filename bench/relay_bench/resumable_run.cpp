@@ -5,6 +5,7 @@
 
 #include "common/exchange.hpp"
 #include "relay/state/state.hpp"
+#include "relay/updates/array.hpp"
 #include "relay_bench/output.hpp"
 #include "workload/patterns.hpp"
 
@@ -59,7 +60,7 @@ TimedRun ResumableRun::run(const relay::Job& job, const auto& slices) {
   options.conveyor.packing = false;
   relay::Updates updates{job};
   relay::Array<std::uint64_t> table{updates, entries_per_process * slices.processes, options};
-  relay::State state{checkpoints_, updates, table};
+  relay::State state{checkpoints_, updates};
   require_done(state.restore(), job);
 
   const auto make = [&](std::uint64_t slice, auto update) { slices.make(slice, update); };

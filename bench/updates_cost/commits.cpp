@@ -34,12 +34,10 @@ void measure_commits(Comparison& comparison, std::uint64_t items, std::uint64_t 
   const auto send = [&] { send_once(conveyor, {seed, job.rank(), items}); };
 
   relay::Updates updates{job};
-  const auto compare = [&](const std::string& name, auto& container) {
+  const auto compare = [&](const std::string& name) {
     relay::Checkpoints checkpoints;
     std::optional<relay::State> state;
-    const auto restore = [&] {
-      require_done(state.emplace(checkpoints, updates, container).restore(), job);
-    };
+    const auto restore = [&] { require_done(state.emplace(checkpoints, updates).restore(), job); };
     restore();
     comparison.print(name + ", commit", send, [&] { require_done(state->commit(), job); });
     comparison.print(name + ", restore", send, restore);
@@ -47,13 +45,13 @@ void measure_commits(Comparison& comparison, std::uint64_t items, std::uint64_t 
   {
     relay::Array<std::uint64_t> array{updates, 2 * items * job.size()};
     array.local().fill(scramble);
-    compare("Array", array);
+    compare("Array");
   }
   relay::HashMap<std::uint64_t, std::uint64_t> map{updates};
   for (KeyStream keys{seed, job.rank(), items}; !keys.empty(); keys.pop()) {
     map.add(keys.front(), scramble(keys.front()));
   }
-  compare("HashMap", map);
+  compare("HashMap");
 }
 
 }  // namespace bench

@@ -35,13 +35,13 @@ class CountersHandle {
   using Value = typename Container::Value;
 
   /// `extent` is an array's size, and nothing for a hash map.
-  CountersHandle(const UpdatesHandle& updates, const ConveyorOptions& options, auto... extent)
+  CountersHandle(const UpdatesHandle& updates, const ConveyorOptions& conveyor, bool is_scratch,
+                 auto... extent)
       : session_(*updates.session), phases_(updates.phases) {
+    const UpdateOptions options{.conveyor = conveyor, .is_scratch = is_scratch};
     container_ = session_.wait_for([phases = phases_, options, extent...] {
-      const auto container =
-          std::make_shared<Container>(phases->updates, extent..., UpdateOptions{options});
+      const auto container = std::make_shared<Container>(phases->updates, extent..., options);
       phases->containers.push_back(container);
-      detail::keep(phases->kept, phases->updates.job(), *container);
       return container.get();
     });
   }
@@ -143,10 +143,10 @@ void bind_containers_of(py::module_& module, const std::string& type) {
   using MapHandle = CountersHandle<HashMap<std::uint64_t, Value>>;
   bind_elements<Value>(module, type);
   bind_container<ArrayHandle>(module, "Array_" + type)
-      .def(py::init<const UpdatesHandle&, const ConveyorOptions&, std::uint64_t>())
+      .def(py::init<const UpdatesHandle&, const ConveyorOptions&, bool, std::uint64_t>())
       .def("local_values", &ArrayHandle::local_values);
   bind_container<MapHandle>(module, "HashMap_" + type)
-      .def(py::init<const UpdatesHandle&, const ConveyorOptions&>())
+      .def(py::init<const UpdatesHandle&, const ConveyorOptions&, bool>())
       .def("reserve", &MapHandle::reserve)
       .def("local_entries", &MapHandle::local_entries);
 }

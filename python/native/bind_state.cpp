@@ -14,13 +14,7 @@ namespace py = pybind11;
 /// A State, and all that must outlive it but the counters.
 struct Keeping {
   Keeping(std::shared_ptr<Checkpoints> held_in, Phases& phases)
-      : checkpoints(std::move(held_in)), state(*checkpoints, phases.updates, with_values(phases)) {}
-
-  detail::Kept with_values(const Phases& phases) {
-    detail::Kept kept = phases.kept;
-    detail::keep(kept, phases.updates.job(), values);
-    return kept;
-  }
+      : checkpoints(std::move(held_in)), state(*checkpoints, phases.updates, values) {}
 
   std::shared_ptr<Checkpoints> checkpoints;
   std::string values;

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "bindings.hpp"
-#include "relay/state/detail/kept.hpp"
 #include "relay/updates/updates.hpp"
 #include "session.hpp"
 
@@ -27,8 +26,6 @@ struct Phases {
 
   Updates updates;
   std::vector<std::shared_ptr<void>> containers;
-  /// All of them, for a State.
-  detail::Kept kept;
 };
 
 struct UpdatesHandle {

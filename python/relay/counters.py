@@ -46,7 +46,7 @@ class Updates:
 
 
 class _Counters:
-    def __init__(self, kind, updates, dtype, options, *extent):
+    def __init__(self, kind, updates, dtype, is_scratch, options, *extent):
         self.updates = updates
         self.dtype = np.dtype(dtype)
         if self.dtype not in _NATIVE_TYPES:
@@ -54,7 +54,7 @@ class _Counters:
             raise TypeError(f"counters can't be of dtype {self.dtype}. Use one of {names}")
         native_class = getattr(_native, f"{kind}_{_NATIVE_TYPES[self.dtype]}")
         self._native = native_class(updates._native, _arguments.conveyor_options(**options),
-                                    *extent)
+                                    is_scratch, *extent)
 
     def add(self, keys, amounts=1):
         """Adds amounts[i], or one amount, to the counter of each keys[i]. Raises JobFailed.
@@ -80,11 +80,11 @@ class _Counters:
 class Array(_Counters):
     """`size` counters that start at zero. Rank r of n holds those at r, r + n, r + 2n and so on.
 
-    The options are those of Conveyor.
+    A State keeps them, unless `is_scratch`. The other options are those of Conveyor.
     """
 
-    def __init__(self, updates, size, dtype=np.int64, **options):
-        super().__init__("Array", updates, dtype, options, size)
+    def __init__(self, updates, size, dtype=np.int64, *, is_scratch=False, **options):
+        super().__init__("Array", updates, dtype, is_scratch, options, size)
         self.size = size
 
     @property
@@ -100,10 +100,10 @@ class Array(_Counters):
 
 
 class HashMap(_Counters):
-    """A counter for each 64-bit key that has been added to. The options are those of Conveyor."""
+    """A counter for each 64-bit key that has been added to. The options are those of Array."""
 
-    def __init__(self, updates, dtype=np.int64, **options):
-        super().__init__("HashMap", updates, dtype, options)
+    def __init__(self, updates, dtype=np.int64, *, is_scratch=False, **options):
+        super().__init__("HashMap", updates, dtype, is_scratch, options)
 
     def reserve(self, keys):
         """Makes room for this process's share of that many distinct keys in the whole job."""

@@ -21,7 +21,7 @@ class Checkpoints:
 
 
 class State:
-    """Keeps the counters that have been made with `updates` so far, and the dict `values`.
+    """Keeps the counters of `updates` that are not scratch, and the dict `values`.
 
     `values` starts as the keywords given here. It is kept as JSON, and must be equal in all
     processes. Every process makes the same calls, and each may raise JobFailed.
@@ -38,7 +38,7 @@ class State:
         return self._native.phase()
 
     def restore(self):
-        """Brings all back as of the last commit, if there is one. Call it once, first."""
+        """Brings all back as of the last commit, if there is one. Make the counters first."""
         self.values = json.loads(self._native.restore(self._encoded_values()))
         self._was_restored = True
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "relay/byte_conveyor.hpp"
-#include "relay/state/detail/encoding.hpp"
+#include "relay/updates/detail/encoding.hpp"
 
 namespace relay::state {
 

@@ -15,15 +15,41 @@ using detail::Reader;
 constexpr const char* must_resume_alike =
     "this phase was begun by run_resumable(). Call that again, with the same container and slices";
 
-Keeper::Keeper(Store& store, const Job& job, detail::Kept kept)
-    : store_(store), job_(job), kept_(std::move(kept)), exchange_(job, store.options.conveyor) {
-  kept_.containers.push_back(receipts_.as_container());
+Keeper::Keeper(Store& store, Updates& updates, detail::KeptValues values)
+    : store_(store),
+      updates_(updates),
+      job_(updates.job()),
+      values_(std::move(values)),
+      exchange_(job_, store.options.conveyor) {
   if (!store.options.directory.empty()) directory_.emplace(store.options.directory);
-  const bool is_newcomer = job.generation() > 0 && !job.previous_rank(job.rank());
+  const bool is_newcomer = job_.generation() > 0 && !job_.previous_rank(job_.rank());
   if (!std::exchange(store.was_used, true) && !is_newcomer) store.confirmed_phases = 0;
 }
 
+void Keeper::list_parts() {
+  parts_by_number_ = updates_.kept_parts();
+  label_ = values_.label;
+  for (const auto& [number, part] : parts_by_number_) {
+    if (!part->save) {
+      throw MisuseError(
+          "a State can keep only plain values, strings, and vectors of those. Give the container "
+          "that has others the option is_scratch");
+    }
+    parts_.push_back(*part);
+    label_ = detail::hash_key(label_ + 1) ^ part->label;
+  }
+  parts_.push_back(receipts_.as_part());
+}
+
+void Keeper::require_same_parts() const {
+  if (updates_.kept_parts() == parts_by_number_) return;
+  throw MisuseError(
+      "a container has been made or destroyed since the restore, and is not scratch. Make it "
+      "before, or give it the option is_scratch");
+}
+
 void Keeper::restore() {
+  list_parts();
   std::vector<Inventory> inventories;
   for (const Bytes& bytes : exchange_.gather(encode(take_inventory(store_)))) {
     inventories.push_back(decode<Inventory>(bytes));
@@ -56,14 +82,16 @@ void Keeper::restore() {
 }
 
 void Keeper::commit() {
+  require_same_parts();
   if (!last_commit_->manifest.attempts.empty()) throw MisuseError(must_resume_alike);
   commit_phase();
 }
 
-void Keeper::run_feed(Updates& updates, const detail::Feed& feed) {
+void Keeper::run_feed(const detail::Feed& feed) {
+  require_same_parts();
   Progress progress = start_feed(feed);
   try {
-    run_rounds(updates, feed, progress);
+    run_rounds(feed, progress);
     commit_phase();
   } catch (const EpochFailed&) {
     if (feed.applied_by_sender != nullptr) salvage(progress, *feed.applied_by_sender);
@@ -74,11 +102,12 @@ void Keeper::run_feed(Updates& updates, const detail::Feed& feed) {
 }
 
 Progress Keeper::start_feed(const detail::Feed& feed) const {
-  const auto fed = std::ranges::find(kept_.containers, feed.part, &detail::KeptContainer::part);
-  if (fed == kept_.containers.end()) {
-    throw MisuseError("run_resumable: the State must keep the container");
+  const auto is_fed = [&](const auto& numbered) { return numbered.second == feed.part; };
+  const auto fed = std::ranges::find_if(parts_by_number_, is_fed);
+  if (fed == parts_by_number_.end()) {
+    throw MisuseError("run_resumable: the container is scratch, or belongs to another Updates");
   }
-  const std::uint64_t container = fed - kept_.containers.begin();
+  const std::uint64_t container = std::distance(parts_by_number_.begin(), fed);
   for (const Attempt& attempt : last_commit_->manifest.attempts) {
     if (attempt.progress.container != container || attempt.progress.slices != feed.slices) {
       throw MisuseError(must_resume_alike);
@@ -87,12 +116,12 @@ Progress Keeper::start_feed(const detail::Feed& feed) const {
   return {container, feed.slices, 0};
 }
 
-void Keeper::run_rounds(Updates& updates, const detail::Feed& feed, Progress& progress) {
+void Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
   std::uint64_t sent = sent_at_last_commit_[progress.container];
   for (;; ++progress.rounds_done) {
     if (feed.applied_by_sender != nullptr) {
       feed.applied_by_sender->assign(job_.size(), 0);
-      if (kept_.containers[progress.container].updates_sent() != sent) {
+      if (parts_[progress.container].updates_sent() != sent) {
         throw MisuseError("run_resumable: its container got other updates since the last commit");
       }
     }
@@ -102,12 +131,12 @@ void Keeper::run_rounds(Updates& updates, const detail::Feed& feed, Progress& pr
     if (const std::uint64_t slice = first_slice + job_.rank(); slice < feed.slices) {
       auto skips = receipts_.skips_for(slice, last_commit_->manifest.attempts);
       sent += feed.send_slice(slice, skips);
-      if (!updates.failure() && is_any_left(skips)) {
+      if (!updates_.failure() && is_any_left(skips)) {
         throw MisuseError("run_resumable: slice " + std::to_string(slice) +
                           " gave other updates than before the loss");
       }
     }
-    if (updates.finish() == Status::failed) throw EpochFailed{};
+    if (updates_.finish() == Status::failed) throw EpochFailed{};
   }
 }
 
@@ -117,7 +146,7 @@ void Keeper::salvage(const Progress& progress, std::span<const std::uint64_t> ap
   const auto attempt = static_cast<std::uint32_t>(last_commit_->manifest.attempts.size());
   receipts_.write(attempt, job_.rank(), progress.rounds_done, applied_by_sender);
   save_container(*last_commit_, progress.container);
-  save_container(*last_commit_, kept_.containers.size() - 1);
+  save_container(*last_commit_, parts_.size() - 1);
   last_commit_->salvaged = progress;
 }
 
@@ -131,16 +160,15 @@ void Keeper::commit_phase() {
 
 void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks) {
   const Manifest& manifest = choice.manifest;
-  if (manifest.label != kept_.label) {
+  if (manifest.label != label_) {
     throw MisuseError(
-        "the last commit has other containers or values than this State. Name the same types and "
+        "the last commit has other containers or values than this State. Make the same types and "
         "sizes in the same order, or use another directory");
   }
-  Reader values{manifest.values};
-  for (const detail::KeptValue& value : kept_.values) value.load(values);
+  values_.load(Reader{manifest.values});
 
   exchange_.begin([this](Rank /*from*/, std::uint64_t container, const Bytes& entries) {
-    kept_.containers[container].load(Reader{entries});
+    parts_[container].load(Reader{entries});
   });
   for (const auto& [id, extent] : tasks) {
     const bool is_on_disk = choice.source == Source::disk;
@@ -153,7 +181,7 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
 
     const std::size_t container = manifest.container_of(id);
     std::vector<Bytes> by_owner(job_.size());
-    kept_.containers[container].deal(Reader{shard}, by_owner);
+    parts_[container].deal(Reader{shard}, by_owner);
     std::vector<Message> messages;
     for (Rank owner = 0; owner < job_.size(); ++owner) {
       if (!by_owner[owner].empty()) messages.push_back({owner, container, by_owner[owner]});
@@ -164,9 +192,9 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
 }
 
 HeldCommit& Keeper::open_commit(std::uint64_t phases, std::vector<Attempt> attempts) {
-  Manifest manifest{next_serial_++, phases, job_.size(),        kept_.containers.size(),
-                    kept_.label,    {},     std::move(attempts)};
-  for (const detail::KeptValue& value : kept_.values) value.save(manifest.values);
+  Manifest manifest{next_serial_++, phases, job_.size(),        parts_.size(),
+                    label_,         {},     std::move(attempts)};
+  values_.save(manifest.values);
   HeldCommit& commit = store_.commits[manifest.serial] = {manifest, job_.rank(), {}, {}};
   for (std::size_t shard = 0; shard < manifest.shards_per_rank(); ++shard) {
     commit.shards[manifest.first_shard(job_.rank(), 0) + shard] = {};
@@ -176,14 +204,14 @@ HeldCommit& Keeper::open_commit(std::uint64_t phases, std::vector<Attempt> attem
 
 void Keeper::save_container(HeldCommit& commit, std::size_t container) const {
   std::vector<Bytes> shards(shards_per_part);
-  kept_.containers[container].save(shards);
+  parts_[container].save(shards);
   ShardId id = commit.manifest.first_shard(job_.rank(), container);
   for (Bytes& shard : shards) commit.shards[id++] = std::move(shard);
 }
 
 void Keeper::save_containers(HeldCommit& commit) const {
   // The last is the receipts, which a phase that is over no longer needs.
-  const std::size_t count = kept_.containers.size() - (commit.manifest.attempts.empty() ? 1 : 0);
+  const std::size_t count = parts_.size() - (commit.manifest.attempts.empty() ? 1 : 0);
   for (std::size_t container = 0; container < count; ++container) save_container(commit, container);
 }
 
@@ -234,7 +262,7 @@ void Keeper::write_to_disk(const HeldCommit& commit) {
 void Keeper::confirm(HeldCommit& commit) {
   last_commit_ = &commit;
   sent_at_last_commit_.clear();
-  for (const auto& kept : kept_.containers) sent_at_last_commit_.push_back(kept.updates_sent());
+  for (const auto& kept : parts_) sent_at_last_commit_.push_back(kept.updates_sent());
   store_.confirmed_phases = phases_ = commit.manifest.phases;
   store_.commits.erase(store_.commits.begin(), store_.commits.find(commit.manifest.serial));
 }

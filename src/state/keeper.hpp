@@ -6,7 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "relay/state/detail/kept.hpp"
+#include "relay/state/detail/kept_values.hpp"
+#include "relay/updates/updates.hpp"
 #include "state/directory.hpp"
 #include "state/exchange.hpp"
 #include "state/receipts.hpp"
@@ -18,20 +19,22 @@ namespace relay::state {
 /// Its calls throw EpochFailed, or another exception with which the caller must abort the job.
 class Keeper {
  public:
-  Keeper(Store& store, const Job& job, detail::Kept kept);
+  Keeper(Store& store, Updates& updates, detail::KeptValues values);
 
   void restore();
   void commit();
   /// Runs a resumable phase and commits it. If that fails, it salvages what has been applied here.
-  void run_feed(Updates& updates, const detail::Feed& feed);
+  void run_feed(const detail::Feed& feed);
 
   std::uint64_t phases() const { return phases_; }
 
  private:
+  void list_parts();
+  void require_same_parts() const;
   void deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks);
 
   Progress start_feed(const detail::Feed& feed) const;
-  void run_rounds(Updates& updates, const detail::Feed& feed, Progress& progress);
+  void run_rounds(const detail::Feed& feed, Progress& progress);
   void salvage(const Progress& progress, std::span<const std::uint64_t> applied_by_sender);
   void commit_phase();
 
@@ -44,8 +47,13 @@ class Keeper {
   void confirm(HeldCommit& commit);
 
   Store& store_;
+  Updates& updates_;
   Job job_;
-  detail::Kept kept_;
+  detail::KeptValues values_;
+  /// The program's, as the restore found them.
+  std::map<std::size_t, const detail::KeptPart*> parts_by_number_;
+  std::vector<detail::KeptPart> parts_;
+  std::uint64_t label_ = 0;
   Exchange exchange_;
   std::optional<Directory> directory_;
   Receipts receipts_;

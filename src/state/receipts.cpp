@@ -14,7 +14,7 @@ constexpr std::uint64_t everything = std::uint64_t{1} << 63;
 
 }  // namespace
 
-detail::KeptContainer Receipts::as_container() {
+detail::KeptPart Receipts::as_part() {
   const auto save = [this](std::span<Bytes> shards) {
     detail::put_each<Receipt>(shards.front(), receipts_);
   };

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "relay/state/detail/feed.hpp"
-#include "relay/state/detail/kept.hpp"
+#include "relay/updates/detail/kept_part.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
@@ -19,7 +19,7 @@ namespace relay::state {
 class Receipts {
  public:
   /// It refers to this object.
-  detail::KeptContainer as_container();
+  detail::KeptPart as_part();
 
   void write(std::uint32_t attempt, Rank owner, std::uint64_t round,
              std::span<const std::uint64_t> applied_by_sender);

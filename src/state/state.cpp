@@ -35,10 +35,11 @@ std::size_t Checkpoints::held_bytes() const {
   return bytes;
 }
 
-State::State(Checkpoints& checkpoints, Updates& updates, detail::Kept&& kept) : updates_(updates) {
+State::State(detail::KeptValues values, Checkpoints& checkpoints, Updates& updates)
+    : updates_(updates) {
   // Making a conveyor serves no open phase, so others might wait for this process for ever.
   has_failed_ = updates.finish() == Status::failed;
-  keeper_ = std::make_unique<state::Keeper>(*checkpoints.store_, updates.job(), std::move(kept));
+  keeper_ = std::make_unique<state::Keeper>(*checkpoints.store_, updates, std::move(values));
 }
 
 State::~State() = default;
@@ -71,7 +72,7 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
 
 Status State::run_feed(const detail::Feed& feed) {
   require_restore("run_resumable");
-  return finish_phase_and([&] { keeper_->run_feed(updates_, feed); });
+  return finish_phase_and([&] { keeper_->run_feed(feed); });
 }
 
 void State::require_restore(const char* call) const {

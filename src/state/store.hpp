@@ -10,7 +10,7 @@
 
 #include "relay/base/rank.hpp"
 #include "relay/state/checkpoints.hpp"
-#include "relay/state/detail/encoding.hpp"
+#include "relay/updates/detail/encoding.hpp"
 
 namespace relay::state {
 

@@ -61,6 +61,14 @@ std::size_t Updates::memory_bound_bytes() const {
   return bytes;
 }
 
+std::map<std::size_t, const detail::KeptPart*> Updates::kept_parts() const {
+  std::map<std::size_t, const detail::KeptPart*> parts;
+  for (const Chute* const chute : chutes_) {
+    if (chute->kept_part_ != nullptr) parts[chute->number_] = chute->kept_part_;
+  }
+  return parts;
+}
+
 void Updates::add(Chute& chute) {
   if (is_held_up_by_open_phase(*this)) {
     throw MisuseError("a container can't be made during a phase. Call finish() first");

@@ -15,7 +15,9 @@ def count(end, victims, directory):
         sums = relay.Array(updates, 1001, np.float64)
         counts = relay.HashMap(updates)
         state = relay.State(checkpoints, updates, diary=[])
+        scratch = relay.Array(updates, job.size, is_scratch=True)
         for number in state.phases(end):
+            scratch.add(job.rank)
             begun.append(number)
             state.values["diary"].append(number)
             share = np.arange(job.rank, 1001, job.size)
@@ -24,6 +26,7 @@ def count(end, victims, directory):
             if number == 2 and launch_rank in victims:
                 os.kill(os.getpid(), signal.SIGKILL)
         assert (sums.local == end * sums.local_indices / 2).all()
+        assert scratch.local[0] == end - 2  # Each job that gets here has restored two phases.
         assert state.values == {"diary": list(range(end))}
         keys, values = counts.local_entries()
         assert (values == 100 + (keys % np.uint64(10) == 0)).all()

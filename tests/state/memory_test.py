@@ -73,6 +73,12 @@ class Misuse(StateTest):
     def test_values_that_differ_between_processes(self):
         self.assert_all_fail(self.run_job(4, 2, 1, flags=["--plant", "unequal"]), 4, "equal values")
 
+    def test_a_container_that_cannot_be_saved_and_is_not_scratch(self):
+        self.assert_all_fail(self.run_job(3, 1, 1, flags=["--plant", "unsavable"]), 3, "only plain")
+
+    def test_a_container_made_after_the_restore_is_not_left_out_in_silence(self):
+        self.assert_all_fail(self.run_job(3, 1, 1, flags=["--plant", "late"]), 3, "since the restore")
+
     def test_a_state_made_in_an_open_phase_does_not_hang(self):
         self.assert_right(self.run_job(3, 1, 1, flags=["--plant", "open-phase"]), 1, size=3)
 

@@ -5,7 +5,7 @@
 //   const auto failure = job.run_with_recovery([&](relay::Job& survivors) {
 //     relay::Updates updates{survivors};
 //     relay::Array<std::uint64_t> counts{updates, bins};
-//     relay::State state{checkpoints, updates, counts};
+//     relay::State state{checkpoints, updates};
 //     return state.run(rounds, [&](std::uint64_t round) { count(round, counts); });
 //   });
 //
@@ -20,7 +20,8 @@
 
 #include "relay/state/checkpoints.hpp"
 #include "relay/state/detail/feed.hpp"
-#include "relay/state/detail/kept.hpp"
+#include "relay/state/detail/kept_values.hpp"
+#include "relay/updates/container.hpp"
 #include "relay/updates/updates.hpp"
 
 namespace relay {
@@ -32,19 +33,18 @@ class Keeper;
 /// Every process makes the same calls. After `failed`, the job's failure() says why.
 class State {
  public:
-  /// Names what is kept: arrays, hash maps and lists, and values that are the same in every
-  /// process. All must outlive this. It finishes any open phase, and makes a conveyor.
-  template <typename... Things>
-  State(Checkpoints& checkpoints, Updates& updates, Things&... things)
-      : State(checkpoints, updates, list(updates.job(), things...)) {}
-  /// For bindings, which learn only at run time what is kept.
-  State(Checkpoints& checkpoints, Updates& updates, detail::Kept&& kept);
+  /// Keeps every container of `updates` that is not scratch, and those values, which must be the
+  /// same in every process and outlive this. It finishes any open phase, and makes a conveyor.
+  template <typename... Values>
+  State(Checkpoints& checkpoints, Updates& updates, Values&... values)
+      : State(detail::KeptValues::of(values...), checkpoints, updates) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State();
 
-  /// Call it once, first. It brings all back as of the last commit, and makes new copies of that.
-  /// If nothing was ever committed, all stays as it is. If the commit is gone, it aborts the job.
+  /// Call it once, when the containers have been made. It brings all back as of the last commit,
+  /// and makes new copies of that. If nothing was ever committed, all stays as it is. If the commit
+  /// is gone, it aborts the job.
   [[nodiscard]] Status restore();
 
   /// Finishes the phase, and saves all. After `failed`, restore() finds this commit or the last.
@@ -75,15 +75,11 @@ class State {
       return sent;
     };
     auto* const counts = detail::is_combining<Operation> ? nullptr : &container.applied_by_sender_;
-    return run_feed({&container.local(), slices, counts, send_slice});
+    return run_feed({&container.kept_, slices, counts, send_slice});
   }
 
  private:
-  static detail::Kept list([[maybe_unused]] const Job& job, auto&... things) {
-    detail::Kept kept;
-    (detail::keep(kept, job, things), ...);
-    return kept;
-  }
+  State(detail::KeptValues values, Checkpoints& checkpoints, Updates& updates);
 
   Status run_feed(const detail::Feed& feed);
   void require_restore(const char* call) const;

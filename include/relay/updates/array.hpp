@@ -81,6 +81,22 @@ class ArrayPart {
   const Value& answer_at(Key local) const { return values_[local]; }
   detail::WalkGuard& walk_guard() { return walk_guard_; }
 
+  // For a State. A shard has its first index and the step to the next, and then only values.
+  void save(std::span<detail::Bytes> shards) const {
+    for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+      const std::uint64_t first = size() * shard / shards.size();
+      const std::uint64_t end = size() * (shard + 1) / shards.size();
+      detail::put(shards[shard], first * ranks_ + rank_);
+      detail::put(shards[shard], ranks_);
+      detail::put_each(shards[shard], values().subspan(first, end - first));
+    }
+  }
+  static void read_shard(detail::Reader shard, auto visit) {
+    auto index = shard.take<std::uint64_t>();
+    const auto step = shard.take<std::uint64_t>();
+    for (; !shard.empty(); index += step) visit(index, shard.take<Value>());
+  }
+
  private:
   [[noreturn, gnu::noinline]] void reject(Key index) const {
     throw MisuseError("rank " + std::to_string(rank_) + " used index " + std::to_string(index) +

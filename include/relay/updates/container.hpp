@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "relay/updates/combiner.hpp"
+#include "relay/updates/detail/kept_part.hpp"
 #include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
@@ -111,6 +112,7 @@ class Container {
                  return !batch.empty();
                }}) {
     part_.walk_guard().attach(chute_);
+    if (!options.is_scratch) chute_.set_kept_part(&kept_);
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {
         send(part_.place_of(key), merged);
@@ -157,6 +159,7 @@ class Container {
   /// Empty, except in a phase that a State can resume.
   std::vector<std::uint64_t> applied_by_sender_;
   detail::TypedChute<Update> chute_;
+  detail::KeptPart kept_ = detail::describe_part(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
 };
 

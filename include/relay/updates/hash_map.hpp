@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -76,6 +77,25 @@ class HashMapPart {
   Value answer_at(const Key& key) const {
     const Value* const value = find(key);
     return value == nullptr ? Value{} : *value;
+  }
+
+  // For a State. A shard has keys and values in turn.
+  void save(std::span<detail::Bytes> shards) const {
+    for (detail::Bytes& shard : shards) {
+      shard.reserve((size() / shards.size() + 1) * (sizeof(Key) + sizeof(Value)));
+    }
+    std::size_t next = 0;
+    for_each([&](const Key& key, const Value& value) {
+      detail::put(shards[next], key);
+      detail::put(shards[next], value);
+      if (++next == shards.size()) next = 0;
+    });
+  }
+  static void read_shard(detail::Reader shard, auto visit) {
+    while (!shard.empty()) {
+      const auto key = shard.take<Key>();
+      visit(key, shard.take<Value>());
+    }
   }
 
  private:

@@ -18,6 +18,8 @@ struct UpdateOptions {
   /// For a ByteMailbox: the memory in which arriving items are put together. One item of the
   /// largest size always has room, even if that takes more.
   std::size_t assembly_bytes = std::size_t{4} << 20;
+  /// For an array or a hash map: a State does not keep it, so after a loss it is as it was made.
+  bool is_scratch = false;
 };
 
 }  // namespace relay

@@ -11,6 +11,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,7 +23,12 @@ namespace relay {
 namespace detail {
 class Chute;
 class Holder;
+struct KeptPart;
 }  // namespace detail
+
+namespace state {
+class Keeper;
+}
 
 /// Runs the phases of the containers that are made with it, and must outlive them. Every process
 /// makes and destroys the same containers in the same order, between phases.
@@ -53,8 +59,12 @@ class Updates {
  private:
   friend class detail::Chute;
   friend class detail::Holder;
+  friend class state::Keeper;
 
   enum class State { between_phases, in_phase, in_handler };
+
+  /// Of the containers that are not scratch, by the numbers of their chutes.
+  std::map<std::size_t, const detail::KeptPart*> kept_parts() const;
 
   void add(detail::Chute& chute);
   void remove(detail::Chute& chute);

@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <optional>
+#include <set>
 
 #include "drill.hpp"
 #include "program.hpp"
@@ -19,6 +21,10 @@ struct Settings {
   std::vector<std::string> faults;
   std::string plant;
   bool resumes = false;
+};
+
+struct Insert {
+  void operator()(std::set<int>& set, int element) const { set.insert(element); }
 };
 
 /// In one write, so that lines stay whole and outlive the process.
@@ -44,20 +50,21 @@ class Client {
     if (settings_.plant == "open-phase" && job.rank() == 1) {
       for (int update = 0; update < 5'000'000; ++update) resized.add(0, 0);
     }
-    relay::State state{settings_.plant == "forget" ? forgetful : checkpoints_,
-                       updates,
-                       program.sums,
-                       program.counts,
-                       program.diary,
-                       program.lists,
-                       number,
-                       resized};
+    // Neither its type nor a size that follows the job's would do for a container that is kept.
+    relay::Array<std::set<int>, Insert, int> scratch{
+        updates,
+        static_cast<std::uint64_t>(job.size()),
+        {.is_scratch = settings_.plant != "unsavable"}};
+    relay::State state{settings_.plant == "forget" ? forgetful : checkpoints_, updates,
+                       program.diary, number};
 
     const auto restore = [&] { return told(job, "restored", state, state.restore()); };
     if (drill_.run_step("restore", restore) == Status::failed) return Status::failed;
     // A resumable phase may have left some of its updates, so then only its end is checked.
     if (!settings_.resumes) say(job, "checked", state.phase(), program.find_error(state.phase()));
     if (settings_.plant == "repeat" && job.generation() > 0) program.sums.add(0, 1);
+    std::optional<relay::Array<int>> late;
+    if (settings_.plant == "late") late.emplace(updates, 1);
 
     const Status status = state.run(settings_.phases, [&](std::uint64_t phase) {
       if (settings_.resumes) return run_resumable(program, state);
@@ -121,8 +128,9 @@ int main(int argc, char** argv) {
   app.add_option("--directory", settings.checkpoints.directory);
   app.add_option("--fault", settings.faults, "See drill.hpp");
   app.add_flag("--resumable", settings.resumes);
-  app.add_option("--plant", settings.plant,
-                 "forget, repeat, unequal, resized, open-phase, other-phase or unsteady");
+  app.add_option(
+      "--plant", settings.plant,
+      "forget, repeat, unequal, resized, open-phase, other-phase, unsteady, unsavable or late");
   CLI11_PARSE(app, argc, argv);
 
   try {

@@ -6,6 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "relay/updates/detail/kept_part.hpp"
+
 namespace relay::detail {
 
 /// For one slice and one attempt that failed: how many of the slice's next updates for each owner
@@ -25,7 +27,7 @@ template <typename Part>
 }
 
 struct Feed {
-  const void* part;
+  const KeptPart* part;
   std::uint64_t slices;
   /// Null if updates are merged on the way, so that counting them would say nothing.
   std::vector<std::uint64_t>* applied_by_sender;

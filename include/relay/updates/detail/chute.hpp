@@ -33,6 +33,9 @@ class Chute {
   /// Counts the chutes that were made before this one.
   std::size_t number() const { return number_; }
 
+  /// What a State saves of the container that this chute serves.
+  void set_kept_part(const KeptPart* part) { kept_part_ = part; }
+
   /// Between these, the program may not send, and an arrival fails the phase. Walks may nest.
   void begin_walk();
   void end_walk() { --walks_; }
@@ -76,6 +79,7 @@ class Chute {
   Reach reach_;
   Backlog backlog_;
   std::size_t number_ = 0;
+  const KeptPart* kept_part_ = nullptr;
   Status status_ = Status::done;
   /// An item of the program's is Offer::started, so the backlog has to wait.
   bool is_program_midway_ = false;

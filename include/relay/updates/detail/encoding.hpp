@@ -21,6 +21,15 @@ concept Sequence =
     std::same_as<T, std::string> || std::same_as<T, std::vector<typename T::value_type>>;
 
 template <typename T>
+constexpr bool is_savable() {
+  if constexpr (Sequence<T>) {
+    return !std::same_as<T, std::vector<bool>> && is_savable<typename T::value_type>();
+  } else {
+    return Item<T> && std::movable<T>;
+  }
+}
+
+template <typename T>
 void put(Bytes& bytes, const T& value);
 
 template <typename T>
@@ -41,9 +50,6 @@ void put(Bytes& bytes, const T& value) {
     put(bytes, std::uint64_t{value.size()});
     put_each(bytes, std::span{value});
   } else {
-    static_assert(
-        requires { T::fields(value); },
-        "a commit holds plain values, strings, and vectors of those");
     std::apply([&](const auto&... field) { (put(bytes, field), ...); }, T::fields(value));
   }
 }

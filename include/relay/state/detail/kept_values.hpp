@@ -1,0 +1,37 @@
+// The values of the program's own that a State keeps, with their types erased.
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <functional>
+
+#include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/label.hpp"
+
+namespace relay::detail {
+
+/// Processes compare their values by the bytes, so those must have no padding.
+template <typename T>
+concept Unpadded = KeyType<T> || std::same_as<T, float> || std::same_as<T, double>;
+
+template <typename T>
+concept KeptValue = Unpadded<T> ||(Sequence<T>&& Unpadded<typename T::value_type>);
+
+struct KeptValues {
+  template <typename... Values>
+  static KeptValues of(Values&... values) {
+    static_assert((KeptValue<Values> && ...),
+                  "name only numbers, structs without padding, and strings or vectors of those. A "
+                  "State keeps the containers without being told");
+    return {[&]([[maybe_unused]] Bytes& bytes) { (put(bytes, values), ...); },
+            [&]([[maybe_unused]] Reader bytes) { ((values = bytes.take<Values>()), ...); },
+            labelled<KeptValues, Values...>({}).conveyor.label};
+  }
+
+  std::function<void(Bytes&)> save;
+  std::function<void(Reader)> load;
+  /// Stands for their types.
+  std::uint64_t label = 0;
+};
+
+}  // namespace relay::detail

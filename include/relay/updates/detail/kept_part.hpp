@@ -1,0 +1,57 @@
+// A container's part as a State sees it, with the types erased.
+//
+// A process saves its part as a few shards. A shard names its entries by their keys in the whole
+// container, so any process of a job of any size can deal them out to their owners.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/label.hpp"
+
+namespace relay::detail {
+
+struct KeptPart {
+  /// Fills the shards about evenly. It is empty if the values can't be saved.
+  std::function<void(std::span<Bytes> shards)> save;
+  /// Appends each entry of a shard to the bytes for its owner.
+  std::function<void(Reader shard, std::span<Bytes> by_owner)> deal;
+  /// Takes in what was dealt to this process.
+  std::function<void(Reader entries)> load;
+  /// Stands for the types, and an array's size.
+  std::uint64_t label = 0;
+  /// Of all time, from this process.
+  std::function<std::uint64_t()> updates_sent = [] { return 0; };
+};
+
+template <typename Part>
+KeptPart describe_part(Part& part, const auto& chute) {
+  using Key = typename Part::Key;
+  using Value = typename Part::Value;
+  KeptPart kept;
+  if constexpr (is_savable<Value>()) {
+    kept.save = [&part](std::span<Bytes> shards) { part.save(shards); };
+    kept.deal = [&part](Reader shard, std::span<Bytes> by_owner) {
+      Part::read_shard(shard, [&](const Key& key, const Value& value) {
+        const auto place = part.place_of(key);
+        put(by_owner[place.owner], place.local_key);
+        put(by_owner[place.owner], value);
+      });
+    };
+    kept.load = [&part](Reader entries) {
+      while (!entries.empty()) {
+        Value& value = part.value_at(entries.take<Key>());
+        value = entries.take<Value>();
+      }
+    };
+  }
+  std::uint64_t size = 0;
+  if constexpr (requires { part.array_size(); }) size = part.array_size();
+  kept.label = labelled<Part>({}, {size}).conveyor.label;
+  kept.updates_sent = [&chute] { return chute.statistics().pushed; };
+  return kept;
+}
+
+}  // namespace relay::detail
