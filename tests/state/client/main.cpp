@@ -47,14 +47,14 @@ class Client {
     relay::Checkpoints forgetful{settings_.checkpoints};
     int number = settings_.plant == "unequal" ? job.rank() / 2 : 0;
     relay::Array<int> resized{updates, settings_.plant == "resized" ? 2U : 1U};
-    if (settings_.plant == "open-phase" && job.rank() == 1) {
-      for (int update = 0; update < 5'000'000; ++update) resized.add(0, 0);
-    }
     // Neither its type nor a size that follows the job's would do for a container that is kept.
     relay::Array<std::set<int>, Insert, int> scratch{
         updates,
         static_cast<std::uint64_t>(job.size()),
         {.is_scratch = settings_.plant != "unsavable"}};
+    if (settings_.plant == "open-phase" && job.rank() == 1) {
+      for (int update = 0; update < 5'000'000; ++update) resized.add(0, 0);
+    }
     relay::State state{settings_.plant == "forget" ? forgetful : checkpoints_, updates,
                        program.diary, number};
 
