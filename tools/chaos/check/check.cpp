@@ -48,6 +48,7 @@ Report check(const History& history) {
     check_regroups(history, generation, report);
     report.regroups += generation.lineup.generation > 0 ? 1 : 0;
   }
+  check_state(history, report);
   for (const Process& process : history.processes()) check_start_and_end(history, process, report);
   return report;
 }

@@ -19,6 +19,9 @@ void check_failures(const History& history, const Generation& generation, Report
 /// Who went on from this generation, and who was refused.
 void check_regroups(const History& history, const Generation& generation, Report& report);
 
+/// P11, if the job kept state.
+void check_state(const History& history, Report& report);
+
 /// "rank 3 of generation 1".
 std::string name_member(const Generation& generation, Rank rank);
 

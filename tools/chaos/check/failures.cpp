@@ -17,6 +17,8 @@ class FailureCheck {
     for (const Member& member : generation_.members) {
       if (member.stint == nullptr || !member.stint->failure) continue;
       const Stint& told = *member.stint;
+      // A State aborts the job when it can't go on. check_state() judges that.
+      if (told.node && told.failure->reason == "aborted") continue;
       check_reason(told);
       check_names_only_the_lost(told);
       if (!told.failure->lost.contains(told.rank)) check_names_all_the_lost(told);

@@ -42,6 +42,7 @@ void Report::add_figures(const Report& other) {
   items_delivered += other.items_delivered;
   std::ranges::copy(other.crash_delays, std::back_inserter(crash_delays));
   std::ranges::copy(other.silence_delays, std::back_inserter(silence_delays));
+  for (const auto& [name, count] : other.state_counts) state_counts[name] += count;
 }
 
 std::string Report::describe_findings() const {
@@ -61,8 +62,17 @@ std::string Report::describe_findings() const {
 std::string Report::describe_figures() const {
   return fmt::format("{} processes, {} regroups, {} epochs done, {} items delivered\n", processes,
                      regroups, epochs_done, items_delivered) +
+ describe_state_counts() +
          describe_delays("Told after a crash", crash_delays) +
          describe_delays("Told after a cut, beyond the timeout", silence_delays);
+}
+
+std::string Report::describe_state_counts() const {
+  std::string text;
+  for (const auto& [name, count] : state_counts) {
+    text += fmt::format("{}{} {}", text.empty() ? "State: " : ", ", count, name);
+  }
+  return text.empty() ? text : text + "\n";
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Finding, promise, text)
@@ -74,13 +84,14 @@ void to_json(nlohmann::json& json, const Report& report) {
           {"epochs_done", report.epochs_done},
           {"items_delivered", report.items_delivered},
           {"crash_delays", report.crash_delays},
-          {"silence_delays", report.silence_delays}};
+          {"silence_delays", report.silence_delays},
+{"state_counts", report.state_counts}};
 }
 
 void from_json(const nlohmann::json& json, Report& report) {
   report = {json.at("findings"),      json.at("processes"),       json.at("regroups"),
             json.at("epochs_done"),   json.at("items_delivered"), json.at("crash_delays"),
-            json.at("silence_delays")};
+            json.at("silence_delays"), json.at("state_counts")};
 }
 
 }  // namespace chaos

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
@@ -11,7 +12,7 @@
 namespace chaos {
 
 struct Finding {
-  /// "P1" to "P6", "regroup", "start-up", "hang", "record", "scenario" or "time".
+  /// "P1" to "P6", "P11", "regroup", "start-up", "hang", "record", "scenario" or "time".
   std::string promise;
   std::string text;
 };
@@ -26,6 +27,8 @@ struct Report {
   std::vector<Seconds> crash_delays;
   /// The same for a cut or a dead host, less the timeout.
   std::vector<Seconds> silence_delays;
+  /// For jobs that keep state: commits, restores and the like, and the steps that faults struck.
+  std::map<std::string, std::uint64_t> state_counts;
 
   void add(std::string promise, std::string text) {
     findings.push_back({std::move(promise), std::move(text)});
@@ -38,6 +41,7 @@ struct Report {
   /// The first few of each promise, one a line.
   std::string describe_findings() const;
   std::string describe_figures() const;
+  std::string describe_state_counts() const;
 };
 
 void to_json(nlohmann::json& json, const Report& report);

@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "client/orders.hpp"
+#include "client/phases.hpp"
 #include "relay/relay.hpp"
 #include "system_error.hpp"
 
@@ -14,6 +15,7 @@ namespace {
 using relay::Status;
 
 constexpr int most_pushes_per_advance = 4096;
+constexpr std::uint64_t slices_in_phase = 61;
 
 double number_from_environment(const char* name, double otherwise) {
   const char* const text = std::getenv(name);
@@ -52,7 +54,9 @@ class Client {
       : settings_(settings),
         recorder_(settings.directory, identity),
         orders_(settings.directory, identity.launch_rank, recorder_),
-        finish_at_(now() + settings.duration) {}
+        finish_at_(now() + settings.duration),
+ checkpoints_(settings.checkpoints),
+ plan_(slices_in_phase, (settings.phase_updates + slices_in_phase - 1) / slices_in_phase) {}
 
   int run() {
     orders_.attend(now());
@@ -77,6 +81,7 @@ class Client {
  private:
   bool take_part(relay::Job& job) {
     while (run_generation(job) == Status::failed && !orders_.is_to_leave()) {
+      if (job.failure().value().reason == relay::Reason::aborted) break;
       orders_.pass(Moment::regrouping);
       try {
         job = job.regroup();
@@ -93,9 +98,21 @@ class Client {
     recorder_.note_joined(lineup_of(job), job.rank());
     orders_.pass(Moment::joined);
     relay::Conveyor<Item> conveyor{job};
+    std::optional<Phases> phases;
+    if (settings_.phase_updates > 0) {
+      const relay::CheckpointOptions& options = settings_.checkpoints;
+      recorder_.note_keeping({options.copies, !options.directory.empty(), options.may_start_afresh},
+                             job.node_of(job.rank()));
+      phases.emplace(job, checkpoints_, plan_, job.generation(), [this](Moment moment) {
+orders_.attend(now());
+orders_.pass(moment);
+});
+    }
     if (settings_.forks_child) fork_idle_child(settings_.duration);
+    if (phases && !run_step(job, *phases, &Phases::restore)) return Status::failed;
 
     for (int epoch = 1;; ++epoch) {
+      if (phases && !run_step(job, *phases, &Phases::run_next)) return Status::failed;
       if (run_epoch(conveyor, epoch) == Status::failed) {
         recorder_.note_failure(conveyor.failure().value());
         return Status::failed;
@@ -104,6 +121,21 @@ class Client {
       orders_.pass(Moment::done);
       if (is_final_epoch_ || orders_.is_to_leave()) return Status::done;
     }
+  }
+
+  /// It is recorded as an epoch without items, so that P3 to P6 are checked for it too.
+  bool run_step(const relay::Job& job, Phases& phases, std::optional<CommitSeen> (Phases::*step)()) {
+    recorder_.begin_epoch();
+    recorder_.note_advancing(/*is_closed=*/true, now());
+    const std::optional<CommitSeen> seen = (phases.*step)();
+    if (seen) {
+      recorder_.note_commit(*seen);
+      recorder_.note_done();
+    } else {
+      recorder_.note_failed_step(phases.step());
+      recorder_.note_failure(job.failure().value());
+    }
+    return seen.has_value();
   }
 
   Status run_epoch(relay::Conveyor<Item>& conveyor, int epoch) {
@@ -144,6 +176,8 @@ class Client {
   Recorder recorder_;
   Orders orders_;
   Seconds finish_at_;
+  relay::Checkpoints checkpoints_;
+  PhasePlan plan_;
   /// Someone has said so to every rank, so once this epoch is done all of them know.
   bool is_final_epoch_ = false;
 };

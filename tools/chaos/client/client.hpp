@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "client/traffic.hpp"
+#include "relay/state/checkpoints.hpp"
 
 namespace chaos {
 
@@ -14,6 +15,9 @@ struct ClientSettings {
   Seconds duration = 60;
   /// Forks a child that does nothing but outlive this process, as a careless program might.
   bool forks_child = false;
+  /// If not zero, it keeps state, and a phase of that many updates comes before each epoch.
+  std::uint64_t phase_updates = 0;
+  relay::CheckpointOptions checkpoints;
 };
 
 /// Returns the exit status: 0 unless the job did not start or this process was left out of it.

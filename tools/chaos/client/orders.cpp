@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <array>
 #include <cmath>
 #include <csignal>
 #include <ctime>
@@ -16,16 +14,6 @@ namespace chaos {
 namespace {
 
 constexpr Seconds look_interval = 0.05;
-
-// In the order of the enumerators.
-constexpr std::array<std::string_view, 5> moment_names{"starting", "joined", "closing", "done",
-                                                       "regrouping"};
-
-std::optional<Moment> parse_moment(std::string_view name) {
-  const auto found = std::ranges::find(moment_names, name);
-  if (found == moment_names.end()) return std::nullopt;
-  return static_cast<Moment>(found - moment_names.begin());
-}
 
 /// The kernel's timer strikes wherever the process then is, deep inside Relay too.
 void signal_self_after(int signal, Seconds delay) {
@@ -46,10 +34,6 @@ void signal_self_after(int signal, Seconds delay) {
 }
 
 }  // namespace
-
-std::string_view name_of(Moment moment) {
-  return moment_names[static_cast<std::size_t>(moment)];
-}
 
 std::filesystem::path finish_file(const std::filesystem::path& directory) {
   return directory / "finish";

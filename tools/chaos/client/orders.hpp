@@ -14,19 +14,11 @@
 #include <string>
 #include <string_view>
 
+#include "record/moment.hpp"
 #include "record/recorder.hpp"
 
 namespace chaos {
 
-enum class Moment {
-  starting,    ///< Before Job::join().
-  joined,      ///< Before it makes its conveyor, in any generation.
-  closing,     ///< It has pushed its last item, and the endgame begins.
-  done,        ///< Between epochs, perhaps before others have heard.
-  regrouping,  ///< As it calls Job::regroup().
-};
-
-std::string_view name_of(Moment moment);
 std::filesystem::path finish_file(const std::filesystem::path& directory);
 std::filesystem::path order_file(const std::filesystem::path& directory, Rank launch_rank);
 

@@ -57,6 +57,14 @@ void add_event(const Json& event, Record& record, LineupsByText& lineups) {
          Item{item.at(0), item.at(1), item.at(2), item.at(3), item.at(4)}});
   } else if (kind == "failed") {
     latest_stint(record).failure = notice_in(event);
+  } else if (kind == "keeping") {
+    record.state = {event.at("copies"), event.at("has_directory"), event.at("may_start_afresh")};
+    latest_stint(record).node = event.at("node");
+  } else if (kind == "restored" || kind == "committed") {
+    latest_stint(record).commits.push_back({kind == "restored", event.at("phase"), event.at("stamp"),
+        event.at("previous_stamp"), event.at("has_part_of_next"), event.at("error")});
+  } else if (kind == "step_failed") {
+    latest_stint(record).failed_step = event.at("step");
   } else if (kind == "refused") {
     latest_stint(record).refusal = notice_in(event);
   } else if (kind == "fault") {
@@ -117,8 +125,10 @@ std::optional<Record> read_events(const fs::path& events_file, LineupsByText& li
 
 std::vector<fs::path> find_records(const fs::path& directory) {
   std::vector<fs::path> paths;
-  for (const auto& entry : fs::recursive_directory_iterator{directory}) {
-    if (entry.path().extension() == ".events") paths.push_back(entry.path());
+  for (fs::recursive_directory_iterator entry{directory}; entry != end(entry); ++entry) {
+    if (entry->path().extension() == ".events") paths.push_back(entry->path());
+    // A job that is running removes those at any moment.
+    if (entry->path().filename().string().starts_with("commit-")) entry.disable_recursion_pending();
   }
   return paths;
 }

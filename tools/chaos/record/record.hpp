@@ -16,6 +16,7 @@
 
 #include "clock.hpp"
 #include "ranks.hpp"
+#include "record/commit.hpp"
 #include "record/item.hpp"
 #include "record/lineup.hpp"
 #include "relay/base/outcome.hpp"
@@ -76,6 +77,12 @@ struct Stint {
   std::vector<Stray> strays;
   std::optional<Notice> failure;
   std::optional<Notice> refusal;
+
+  // Only if it keeps state. Each restore, and each phase with its commit, also counts as an epoch.
+  std::optional<int> node;
+  std::vector<CommitSeen> commits;
+  /// The name of the Moment whose step failed, if it was one of those.
+  std::string failed_step;
 };
 
 struct Identity {
@@ -88,6 +95,7 @@ struct Identity {
 struct Record : Identity {
   Seconds started_at = 0;
   std::optional<Notice> failure_to_start;
+  std::optional<StateSettings> state;
   std::vector<Stint> stints;
   /// What it did to itself on orders, as lines of a fault log.
   std::vector<std::string> own_faults;

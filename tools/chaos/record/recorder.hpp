@@ -7,6 +7,7 @@
 #include <string>
 
 #include "descriptor.hpp"
+#include "record/moment.hpp"
 #include "record/record.hpp"
 
 namespace chaos {
@@ -44,6 +45,10 @@ class Recorder {
   void note_advancing(bool is_closed, Seconds time);
   void note_done();
   void note_failure(const relay::Failure& failure);
+
+  void note_keeping(const StateSettings& settings, int node);
+  void note_commit(const CommitSeen& seen);
+  void note_failed_step(Moment step);
 
   void note_refusal(const std::string& message);
   void note_own_fault(const std::string& line);

@@ -16,6 +16,7 @@ struct CampaignSettings {
   std::vector<std::string> names;
   int runs = 10;
   std::uint64_t first_seed = 1;
+  bool keeps_state = false;
   /// Zero for one in every two cores.
   int parallel = 0;
   /// In place of the few seconds that scenarios choose.

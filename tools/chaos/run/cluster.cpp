@@ -71,6 +71,12 @@ std::vector<std::string> Cluster::command_for(int node) const {
   add("--epochs", name_of(setup_.workload.mix));
   add("--push-seconds", setup_.workload.push_time);
   if (setup_.forks_children) command.emplace_back("--fork");
+  if (setup_.state) {
+    add("--phase-updates", setup_.phase_updates);
+    add("--copies", setup_.state->copies);
+    if (setup_.state->has_directory) add("--checkpoint", (directory_ / "checkpoint").string());
+    if (setup_.state->may_start_afresh) command.emplace_back("--may-start-afresh");
+  }
   return command;
 }
 

@@ -58,6 +58,15 @@ Setup draw_setup(Dice& dice, bool may_use_network) {
   return setup;
 }
 
+void draw_state(Dice& dice, Setup& setup) {
+  setup.state = {.copies = dice.one_in(3) ? 2 : 1, .has_directory = dice.one_in(3)};
+  if (setup.state->has_directory && dice.one_in(3)) setup.state->copies = 0;
+  setup.state->may_start_afresh = dice.one_in(4);
+  setup.phase_updates = 20'000 << dice.between(0, 6);
+  // So that most faults find the job at work on its state.
+  setup.workload.mix = EpochMix::short_only;
+}
+
 /// One fault and its aftermath, in a steady job of at least two.
 class Round {
  public:
@@ -89,6 +98,7 @@ class Round {
     const bool can_cut = trial_.cluster().setup().needs_network && nodes_.size() > 1;
     const auto& faults = can_cut && !dice_.one_in(4) ? network_faults : process_faults;
     sleep_for(dice_.up_to(0.3));
+    if (trial_.cluster().setup().state && !dice_.one_in(4)) return aim_at_state(can_cut);
     (this->*faults[dice_.between(0, faults.size() - 1)])();
   }
 
@@ -309,6 +319,68 @@ class Round {
     trial_.heal();
   }
 
+  void aim_at_state(bool can_cut) {
+    constexpr std::array steps{Moment::updating, Moment::committing, Moment::committing,
+                               Moment::resumable, Moment::resumable};
+    const Moment step = steps[dice_.between(0, steps.size() - 1)];
+    if (can_cut && dice_.one_in(2)) return cut_in(step);
+    dice_.one_in(2) ? crash_again_and_again_in(step) : pause_and_kill_in(step);
+  }
+
+  /// Steps take from under a millisecond to a tenth of a second.
+  Seconds draw_delay() { return dice_.up_to(0.1) / (1 << dice_.between(0, 7)); }
+
+  /// The lowest rank plans restores and publishes commits.
+  Rank draw_victim(const Ranks& choices) {
+    return dice_.one_in(3) ? *choices.begin() : dice_.one_of(choices);
+  }
+
+  /// An order is read during the regroup, so the next crash finds the same phase being done again.
+  void crash_again_and_again_in(Moment step) {
+    Ranks others = members_;
+    const auto take_victim = [&] {
+      const Rank victim = draw_victim(others);
+      others.erase(victim);
+      return victim;
+    };
+    if (others.size() > 2 && dice_.one_in(2)) {
+      trial_.order_crash(take_victim(), Moment::restoring, draw_delay());
+    }
+    for (int count = dice_.between(1, 3); count > 0 && others.size() > 1; --count) {
+      const Rank victim = take_victim();
+      trial_.order_crash(victim, step, draw_delay());
+      trial_.await_gone({victim});
+    }
+    trial_.await_gone(members_ - others);
+  }
+
+  /// The others soon wait for it, so whatever comes next finds them all in that step.
+  Rank halt_in(Moment step) {
+    const Rank sleeper = draw_victim(members_);
+    const bool is_in_restore = members_.size() > 2 && dice_.one_in(4);
+    trial_.order_stop(sleeper, is_in_restore ? Moment::restoring : step, draw_delay());
+    if (is_in_restore) trial_.kill({dice_.one_of(members_ - Ranks{sleeper})});
+    trial_.await_stopped({sleeper});
+    return sleeper;
+  }
+
+  void pause_and_kill_in(Moment step) {
+    const Rank sleeper = halt_in(step);
+    if (!dice_.one_in(4)) dice_.one_in(4) ? kill_some() : kill_node();
+    sleep_for(dice_.up_to(dice_.one_in(2) ? 0.01 : 1.5 * trial_.timeout()));
+    trial_.resume({sleeper});
+  }
+
+  void cut_in(Moment step) {
+    const Rank sleeper = halt_in(step);
+    const Nodes lone{dice_.one_in(2) ? trial_.cluster().node_of(sleeper) : dice_.one_of(nodes_)};
+    dice_.one_in(3) ? split() : trial_.cut(lone, trial_.cluster().nodes() - lone);
+    trial_.resume({sleeper});
+    sleep_for(dice_.up_to(2 * trial_.timeout() + 2));
+    trial_.heal();
+    outlast_verdicts();
+  }
+
   /// A job that looks steady may have a failure on its way, which should not meet the job's end.
   void outlast_verdicts() { sleep_for(1); }
 
@@ -320,9 +392,10 @@ class Round {
 
 }  // namespace
 
-Scenario random_scenario(std::uint64_t seed, bool may_use_network) {
+Scenario random_scenario(std::uint64_t seed, bool may_use_network, bool keeps_state) {
   Dice dice{seed};
   Setup setup = draw_setup(dice, may_use_network);
+  if (keeps_state) draw_state(dice, setup);
   return {fmt::format("seed-{}", seed), std::move(setup), [dice](Trial& trial) mutable {
             trial.start();
             for (int rounds = dice.between(1, 3); rounds > 0; --rounds) {

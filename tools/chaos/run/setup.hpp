@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/traffic.hpp"
+#include "record/commit.hpp"
 
 namespace chaos {
 
@@ -23,6 +24,8 @@ struct Setup {
   bool forks_children = false;
   /// All the processes share this many cores.
   std::optional<int> cores;
+  std::optional<StateSettings> state;
+  int phase_updates = 400'000;
 };
 
 }  // namespace chaos
