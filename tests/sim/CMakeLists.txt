@@ -57,3 +57,4 @@ foreach(story split-heals-at-the-timeout one-way-split restarted-host-with-taken
 endforeach()
 add_sim_test(ports-taken-before-the-closes sim
              --seed 1 --runs 30000 --story ports-taken-before-the-closes)
+add_subdirectory(state)

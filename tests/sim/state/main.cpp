@@ -1,0 +1,114 @@
+// relay-state-sim: runs a program that keeps state through faults, and checks P11. See ../README.md.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+#include <chrono>
+
+#include "command_line.hpp"
+#include "os/descriptor.hpp"
+#include "world.hpp"
+
+namespace relay::sim {
+namespace {
+
+constexpr int most_runs_shown = 20;
+
+struct Settings {
+  std::uint64_t first_seed = 0;
+  std::uint64_t runs = 1;
+  Plant plant = Plant::none;
+  bool is_traced = false;
+  std::vector<Fault::Kind> at_every_step;
+  /// Zero for all.
+  int only_step = 0;
+};
+
+class Sweep {
+ public:
+  explicit Sweep(const Settings& settings) : settings_(settings) {}
+
+  /// Returns whether every promise held.
+  bool run() {
+    fmt::print("seeds {} to {}\n", settings_.first_seed, settings_.first_seed + settings_.runs - 1);
+    for (std::uint64_t index = 0; index < settings_.runs; ++index) {
+      run_seed(settings_.first_seed + index);
+    }
+    fmt::print("{} runs, {} broke a promise.\n{}", runs_, broken_runs_, total_.describe_state_counts());
+    return broken_runs_ == 0;
+  }
+
+ private:
+  void run_seed(std::uint64_t seed) {
+    Scenario scenario = draw_scenario(seed);
+    scenario.plant = settings_.plant;
+    const int steps = settings_.only_step > 0 ? settings_.only_step : run_one(scenario, "");
+    Fault& added = scenario.faults.emplace_back();
+    for (const Fault::Kind kind : settings_.at_every_step) {
+      if (kind >= Fault::Kind::job_killed && !scenario.state.has_directory) continue;
+      for (int step = std::max(1, settings_.only_step); step <= steps; ++step) {
+        added = {kind, step};
+        run_one(scenario, fmt::format(" --at-every-step {} --only-step {}", name_of(kind), step));
+      }
+    }
+  }
+
+  /// Returns how many steps it took.
+  int run_one(const Scenario& scenario, const std::string& flags) {
+    World world{scenario, settings_.is_traced};
+    const chaos::Report report = world.run();
+    ++runs_;
+    total_.add_figures(report);
+    if (!report.findings.empty() && ++broken_runs_ <= most_runs_shown) {
+      fmt::print("Replay with --trace --seed {}{}: {}\n{}", scenario.seed, flags, describe(scenario),
+                 report.describe_findings());
+    }
+    return world.steps();
+  }
+
+  const Settings& settings_;
+  chaos::Report total_;
+  int runs_ = 0;
+  int broken_runs_ = 0;
+};
+
+void add_options(CLI::App& app, Settings& settings) {
+  app.add_option("--seed", settings.first_seed, "The first seed. Default: a fresh one");
+  app.add_option("--runs", settings.runs, "How many seeds in a row")->check(CLI::PositiveNumber);
+  app.add_flag("--trace", settings.is_traced, "Print what happens. Best with one run");
+
+  std::map<std::string, Fault::Kind> kinds;
+  for (int kind = 0; kind <= static_cast<int>(Fault::Kind::disk_error); ++kind) {
+    kinds.emplace(name_of(Fault::Kind{kind}), Fault::Kind{kind});
+  }
+  auto* const every_step = app.add_option("--at-every-step", settings.at_every_step,
+                 "Repeat each seed with one more fault of each of these kinds, at each of its steps")
+      ->transform(CLI::CheckedTransformer(kinds));
+  app.add_option("--only-step", settings.only_step, "Replay one of those runs")->needs(every_step);
+  const std::map<std::string, Plant> plants{{"gap", Plant::gap},
+                                            {"repeat", Plant::repeat},
+                                            {"early-done", Plant::early_done},
+                                            {"forgotten-copies", Plant::forgotten_copies},
+                                            {"false-nodes", Plant::false_nodes},
+                                            {"unsynced-files", Plant::unsynced_files},
+                                            {"unsynced-folders", Plant::unsynced_folders}};
+  app.add_option("--plant", settings.plant, "Put a bug into the models, which must be caught")
+      ->transform(CLI::CheckedTransformer(plants));
+}
+
+}  // namespace
+}  // namespace relay::sim
+
+int main(int argc, char** argv) {
+  CLI::App app{"Runs the real State on models of the job and the disk, with faults, and checks P11."};
+  // Not std::random_device, which draws from the run's seed here.
+  relay::sim::Settings settings{.first_seed = relay::sim::scramble(std::chrono::system_clock::now().time_since_epoch().count()) >> 32};
+  relay::sim::add_options(app, settings);
+  try {
+    relay::cli::parse(app, argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
+  relay::os::raise_descriptor_limit();
+  return relay::sim::Sweep{settings}.run() ? 0 : 1;
+}

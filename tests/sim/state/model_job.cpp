@@ -1,0 +1,79 @@
+// The members of Job that a State and its containers use, on the model.
+#include <algorithm>
+
+#include "relay/job.hpp"
+#include "world.hpp"
+
+namespace relay {
+
+using sim::World;
+
+Rank Generation::rank_of(const Process& process) const {
+  return static_cast<Rank>(std::ranges::find(members, &process) - members.begin());
+}
+
+Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation)
+    : process_(std::move(process)), generation_(std::move(generation)) {}
+
+Job Job::join(const JobOptions& /*options*/) {
+  const std::shared_ptr<Process>& self = World::current->running();
+  return {self, self->generation};
+}
+
+Rank Job::rank() const {
+  return generation_->rank_of(*process_);
+}
+
+int Job::size() const {
+  return static_cast<int>(generation_->members.size());
+}
+
+int Job::node_count() const {
+  return std::ranges::max(generation_->nodes) + 1;
+}
+
+int Job::node_of(Rank rank) const {
+  return generation_->nodes.at(rank);
+}
+
+const std::string& Job::host_of(Rank rank) const {
+  return generation_->records.at(rank).node;
+}
+
+int Job::generation() const {
+  return generation_->number;
+}
+
+std::optional<Rank> Job::previous_rank(Rank rank) const {
+  return generation_->previous_ranks.at(rank);
+}
+
+std::optional<Failure> Job::failure() const {
+  const auto is_told = [&] {
+    return generation_->failure && World::current->now() >= generation_->told_at[rank()];
+  };
+  if (!is_told()) return std::nullopt;
+  if (process_->is_cut_off) return Failure{Reason::excluded, {rank()}, "it was left behind"};
+  return generation_->failure;
+}
+
+/// It waits to be told, since its callers would do that by the real clock.
+void Job::abort(const std::string& message, Reason reason) {
+  generation_->aborts.emplace_back(process_.get(), Failure{reason, {}, message});
+  World::current->halt(*generation_);
+  World::current->step();
+  while (!failure()) World::current->wait();
+}
+
+Job Job::regroup(const RegroupOptions& /*options*/) {
+  process_->is_regrouping = true;
+  World::current->step();
+  while (process_->generation == generation_) {
+    if (process_->is_cut_off) throw RegroupRefused("it was left behind");
+    World::current->regroup_if_all_are_ready();
+    World::current->wait();
+  }
+  return {process_, process_->generation};
+}
+
+}  // namespace relay

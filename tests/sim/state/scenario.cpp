@@ -1,0 +1,66 @@
+#include "scenario.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <array>
+#include <numeric>
+
+#include "../random.hpp"
+
+namespace relay::sim {
+
+std::vector<int> draw_nodes(Random& random) {
+  // Past 17 nodes, some hold no copy of each other's.
+  const bool is_wide = random.one_in(200);
+  std::vector<int> nodes(is_wide ? random.between(17, 36) : random.between(1, 6));
+  const int most = is_wide ? 1 : random.between(1, nodes.size() < 3 ? 5 : 3);
+  for (int& processes : nodes) processes = random.between(1, most);
+  return nodes;
+}
+
+Scenario draw_scenario(std::uint64_t seed) {
+  using enum Fault::Kind;
+  Random random{seed};
+  Scenario scenario{.seed = seed, .nodes = draw_nodes(random)};
+  const bool has_directory = random.one_in(2);
+  scenario.state = {.copies = has_directory ? random.between(0, 2) : random.pick({1, 1, 2, 3}),
+                    .has_directory = has_directory,
+                    .may_start_afresh = random.one_in(5)};
+  scenario.phases = random.pick({2, 3, 3, 5, 7});
+  scenario.slices = random.between(1, random.pick({6, 30}));
+  scenario.slice_updates = random.between(1, 40);
+  scenario.items_per_buffer = random.pick({2, 8, 64});
+  scenario.longest_delay = random.pick({0, 20, 200});
+  scenario.replacement_percent = random.pick({0, 50, 100});
+
+  // A phase takes about 50 steps for each process.
+  const int steps_in_phase = 50 * std::reduce(scenario.nodes.begin(), scenario.nodes.end());
+  int step = random.below(steps_in_phase * scenario.phases);
+  for (int count = random.between(1, 7); count > 0; --count) {
+    const Fault::Kind kind =
+        has_directory && random.one_in(3)
+            ? random.pick({job_killed, power_cut, power_cut, power_cut, disk_error})
+            : random.pick({crash, crash, node_crash, cut, cut, pause, broken_link});
+    step += 1 + random.below(random.pick({steps_in_phase / 10, steps_in_phase, 3 * steps_in_phase}));
+    scenario.faults.push_back({kind, step});
+  }
+  return scenario;
+}
+
+std::string name_of(Fault::Kind kind) {
+  constexpr std::array names{"crash", "node-crash", "cut", "pause", "broken-link", "job-killed", "power-cut", "disk-error"};
+  return names[static_cast<std::size_t>(kind)];
+}
+
+std::string describe(const Scenario& scenario) {
+  std::string text = fmt::format("nodes of {}, {} copies{}{}, {} phases", scenario.nodes,
+                                 scenario.state.copies, scenario.state.has_directory ? ", a directory" : "",
+                                 scenario.state.may_start_afresh ? ", may start afresh" : "", scenario.phases);
+  for (const Fault& fault : scenario.faults) {
+    text += fmt::format("; {} at {}", name_of(fault.kind), fault.step);
+  }
+  return text;
+}
+
+}  // namespace relay::sim

@@ -1,0 +1,56 @@
+// What a seed stands for: a job that keeps state, and the faults that strike it.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "record/commit.hpp"
+
+namespace relay::sim {
+
+/// A promise that the models break on purpose.
+enum class Plant { none, gap, repeat, early_done, forgotten_copies, false_nodes, unsynced_files, unsynced_folders };
+
+struct Fault {
+  enum class Kind {
+    crash,
+    node_crash,
+    cut,  ///< Off a node, whose processes still run and reach the disk, perhaps much later.
+    pause,
+    broken_link,
+    job_killed,
+    power_cut,
+    disk_error,
+  };
+
+  Kind kind = Kind::crash;
+  /// Steps are counted over all processes, and the one that takes this step is the victim.
+  int step = 0;
+};
+
+struct Scenario {
+  std::uint64_t seed = 0;
+  /// How many processes each node of the first job has.
+  std::vector<int> nodes;
+  chaos::StateSettings state;
+  int phases = 0;
+  int slices = 0;
+  int slice_updates = 0;
+  int items_per_buffer = 0;
+  /// In turns of the scheduler: the longest that a buffer or a piece of news is on its way.
+  int longest_delay = 0;
+  /// How likely it is that a process which is lost is replaced.
+  int replacement_percent = 0;
+  std::vector<Fault> faults;
+  Plant plant = Plant::none;
+};
+
+class Random;
+
+Scenario draw_scenario(std::uint64_t seed);
+std::vector<int> draw_nodes(Random& random);
+std::string name_of(Fault::Kind kind);
+std::string describe(const Scenario& scenario);
+
+}  // namespace relay::sim
