@@ -122,6 +122,11 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
     report_gone(
         concat("every copy of some of it was lost, with ", *confirmed, " phase(s) committed"));
   }
+  // It may have been done for a process that is lost. In a directory, it would then be there.
+  const auto has_phases = [](const auto& numbered) { return numbered.second.manifest.phases > 0; };
+  if (!directory && std::ranges::any_of(candidates, has_phases)) {
+    report_gone("every copy of some of its first commit was lost");
+  }
   return plan;
 }
 

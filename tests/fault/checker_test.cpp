@@ -69,6 +69,22 @@ TEST_F(PlantedInDelivery, ReorderedItemsEvenInAFailedEpoch) {
   EXPECT_THAT(job.check_after_leaving({0, 1, 2}), Finds("P2", "item 2 before item 1"));
 }
 
+TEST_F(PlantedInDelivery, AFailedEpochMayDeliverAPrefix) {
+  pull({0, 1});
+  job.log_fault("kill 0");
+  job.tell_failed({1, 2, 3}, {0});
+  EXPECT_THAT(job.check_after_leaving({1, 2, 3}), IsClean());
+}
+
+TEST_F(PlantedInDelivery, GapOrRepeatInAFailedEpoch) {
+  pull({0, 0, 2});
+  job.log_fault("kill 0");
+  job.tell_failed({1, 2, 3}, {0});
+  const Report report = job.check_after_leaving({1, 2, 3});
+  EXPECT_THAT(report, Finds("P1", "item 0 again"));
+  EXPECT_THAT(report, Finds("P1", "never item 1"));
+}
+
 TEST_F(PlantedInDelivery, AlteredItem) {
   items[1].is_final ^= 1;
   pull({0, 1, 2});
@@ -309,6 +325,164 @@ TEST_F(PlantedInFailure, RecordThatIsMissingIsExcusedOnlyIfItsHostWasDestroyed) 
 TEST_F(PlantedInFailure, FaultLogThatMakesNoSense) {
   job.log_fault("kill nosuchhost");
   EXPECT_THROW(job.check_after_leaving(everyone), std::runtime_error);
+}
+
+/// Each has restored nothing, and committed phases 1 and 2. A commit's stamp is ten times its phase.
+class PlantedInState : public testing::Test {
+ protected:
+  static constexpr const char* gone = "the committed state is gone";
+
+  void commit_twice(const StateSettings& settings = {}, const std::vector<int>& nodes = {0, 1, 2, 3}) {
+    settings_ = settings;
+    for (const Rank rank : everyone) {
+      job[rank].note_keeping(settings, nodes[rank]);
+      job[rank].note_commit({.is_restore = true});
+      job[rank].note_commit({.phase = 1, .stamp = 10});
+      job[rank].note_commit({.phase = 2, .stamp = 20, .previous_stamp = 10});
+    }
+  }
+
+  void lose(const Ranks& victims) {
+    survivors_ = everyone - victims;
+    job.log_fault("kill " + to_text(victims));
+    job.tell_failed(survivors_, victims);
+    job.regroup(survivors_);
+    for (const Rank rank : survivors_) job[rank].note_keeping(settings_, rank);
+  }
+
+  void restore(const Ranks& ranks, std::uint64_t phase, std::uint64_t stamp, std::uint64_t previous = 0) {
+    for (const Rank rank : ranks) job[rank].note_commit({true, phase, stamp, previous});
+  }
+
+  void abort(const Ranks& ranks, const std::string& message) {
+    for (const Rank rank : ranks) {
+      job[rank].begin_epoch();
+      job[rank].note_failure({Reason::aborted, {}, message});
+    }
+  }
+
+  Report check() { return job.check_after_leaving(survivors_); }
+
+  PretendJob job;
+
+ private:
+  StateSettings settings_;
+  Ranks survivors_ = everyone;
+};
+
+TEST_F(PlantedInState, TheLastCommitIsClean) {
+  commit_twice();
+  lose({3});
+  restore({0, 1, 2}, 2, 20);
+  EXPECT_THAT(check(), IsClean());
+}
+
+TEST_F(PlantedInState, ACommitThatNobodyWasToldOfIsClean) {
+  commit_twice();
+  lose({3});
+  restore({0, 1, 2}, 3, 30, 20);
+  EXPECT_THAT(check(), IsClean());
+}
+
+TEST_F(PlantedInState, WrongContents) {
+  commit_twice();
+  job[1].note_commit({.phase = 3, .stamp = 30, .error = "the array"});
+  EXPECT_THAT(check(), Finds("P11", "wrong contents in the array"));
+}
+
+TEST_F(PlantedInState, UndoingWhatOnlyAVictimWasToldOf) {
+  commit_twice();
+  job[3].note_commit({.phase = 3, .stamp = 30, .previous_stamp = 20});
+  lose({3});
+  restore({0, 1, 2}, 2, 20);
+  EXPECT_THAT(check(), Finds("P11", "undid a commit"));
+}
+
+TEST_F(PlantedInState, AnotherTryAtThePhaseThatWasDone) {
+  commit_twice();
+  lose({3});
+  restore({0, 1, 2}, 2, 21, 10);
+  EXPECT_THAT(check(), Finds("P11", "not built on"));
+}
+
+TEST_F(PlantedInState, ANextPhaseOfAnotherTry) {
+  commit_twice();
+  lose({3});
+  restore({0, 1, 2}, 3, 30, 21);
+  EXPECT_THAT(check(), Finds("P11", "not built on"));
+}
+
+TEST_F(PlantedInState, AMixOfTwoPhases) {
+  commit_twice();
+  lose({3});
+  restore({0, 1}, 2, 20);
+  restore({2}, 3, 30, 20);
+  EXPECT_THAT(check(), Finds("P11", "another commit than the rest"));
+}
+
+TEST_F(PlantedInState, AMixOfTwoTriesAtOnePhase) {
+  commit_twice();
+  lose({3});
+  restore({0, 1}, 3, 30, 20);
+  restore({2}, 3, 31, 20);
+  EXPECT_THAT(check(), Finds("P11", "another commit than the rest"));
+}
+
+TEST_F(PlantedInState, GoneWithTwoNodesIsClean) {
+  commit_twice();
+  lose({2, 3});
+  abort({0, 1}, gone);
+  EXPECT_THAT(check(), IsClean());
+}
+
+TEST_F(PlantedInState, GoneWithTwoProcessesOfOneNode) {
+  commit_twice({}, {0, 0, 1, 1});
+  lose({2, 3});
+  abort({0, 1}, gone);
+  EXPECT_THAT(check(), Finds("P11", "do not explain"));
+}
+
+TEST_F(PlantedInState, GoneInSpiteOfTwoCopies) {
+  commit_twice({.copies = 2});
+  lose({2, 3});
+  abort({0, 1}, gone);
+  EXPECT_THAT(check(), Finds("P11", "do not explain"));
+}
+
+TEST_F(PlantedInState, GoneInSpiteOfADirectory) {
+  commit_twice({.has_directory = true});
+  lose({2, 3});
+  abort({0, 1}, gone);
+  EXPECT_THAT(check(), Finds("P11", "do not explain"));
+}
+
+TEST_F(PlantedInState, GoneOnlyForSome) {
+  commit_twice();
+  lose({2, 3});
+  abort({0}, gone);
+  restore({1}, 2, 20);
+  EXPECT_THAT(check(), Finds("P11", "but others were not"));
+}
+
+TEST_F(PlantedInState, AnAbortForAnotherReason) {
+  commit_twice();
+  lose({2, 3});
+  abort({0, 1}, "a record ends too soon");
+  EXPECT_THAT(check(), Finds("P11", "do not explain"));
+}
+
+TEST_F(PlantedInState, StartingAfreshWithoutNeed) {
+  commit_twice({.may_start_afresh = true});
+  lose({3});
+  restore({0, 1, 2}, 0, 0);
+  EXPECT_THAT(check(), Finds("P11", "undid a commit"));
+}
+
+TEST_F(PlantedInState, StartingAfreshWithoutLeave) {
+  commit_twice();
+  lose({2, 3});
+  restore({0, 1}, 0, 0);
+  EXPECT_THAT(check(), Finds("P11", "undid a commit"));
 }
 
 }  // namespace

@@ -5,3 +5,28 @@ add_executable(relay-state-sim ${state_sim_sources} ${PROJECT_SOURCE_DIR}/tools/
 target_link_libraries(relay-state-sim PRIVATE chaos_checker relay_internals)
 target_link_options(relay-state-sim PRIVATE
                     LINKER:--wrap=write,--wrap=fsync,--wrap=_ZNSt13random_device9_M_getvalEv)
+
+function(add_state_sim_test name)
+  add_test(NAME sim.state.${name} COMMAND relay-state-sim ${ARGN})
+  set_tests_properties(sim.state.${name} PROPERTIES LABELS "sim;state" TIMEOUT 900)
+endfunction()
+
+add_state_sim_test(fixed_seeds --seed 1 --runs 1000)
+add_state_sim_test(fresh_seeds --runs 500)
+foreach(kind node-crash cut job-killed power-cut disk-error)
+  add_state_sim_test(${kind}_at_every_step --small --seed 1 --runs 8 --at-every-step ${kind})
+endforeach()
+
+# Each planted bug must be caught, and by the rule whose business it is.
+function(add_planted_state_bug plant finding)
+  add_state_sim_test(catches_${plant} --seed 1 --runs 150 --plant ${plant})
+  set_tests_properties(sim.state.catches_${plant} PROPERTIES PASS_REGULAR_EXPRESSION "${finding}")
+endfunction()
+
+add_planted_state_bug(gap "wrong contents in the (array|lists), after committing")
+add_planted_state_bug(repeat "wrong contents in the (array|lists), after committing")
+add_planted_state_bug(early-done "wrong contents")
+add_planted_state_bug(forgotten-copies "undid a commit")
+add_planted_state_bug(false-nodes "is gone[^\n]*the faults do not explain")
+add_planted_state_bug(unsynced-files "is damaged[^\n]*the faults do not explain")
+add_planted_state_bug(unsynced-folders "undid a commit")

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <map>
+#include <algorithm>
 #include <chrono>
 
 #include "command_line.hpp"
@@ -18,6 +19,7 @@ struct Settings {
   std::uint64_t first_seed = 0;
   std::uint64_t runs = 1;
   Plant plant = Plant::none;
+  bool is_small = false;
   bool is_traced = false;
   std::vector<Fault::Kind> at_every_step;
   /// Zero for all.
@@ -40,12 +42,12 @@ class Sweep {
 
  private:
   void run_seed(std::uint64_t seed) {
-    Scenario scenario = draw_scenario(seed);
+    Scenario scenario = draw_scenario(seed, settings_.is_small);
     scenario.plant = settings_.plant;
+    scenario.state.has_directory |= std::ranges::any_of(settings_.at_every_step, needs_directory);
     const int steps = settings_.only_step > 0 ? settings_.only_step : run_one(scenario, "");
     Fault& added = scenario.faults.emplace_back();
     for (const Fault::Kind kind : settings_.at_every_step) {
-      if (kind >= Fault::Kind::job_killed && !scenario.state.has_directory) continue;
       for (int step = std::max(1, settings_.only_step); step <= steps; ++step) {
         added = {kind, step};
         run_one(scenario, fmt::format(" --at-every-step {} --only-step {}", name_of(kind), step));
@@ -60,7 +62,7 @@ class Sweep {
     ++runs_;
     total_.add_figures(report);
     if (!report.findings.empty() && ++broken_runs_ <= most_runs_shown) {
-      fmt::print("Replay with --trace --seed {}{}: {}\n{}", scenario.seed, flags, describe(scenario),
+      fmt::print("Replay with --trace --seed {}{} and the same options: {}\n{}", scenario.seed, flags, describe(scenario),
                  report.describe_findings());
     }
     return world.steps();
@@ -75,6 +77,7 @@ class Sweep {
 void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--seed", settings.first_seed, "The first seed. Default: a fresh one");
   app.add_option("--runs", settings.runs, "How many seeds in a row")->check(CLI::PositiveNumber);
+  app.add_flag("--small", settings.is_small, "Up to 3 processes, 3 phases and 2 faults");
   app.add_flag("--trace", settings.is_traced, "Print what happens. Best with one run");
 
   std::map<std::string, Fault::Kind> kinds;

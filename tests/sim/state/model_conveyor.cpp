@@ -15,12 +15,13 @@ using sim::World;
 /// One process's end of a conveyor.
 class Station {
  public:
-  Station(Process& process, detail::PushState& push, detail::PullState& pull)
+  Station(Process& process, const ConveyorOptions& options, detail::PushState& push, detail::PullState& pull)
       : process_(process),
         generation_(*process.generation),
         rank_(generation_.rank_of(process)),
         size_(static_cast<int>(generation_.members.size())),
         conveyor_(process.conveyors_made++),
+        plant_(options.label != 0 ? world_.scenario().plant : Plant::none),
         push_(push),
         pull_(pull),
         windows_(size_),
@@ -47,7 +48,7 @@ class Station {
     has_changed_ |= epoch_->is_closed[rank_] != no_more_pushes;
     epoch_->is_closed[rank_] = no_more_pushes;
     if (no_more_pushes && ending_ == Ending::when_closed) push_.targets = 0;
-    const int may_be_missing = world_.has_plant(Plant::early_done) ? 1 : 0;
+    const int may_be_missing = plant_ == Plant::early_done ? 1 : 0;
     epoch_->is_complete |= !generation_.failure && epoch_->undelivered_buffers <= may_be_missing &&
                            std::ranges::count(epoch_->is_closed, false) == 0;
 
@@ -88,15 +89,14 @@ class Station {
     std::deque<Epoch::Buffer>& buffers = epoch_->by_target[rank_];
     std::vector<bool> is_held_up(size_);
     const auto next = std::ranges::find_if(buffers, [&](const Epoch::Buffer& buffer) {
-      const bool may_overtake = world_.has_plant(Plant::gap) && generation_.members[buffer.from]->is_killed;
-      if (buffer.arrives_at > world_.now() && !may_overtake) is_held_up[buffer.from] = true;
-      return buffer.arrives_at <= world_.now() && !is_held_up[buffer.from];
+      if (buffer.arrives_at > world_.now()) is_held_up[buffer.from] = true;
+      return !is_held_up[buffer.from];
     });
     if (next == buffers.end()) return false;
     if (std::exchange(is_holding_, true)) ++pulled_buffers_;
-    arrived_ = *next;
-    const bool repeats = world_.has_plant(Plant::repeat) && generation_.settles_at && world_.random().one_in(4);
-    if (!repeats) buffers.erase(next);
+    arrived_ = std::move(*next);
+    buffers.erase(next);
+    spoil_prefix(arrived_.items);
     const std::size_t bytes = arrived_.items.size();
     arrived_.items.resize(bytes + detail::window_slack_bytes);
     pull_.next = arrived_.items.data();
@@ -129,6 +129,21 @@ class Station {
     has_changed_ = true;
   }
 
+  /// The plants that show only in an epoch that is bound to fail.
+  void spoil_prefix(std::vector<std::byte>& items) const {
+    if (plant_ != Plant::gap && plant_ != Plant::repeat) return;
+    const auto holds_it_open = [&](const Process* member) {
+      return member->is_killed && !epoch_->is_closed[generation_.rank_of(*member)];
+    };
+    if (items.size() == pull_.record_bytes || std::ranges::none_of(generation_.members, holds_it_open)) return;
+    const auto second = items.begin() + static_cast<long>(pull_.record_bytes);
+    if (plant_ == Plant::gap) {
+      items.erase(items.begin(), second);
+    } else {
+      std::copy(items.begin(), second, second);
+    }
+  }
+
   /// An item is delivered by the advance() after its pull.
   void release_arrived() {
     const int buffers = std::exchange(pulled_buffers_, 0) + int{std::exchange(is_holding_, false)};
@@ -152,6 +167,8 @@ class Station {
   Rank rank_;
   int size_;
   int conveyor_;
+  /// Only in those of containers, which have labels. Elsewhere it would just garble a commit.
+  Plant plant_;
   detail::PushState& push_;
   detail::PullState& pull_;
 
@@ -172,8 +189,8 @@ class Station {
   Statistics statistics_;
 };
 
-ConveyorBase::ConveyorBase(const Job& job, std::size_t /*max_item_bytes*/, const ConveyorOptions& /*options*/)
-    : job_(job), station_(std::make_unique<Station>(*job.process_, push_, pull_)) {}
+ConveyorBase::ConveyorBase(const Job& job, std::size_t /*max_item_bytes*/, const ConveyorOptions& options)
+    : job_(job), station_(std::make_unique<Station>(*job.process_, options, push_, pull_)) {}
 
 ConveyorBase::~ConveyorBase() = default;
 

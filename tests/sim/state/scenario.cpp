@@ -10,7 +10,8 @@
 
 namespace relay::sim {
 
-std::vector<int> draw_nodes(Random& random) {
+std::vector<int> draw_nodes(Random& random, bool is_small) {
+  if (is_small) return random.pick<std::vector<int>>({{2}, {1, 1}, {2, 1}, {1, 1, 1}});
   // Past 17 nodes, some hold no copy of each other's.
   const bool is_wide = random.one_in(200);
   std::vector<int> nodes(is_wide ? random.between(17, 36) : random.between(1, 6));
@@ -19,25 +20,25 @@ std::vector<int> draw_nodes(Random& random) {
   return nodes;
 }
 
-Scenario draw_scenario(std::uint64_t seed) {
+Scenario draw_scenario(std::uint64_t seed, bool is_small) {
   using enum Fault::Kind;
   Random random{seed};
-  Scenario scenario{.seed = seed, .nodes = draw_nodes(random)};
+  Scenario scenario{.seed = seed, .is_small = is_small, .nodes = draw_nodes(random, is_small)};
   const bool has_directory = random.one_in(2);
   scenario.state = {.copies = has_directory ? random.between(0, 2) : random.pick({1, 1, 2, 3}),
                     .has_directory = has_directory,
                     .may_start_afresh = random.one_in(5)};
-  scenario.phases = random.pick({2, 3, 3, 5, 7});
-  scenario.slices = random.between(1, random.pick({6, 30}));
+  scenario.phases = is_small ? random.between(1, 3) : random.pick({2, 3, 3, 5, 7});
+  scenario.slices = random.between(1, is_small ? 6 : random.pick({6, 30}));
   scenario.slice_updates = random.between(1, 40);
-  scenario.items_per_buffer = random.pick({2, 8, 64});
+  scenario.items_per_buffer = is_small ? 64 : random.pick({2, 8, 64});
   scenario.longest_delay = random.pick({0, 20, 200});
   scenario.replacement_percent = random.pick({0, 50, 100});
 
   // A phase takes about 50 steps for each process.
   const int steps_in_phase = 50 * std::reduce(scenario.nodes.begin(), scenario.nodes.end());
   int step = random.below(steps_in_phase * scenario.phases);
-  for (int count = random.between(1, 7); count > 0; --count) {
+  for (int count = is_small ? random.between(0, 2) : random.between(1, 7); count > 0; --count) {
     const Fault::Kind kind =
         has_directory && random.one_in(3)
             ? random.pick({job_killed, power_cut, power_cut, power_cut, disk_error})

@@ -19,6 +19,7 @@ struct Fault {
     cut,  ///< Off a node, whose processes still run and reach the disk, perhaps much later.
     pause,
     broken_link,
+    // From here on, only for a job with a directory.
     job_killed,
     power_cut,
     disk_error,
@@ -29,8 +30,13 @@ struct Fault {
   int step = 0;
 };
 
+inline bool needs_directory(Fault::Kind kind) {
+  return kind >= Fault::Kind::job_killed;
+}
+
 struct Scenario {
   std::uint64_t seed = 0;
+  bool is_small = false;
   /// How many processes each node of the first job has.
   std::vector<int> nodes;
   chaos::StateSettings state;
@@ -48,8 +54,9 @@ struct Scenario {
 
 class Random;
 
-Scenario draw_scenario(std::uint64_t seed);
-std::vector<int> draw_nodes(Random& random);
+/// A small one has few enough steps to try a fault at each.
+Scenario draw_scenario(std::uint64_t seed, bool is_small);
+std::vector<int> draw_nodes(Random& random, bool is_small);
 std::string name_of(Fault::Kind kind);
 std::string describe(const Scenario& scenario);
 

@@ -30,7 +30,7 @@ World::~World() {
 /// job show that its last commit is safe.
 chaos::Report World::run() {
   start_job(scenario_.nodes);
-  for (bool is_last = !disk_; run_job() && !is_last; start_job(draw_nodes(random_))) {
+  for (bool is_last = !disk_; run_job() && !is_last; start_job(draw_nodes(random_, scenario_.is_small))) {
     // The next job would be told the same.
     if (latest().failure && !latest().aborts.empty() && !has_disk_failed_) break;
     is_last = has_finished_;

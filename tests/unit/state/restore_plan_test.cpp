@@ -36,6 +36,11 @@ TEST(RestorePlan, NeverGoesBackBeforeWhatOneSurvivorSawDone) {
   EXPECT_THROW(plan_for({{{held_by(0, 4, all)}, 4}, {{held_by(1, 5, all - 1)}, 5}}), Error);
 }
 
+TEST(RestorePlan, NeverStartsAfreshIfTheFirstCommitMayHaveBeenDoneForTheLost) {
+  EXPECT_THROW(plan_for({{{held_by(0, 0, all - 1), held_by(0, 1, all - 1)}, 0}}), Error);
+  EXPECT_EQ(plan_for({{{held_by(0, 0, all - 1)}, 0}}).choice.source, Source::nothing);
+}
+
 TEST(RestorePlan, NewcomersAloneDoNotStartAfresh) {
   EXPECT_THROW(plan_for({{}, {}}), Error);
   EXPECT_EQ(plan_for({{}, {{}, 0}}).choice.source, Source::nothing);
