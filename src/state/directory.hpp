@@ -37,6 +37,10 @@ class Directory {
  public:
   explicit Directory(std::filesystem::path path) : path_(std::move(path)) {}
 
+  /// Makes the directory, and syncs its names and the path to it. Whoever made one of those may
+  /// have died before syncing it.
+  void make_durable() const;
+
   /// Writes and syncs one rank's shards.
   std::vector<Extent> write_shards(std::uint64_t serial, std::uint64_t writer, Rank origin,
                                    std::span<const std::string_view> shards) const;

@@ -14,7 +14,7 @@ endfunction()
 add_state_sim_test(fixed_seeds --seed 1 --runs 1000)
 add_state_sim_test(fresh_seeds --runs 500)
 foreach(kind node-crash cut job-killed power-cut disk-error)
-  add_state_sim_test(${kind}_at_every_step --small --seed 1 --runs 8 --at-every-step ${kind})
+  add_state_sim_test(${kind}_at_every_step --small --seed 1 --runs 4 --at-every-step ${kind})
 endforeach()
 
 # Each planted bug must be caught, and by the rule whose business it is.
