@@ -15,6 +15,8 @@ RELAY_SAME_FIELD(Turn, relay_turn, link);
 RELAY_SAME_FIELD(Turn, relay_turn, tag);
 RELAY_SAME_FIELD(WriteWindow, relay_write_window, next);
 RELAY_SAME_FIELD(WriteWindow, relay_write_window, end);
+RELAY_SAME_FIELD(WriteWindow, relay_write_window, constant);
+RELAY_SAME_FIELD(WriteWindow, relay_write_window, is_narrow);
 RELAY_SAME_FIELD(PushState, relay_push_state, turns);
 RELAY_SAME_FIELD(PushState, relay_push_state, windows);
 RELAY_SAME_FIELD(PushState, relay_push_state, record_bytes);
@@ -25,6 +27,7 @@ RELAY_SAME_FIELD(PullState, relay_pull_state, senders);
 RELAY_SAME_FIELD(PullState, relay_pull_state, record_bytes);
 RELAY_SAME_FIELD(PullState, relay_pull_state, tag_mask);
 
+static_assert(escape_word == relay_escape_word);
 static_assert(write_ahead_bytes == relay_write_ahead_bytes);
 static_assert(read_ahead_bytes == relay_read_ahead_bytes);
 

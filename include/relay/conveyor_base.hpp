@@ -59,9 +59,9 @@ class ConveyorBase {
     const detail::Turn turn = push_.turns[index];
     detail::WriteWindow& window = push_.windows[turn.link];
     if (window.next == window.end) [[unlikely]] {
-      if (!renew_window(window)) return false;
+      if (!renew_window(window, detail::sample_of(item, item_bytes))) return false;
     }
-    detail::write_record(window, item, item_bytes, turn.tag, push_.record_bytes);
+    detail::write_item(window, item, item_bytes, turn.tag, push_.record_bytes);
     return true;
   }
 
@@ -128,7 +128,7 @@ class ConveyorBase {
 
   // The slow halves of push and pull, which run once a buffer.
   bool admit_push(Rank target);
-  bool renew_window(const detail::WriteWindow& window);
+  bool renew_window(const detail::WriteWindow& window, std::uint64_t sample);
   bool next_arrivals();
 
   detail::PushState push_;

@@ -76,8 +76,8 @@ bool ConveyorBase::admit_push(Rank target) {
   return usable(station_).engine().admit_push(target);
 }
 
-bool ConveyorBase::renew_window(const detail::WriteWindow& window) {
-  return station_->engine().renew_window(static_cast<std::size_t>(&window - push_.windows));
+bool ConveyorBase::renew_window(const detail::WriteWindow& window, std::uint64_t sample) {
+  return station_->engine().renew_window(static_cast<std::size_t>(&window - push_.windows), sample);
 }
 
 bool ConveyorBase::next_arrivals() {

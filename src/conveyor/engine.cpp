@@ -129,10 +129,10 @@ bool Engine::admit_push(Rank target) {
   return true;
 }
 
-bool Engine::renew_window(std::size_t link) {
+bool Engine::renew_window(std::size_t link, std::uint64_t sample) {
   has_asked_for_room_ = true;
   if (porters_.front().has_had_its_turn()) return false;
-  if (!ledger_.is_halted() && porters_.front().renew_window(link)) return true;
+  if (!ledger_.is_halted() && porters_.front().renew_window(link, sample)) return true;
   ++refused_;
   return false;
 }

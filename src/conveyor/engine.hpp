@@ -36,7 +36,7 @@ class Engine {
   Status advance(bool no_more_pushes, Time now);
   void flush(Time now);
   bool admit_push(Rank target);
-  bool renew_window(std::size_t link);
+  bool renew_window(std::size_t link, std::uint64_t sample);
   bool next_arrivals();
   void unpull();
   void set_revision(Revision revision) { revision_ = revision; }

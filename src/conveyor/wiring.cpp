@@ -101,7 +101,7 @@ bool Wiring::is_remote(Rank peer) const {
 }
 
 LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
-  LinkSet set{.pool = pools_[hop]};
+  LinkSet set{.pool = pools_[hop], .may_narrow = plan_.may_pack()};
   const auto remote_count =
       static_cast<int>(std::ranges::count_if(peers, std::bind_front(&Wiring::is_remote, this)));
   std::size_t credit_bytes = 0;

@@ -19,6 +19,9 @@ constexpr std::size_t round_up(std::size_t bytes, std::size_t unit) {
   return (bytes + unit - 1) / unit * unit;
 }
 
+/// Where a target widens narrow records. It should stay in the first-level cache.
+inline constexpr std::size_t widening_buffer_bytes = 2 * page_bytes;
+
 /// See porter/stage.hpp.
 inline constexpr std::size_t stage_bytes = 1280;
 

@@ -20,10 +20,13 @@ namespace relay {
 /// the header's news.
 struct FrameHeader {
   static constexpr std::size_t max_blocks = 8;
+  static constexpr std::uint32_t epoch_mask = (1 << 24) - 1;
 
   std::uint64_t payload_checksum = 0;
-  /// The low bits of the epoch and the size of its items.
-  std::uint32_t epoch = 0;
+  /// Its low bits.
+  std::uint32_t epoch : 24 = 0;
+  /// A bit for each block that is narrow. Its constant comes last, however the rest is laid out.
+  std::uint32_t narrow : 8 = 0;
   std::uint32_t item_bytes = 0;
   /// How many more blocks may be sent the other way.
   std::uint32_t credit = 0;

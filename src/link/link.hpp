@@ -9,6 +9,7 @@
 
 #include "os/clock.hpp"
 #include "relay/base/rank.hpp"
+#include "relay/base/window.hpp"
 
 namespace relay {
 
@@ -22,12 +23,34 @@ struct LinkId {
   auto operator<=>(const LinkId&) const = default;
 };
 
+/// Of a block: wide, or narrow as relay/base/window.hpp describes.
+struct Form {
+  bool is_narrow = false;
+  /// The second word that a narrow block's records leave out.
+  std::uint64_t constant = 0;
+
+  bool operator==(const Form&) const = default;
+  /// How many records a block has room for beyond those that it offers.
+  std::size_t spare_records() const { return is_narrow ? detail::escape_extra_records : 0; }
+};
+
 /// What a link carries during one epoch.
 struct Cargo {
   std::uint64_t epoch = 0;
   std::size_t item_bytes = 0;
   /// An item and its tag.
   std::size_t record_bytes = 0;
+
+  /// Whether blocks of this size may be narrow.
+  bool can_narrow(std::size_t block_bytes) const {
+    constexpr std::size_t smallest_block_bytes = 64;
+    return item_bytes == sizeof(detail::WordPair) && block_bytes >= smallest_block_bytes;
+  }
+  /// The sizes in a block of that form.
+  Cargo in(const Form& form) const {
+    const std::size_t left_out = form.is_narrow ? detail::word_bytes : 0;
+    return {epoch, item_bytes - left_out, record_bytes - left_out};
+  }
 };
 
 /// Why a block is being sent.
@@ -57,8 +80,8 @@ struct LinkTraffic {
   std::uint64_t wire_bytes = 0;
 };
 
-/// Every span holds whole records, and is followed by detail::window_slack_bytes that may be
-/// touched. A link with a fault gives only empty spans.
+/// Every span holds whole records of one form, and is followed by detail::window_slack_bytes that
+/// may be touched. A link with a fault gives only empty spans.
 class Link {
  public:
   Link() = default;
@@ -75,8 +98,12 @@ class Link {
   /// Room to fill in place, or none for now. Until the send() that must follow, the link may hold
   /// back what was sent before.
   virtual std::span<std::byte> reserve() = 0;
-  /// Sends the front of the room last reserved, and gives up the rest. With no bytes, it needs no
-  /// room, and only the reason counts.
+  /// For the blocks that this end begins from now on. A link need not heed it.
+  void prefer(const Form& form) { preferred_form_ = form; }
+  /// Of the room last reserved.
+  const Form& room_form() const { return room_form_; }
+  /// Sends the front of the room last reserved, or all of it and spare records, and gives up the
+  /// rest. With no bytes, it needs no room, and only the reason counts.
   virtual Holding send(std::size_t bytes, SendReason reason) = 0;
   /// Carries on with earlier sends. Returns whether they have all left this process.
   virtual bool drain() { return true; }
@@ -86,6 +113,8 @@ class Link {
   virtual bool is_pressing() { return true; }
   /// The oldest records not yet released, or none for now.
   virtual std::span<const std::byte> peek() = 0;
+  /// Of the records last peeked.
+  const Form& peeked_form() const { return peeked_form_; }
   /// Whether the peer had said, by the last peek(), that more is coming than has arrived.
   virtual bool has_more() const { return false; }
   /// Gives up the front of what was last peeked.
@@ -94,10 +123,15 @@ class Link {
   /// A costly look for a connection that has gone silent by itself, to be made now and then.
   virtual void examine(Duration /*patience*/) {}
 
+  /// For a reader who finds that the records make no sense.
+  void note_damage() { fault_ = LinkFault::damaged; }
   LinkFault fault() const { return fault_; }
   const LinkTraffic& traffic() const { return traffic_; }
 
  protected:
+  Form preferred_form_;
+  Form room_form_;
+  Form peeked_form_;
   LinkFault fault_ = LinkFault::none;
   LinkTraffic traffic_;
 };

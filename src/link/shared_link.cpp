@@ -1,9 +1,19 @@
 #include "link/shared_link.hpp"
 
 #include <algorithm>
+#include <new>
 #include <utility>
 
 namespace relay {
+
+/// At the front of each block, if the cargo can be narrowed. The store of written_records publishes
+/// it.
+struct SharedLink::BlockHeader {
+  std::uint64_t constant;
+  /// How many the block has when it is full. The last send may add the spare ones.
+  std::atomic<std::uint32_t> records;
+  bool is_narrow;
+};
 
 SharedLink::SharedLink(const End& self, const End& peer,
                        std::shared_ptr<const Doorbell> peers_doorbell, const Settings& settings)
@@ -22,7 +32,7 @@ SharedLink::~SharedLink() {
 /// Both ends start again at the front of the block that they are in.
 void SharedLink::begin(const Cargo& cargo) {
   cargo_ = cargo;
-  block_records_ = settings_.block_bytes / cargo.record_bytes;
+  has_block_headers_ = cargo.can_narrow(settings_.block_bytes);
   has_announced_cargo_ = false;
   out_.records_in_block = 0;
   in_.records_in_block = 0;
@@ -36,8 +46,36 @@ std::span<std::byte> SharedLink::reserve() {
     press_peer();
     if (!take_block()) return {};
   }
-  return {out_.block + out_.records_in_block * cargo_.record_bytes,
-          (block_records_ - out_.records_in_block) * cargo_.record_bytes};
+  if (out_.records_in_block == 0) {
+    write_block_header();
+    room_form_ = read_block_header(out_);
+  }
+  return {out_.first_record + out_.records_in_block * out_.record_bytes,
+          (out_.block_records - out_.records_in_block) * out_.record_bytes};
+}
+
+void SharedLink::write_block_header() {
+  if (!has_block_headers_) return;
+  const Form& form = preferred_form_;
+  const std::size_t records =
+      (settings_.block_bytes - sizeof(BlockHeader)) / cargo_.in(form).record_bytes;
+  new (out_.block) BlockHeader{
+      form.constant, static_cast<std::uint32_t>(records - form.spare_records()), form.is_narrow};
+}
+
+Form SharedLink::read_block_header(Cursor& cursor) const {
+  if (!has_block_headers_) {
+    cursor.first_record = cursor.block;
+    cursor.record_bytes = cargo_.record_bytes;
+    cursor.block_records = settings_.block_bytes / cargo_.record_bytes;
+    return {};
+  }
+  const auto& header = *reinterpret_cast<const BlockHeader*>(cursor.block);
+  const Form form{header.is_narrow, header.constant};
+  cursor.first_record = cursor.block + sizeof header;
+  cursor.record_bytes = cargo_.in(form).record_bytes;
+  cursor.block_records = header.records.load(std::memory_order_relaxed);
+  return form;
 }
 
 bool SharedLink::take_block() {
@@ -67,7 +105,12 @@ Holding SharedLink::send(std::size_t bytes, SendReason reason) {
     queue.item_bytes.store(cargo_.item_bytes, std::memory_order_relaxed);
   }
   const std::uint64_t blocks_before = out_.blocks;
-  if (move_on(out_, bytes)) out_.pool->prefetch_for_writer(out_.place, out_.blocks);
+  if (const std::size_t records = out_.records_in_block + bytes / out_.record_bytes;
+      records > out_.block_records) {
+    reinterpret_cast<BlockHeader*>(out_.block)
+        ->records.store(static_cast<std::uint32_t>(records), std::memory_order_relaxed);
+  }
+  if (bytes > 0 && move_on(out_, bytes)) out_.pool->prefetch_for_writer(out_.place, out_.blocks);
   // These pair with the loads in look_for_records(): a reader that sees the end of a stream sees
   // all its records. The second also orders them before the look at the peer's flag and doorbell.
   queue.written_records.store(out_.records, std::memory_order_release);
@@ -100,9 +143,10 @@ std::span<const std::byte> SharedLink::peek() {
   if (written_records_ == in_.records) look_for_records();
   if (written_records_ == in_.records) return {};
   if (in_.block == nullptr) in_.block = in_.pool->memory_of(in_.place, in_.blocks);
+  peeked_form_ = read_block_header(in_);
   const auto records = std::min<std::uint64_t>(written_records_ - in_.records,
-                                               block_records_ - in_.records_in_block);
-  return {in_.block + in_.records_in_block * cargo_.record_bytes, records * cargo_.record_bytes};
+                                               in_.block_records - in_.records_in_block);
+  return {in_.first_record + in_.records_in_block * in_.record_bytes, records * in_.record_bytes};
 }
 
 void SharedLink::release(std::size_t bytes) {
@@ -110,10 +154,10 @@ void SharedLink::release(std::size_t bytes) {
 }
 
 bool SharedLink::move_on(Cursor& cursor, std::size_t bytes) const {
-  const std::size_t records = bytes / cargo_.record_bytes;
+  const std::size_t records = bytes / cursor.record_bytes;
   cursor.records += records;
   cursor.records_in_block += records;
-  if (cursor.records_in_block < block_records_) return false;
+  if (cursor.records_in_block < cursor.block_records) return false;
   ++cursor.blocks;
   cursor.block = nullptr;
   cursor.records_in_block = 0;

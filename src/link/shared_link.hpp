@@ -50,9 +50,17 @@ class SharedLink final : public Link {
     /// Null between two blocks.
     std::byte* block = nullptr;
     std::size_t records_in_block = 0;
+    // Of that block.
+    std::byte* first_record = nullptr;
+    std::size_t record_bytes = 1;
+    std::size_t block_records = 0;
   };
+  struct BlockHeader;
 
   bool take_block();
+  void write_block_header();
+  /// Sets the cursor up for its block, and returns the block's form.
+  Form read_block_header(Cursor& cursor) const;
   /// Returns whether it has come to the end of a block.
   bool move_on(Cursor& cursor, std::size_t bytes) const;
   void press_peer();
@@ -63,7 +71,7 @@ class SharedLink final : public Link {
   Cursor out_;
   Cursor in_;
   Cargo cargo_;
-  std::size_t block_records_ = 0;
+  bool has_block_headers_ = false;
 
   bool has_announced_cargo_ = false;
   /// It counts among the streams of the peer's pool.

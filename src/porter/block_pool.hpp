@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "link/frame.hpp"
+#include "link/link.hpp"
 #include "link/packing.hpp"
 #include "os/mapping.hpp"
 
@@ -22,6 +23,7 @@ struct Block {
   Block* next = nullptr;
   /// What it holds, as records, or sorted, packed or both.
   std::span<std::byte> payload;
+  Form form;
   bool is_packed = false;
   bool is_sorted = false;
   /// Of a block that is to be sent.

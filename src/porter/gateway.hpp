@@ -102,6 +102,8 @@ struct LinkSet {
   /// What the others write into.
   std::shared_ptr<SharedPool> pool;
   std::vector<std::unique_ptr<Link>> links;
+  /// About what this end sends. It reads narrow blocks either way.
+  bool may_narrow = false;
 };
 
 }  // namespace relay

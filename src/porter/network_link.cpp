@@ -33,6 +33,19 @@ bool has_one_byte_tags(const Cargo& cargo) {
   return cargo.item_bytes > 0 && cargo.record_bytes == cargo.item_bytes + 1;
 }
 
+std::size_t constant_bytes(const Form& form) {
+  return form.is_narrow ? sizeof form.constant : 0;
+}
+
+/// Moves a narrow block's constant from its payload to its form. False if nothing else is there.
+bool take_constant(Block& block) {
+  const std::size_t bytes = constant_bytes(block.form);
+  if (block.payload.size() <= bytes) return false;
+  std::memcpy(&block.form.constant, block.payload.last(bytes).data(), bytes);
+  block.payload = block.payload.first(block.payload.size() - bytes);
+  return true;
+}
+
 }  // namespace
 
 NetworkLink::NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream,
@@ -52,18 +65,27 @@ std::span<std::byte> NetworkLink::reserve() {
   if (tail_ == nullptr) return {};
   // A part-filled block that is still waiting for credit goes on filling.
   is_tail_due_ = false;
-  const std::size_t filled_bytes = tail_->payload.size();
-  const std::size_t records = (gateway_.sizes().block_bytes - filled_bytes) / cargo_.record_bytes;
-  return tail_->memory.subspan(Block::records_offset + filled_bytes, records * cargo_.record_bytes);
+  if (tail_->payload.empty()) {
+    tail_->form = cargo_.can_narrow(gateway_.sizes().block_bytes) ? preferred_form_ : Form{};
+  }
+  room_form_ = tail_->form;
+  return tail_->memory.subspan(Block::records_offset + tail_->payload.size(),
+                               records_left_in_tail() * cargo_.in(room_form_).record_bytes);
+}
+
+std::size_t NetworkLink::records_left_in_tail() const {
+  const Form& form = tail_->form;
+  const std::size_t taken_bytes = tail_->payload.size() + constant_bytes(form);
+  const std::size_t records =
+      (gateway_.sizes().block_bytes - taken_bytes) / cargo_.in(form).record_bytes;
+  return records - std::min(records, form.spare_records());
 }
 
 Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
   has_more_ = reason != SendReason::last;
   if (bytes > 0) {
     tail_->payload = {tail_->payload.data(), tail_->payload.size() + bytes};
-    if (tail_->payload.size() + cargo_.record_bytes > gateway_.sizes().block_bytes) {
-      chain_.push(close_tail());
-    }
+    if (records_left_in_tail() == 0) chain_.push(close_tail());
   }
   if (reason == SendReason::full && blocks_held_back() < gateway_.sizes().burst) {
     return blocks_held_back() == 1 ? Holding::begun : Holding::continued;
@@ -78,20 +100,24 @@ Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
 /// Now, while the block is still in the cache.
 Block& NetworkLink::close_tail() {
   Block& block = *std::exchange(tail_, nullptr);
-  const auto runs = has_one_byte_tags(cargo_) && gateway_.should_sort()
-                        ? RunWriter::sort(block.payload, cargo_.item_bytes)
+  const Cargo cargo = cargo_.in(block.form);
+  const auto runs = has_one_byte_tags(cargo) && gateway_.should_sort()
+                        ? RunWriter::sort(block.payload, cargo.item_bytes)
                         : std::nullopt;
   block.is_sorted = runs.has_value();
   if (runs) block.payload = runs->items();
 
   const std::span buffer{block.payload.data() - packing_headroom_bytes,
                          packing_headroom_bytes + block.payload.size()};
-  const std::size_t row_bytes = runs ? cargo_.item_bytes : cargo_.record_bytes;
+  const std::size_t row_bytes = runs ? cargo.item_bytes : cargo.record_bytes;
   const auto packed_bytes = gateway_.may_pack() ? pack(buffer, row_bytes) : std::nullopt;
   block.is_packed = packed_bytes.has_value();
   if (packed_bytes) block.payload = buffer.first(*packed_bytes);
 
   if (runs) block.payload = runs->put_table_before(block.payload);
+  std::memcpy(block.payload.data() + block.payload.size(), &block.form.constant,
+              constant_bytes(block.form));
+  block.payload = {block.payload.data(), block.payload.size() + constant_bytes(block.form)};
   block.checksum = sequences_.sending.checksum_of_block(block.payload);
   return block;
 }
@@ -135,7 +161,7 @@ void NetworkLink::transmit(int blocks) {
 }
 
 void NetworkLink::append_frame(int blocks) {
-  FrameHeader header{.epoch = static_cast<std::uint32_t>(cargo_.epoch),
+  FrameHeader header{.epoch = static_cast<std::uint32_t>(cargo_.epoch) & FrameHeader::epoch_mask,
                      .item_bytes = static_cast<std::uint32_t>(cargo_.item_bytes),
                      .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
                      .lost_blocks = std::exchange(untold_losses_, 0)};
@@ -147,6 +173,7 @@ void NetworkLink::append_frame(int blocks) {
   for (int index = 0; index < blocks; ++index) {
     Block& block = next_due_block();
     leaving_.push(block);
+    header.narrow |= (block.form.is_narrow ? 1 : 0) << index;
     header.packed |= (block.is_packed ? 1 : 0) << index;
     header.sorted |= (block.is_sorted ? 1 : 0) << index;
     checksums[index] = block.checksum;
@@ -245,42 +272,47 @@ std::span<const std::byte> NetworkLink::peek() {
 
 void NetworkLink::open_next_block() {
   const Block& block = arrived_.front();
-  const auto epoch = static_cast<std::uint32_t>(cargo_.epoch);
-  if (block.epoch == epoch + 1) return;
-  if (block.epoch != epoch) return note_fault(LinkFault::damaged);
+  const std::uint64_t epochs_ahead = (block.epoch - cargo_.epoch) & FrameHeader::epoch_mask;
+  if (epochs_ahead == 1) return;
+  if (epochs_ahead != 0) return note_fault(LinkFault::damaged);
   if (block.item_bytes != cargo_.item_bytes) return note_fault(LinkFault::mismatched);
+  if (block.form.is_narrow && !cargo_.can_narrow(gateway_.sizes().block_bytes)) {
+    return note_fault(LinkFault::damaged);
+  }
 
+  peeked_form_ = block.form;
+  const Cargo cargo = cargo_.in(block.form);
   if (block.is_sorted) {
-    records_ = restore_sorted(block);
+    records_ = restore_sorted(block, cargo);
     if (records_.empty()) note_fault(LinkFault::damaged);
     return;
   }
   if (!block.is_packed) {
-    if (block.payload.size() % cargo_.record_bytes != 0) return note_fault(LinkFault::damaged);
+    if (block.payload.size() % cargo.record_bytes != 0) return note_fault(LinkFault::damaged);
     records_ = block.payload;
     return;
   }
   if (!unpacker_) {
-    unpacker_ = Unpacker::open(block.payload, cargo_.record_bytes,
-                               gateway_.sizes().block_bytes / cargo_.record_bytes);
+    unpacker_ = Unpacker::open(block.payload, cargo.record_bytes,
+                               gateway_.sizes().block_bytes / cargo.record_bytes);
     if (!unpacker_) return note_fault(LinkFault::damaged);
   }
   records_ = unpacker_->unpack(block.memory.data());
 }
 
-std::span<const std::byte> NetworkLink::restore_sorted(const Block& block) {
+std::span<const std::byte> NetworkLink::restore_sorted(const Block& block, const Cargo& cargo) {
   RunReader runs;
-  const std::size_t max_records = gateway_.sizes().block_bytes / cargo_.record_bytes;
-  if (!has_one_byte_tags(cargo_) || !runs.open(block.payload, max_records)) return {};
+  const std::size_t max_records = gateway_.sizes().block_bytes / cargo.record_bytes;
+  if (!has_one_byte_tags(cargo) || !runs.open(block.payload, max_records)) return {};
   std::span<const std::byte> items = runs.items();
   if (block.is_packed) {
     // The block has room for all of them at once, with a byte to spare for each.
-    auto unpacker = Unpacker::open(items, cargo_.item_bytes, runs.count());
+    auto unpacker = Unpacker::open(items, cargo.item_bytes, runs.count());
     if (!unpacker) return {};
     items = unpacker->unpack(block.memory.data() + runs.count());
   }
-  if (items.size() != runs.count() * cargo_.item_bytes) return {};
-  return runs.restore(items.data(), cargo_.item_bytes, block.memory.data());
+  if (items.size() != runs.count() * cargo.item_bytes) return {};
+  return runs.restore(items.data(), cargo.item_bytes, block.memory.data());
 }
 
 void NetworkLink::release(std::size_t bytes) {
@@ -331,6 +363,7 @@ bool NetworkLink::accept_header() {
     Block& block = gateway_.inbox().take();
     block.epoch = header_.epoch;
     block.item_bytes = header_.item_bytes;
+    block.form = {.is_narrow = (header_.narrow >> index & 1) != 0};
     block.is_packed = (header_.packed >> index & 1) != 0;
     block.is_sorted = (header_.sorted >> index & 1) != 0;
     // Anything but plain records goes to the back, and becomes records at the front.
@@ -362,7 +395,11 @@ void NetworkLink::accept_frame() {
   if (!sequences_.receiving.check_payload(header_, std::span{payload}.first(header_.blocks))) {
     return note_fault(LinkFault::damaged);
   }
-  while (!arriving_.empty()) arrived_.push(arriving_.pop());
+  while (!arriving_.empty()) {
+    Block& whole = arriving_.pop();
+    arrived_.push(whole);
+    if (!take_constant(whole)) return note_fault(LinkFault::damaged);
+  }
   has_news_of_stream_ |= peer_has_more_ != (header_.has_more != 0);
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;

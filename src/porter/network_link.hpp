@@ -53,6 +53,8 @@ class NetworkLink final : public Link {
   void transmit(int blocks);
   void append_frame(int blocks);
   Block& next_due_block();
+  /// Without the spare ones.
+  std::size_t records_left_in_tail() const;
   Block& close_tail();
   bool is_writing() const { return !unwritten_.empty(); }
   void continue_writing();
@@ -74,7 +76,7 @@ class NetworkLink final : public Link {
   bool read_parts();
   void open_next_block();
   /// Returns nothing if it is malformed.
-  std::span<const std::byte> restore_sorted(const Block& block);
+  std::span<const std::byte> restore_sorted(const Block& block, const Cargo& cargo);
   void note_fault(LinkFault fault);
 
   Gateway& gateway_;

@@ -1,6 +1,9 @@
 #include "porter/porter.hpp"
 
 #include <algorithm>
+#include <cstring>
+
+#include "link/footprint.hpp"
 
 namespace relay {
 namespace {
@@ -27,18 +30,19 @@ Porter::Porter(HopRoutes routes, LinkSet links, int crowding)
       links_(std::move(links.links)),
       crowding_(crowding),
       patience_(crowding),
+      may_narrow_(links.may_narrow),
       windows_(links_.size()),
       outgoing_(links_.size()),
       loads_(links_.size()),
-      more_until_(links_.size()) {
+      more_until_(links_.size()),
+      widening_buffer_(routes_.senders.empty() ? 0 : widening_buffer_bytes) {
   for (const auto& link : links_) {
     stages_.push_back(link->outlasts_the_cache() ? std::make_unique<Stage>() : nullptr);
   }
 }
 
 void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
-  taken_in_earlier_epochs_ = taken();
-  sent_bytes_ = 0;
+  sent_items_ = taken();
   // A peer that began earlier may have pressed already.
   is_reading_ = true;
   cargo_ = {epoch, item_bytes, item_bytes + routes_.tag_bytes};
@@ -56,17 +60,25 @@ void Porter::set_time(Time now) {
   if (gateway_) gateway_->set_time(now);
 }
 
-bool Porter::renew_window(std::size_t link) {
+bool Porter::renew_window(std::size_t link, std::uint64_t sample) {
   if (refill_window(link)) return true;
   if (outgoing_[link].window_start != nullptr) send_window(link, SendReason::full);
+  links_[link]->prefer(chooser_.form());
   const std::span<std::byte> room = links_[link]->reserve();
   loads_[link].is_full = room.empty();
   if (room.empty()) return false;
+  if (may_narrow_ && cargo_.item_bytes == sizeof(detail::WordPair)) chooser_.note_sample(sample);
+
+  const Form& form = links_[link]->room_form();
+  const std::size_t record_bytes = cargo_.in(form).record_bytes;
   outgoing_[link].window_start = room.data();
-  windows_[link] = {room.data(), room.data() + room.size()};
-  if (stages_[link] && Stage::suits(room.size(), cargo_.record_bytes)) {
+  windows_[link] = {.next = room.data(),
+                    .end = room.data() + room.size(),
+                    .constant = form.constant,
+                    .is_narrow = form.is_narrow};
+  if (stages_[link] && Stage::suits(room.size(), record_bytes)) {
     outgoing_[link].stage = stages_[link].get();
-    windows_[link] = stages_[link]->open(room, cargo_.record_bytes);
+    move_window(link, stages_[link]->open(room, record_bytes));
   }
   ++open_windows_;
   is_flushed_ = false;
@@ -148,16 +160,16 @@ Time Porter::send_overdue_windows() {
 }
 
 std::uint64_t Porter::taken() const {
-  std::uint64_t bytes = sent_bytes_;
+  std::uint64_t items = sent_items_;
   if (open_windows_ > 0) {
-    for (std::size_t link = 0; link < links_.size(); ++link) bytes += filled_bytes(link);
+    for (std::size_t link = 0; link < links_.size(); ++link) items += filled_items(link);
   }
-  return taken_in_earlier_epochs_ + bytes / cargo_.record_bytes;
+  return items;
 }
 
 std::uint64_t Porter::activity() const {
-  // Sent bytes count too, since a window that leaves for this very process rings no doorbell.
-  return passed_on_ + sent_bytes_ + (gateway_ ? gateway_->activity() : 0);
+  // Sent items count too, since a window that leaves for this very process rings no doorbell.
+  return passed_on_ + sent_items_ + (gateway_ ? gateway_->activity() : 0);
 }
 
 void Porter::forward_to(Porter& next) {
@@ -174,36 +186,45 @@ void Porter::forward_to(Porter& next) {
 
 bool Porter::next_arrivals(detail::PullState& pull) {
   release_arrivals(pull);
-  if (!is_time_to_read()) return false;
+  const std::span<const std::byte> records = widened_.empty() ? find_arrivals() : widened_;
+  if (records.empty()) return false;
+  const std::vector<Rank>& senders = routes_.senders[reading_link_];
+  pulled_in_turn_bytes_ += records.size();
+  arrivals_start_ = records.data();
+  pull = {.next = records.data(),
+          .end = records.data() + records.size(),
+          .senders = senders.data(),
+          .record_bytes = cargo_.record_bytes,
+          .tag_mask = static_cast<detail::Tag>(senders.size() - 1)};
+  return true;
+}
+
+std::span<const std::byte> Porter::find_arrivals() {
+  if (!is_time_to_read()) return {};
   if (pulled_in_turn_bytes_ < turn_pulling_bytes * links_.size()) {
     for (std::size_t visited = 0; visited < links_.size(); ++visited) {
-      reading_link_ = link_after(reading_link_);
+      if (!std::exchange(keeps_its_turn_, false)) reading_link_ = link_after(reading_link_);
       const std::span<const std::byte> records = peek(reading_link_);
       if (records.empty()) continue;
-      const std::vector<Rank>& senders = routes_.senders[reading_link_];
       read_ahead(records);
-      pulled_in_turn_bytes_ += records.size();
-      arrivals_start_ = records.data();
-      pull = {.next = records.data(),
-              .end = records.data() + records.size(),
-              .senders = senders.data(),
-              .record_bytes = cargo_.record_bytes,
-              .tag_mask = static_cast<detail::Tag>(senders.size() - 1)};
-      return true;
+      return links_[reading_link_]->peeked_form().is_narrow ? widen(records) : records;
     }
     is_reading_ = false;
   }
   pulled_in_turn_bytes_ = 0;
-  return false;
+  return {};
 }
 
 void Porter::release_arrivals(detail::PullState& pull) {
-  if (const std::size_t records = pulled_from(pull); records > 0) {
-    links_[reading_link_]->release(records * cargo_.record_bytes);
-    passed_on_ += records;
+  const std::size_t records = pulled_from(pull);
+  passed_on_ += records;
+  if (!widened_.empty()) {
+    widened_ = widened_.subspan(records * cargo_.record_bytes);
+  } else if (arrivals_start_ != nullptr) {
+    if (records > 0) links_[reading_link_]->release(records * cargo_.record_bytes);
+    // An item that was put back must be the next one pulled.
+    keeps_its_turn_ = pull.next != pull.end;
   }
-  // An item that was put back must be the next one pulled, so its link keeps the turn.
-  if (pull.next != pull.end) reading_link_ = (reading_link_ + links_.size() - 1) % links_.size();
   arrivals_start_ = pull.next = pull.end = nullptr;
 }
 
@@ -217,7 +238,8 @@ Time Porter::expects_more_until() const {
 
 bool Porter::has_arrivals() {
   has_peeked_ = true;
-  return std::ranges::any_of(links_, [](const auto& link) { return !link->peek().empty(); });
+  return !widened_.empty() ||
+         std::ranges::any_of(links_, [](const auto& link) { return !link->peek().empty(); });
 }
 
 bool Porter::holds_items() {
@@ -271,19 +293,34 @@ std::size_t Porter::filled_bytes(std::size_t link) const {
   return static_cast<std::size_t>(windows_[link].next - outgoing_[link].window_start);
 }
 
+std::size_t Porter::filled_items(std::size_t link) const {
+  const std::size_t bytes = filled_bytes(link);
+  if (bytes == 0) return 0;
+  const detail::WriteWindow& window = windows_[link];
+  const std::size_t records = bytes / cargo_.in({window.is_narrow}).record_bytes;
+  return records - window.escapes * detail::escape_extra_records;
+}
+
+void Porter::move_window(std::size_t link, const detail::WriteWindow& room) {
+  windows_[link].next = room.next;
+  windows_[link].end = room.end;
+}
+
 bool Porter::refill_window(std::size_t link) {
   if (outgoing_[link].stage == nullptr) return false;
-  windows_[link] = outgoing_[link].stage->refill(windows_[link]);
+  move_window(link, outgoing_[link].stage->refill(windows_[link]));
   return windows_[link].next != windows_[link].end;
 }
 
 void Porter::send_window(std::size_t link, SendReason reason) {
   const std::size_t bytes = filled_bytes(link);
+  const std::size_t items = filled_items(link);
+  chooser_.note_window(links_[link]->room_form(), items, windows_[link].escapes);
   if (Stage* const stage = outgoing_[link].stage) stage->close(windows_[link].next);
   if (outgoing_[link].window_start != nullptr) --open_windows_;
   const Holding holding = links_[link]->send(bytes, reason);
   sent_in_turn_bytes_ += bytes;
-  sent_bytes_ += bytes;
+  sent_items_ += items;
   loads_[link].sent_bytes += bytes;
   windows_[link] = {};
   const Time held_since = holding == Holding::nothing ? never
@@ -292,13 +329,47 @@ void Porter::send_window(std::size_t link, SendReason reason) {
   outgoing_[link] = {.held_since = held_since, .has_promised_more = reason != SendReason::last};
 }
 
+NarrowReader Porter::read_narrow(std::size_t link, std::span<const std::byte> records) const {
+  const Form& form = links_[link]->peeked_form();
+  return {records, cargo_.in(form).record_bytes, form.constant};
+}
+
+Porter::Moved Porter::finish_reading(std::size_t link, std::span<const std::byte> records,
+                                     const NarrowReader& reader) {
+  if (reader.is_cut_short()) links_[link]->note_damage();
+  const auto bytes = static_cast<std::size_t>(reader.next() - records.data());
+  const std::size_t count = bytes / (cargo_.record_bytes - detail::word_bytes);
+  return {bytes, count - reader.escapes() * detail::escape_extra_records};
+}
+
+std::span<const std::byte> Porter::widen(std::span<const std::byte> records) {
+  const std::size_t wide_bytes = cargo_.record_bytes;
+  std::byte* wide = widening_buffer_.data();
+  const std::byte* const last =
+      wide + widening_buffer_.size() - sizeof(detail::WordPair) - detail::window_slack_bytes;
+  NarrowReader reader = read_narrow(reading_link_, records);
+  reader.read_while([&](detail::WordPair item, detail::Tag tag) {
+    if (wide > last) return false;
+    std::memcpy(wide, &item, sizeof item);
+    std::memcpy(wide + sizeof item, &tag, sizeof tag);
+    wide += wide_bytes;
+    return true;
+  });
+  const Moved moved = finish_reading(reading_link_, records, NarrowReader{reader});
+  if (moved.bytes > 0) links_[reading_link_]->release(moved.bytes);
+  keeps_its_turn_ = moved.bytes < records.size();
+  widened_ = {widening_buffer_.data(), moved.items * wide_bytes};
+  return widened_;
+}
+
 template <std::size_t ItemBytes>
-std::size_t Porter::sort_onto(Porter& next, std::span<const std::byte> records,
-                              std::span<const detail::Turn> turns) const {
+Porter::Moved Porter::sort_onto(Porter& next, std::size_t link,
+                                std::span<const std::byte> records) const {
   // In locals, because the compiler must assume that every byte written could change a member.
   const std::size_t item_bytes = ItemBytes != 0 ? ItemBytes : cargo_.item_bytes;
   const std::size_t in_bytes = cargo_.record_bytes;
   const std::size_t out_bytes = next.record_bytes();
+  const std::span<const detail::Turn> turns = routes_.turns[link];
   const auto tag_mask = static_cast<detail::Tag>(turns.size() - 1);
   detail::WriteWindow* const windows = next.windows();
 
@@ -307,25 +378,47 @@ std::size_t Porter::sort_onto(Porter& next, std::span<const std::byte> records,
     __builtin_prefetch(record + detail::read_ahead_bytes);
     const detail::Turn turn = turns[detail::read_tag(record, item_bytes, tag_mask)];
     detail::WriteWindow& window = windows[turn.link];
-    if (window.next == window.end && !next.renew_window(turn.link)) [[unlikely]] {
-      break;
+    if (window.next == window.end) [[unlikely]] {
+      if (!next.renew_window(turn.link, detail::sample_of(record, item_bytes))) break;
     }
-    detail::write_record(window, record, item_bytes, turn.tag, out_bytes);
+    detail::write_item(window, record, item_bytes, turn.tag, out_bytes);
   }
-  return static_cast<std::size_t>(record - records.data());
+  const auto bytes = static_cast<std::size_t>(record - records.data());
+  return {bytes, bytes / in_bytes};
+}
+
+Porter::Moved Porter::sort_narrow_onto(Porter& next, std::size_t link,
+                                       std::span<const std::byte> records) {
+  const std::size_t out_bytes = next.record_bytes();
+  const std::span<const detail::Turn> turns = routes_.turns[link];
+  const auto tag_mask = static_cast<detail::Tag>(turns.size() - 1);
+  detail::WriteWindow* const windows = next.windows();
+
+  NarrowReader reader = read_narrow(link, records);
+  reader.read_while([&](detail::WordPair item, detail::Tag tag) __attribute__((always_inline)) {
+    const detail::Turn turn = turns[tag & tag_mask];
+    detail::WriteWindow& window = windows[turn.link];
+    if (window.next == window.end) [[unlikely]] {
+      if (!next.renew_window(turn.link, item.second)) return false;
+    }
+    detail::write_item(window, &item, sizeof item, turn.tag, out_bytes);
+    return true;
+  });
+  return finish_reading(link, records, NarrowReader{reader});
 }
 
 bool Porter::forward_link(std::size_t link, Porter& next) {
   const auto sort = [&](std::span<const std::byte> records) {
+    if (links_[link]->peeked_form().is_narrow) return sort_narrow_onto(next, link, records);
     switch (cargo_.item_bytes) {
       case 8:
-        return sort_onto<8>(next, records, routes_.turns[link]);
+        return sort_onto<8>(next, link, records);
       case 16:
-        return sort_onto<16>(next, records, routes_.turns[link]);
+        return sort_onto<16>(next, link, records);
       case 32:
-        return sort_onto<32>(next, records, routes_.turns[link]);
+        return sort_onto<32>(next, link, records);
       default:
-        return sort_onto<0>(next, records, routes_.turns[link]);
+        return sort_onto<0>(next, link, records);
     }
   };
 
@@ -334,11 +427,11 @@ bool Porter::forward_link(std::size_t link, Porter& next) {
   for (auto records = peek(link); !records.empty(); records = peek(link)) {
     const bool has_its_turn = moved_bytes < turn_forwarding_bytes;
     if (has_its_turn) read_ahead(records);
-    const std::size_t moved = has_its_turn ? sort(records) : 0;
-    if (moved > 0) links_[link]->release(moved);
-    passed_on_ += moved / cargo_.record_bytes;
-    moved_bytes += moved;
-    if (moved < records.size()) {
+    const Moved moved = has_its_turn ? sort(records) : Moved{};
+    if (moved.bytes > 0) links_[link]->release(moved.bytes);
+    passed_on_ += moved.items;
+    moved_bytes += moved.bytes;
+    if (moved.bytes < records.size()) {
       has_left_some_ = true;
       break;
     }

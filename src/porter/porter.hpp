@@ -11,6 +11,7 @@
 
 #include "link/link.hpp"
 #include "porter/gateway.hpp"
+#include "porter/narrowing.hpp"
 #include "porter/patience.hpp"
 #include "porter/stage.hpp"
 #include "relay/base/window.hpp"
@@ -43,8 +44,9 @@ class Porter {
 
   detail::WriteWindow* windows() { return windows_.data(); }
   std::size_t record_bytes() const { return cargo_.record_bytes; }
-  /// Sends what a window holds and opens a new one. Returns whether there is room now.
-  bool renew_window(std::size_t link);
+  /// Sends what a window holds and opens a new one. Returns whether there is room now. The
+  /// sample is detail::sample_of() the item that needs the room.
+  bool renew_window(std::size_t link, std::uint64_t sample);
   /// Whether so much has been written since the last flush() that the neighbours may be waiting for
   /// this process to read. On a shared core they have other things to do.
   bool has_had_its_turn() const;
@@ -102,7 +104,15 @@ class Porter {
     Stage* stage = nullptr;
   };
 
+  /// How far the front of some records was read.
+  struct Moved {
+    std::size_t bytes = 0;
+    std::size_t items = 0;
+  };
+
   std::size_t filled_bytes(std::size_t link) const;
+  std::size_t filled_items(std::size_t link) const;
+  void move_window(std::size_t link, const detail::WriteWindow& room);
   /// Moves on to the next window within the same room, if the link has a stage.
   bool refill_window(std::size_t link);
   void send_window(std::size_t link, SendReason reason);
@@ -113,10 +123,16 @@ class Porter {
   /// Also notes whether the peer has more.
   std::span<const std::byte> peek(std::size_t link);
   bool is_time_to_read();
-  /// Returns how many bytes it moved. ItemBytes is 0 for a size known only at run time.
+  std::span<const std::byte> find_arrivals();
+  /// Takes records from the link whose turn it is, and leaves them in widened_.
+  std::span<const std::byte> widen(std::span<const std::byte> records);
+  NarrowReader read_narrow(std::size_t link, std::span<const std::byte> records) const;
+  Moved finish_reading(std::size_t link, std::span<const std::byte> records,
+                       const NarrowReader& reader);
+  /// ItemBytes is 0 for a size known only at run time.
   template <std::size_t ItemBytes>
-  std::size_t sort_onto(Porter& next, std::span<const std::byte> records,
-                        std::span<const detail::Turn> turns) const;
+  Moved sort_onto(Porter& next, std::size_t link, std::span<const std::byte> records) const;
+  Moved sort_narrow_onto(Porter& next, std::size_t link, std::span<const std::byte> records);
   bool forward_link(std::size_t link, Porter& next);
   std::size_t link_after(std::size_t link) const {
     return link + 1 == links_.size() ? 0 : link + 1;
@@ -130,6 +146,8 @@ class Porter {
   Patience patience_;
   Time now_{};
   Cargo cargo_{.record_bytes = 1};
+  bool may_narrow_;
+  FormChooser chooser_;
 
   std::vector<detail::WriteWindow> windows_;
   std::vector<Outgoing> outgoing_;
@@ -144,11 +162,12 @@ class Porter {
   bool is_flushed_ = true;
   /// A link may hold back the end of a stream for the ends of others, until then.
   Time tails_due_ = never;
-  std::uint64_t taken_in_earlier_epochs_ = 0;
-  std::uint64_t sent_bytes_ = 0;
+  std::uint64_t sent_items_ = 0;
 
   /// The link whose turn it is to be read. Taking turns keeps any sender from starving.
   std::size_t reading_link_ = 0;
+  /// It has more of what was last peeked, and is to be pulled from again.
+  bool keeps_its_turn_ = false;
   /// Some link has pressed for it, and there may be more to pull.
   bool is_reading_ = false;
   /// By link: until when its peer is believed to have more.
@@ -160,6 +179,10 @@ class Porter {
   /// Since the last find_fault().
   bool has_peeked_ = false;
   const std::byte* arrivals_start_ = nullptr;
+  /// A pull reads only wide records. So on the last hop, narrow ones are widened into this buffer.
+  std::vector<std::byte> widening_buffer_;
+  /// Those in it that have not been given up. They came from reading_link_.
+  std::span<const std::byte> widened_;
   /// Since the last flush(). If the first pull after it could be refused, a nap might follow.
   std::size_t pulled_in_turn_bytes_ = 0;
   std::uint64_t passed_on_ = 0;

@@ -34,19 +34,39 @@ RELAY_INLINE relay_write_window* relay_window_to(const relay_push_state* push, i
   return window->next != window->end ? window : NULL;
 }
 
+/* Whether the item fits a narrow window without an escape. */
+RELAY_INLINE bool relay_fits(const relay_write_window* window, const void* item) {
+  uint64_t first, second;
+  __asm__("" : "+r"(item));
+  __builtin_memcpy(&first, item, 8);
+  __builtin_memcpy(&second, (const char*)item + 8, 8);
+  return second == window->constant && first != relay_escape_word;
+}
+
+RELAY_INLINE void relay_write_record(relay_write_window* window, const void* item, size_t bytes,
+                                     uint16_t tag, size_t record_bytes) {
+  char* const record = window->next;
+  window->next = record + record_bytes;
+  __builtin_prefetch(record + relay_write_ahead_bytes, 1);
+  relay_copy_words(record, item, bytes);
+  __builtin_memcpy(record + bytes, &tag, sizeof tag);
+}
+
 RELAY_INLINE int relay_convey_push(convey_t* conveyor, const void* item, int64_t pe) {
   if (__builtin_expect(conveyor != NULL && item != NULL, 1)) {
     const relay_push_state* const push = relay_windows_of(conveyor)->push;
     relay_write_window* const window = relay_window_to(push, pe);
     if (__builtin_expect(window != NULL, 1)) {
-      const size_t bytes = relay_windows_of(conveyor)->item_bytes;
       const uint16_t tag = push->turns[pe].tag;
-      char* const record = window->next;
-      window->next = record + push->record_bytes;
-      __builtin_prefetch(record + relay_write_ahead_bytes, 1);
-      relay_copy_words(record, item, bytes);
-      __builtin_memcpy(record + bytes, &tag, sizeof tag);
-      return convey_OK;
+      if (__builtin_expect(!window->is_narrow, 1)) {
+        const size_t bytes = relay_windows_of(conveyor)->item_bytes;
+        relay_write_record(window, item, bytes, tag, push->record_bytes);
+        return convey_OK;
+      }
+      if (relay_fits(window, item)) {
+        relay_write_record(window, item, 8, tag, push->record_bytes - 8);
+        return convey_OK;
+      }
     }
   }
   return convey_push(conveyor, item, pe);

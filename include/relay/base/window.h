@@ -6,7 +6,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-enum { relay_write_ahead_bytes = 320, relay_read_ahead_bytes = 1024 };
+enum { relay_write_ahead_bytes = 320, relay_read_ahead_bytes = 1024, relay_escape_word = 0x9e37 };
 
 typedef struct relay_turn {
   uint16_t link;
@@ -16,6 +16,9 @@ typedef struct relay_turn {
 typedef struct relay_write_window {
   char* next;
   char* end;
+  uint64_t constant;
+  uint32_t escapes;
+  uint8_t is_narrow;
 } relay_write_window;
 
 typedef struct relay_push_state {

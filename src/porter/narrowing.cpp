@@ -1,0 +1,38 @@
+#include "porter/narrowing.hpp"
+
+#include <algorithm>
+
+namespace relay {
+namespace {
+
+/// An escape costs what so many narrow items gain.
+constexpr std::int64_t escape_cost = 16;
+/// Narrowing ends when it has lost this much since it was at its best.
+constexpr std::int64_t tolerated_loss = 2048;
+/// What a change of form costs, there and back. A spell that gained less was a wrong guess.
+constexpr std::int64_t cost_of_a_spell = 256 << 10;
+constexpr int longest_streak = 4096;
+
+}  // namespace
+
+void FormChooser::note_sample(std::uint64_t word) {
+  if (is_narrow_) return;
+  streak_ = word == constant_ ? streak_ + 1 : 1;
+  constant_ = word;
+  if (streak_ < streak_needed_) return;
+  is_narrow_ = true;
+  streak_ = 0;
+  gain_ = greatest_gain_ = 0;
+}
+
+void FormChooser::note_window(const Form& form, std::size_t items, std::size_t escapes) {
+  if (!is_narrow_ || form != this->form()) return;
+  gain_ += static_cast<std::int64_t>(items) - escape_cost * static_cast<std::int64_t>(escapes);
+  greatest_gain_ = std::max(greatest_gain_, gain_);
+  if (greatest_gain_ - gain_ <= tolerated_loss) return;
+  is_narrow_ = false;
+  streak_needed_ = greatest_gain_ < cost_of_a_spell ? std::min(4 * streak_needed_, longest_streak)
+                                                    : shortest_streak;
+}
+
+}  // namespace relay
