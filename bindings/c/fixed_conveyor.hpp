@@ -41,9 +41,8 @@ class FixedConveyor : public ByteConveyor {
 
   // These two give up where they would have to make a call, so their caller needs no stack frame.
   bool push_at_once(Rank target, const void* item) {
-    return with_item_bytes([&](auto bytes) {
-      return is_constant(bytes) && has_room_for(target) && push(target, item, bytes);
-    });
+    return with_item_bytes(
+        [&](auto bytes) { return is_constant(bytes) && push_without_call(target, item, bytes); });
   }
 
   bool pull_at_once(void* item, Rank* from) {

@@ -16,7 +16,7 @@ RELAY_SAME_FIELD(Turn, relay_turn, tag);
 RELAY_SAME_FIELD(WriteWindow, relay_write_window, next);
 RELAY_SAME_FIELD(WriteWindow, relay_write_window, end);
 RELAY_SAME_FIELD(WriteWindow, relay_write_window, constant);
-RELAY_SAME_FIELD(WriteWindow, relay_write_window, is_narrow);
+RELAY_SAME_FIELD(WriteWindow, relay_write_window, narrow_end);
 RELAY_SAME_FIELD(PushState, relay_push_state, turns);
 RELAY_SAME_FIELD(PushState, relay_push_state, windows);
 RELAY_SAME_FIELD(PushState, relay_push_state, record_bytes);

@@ -58,10 +58,13 @@ class ConveyorBase {
     }
     const detail::Turn turn = push_.turns[index];
     detail::WriteWindow& window = push_.windows[turn.link];
-    if (window.next == window.end) [[unlikely]] {
-      if (!renew_window(window, detail::sample_of(item, item_bytes))) return false;
+    if (detail::try_write(window, item, item_bytes, turn.tag, push_.record_bytes)) [[likely]] {
+      return true;
     }
-    detail::write_item(window, item, item_bytes, turn.tag, push_.record_bytes);
+    if (item_bytes == sizeof(detail::WordPair))
+      return push_pair(turn.link, turn.tag, detail::read_pair(item));
+    if (!renew_window(turn.link)) return false;
+    detail::write_record(window, item, item_bytes, turn.tag, push_.record_bytes);
     return true;
   }
 
@@ -96,12 +99,15 @@ class ConveyorBase {
     return records;
   }
 
-  /// Whether push_item() would succeed without a call, and the same for pull_record().
-  bool has_room_for(Rank target) const {
+  /// As push_item(), but it gives up where that would make a call.
+  [[gnu::always_inline]] bool push_without_call(Rank target, const void* item,
+                                                std::size_t item_bytes) {
     if (static_cast<unsigned>(target) >= push_.targets) return false;
-    const detail::WriteWindow& window = push_.windows[push_.turns[target].link];
-    return window.next != window.end;
+    const detail::Turn turn = push_.turns[target];
+    return detail::try_write(push_.windows[turn.link], item, item_bytes, turn.tag,
+                             push_.record_bytes);
   }
+  /// Whether pull_record() would succeed without a call.
   bool has_arrival() const { return pull_.next != pull_.end; }
 
   /// Valid for the record pulled last.
@@ -128,7 +134,8 @@ class ConveyorBase {
 
   // The slow halves of push and pull, which run once a buffer.
   bool admit_push(Rank target);
-  bool renew_window(const detail::WriteWindow& window, std::uint64_t sample);
+  bool renew_window(std::size_t link);
+  bool push_pair(std::uint16_t link, detail::Tag tag, detail::WordPair item);
   bool next_arrivals();
 
   detail::PushState push_;

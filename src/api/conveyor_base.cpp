@@ -76,8 +76,12 @@ bool ConveyorBase::admit_push(Rank target) {
   return usable(station_).engine().admit_push(target);
 }
 
-bool ConveyorBase::renew_window(const detail::WriteWindow& window, std::uint64_t sample) {
-  return station_->engine().renew_window(static_cast<std::size_t>(&window - push_.windows), sample);
+bool ConveyorBase::renew_window(std::size_t link) {
+  return station_->engine().renew_window(link);
+}
+
+bool ConveyorBase::push_pair(std::uint16_t link, detail::Tag tag, detail::WordPair item) {
+  return station_->engine().push_pair({link, tag}, item);
 }
 
 bool ConveyorBase::next_arrivals() {

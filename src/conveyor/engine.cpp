@@ -129,12 +129,18 @@ bool Engine::admit_push(Rank target) {
   return true;
 }
 
-bool Engine::renew_window(std::size_t link, std::uint64_t sample) {
+bool Engine::renew_window(std::size_t link) {
   has_asked_for_room_ = true;
   if (porters_.front().has_had_its_turn()) return false;
-  if (!ledger_.is_halted() && porters_.front().renew_window(link, sample)) return true;
+  if (!ledger_.is_halted() && porters_.front().renew_window(link)) return true;
   ++refused_;
   return false;
+}
+
+bool Engine::push_pair(detail::Turn turn, detail::WordPair item) {
+  if (!porters_.front().has_room(turn.link) && !renew_window(turn.link)) return false;
+  porters_.front().write_pair(turn, item);
+  return true;
 }
 
 bool Engine::next_arrivals() {

@@ -36,7 +36,8 @@ class Engine {
   Status advance(bool no_more_pushes, Time now);
   void flush(Time now);
   bool admit_push(Rank target);
-  bool renew_window(std::size_t link, std::uint64_t sample);
+  bool renew_window(std::size_t link);
+  bool push_pair(detail::Turn turn, detail::WordPair item);
   bool next_arrivals();
   void unpull();
   void set_revision(Revision revision) { revision_ = revision; }

@@ -101,7 +101,9 @@ bool Wiring::is_remote(Rank peer) const {
 }
 
 LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
-  LinkSet set{.pool = pools_[hop], .may_narrow = plan_.may_pack()};
+  // With one hop on one node, widening the items costs more than was saved on their way.
+  const bool does_narrowing_pay = plan_.hops() > 1 || plan_.network_crossings() > 0;
+  LinkSet set{.pool = pools_[hop], .may_narrow = plan_.may_pack() && does_narrowing_pay};
   const auto remote_count =
       static_cast<int>(std::ranges::count_if(peers, std::bind_front(&Wiring::is_remote, this)));
   std::size_t credit_bytes = 0;

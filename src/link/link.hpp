@@ -23,15 +23,19 @@ struct LinkId {
   auto operator<=>(const LinkId&) const = default;
 };
 
-/// Of a block: wide, or narrow as relay/base/window.hpp describes.
+/// Of a block: wide, or narrow as porter/narrowing.hpp describes.
 struct Form {
+  /// What an escape takes beyond an item's one record.
+  static constexpr std::size_t escape_extra_records = 2;
+
   bool is_narrow = false;
   /// The second word that a narrow block's records leave out.
   std::uint64_t constant = 0;
 
   bool operator==(const Form&) const = default;
-  /// How many records a block has room for beyond those that it offers.
-  std::size_t spare_records() const { return is_narrow ? detail::escape_extra_records : 0; }
+  /// How many records a block has room for beyond those that it offers, so that an escape is
+  /// never split.
+  std::size_t spare_records() const { return is_narrow ? escape_extra_records : 0; }
 };
 
 /// What a link carries during one epoch.

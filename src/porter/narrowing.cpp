@@ -35,4 +35,11 @@ void FormChooser::note_window(const Form& form, std::size_t items, std::size_t e
                                                     : shortest_streak;
 }
 
+void write_escape(detail::WriteWindow& window, detail::WordPair item, detail::Tag tag,
+                  std::size_t record_bytes) {
+  for (const std::uint64_t word : {detail::escape_word, item.first, item.second}) {
+    detail::write_record(window, &word, sizeof word, tag, record_bytes);
+  }
+}
+
 }  // namespace relay

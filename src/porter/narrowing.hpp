@@ -1,5 +1,6 @@
-// When blocks should be narrow, and how they are read. relay/base/window.hpp has their layout, and
-// writes them.
+// Narrow blocks, for items of two words whose second is mostly the same. Such a block has that
+// constant once, and its records hold only a first word and a tag. Any other item takes an *escape*
+// of three records with its tag: detail::escape_word, its first word, and its second.
 //
 // Either form can carry any item. So the choice is only a guess about speed, which each porter
 // makes alone, and a block keeps the form that it began with until it is full.
@@ -38,6 +39,10 @@ class FormChooser {
   std::int64_t greatest_gain_ = 0;
 };
 
+/// The window must be narrow and have room. It may be overrun, into its block's spare records.
+void write_escape(detail::WriteWindow& window, detail::WordPair item, detail::Tag tag,
+                  std::size_t record_bytes);
+
 /// Reads the items of narrow records one by one.
 class NarrowReader {
  public:
@@ -57,7 +62,7 @@ class NarrowReader {
         if (!take(detail::WordPair{first, constant_}, tag)) return;
         continue;
       }
-      const std::size_t extra_bytes = detail::escape_extra_records * record_bytes_;
+      const std::size_t extra_bytes = Form::escape_extra_records * record_bytes_;
       is_cut_short_ = static_cast<std::size_t>(end_ - next_) <= extra_bytes;
       if (is_cut_short_) return;
       const detail::WordPair item{detail::read_word(next_ + record_bytes_),

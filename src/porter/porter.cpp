@@ -60,22 +60,19 @@ void Porter::set_time(Time now) {
   if (gateway_) gateway_->set_time(now);
 }
 
-bool Porter::renew_window(std::size_t link, std::uint64_t sample) {
+bool Porter::renew_window(std::size_t link) {
   if (refill_window(link)) return true;
   if (outgoing_[link].window_start != nullptr) send_window(link, SendReason::full);
   links_[link]->prefer(chooser_.form());
   const std::span<std::byte> room = links_[link]->reserve();
   loads_[link].is_full = room.empty();
   if (room.empty()) return false;
-  if (may_narrow_ && cargo_.item_bytes == sizeof(detail::WordPair)) chooser_.note_sample(sample);
 
   const Form& form = links_[link]->room_form();
   const std::size_t record_bytes = cargo_.in(form).record_bytes;
   outgoing_[link].window_start = room.data();
-  windows_[link] = {.next = room.data(),
-                    .end = room.data() + room.size(),
-                    .constant = form.constant,
-                    .is_narrow = form.is_narrow};
+  outgoing_[link].form = form;
+  move_window(link, {room.data(), room.data() + room.size()});
   if (stages_[link] && Stage::suits(room.size(), record_bytes)) {
     outgoing_[link].stage = stages_[link].get();
     move_window(link, stages_[link]->open(room, record_bytes));
@@ -83,6 +80,14 @@ bool Porter::renew_window(std::size_t link, std::uint64_t sample) {
   ++open_windows_;
   is_flushed_ = false;
   return true;
+}
+
+void Porter::write_pair(detail::Turn turn, detail::WordPair item) {
+  if (may_narrow_ && filled_bytes(turn.link) == 0) chooser_.note_sample(item.second);
+  detail::WriteWindow& window = windows_[turn.link];
+  if (detail::try_write(window, &item, sizeof item, turn.tag, cargo_.record_bytes)) return;
+  write_escape(window, item, turn.tag, cargo_.record_bytes - detail::word_bytes);
+  ++outgoing_[turn.link].escapes;
 }
 
 bool Porter::has_had_its_turn() const {
@@ -160,11 +165,18 @@ Time Porter::send_overdue_windows() {
 }
 
 std::uint64_t Porter::taken() const {
+  if (open_windows_ == 0) return sent_items_;
+  // Wide windows share one division, since this runs several times a turn.
   std::uint64_t items = sent_items_;
-  if (open_windows_ > 0) {
-    for (std::size_t link = 0; link < links_.size(); ++link) items += filled_items(link);
+  std::size_t wide_bytes = 0;
+  for (std::size_t link = 0; link < links_.size(); ++link) {
+    if (outgoing_[link].form.is_narrow) {
+      items += filled_items(link);
+    } else {
+      wide_bytes += filled_bytes(link);
+    }
   }
-  return items;
+  return items + wide_bytes / cargo_.record_bytes;
 }
 
 std::uint64_t Porter::activity() const {
@@ -294,28 +306,29 @@ std::size_t Porter::filled_bytes(std::size_t link) const {
 }
 
 std::size_t Porter::filled_items(std::size_t link) const {
-  const std::size_t bytes = filled_bytes(link);
-  if (bytes == 0) return 0;
-  const detail::WriteWindow& window = windows_[link];
-  const std::size_t records = bytes / cargo_.in({window.is_narrow}).record_bytes;
-  return records - window.escapes * detail::escape_extra_records;
+  const Outgoing& outgoing = outgoing_[link];
+  const std::size_t records = filled_bytes(link) / cargo_.in(outgoing.form).record_bytes;
+  return records - outgoing.escapes * Form::escape_extra_records;
 }
 
 void Porter::move_window(std::size_t link, const detail::WriteWindow& room) {
-  windows_[link].next = room.next;
-  windows_[link].end = room.end;
+  const Form& form = outgoing_[link].form;
+  windows_[link] = {.next = room.next,
+                    .end = form.is_narrow ? room.next : room.end,
+                    .narrow_end = form.is_narrow ? room.end : room.next,
+                    .constant = form.constant};
 }
 
 bool Porter::refill_window(std::size_t link) {
   if (outgoing_[link].stage == nullptr) return false;
   move_window(link, outgoing_[link].stage->refill(windows_[link]));
-  return windows_[link].next != windows_[link].end;
+  return has_room(link);
 }
 
 void Porter::send_window(std::size_t link, SendReason reason) {
   const std::size_t bytes = filled_bytes(link);
   const std::size_t items = filled_items(link);
-  chooser_.note_window(links_[link]->room_form(), items, windows_[link].escapes);
+  chooser_.note_window(outgoing_[link].form, items, outgoing_[link].escapes);
   if (Stage* const stage = outgoing_[link].stage) stage->close(windows_[link].next);
   if (outgoing_[link].window_start != nullptr) --open_windows_;
   const Holding holding = links_[link]->send(bytes, reason);
@@ -339,7 +352,7 @@ Porter::Moved Porter::finish_reading(std::size_t link, std::span<const std::byte
   if (reader.is_cut_short()) links_[link]->note_damage();
   const auto bytes = static_cast<std::size_t>(reader.next() - records.data());
   const std::size_t count = bytes / (cargo_.record_bytes - detail::word_bytes);
-  return {bytes, count - reader.escapes() * detail::escape_extra_records};
+  return {bytes, count - reader.escapes() * Form::escape_extra_records};
 }
 
 std::span<const std::byte> Porter::widen(std::span<const std::byte> records) {
@@ -350,7 +363,8 @@ std::span<const std::byte> Porter::widen(std::span<const std::byte> records) {
   NarrowReader reader = read_narrow(reading_link_, records);
   reader.read_while([&](detail::WordPair item, detail::Tag tag) {
     if (wide > last) return false;
-    std::memcpy(wide, &item, sizeof item);
+    std::memcpy(wide, &item.first, sizeof item.first);
+    std::memcpy(wide + sizeof item.first, &item.second, sizeof item.second);
     std::memcpy(wide + sizeof item, &tag, sizeof tag);
     wide += wide_bytes;
     return true;
@@ -360,6 +374,12 @@ std::span<const std::byte> Porter::widen(std::span<const std::byte> records) {
   keeps_its_turn_ = moved.bytes < records.size();
   widened_ = {widening_buffer_.data(), moved.items * wide_bytes};
   return widened_;
+}
+
+[[gnu::noinline]] bool Porter::forward_pair(detail::Turn turn, detail::WordPair item) {
+  if (!has_room(turn.link) && !renew_window(turn.link)) return false;
+  write_pair(turn, item);
+  return true;
 }
 
 template <std::size_t ItemBytes>
@@ -378,10 +398,15 @@ Porter::Moved Porter::sort_onto(Porter& next, std::size_t link,
     __builtin_prefetch(record + detail::read_ahead_bytes);
     const detail::Turn turn = turns[detail::read_tag(record, item_bytes, tag_mask)];
     detail::WriteWindow& window = windows[turn.link];
-    if (window.next == window.end) [[unlikely]] {
-      if (!next.renew_window(turn.link, detail::sample_of(record, item_bytes))) break;
+    if (detail::try_write(window, record, item_bytes, turn.tag, out_bytes)) [[likely]] {
+      continue;
     }
-    detail::write_item(window, record, item_bytes, turn.tag, out_bytes);
+    if constexpr (ItemBytes == sizeof(detail::WordPair)) {
+      if (!next.forward_pair(turn, detail::read_pair(record))) break;
+    } else {
+      if (!next.renew_window(turn.link)) break;
+      detail::write_record(window, record, item_bytes, turn.tag, out_bytes);
+    }
   }
   const auto bytes = static_cast<std::size_t>(record - records.data());
   return {bytes, bytes / in_bytes};
@@ -398,11 +423,11 @@ Porter::Moved Porter::sort_narrow_onto(Porter& next, std::size_t link,
   reader.read_while([&](detail::WordPair item, detail::Tag tag) __attribute__((always_inline)) {
     const detail::Turn turn = turns[tag & tag_mask];
     detail::WriteWindow& window = windows[turn.link];
-    if (window.next == window.end) [[unlikely]] {
-      if (!next.renew_window(turn.link, item.second)) return false;
+    if (detail::try_write_narrow(window, item, turn.tag, out_bytes)) [[likely]] {
+      return true;
     }
-    detail::write_item(window, &item, sizeof item, turn.tag, out_bytes);
-    return true;
+    return detail::try_write(window, &item, sizeof item, turn.tag, out_bytes) ||
+           next.forward_pair(turn, item);
   });
   return finish_reading(link, records, NarrowReader{reader});
 }

@@ -44,9 +44,14 @@ class Porter {
 
   detail::WriteWindow* windows() { return windows_.data(); }
   std::size_t record_bytes() const { return cargo_.record_bytes; }
-  /// Sends what a window holds and opens a new one. Returns whether there is room now. The
-  /// sample is detail::sample_of() the item that needs the room.
-  bool renew_window(std::size_t link, std::uint64_t sample);
+  /// Sends what a window holds and opens a new one. Returns whether there is room now.
+  bool renew_window(std::size_t link);
+  bool has_room(std::size_t link) const {
+    const detail::WriteWindow& window = windows_[link];
+    return window.next < window.end || window.next < window.narrow_end;
+  }
+  /// For an item that detail::try_write() has turned down. The window must have room by now.
+  void write_pair(detail::Turn turn, detail::WordPair item);
   /// Whether so much has been written since the last flush() that the neighbours may be waiting for
   /// this process to read. On a shared core they have other things to do.
   bool has_had_its_turn() const;
@@ -102,6 +107,9 @@ class Porter {
     bool has_promised_more = false;
     /// Set while the window is on the link's stage.
     Stage* stage = nullptr;
+    // Of the window.
+    Form form;
+    std::size_t escapes = 0;
   };
 
   /// How far the front of some records was read.
@@ -129,6 +137,8 @@ class Porter {
   NarrowReader read_narrow(std::size_t link, std::span<const std::byte> records) const;
   Moved finish_reading(std::size_t link, std::span<const std::byte> records,
                        const NarrowReader& reader);
+  /// Renews the window if need be. Returns false if there is no room.
+  bool forward_pair(detail::Turn turn, detail::WordPair item);
   /// ItemBytes is 0 for a size known only at run time.
   template <std::size_t ItemBytes>
   Moved sort_onto(Porter& next, std::size_t link, std::span<const std::byte> records) const;

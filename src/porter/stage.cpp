@@ -57,7 +57,7 @@ detail::WriteWindow Stage::open(std::span<std::byte> room, std::size_t record_by
 }
 
 detail::WriteWindow Stage::refill(detail::WriteWindow full) {
-  if (filled_bytes(full.next) >= room_.size()) return full;
+  if (filled_bytes(full.next) >= room_.size()) return {full.next, full.next};
 
   // The rest of the room's first line belongs to earlier records, which may be in use.
   if (waiting_ != buffer_.data()) {

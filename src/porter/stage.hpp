@@ -25,7 +25,8 @@ class Stage {
 
   /// Returns the first window on `room`, which holds a whole number of records.
   detail::WriteWindow open(std::span<std::byte> room, std::size_t record_bytes);
-  /// Takes a window that is full, or that an escape has overrun. Returns the next, or the same if
+  /// Takes a window that is full, or that an escape has overrun. Returns the next, or one without
+  /// room if
   /// the room is full too.
   detail::WriteWindow refill(detail::WriteWindow full);
   /// Puts all that was written, up to `next`, into the room. Later stores are ordered after that.

@@ -26,16 +26,8 @@ RELAY_INLINE void relay_copy_words(void* target, const void* source, size_t byte
   }
 }
 
-/* Null unless there is room. */
-RELAY_INLINE relay_write_window* relay_window_to(const relay_push_state* push, int64_t pe) {
-  relay_write_window* window;
-  if ((uint64_t)pe >= push->targets) return NULL;
-  window = &push->windows[push->turns[pe].link];
-  return window->next != window->end ? window : NULL;
-}
-
-/* Whether the item fits a narrow window without an escape. */
-RELAY_INLINE bool relay_fits(const relay_write_window* window, const void* item) {
+/* Whether the item suits a narrow window. */
+RELAY_INLINE bool relay_suits(const relay_write_window* window, const void* item) {
   uint64_t first, second;
   __asm__("" : "+r"(item));
   __builtin_memcpy(&first, item, 8);
@@ -55,16 +47,16 @@ RELAY_INLINE void relay_write_record(relay_write_window* window, const void* ite
 RELAY_INLINE int relay_convey_push(convey_t* conveyor, const void* item, int64_t pe) {
   if (__builtin_expect(conveyor != NULL && item != NULL, 1)) {
     const relay_push_state* const push = relay_windows_of(conveyor)->push;
-    relay_write_window* const window = relay_window_to(push, pe);
-    if (__builtin_expect(window != NULL, 1)) {
-      const uint16_t tag = push->turns[pe].tag;
-      if (__builtin_expect(!window->is_narrow, 1)) {
+    if (__builtin_expect((uint64_t)pe < push->targets, 1)) {
+      const relay_turn turn = push->turns[pe];
+      relay_write_window* const window = &push->windows[turn.link];
+      if (__builtin_expect(window->next < window->end, 1)) {
         const size_t bytes = relay_windows_of(conveyor)->item_bytes;
-        relay_write_record(window, item, bytes, tag, push->record_bytes);
+        relay_write_record(window, item, bytes, turn.tag, push->record_bytes);
         return convey_OK;
       }
-      if (relay_fits(window, item)) {
-        relay_write_record(window, item, 8, tag, push->record_bytes - 8);
+      if (window->next < window->narrow_end && relay_suits(window, item)) {
+        relay_write_record(window, item, 8, turn.tag, push->record_bytes - 8);
         return convey_OK;
       }
     }

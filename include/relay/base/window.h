@@ -16,9 +16,8 @@ typedef struct relay_turn {
 typedef struct relay_write_window {
   char* next;
   char* end;
+  char* narrow_end;
   uint64_t constant;
-  uint32_t escapes;
-  uint8_t is_narrow;
 } relay_write_window;
 
 typedef struct relay_push_state {

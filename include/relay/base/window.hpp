@@ -3,16 +3,14 @@
 // Items travel as records: the item's bytes, then a little-endian tag of 0, 1 or 2 bytes that says
 // which (sender, target) pair it belongs to among those that share the link.
 //
-// Items of two words often have the same second word, such as a count of 1. A *narrow* block has
-// that constant once, and its records leave it out. Any other item takes an *escape* of three
-// records with the same tag: escape_word, its first word, and its second.
+// Items of two words often have the same second word, such as a count of 1. The records of a
+// *narrow* block leave that word out; see src/porter/narrowing.hpp.
 #pragma once
 
 #include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
-#include <initializer_list>
 
 #include "relay/base/rank.hpp"
 
@@ -40,18 +38,18 @@ struct WordPair {
   std::uint64_t second;
 };
 
-/// Small, so that it leaves the top bytes of small indices alike for the gateway to pack.
+/// No item's narrow record begins with this. It is small, so that it leaves the top bytes of small
+/// indices alike for the gateway to pack.
 inline constexpr std::uint64_t escape_word = 0x9e37;
-/// An escape is never split, so a narrow window is followed by room for so many records.
-inline constexpr std::size_t escape_extra_records = 2;
 
-/// Room on a link for a whole number of records. Full, or not open, when next == end.
+/// Room on a link for a whole number of records, from `next` to the end for their form. The end for
+/// the other form is never after `next`, so a wide record pays nothing for there being narrow ones.
 struct WriteWindow {
   std::byte* next = nullptr;
   std::byte* end = nullptr;
+  std::byte* narrow_end = nullptr;
+  /// The second word that narrow records leave out.
   std::uint64_t constant = 0;
-  std::uint32_t escapes = 0;
-  bool is_narrow = false;
 };
 
 /// The lines ahead are in another core's cache, or in none. Asking for them early hides the wait.
@@ -62,7 +60,7 @@ inline constexpr std::size_t read_ahead_bytes = 1024;
 struct PushState {
   const Turn* turns = nullptr;     ///< By target rank.
   WriteWindow* windows = nullptr;  ///< By Turn::link.
-  std::size_t record_bytes = 0;    ///< In a wide window.
+  std::size_t record_bytes = 0;    ///< Of a wide record.
   unsigned targets = 0;            ///< The job's size while pushes are allowed, and zero otherwise.
 };
 
@@ -85,18 +83,17 @@ struct Records {
   Tag tag_mask = 0;
 };
 
-inline std::uint64_t read_word(const std::byte* bytes) {
+[[gnu::always_inline]] inline std::uint64_t read_word(const void* bytes) {
   std::uint64_t word = 0;
   std::memcpy(&word, bytes, sizeof word);
   return word;
 }
 
-/// What a porter chooses the form of its blocks by.
-[[gnu::always_inline]] inline std::uint64_t sample_of(const void* item, std::size_t item_bytes) {
-  if (item_bytes != sizeof(WordPair)) return 0;
-  return read_word(static_cast<const std::byte*>(item) + word_bytes);
+[[gnu::always_inline]] inline WordPair read_pair(const void* item) {
+  return {read_word(item), read_word(static_cast<const std::byte*>(item) + word_bytes)};
 }
 
+/// The window must have room.
 [[gnu::always_inline]] inline void write_record(WriteWindow& window, const void* item,
                                                 std::size_t item_bytes, Tag tag,
                                                 std::size_t record_bytes) {
@@ -107,27 +104,27 @@ inline std::uint64_t read_word(const std::byte* bytes) {
   window.next = record + record_bytes;
 }
 
-[[gnu::noinline]] inline void write_escape(WriteWindow& window, WordPair item, Tag tag,
-                                           std::size_t narrow_bytes) {
-  for (const std::uint64_t word : {escape_word, item.first, item.second}) {
-    write_record(window, &word, sizeof word, tag, narrow_bytes);
+/// Returns false unless the window is narrow, has room, and suits the item.
+[[gnu::always_inline]] inline bool try_write_narrow(WriteWindow& window, WordPair item, Tag tag,
+                                                    std::size_t wide_bytes) {
+  if (window.next >= window.narrow_end || item.second != window.constant ||
+      item.first == escape_word) [[unlikely]] {
+    return false;
   }
-  if (window.next > window.end) window.end = window.next;
-  ++window.escapes;
+  write_record(window, &item.first, word_bytes, tag, wide_bytes - word_bytes);
+  return true;
 }
 
-/// Writes an item in the window's form. The window must have room.
-[[gnu::always_inline]] inline void write_item(WriteWindow& window, const void* item,
-                                              std::size_t item_bytes, Tag tag,
-                                              std::size_t wide_bytes) {
-  if (item_bytes != sizeof(WordPair) || !window.is_narrow) {
-    return write_record(window, item, item_bytes, tag, wide_bytes);
+/// Writes an item in the window's form. False means that its porter has to see to it.
+[[gnu::always_inline]] inline bool try_write(WriteWindow& window, const void* item,
+                                             std::size_t item_bytes, Tag tag,
+                                             std::size_t wide_bytes) {
+  if (window.next < window.end) [[likely]] {
+    write_record(window, item, item_bytes, tag, wide_bytes);
+    return true;
   }
-  const WordPair pair{read_word(static_cast<const std::byte*>(item)), sample_of(item, item_bytes)};
-  if (pair.second != window.constant || pair.first == escape_word) [[unlikely]] {
-    return write_escape(window, pair, tag, wide_bytes - word_bytes);
-  }
-  write_record(window, &pair.first, word_bytes, tag, wide_bytes - word_bytes);
+  return item_bytes == sizeof(WordPair) &&
+         try_write_narrow(window, read_pair(item), tag, wide_bytes);
 }
 
 inline Tag read_tag(const std::byte* record, std::size_t item_bytes, Tag mask) {
