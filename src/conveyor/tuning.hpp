@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "link/footprint.hpp"
+
 namespace relay::tuning {
 
 inline constexpr std::size_t kib = 1024;
@@ -13,7 +15,7 @@ inline constexpr std::size_t default_memory_bytes = 8 * mib;
 /// In a larger job the default grows if nothing fits it, unless the hops were forced.
 inline constexpr int largest_job_with_fixed_default = 4096;
 /// A conveyor's memory besides its links and tables: porters, the endgame, statistics.
-inline constexpr std::size_t other_bytes = 64 * kib;
+inline constexpr std::size_t other_bytes = 64 * kib + widening_buffer_bytes;
 /// A large job's own tables and connections are not the conveyor's, but nobody who looks from
 /// outside can tell them apart. So the plan leaves them some of the bound.
 inline std::size_t job_allowance_bytes(int job_size) {

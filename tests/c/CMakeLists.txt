@@ -52,6 +52,7 @@ add_c_scenarios(relay SHAPES 6:3 SCENARIOS
 
 add_c_scenarios(convey SHAPES 1:1 6:3 SCENARIOS
   each_begin_chooses_an_item_size
+  counts_that_are_mostly_one_arrive_unaltered
   inline_calls_and_the_librarys_can_be_mixed
   every_constructor_makes_a_conveyor_that_works
   elastic_items_arrive_whole_and_aligned

@@ -65,6 +65,38 @@ static void each_begin_chooses_an_item_size(void) {
   CHECK(convey_free(conveyor) == convey_OK);
 }
 
+// Between nodes, these travel narrow. One key in a hundred is the word that begins an escape.
+static void make_count(uint64_t item[2], int64_t from, int number) {
+  item[0] = number % 100 == 3 ? relay_escape_word : (uint64_t)(from << 32 | number);
+  item[1] = number % 100 == 50 ? (uint64_t)number : 1;
+}
+
+static void counts_that_are_mostly_one_arrive_unaltered(void) {
+  enum { each = 30000 };
+  convey_t* const conveyor = make_quiet();
+  int pulled_from[most_ranks] = {0};
+  int next = 0;
+  int pulls = 0;
+  uint64_t item[2], expected[2];
+  CHECK(convey_begin(conveyor, sizeof item, 0) == convey_OK);
+  while (convey_advance(conveyor, next == each * size)) {
+    for (; next < each * size; ++next) {
+      make_count(item, rank, next / size);
+      const int pe = next % size;
+      if (!(next % 5 == 0 ? (convey_push)(conveyor, item, pe) : convey_push(conveyor, item, pe))) break;
+    }
+    for (int64_t from; convey_pull(conveyor, item, &from); ++pulled_from[from]) {
+      make_count(expected, from, pulled_from[from]);
+      CHECK(memcmp(item, expected, sizeof item) == 0);
+      if (++pulls % 701 != 0) continue;
+      CHECK(convey_unpull(conveyor) == convey_OK);
+      break;
+    }
+  }
+  for (int from = 0; from < size; ++from) CHECK(pulled_from[from] == each);
+  CHECK(convey_free(conveyor) == convey_OK);
+}
+
 // A name in brackets is the library's function. The sizes change between the two kinds of path.
 static void inline_calls_and_the_librarys_can_be_mixed(void) {
   enum { each = 4000, guard = 0x5a };
@@ -234,6 +266,7 @@ static void begin_and_reset_wait_for_everyone(void) {
 int main(int argc, char** argv) {
   const scenario scenarios[] = {
       SCENARIO(each_begin_chooses_an_item_size),
+      SCENARIO(counts_that_are_mostly_one_arrive_unaltered),
       SCENARIO(inline_calls_and_the_librarys_can_be_mixed),
       SCENARIO(every_constructor_makes_a_conveyor_that_works),
       SCENARIO(elastic_items_arrive_whole_and_aligned),

@@ -9,8 +9,9 @@ import programs
 from programs import clean_environment, program
 
 COMMANDS = ["relay run", "relay plan", "relay status", "relay-bench", "relay-fairness",
-            "relay-updates-cost", "relay-chaos run", "relay-chaos client", "relay-chaos check",
-            "relay-kmer count", "relay-kmer unitigs", "relay-sim", "yardstick-tcp"]
+            "relay-mixes", "relay-updates-cost", "relay-chaos run", "relay-chaos client",
+            "relay-chaos check", "relay-kmer count", "relay-kmer unitigs", "relay-sim",
+            "yardstick-tcp"]
 NEED_MPI = ["yardstick-alltoallv", "yardstick-local", "yardstick-messages"]
 
 

@@ -1,6 +1,6 @@
 // Frames arrive at one process's real gateways, porters and endgame, most of them with good
-// checksums over arbitrary records, tags, waves and news of credit, plain or packed, in one block
-// or several. Whatever is pulled came in a sound frame of this epoch, and comes out once.
+// checksums over arbitrary records, tags, waves and news of credit, plain, packed or narrow, in one
+// block or several. Whatever is pulled came in a sound frame of this epoch, and comes out once.
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -21,6 +21,8 @@ enum Action {
   any_length,
   packed_records,
   said_to_be_packed,
+  narrow_records,
+  narrow_and_packed,
   several_blocks,
   news,
   next_epoch,
@@ -30,6 +32,10 @@ enum Action {
   any_header,
   action_count
 };
+
+bool is_narrow(int action) {
+  return action == narrow_records || action == narrow_and_packed;
+}
 
 constexpr std::array<std::size_t, 4> item_sizes{16, 1, 8, 27};
 constexpr BufferSizes buffers{.ring_bytes = 512, .block_bytes = 128, .frame_bytes = 256};
@@ -80,6 +86,33 @@ wire::Bytes records_in(std::span<const std::byte> payload, std::size_t record_by
   return next_varying == payload.size() ? records : wire::Bytes{};
 }
 
+/// A second reading of a narrow block, whose last word is its constant. It yields wide records.
+wire::Bytes widened(std::span<const std::byte> payload, const Cargo& cargo, bool is_packed) {
+  constexpr std::size_t word = detail::word_bytes;
+  if (cargo.item_bytes != 2 * word || payload.size() < word) return {};
+  const std::size_t narrow_bytes = cargo.record_bytes - word;
+  const auto rest = payload.first(payload.size() - word);
+  const wire::Bytes narrow =
+      is_packed ? records_in(rest, narrow_bytes) : wire::Bytes(rest.begin(), rest.end());
+  if (narrow.size() % narrow_bytes != 0) return {};
+
+  wire::Bytes wide;
+  const auto append = [&](const std::byte* bytes) { wide.insert(wide.end(), bytes, bytes + word); };
+  for (std::size_t place = 0; place < narrow.size(); place += narrow_bytes) {
+    if (detail::read_word(&narrow[place]) != detail::escape_word) {
+      append(&narrow[place]);
+      append(&payload[rest.size()]);
+    } else if (place + 2 * narrow_bytes < narrow.size()) {
+      append(&narrow[place += narrow_bytes]);
+      append(&narrow[place += narrow_bytes]);
+    } else {
+      break;
+    }
+    wide.resize(wide.size() + cargo.record_bytes - cargo.item_bytes);
+  }
+  return wide;
+}
+
 /// As much of a header as there are bytes for.
 FrameHeader header_from(std::span<const std::byte> bytes) {
   wire::Bytes whole(bytes.begin(), bytes.end());
@@ -112,7 +145,8 @@ class Receiver {
       const Cargo cargo = is_tree ? Cargo{1, sizeof(WaveMessage), sizeof(WaveMessage)}
                                   : Cargo{1, item_bytes, item_bytes + routes.hops[hop].tag_bytes};
       const auto others = static_cast<int>(peers.size() - std::ranges::count(peers, self));
-      LinkSet set{others > 0 ? make_gateway(others, is_tree) : nullptr};
+      LinkSet set{.gateway = others > 0 ? make_gateway(others, is_tree) : nullptr,
+                  .may_narrow = true};
       for (const Rank peer : peers) {
         set.links.push_back(peer == self ? test::make_loop({self, test::make_pool({self}, buffers)},
                                                            {.block_bytes = buffers.block_bytes})
@@ -139,7 +173,10 @@ class Receiver {
     sender.is_sound &= action <= news || is_harmless;
     if (sender.is_sound && sender.carries_items && action < news) {
       const bool is_packed = action == said_to_be_packed;
-      expect(is_packed ? records_in(payload, cargo.record_bytes) : payload, cargo.record_bytes);
+      expect(is_narrow(action) ? widened(payload, cargo, action == narrow_and_packed)
+             : is_packed       ? records_in(payload, cargo.record_bytes)
+                               : payload,
+             cargo.record_bytes);
     }
 
     wire::Bytes bytes = action == loose_bytes ? payload : frame_of(sender, action, payload);
@@ -185,10 +222,11 @@ class Receiver {
       header.epoch |= 4;
       return test::sealed(sender.sequence, header, blocks);
     }
-    const bool is_packed = action == said_to_be_packed ||
+    const bool is_packed = action == said_to_be_packed || action == narrow_and_packed ||
                            (action == packed_records && try_to_pack(payload, cargo.record_bytes));
     const FrameHeader header{
         .epoch = static_cast<std::uint32_t>(cargo.epoch + (action == next_epoch ? 1 : 0)),
+        .narrow = is_narrow(action),
         .item_bytes = static_cast<std::uint32_t>(cargo.item_bytes + (action == other_size ? 1 : 0)),
         .packed = is_packed};
     if (action != several_blocks) return test::sealed(sender.sequence, header, {payload});
@@ -255,6 +293,16 @@ Step packed(int link, std::size_t record_bytes) {
   return step;
 }
 
+/// Ten records, of which one begins an escape, and a constant.
+Step narrow(int link, Action action, std::size_t record_bytes, std::size_t escape_at) {
+  Step step{static_cast<std::uint8_t>(link * action_count + action),
+            wire::Bytes(10 * record_bytes)};
+  std::memcpy(&step.bytes[escape_at * record_bytes], &detail::escape_word, detail::word_bytes);
+  if (action == narrow_and_packed) try_to_pack(step.bytes, record_bytes);
+  step.bytes.resize(step.bytes.size() + detail::word_bytes, std::byte{1});
+  return step;
+}
+
 }  // namespace
 
 std::vector<Script> seeds() {
@@ -264,6 +312,12 @@ std::vector<Script> seeds() {
       const Step items = step_of(link * action_count, std::string(100, 'x'));
       scripts.push_back({{setting}, items, items});
       scripts.push_back({{setting}, packable(link), packed(link, 16), packed(link, 17)});
+      for (const std::size_t bytes : {8, 9}) {
+        scripts.push_back({{setting},
+                           narrow(link, narrow_records, bytes, 7),
+                           narrow(link, narrow_and_packed, bytes, 2),
+                           narrow(link, narrow_records, bytes, 8)});
+      }
       const Step burst = step_of(link * action_count + several_blocks, std::string(250, 'x'));
       scripts.push_back({{setting}, news_of(link, {.credit = 9, .backlog = 20}), burst, burst});
       using enum WaveMessage::Kind;

@@ -1,6 +1,9 @@
 #include "delivery_checker.hpp"
 
 #include <algorithm>
+#include <cstring>
+
+#include "relay/base/window.hpp"
 
 namespace relay::sim {
 
@@ -8,7 +11,15 @@ DeliveryChecker::DeliveryChecker(Stage& stage, std::uint64_t key, int job_size)
     : stage_(stage),
       key_(scramble(key)),
       item_bytes_(stage.random.pick<std::size_t>({1, 3, 8, 16, 21, max_item_bytes})),
+      mix_(draw_mix(stage.scenario.seed + key)),
       ranks_(job_size) {}
+
+DeliveryChecker::Mix DeliveryChecker::draw_mix(std::uint64_t seed) {
+  Random random{seed};
+  return {.exceptions = random.pick({1, 2, 10, 10, 1000}),
+          .differs_by_sender = random.one_in(4),
+          .spell = random.pick<std::size_t>({3, 20, SIZE_MAX, SIZE_MAX})};
+}
 
 std::vector<std::byte> DeliveryChecker::next_item(Rank from, Rank to) {
   return item_of(from, to, pairs_[{from, to}].was_pulled.size());
@@ -75,6 +86,12 @@ std::vector<std::byte> DeliveryChecker::item_of(Rank from, Rank to, std::size_t 
       stage_.scenario.has_packable_items ? std::min(telling_bytes, item_bytes_) : item_bytes_;
   for (std::byte& byte : std::span{item}.first(varying_bytes))
     byte = static_cast<std::byte>(bits.next());
+  if (item_bytes_ == sizeof(detail::WordPair) && !bits.one_in(mix_.exceptions)) {
+    const std::uint64_t constant = key_ + (mix_.differs_by_sender ? from : 0) + number / mix_.spell;
+    std::memcpy(&item[detail::word_bytes], &constant, sizeof constant);
+    // Only once in a pair, so that its items can still be told apart.
+    if (number == 2) std::memcpy(item.data(), &detail::escape_word, detail::word_bytes);
+  }
   return item;
 }
 

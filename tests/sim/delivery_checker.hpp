@@ -45,11 +45,22 @@ class DeliveryChecker {
     bool is_closed = false;
   };
 
+  /// How the second words of two-word items are alike, which decides how they are narrowed.
+  struct Mix {
+    /// One in so many has a word of its own.
+    int exceptions = 1;
+    bool differs_by_sender = false;
+    /// The constant changes after so many items of a pair.
+    std::size_t spell = SIZE_MAX;
+  };
+
+  static Mix draw_mix(std::uint64_t seed);
   std::vector<std::byte> item_of(Rank from, Rank to, std::size_t number) const;
 
   Stage& stage_;
   std::uint64_t key_;
   std::size_t item_bytes_;
+  Mix mix_;
   std::map<std::pair<Rank, Rank>, Pair> pairs_;
   std::vector<Participant> ranks_;
   int undelivered_ = 0;

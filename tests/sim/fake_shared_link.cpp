@@ -33,8 +33,11 @@ std::span<std::byte> FakeSharedLink::reserve() {
   if (fault_ != LinkFault::none || std::ssize(out_.buffers) >= capacity) return {};
   const int records =
       is_in_tree_ ? 1 : stage_.random.between(1, stage_.scenario.records_per_buffer);
-  const std::size_t bytes = records * cargo_.record_bytes;
-  room_ = std::vector<std::byte>(bytes + detail::window_slack_bytes);
+  room_form_ = cargo_.item_bytes == sizeof(detail::WordPair) ? preferred_form_ : Form{};
+  const std::size_t record_bytes = cargo_.in(room_form_).record_bytes;
+  const std::size_t bytes = records * record_bytes;
+  room_ = std::vector<std::byte>(bytes + room_form_.spare_records() * record_bytes +
+                                 detail::window_slack_bytes);
   return std::span{room_}.first(bytes);
 }
 
@@ -51,7 +54,7 @@ Holding FakeSharedLink::send(std::size_t bytes, SendReason reason) {
     std::vector<std::byte> records(room_.begin(), room_.begin() + static_cast<long>(bytes));
     apply_plant(records);
     records.resize(records.size() + detail::window_slack_bytes);
-    out_.buffers.push_back({cargo_, out_.last_arrival, std::move(records)});
+    out_.buffers.push_back({cargo_, room_form_, out_.last_arrival, std::move(records)});
   }
   const bool can_wait = has_more && reason == SendReason::full && stage_.scenario.crowding > 1 &&
                         std::ssize(out_.buffers) < stage_.scenario.buffers_per_link;
@@ -79,6 +82,7 @@ std::span<const std::byte> FakeSharedLink::peek() {
   }
   const Pipe::Buffer& buffer = in_.buffers.front();
   if (buffer.cargo.epoch != cargo_.epoch) return {};
+  peeked_form_ = buffer.form;
   const std::size_t end = buffer.bytes.size() - detail::window_slack_bytes;
   return std::span{buffer.bytes}.first(end).subspan(buffer.released);
 }
@@ -104,7 +108,7 @@ void FakeSharedLink::apply_plant(std::vector<std::byte>& records) {
     std::memcpy(records.data(), &message, sizeof message);
     return;
   }
-  if (records.size() < 2 * cargo_.record_bytes) return;
+  if (room_form_.is_narrow || records.size() < 2 * cargo_.record_bytes) return;
   const auto second = records.begin() + static_cast<long>(cargo_.record_bytes);
   if (stage_.springs(Plant::dropped_item)) {
     records.erase(records.begin(), second);

@@ -14,6 +14,7 @@ namespace relay::sim {
 struct Pipe {
   struct Buffer {
     Cargo cargo;
+    Form form;
     Time arrival;
     /// The records, and then the slack.
     std::vector<std::byte> bytes;

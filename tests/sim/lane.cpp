@@ -50,9 +50,15 @@ bool Lane::push(Rank target) {
   if (static_cast<unsigned>(target) >= push_.targets && !engine_.admit_push(target)) return false;
   const detail::Turn turn = push_.turns[target];
   detail::WriteWindow& window = push_.windows[turn.link];
-  if (window.next == window.end && !engine_.renew_window(turn.link)) return false;
   const std::vector<std::byte> item = checker_->next_item(post_.rank, target);
-  detail::write_record(window, item.data(), item.size(), turn.tag, push_.record_bytes);
+  if (!detail::try_write(window, item.data(), item.size(), turn.tag, push_.record_bytes)) {
+    if (item.size() == sizeof(detail::WordPair)) {
+      if (!engine_.push_pair(turn, detail::read_pair(item.data()))) return false;
+    } else {
+      if (!engine_.renew_window(turn.link)) return false;
+      detail::write_record(window, item.data(), item.size(), turn.tag, push_.record_bytes);
+    }
+  }
   checker_->note_push(post_.rank, target);
   return true;
 }
@@ -75,7 +81,7 @@ LinkSet Lane::make_links(int hop, std::span<const Rank> peers) {
   const auto is_remote = [&](Rank peer) {
     return post_.cohort.body_of(peer).host != post_.body.host;
   };
-  LinkSet set;
+  LinkSet set{.may_narrow = true};
   if (const auto links = static_cast<int>(std::ranges::count_if(peers, is_remote)); links > 0) {
     set.gateway = std::make_unique<Gateway>(draw_gateway(hop, links));
   }
