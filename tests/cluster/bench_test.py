@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import pathlib
+import re
 import tempfile
 import unittest
 
@@ -171,6 +172,17 @@ class Packing(BenchCase):
                 options = ("--values", "one", "--hops", hops, *manner)
                 self.assertLess(self.bytes_an_item("on", *options), 10)
                 self.assertGreater(self.bytes_an_item("off", *options), 15.9)
+
+    def test_mixes_arrive_and_rare_exceptions_cost_few_bytes(self):
+        for hops in "123":
+            with self.subTest(hops=hops):
+                mixes = [programs.program("relay-mixes"), "--items", 300000, "--mixes", "1-in-100",
+                         "1-in-10", "by-sender", "changes-20k"]
+                command = programs.launcher(6, 3) + mixes
+                result = programs.run(command, {"RELAY_HOPS": hops, "RELAY_PACKING": "on"})
+                self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+                wire_bytes = re.search(r"^1-in-100 .* ([\d.]+) wire bytes", result.stdout, re.M)[1]
+                self.assertLess(float(wire_bytes) / (2 / 3), 11)
 
     def test_the_main_job_is_not_packed(self):
         for hops in (1, 2, 3):

@@ -63,8 +63,8 @@ struct ConveyorOptions {
   std::optional<std::chrono::microseconds> max_nap;
   /// RELAY_RING_BYTES, RELAY_BLOCK_BYTES, RELAY_FRAME_BYTES and RELAY_SOCKET_BYTES.
   BufferSizes buffers;
-  /// RELAY_PACKING, on or off. Bytes that are the same in all the items of a block cross the
-  /// network only once, where that saves an eighth or more. Default: on.
+  /// RELAY_PACKING, on or off. What the items of a block have in common travels only once.
+  /// Default: on.
   std::optional<bool> packing;
   /// RELAY_FABRIC: tcp, ucx or ucx-tcp. Default: tcp.
   std::optional<Fabric> fabric;
