@@ -83,7 +83,8 @@ static void counts_that_are_mostly_one_arrive_unaltered(void) {
     for (; next < each * size; ++next) {
       make_count(item, rank, next / size);
       const int pe = next % size;
-      if (!(next % 5 == 0 ? (convey_push)(conveyor, item, pe) : convey_push(conveyor, item, pe))) break;
+      if (!(next % 5 == 0 ? (convey_push)(conveyor, item, pe) : convey_push(conveyor, item, pe)))
+        break;
     }
     for (int64_t from; convey_pull(conveyor, item, &from); ++pulled_from[from]) {
       make_count(expected, from, pulled_from[from]);
