@@ -2,6 +2,9 @@
 //
 // Items travel as records: the item's bytes, then a little-endian tag of 0, 1 or 2 bytes that says
 // which (sender, target) pair it belongs to among those that share the link.
+//
+// Items of two words often have the same second word, such as a count of 1. The records of a
+// *narrow* block leave that word out; see src/porter/narrowing.hpp.
 #pragma once
 
 #include <bit>
@@ -27,10 +30,26 @@ struct Turn {
   Tag tag = 0;
 };
 
-/// Room on a link for a whole number of records. Full, or not open, when next == end.
+inline constexpr std::size_t word_bytes = sizeof(std::uint64_t);
+
+/// An item of the one size that can be narrowed.
+struct WordPair {
+  std::uint64_t first;
+  std::uint64_t second;
+};
+
+/// No item's narrow record begins with this. It is small, so that it leaves the top bytes of small
+/// indices alike for the gateway to pack.
+inline constexpr std::uint64_t escape_word = 0x9e37;
+
+/// Room on a link for a whole number of records, from `next` to the end for their form. The end for
+/// the other form is never after `next`, so a wide record pays nothing for there being narrow ones.
 struct WriteWindow {
   std::byte* next = nullptr;
   std::byte* end = nullptr;
+  std::byte* narrow_end = nullptr;
+  /// The second word that narrow records leave out.
+  std::uint64_t constant = 0;
 };
 
 /// The lines ahead are in another core's cache, or in none. Asking for them early hides the wait.
@@ -41,8 +60,8 @@ inline constexpr std::size_t read_ahead_bytes = 1024;
 struct PushState {
   const Turn* turns = nullptr;     ///< By target rank.
   WriteWindow* windows = nullptr;  ///< By Turn::link.
-  std::size_t record_bytes = 0;
-  unsigned targets = 0;  ///< The job's size while pushes are allowed, and zero otherwise.
+  std::size_t record_bytes = 0;    ///< Of a wide record.
+  unsigned targets = 0;            ///< The job's size while pushes are allowed, and zero otherwise.
 };
 
 /// What pull() needs: records that arrived on one link of the last hop.
@@ -64,6 +83,16 @@ struct Records {
   Tag tag_mask = 0;
 };
 
+[[gnu::always_inline]] inline std::uint64_t read_word(const void* bytes) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, bytes, sizeof word);
+  return word;
+}
+
+[[gnu::always_inline]] inline WordPair read_pair(const void* item) {
+  return {read_word(item), read_word(static_cast<const std::byte*>(item) + word_bytes)};
+}
+
 /// The window must have room.
 [[gnu::always_inline]] inline void write_record(WriteWindow& window, const void* item,
                                                 std::size_t item_bytes, Tag tag,
@@ -73,6 +102,29 @@ struct Records {
   std::memcpy(record, item, item_bytes);
   std::memcpy(record + item_bytes, &tag, sizeof tag);
   window.next = record + record_bytes;
+}
+
+/// Returns false unless the window is narrow, has room, and suits the item.
+[[gnu::always_inline]] inline bool try_write_narrow(WriteWindow& window, WordPair item, Tag tag,
+                                                    std::size_t wide_bytes) {
+  if (window.next >= window.narrow_end || item.second != window.constant ||
+      item.first == escape_word) [[unlikely]] {
+    return false;
+  }
+  write_record(window, &item.first, word_bytes, tag, wide_bytes - word_bytes);
+  return true;
+}
+
+/// Writes an item in the window's form. False means that its porter has to see to it.
+[[gnu::always_inline]] inline bool try_write(WriteWindow& window, const void* item,
+                                             std::size_t item_bytes, Tag tag,
+                                             std::size_t wide_bytes) {
+  if (window.next < window.end) [[likely]] {
+    write_record(window, item, item_bytes, tag, wide_bytes);
+    return true;
+  }
+  return item_bytes == sizeof(WordPair) &&
+         try_write_narrow(window, read_pair(item), tag, wide_bytes);
 }
 
 inline Tag read_tag(const std::byte* record, std::size_t item_bytes, Tag mask) {
