@@ -1,6 +1,7 @@
 #include "state/directory.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -68,12 +69,13 @@ void sync_folder(const fs::path& path) {
   if (::fsync(folder.number()) != 0) os::throw_system_error("sync " + path.string());
 }
 
-/// A new folder outlasts a power cut only once its parent is synced.
-void make_folders(const fs::path& path) {
-  if (fs::exists(path)) return;
-  make_folders(path.parent_path());
-  fs::create_directory(path);
-  sync_folder(path.parent_path());
+/// Whether a process of this user's can have made that folder. Others may not even be readable.
+bool could_have_made(const fs::path& folder) {
+  struct stat own {};
+  struct stat parent {};
+  return folder.has_relative_path() && ::access(folder.parent_path().c_str(), R_OK | W_OK) == 0 &&
+         ::stat(folder.c_str(), &own) == 0 && ::stat(folder.parent_path().c_str(), &parent) == 0 &&
+         own.st_dev == parent.st_dev;
 }
 
 void write_file(const fs::path& path, std::span<const std::string_view> pieces) {
@@ -113,10 +115,17 @@ Bytes read_file(const fs::path& path, std::uint64_t offset, std::uint64_t size) 
 
 }  // namespace
 
+void Directory::make_durable() const {
+  fs::create_directories(path_);
+  fs::path folder = fs::canonical(path_);
+  sync_folder(folder);
+  while (could_have_made(folder)) sync_folder(folder = folder.parent_path());
+}
+
 std::vector<Extent> Directory::write_shards(std::uint64_t serial, std::uint64_t writer, Rank origin,
                                             std::span<const std::string_view> shards) const {
   const fs::path folder = path_ / (folder_name(serial, writer) + unfinished_suffix);
-  make_folders(fs::absolute(folder));
+  fs::create_directories(folder);
   write_file(folder / file_name(origin), shards);
 
   std::vector<Extent> extents;

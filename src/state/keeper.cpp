@@ -57,6 +57,8 @@ void Keeper::restore() {
   std::vector<Bytes> orders_by_rank;
   if (job_.rank() == 0) {
     const RestorePlan plan = plan_restore(inventories, directory_, store_.options.may_start_afresh);
+    // After the choice, which may be a commit whose publisher did not live to sync its name.
+    if (directory_) directory_->make_durable();
     for (const auto& tasks : plan.tasks_by_rank) {
       orders_by_rank.push_back(encode(plan.choice) + encode(tasks));
     }

@@ -327,12 +327,14 @@ TEST_F(PlantedInFailure, FaultLogThatMakesNoSense) {
   EXPECT_THROW(job.check_after_leaving(everyone), std::runtime_error);
 }
 
-/// Each has restored nothing, and committed phases 1 and 2. A commit's stamp is ten times its phase.
+/// Each has restored nothing, and committed phases 1 and 2. A commit's stamp is ten times its
+/// phase.
 class PlantedInState : public testing::Test {
  protected:
   static constexpr const char* gone = "the committed state is gone";
 
-  void commit_twice(const StateSettings& settings = {}, const std::vector<int>& nodes = {0, 1, 2, 3}) {
+  void commit_twice(const StateSettings& settings = {},
+                    const std::vector<int>& nodes = {0, 1, 2, 3}) {
     settings_ = settings;
     for (const Rank rank : everyone) {
       job[rank].note_keeping(settings, nodes[rank]);
@@ -350,7 +352,8 @@ class PlantedInState : public testing::Test {
     for (const Rank rank : survivors_) job[rank].note_keeping(settings_, rank);
   }
 
-  void restore(const Ranks& ranks, std::uint64_t phase, std::uint64_t stamp, std::uint64_t previous = 0) {
+  void restore(const Ranks& ranks, std::uint64_t phase, std::uint64_t stamp,
+               std::uint64_t previous = 0) {
     for (const Rank rank : ranks) job[rank].note_commit({true, phase, stamp, previous});
   }
 

@@ -32,7 +32,6 @@ function(add_planted_bug plant finding)
 endfunction()
 
 add_planted_bug(dropped-item "P1: item [^\n]* was dropped")
-add_planted_bug(gap-after-crash "P1: item [^\n]* was dropped")
 add_planted_bug(repeated-item "P1: item [^\n]* came twice")
 add_planted_bug(reordered-item "P2: item [^\n]* was overtaken")
 add_planted_bug(early-done "P3: rank [0-9]+ got done with [1-9]")

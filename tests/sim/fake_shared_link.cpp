@@ -80,14 +80,10 @@ std::span<const std::byte> FakeSharedLink::peek() {
     if (stage_.now() >= in_.ends_at) fault_ = LinkFault::closed;
     return {};
   }
-  Pipe::Buffer& buffer = in_.buffers.front();
+  const Pipe::Buffer& buffer = in_.buffers.front();
   if (buffer.cargo.epoch != cargo_.epoch) return {};
   peeked_form_ = buffer.form;
   const std::size_t end = buffer.bytes.size() - detail::window_slack_bytes;
-  const bool has_two_left = !is_in_tree_ && buffer.released + cargo_.record_bytes < end;
-  if (peer_.has_crashed && has_two_left && stage_.springs(Plant::gap_after_crash)) {
-    buffer.released += cargo_.record_bytes;
-  }
   return std::span{buffer.bytes}.first(end).subspan(buffer.released);
 }
 

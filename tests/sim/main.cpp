@@ -157,7 +157,6 @@ void add_options(CLI::App& app, Settings& settings) {
              "A scenario written by hand. The seed varies its delays", stories());
   add_choice(app, "--plant", settings.plant, "Put a bug into the fakes, which must be caught",
              {{"dropped-item", Plant::dropped_item},
-              {"gap-after-crash", Plant::gap_after_crash},
               {"repeated-item", Plant::repeated_item},
               {"reordered-item", Plant::reordered_item},
               {"early-done", Plant::early_done},

@@ -61,7 +61,7 @@ struct Fault {
 };
 
 /// A bug put into the fakes on purpose, to show that the checkers notice.
-enum class Plant { none, dropped_item, gap_after_crash, repeated_item, reordered_item, early_done, wrong_list };
+enum class Plant { none, dropped_item, repeated_item, reordered_item, early_done, wrong_list };
 
 enum class Scale { small, mixed, flood, large, wide, ambush, big_split, huge, huge_split };
 

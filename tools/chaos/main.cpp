@@ -69,14 +69,20 @@ void add_client(CLI::App& app, int& status) {
   command.add_option("--targets", settings->workload.targets,
                      "Each process sends to only this many, so that its record packs small (all)");
   command.add_flag("--fork", settings->forks_child, "Fork a child that outlives this process");
-  auto* const keeps_state = command.add_option("--phase-updates", settings->phase_updates,
+  auto* const keeps_state = command.add_option(
+      "--phase-updates", settings->phase_updates,
       "Keep state, and before each epoch run and commit a phase of this many updates in all");
   command.add_option("--copies", settings->checkpoints.copies, "Of each commit, on other nodes")
-      ->needs(keeps_state)->capture_default_str();
-  command.add_option("--checkpoint", settings->checkpoints.directory,
-      "Also write commits to this shared directory; new for each job")->needs(keeps_state);
-  command.add_flag("--may-start-afresh", settings->checkpoints.may_start_afresh,
-      "If the state is gone, start again instead of ending")->needs(keeps_state);
+      ->needs(keeps_state)
+      ->capture_default_str();
+  command
+      .add_option("--checkpoint", settings->checkpoints.directory,
+                  "Also write commits to this shared directory; new for each job")
+      ->needs(keeps_state);
+  command
+      .add_flag("--may-start-afresh", settings->checkpoints.may_start_afresh,
+                "If the state is gone, start again instead of ending")
+      ->needs(keeps_state);
   command.callback([=, &status] { status = run_client(*settings); });
 }
 

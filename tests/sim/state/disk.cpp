@@ -40,7 +40,8 @@ Disk::~Disk() {
 void Disk::sync(int descriptor) {
   const fs::path path = path_of(descriptor);
   // The folders above hold other runs' files, and are not simulated.
-  const bool is_above = root_.string().starts_with(fs::read_symlink(path).string()) && !fs::equivalent(path, root_);
+  const bool is_above =
+      root_.string().starts_with(fs::read_symlink(path).string()) && !fs::equivalent(path, root_);
   if (!is_above) sync(inodes_.at(track(path)));
 }
 

@@ -1,10 +1,11 @@
-// relay-state-sim: runs a program that keeps state through faults, and checks P11. See ../README.md.
+// relay-state-sim: runs a program that keeps state through faults, and checks P11. See
+// ../README.md.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <map>
 #include <algorithm>
 #include <chrono>
+#include <map>
 
 #include "command_line.hpp"
 #include "os/descriptor.hpp"
@@ -36,7 +37,8 @@ class Sweep {
     for (std::uint64_t index = 0; index < settings_.runs; ++index) {
       run_seed(settings_.first_seed + index);
     }
-    fmt::print("{} runs, {} broke a promise.\n{}", runs_, broken_runs_, total_.describe_state_counts());
+    fmt::print("{} runs, {} broke a promise.\n{}", runs_, broken_runs_,
+               total_.describe_state_counts());
     return broken_runs_ == 0;
   }
 
@@ -62,8 +64,8 @@ class Sweep {
     ++runs_;
     total_.add_figures(report);
     if (!report.findings.empty() && ++broken_runs_ <= most_runs_shown) {
-      fmt::print("Replay with --trace --seed {}{} and the same options: {}\n{}", scenario.seed, flags, describe(scenario),
-                 report.describe_findings());
+      fmt::print("Replay with --trace --seed {}{} and the same options: {}\n{}", scenario.seed,
+                 flags, describe(scenario), report.describe_findings());
     }
     return world.steps();
   }
@@ -84,9 +86,11 @@ void add_options(CLI::App& app, Settings& settings) {
   for (int kind = 0; kind <= static_cast<int>(Fault::Kind::disk_error); ++kind) {
     kinds.emplace(name_of(Fault::Kind{kind}), Fault::Kind{kind});
   }
-  auto* const every_step = app.add_option("--at-every-step", settings.at_every_step,
-                 "Repeat each seed with one more fault of each of these kinds, at each of its steps")
-      ->transform(CLI::CheckedTransformer(kinds));
+  auto* const every_step =
+      app.add_option(
+             "--at-every-step", settings.at_every_step,
+             "Repeat each seed with one more fault of each of these kinds, at each of its steps")
+          ->transform(CLI::CheckedTransformer(kinds));
   app.add_option("--only-step", settings.only_step, "Replay one of those runs")->needs(every_step);
   const std::map<std::string, Plant> plants{{"gap", Plant::gap},
                                             {"repeat", Plant::repeat},
@@ -103,9 +107,12 @@ void add_options(CLI::App& app, Settings& settings) {
 }  // namespace relay::sim
 
 int main(int argc, char** argv) {
-  CLI::App app{"Runs the real State on models of the job and the disk, with faults, and checks P11."};
+  CLI::App app{
+      "Runs the real State on models of the job and the disk, with faults, and checks P11."};
   // Not std::random_device, which draws from the run's seed here.
-  relay::sim::Settings settings{.first_seed = relay::sim::scramble(std::chrono::system_clock::now().time_since_epoch().count()) >> 32};
+  relay::sim::Settings settings{
+      .first_seed =
+          relay::sim::scramble(std::chrono::system_clock::now().time_since_epoch().count()) >> 32};
   relay::sim::add_options(app, settings);
   try {
     relay::cli::parse(app, argc, argv);

@@ -1,5 +1,6 @@
 // The members of ConveyorBase that a State and its containers use, on the model. It keeps P1 to P3
-// and P6, and takes every liberty that those leave: a failed epoch delivers any prefix for each pair.
+// and P6, and takes every liberty that those leave: a failed epoch delivers any prefix for each
+// pair.
 #include <algorithm>
 #include <utility>
 
@@ -15,7 +16,8 @@ using sim::World;
 /// One process's end of a conveyor.
 class Station {
  public:
-  Station(Process& process, const ConveyorOptions& options, detail::PushState& push, detail::PullState& pull)
+  Station(Process& process, const ConveyorOptions& options, detail::PushState& push,
+          detail::PullState& pull)
       : process_(process),
         generation_(*process.generation),
         rank_(generation_.rank_of(process)),
@@ -26,7 +28,8 @@ class Station {
         pull_(pull),
         windows_(size_),
         rooms_(size_) {
-    for (Rank target = 0; target < size_; ++target) turns_.push_back({.link = static_cast<std::uint16_t>(target)});
+    for (Rank target = 0; target < size_; ++target)
+      turns_.push_back({.link = static_cast<std::uint16_t>(target)});
   }
 
   void begin(std::size_t item_bytes, Ending ending) {
@@ -36,7 +39,9 @@ class Station {
     status_ = Status::working;
     done_at_.reset();
     std::ranges::fill(windows_, detail::WriteWindow{});
-    push_ = {.turns = turns_.data(), .windows = windows_.data(), .record_bytes = item_bytes,
+    push_ = {.turns = turns_.data(),
+             .windows = windows_.data(),
+             .record_bytes = item_bytes,
              .targets = static_cast<unsigned>(size_)};
     pull_ = {.senders = &arrived_.from, .record_bytes = item_bytes};
   }
@@ -75,10 +80,12 @@ class Station {
   bool renew_window(Rank target) {
     constexpr int most_buffers_on_their_way = 3;
     send(target);
-    if (std::ranges::count(epoch_->by_target[target], rank_, &Epoch::Buffer::from) >= most_buffers_on_their_way) {
+    if (std::ranges::count(epoch_->by_target[target], rank_, &Epoch::Buffer::from) >=
+        most_buffers_on_their_way) {
       return false;
     }
-    const std::size_t bytes = push_.record_bytes * world_.random().between(1, world_.scenario().items_per_buffer);
+    const std::size_t bytes =
+        push_.record_bytes * world_.random().between(1, world_.scenario().items_per_buffer);
     rooms_[target].resize(std::max(rooms_[target].size(), bytes + detail::window_slack_bytes));
     windows_[target] = {rooms_[target].data(), rooms_[target].data() + bytes};
     return true;
@@ -122,7 +129,8 @@ class Station {
   void send(Rank target) {
     const std::size_t count = items_in_window(target);
     if (count == 0) return;
-    epoch_->by_target[target].push_back({rank_, world_.draw_arrival(), {rooms_[target].data(), windows_[target].next}});
+    epoch_->by_target[target].push_back(
+        {rank_, world_.draw_arrival(), {rooms_[target].data(), windows_[target].next}});
     ++epoch_->undelivered_buffers;
     statistics_.pushed += count;
     windows_[target] = {};
@@ -135,7 +143,9 @@ class Station {
     const auto holds_it_open = [&](const Process* member) {
       return member->is_killed && !epoch_->is_closed[generation_.rank_of(*member)];
     };
-    if (items.size() == pull_.record_bytes || std::ranges::none_of(generation_.members, holds_it_open)) return;
+    if (items.size() == pull_.record_bytes ||
+        std::ranges::none_of(generation_.members, holds_it_open))
+      return;
     const auto second = items.begin() + static_cast<long>(pull_.record_bytes);
     if (plant_ == Plant::gap) {
       items.erase(items.begin(), second);
@@ -153,7 +163,8 @@ class Station {
 
   Status outcome(const Job& job) {
     if (epoch_->is_complete && !done_at_) done_at_ = world_.draw_arrival();
-    if (!generation_.failure) return done_at_ && world_.now() >= *done_at_ ? Status::done : Status::working;
+    if (!generation_.failure)
+      return done_at_ && world_.now() >= *done_at_ ? Status::done : Status::working;
     if (!job.failure()) return Status::working;
     // One that was left behind may have heard otherwise than the rest.
     const bool is_done = process_.is_cut_off ? epoch_->is_complete && !world_.random().one_in(4)
@@ -189,7 +200,8 @@ class Station {
   Statistics statistics_;
 };
 
-ConveyorBase::ConveyorBase(const Job& job, std::size_t /*max_item_bytes*/, const ConveyorOptions& options)
+ConveyorBase::ConveyorBase(const Job& job, std::size_t /*max_item_bytes*/,
+                           const ConveyorOptions& options)
     : job_(job), station_(std::make_unique<Station>(*job.process_, options, push_, pull_)) {}
 
 ConveyorBase::~ConveyorBase() = default;
@@ -218,8 +230,13 @@ bool ConveyorBase::admit_push(Rank /*target*/) {
   return station_->admit_push();
 }
 
-bool ConveyorBase::renew_window(const detail::WriteWindow& window) {
-  return station_->renew_window(static_cast<Rank>(&window - push_.windows));
+bool ConveyorBase::renew_window(std::size_t link) {
+  return station_->renew_window(static_cast<Rank>(link));
+}
+
+bool ConveyorBase::push_pair(std::uint16_t link, detail::Tag tag, detail::WordPair item) {
+  return renew_window(link) &&
+         detail::try_write(push_.windows[link], &item, sizeof item, tag, push_.record_bytes);
 }
 
 bool ConveyorBase::next_arrivals() {

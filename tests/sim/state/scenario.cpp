@@ -43,21 +43,24 @@ Scenario draw_scenario(std::uint64_t seed, bool is_small) {
         has_directory && random.one_in(3)
             ? random.pick({job_killed, power_cut, power_cut, power_cut, disk_error})
             : random.pick({crash, crash, node_crash, cut, cut, pause, broken_link});
-    step += 1 + random.below(random.pick({steps_in_phase / 10, steps_in_phase, 3 * steps_in_phase}));
+    step +=
+        1 + random.below(random.pick({steps_in_phase / 10, steps_in_phase, 3 * steps_in_phase}));
     scenario.faults.push_back({kind, step});
   }
   return scenario;
 }
 
 std::string name_of(Fault::Kind kind) {
-  constexpr std::array names{"crash", "node-crash", "cut", "pause", "broken-link", "job-killed", "power-cut", "disk-error"};
+  constexpr std::array names{"crash",       "node-crash", "cut",       "pause",
+                             "broken-link", "job-killed", "power-cut", "disk-error"};
   return names[static_cast<std::size_t>(kind)];
 }
 
 std::string describe(const Scenario& scenario) {
-  std::string text = fmt::format("nodes of {}, {} copies{}{}, {} phases", scenario.nodes,
-                                 scenario.state.copies, scenario.state.has_directory ? ", a directory" : "",
-                                 scenario.state.may_start_afresh ? ", may start afresh" : "", scenario.phases);
+  std::string text =
+      fmt::format("nodes of {}, {} copies{}{}, {} phases", scenario.nodes, scenario.state.copies,
+                  scenario.state.has_directory ? ", a directory" : "",
+                  scenario.state.may_start_afresh ? ", may start afresh" : "", scenario.phases);
   for (const Fault& fault : scenario.faults) {
     text += fmt::format("; {} at {}", name_of(fault.kind), fault.step);
   }

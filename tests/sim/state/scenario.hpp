@@ -10,7 +10,16 @@
 namespace relay::sim {
 
 /// A promise that the models break on purpose.
-enum class Plant { none, gap, repeat, early_done, forgotten_copies, false_nodes, unsynced_files, unsynced_folders };
+enum class Plant {
+  none,
+  gap,
+  repeat,
+  early_done,
+  forgotten_copies,
+  false_nodes,
+  unsynced_files,
+  unsynced_folders
+};
 
 struct Fault {
   enum class Kind {

@@ -26,11 +26,12 @@ World::~World() {
   current = nullptr;
 }
 
-/// With a directory, new jobs follow until one gets to the end. After that, a power cut and one more
-/// job show that its last commit is safe.
+/// With a directory, new jobs follow until one gets to the end. After that, a power cut and one
+/// more job show that its last commit is safe.
 chaos::Report World::run() {
   start_job(scenario_.nodes);
-  for (bool is_last = !disk_; run_job() && !is_last; start_job(draw_nodes(random_, scenario_.is_small))) {
+  for (bool is_last = !disk_; run_job() && !is_last;
+       start_job(draw_nodes(random_, scenario_.is_small))) {
     // The next job would be told the same.
     if (latest().failure && !latest().aborts.empty() && !has_disk_failed_) break;
     is_last = has_finished_;
@@ -53,7 +54,9 @@ void World::start_job(const std::vector<int>& nodes) {
 bool World::run_job() {
   const auto is_running = [](const auto& process) { return process->is_running(); };
   const auto first_of_job = static_cast<long>(processes_.size() - latest().members.size());
-  const auto is_over = [&] { return std::none_of(processes_.begin() + first_of_job, processes_.end(), is_running); };
+  const auto is_over = [&] {
+    return std::none_of(processes_.begin() + first_of_job, processes_.end(), is_running);
+  };
   for (; !is_over() && now_ < last_step_at_ + turns_in_hang; ++now_) {
     if (!latest().failure && latest().settles_at && now_ >= *latest().settles_at) settle(latest());
     const auto& chosen = processes_[random_.between(first_of_job, processes_.size() - 1)];
@@ -123,7 +126,8 @@ void World::live() {
     auto& record = generation.records[job.rank()];
     chaos::Phases phases{job, *checkpoints, plan_, generation.serial, [](chaos::Moment) {}};
     for (auto seen = phases.restore(); seen; seen = phases.run_next()) {
-      trace("p{} has {} phase {}", self.id, seen->is_restore ? "restored" : "committed", seen->phase);
+      trace("p{} has {} phase {}", self.id, seen->is_restore ? "restored" : "committed",
+            seen->phase);
       record.seen.push_back(*seen);
       if (std::cmp_less(seen->phase, scenario_.phases)) continue;
       has_finished_ = true;
@@ -131,8 +135,10 @@ void World::live() {
     }
     const Failure failure = job.failure().value();
     trace("p{} failed when {}: {}", self.id, name_of(phases.step()), failure.message);
-    if (job.rank() == 0) ++report_.state_counts[fmt::format("failures when {}", name_of(phases.step()))];
-    if (failure.reason == Reason::aborted || failure.reason == Reason::misuse) record.abort = failure.message;
+    if (job.rank() == 0)
+      ++report_.state_counts[fmt::format("failures when {}", name_of(phases.step()))];
+    if (failure.reason == Reason::aborted || failure.reason == Reason::misuse)
+      record.abort = failure.message;
     if (record.abort || self.is_cut_off) return;
   }
 }
@@ -177,7 +183,8 @@ void World::strike(Fault::Kind kind, Process& victim) {
       process->is_cut_off = true;
       if (random_.one_in(2)) pause_for_a_while(*process);
     }
-    process->is_killed = kind == job_killed || kind == power_cut || (kind == node_crash && is_on_node) ||
+    process->is_killed = kind == job_killed || kind == power_cut ||
+                         (kind == node_crash && is_on_node) ||
                          (kind == crash && process.get() == &victim);
     is_member_struck |= !was_lost && process->is_lost();
   }

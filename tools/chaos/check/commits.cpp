@@ -25,13 +25,15 @@ class CommitCheck {
       if (member.abort) check_abort(generation, member);
       for (const CommitSeen& seen : member.seen) {
         if (!seen.error.empty()) {
-          add(generation, member, fmt::format("found the wrong contents in {}, after {} phase {}",
-                          seen.error, seen.is_restore ? "restoring" : "committing", seen.phase));
+          add(generation, member,
+              fmt::format("found the wrong contents in {}, after {} phase {}", seen.error,
+                          seen.is_restore ? "restoring" : "committing", seen.phase));
         }
         if (seen.is_restore && !restored) restored = seen.phase;
         const CommitSeen& first = commits.try_emplace(seen.phase, seen).first->second;
         if (seen.stamp != first.stamp || (seen.is_restore && seen.phase != restored)) {
-          add(generation, member, fmt::format("has another commit than the rest, of phase {}", seen.phase));
+          add(generation, member,
+              fmt::format("has another commit than the rest, of phase {}", seen.phase));
         }
       }
     }
@@ -50,12 +52,13 @@ class CommitCheck {
         restored.phase == confirmed_.phase + 1 && restored.previous_stamp == confirmed_.stamp;
     const bool is_afresh = restored.phase == 0 && settings_.may_start_afresh;
     if (is_same || is_next || (is_afresh && may_be_gone(generation))) return;
-    report_.add("P11", restored.phase < confirmed_.phase
-                           ? fmt::format("{} undid a commit: it restored phase {}, after {} was done",
-                                         generation.name, restored.phase, confirmed_.phase)
-                           : fmt::format("{} restored a phase {} that was not built on the phase {} "
-                                         "that was done",
-                                         generation.name, restored.phase, confirmed_.phase));
+    report_.add("P11",
+                restored.phase < confirmed_.phase
+                    ? fmt::format("{} undid a commit: it restored phase {}, after {} was done",
+                                  generation.name, restored.phase, confirmed_.phase)
+                    : fmt::format("{} restored a phase {} that was not built on the phase {} "
+                                  "that was done",
+                                  generation.name, restored.phase, confirmed_.phase));
   }
 
   void check_abort(const StateRecord& generation, const Member& member) {
@@ -63,7 +66,8 @@ class CommitCheck {
     const bool is_excused = is_gone ? may_be_gone(generation) && !settings_.may_start_afresh
                                     : generation.has_disk_failed;
     if (!is_excused) {
-      add(generation, member, fmt::format("was told \"{}\", which the faults do not explain", *member.abort));
+      add(generation, member,
+          fmt::format("was told \"{}\", which the faults do not explain", *member.abort));
     }
     const auto differs = [&](const Member& other) {
       return (other.abort && other.abort != member.abort) || (is_gone && !other.seen.empty());

@@ -62,8 +62,7 @@ std::string Report::describe_findings() const {
 std::string Report::describe_figures() const {
   return fmt::format("{} processes, {} regroups, {} epochs done, {} items delivered\n", processes,
                      regroups, epochs_done, items_delivered) +
- describe_state_counts() +
-         describe_delays("Told after a crash", crash_delays) +
+         describe_state_counts() + describe_delays("Told after a crash", crash_delays) +
          describe_delays("Told after a cut, beyond the timeout", silence_delays);
 }
 
@@ -85,12 +84,12 @@ void to_json(nlohmann::json& json, const Report& report) {
           {"items_delivered", report.items_delivered},
           {"crash_delays", report.crash_delays},
           {"silence_delays", report.silence_delays},
-{"state_counts", report.state_counts}};
+          {"state_counts", report.state_counts}};
 }
 
 void from_json(const nlohmann::json& json, Report& report) {
-  report = {json.at("findings"),      json.at("processes"),       json.at("regroups"),
-            json.at("epochs_done"),   json.at("items_delivered"), json.at("crash_delays"),
+  report = {json.at("findings"),       json.at("processes"),       json.at("regroups"),
+            json.at("epochs_done"),    json.at("items_delivered"), json.at("crash_delays"),
             json.at("silence_delays"), json.at("state_counts")};
 }
 

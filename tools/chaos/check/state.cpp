@@ -12,10 +12,10 @@ namespace {
 StateRecord::Member describe(const Generation& generation, Rank rank) {
   const Member& member = generation.members[rank];
   // Where a destroyed host has left no record, its name and the launch rank have to do.
-  StateRecord::Member described{
-      .process = member.process != nullptr ? reinterpret_cast<std::uintptr_t>(member.process)
-                                           : static_cast<std::uint64_t>(member.launch_rank),
-      .node = generation.lineup.hosts[rank]};
+  StateRecord::Member described{.process = member.process != nullptr
+                                               ? reinterpret_cast<std::uintptr_t>(member.process)
+                                               : static_cast<std::uint64_t>(member.launch_rank),
+                                .node = generation.lineup.hosts[rank]};
   const Stint* const stint = member.stint;
   if (stint == nullptr || !stint->node) return described;
   described.node = fmt::to_string(*stint->node);

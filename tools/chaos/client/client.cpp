@@ -55,8 +55,8 @@ class Client {
         recorder_(settings.directory, identity),
         orders_(settings.directory, identity.launch_rank, recorder_),
         finish_at_(now() + settings.duration),
- checkpoints_(settings.checkpoints),
- plan_(slices_in_phase, (settings.phase_updates + slices_in_phase - 1) / slices_in_phase) {}
+        checkpoints_(settings.checkpoints),
+        plan_(slices_in_phase, (settings.phase_updates + slices_in_phase - 1) / slices_in_phase) {}
 
   int run() {
     orders_.attend(now());
@@ -104,9 +104,9 @@ class Client {
       recorder_.note_keeping({options.copies, !options.directory.empty(), options.may_start_afresh},
                              job.node_of(job.rank()));
       phases.emplace(job, checkpoints_, plan_, job.generation(), [this](Moment moment) {
-orders_.attend(now());
-orders_.pass(moment);
-});
+        orders_.attend(now());
+        orders_.pass(moment);
+      });
     }
     if (settings_.forks_child) fork_idle_child(settings_.duration);
     if (phases && !run_step(job, *phases, &Phases::restore)) return Status::failed;
@@ -124,7 +124,8 @@ orders_.pass(moment);
   }
 
   /// It is recorded as an epoch without items, so that P3 to P6 are checked for it too.
-  bool run_step(const relay::Job& job, Phases& phases, std::optional<CommitSeen> (Phases::*step)()) {
+  bool run_step(const relay::Job& job, Phases& phases,
+                std::optional<CommitSeen> (Phases::*step)()) {
     recorder_.begin_epoch();
     recorder_.note_advancing(/*is_closed=*/true, now());
     const std::optional<CommitSeen> seen = (phases.*step)();

@@ -29,9 +29,11 @@ std::uint64_t key_of(std::uint64_t number, std::uint64_t keys) {
   return draw % 10 < 3 ? keys - 1 : (draw >> 8) % keys;
 }
 
-/// It is odd, as stamps are, so their product is never zero.
+/// It is odd, as stamps are, so their product is never zero. In every other stretch nearly all are
+/// alike, so that those updates travel in narrow blocks.
 std::uint64_t weight_of(std::uint64_t number) {
-  return mix(~number) | 1;
+  const std::uint64_t draw = mix(~number);
+  return number / 20'000 % 2 == 1 && draw % 256 != 0 ? 1 : draw | 1;
 }
 
 std::uint64_t first_value(std::uint64_t index) {
@@ -97,7 +99,8 @@ Status Phases::run_resumable(auto& container, auto update_of) {
   };
   const Status status = state_.run_resumable(container, plan_.slices, make);
   // In a large job, some have made no slice of the second half.
-  if (status == Status::done && plan_.slices / 2 + updates_.job().size() > plan_.slices) pass_(step_);
+  if (status == Status::done && plan_.slices / 2 + updates_.job().size() > plan_.slices)
+    pass_(step_);
   return status;
 }
 
@@ -177,7 +180,9 @@ bool Phases::is_map_right() const {
   return has_just(
       map_, updates_.job().rank(), weights.size(),
       [&](std::uint64_t key) { return tally_.phases > 0 && weights[key] != 0; },
-      [&](std::uint64_t key, std::uint64_t value) { return value == tally_.of_map * weights[key]; });
+      [&](std::uint64_t key, std::uint64_t value) {
+        return value == tally_.of_map * weights[key];
+      });
 }
 
 /// Slices may come in any order, but the updates of one may not.
@@ -194,7 +199,8 @@ bool Phases::are_lists_right() const {
   };
   return has_just(
       lists_, updates_.job().rank(), list_count,
-      [&](std::uint64_t key) { return tally_.phases > 0 && plan_.list_lengths[key] > 0; }, is_right);
+      [&](std::uint64_t key) { return tally_.phases > 0 && plan_.list_lengths[key] > 0; },
+      is_right);
 }
 
 }  // namespace chaos

@@ -1,5 +1,5 @@
-// A program that keeps state, for P11. Plain phases take turns with resumable ones, and each process
-// can tell by itself whether its part of the containers is just what some commit left.
+// A program that keeps state, for P11. Plain phases take turns with resumable ones, and each
+// process can tell by itself whether its part of the containers is just what some commit left.
 //
 // Every phase makes the same updates but for a factor, its stamp. So a value is the sum of the
 // stamps so far times a constant, and checking it costs the same after any number of phases.

@@ -23,7 +23,8 @@ enum class Moment {
 
 /// In the order of the enumerators.
 inline constexpr std::array<std::string_view, 9> moment_names{
-    "starting", "joined", "closing", "done", "regrouping", "restoring", "updating", "committing", "resumable"};
+    "starting",  "joined",   "closing",    "done",     "regrouping",
+    "restoring", "updating", "committing", "resumable"};
 
 inline std::string_view name_of(Moment moment) {
   return moment_names[static_cast<std::size_t>(moment)];

@@ -61,8 +61,9 @@ void add_event(const Json& event, Record& record, LineupsByText& lineups) {
     record.state = {event.at("copies"), event.at("has_directory"), event.at("may_start_afresh")};
     latest_stint(record).node = event.at("node");
   } else if (kind == "restored" || kind == "committed") {
-    latest_stint(record).commits.push_back({kind == "restored", event.at("phase"), event.at("stamp"),
-        event.at("previous_stamp"), event.at("has_part_of_next"), event.at("error")});
+    latest_stint(record).commits.push_back({kind == "restored", event.at("phase"),
+                                            event.at("stamp"), event.at("previous_stamp"),
+                                            event.at("has_part_of_next"), event.at("error")});
   } else if (kind == "step_failed") {
     latest_stint(record).failed_step = event.at("step");
   } else if (kind == "refused") {

@@ -112,14 +112,19 @@ void Recorder::note_failure(const relay::Failure& failure) {
 }
 
 void Recorder::note_keeping(const StateSettings& settings, int node) {
-  write_event("keeping", {{"copies", settings.copies}, {"has_directory", settings.has_directory},
-                          {"may_start_afresh", settings.may_start_afresh}, {"node", node}});
+  write_event("keeping", {{"copies", settings.copies},
+                          {"has_directory", settings.has_directory},
+                          {"may_start_afresh", settings.may_start_afresh},
+                          {"node", node}});
 }
 
 void Recorder::note_commit(const CommitSeen& seen) {
   write_event(seen.is_restore ? "restored" : "committed",
-              {{"phase", seen.phase}, {"stamp", seen.stamp}, {"previous_stamp", seen.previous_stamp},
-               {"has_part_of_next", seen.has_part_of_next}, {"error", seen.error}});
+              {{"phase", seen.phase},
+               {"stamp", seen.stamp},
+               {"previous_stamp", seen.previous_stamp},
+               {"has_part_of_next", seen.has_part_of_next},
+               {"error", seen.error}});
 }
 
 void Recorder::note_failed_step(Moment step) {

@@ -180,7 +180,8 @@ int run_campaign(const CampaignSettings& settings) {
                             : std::nullopt;
   if (obstacle) std::erase_if(scenarios, needs_network);
   for (int run = 0; is_random && run < settings.runs; ++run) {
-    scenarios.push_back(random_scenario(settings.first_seed + run, !obstacle, settings.keeps_state));
+    scenarios.push_back(
+        random_scenario(settings.first_seed + run, !obstacle, settings.keeps_state));
   }
   for (Scenario& scenario : scenarios) {
     scenario.setup.timeout = settings.timeout.value_or(scenario.setup.timeout);

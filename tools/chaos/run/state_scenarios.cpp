@@ -116,18 +116,24 @@ std::vector<Scenario> state_scenarios() {
   const Ranks of_other_nodes{0, 1, 2, 9, 10, 11};
   return {
       {"state-crash-in-commit", keeping({}), crash_repeatedly_in(Moment::committing)},
-      {"state-crash-in-commit-to-disk", keeping(only_on_disk), crash_repeatedly_in(Moment::committing)},
+      {"state-crash-in-commit-to-disk", keeping(only_on_disk),
+       crash_repeatedly_in(Moment::committing)},
       {"state-crash-in-resumable-phase", keeping({}), crash_repeatedly_in(Moment::resumable)},
       {"state-crash-in-restore", keeping({.copies = 2}), crash_in_restore},
       {"state-several-in-one-phase", keeping({}), lose_several_in_one_phase},
       {"state-pause", keeping({}), pause_in_each_step},
       {"state-replace-nodes", keeping({}, {.restarts = true}), replace_nodes},
-      {"state-cut-in-commit", keeping({.has_directory = true}, {.needs_network = true}), cut_off_rank_0_in(Moment::committing)},
-      {"state-cut-in-resumable-phase", keeping({}, {.needs_network = true}), cut_off_rank_0_in(Moment::resumable)},
-      {"state-left-behind", keeping(only_on_disk, {.pause_limit = 1.5}), wake_after_being_left_behind},
+      {"state-cut-in-commit", keeping({.has_directory = true}, {.needs_network = true}),
+       cut_off_rank_0_in(Moment::committing)},
+      {"state-cut-in-resumable-phase", keeping({}, {.needs_network = true}),
+       cut_off_rank_0_in(Moment::resumable)},
+      {"state-left-behind", keeping(only_on_disk, {.pause_limit = 1.5}),
+       wake_after_being_left_behind},
       {"state-too-many-lost", keeping({}), kill_two_nodes({})},
-      {"state-too-many-lost-with-directory", keeping({.has_directory = true}), kill_two_nodes(of_other_nodes)},
-      {"state-too-many-lost-starts-afresh", keeping({.may_start_afresh = true}), kill_two_nodes(of_other_nodes)},
+      {"state-too-many-lost-with-directory", keeping({.has_directory = true}),
+       kill_two_nodes(of_other_nodes)},
+      {"state-too-many-lost-starts-afresh", keeping({.may_start_afresh = true}),
+       kill_two_nodes(of_other_nodes)},
   };
 }
 
