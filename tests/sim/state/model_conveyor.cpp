@@ -1,5 +1,5 @@
-// The members of ConveyorBase that a State and its containers use, on the model. It keeps P1 to P3
-// and P6, and takes every liberty that those leave: a failed epoch delivers any prefix for each
+// The members of ConveyorBase that a State and its containers use, on the model. It keeps P1 to P3,
+// and takes every liberty that those leave: a failed epoch delivers any prefix for each
 // pair.
 #include <algorithm>
 #include <utility>
@@ -166,9 +166,9 @@ class Station {
     if (!generation_.failure)
       return done_at_ && world_.now() >= *done_at_ ? Status::done : Status::working;
     if (!job.failure()) return Status::working;
-    // One that was left behind may have heard otherwise than the rest.
-    const bool is_done = process_.is_cut_off ? epoch_->is_complete && !world_.random().one_in(4)
-                                             : epoch_->is_done_for_survivors;
+    const bool must_agree = world_.scenario().keeps_p6 && !process_.is_cut_off;
+    const bool is_done = must_agree ? epoch_->is_done_for_survivors
+                                    : epoch_->is_complete && !world_.random().one_in(3);
     return is_done ? Status::done : Status::failed;
   }
 

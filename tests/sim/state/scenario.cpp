@@ -34,6 +34,7 @@ Scenario draw_scenario(std::uint64_t seed, bool is_small) {
   scenario.items_per_buffer = is_small ? 64 : random.pick({2, 8, 64});
   scenario.longest_delay = random.pick({0, 20, 200});
   scenario.replacement_percent = random.pick({0, 50, 100});
+  scenario.keeps_p6 = !random.one_in(3);
 
   // A phase takes about 50 steps for each process.
   const int steps_in_phase = 50 * std::reduce(scenario.nodes.begin(), scenario.nodes.end());

@@ -57,6 +57,8 @@ struct Scenario {
   int longest_delay = 0;
   /// How likely it is that a process which is lost is replaced.
   int replacement_percent = 0;
+  /// If not, any survivor may miss a `done`. A State is meant to need only P1 to P3.
+  bool keeps_p6 = true;
   std::vector<Fault> faults;
   Plant plant = Plant::none;
 };
