@@ -5,15 +5,20 @@
 #include <utility>
 
 namespace relay {
+namespace {
 
-/// At the front of each block, if the cargo can be narrowed. The store of written_records publishes
-/// it.
-struct SharedLink::BlockHeader {
+/// At the front of a narrow block. The store of written_records publishes it.
+struct NarrowHeader {
   std::uint64_t constant;
-  /// How many the block has when it is full. The last send may add the spare ones.
-  std::atomic<std::uint32_t> records;
-  bool is_narrow;
+  /// How many the block has when it is full. Its last send may add spare ones.
+  std::atomic<std::uint64_t> records;
 };
+
+NarrowHeader& header_of(std::byte* block) {
+  return *reinterpret_cast<NarrowHeader*>(block);
+}
+
+}  // namespace
 
 SharedLink::SharedLink(const End& self, const End& peer,
                        std::shared_ptr<const Doorbell> peers_doorbell, const Settings& settings)
@@ -32,7 +37,8 @@ SharedLink::~SharedLink() {
 /// Both ends start again at the front of the block that they are in.
 void SharedLink::begin(const Cargo& cargo) {
   cargo_ = cargo;
-  has_block_headers_ = cargo.can_narrow(settings_.block_bytes);
+  can_narrow_ = cargo.can_narrow(settings_.block_bytes) &&
+                out_.pool->longest_queue() <= Cursor::marked_blocks;
   has_announced_cargo_ = false;
   out_.records_in_block = 0;
   in_.records_in_block = 0;
@@ -46,36 +52,26 @@ std::span<std::byte> SharedLink::reserve() {
     press_peer();
     if (!take_block()) return {};
   }
-  if (out_.records_in_block == 0) {
-    write_block_header();
-    room_form_ = read_block_header(out_);
-  }
+  if (out_.records_in_block == 0) begin_block();
   return {out_.first_record + out_.records_in_block * out_.record_bytes,
           (out_.block_records - out_.records_in_block) * out_.record_bytes};
 }
 
-void SharedLink::write_block_header() {
-  if (!has_block_headers_) return;
-  const Form& form = preferred_form_;
-  const std::size_t records =
-      (settings_.block_bytes - sizeof(BlockHeader)) / cargo_.in(form).record_bytes;
-  new (out_.block) BlockHeader{
-      form.constant, static_cast<std::uint32_t>(records - form.spare_records()), form.is_narrow};
+void SharedLink::begin_block() {
+  room_form_ = can_narrow_ ? preferred_form_ : Form{};
+  lay_out_block(out_, room_form_);
+  if (room_form_.is_narrow) {
+    new (out_.block) NarrowHeader{room_form_.constant, out_.block_records};
+  }
+  if (out_.is_block_narrow() != room_form_.is_narrow) out_.narrow_blocks ^= out_.block_bit();
 }
 
-Form SharedLink::read_block_header(Cursor& cursor) const {
-  if (!has_block_headers_) {
-    cursor.first_record = cursor.block;
-    cursor.record_bytes = cargo_.record_bytes;
-    cursor.block_records = settings_.block_bytes / cargo_.record_bytes;
-    return {};
-  }
-  const auto& header = *reinterpret_cast<const BlockHeader*>(cursor.block);
-  const Form form{header.is_narrow, header.constant};
-  cursor.first_record = cursor.block + sizeof header;
+void SharedLink::lay_out_block(Cursor& cursor, const Form& form) const {
+  const std::size_t header_bytes = form.is_narrow ? sizeof(NarrowHeader) : 0;
+  cursor.first_record = cursor.block + header_bytes;
   cursor.record_bytes = cargo_.in(form).record_bytes;
-  cursor.block_records = header.records.load(std::memory_order_relaxed);
-  return form;
+  cursor.block_records =
+      (settings_.block_bytes - header_bytes) / cursor.record_bytes - form.spare_records();
 }
 
 bool SharedLink::take_block() {
@@ -107,10 +103,10 @@ Holding SharedLink::send(std::size_t bytes, SendReason reason) {
   const std::uint64_t blocks_before = out_.blocks;
   if (const std::size_t records = out_.records_in_block + bytes / out_.record_bytes;
       records > out_.block_records) {
-    reinterpret_cast<BlockHeader*>(out_.block)
-        ->records.store(static_cast<std::uint32_t>(records), std::memory_order_relaxed);
+    header_of(out_.block).records.store(records, std::memory_order_relaxed);
   }
   if (bytes > 0 && move_on(out_, bytes)) out_.pool->prefetch_for_writer(out_.place, out_.blocks);
+  queue.narrow_blocks.store(out_.narrow_blocks, std::memory_order_relaxed);
   // These pair with the loads in look_for_records(): a reader that sees the end of a stream sees
   // all its records. The second also orders them before the look at the peer's flag and doorbell.
   queue.written_records.store(out_.records, std::memory_order_release);
@@ -143,7 +139,11 @@ std::span<const std::byte> SharedLink::peek() {
   if (written_records_ == in_.records) look_for_records();
   if (written_records_ == in_.records) return {};
   if (in_.block == nullptr) in_.block = in_.pool->memory_of(in_.place, in_.blocks);
-  peeked_form_ = read_block_header(in_);
+  peeked_form_ = in_.is_block_narrow() ? Form{true, header_of(in_.block).constant} : Form{};
+  lay_out_block(in_, peeked_form_);
+  if (peeked_form_.is_narrow) {
+    in_.block_records = header_of(in_.block).records.load(std::memory_order_relaxed);
+  }
   const auto records = std::min<std::uint64_t>(written_records_ - in_.records,
                                                in_.block_records - in_.records_in_block);
   return {in_.first_record + in_.records_in_block * in_.record_bytes, records * in_.record_bytes};
@@ -178,6 +178,7 @@ void SharedLink::look_for_records() {
     fault_ = LinkFault::mismatched;
   } else {
     written_records_ = written;
+    in_.narrow_blocks = queue.narrow_blocks.load(std::memory_order_relaxed);
   }
 }
 

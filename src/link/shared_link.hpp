@@ -41,12 +41,19 @@ class SharedLink final : public Link {
  private:
   /// This end's place in one direction's queue.
   struct Cursor {
+    static constexpr std::size_t marked_blocks = 64;
+
+    std::uint64_t block_bit() const { return std::uint64_t{1} << blocks % marked_blocks; }
+    bool is_block_narrow() const { return (narrow_blocks & block_bit()) != 0; }
+
     std::shared_ptr<SharedPool> pool;
     std::size_t place = 0;
     SharedPool::Queue* queue = &pool->queue(place);
     /// Those that it has passed, over all epochs.
     std::uint64_t records = 0;
     std::uint64_t blocks = 0;
+    /// This end's copy of the queue's.
+    std::uint64_t narrow_blocks = 0;
     /// Null between two blocks.
     std::byte* block = nullptr;
     std::size_t records_in_block = 0;
@@ -55,12 +62,10 @@ class SharedLink final : public Link {
     std::size_t record_bytes = 1;
     std::size_t block_records = 0;
   };
-  struct BlockHeader;
 
   bool take_block();
-  void write_block_header();
-  /// Sets the cursor up for its block, and returns the block's form.
-  Form read_block_header(Cursor& cursor) const;
+  void begin_block();
+  void lay_out_block(Cursor& cursor, const Form& form) const;
   /// Returns whether it has come to the end of a block.
   bool move_on(Cursor& cursor, std::size_t bytes) const;
   void press_peer();
@@ -71,7 +76,7 @@ class SharedLink final : public Link {
   Cursor out_;
   Cursor in_;
   Cargo cargo_;
-  bool has_block_headers_ = false;
+  bool can_narrow_ = false;
 
   bool has_announced_cargo_ = false;
   /// It counts among the streams of the peer's pool.

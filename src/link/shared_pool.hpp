@@ -35,6 +35,8 @@ class SharedPool {
     alignas(128) std::atomic<std::uint64_t> written_records;
     std::atomic<std::uint64_t> epoch;
     std::atomic<std::uint64_t> item_bytes;
+    /// Bit n % 64 is set if its nth block is narrow. In the block, that would cost a cache miss.
+    std::atomic<std::uint64_t> narrow_blocks;
     std::atomic<bool> has_more;
     std::atomic<bool> is_closed;
     // The reader's.
