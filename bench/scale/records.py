@@ -89,6 +89,9 @@ def describe(record):
     parts += record.get("faults", [])
     if "told_at" in machines:
         parts.append(f"last told at {machines['told_at']['max']:.3f}")
+    for name, label in (("struck_after_s", "struck after"), ("unnoticed_s", "unnoticed for")):
+        if name in record:
+            parts.append(f"{label} {record[name]:.2f} s")
     if "regroup_s" in record:
         parts.append(f"regroup {record['regroup_s']:.1f} s")
     if record["absent"]:

@@ -19,10 +19,11 @@ import faults
 import jobs
 import meetings
 import records
+import resuming
 import steps
 
 JOBS = {"kmer": jobs.KmerCount, "kill": faults.Kill, "pause": faults.Pause,
-        "split": faults.Split, "destroy": faults.Destroy}
+        "split": faults.Split, "destroy": faults.Destroy, "resume": resuming.Resume}
 # So that the first machine's echo is not queued behind a thousand others.
 CLOCK_STAGGER_S = 0.003
 PREPARATION_S = 120
@@ -40,6 +41,9 @@ def errors_noted_in(figures):
 
 class Site(argparse.Namespace):
     """The command line: the machines, and this one's folders."""
+
+    # How long the last `uniform` step took.
+    uniform_s = None
 
     def host(self, index):
         return self.hosts.format(index)
@@ -97,6 +101,8 @@ class Series:
             patience_s -= time.time() - job.started_at
         result = job.result() if site.index == self.first else None
         result = venue.meet(f"end {name}", result, patience_s, working=members)[self.first]
+        if step.kind == "uniform" and "seconds" in result:
+            site.uniform_s = result["seconds"]
         if is_member:
             with errors_noted_in(figures):
                 figures |= job.report(result, self.clock.get("clock_offset_s", 0))

@@ -11,6 +11,7 @@ COMMANDS = {
     "hot": [*BENCH, "--pattern", "hot"],
     "hot-keys": [*BENCH, "--pattern", "hot-keys", "--combine"],
     "empty": [*BENCH, "--items", "0"],
+    "resume": [*BENCH, "--resume"],
     "tcp": RAW_TCP,
     "tcp-into-one": [*RAW_TCP, "--pattern", "hot", "--into-one"],
     "kmer": ["relay-kmer", "count"],
@@ -21,7 +22,7 @@ COMMANDS = {
 }
 
 SETTINGS = {"nodes": None, "launchers": 1, "per": 16, "limit": 120, "memory": 0,
-            "genome": 2_000_000, "after": 8, "then": 5, "at": None}
+            "genome": 2_000_000, "after": 8, "then": 5, "at": None, "kill": None}
 
 
 @dataclasses.dataclass

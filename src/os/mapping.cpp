@@ -8,6 +8,7 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <memory>
 
 #include "os/text.hpp"
 
@@ -31,6 +32,14 @@ Descriptor make_shared_memory(std::size_t bytes, const char* label) {
     if (errno != EINTR) throw_system_error(action);
   }
   return memory;
+}
+
+void let_kernel_reclaim(std::span<std::byte> memory) {
+  // Only whole huge pages, so that none is split.
+  void* start = memory.data();
+  std::size_t bytes = memory.size();
+  if (std::align(huge_page_bytes, huge_page_bytes, start, bytes) == nullptr) return;
+  ::madvise(start, bytes / huge_page_bytes * huge_page_bytes, MADV_FREE);
 }
 
 Mapping::Mapping(void* start, std::size_t bytes) {

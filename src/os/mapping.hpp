@@ -13,6 +13,10 @@ namespace relay::os {
 /// The label shows in /proc.
 Descriptor make_shared_memory(std::size_t bytes, const char* label = "relay");
 
+/// For private memory whose contents no longer matter. Its pages stay, unless the system needs
+/// them.
+void let_kernel_reclaim(std::span<std::byte> memory);
+
 class Mapping {
  public:
   Mapping() = default;

@@ -5,47 +5,14 @@
 #include <cstring>
 
 #include "link/footprint.hpp"
-
-#if defined(__SSE2__)
-#include <emmintrin.h>
-#endif
+#include "os/streaming_copy.hpp"
 
 namespace relay {
-namespace {
-
-#if defined(__SSE2__)
-constexpr bool can_bypass_cache = true;
-
-/// Both ends are aligned, and `bytes` is a whole number of lines.
-void copy_past_cache(std::byte* target, const std::byte* source, std::size_t bytes) {
-  auto* const to = reinterpret_cast<__m128i*>(target);
-  const auto* const from = reinterpret_cast<const __m128i*>(source);
-#pragma GCC unroll 4
-  for (std::size_t index = 0; index < bytes / sizeof(__m128i); ++index) {
-    _mm_stream_si128(to + index, _mm_load_si128(from + index));
-  }
-}
-
-/// Such stores are not ordered by the atomic store that publishes them.
-void order_copies() {
-  _mm_sfence();
-}
-#else
-constexpr bool can_bypass_cache = false;
-
-void copy_past_cache(std::byte* target, const std::byte* source, std::size_t bytes) {
-  std::memcpy(target, source, bytes);
-}
-
-void order_copies() {}
-#endif
-
-}  // namespace
 
 static_assert(sizeof(Stage) <= stage_bytes);
 
 bool Stage::suits(std::size_t room_bytes, std::size_t record_bytes) {
-  return can_bypass_cache && room_bytes >= 4 * window_bytes && record_bytes <= window_bytes / 2;
+  return os::can_bypass_cache && room_bytes >= 4 * window_bytes && record_bytes <= window_bytes / 2;
 }
 
 detail::WriteWindow Stage::open(std::span<std::byte> room, std::size_t record_bytes) {
@@ -68,7 +35,7 @@ detail::WriteWindow Stage::refill(detail::WriteWindow full) {
   }
   const auto waiting_bytes = static_cast<std::size_t>(full.next - waiting_);
   const std::size_t whole_lines_bytes = waiting_bytes / line_bytes * line_bytes;
-  copy_past_cache(room_.data() + copied_bytes_, waiting_, whole_lines_bytes);
+  os::copy_past_cache(room_.data() + copied_bytes_, waiting_, whole_lines_bytes);
   copied_bytes_ += whole_lines_bytes;
   std::memcpy(buffer_.data(), waiting_ + whole_lines_bytes, line_bytes);
   waiting_ = buffer_.data();
@@ -77,7 +44,7 @@ detail::WriteWindow Stage::refill(detail::WriteWindow full) {
 
 void Stage::close(const std::byte* next) {
   std::memcpy(room_.data() + copied_bytes_, waiting_, static_cast<std::size_t>(next - waiting_));
-  if (copied_bytes_ > 0) order_copies();
+  if (copied_bytes_ > 0) os::order_copies();
 }
 
 detail::WriteWindow Stage::window_from(std::byte* next) const {

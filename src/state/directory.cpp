@@ -1,17 +1,11 @@
 #include "state/directory.hpp"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <cinttypes>
 #include <cstdio>
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
-#include "os/descriptor.hpp"
+#include "link/checksum.hpp"
+#include "os/file.hpp"
 #include "os/text.hpp"
 
 namespace relay::state {
@@ -24,7 +18,7 @@ constexpr std::string_view format_line = "Relay commit, format 1\n";
 constexpr const char* unfinished_suffix = ".partial";
 
 std::uint64_t checksum_of(std::string_view bytes) {
-  return XXH3_64bits(bytes.data(), bytes.size());
+  return checksum(std::as_bytes(std::span{bytes}), /*seed=*/0);
 }
 
 std::string folder_name(std::uint64_t serial, std::uint64_t writer) {
@@ -58,50 +52,10 @@ std::vector<Folder> list_folders(const fs::path& directory) {
   return folders;
 }
 
-os::Descriptor open_path(const fs::path& path, int flags) {
-  const std::string action = "open " + path.string();
-  return os::Descriptor::checked(::open(path.c_str(), flags | O_CLOEXEC, 0666), action.c_str());
-}
-
-void sync_folder(const fs::path& path) {
-  const os::Descriptor folder = open_path(path, O_RDONLY | O_DIRECTORY);
-  if (::fsync(folder.number()) != 0) os::throw_system_error("sync " + path.string());
-}
-
-/// A new folder outlasts a power cut only once its parent is synced.
-void make_folders(const fs::path& path) {
-  if (fs::exists(path)) return;
-  make_folders(path.parent_path());
-  fs::create_directory(path);
-  sync_folder(path.parent_path());
-}
-
-void write_file(const fs::path& path, std::span<const std::string_view> pieces) {
-  const os::Descriptor file = open_path(path, O_WRONLY | O_CREAT | O_EXCL);
-  for (std::string_view rest : pieces) {
-    while (!rest.empty()) {
-      const ssize_t written = ::write(file.number(), rest.data(), rest.size());
-      if (written < 0 && errno != EINTR) os::throw_system_error("write " + path.string());
-      rest.remove_prefix(std::max<ssize_t>(written, 0));
-    }
-  }
-  if (::fsync(file.number()) != 0) os::throw_system_error("sync " + path.string());
-  sync_folder(path.parent_path());
-}
-
 /// Returns fewer bytes if the file ends first.
-Bytes read_file(const fs::path& path, std::uint64_t offset, std::uint64_t size) {
-  const os::Descriptor file = open_path(path, O_RDONLY);
+Bytes read_bytes(const fs::path& path, std::uint64_t offset, std::uint64_t size) {
   Bytes bytes(size, '\0');
-  std::size_t filled = 0;
-  while (filled < size) {
-    const ssize_t got =
-        ::pread(file.number(), &bytes[filled], size - filled, static_cast<off_t>(offset + filled));
-    if (got == 0) break;
-    if (got < 0 && errno != EINTR) os::throw_system_error("read " + path.string());
-    filled += std::max<ssize_t>(got, 0);
-  }
-  bytes.resize(filled);
+  bytes.resize(os::read_file(path, offset, bytes));
   return bytes;
 }
 
@@ -116,8 +70,8 @@ Bytes read_file(const fs::path& path, std::uint64_t offset, std::uint64_t size) 
 std::vector<Extent> Directory::write_shards(std::uint64_t serial, std::uint64_t writer, Rank origin,
                                             std::span<const std::string_view> shards) const {
   const fs::path folder = path_ / (folder_name(serial, writer) + unfinished_suffix);
-  make_folders(fs::absolute(folder));
-  write_file(folder / file_name(origin), shards);
+  os::make_synced_folders(fs::absolute(folder));
+  os::write_synced_file(folder / file_name(origin), shards);
 
   std::vector<Extent> extents;
   std::uint64_t offset = 0;
@@ -132,10 +86,11 @@ void Directory::publish(const WrittenCommit& commit) const {
   const std::string name = folder_name(commit.manifest.serial, commit.writer);
   const fs::path unfinished = path_ / (name + unfinished_suffix);
   const Bytes body = detail::encode(commit);
-  const Bytes checksum = detail::encode(checksum_of(body));
-  write_file(unfinished / "manifest", std::vector<std::string_view>{format_line, checksum, body});
+  const Bytes sum = detail::encode(checksum_of(body));
+  os::write_synced_file(unfinished / "manifest",
+                        std::vector<std::string_view>{format_line, sum, body});
   fs::rename(unfinished, path_ / name);
-  sync_folder(path_);
+  os::sync_folder(path_);
 }
 
 void Directory::remove_before(std::uint64_t serial) const {
@@ -158,7 +113,7 @@ std::optional<WrittenCommit> Directory::newest() const {
   const fs::path folder = std::ranges::max(folders, {}, &Folder::serial).path;
 
   const fs::path path = folder / "manifest";
-  const Bytes bytes = read_file(path, 0, fs::file_size(path));
+  const Bytes bytes = read_bytes(path, 0, fs::file_size(path));
   const std::size_t head_bytes = format_line.size() + sizeof(std::uint64_t);
   if (bytes.size() < head_bytes) reject(path);
   const std::string_view body = std::string_view{bytes}.substr(head_bytes);
@@ -171,7 +126,7 @@ std::optional<WrittenCommit> Directory::newest() const {
 Bytes Directory::read_shard(std::uint64_t serial, std::uint64_t writer, Rank origin,
                             const Extent& extent) const {
   const fs::path path = path_ / folder_name(serial, writer) / file_name(origin);
-  Bytes shard = read_file(path, extent.offset, extent.size);
+  Bytes shard = read_bytes(path, extent.offset, extent.size);
   if (checksum_of(shard) != extent.checksum) reject(path);
   return shard;
 }

@@ -5,6 +5,8 @@
 #include <cstring>
 #include <utility>
 
+#include "os/streaming_copy.hpp"
+
 namespace relay::state {
 namespace {
 
@@ -19,8 +21,8 @@ constexpr int cells_per_turn = 32;
 
 }  // namespace
 
-Exchange::Exchange(const Job& job, const ConveyorOptions& options)
-    : conveyor_(job, options, cell_bytes), by_sender_(job.size()) {}
+Exchange::Exchange(const Job& job, const ConveyorOptions& options, SpareBuffers& spares)
+    : conveyor_(job, options, cell_bytes), spares_(spares), by_sender_(job.size()) {}
 
 void Exchange::begin(Receive receive) {
   receive_ = std::move(receive);
@@ -84,6 +86,13 @@ bool Exchange::push_cell(Outgoing& outgoing) {
   const std::size_t offset = outgoing.cells_sent * cell_bytes + header_bytes - sizeof(Header);
   const std::string_view piece = message.bytes.substr(offset, cell_bytes - header_bytes);
 
+  // The processor does not foresee a message's next page.
+  constexpr std::size_t lead_bytes = 4 * cell_bytes;
+  if (offset + lead_bytes + cell_bytes < message.bytes.size()) {
+    for (std::size_t at = 0; at < cell_bytes; at += 64)
+      __builtin_prefetch(piece.data() + lead_bytes + at);
+  }
+
   std::array<char, cell_bytes> padded;
   std::span<const char> cell = piece;
   if (piece.size() < cell_bytes) {
@@ -110,14 +119,25 @@ bool Exchange::advance_and_pull(bool no_more_pushes) {
 }
 
 void Exchange::take_cell(Rank from, std::string_view cell) {
-  auto& [header, bytes] = by_sender_[from];
-  if (bytes.empty()) {
+  auto& [header, bytes, filled] = by_sender_[from];
+  if (filled == 0) {
     header = detail::decode<Header>(cell);
     cell.remove_prefix(sizeof header);
-    bytes.reserve(header.size);
+    bytes = spares_.take(header.size);
+    bytes.resize(header.size);
   }
-  bytes.append(cell.substr(0, header.size - bytes.size()));
-  if (bytes.size() == header.size) receive_(from, header.tag, std::exchange(bytes, {}));
+  cell = cell.substr(0, header.size - filled);
+  // A large message starts on a page, and would have left the cache before anyone reads it.
+  if (header.size >= detail::huge_page_bytes && cell.size() == cell_bytes) {
+    os::copy_past_cache(&bytes[filled], cell.data(), cell_bytes);
+  } else {
+    cell.copy(&bytes[filled], cell.size());
+  }
+  filled += cell.size();
+  if (filled < header.size) return;
+  filled = 0;
+  os::order_copies();
+  receive_(from, header.tag, std::exchange(bytes, {}));
 }
 
 }  // namespace relay::state

@@ -1,6 +1,7 @@
 // Messages of any size between any processes, an epoch at a time, on a conveyor of small cells.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <span>
@@ -9,6 +10,7 @@
 
 #include "relay/byte_conveyor.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "state/spare_buffers.hpp"
 
 namespace relay::state {
 
@@ -26,7 +28,7 @@ class Exchange {
   /// Gets only whole messages, and must not call the Exchange.
   using Receive = std::function<void(Rank from, std::uint64_t tag, detail::Bytes bytes)>;
 
-  Exchange(const Job& job, const ConveyorOptions& options);
+  Exchange(const Job& job, const ConveyorOptions& options, SpareBuffers& spares);
 
   void begin(Receive receive);
   /// Returns once the conveyor has taken them all. It receives meanwhile.
@@ -41,10 +43,12 @@ class Exchange {
   void barrier() { scatter({}); }
 
  private:
-  /// A message's first cell starts with this, and its last is padded.
+  /// A message's first cell starts with this, and its last is padded. It fills a line of the
+  /// cache, so that the other cells arrive in whole lines.
   struct Header {
     std::uint64_t tag = 0;
     std::uint64_t size = 0;
+    std::array<std::uint64_t, 6> padding{};
   };
 
   /// The messages for one target, which must go one after the other.
@@ -56,6 +60,7 @@ class Exchange {
   struct Incoming {
     Header header;
     detail::Bytes bytes;
+    std::size_t filled = 0;
   };
 
   bool push_cell(Outgoing& outgoing);
@@ -63,6 +68,7 @@ class Exchange {
   void take_cell(Rank from, std::string_view cell);
 
   ByteConveyor conveyor_;
+  SpareBuffers& spares_;
   Receive receive_;
   std::vector<Incoming> by_sender_;
 };

@@ -12,15 +12,26 @@ using detail::decode;
 using detail::encode;
 using detail::Reader;
 
+namespace {
+
 constexpr const char* must_resume_alike =
     "this phase was begun by run_resumable(). Call that again, with the same container and slices";
+
+std::vector<std::vector<Rank>> holders_for(const Job& job, int copies) {
+  std::vector<int> node_of_rank(job.size());
+  for (Rank rank = 0; rank < job.size(); ++rank) node_of_rank[rank] = job.node_of(rank);
+  return place_copies(node_of_rank, job.rank(), copies);
+}
+
+}  // namespace
 
 Keeper::Keeper(Store& store, Updates& updates, detail::KeptValues values)
     : store_(store),
       updates_(updates),
       job_(updates.job()),
       values_(std::move(values)),
-      exchange_(job_, store.options.conveyor) {
+      exchange_(job_, store.options.conveyor, store.spares),
+      holders_by_shard_(holders_for(job_, store.options.copies)) {
   if (!store.options.directory.empty()) directory_.emplace(store.options.directory);
   const bool is_newcomer = job_.generation() > 0 && !job_.previous_rank(job_.rank());
   if (!std::exchange(store.was_used, true) && !is_newcomer) store.confirmed_phases = 0;
@@ -35,10 +46,10 @@ void Keeper::list_parts() {
           "a State can keep only plain values, strings, and vectors of those. Give the container "
           "that has others the option is_scratch");
     }
-    parts_.push_back(*part);
+    parts_.push_back(part);
     label_ = detail::hash_key(label_ + 1) ^ part->label;
   }
-  parts_.push_back(receipts_.as_part());
+  parts_.push_back(&receipts_.part());
 }
 
 void Keeper::require_same_parts() const {
@@ -72,10 +83,12 @@ void Keeper::restore() {
   if (choice.source != Source::nothing) {
     deal_out(choice, reader.take<std::vector<RestorePlan::Task>>());
   }
+  // The commit that ends a resumed phase has its receipts still.
+  if (choice.manifest.attempts.empty()) receipts_.clear();
 
   // The loss took copies along, so make new ones. A program makes its first state again by itself.
   HeldCommit& commit = open_commit(choice.manifest.phases, choice.manifest.attempts);
-  if (choice.source != Source::nothing) save_containers(commit);
+  if (choice.source != Source::nothing) save_parts(commit);
   send_copies(commit);
   if (choice.source != Source::disk) write_to_disk(commit);
   confirm(commit);
@@ -102,12 +115,10 @@ void Keeper::run_feed(const detail::Feed& feed) {
 }
 
 Progress Keeper::start_feed(const detail::Feed& feed) const {
-  const auto is_fed = [&](const auto& numbered) { return numbered.second == feed.part; };
-  const auto fed = std::ranges::find_if(parts_by_number_, is_fed);
-  if (fed == parts_by_number_.end()) {
+  const std::uint64_t container = index_of(*feed.part);
+  if (container == parts_.size()) {
     throw MisuseError("run_resumable: the container is scratch, or belongs to another Updates");
   }
-  const std::uint64_t container = std::distance(parts_by_number_.begin(), fed);
   for (const Attempt& attempt : last_commit_->manifest.attempts) {
     if (attempt.progress.container != container || attempt.progress.slices != feed.slices) {
       throw MisuseError(must_resume_alike);
@@ -121,7 +132,7 @@ void Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
   for (;; ++progress.rounds_done) {
     if (feed.applied_by_sender != nullptr) {
       feed.applied_by_sender->assign(job_.size(), 0);
-      if (parts_[progress.container].updates_sent() != sent) {
+      if (feed.part->updates_sent() != sent) {
         throw MisuseError("run_resumable: its container got other updates since the last commit");
       }
     }
@@ -129,9 +140,12 @@ void Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
     if (first_slice >= feed.slices) return;
 
     if (const std::uint64_t slice = first_slice + job_.rank(); slice < feed.slices) {
-      auto skips = receipts_.skips_for(slice, last_commit_->manifest.attempts);
+      SkipCounts counts = receipts_.skips_for(slice, last_commit_->manifest.attempts);
+      std::vector<detail::Skips> skips;
+      for (auto& by_owner : counts)
+        skips.push_back({detail::Divisor{by_owner.size()}, by_owner.data()});
       sent += feed.send_slice(slice, skips);
-      if (!updates_.failure() && is_any_left(skips)) {
+      if (!updates_.failure() && is_any_left(counts)) {
         throw MisuseError("run_resumable: slice " + std::to_string(slice) +
                           " gave other updates than before the loss");
       }
@@ -145,14 +159,14 @@ void Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
 void Keeper::salvage(const Progress& progress, std::span<const std::uint64_t> applied_by_sender) {
   const auto attempt = static_cast<std::uint32_t>(last_commit_->manifest.attempts.size());
   receipts_.write(attempt, job_.rank(), progress.rounds_done, applied_by_sender);
-  save_container(*last_commit_, progress.container);
-  save_container(*last_commit_, parts_.size() - 1);
+  save_part(*last_commit_, *parts_[progress.container]);
+  save_part(*last_commit_, receipts_.part());
   last_commit_->salvaged = progress;
 }
 
 void Keeper::commit_phase() {
   HeldCommit& commit = open_commit(phases_ + 1, {});
-  save_containers(commit);
+  save_parts(commit);
   send_copies(commit);
   write_to_disk(commit);
   confirm(commit);
@@ -168,7 +182,7 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
   values_.load(Reader{manifest.values});
 
   exchange_.begin([this](Rank /*from*/, std::uint64_t container, const Bytes& entries) {
-    parts_[container].load(Reader{entries});
+    parts_[container]->load(Reader{entries});
   });
   for (const auto& [id, extent] : tasks) {
     const bool is_on_disk = choice.source == Source::disk;
@@ -181,7 +195,7 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
 
     const std::size_t container = manifest.container_of(id);
     std::vector<Bytes> by_owner(job_.size());
-    parts_[container].deal(Reader{shard}, by_owner);
+    parts_[container]->deal(Reader{shard}, by_owner);
     std::vector<Message> messages;
     for (Rank owner = 0; owner < job_.size(); ++owner) {
       if (!by_owner[owner].empty()) messages.push_back({owner, container, by_owner[owner]});
@@ -202,17 +216,23 @@ HeldCommit& Keeper::open_commit(std::uint64_t phases, std::vector<Attempt> attem
   return commit;
 }
 
-void Keeper::save_container(HeldCommit& commit, std::size_t container) const {
+std::size_t Keeper::index_of(const detail::KeptPart& part) const {
+  return std::ranges::find(parts_, &part) - parts_.begin();
+}
+
+void Keeper::save_part(HeldCommit& commit, const detail::KeptPart& part) const {
   std::vector<Bytes> shards(shards_per_part);
-  parts_[container].save(shards);
-  ShardId id = commit.manifest.first_shard(job_.rank(), container);
+  part.save(shards, [this](std::size_t bytes) {
+    Bytes buffer = store_.spares.take(bytes);
+    buffer.clear();
+    return buffer;
+  });
+  ShardId id = commit.manifest.first_shard(job_.rank(), index_of(part));
   for (Bytes& shard : shards) commit.shards[id++] = std::move(shard);
 }
 
-void Keeper::save_containers(HeldCommit& commit) const {
-  // The last is the receipts, which a phase that is over no longer needs.
-  const std::size_t count = parts_.size() - (commit.manifest.attempts.empty() ? 1 : 0);
-  for (std::size_t container = 0; container < count; ++container) save_container(commit, container);
+void Keeper::save_parts(HeldCommit& commit) const {
+  for (const detail::KeptPart* const part : parts_) save_part(commit, *part);
 }
 
 void Keeper::send_copies(HeldCommit& commit) {
@@ -221,11 +241,9 @@ void Keeper::send_copies(HeldCommit& commit) {
   const Bytes manifest = encode(commit.manifest);
   std::vector<Message> messages{{(job_.rank() + 1) % job_.size(), manifest_tag, manifest}};
 
-  std::vector<int> node_of_rank(job_.size());
-  for (Rank rank = 0; rank < job_.size(); ++rank) node_of_rank[rank] = job_.node_of(rank);
-  const auto holders = place_copies(node_of_rank, job_.rank(), store_.options.copies);
   for (const auto& [id, shard] : commit.shards) {
-    for (const Rank holder : holders[id % shards_per_part]) messages.push_back({holder, id, shard});
+    for (const Rank holder : holders_by_shard_[id % shards_per_part])
+      messages.push_back({holder, id, shard});
   }
 
   exchange_.begin([&](Rank from, std::uint64_t tag, Bytes bytes) {
@@ -262,9 +280,13 @@ void Keeper::write_to_disk(const HeldCommit& commit) {
 void Keeper::confirm(HeldCommit& commit) {
   last_commit_ = &commit;
   sent_at_last_commit_.clear();
-  for (const auto& kept : parts_) sent_at_last_commit_.push_back(kept.updates_sent());
+  for (const auto* part : parts_) sent_at_last_commit_.push_back(part->updates_sent());
   store_.confirmed_phases = phases_ = commit.manifest.phases;
-  store_.commits.erase(store_.commits.begin(), store_.commits.find(commit.manifest.serial));
+  store_.spares.clear();
+  while (store_.commits.begin()->first != commit.manifest.serial) {
+    auto older = store_.commits.extract(store_.commits.begin());
+    for (auto& [id, shard] : older.mapped().shards) store_.spares.give(std::move(shard));
+  }
 }
 
 }  // namespace relay::state

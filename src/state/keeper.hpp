@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "relay/state/detail/feed.hpp"
 #include "relay/state/detail/kept_values.hpp"
 #include "relay/updates/updates.hpp"
 #include "state/directory.hpp"
@@ -31,6 +33,7 @@ class Keeper {
  private:
   void list_parts();
   void require_same_parts() const;
+  std::size_t index_of(const detail::KeptPart& part) const;
   void deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks);
 
   Progress start_feed(const detail::Feed& feed) const;
@@ -40,8 +43,8 @@ class Keeper {
 
   /// The steps of a commit. The first makes one with empty shards.
   HeldCommit& open_commit(std::uint64_t phases, std::vector<Attempt> attempts);
-  void save_container(HeldCommit& commit, std::size_t container) const;
-  void save_containers(HeldCommit& commit) const;
+  void save_part(HeldCommit& commit, const detail::KeptPart& part) const;
+  void save_parts(HeldCommit& commit) const;
   void send_copies(HeldCommit& commit);
   void write_to_disk(const HeldCommit& commit);
   void confirm(HeldCommit& commit);
@@ -52,9 +55,11 @@ class Keeper {
   detail::KeptValues values_;
   /// The program's, as the restore found them.
   std::map<std::size_t, const detail::KeptPart*> parts_by_number_;
-  std::vector<detail::KeptPart> parts_;
+  /// Those and the receipts, in a commit's order.
+  std::vector<const detail::KeptPart*> parts_;
   std::uint64_t label_ = 0;
   Exchange exchange_;
+  std::vector<std::vector<Rank>> holders_by_shard_;
   std::optional<Directory> directory_;
   Receipts receipts_;
   HeldCommit* last_commit_ = nullptr;

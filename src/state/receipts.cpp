@@ -6,7 +6,6 @@ namespace relay::state {
 namespace {
 
 using detail::Reader;
-using detail::Skips;
 
 /// No slice is half as long, so it is still told from a receipt after the slice has counted it
 /// down.
@@ -14,20 +13,19 @@ constexpr std::uint64_t everything = std::uint64_t{1} << 63;
 
 }  // namespace
 
-detail::KeptPart Receipts::as_part() {
-  const auto save = [this](std::span<Bytes> shards) {
+Receipts::Receipts() {
+  part_.save = [this](std::span<Bytes> shards, const detail::Allocate& /*allocate*/) {
     detail::put_each<Receipt>(shards.front(), receipts_);
   };
-  const auto deal = [](Reader shard, std::span<Bytes> by_maker) {
+  part_.deal = [](Reader shard, std::span<Bytes> by_maker) {
     while (!shard.empty()) {
       const auto receipt = shard.take<Receipt>();
       detail::put(by_maker[receipt.slice % by_maker.size()], receipt);
     }
   };
-  const auto load = [this](Reader dealt) {
+  part_.load = [this](Reader dealt) {
     while (!dealt.empty()) receipts_.push_back(dealt.take<Receipt>());
   };
-  return {save, deal, load};
 }
 
 void Receipts::write(std::uint32_t attempt, Rank owner, std::uint64_t round,
@@ -39,12 +37,11 @@ void Receipts::write(std::uint32_t attempt, Rank owner, std::uint64_t round,
   }
 }
 
-std::vector<Skips> Receipts::skips_for(std::uint64_t slice,
-                                       std::span<const Attempt> attempts) const {
-  std::vector<Skips> by_attempt;
+SkipCounts Receipts::skips_for(std::uint64_t slice, std::span<const Attempt> attempts) const {
+  SkipCounts by_attempt;
   for (const Attempt& attempt : attempts) {
     const bool was_done = slice / attempt.ranks < attempt.progress.rounds_done;
-    Skips& by_owner = by_attempt.emplace_back(attempt.ranks, was_done ? everything : 0);
+    auto& by_owner = by_attempt.emplace_back(attempt.ranks, was_done ? everything : 0);
     for (const Rank lost : attempt.lost) by_owner[lost] = 0;
   }
   for (const Receipt& receipt : receipts_) {
@@ -53,10 +50,10 @@ std::vector<Skips> Receipts::skips_for(std::uint64_t slice,
   return by_attempt;
 }
 
-bool is_any_left(std::span<const Skips> attempts) {
+bool is_any_left(const SkipCounts& counts) {
   const auto is_left = [](std::uint64_t count) { return count > 0 && count < everything / 2; };
   return std::ranges::any_of(
-      attempts, [&](const Skips& by_owner) { return std::ranges::any_of(by_owner, is_left); });
+      counts, [&](const auto& by_owner) { return std::ranges::any_of(by_owner, is_left); });
 }
 
 }  // namespace relay::state

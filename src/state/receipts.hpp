@@ -10,22 +10,26 @@
 #include <span>
 #include <vector>
 
-#include "relay/state/detail/feed.hpp"
 #include "relay/updates/detail/kept_part.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
 
+/// For one slice, by attempt and then by owner: how many updates are to be skipped.
+using SkipCounts = std::vector<std::vector<std::uint64_t>>;
+
 class Receipts {
  public:
-  /// It refers to this object.
-  detail::KeptPart as_part();
+  Receipts();
+  Receipts(const Receipts&) = delete;
+  Receipts& operator=(const Receipts&) = delete;
+
+  const detail::KeptPart& part() const { return part_; }
 
   void write(std::uint32_t attempt, Rank owner, std::uint64_t round,
              std::span<const std::uint64_t> applied_by_sender);
   /// Only for a slice that this process makes.
-  std::vector<detail::Skips> skips_for(std::uint64_t slice,
-                                       std::span<const Attempt> attempts) const;
+  SkipCounts skips_for(std::uint64_t slice, std::span<const Attempt> attempts) const;
   void clear() { receipts_.clear(); }
 
  private:
@@ -37,9 +41,10 @@ class Receipts {
   };
 
   std::vector<Receipt> receipts_;
+  detail::KeptPart part_;
 };
 
 /// Whether a slice ended before it had made all that there are receipts for.
-bool is_any_left(std::span<const detail::Skips> attempts);
+bool is_any_left(const SkipCounts& counts);
 
 }  // namespace relay::state

@@ -11,6 +11,7 @@
 #include "relay/base/rank.hpp"
 #include "relay/state/checkpoints.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "state/spare_buffers.hpp"
 
 namespace relay::state {
 
@@ -84,6 +85,7 @@ struct Store {
   std::map<std::uint64_t, HeldCommit> commits;
   /// No restore may go back to fewer phases. Empty in a newcomer, until it has seen a commit done.
   std::optional<std::uint64_t> confirmed_phases;
+  SpareBuffers spares;
   bool was_used = false;
 };
 

@@ -64,15 +64,8 @@ class State {
   template <typename Part, typename Operation, typename Argument>
   [[nodiscard]] Status run_resumable(Container<Part, Operation, Argument>& container,
                                      std::uint64_t slices, auto make) {
-    const auto send_slice = [&](std::uint64_t slice, std::span<detail::Skips> attempts) {
-      std::uint64_t sent = 0;
-      make(slice,
-           [&container, &sent, attempts](const typename Part::Key& key, const Argument& argument) {
-             if (detail::skip<Part>(attempts, key)) return;
-             container.update(key, argument);
-             ++sent;
-           });
-      return sent;
+    const auto send_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
+      return detail::send_slice<Part, Argument>(container, make, slice, attempts);
     };
     auto* const counts = detail::is_combining<Operation> ? nullptr : &container.applied_by_sender_;
     return run_feed({&container.kept_, slices, counts, send_slice});

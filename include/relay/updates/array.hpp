@@ -63,13 +63,13 @@ class ArrayPart {
   detail::Place<Key> place_of(Key index) const {
     if (index >= quick_indices_) [[unlikely]] {
       if (index >= array_size_) reject(index);
-      return {owner_among(ranks_, index), index / ranks_};
+      return {owner_among(by_ranks_, index), index / ranks_};
     }
     const Key local = by_ranks_.quotient_of(index);
     return {static_cast<Rank>(index - local * ranks_), local};
   }
-  static Rank owner_among(std::uint64_t ranks, Key index) {
-    return static_cast<Rank>(index % ranks);
+  static Rank owner_among(const detail::Divisor& ranks, Key index) {
+    return static_cast<Rank>(ranks.remainder_of(index));
   }
   bool is_large() const { return memory_bytes() >= detail::huge_page_bytes; }
   detail::Whereabouts whereabouts_of(Key local) const { return {&values_[local], 0}; }
@@ -82,13 +82,15 @@ class ArrayPart {
   detail::WalkGuard& walk_guard() { return walk_guard_; }
 
   // For a State. A shard has its first index and the step to the next, and then only values.
-  void save(std::span<detail::Bytes> shards) const {
+  void save(std::span<detail::Bytes> shards, const detail::Allocate& allocate) const {
     for (std::size_t shard = 0; shard < shards.size(); ++shard) {
       const std::uint64_t first = size() * shard / shards.size();
       const std::uint64_t end = size() * (shard + 1) / shards.size();
+      const std::span<const Value> own = values().subspan(first, end - first);
+      shards[shard] = allocate(2 * sizeof(Key) + detail::encoded_size_of_each(own));
       detail::put(shards[shard], first * ranks_ + rank_);
       detail::put(shards[shard], ranks_);
-      detail::put_each(shards[shard], values().subspan(first, end - first));
+      detail::put_each(shards[shard], own);
     }
   }
   static void read_shard(detail::Reader shard, auto visit) {

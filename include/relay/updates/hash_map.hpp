@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "relay/updates/container.hpp"
+#include "relay/updates/detail/divisor.hpp"
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/key.hpp"
@@ -54,8 +55,8 @@ class HashMapPart {
   [[gnu::always_inline]] detail::Place<Key> place_of(const Key& key) const {
     return {owner_among(ranks_, key), key};
   }
-  [[gnu::always_inline]] static Rank owner_among(std::uint64_t ranks, const Key& key) {
-    return static_cast<Rank>((detail::hash_key(key) >> 32) * ranks >> 32);
+  [[gnu::always_inline]] static Rank owner_among(const detail::Divisor& ranks, const Key& key) {
+    return static_cast<Rank>((detail::hash_key(key) >> 32) * ranks.value() >> 32);
   }
 
   bool is_large() const { return table_.is_large(); }
@@ -80,16 +81,10 @@ class HashMapPart {
   }
 
   // For a State. A shard has keys and values in turn.
-  void save(std::span<detail::Bytes> shards) const {
-    for (detail::Bytes& shard : shards) {
-      shard.reserve((size() / shards.size() + 1) * (sizeof(Key) + sizeof(Value)));
+  void save(std::span<detail::Bytes> shards, const detail::Allocate& allocate) const {
+    for (std::size_t index = 0; index < shards.size(); ++index) {
+      shards[index] = table_.pack(index, shards.size(), allocate);
     }
-    std::size_t next = 0;
-    for_each([&](const Key& key, const Value& value) {
-      detail::put(shards[next], key);
-      detail::put(shards[next], value);
-      if (++next == shards.size()) next = 0;
-    });
   }
   static void read_shard(detail::Reader shard, auto visit) {
     while (!shard.empty()) {
@@ -99,7 +94,7 @@ class HashMapPart {
   }
 
  private:
-  std::uint64_t ranks_;
+  detail::Divisor ranks_;
   detail::HashTable<Key, Value> table_;
   detail::WalkGuard walk_guard_;
 };

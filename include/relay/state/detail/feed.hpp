@@ -6,25 +6,25 @@
 #include <span>
 #include <vector>
 
+#include "relay/updates/detail/divisor.hpp"
 #include "relay/updates/detail/kept_part.hpp"
 
 namespace relay::detail {
 
 /// For one slice and one attempt that failed: how many of the slice's next updates for each owner
 /// of that attempt are in the state already.
-using Skips = std::vector<std::uint64_t>;
+struct Skips {
+  Divisor ranks;
+  std::uint64_t* left_by_owner;
 
-/// Whether an earlier attempt applied this update. Each saw only what those before it had not.
-template <typename Part>
-[[gnu::always_inline]] inline bool skip(std::span<Skips> attempts, const typename Part::Key& key) {
-  for (Skips& by_owner : attempts) {
-    std::uint64_t& left = by_owner[Part::owner_among(by_owner.size(), key)];
-    if (left == 0) continue;
+  template <typename Part>
+  [[gnu::always_inline]] bool take(const typename Part::Key& key) const {
+    std::uint64_t& left = left_by_owner[Part::owner_among(ranks, key)];
+    if (left == 0) return false;
     --left;
     return true;
   }
-  return false;
-}
+};
 
 struct Feed {
   const KeptPart* part;
@@ -32,7 +32,34 @@ struct Feed {
   /// Null if updates are merged on the way, so that counting them would say nothing.
   std::vector<std::uint64_t>* applied_by_sender;
   /// Returns how many updates it sent.
-  std::function<std::uint64_t(std::uint64_t slice, std::span<Skips> attempts)> send_slice;
+  std::function<std::uint64_t(std::uint64_t slice, std::span<const Skips> attempts)> send_slice;
 };
+
+/// Sends those of a slice's updates that no attempt has applied, and returns how many. Each attempt
+/// saw only what those before it had not.
+template <typename Part, typename Argument>
+std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
+                         std::span<const Skips> attempts) {
+  using Key = typename Part::Key;
+  std::uint64_t sent = 0;
+  const auto send = [&container, &sent](const Key& key, const Argument& argument) {
+    container.update(key, argument);
+    ++sent;
+  };
+  if (attempts.empty()) {
+    make(slice, send);
+    return sent;
+  }
+  // The first attempt is copied, so that a replay can keep it in registers.
+  make(slice, [send, first = attempts.front(), later = attempts.subspan(1)](
+                  const Key& key, const Argument& argument) {
+    if (first.template take<Part>(key)) return;
+    for (const Skips& skips : later) {
+      if (skips.take<Part>(key)) return;
+    }
+    send(key, argument);
+  });
+  return sent;
+}
 
 }  // namespace relay::detail

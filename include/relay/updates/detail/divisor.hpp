@@ -10,9 +10,11 @@ namespace relay::detail {
 class Divisor {
  public:
   explicit Divisor(std::uint64_t divisor)
-      : reciprocal_(std::numeric_limits<std::uint64_t>::max() / divisor) {}
+      : divisor_(divisor), reciprocal_(std::numeric_limits<std::uint64_t>::max() / divisor) {}
 
-  /// Dividends must be below this.
+  std::uint64_t value() const { return divisor_; }
+
+  /// The dividends of quotient_of() must be below this.
   std::uint64_t dividend_limit() const { return reciprocal_; }
 
   /// The reciprocal is too small by up to one part in the limit. So the product falls short of
@@ -22,7 +24,15 @@ class Divisor {
     return static_cast<std::uint64_t>(static_cast<Product>(dividend + 1) * reciprocal_ >> 64);
   }
 
+  std::uint64_t remainder_of(std::uint64_t dividend) const {
+    if (dividend >= dividend_limit()) [[unlikely]] {
+      return dividend % divisor_;
+    }
+    return dividend - quotient_of(dividend) * divisor_;
+  }
+
  private:
+  std::uint64_t divisor_;
   std::uint64_t reciprocal_;
 };
 

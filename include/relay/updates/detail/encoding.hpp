@@ -4,6 +4,7 @@
 #include <concepts>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,14 +12,18 @@
 #include <vector>
 
 #include "relay/conveyor.hpp"
+#include "relay/updates/detail/huge_pages.hpp"
 
 namespace relay::detail {
 
-using Bytes = std::string;
+using Bytes = std::basic_string<char, std::char_traits<char>, HugePageAllocator<char>>;
+
+/// Returns an empty buffer with room for that many bytes.
+using Allocate = std::function<Bytes(std::size_t bytes)>;
 
 template <typename T>
-concept Sequence =
-    std::same_as<T, std::string> || std::same_as<T, std::vector<typename T::value_type>>;
+concept Sequence = std::same_as<T, std::string> || std::same_as<T, Bytes> ||
+    std::same_as<T, std::vector<typename T::value_type>>;
 
 template <typename T>
 constexpr bool is_savable() {
@@ -51,6 +56,27 @@ void put(Bytes& bytes, const T& value) {
     put_each(bytes, std::span{value});
   } else {
     std::apply([&](const auto&... field) { (put(bytes, field), ...); }, T::fields(value));
+  }
+}
+
+/// How many bytes put() appends for an Item or a Sequence.
+template <typename T>
+std::size_t encoded_size(const T& value);
+
+template <typename T>
+std::size_t encoded_size_of_each(std::span<const T> values) {
+  if constexpr (Item<T>) return values.size_bytes();
+  std::size_t bytes = 0;
+  for (const T& value : values) bytes += encoded_size(value);
+  return bytes;
+}
+
+template <typename T>
+std::size_t encoded_size(const T& value) {
+  if constexpr (Item<T>) {
+    return sizeof value;
+  } else {
+    return sizeof(std::uint64_t) + encoded_size_of_each(std::span{value});
   }
 }
 

@@ -6,15 +6,19 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <new>
 #include <optional>
 #include <random>
+#include <span>
 #include <utility>
 #include <vector>
 
+#include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/huge_pages.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/key.hpp"
@@ -109,6 +113,31 @@ class HashTable {
     }
   }
 
+  /// The keys and values, in turn, of one of several equal runs of slots.
+  Bytes pack(std::size_t run, std::size_t runs, const Allocate& allocate) const {
+    const std::size_t first = segments_.size() * segment_slots_ * run / runs;
+    const std::size_t end = segments_.size() * segment_slots_ * (run + 1) / runs;
+    const auto for_each_piece = [&](auto visit) {
+      for (std::size_t next = first, count = 0; next < end; next += count) {
+        const Segment& segment = segments_[next / segment_slots_];
+        count = std::min(end - next, segment_slots_ - next % segment_slots_);
+        visit(segment, std::span{segment.slots}.subspan(next % segment_slots_, count));
+      }
+    };
+    const bool has_free_key = run == 0 && value_of_free_key_;
+    std::size_t bytes = has_free_key ? sizeof(Key) + encoded_size(*value_of_free_key_) : 0;
+    for_each_piece(
+        [&](const Segment& segment, auto slots) { bytes += packed_size(segment, slots); });
+
+    Bytes packed = allocate(bytes);
+    if (has_free_key) {
+      put(packed, Key{});
+      put(packed, *value_of_free_key_);
+    }
+    for_each_piece([&](const Segment& /*segment*/, auto slots) { pack_slots(slots, packed); });
+    return packed;
+  }
+
  private:
   using Hash = std::uint64_t;
 
@@ -172,6 +201,42 @@ class HashTable {
     ++segment.used;
     slot.key = key;
     return slot.value;
+  }
+
+  /// An estimate, if the values are plain and the slots are only some of the segment's.
+  static std::size_t packed_size(const Segment& segment, std::span<const Slot> slots) {
+    if constexpr (Item<Value>) {
+      return segment.used * slots.size() / segment.slots.size() * (sizeof(Key) + sizeof(Value));
+    }
+    std::size_t bytes = 0;
+    for (const Slot& slot : slots) {
+      if (!is_free(slot.key)) bytes += sizeof(Key) + encoded_size(slot.value);
+    }
+    return bytes;
+  }
+
+  static void pack_slots(std::span<const Slot> slots, Bytes& packed) {
+    constexpr std::size_t entry_bytes = sizeof(Key) + sizeof(Value);
+    if constexpr (Item<Value> && entry_bytes <= line_bytes) {
+      // Which slots are free can't be predicted. So each is copied, and a free one is overwritten.
+      constexpr std::size_t batch_slots = 256;
+      std::array<char, batch_slots * entry_bytes> batch;
+      for (std::size_t first = 0; first < slots.size(); first += batch_slots) {
+        std::size_t bytes = 0;
+        for (const Slot& slot : slots.subspan(first, std::min(batch_slots, slots.size() - first))) {
+          std::memcpy(&batch[bytes], &slot.key, sizeof(Key));
+          std::memcpy(&batch[bytes + sizeof(Key)], &slot.value, sizeof(Value));
+          bytes += entry_bytes * !is_free(slot.key);
+        }
+        packed.append(batch.data(), bytes);
+      }
+    } else {
+      for (const Slot& slot : slots) {
+        if (is_free(slot.key)) continue;
+        put(packed, slot.key);
+        put(packed, slot.value);
+      }
+    }
   }
 
   std::size_t least_limit() const {

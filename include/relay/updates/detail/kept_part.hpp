@@ -15,7 +15,7 @@ namespace relay::detail {
 
 struct KeptPart {
   /// Fills the shards about evenly. It is empty if the values can't be saved.
-  std::function<void(std::span<Bytes> shards)> save;
+  std::function<void(std::span<Bytes> shards, const Allocate& allocate)> save;
   /// Appends each entry of a shard to the bytes for its owner.
   std::function<void(Reader shard, std::span<Bytes> by_owner)> deal;
   /// Takes in what was dealt to this process.
@@ -32,7 +32,9 @@ KeptPart describe_part(Part& part, const auto& chute) {
   using Value = typename Part::Value;
   KeptPart kept;
   if constexpr (is_savable<Value>()) {
-    kept.save = [&part](std::span<Bytes> shards) { part.save(shards); };
+    kept.save = [&part](std::span<Bytes> shards, const Allocate& allocate) {
+      part.save(shards, allocate);
+    };
     kept.deal = [&part](Reader shard, std::span<Bytes> by_owner) {
       Part::read_shard(shard, [&](const Key& key, const Value& value) {
         const auto place = part.place_of(key);
