@@ -83,8 +83,6 @@ void Keeper::restore() {
   if (choice.source != Source::nothing) {
     deal_out(choice, reader.take<std::vector<RestorePlan::Task>>());
   }
-  // The commit that ends a resumed phase has its receipts still.
-  if (choice.manifest.attempts.empty()) receipts_.clear();
 
   // The loss took copies along, so make new ones. A program makes its first state again by itself.
   HeldCommit& commit = open_commit(choice.manifest.phases, choice.manifest.attempts);
@@ -110,7 +108,6 @@ void Keeper::run_feed(const detail::Feed& feed) {
     if (feed.applied_by_sender != nullptr) salvage(progress, *feed.applied_by_sender);
     throw;
   }
-  receipts_.clear();
   if (feed.applied_by_sender != nullptr) feed.applied_by_sender->clear();
 }
 
@@ -157,8 +154,7 @@ void Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
 /// The copies that others hold stay as they are. So a restore gets this part either as it is now,
 /// with its receipts, or as it was, without them.
 void Keeper::salvage(const Progress& progress, std::span<const std::uint64_t> applied_by_sender) {
-  const auto attempt = static_cast<std::uint32_t>(last_commit_->manifest.attempts.size());
-  receipts_.write(attempt, job_.rank(), progress.rounds_done, applied_by_sender);
+  receipts_.write(last_commit_->manifest, job_.rank(), progress.rounds_done, applied_by_sender);
   save_part(*last_commit_, *parts_[progress.container]);
   save_part(*last_commit_, receipts_.part());
   last_commit_->salvaged = progress;
@@ -282,6 +278,7 @@ void Keeper::confirm(HeldCommit& commit) {
   sent_at_last_commit_.clear();
   for (const auto* part : parts_) sent_at_last_commit_.push_back(part->updates_sent());
   store_.confirmed_phases = phases_ = commit.manifest.phases;
+  receipts_.drop_those_before(phases_);
   store_.spares.clear();
   while (store_.commits.begin()->first != commit.manifest.serial) {
     auto older = store_.commits.extract(store_.commits.begin());

@@ -28,11 +28,12 @@ Receipts::Receipts() {
   };
 }
 
-void Receipts::write(std::uint32_t attempt, Rank owner, std::uint64_t round,
+void Receipts::write(const Manifest& last_commit, Rank owner, std::uint64_t round,
                      std::span<const std::uint64_t> applied_by_sender) {
+  const auto attempt = static_cast<std::uint32_t>(last_commit.attempts.size());
   std::uint64_t slice = round * applied_by_sender.size();
   for (const std::uint64_t applied : applied_by_sender) {
-    if (applied > 0) receipts_.push_back({slice, attempt, owner, applied});
+    if (applied > 0) receipts_.push_back({last_commit.phases, slice, attempt, owner, applied});
     ++slice;
   }
 }
@@ -48,6 +49,10 @@ SkipCounts Receipts::skips_for(std::uint64_t slice, std::span<const Attempt> att
     if (receipt.slice == slice) by_attempt[receipt.attempt][receipt.owner] = receipt.applied;
   }
   return by_attempt;
+}
+
+void Receipts::drop_those_before(std::uint64_t phase) {
+  std::erase_if(receipts_, [phase](const Receipt& receipt) { return receipt.phase < phase; });
 }
 
 bool is_any_left(const SkipCounts& counts) {

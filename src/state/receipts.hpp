@@ -26,14 +26,16 @@ class Receipts {
 
   const detail::KeptPart& part() const { return part_; }
 
-  void write(std::uint32_t attempt, Rank owner, std::uint64_t round,
+  void write(const Manifest& last_commit, Rank owner, std::uint64_t round,
              std::span<const std::uint64_t> applied_by_sender);
   /// Only for a slice that this process makes.
   SkipCounts skips_for(std::uint64_t slice, std::span<const Attempt> attempts) const;
-  void clear() { receipts_.clear(); }
+  /// A phase may fail until its commit is done, so that commit still has its receipts.
+  void drop_those_before(std::uint64_t phase);
 
  private:
   struct Receipt {
+    std::uint64_t phase;
     std::uint64_t slice;
     std::uint32_t attempt;
     Rank owner;
