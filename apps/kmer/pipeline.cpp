@@ -33,13 +33,13 @@ void require_same_settings(Team& team, const Settings& settings) {
 template <KmerWord Word>
 class Pipeline {
  public:
-  Pipeline(Team& team, const Settings& settings, GraphCheckpoint& checkpoint)
+  Pipeline(Team& team, const Settings& settings, Carryover& kept)
       : team_(team),
         settings_(settings),
-        checkpoint_(checkpoint),
+        kept_(kept),
+        filing_(std::get<Filing<Word>>(kept.filings)),
         reads_(team, settings.reads, settings.k),
-        outputs_(team, settings),
-        partition_(partition_for(reads_, team.size())) {}
+        outputs_(team, settings) {}
 
   Summary run() && {
     team_.move_to(Step::reading);
@@ -65,35 +65,33 @@ class Pipeline {
  private:
   using Counts = std::span<const CountedKmer<Word>>;
 
-  void count(const CountsHandler<Word>& take) {
+  Intake count(const CountsHandler<Word>& take) {
     const CountsHandler<Word> tally_and_take = [&](Counts counts) {
       for (const CountedKmer<Word>& entry : counts) spectrum_.add(entry.count);
       take(counts);
     };
-    if (settings_.sends_updates) {
-      count_updates(team_, reads_, tally_and_take);
-    } else {
-      count_super_kmers(team_, reads_, partition_, tally_and_take);
-    }
+    if (settings_.sends_updates)
+      return count_updates(team_, reads_, kept_.counters, tally_and_take);
+    return count_super_kmers(team_, reads_, filing_, tally_and_take);
   }
 
   void count_and_dump() {
     JointOutput* const dump = outputs_.result();
     DumpFormatter formatter{settings_.k, settings_.min_count};
-    count([&](Counts counts) {
+    const Intake intake = count([&](Counts counts) {
       if (dump != nullptr) dump->append_lines(formatter.format(counts));
     });
     if (dump != nullptr) {
       team_.move_to(Step::writing);
       dump->finish();
     }
-    merge_counts();
+    merge_counts(intake);
   }
 
   Segments load_or_build_graph() {
     const std::uint64_t recipe =
         hash_text(fmt::format("{} {} {}", reads_.fingerprint(), settings_.k, settings_.min_count));
-    std::optional<BuiltGraph> graph = checkpoint_.load(team_, recipe, settings_.k);
+    std::optional<BuiltGraph> graph = kept_.graph.load(team_, recipe, settings_.k);
     if (graph) {
       spectrum_ = graph->spectrum;
       summary_ = Summary{graph->summary};
@@ -101,7 +99,7 @@ class Pipeline {
     } else {
       Segments unitigs = build_graph();
       graph = {std::move(unitigs), spectrum_, summary_.lines()};
-      checkpoint_.save(team_, recipe, *graph);
+      kept_.graph.save(team_, recipe, *graph);
     }
     return std::move(graph->unitigs);
   }
@@ -109,17 +107,18 @@ class Pipeline {
   Segments build_graph() {
     KmerBuckets<Word> solid;
     std::vector<CountedKmer<Word>> kept;
-    count([&](Counts counts) {
+    const Intake intake = count([&](Counts counts) {
       kept.clear();
       std::ranges::copy_if(counts, std::back_inserter(kept),
                            [&](const auto& entry) { return entry.count >= settings_.min_count; });
       solid.push_back(kept);
     });
-    merge_counts();
+    merge_counts(intake);
+    filing_.discard();
 
     team_.move_to(Step::compacting);
     Segments unitigs =
-        compact(team_, glue_fragments(team_, std::move(solid), partition_, settings_.k));
+        compact(team_, glue_fragments(team_, std::move(solid), filing_.partition(), settings_.k));
     add_graph("graph", unitigs);
     return unitigs;
   }
@@ -141,9 +140,15 @@ class Pipeline {
     outputs_.result()->finish();
   }
 
-  void merge_counts() {
+  void merge_counts(const Intake& own) {
     spectrum_ = spectrum_.merged(team_);
-    const auto [all, readers] = reads_.conclude();
+    const auto [all, readers, resumed_items] = reads_.conclude(own);
+    if (resumed_items > 0) {
+      summary_.add(
+          "resumed",
+          fmt::format("with {} from before the loss",
+                      counted(resumed_items, settings_.sends_updates ? "counter" : "super-k-mer")));
+    }
     summary_.add("input", fmt::format("{}, {}, read by {}", counted(all.records, "record"),
                                       counted(all.bases, "base"), counted(readers, "process")));
     summary_.add(
@@ -195,20 +200,21 @@ class Pipeline {
 
   Team& team_;
   const Settings& settings_;
-  GraphCheckpoint& checkpoint_;
+  Carryover& kept_;
+  Filing<Word>& filing_;
   Reads reads_;
   Outputs outputs_;
-  Partition partition_;
   Spectrum spectrum_;
   Summary summary_;
 };
 
 }  // namespace
 
-Summary run_pipeline(Team& team, const Settings& settings, GraphCheckpoint& checkpoint) {
+Summary run_pipeline(Team& team, const Settings& settings, Carryover& kept) {
+  std::apply([&](auto&... filing) { (filing.follow_regroup(team.job()), ...); }, kept.filings);
   require_same_settings(team, settings);
-  if (settings.k <= max_narrow_k) return Pipeline<Narrow>{team, settings, checkpoint}.run();
-  return Pipeline<Wide>{team, settings, checkpoint}.run();
+  if (settings.k <= max_narrow_k) return Pipeline<Narrow>{team, settings, kept}.run();
+  return Pipeline<Wide>{team, settings, kept}.run();
 }
 
 }  // namespace kmer

@@ -1,6 +1,9 @@
 // One attempt at the whole command, from the reads to the published output.
 #pragma once
 
+#include <tuple>
+
+#include "count/filing.hpp"
 #include "graph_checkpoint.hpp"
 #include "settings.hpp"
 #include "summary.hpp"
@@ -8,8 +11,17 @@
 
 namespace kmer {
 
+/// What one attempt leaves for the next.
+struct Carryover {
+  GraphCheckpoint graph;
+  /// One of them is used, as k decides.
+  std::tuple<Filing<Narrow>, Filing<Wide>> filings;
+  /// For --updates.
+  relay::Checkpoints counters{{.may_start_afresh = true}};
+};
+
 /// Collective. Of earlier attempts it uses only the checkpoint. The summary is complete only at the
 /// lead.
-Summary run_pipeline(Team& team, const Settings& settings, GraphCheckpoint& checkpoint);
+Summary run_pipeline(Team& team, const Settings& settings, Carryover& kept);
 
 }  // namespace kmer

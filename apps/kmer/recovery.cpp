@@ -35,7 +35,7 @@ class Recovery {
     try {
       abort_job_on_error(job_, [&] {
         team.emplace(job_, memory_, fatal_step_, settings_.is_quiet);
-        Summary summary = run_pipeline(*team, settings_, checkpoint_);
+        Summary summary = run_pipeline(*team, settings_, kept_);
         add_job(summary);
         if (team->is_lead() && !settings_.is_quiet) summary.print();
       });
@@ -55,7 +55,7 @@ class Recovery {
 
   relay::Job& job_;
   const Settings& settings_;
-  GraphCheckpoint checkpoint_{settings_.checkpoint_directory};
+  Carryover kept_{.graph = GraphCheckpoint{settings_.checkpoint_directory}};
   MemoryGuard memory_;
   std::optional<Step> fatal_step_;
   Clock::time_point began_ = Clock::now();

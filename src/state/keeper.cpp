@@ -142,7 +142,7 @@ void Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
       for (auto& by_owner : counts)
         skips.push_back({detail::Divisor{by_owner.size()}, by_owner.data()});
       sent += feed.send_slice(slice, skips);
-      if (!updates_.failure() && is_any_left(counts)) {
+      if (!job_.failure() && is_any_left(counts)) {
         throw MisuseError("run_resumable: slice " + std::to_string(slice) +
                           " gave other updates than before the loss");
       }

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <exception>
+#include <new>
 #include <thread>
 
 #include "os/text.hpp"
@@ -89,6 +90,10 @@ Status State::finish_phase_and(const std::function<void()>& step) {
     // The job knows why.
   } catch (const MisuseError& error) {
     abort_for(updates_.job(), error, Reason::misuse);
+  } catch (const std::bad_alloc&) {
+    abort_for(updates_.job(),
+              Error{"too little memory for a State: the system refused an allocation"},
+              Reason::aborted);
   } catch (const std::exception& error) {
     abort_for(updates_.job(), error, Reason::aborted);
   }

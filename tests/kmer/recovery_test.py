@@ -1,17 +1,21 @@
 """When processes die, the survivors give the identical result, and output is whole or absent."""
 
+import collections
 import contextlib
+import gzip
 import os
 import pathlib
 import random
+import re
 import signal
 import time
 import unittest
 
 from harness import KMER, KmerTest
 from programs import TIMEOUT_S, finish, launcher, temporary_folder
-from reads import REAL_READS
+from reads import REAL_READS, fasta, random_bases, sequence_with_errors
 
+COMPLEMENT = str.maketrans("ACGT", "TGCA")
 UNITIGS = ["unitigs", "--min-count", 3, "--clean", REAL_READS, "-o", "out.gfa", "--histo", "histo"]
 
 
@@ -86,6 +90,59 @@ class Checkpoints(RecoveryTest):
         self.assert_one_error(self.attempt([*launcher(2), KMER, *saving, "-k", 25]), "another -k")
         self.assertIn("without counting the reads again", self.kmer(*saving, shape=(5, 2)).stderr)
         self.assert_same(self.take_output(), self.expected)
+
+
+class Resuming(KmerTest):
+    """The reads are long enough for four rounds on four processes, and differ from round to round."""
+
+    K = 21
+
+    @classmethod
+    def setUpClass(cls):
+        rng = random.Random(7)
+        genome = random_bases(rng, 3000)
+        cls.text, cls.counts = b"", collections.Counter()
+        for _ in range(13):
+            reads, times = sequence_with_errors(rng, genome, 2, 150, 0.01), rng.randrange(1500, 1900)
+            cls.text += fasta(reads).encode() * times
+            for read in reads:
+                for at in range(len(read) - cls.K + 1):
+                    kmer = read[at:at + cls.K]
+                    cls.counts[min(kmer, kmer[::-1].translate(COMPLEMENT))] += times
+
+    def count(self, *flags, kills, processes=4, launcher_flags=(), files=()):
+        """Checks every count, and returns how many items the last attempt went on from."""
+        drills = [word for kill in kills for word in ("--kill", kill)]
+        files = files or [self.write("reads.fa", self.text)]
+        result = self.succeed([*launcher(processes, 2), *launcher_flags, KMER, "count", "-k", self.K,
+                               *files, "--dump", "dump", *flags, *drills])
+        self.assertIn(f"after {len(kills)} regroup", result.stderr)
+        self.assertIn(f"input    {self.text.count(b'>'):,} records", result.stderr)
+        self.assert_same(sorted(line.split() for line in self.read("dump").splitlines()),
+                         sorted([kmer, str(count)] for kmer, count in self.counts.items()))
+        resumed = re.search(r"resumed +with ([0-9,]+)", result.stderr)
+        return int(resumed[1].replace(",", "")) if resumed else 0
+
+    def test_a_loss_while_reading_keeps_some_rounds_and_one_while_counting_all(self):
+        while_reading, while_counting = (self.count(kills=[f"1@{step}"])
+                                         for step in ("reading", "counting"))
+        self.assertTrue(while_counting / 5 < while_reading < while_counting * 0.6)
+
+    def test_one_loss_after_another_with_and_without_replacements(self):
+        for flags in ((), ("--restart",)):
+            self.assertGreater(self.count(kills=["0@reading", "3@counting", "2@publishing"],
+                                          launcher_flags=flags), 0)
+
+    def test_a_gzipped_file_beside_a_plain_one(self):
+        middle = self.text.index(b">", len(self.text) * 9 // 10)
+        files = [self.write("a.fa", self.text[:middle]),
+                 self.write("b.fa.gz", gzip.compress(self.text[middle:], 1))]
+        self.assertGreater(self.count(kills=["2@reading", "1@counting"], files=files), 0)
+
+    def test_updates(self):
+        self.assertGreater(self.count("--updates", kills=["0@reading"]), len(self.counts) / 5)
+        self.assertEqual(self.count("--updates", kills=["1@reading", "2@counting"],
+                                    launcher_flags=["--restart"]), len(self.counts))
 
 
 class Outside(RecoveryTest):

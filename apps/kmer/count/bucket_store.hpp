@@ -12,7 +12,10 @@ namespace kmer {
 template <typename T>
 class BucketStore {
  public:
-  explicit BucketStore(std::size_t buckets) : tails_(buckets), chunks_(buckets) {}
+  void grow_to(std::size_t buckets) {
+    tails_.resize(buckets);
+    chunks_.resize(buckets);
+  }
 
   void add(std::size_t bucket, const T& item) {
     Tail& tail = tails_[bucket];
@@ -23,6 +26,26 @@ class BucketStore {
     // Too many buckets grow at once for the processor to foresee this.
     __builtin_prefetch(tail.next + 64 / sizeof(T), /*for writing*/ 1);
     *tail.next++ = item;
+  }
+
+  std::size_t item_count() const {
+    std::size_t items = 0;
+    for (std::size_t bucket = 0; bucket < tails_.size(); ++bucket) {
+      items += chunks_[bucket].size() * chunk_items - (tails_[bucket].end - tails_[bucket].next);
+    }
+    return items;
+  }
+
+  void mark() { marked_tails_ = tails_; }
+
+  /// Forgets what was added since the last mark(). Its memory is not used again.
+  void roll_back() {
+    tails_ = marked_tails_;
+    for (std::size_t bucket = 0; bucket < tails_.size(); ++bucket) {
+      std::vector<T*>& chunks = chunks_[bucket];
+      while (!chunks.empty() && chunks.back() + chunk_items != tails_[bucket].end)
+        chunks.pop_back();
+    }
   }
 
   /// Calls `visit` with spans that together hold the bucket's items.
@@ -50,6 +73,7 @@ class BucketStore {
   }
 
   std::vector<Tail> tails_;
+  std::vector<Tail> marked_tails_;
   std::vector<std::vector<T*>> chunks_;
   std::vector<Pages> slabs_;
   std::size_t chunks_taken_ = 0;

@@ -16,18 +16,20 @@ namespace {
 template <KmerWord Word>
 using Buckets = BucketStore<SuperKmer<Word>>;
 
+/// One epoch. The last round is that of the gzipped files.
 template <KmerWord Word>
-Buckets<Word> distribute(Team& team, Reads& reads, const Partition& partition) {
+ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, int round) {
   using Item = SuperKmer<Word>;
-  Buckets<Word> buckets(partition.buckets_per_rank);
+  Buckets<Word>& buckets = filing.buckets();
   auto epoch = begin_epoch<Item>(
       team, [&](const Item& item, relay::Rank) { buckets.add(item.bucket(), item); });
 
   const int k = reads.k();
   const auto scanner = std::make_unique<Scanner>(k);
-  reads.scan([&](const TextBlock& block) {
+  const auto send_block = [&](const TextBlock& block) {
     for (const Run& run : scanner->scan(block)) {
-      const Home home = partition.home_of(run.minimizer);
+      const Home home = filing.partition().home_of(run.minimizer);
+      if (round < home.rounds_filed) continue;
       const int end = run.start + run.kmers;
       // Only in a repeat does one minimizer last for more than one item.
       for (int start = run.start; start < end; start += Item::max_kmers) {
@@ -36,9 +38,15 @@ Buckets<Word> distribute(Team& team, Reads& reads, const Partition& partition) {
       }
     }
     epoch.poll();
-  });
+  };
+  // Whatever the job's size, a round's slices cover the same bytes.
+  const ReadTotals totals = round < filing.plain_rounds()
+                                ? reads.scan_plain(round * team.size() + team.rank(),
+                                                   filing.plain_rounds() * team.size(), send_block)
+                                : reads.scan_gzipped(send_block);
   epoch.finish();
-  return buckets;
+  filing.end_round();
+  return totals;
 }
 
 template <KmerWord Word>
@@ -60,30 +68,30 @@ void count_bucket(const Buckets<Word>& buckets, int bucket, int k, CountTable<Wo
 
 }  // namespace
 
-Partition partition_for(const Reads& reads, int ranks) {
-  constexpr std::uint64_t bases_per_bucket = 64 * 1024;
-  // Filing slows down once the ends of all buckets no longer fit in the cache.
-  constexpr std::uint64_t max_buckets = 8192;
-  const std::uint64_t wanted = reads.estimate_bases() / ranks / bases_per_bucket + 1;
-  return {ranks, static_cast<int>(std::min(wanted, max_buckets))};
-}
-
 template <KmerWord Word>
-void count_super_kmers(Team& team, Reads& reads, const Partition& partition,
-                       const CountsHandler<Word>& take) {
-  const Buckets<Word> buckets = distribute<Word>(team, reads, partition);
+Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing,
+                         const CountsHandler<Word>& take) {
+  filing.open(team, reads);
+  const Buckets<Word>& buckets = filing.buckets();
+  Intake intake{.resumed_items = buckets.item_count()};
+  for (int round = 0; round <= filing.plain_rounds(); ++round) {
+    intake.add_own(file_round(team, reads, filing, round));
+  }
+
   team.move_to(Step::counting);
   CountTable<Word> table;
   std::vector<CountedKmer<Word>> counts;
-  for (int bucket = 0; bucket < partition.buckets_per_rank; ++bucket) {
+  const int bucket_count = filing.partition().buckets_per_rank();
+  for (int bucket = 0; bucket < bucket_count; ++bucket) {
     count_bucket(buckets, bucket, reads.k(), table);
     table.take_all(counts);
     take(counts);
-    team.report(bucket + 1, partition.buckets_per_rank);
+    team.report(bucket + 1, bucket_count);
   }
+  return intake;
 }
 
-template void count_super_kmers(Team&, Reads&, const Partition&, const CountsHandler<Narrow>&);
-template void count_super_kmers(Team&, Reads&, const Partition&, const CountsHandler<Wide>&);
+template Intake count_super_kmers(Team&, Reads&, Filing<Narrow>&, const CountsHandler<Narrow>&);
+template Intake count_super_kmers(Team&, Reads&, Filing<Wide>&, const CountsHandler<Wide>&);
 
 }  // namespace kmer

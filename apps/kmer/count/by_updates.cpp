@@ -1,9 +1,13 @@
 // Counting as Relay's main job: one update for each k-mer, "add one to that counter".
 #include <array>
 #include <bit>
+#include <stdexcept>
+#include <utility>
 #include <vector>
 
 #include "count/counting.hpp"
+#include "relay/state/state.hpp"
+#include "relay/updates/array.hpp"
 #include "relay/updates/hash_map.hpp"
 
 namespace kmer {
@@ -17,13 +21,13 @@ template <KmerWord Word>
 using Counters = relay::HashMap<Key<Word>, std::uint64_t>;
 
 template <KmerWord Word>
-void add_kmers(std::string_view text, int k, Counters<Word>& counters) {
+void add_kmers(std::string_view text, int k, auto add) {
   RollingKmer<Word> window{k};
   int bases_in_a_row = 0;
   for (const char letter : text) {
     window.slide(code_of(letter));
     bases_in_a_row = is_base(letter) ? bases_in_a_row + 1 : 0;
-    if (bases_in_a_row >= k) counters.add(std::bit_cast<Key<Word>>(window.canonical()), 1);
+    if (bases_in_a_row >= k) add(std::bit_cast<Key<Word>>(window.canonical()), 1);
   }
 }
 
@@ -45,24 +49,83 @@ void hand_over(Team& team, const Counters<Word>& counters, const CountsHandler<W
   flush();
 }
 
+void require_done(relay::Status status, const Team& team) {
+  if (status == relay::Status::failed) throw JobFailed{team.job().failure().value()};
+}
+
+/// Where a gzipped file can be entered depends on the job's size, so this starts again after a
+/// loss.
+template <KmerWord Word>
+Intake count_in_one_go(Team& team, Reads& reads, relay::Updates& updates,
+                       Counters<Word>& counters) {
+  const auto add_block = [&](const TextBlock& block) {
+    add_kmers<Word>(block.text(), reads.k(),
+                    [&](const Key<Word>& key, int one) { counters.add(key, one); });
+    updates.progress();
+  };
+  Intake intake;
+  abort_job_on_error(team.job(), [&] {
+    intake.add_own(reads.scan_plain(team.rank(), team.size(), add_block));
+    intake.add_own(reads.scan_gzipped(add_block));
+    require_done(updates.finish(), team);
+  });
+  return intake;
+}
+
+template <KmerWord Word>
+Intake count_resumably(Team& team, Reads& reads, relay::Checkpoints& checkpoints,
+                       relay::Updates& updates, Counters<Word>& counters) {
+  constexpr std::uint64_t least_slice_bytes = 1 << 20;
+  // It is committed with the counters, since nobody reads after that.
+  relay::Array<Intake> intake{updates, 1};
+  // After a loss, the restore brings back the first attempt's.
+  int slices = reads.count_rounds(least_slice_bytes) * team.size();
+  std::uint64_t fingerprint = reads.fingerprint();
+  relay::State state{checkpoints, updates, slices, fingerprint};
+  require_done(state.restore(), team);
+  if (fingerprint != reads.fingerprint())
+    throw std::runtime_error("the reads changed during the run");
+  const std::uint64_t resumed_items = counters.local().size();
+
+  bool has_read = false;
+  const auto make = [&](std::uint64_t slice, auto update) {
+    const auto add_block = [&](const TextBlock& block) {
+      add_kmers<Word>(block.text(), reads.k(), update);
+      updates.progress();
+    };
+    try {
+      abort_job_on_error(team.job(), [&] {
+        const ReadTotals totals = reads.scan_plain(static_cast<int>(slice), slices, add_block);
+        const bool is_new_reader = totals.bases > 0 && !std::exchange(has_read, true);
+        intake.add(0, {.totals = totals, .readers = is_new_reader ? 1U : 0U});
+      });
+    } catch (const JobFailed&) {
+      // The State notices too, and must get its turn to save what has arrived.
+    }
+  };
+  if (state.phase() == 0) require_done(state.run_resumable(counters, slices, make), team);
+
+  Intake own{.resumed_items = resumed_items};
+  for (const Intake& all : intake.local().values()) own += all;
+  return own;
+}
+
 }  // namespace
 
 template <KmerWord Word>
-void count_updates(Team& team, Reads& reads, const CountsHandler<Word>& take) {
+Intake count_updates(Team& team, Reads& reads, relay::Checkpoints& checkpoints,
+                     const CountsHandler<Word>& take) {
   relay::Updates updates{team.job()};
   Counters<Word> counters{updates};
-  abort_job_on_error(team.job(), [&] {
-    reads.scan([&](const TextBlock& block) {
-      add_kmers<Word>(block.text(), reads.k(), counters);
-      updates.progress();
-    });
-    if (updates.finish() == relay::Status::failed) throw JobFailed{*updates.failure()};
-  });
+  const Intake intake = reads.has_gzipped()
+                            ? count_in_one_go<Word>(team, reads, updates, counters)
+                            : count_resumably<Word>(team, reads, checkpoints, updates, counters);
   team.move_to(Step::counting);
   hand_over(team, counters, take);
+  return intake;
 }
 
-template void count_updates(Team&, Reads&, const CountsHandler<Narrow>&);
-template void count_updates(Team&, Reads&, const CountsHandler<Wide>&);
+template Intake count_updates(Team&, Reads&, relay::Checkpoints&, const CountsHandler<Narrow>&);
+template Intake count_updates(Team&, Reads&, relay::Checkpoints&, const CountsHandler<Wide>&);
 
 }  // namespace kmer

@@ -8,7 +8,6 @@
 
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
-#include "relay/base/rank.hpp"
 
 namespace kmer {
 
@@ -27,23 +26,6 @@ constexpr int minimizer_length(int k) {
 constexpr Minimizer score_of(std::uint32_t canonical_mmer) {
   return (canonical_mmer ^ 0x2c9277b5) * 0x9e3779b1 | 1;
 }
-
-struct Home {
-  relay::Rank rank = 0;
-  std::uint16_t bucket = 0;
-};
-
-struct Partition {
-  int ranks = 1;
-  int buckets_per_rank = 1;
-
-  Home home_of(Minimizer minimizer) const {
-    const std::uint64_t scaled = spreading_hash(Narrow{minimizer}) * ranks;
-    const std::uint64_t remainder = scaled & 0xffffffff;
-    return {static_cast<relay::Rank>(scaled >> 32),
-            static_cast<std::uint16_t>(remainder * buckets_per_rank >> 32)};
-  }
-};
 
 /// The minimizers of a k-mer's first and last k - 1 bases. Its own is the lower of the two.
 struct EndMinimizers {

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "dna/minimizer.hpp"
+#include "count/partition.hpp"
 #include "graph/segments.hpp"
 #include "team/team.hpp"
 

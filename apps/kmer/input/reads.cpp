@@ -16,8 +16,9 @@ namespace kmer {
 Reads::Reads(Team& team, const std::vector<std::string>& paths, int k) : team_(team), k_(k) {
   for (const std::string& path : paths) inputs_.push_back(examine_input(path));
   require_same_everywhere();
-  shares_ = plain_shares(inputs_, team.rank(), team.size());
   add_gzip_shares();
+  own_bytes_ = total_bytes(inputs_, /*is_gzipped=*/false) / team.size();
+  for (const Share& share : gzip_shares_) own_bytes_ += share.file_bytes();
 }
 
 std::uint64_t Reads::estimate_bases() const {
@@ -30,32 +31,45 @@ std::uint64_t Reads::estimate_bases() const {
   return bases;
 }
 
-void Reads::scan(const std::function<void(const TextBlock&)>& scan_block) {
-  std::uint64_t total_bytes = 0;
-  for (const Share& share : shares_) total_bytes += share.file_bytes();
-
-  std::uint64_t finished_bytes = 0;
-  const BlockHandler scan_and_report = [&](const TextBlock& block, std::uint64_t bytes_read) {
-    scan_block(block);
-    team_.report(finished_bytes + bytes_read, total_bytes);
-  };
-  for (const Share& share : shares_) {
-    const ShareResult result = read_share(team_, share, k_, scan_and_report);
-    totals_ += result.totals;
-    if (result.checksums) checksums_ = *result.checksums;
-    finished_bytes += share.file_bytes();
-  }
+bool Reads::has_gzipped() const {
+  return std::ranges::any_of(inputs_, &InputFile::is_gzipped);
 }
 
-Intake Reads::conclude() const {
+int Reads::count_rounds(std::uint64_t least_slice_bytes) const {
+  constexpr std::uint64_t most_rounds = 16;
+  const std::uint64_t bytes = total_bytes(inputs_, /*is_gzipped=*/false) / team_.size();
+  return static_cast<int>(std::clamp<std::uint64_t>(bytes / least_slice_bytes, 1, most_rounds));
+}
+
+ReadTotals Reads::scan_plain(int slice, int slices, const BlockScanner& scan_block) {
+  return scan(plain_shares(inputs_, slice, slices), scan_block);
+}
+
+ReadTotals Reads::scan_gzipped(const BlockScanner& scan_block) {
+  return scan(gzip_shares_, scan_block);
+}
+
+ReadTotals Reads::scan(std::span<const Share> shares, const BlockScanner& scan_block) {
+  const BlockHandler scan_and_report = [&](const TextBlock& block, std::uint64_t bytes_read) {
+    scan_block(block);
+    team_.report(std::min(finished_bytes_ + bytes_read, own_bytes_), own_bytes_);
+  };
+  ReadTotals totals;
+  for (const Share& share : shares) {
+    const ShareResult result = read_share(team_, share, k_, scan_and_report);
+    totals += result.totals;
+    if (result.checksums) checksums_ = *result.checksums;
+    finished_bytes_ += share.file_bytes();
+  }
+  return totals;
+}
+
+Intake Reads::conclude(const Intake& own) const {
   if (const std::optional<relay::Rank> rank = find_bad_checksum(team_, checksums_)) {
     report_first_fault(team_, GzipPlan{inputs_, team_.size()}.range_of(*rank)->input);
   }
   Intake intake;
-  for (const ReadTotals& totals : gather(team_, totals_)) {
-    intake.totals += totals;
-    intake.readers += totals.bases > 0 ? 1 : 0;
-  }
+  for (const Intake& part : gather(team_, own)) intake += part;
   return intake;
 }
 
@@ -90,12 +104,12 @@ void Reads::add_gzip_shares() {
   std::vector<InputFile> whole_files = plan.whole_files();
   if (!plan.split_files().empty()) {
     team_.move_to(Step::indexing);
-    if (!enter_gzip_ranges(team_, plan.range_of(team_.rank()), shares_)) {
+    if (!enter_gzip_ranges(team_, plan.range_of(team_.rank()), gzip_shares_)) {
       std::ranges::copy(plan.split_files(), std::back_inserter(whole_files));
     }
   }
   std::ranges::copy(whole_gzip_shares(whole_files, team_.rank(), team_.size()),
-                    std::back_inserter(shares_));
+                    std::back_inserter(gzip_shares_));
 }
 
 }  // namespace kmer

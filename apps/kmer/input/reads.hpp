@@ -14,10 +14,26 @@ struct Intake {
   ReadTotals totals;
   /// How many processes had something to read.
   std::uint64_t readers = 0;
+  /// What an earlier attempt had left: super-k-mers, or distinct k-mers.
+  std::uint64_t resumed_items = 0;
+
+  /// In one process's part.
+  void add_own(const ReadTotals& more) {
+    totals += more;
+    readers = totals.bases > 0 ? 1 : 0;
+  }
+
+  void operator+=(const Intake& other) {
+    totals += other.totals;
+    readers += other.readers;
+    resumed_items += other.resumed_items;
+  }
 };
 
 class Reads {
  public:
+  using BlockScanner = std::function<void(const TextBlock&)>;
+
   /// Collective. Throws unless all processes see the same files.
   Reads(Team& team, const std::vector<std::string>& paths, int k);
 
@@ -27,22 +43,31 @@ class Reads {
   /// Of the files' sizes and ends, and the same in every process.
   std::uint64_t fingerprint() const;
 
-  /// Reads this process's shares. Every k-mer of the input is in one block of one process.
-  void scan(const std::function<void(const TextBlock&)>& scan_block);
+  bool has_gzipped() const;
+  /// How many slices of the plain files each process should read, if none is to be smaller.
+  int count_rounds(std::uint64_t least_slice_bytes) const;
 
-  /// Collective, after scan(). The lead gets the result.
+  /// Every k-mer of the plain files is in one block of one slice.
+  ReadTotals scan_plain(int slice, int slices, const BlockScanner& scan_block);
+  /// Every k-mer of the others is in one block of one process.
+  ReadTotals scan_gzipped(const BlockScanner& scan_block);
+
+  /// Collective, after the scans. The lead gets the sum of all processes' parts.
   /// Throws if a split gzipped file was damaged.
-  Intake conclude() const;
+  Intake conclude(const Intake& own) const;
 
  private:
   void require_same_everywhere() const;
   void add_gzip_shares();
+  ReadTotals scan(std::span<const Share> shares, const BlockScanner& scan_block);
 
   Team& team_;
   int k_;
   std::vector<InputFile> inputs_;
-  std::vector<Share> shares_;
-  ReadTotals totals_;
+  std::vector<Share> gzip_shares_;
+  /// For the progress of this process.
+  std::uint64_t own_bytes_ = 0;
+  std::uint64_t finished_bytes_ = 0;
   Checksums checksums_;
 };
 

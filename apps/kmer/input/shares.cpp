@@ -10,12 +10,6 @@ namespace {
 constexpr std::uint64_t min_range_bytes = 256 * 1024;
 constexpr std::uint64_t min_ranges = 4;
 
-std::uint64_t total_bytes(std::span<const InputFile> inputs, bool is_gzipped) {
-  std::uint64_t bytes = 0;
-  for (const InputFile& input : inputs) bytes += input.is_gzipped == is_gzipped ? input.bytes : 0;
-  return bytes;
-}
-
 /// The file's fair part of the ranks, among files of `all_bytes`.
 std::uint64_t range_count(const InputFile& input, std::uint64_t all_bytes, int ranks) {
   return std::min(input.bytes * ranks / all_bytes, input.bytes / min_range_bytes);
@@ -23,10 +17,16 @@ std::uint64_t range_count(const InputFile& input, std::uint64_t all_bytes, int r
 
 }  // namespace
 
-std::vector<Share> plain_shares(std::span<const InputFile> inputs, relay::Rank rank, int ranks) {
+std::uint64_t total_bytes(std::span<const InputFile> inputs, bool is_gzipped) {
+  std::uint64_t bytes = 0;
+  for (const InputFile& input : inputs) bytes += input.is_gzipped == is_gzipped ? input.bytes : 0;
+  return bytes;
+}
+
+std::vector<Share> plain_shares(std::span<const InputFile> inputs, int slice, int slices) {
   const std::uint64_t all_bytes = total_bytes(inputs, /*is_gzipped=*/false);
-  const std::uint64_t own_begin = all_bytes * rank / ranks;
-  const std::uint64_t own_end = all_bytes * (rank + 1) / ranks;
+  const std::uint64_t own_begin = all_bytes * slice / slices;
+  const std::uint64_t own_end = all_bytes * (slice + 1) / slices;
 
   std::vector<Share> shares;
   std::uint64_t file_begin = 0;

@@ -30,8 +30,10 @@ struct Range {
   std::uint64_t end = 0;
 };
 
-/// Plain files are cut into equal shares, as if they were one.
-std::vector<Share> plain_shares(std::span<const InputFile> inputs, relay::Rank rank, int ranks);
+std::uint64_t total_bytes(std::span<const InputFile> inputs, bool is_gzipped);
+
+/// Plain files are cut into equal slices, as if they were one.
+std::vector<Share> plain_shares(std::span<const InputFile> inputs, int slice, int slices);
 
 /// Each gzipped file goes whole to one process, the largest to rank 0.
 std::vector<Share> whole_gzip_shares(std::span<const InputFile> gzipped, relay::Rank rank,

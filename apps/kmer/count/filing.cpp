@@ -1,0 +1,96 @@
+#include "count/filing.hpp"
+
+#include <algorithm>
+
+#include "team/collectives.hpp"
+
+namespace kmer {
+namespace {
+
+/// All wait for the slowest after each round, which for shorter ones would cost much.
+constexpr std::uint64_t least_slice_bytes = 8 << 20;
+
+struct Report {
+  std::optional<int> generation;
+  int rounds_done = 0;
+  bool is_discarded = false;
+};
+
+struct Decision {
+  /// A process that has the partition. Without one, all start afresh.
+  std::optional<relay::Rank> giver;
+  int rounds_done = 0;
+};
+
+Decision decide(std::span<const Report> by_rank) {
+  Decision decision;
+  for (relay::Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
+    const Report& report = by_rank[rank];
+    if (!report.generation) continue;
+    if (!decision.giver) decision.giver = rank;
+    if (report.is_discarded || report.generation != by_rank[*decision.giver].generation) return {};
+    // A round that was done for anyone has arrived everywhere.
+    decision.rounds_done = std::max(decision.rounds_done, report.rounds_done);
+  }
+  return decision;
+}
+
+}  // namespace
+
+template <KmerWord Word>
+void Filing<Word>::open(Team& team, const Reads& reads) {
+  if (generation_ && reads.fingerprint() != fingerprint_) discard();
+  const std::vector<Report> reports =
+      gather(team, Report{generation_, rounds_done_, is_discarded_});
+  const Decision decision = scatter(team, std::vector(reports.size(), decide(reports)));
+  if (decision.giver) {
+    hand_to_newcomers(team, *decision.giver);
+    if (rounds_done_ == decision.rounds_done) buckets_.roll_back();
+    partition_.note_rounds_filed(decision.rounds_done);
+  } else {
+    *this = {};
+    plain_rounds_ = reads.count_rounds(least_slice_bytes);
+  }
+  partition_.add_layer(team.size(), reads.estimate_bases());
+  buckets_.grow_to(partition_.buckets_per_rank());
+  buckets_.mark();
+  fingerprint_ = reads.fingerprint();
+  generation_ = team.job().generation();
+  rounds_done_ = 0;
+}
+
+template <KmerWord Word>
+void Filing<Word>::end_round() {
+  buckets_.mark();
+  ++rounds_done_;
+}
+
+template <KmerWord Word>
+void Filing<Word>::discard() {
+  buckets_ = {};
+  is_discarded_ = true;
+}
+
+template <KmerWord Word>
+void Filing<Word>::hand_to_newcomers(Team& team, relay::Rank giver) {
+  std::vector<relay::Rank> newcomers;
+  auto asking = begin_epoch<char>(team, [&](char, relay::Rank from) { newcomers.push_back(from); });
+  if (!generation_) asking.send(giver, {});
+  asking.finish();
+
+  std::vector<int> given;
+  auto giving = begin_epoch<int>(team, [&](int number, relay::Rank) { given.push_back(number); });
+  for (const relay::Rank newcomer : newcomers) {
+    giving.send(newcomer, plain_rounds_);
+    for (const int number : partition_.to_numbers()) giving.send(newcomer, number);
+  }
+  giving.finish();
+  if (generation_) return;
+  plain_rounds_ = given.front();
+  partition_ = Partition::from_numbers(std::span{given}.subspan(1));
+}
+
+template class Filing<Narrow>;
+template class Filing<Wide>;
+
+}  // namespace kmer

@@ -1,0 +1,75 @@
+#include "count/partition.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace kmer {
+
+int Partition::buckets_per_rank() const {
+  return layers_.empty() ? 0 : layers_.back().first_bucket + layers_.back().buckets;
+}
+
+void Partition::follow_regroup(const relay::Job& job) {
+  const auto next_layer = static_cast<int>(layers_.size());
+  for (int& owner : owners_) {
+    if (owner >= 0) owner = job.rank_of_previous(owner).value_or(-next_layer);
+  }
+}
+
+void Partition::add_layer(int ranks, std::uint64_t bases) {
+  // The table for one bucket should stay in a core's cache.
+  constexpr double bases_per_bucket = 64 * 1024;
+  // Filing slows down once the ends of all buckets no longer fit there. Later layers get fewer, so
+  // that a bucket's number fits 16 bits after any number of regroups that a run allows.
+  const double max_buckets = layers_.empty() ? 8192 : 2048;
+  const double wanted = homeless_share() * static_cast<double>(bases) / ranks / bases_per_bucket;
+  std::vector<int> owners(ranks);
+  std::iota(owners.begin(), owners.end(), 0);
+  append_layer(static_cast<int>(std::min(wanted + 1, max_buckets)), /*rounds_filed=*/0, owners);
+}
+
+void Partition::note_rounds_filed(int rounds) {
+  for (Layer& layer : layers_) layer.rounds_filed = std::max(layer.rounds_filed, rounds);
+}
+
+std::vector<int> Partition::to_numbers() const {
+  std::vector<int> numbers;
+  for (const Layer& layer : layers_) {
+    numbers.insert(numbers.end(), {layer.ranks, layer.buckets, layer.rounds_filed});
+    std::copy_n(owners_.begin() + layer.first_slot, layer.ranks, std::back_inserter(numbers));
+  }
+  return numbers;
+}
+
+Partition Partition::from_numbers(std::span<const int> numbers) {
+  Partition partition;
+  while (!numbers.empty()) {
+    const std::span<const int> owners = numbers.subspan(3, numbers[0]);
+    partition.append_layer(numbers[1], numbers[2], owners);
+    numbers = numbers.subspan(3 + owners.size());
+  }
+  return partition;
+}
+
+void Partition::append_layer(int buckets, int rounds_filed, std::span<const int> owners) {
+  layers_.push_back({.ranks = static_cast<int>(owners.size()),
+                     .buckets = buckets,
+                     .rounds_filed = rounds_filed,
+                     .first_slot = static_cast<int>(owners_.size()),
+                     .first_bucket = buckets_per_rank()});
+  owners_.insert(owners_.end(), owners.begin(), owners.end());
+}
+
+double Partition::homeless_share() const {
+  std::vector<double> by_layer(layers_.size() + 1);
+  by_layer.front() = 1;
+  for (std::size_t index = 0; index < layers_.size(); ++index) {
+    const Layer& layer = layers_[index];
+    for (const int owner : std::span{owners_}.subspan(layer.first_slot, layer.ranks)) {
+      if (owner < 0) by_layer[-owner] += by_layer[index] / layer.ranks;
+    }
+  }
+  return by_layer.back();
+}
+
+}  // namespace kmer
