@@ -13,7 +13,7 @@ namespace bench {
 namespace {
 
 constexpr std::uint64_t entries_per_process = 65536;
-constexpr std::uint64_t slices_per_process = 32;
+constexpr std::uint64_t slices_per_process = 16;
 
 /// The low bits of an entry count the updates that were added to it.
 constexpr std::uint64_t count_mask = (1 << 24) - 1;
@@ -45,6 +45,13 @@ struct Slices {
 
 void require_done(relay::Status status, const relay::Job& job) {
   if (status == relay::Status::failed) throw JobFailed(job.failure().value());
+}
+
+bool has_newcomers(const relay::Job& job) {
+  for (relay::Rank rank = 0; rank < job.size(); ++rank) {
+    if (!job.previous_rank(rank)) return true;
+  }
+  return false;
 }
 
 void note(Tally& tally, std::uint64_t index, std::uint64_t amount) {
@@ -89,7 +96,10 @@ TimedRun ResumableRun::run(const relay::Job& job, const auto& slices) {
 }
 
 TimedRun ResumableRun::attempt(const relay::Job& job, std::optional<std::uint64_t>& seed) {
-  launch_ = agree_on_launch(job);
+  // Those that stay in the job agree on whether the last agreement was done (P6).
+  is_agreed_ = is_agreed_ && !has_newcomers(job);
+  if (!is_agreed_) launch_ = agree_on_launch(job);
+  is_agreed_ = true;
   seed = launch_->seed;
   if (job.rank() == 0 && job.generation() == 0) print_heading(job, settings_, *seed);
   const auto run_with = [&]<typename Pattern>(const Pattern& pattern) {

@@ -33,6 +33,8 @@ class ResumableRun {
   const Settings& settings_;
   relay::Checkpoints checkpoints_;
   std::optional<Launch> launch_;
+  /// Everyone has it, so an attempt need not make a conveyor to say so.
+  bool is_agreed_ = false;
   std::optional<Clock::time_point> first_push_;
   Clock::time_point last_done_;
 };

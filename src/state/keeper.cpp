@@ -17,10 +17,10 @@ namespace {
 constexpr const char* must_resume_alike =
     "this phase was begun by run_resumable(). Call that again, with the same container and slices";
 
-std::vector<std::vector<Rank>> holders_for(const Job& job, int copies) {
+std::vector<int> nodes_of(const Job& job) {
   std::vector<int> node_of_rank(job.size());
   for (Rank rank = 0; rank < job.size(); ++rank) node_of_rank[rank] = job.node_of(rank);
-  return place_copies(node_of_rank, job.rank(), copies);
+  return node_of_rank;
 }
 
 }  // namespace
@@ -31,7 +31,9 @@ Keeper::Keeper(Store& store, Updates& updates, detail::KeptValues values)
       job_(updates.job()),
       values_(std::move(values)),
       exchange_(job_, store.options.conveyor, store.spares),
-      holders_by_shard_(holders_for(job_, store.options.copies)) {
+      holders_by_shard_(place_copies(nodes_of(job_), job_.rank(), store.options.copies)),
+      makers_(order_makers(nodes_of(job_))),
+      receipts_(makers_) {
   if (!store.options.directory.empty()) directory_.emplace(store.options.directory);
   const bool is_newcomer = job_.generation() > 0 && !job_.previous_rank(job_.rank());
   if (!std::exchange(store.was_used, true) && !is_newcomer) store.confirmed_phases = 0;
@@ -126,6 +128,7 @@ Progress Keeper::start_feed(const detail::Feed& feed) const {
 
 void Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
   std::uint64_t sent = sent_at_last_commit_[progress.container];
+  const std::uint64_t place = std::ranges::find(makers_, job_.rank()) - makers_.begin();
   for (;; ++progress.rounds_done) {
     if (feed.applied_by_sender != nullptr) {
       feed.applied_by_sender->assign(job_.size(), 0);
@@ -136,7 +139,7 @@ void Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
     const std::uint64_t first_slice = progress.rounds_done * job_.size();
     if (first_slice >= feed.slices) return;
 
-    if (const std::uint64_t slice = first_slice + job_.rank(); slice < feed.slices) {
+    if (const std::uint64_t slice = first_slice + place; slice < feed.slices) {
       SkipCounts counts = receipts_.skips_for(slice, last_commit_->manifest.attempts);
       std::vector<detail::Skips> skips;
       for (auto& by_owner : counts)

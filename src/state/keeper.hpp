@@ -60,6 +60,7 @@ class Keeper {
   std::uint64_t label_ = 0;
   Exchange exchange_;
   std::vector<std::vector<Rank>> holders_by_shard_;
+  std::vector<Rank> makers_;
   std::optional<Directory> directory_;
   Receipts receipts_;
   HeldCommit* last_commit_ = nullptr;

@@ -39,4 +39,14 @@ std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, R
   return by_shard;
 }
 
+std::vector<Rank> order_makers(std::span<const int> node_of_rank) {
+  std::vector<int> seen_by_node(std::ranges::max(node_of_rank) + 1);
+  std::vector<int> place_in_node;
+  for (const int node : node_of_rank) place_in_node.push_back(seen_by_node[node]++);
+  std::vector<Rank> ranks(node_of_rank.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return place_in_node[rank]; });
+  return ranks;
+}
+
 }  // namespace relay::state

@@ -1,4 +1,5 @@
-// Which processes hold the copies of a shard. It is a pure function of the job's shape.
+// Which processes hold the copies of a shard, and which make a slice. Both are pure functions
+// of the job's shape.
 #pragma once
 
 #include <cstddef>
@@ -14,5 +15,9 @@ namespace relay::state {
 /// In a job of one node, each process counts as a node.
 std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, Rank origin,
                                             int copies);
+
+/// The ranks in the order in which they take a round's slices: the first of each node, then the
+/// second, and so on. So the last round, which may have only a few, does not fall on one node.
+std::vector<Rank> order_makers(std::span<const int> node_of_rank);
 
 }  // namespace relay::state

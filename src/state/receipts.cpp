@@ -13,14 +13,14 @@ constexpr std::uint64_t everything = std::uint64_t{1} << 63;
 
 }  // namespace
 
-Receipts::Receipts() {
+Receipts::Receipts(std::span<const Rank> makers) : makers_(makers) {
   part_.save = [this](std::span<Bytes> shards, const detail::Allocate& /*allocate*/) {
     detail::put_each<Receipt>(shards.front(), receipts_);
   };
-  part_.deal = [](Reader shard, std::span<Bytes> by_maker) {
+  part_.deal = [this](Reader shard, std::span<Bytes> by_maker) {
     while (!shard.empty()) {
       const auto receipt = shard.take<Receipt>();
-      detail::put(by_maker[receipt.slice % by_maker.size()], receipt);
+      detail::put(by_maker[makers_[receipt.slice % makers_.size()]], receipt);
     }
   };
   part_.load = [this](Reader dealt) {
@@ -32,7 +32,8 @@ void Receipts::write(const Manifest& last_commit, Rank owner, std::uint64_t roun
                      std::span<const std::uint64_t> applied_by_sender) {
   const auto attempt = static_cast<std::uint32_t>(last_commit.attempts.size());
   std::uint64_t slice = round * applied_by_sender.size();
-  for (const std::uint64_t applied : applied_by_sender) {
+  for (const Rank maker : makers_) {
+    const std::uint64_t applied = applied_by_sender[maker];
     if (applied > 0) receipts_.push_back({last_commit.phases, slice, attempt, owner, applied});
     ++slice;
   }

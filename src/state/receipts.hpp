@@ -20,7 +20,8 @@ using SkipCounts = std::vector<std::vector<std::uint64_t>>;
 
 class Receipts {
  public:
-  Receipts();
+  /// Slice s is made by makers[s % makers.size()].
+  explicit Receipts(std::span<const Rank> makers);
   Receipts(const Receipts&) = delete;
   Receipts& operator=(const Receipts&) = delete;
 
@@ -42,6 +43,7 @@ class Receipts {
     std::uint64_t applied;
   };
 
+  std::span<const Rank> makers_;
   std::vector<Receipt> receipts_;
   detail::KeptPart part_;
 };

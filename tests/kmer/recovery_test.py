@@ -93,7 +93,7 @@ class Checkpoints(RecoveryTest):
 
 
 class Resuming(KmerTest):
-    """The reads are long enough for four rounds on four processes, and differ from round to round."""
+    """The reads make three different rounds on four processes, so a drill strikes inside one."""
 
     K = 21
 
@@ -102,7 +102,7 @@ class Resuming(KmerTest):
         rng = random.Random(7)
         genome = random_bases(rng, 3000)
         cls.text, cls.counts = b"", collections.Counter()
-        for _ in range(13):
+        for _ in range(10):
             reads, times = sequence_with_errors(rng, genome, 2, 150, 0.01), rng.randrange(1500, 1900)
             cls.text += fasta(reads).encode() * times
             for read in reads:
@@ -118,8 +118,8 @@ class Resuming(KmerTest):
                                *files, "--dump", "dump", *flags, *drills])
         self.assertIn(f"after {len(kills)} regroup", result.stderr)
         self.assertIn(f"input    {self.text.count(b'>'):,} records", result.stderr)
-        self.assert_same(sorted(line.split() for line in self.read("dump").splitlines()),
-                         sorted([kmer, str(count)] for kmer, count in self.counts.items()))
+        self.assert_same(sorted(tuple(line.split()) for line in self.read("dump").splitlines()),
+                         sorted((kmer, str(count)) for kmer, count in self.counts.items()))
         resumed = re.search(r"resumed +with ([0-9,]+)", result.stderr)
         return int(resumed[1].replace(",", "")) if resumed else 0
 

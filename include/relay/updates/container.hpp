@@ -107,8 +107,11 @@ class Container {
         chute_(updates, detail::Reach::nowhere, detail::labelled<Container>(options),
                detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
                  const Arrivals<Update> batch = conveyor.pull_batch();
-                 apply(batch, operation);
-                 if (!applied_by_sender_.empty()) count_senders(batch);
+                 if (applied_by_sender_.empty()) {
+                   apply(batch, operation, [](Rank /*from*/) {});
+                 } else {
+                   apply_and_count(batch, operation);
+                 }
                  return !batch.empty();
                }}) {
     part_.walk_guard().attach(chute_);
@@ -136,23 +139,25 @@ class Container {
     chute_.send(place.owner, {place.local_key, argument});
   }
 
-  void apply(const Arrivals<Update> batch, Operation& operation) {
+  void apply(const Arrivals<Update> batch, Operation& operation, auto note_sender) {
     // A small part stays in the cache, where looking ahead only costs.
     if (!part_.is_large()) {
       for (const auto& [update, from] : batch) {
         operation(part_.value_at(update.local_key), update.argument);
+        note_sender(from);
       }
       return;
     }
     detail::look_ahead(part_, batch, [&](const Arrival<Update>& arrival, const auto& whereabouts) {
       operation(part_.value_at(arrival.item.local_key, whereabouts), arrival.item.argument);
+      note_sender(arrival.from);
       return true;
     });
   }
 
-  [[gnu::noinline]] void count_senders(const Arrivals<Update> batch) {
-    std::uint64_t* const counts = applied_by_sender_.data();
-    for (const Arrival<Update>& arrival : batch) ++counts[arrival.from];
+  [[gnu::noinline, gnu::flatten]] void apply_and_count(const Arrivals<Update> batch,
+                                                       Operation& operation) {
+    apply(batch, operation, [counts = applied_by_sender_.data()](Rank from) { ++counts[from]; });
   }
 
   Part part_;
