@@ -37,8 +37,7 @@ class Directory {
  public:
   explicit Directory(std::filesystem::path path) : path_(std::move(path)) {}
 
-  /// Makes the directory, and syncs its names and the path to it. Whoever made one of those may
-  /// have died before syncing it.
+  /// Makes the directory if need be. All the commits that it shows then outlast a power cut.
   void make_durable() const;
 
   /// Writes and syncs one rank's shards.

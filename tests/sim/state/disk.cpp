@@ -45,10 +45,9 @@ void Disk::sync(int descriptor) {
   if (!is_above) sync(inodes_.at(track(path)));
 }
 
-void Disk::cut_power(Random& random) {
-  percent_kept_ = random.pick({0, 50, 50, 80});
+void Disk::cut_power(int percent_kept, Random& random) {
   const fs::path remains = make_temporary_folder();
-  rebuild_folder(inodes_.at(track(root_)), remains, random);
+  rebuild_folder(inodes_.at(track(root_)), remains, percent_kept, random);
   fs::remove_all(root_);
   fs::rename(remains, root_);
   inodes_.clear();
@@ -71,8 +70,9 @@ Disk::Names Disk::list(const Inode& folder) {
   return names;
 }
 
-void Disk::rebuild_folder(const Inode& folder, const fs::path& place, Random& random) {
-  const auto is_kept = [&] { return random.below(100) < percent_kept_; };
+void Disk::rebuild_folder(const Inode& folder, const fs::path& place, int percent_kept,
+                          Random& random) {
+  const auto is_kept = [&] { return random.below(100) < percent_kept; };
   const Names latest = list(folder);
   Names names = folder.synced_names;
   for (const auto& [name, number] : latest) {
@@ -88,7 +88,7 @@ void Disk::rebuild_folder(const Inode& folder, const fs::path& place, Random& ra
     const Inode& inode = inodes_.at(number);
     if (inode.is_folder) {
       fs::create_directory(place / name);
-      rebuild_folder(inode, place / name, random);
+      rebuild_folder(inode, place / name, percent_kept, random);
       continue;
     }
     std::string bytes = read_all(inode.handle);

@@ -24,8 +24,8 @@ class Disk {
   const std::filesystem::path& root() const { return root_; }
 
   void sync(int descriptor);
-  /// Replaces all in the folder by something that a power cut may leave.
-  void cut_power(Random& random);
+  /// Replaces all in the folder by what a power cut leaves that spares so many of the changes.
+  void cut_power(int percent_kept, Random& random);
 
  private:
   using Names = std::map<std::string, ino_t>;
@@ -40,14 +40,13 @@ class Disk {
 
   ino_t track(const std::filesystem::path& path);
   Names list(const Inode& folder);
-  void rebuild_folder(const Inode& folder, const std::filesystem::path& place, Random& random);
+  void rebuild_folder(const Inode& folder, const std::filesystem::path& place, int percent_kept,
+                      Random& random);
   void sync_all(const std::filesystem::path& path);
   void sync(Inode& inode);
 
   std::filesystem::path root_;
   std::map<ino_t, Inode> inodes_;
-  /// In the cut that is being made.
-  int percent_kept_ = 0;
 };
 
 }  // namespace relay::sim

@@ -35,7 +35,8 @@ chaos::Report World::run() {
     // The next job would be told the same.
     if (latest().failure && !latest().aborts.empty() && !has_disk_failed_) break;
     is_last = has_finished_;
-    if (is_last || is_power_cut_) disk_->cut_power(random_);
+    if (is_last || is_power_cut_)
+      disk_->cut_power(is_last ? 0 : random_.pick({0, 50, 50, 80}), random_);
   }
   check();
   return std::move(report_);
