@@ -23,7 +23,7 @@ A restore ends with a commit of what it found. Without that, the shards that had
 gone at the next loss.
 
 If only newcomers are left, nobody knows whether there was a commit. They report the state as gone, and don't
-start afresh in silence.
+start afresh in silence. Nor do survivors who hold part of a first commit, since it may have been done for the lost.
 
 ## On disk
 
@@ -45,7 +45,5 @@ Five errors were planted in the library by hand, one at a time, and `tests/state
 dropping the old commit before the new one is sent, placing copies without regard to nodes, checking only a shard's
 size on disk, writing no receipts for a [resumed phase](69-resuming-a-phase.md), and skipping the updates of the lost.
 
-## What has not been shown
-
-The tests kill whole jobs, which leaves the page cache alive. So no test would notice a missing `fsync`. That
-needs a real power cut.
+Those tests kill whole jobs, which leaves the page cache alive, so they would not notice a missing `fsync`.
+[A simulator does](76-testing-a-commit.md), and it found two.
