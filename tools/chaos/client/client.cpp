@@ -103,10 +103,10 @@ class Client {
       const relay::CheckpointOptions& options = settings_.checkpoints;
       recorder_.note_keeping({options.copies, !options.directory.empty(), options.may_start_afresh},
                              job.node_of(job.rank()));
-      phases.emplace(job, checkpoints_, plan_, job.generation(), [this](Moment moment) {
-        orders_.attend(now());
-        orders_.pass(moment);
-      });
+      phases.emplace(job, checkpoints_, plan_, job.generation(),
+                     std::bind_front(&Orders::pass, &orders_));
+      // So that an order given during the regroup can strike the phase that is being resumed.
+      orders_.attend(now());
     }
     if (settings_.forks_child) fork_idle_child(settings_.duration);
     if (phases && !run_step(job, *phases, &Phases::restore)) return Status::failed;
