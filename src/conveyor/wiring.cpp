@@ -4,6 +4,11 @@
 #include "link/shared_link.hpp"
 #include "link/tcp_stream.hpp"
 #include "os/cores.hpp"
+#include "os/trial.hpp"
+#include <sched.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 namespace relay {
 namespace {
@@ -52,6 +57,17 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       parent_(tree.parent),
       is_hop_cold_(find_cold_hops(process, generation, plan, routes)) {
   check_built(plan.fabric());
+  if (const int policy = RELAY_TRIAL("POLICY", -1); policy >= 0) {
+    struct {
+      std::uint32_t size, policy;
+      std::uint64_t flags;
+      std::int32_t nice;
+      std::uint32_t priority;
+      std::uint64_t runtime, deadline, period;
+    } attributes{48, static_cast<std::uint32_t>(policy), 0, RELAY_TRIAL("NICE", 0), 0,
+                 RELAY_TRIAL("SLICE", 0) * 1000ULL, 0, 0};
+    syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
   std::vector<LinkOrder> orders;
   const auto order = [&](int hop, std::span<const Rank> peers) {
     make_pool(hop, peers);
@@ -178,7 +194,11 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // While this process is paused its kernel must take all that was granted, or it might drop
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;
-  socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
+  if (const int bytes = RELAY_TRIAL("RCVBUF", 0) * 512; bytes > 0) {
+    setsockopt(socket.descriptor().number(), SOL_SOCKET, SO_RCVBUFFORCE, &bytes, sizeof bytes);
+  } else {
+    socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
+  }
   return gateway.add_link(
       std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller()),
       sequences);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/trial.hpp"
+
 namespace relay {
 namespace {
 
@@ -48,6 +50,7 @@ Time Gateway::serve() {
   }
   const Time next_release = release_chains();
   const Time next_grant = grant_credit();
+  if (RELAY_TRIAL("OFFER", 0)) offer_credit();
   const Time next_send = send_bursts();
   for (NetworkLink* const link : links_) {
     if (link->has_news()) link->transmit(0);
@@ -128,12 +131,30 @@ Time Gateway::grant_credit() {
       link.grant(blocks);
       link.is_grant_urgent_ |= blocks > 0;
       // Bursts that cross share packets: this grant brings a request, and the peer's burst a grant.
-      if (blocks > 0 && 2 * link.blocks_held_back() >= sizes().burst) link.stop_holding_back();
+      if (blocks > 0 && 100 * link.blocks_held_back() >= RELAY_TRIAL("CROSS", 50) * sizes().burst) link.stop_holding_back();
     }
     next_to_grant_ = (next_to_grant_ + 1) % links_.size();
   }
   const auto is_asking = [](const NetworkLink* link) { return link->blocks_asked_for() > 0; };
   return std::ranges::any_of(links_, is_asking) ? grants_.next_stall() : never;
+}
+
+/// A request brings credit for the other direction, so the peer needs no request of its own.
+void Gateway::offer_credit() {
+  for (NetworkLink* const link : links_) {
+    const bool is_about_to_ask = link->told_backlog_ == 0 && link->backlog() > link->credit_ + 1;
+    if (!is_about_to_ask || !link->peer_has_more_ || link->peers_backlog_ > 0 ||
+        link->peers_credit_ > sizes().standing || window_.is_congested()) {
+      continue;
+    }
+    grants_.start_count(now_, window_.blocks(), window_.part());
+    for (NetworkLink* const other : links_) grants_.count(other->granted_);
+    const int wanted = std::min(link->backlog() + 2, sizes().burst - 1);
+    const int blocks = grants_.admit(link->granted_, wanted).blocks;
+    if (blocks == 0) continue;
+    link->grant(blocks);
+    link->is_offering_ = true;
+  }
 }
 
 Time Gateway::send_bursts() {

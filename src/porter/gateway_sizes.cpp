@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "link/footprint.hpp"
+#include "os/trial.hpp"
 #include "porter/block_pool.hpp"
 
 namespace relay {
@@ -37,7 +38,7 @@ GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t bloc
       links <= few_links && bytes / links >= ample_link_bytes ? with_few_links : with_many_links;
 
   const std::size_t credit_cost = one_block.inbox_bytes() + one_block.kernel_bytes();
-  const auto credit = static_cast<int>(spare_bytes() * split.credit_percent / 100 / credit_cost);
+  const auto credit = static_cast<int>(spare_bytes() * (RELAY_TRIAL("CREDIT", 0) ?: split.credit_percent) / 100 / credit_cost);
   sizes.standing += credit * split.standing_percent / 100 / links;
   sizes.floating = credit - (sizes.standing - 1) * links;
   sizes.pool += static_cast<int>(spare_bytes() / one_block.pool_bytes());

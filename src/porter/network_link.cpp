@@ -138,6 +138,8 @@ void NetworkLink::append_frame(int blocks) {
   FrameHeader header{.epoch = static_cast<std::uint32_t>(cargo_.epoch),
                      .item_bytes = static_cast<std::uint32_t>(cargo_.item_bytes),
                      .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
+                     .is_offer = std::exchange(is_offering_, false),
+                     .returned = static_cast<std::uint32_t>(std::exchange(untold_returned_, 0)),
                      .lost_blocks = std::exchange(untold_losses_, 0)};
   is_grant_urgent_ = false;
 
@@ -345,7 +347,15 @@ bool NetworkLink::accept_header() {
   unread_ = std::span{parts_to_read_}.first(header_.blocks + 1);
 
   credit_ += static_cast<int>(header_.credit);
-  peers_credit_ -= header_.blocks;
+  if (header_.is_offer) {
+    stop_holding_back();
+    const int unused = std::max(credit_ - backlog() - gateway_.sizes().standing, 0);
+    credit_ -= unused;
+    untold_returned_ += unused;
+    is_grant_urgent_ = true;
+  }
+  peers_credit_ -= header_.blocks + header_.returned;
+  granted_.blocks -= header_.returned;
   peers_backlog_ = static_cast<int>(header_.backlog);
   granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
   if (header_.lost_blocks > 0) gateway_.window().note_lost(header_.lost_blocks);

@@ -108,6 +108,8 @@ class NetworkLink final : public Link {
   int untold_credit_ = 0;
   std::uint8_t untold_losses_ = 0;
   bool is_grant_urgent_ = false;
+  bool is_offering_ = false;
+  int untold_returned_ = 0;
 
   /// The peer's credit, and the blocks that have arrived and are not yet released.
   Claim granted_;
