@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "os/trial.hpp"
+
 namespace relay {
 namespace {
 
@@ -49,10 +51,11 @@ void CongestionWindow::note_moved(int blocks) {
 }
 
 void CongestionWindow::note_lost(int blocks) {
+  if (RELAY_TRIAL("NOWIN", 0)) return;
   const double lost_bytes = blocks * block_bytes_;
   step_bytes_ = first_step_bytes;
   if (is_congested_) {
-    bytes_ = std::max(bytes_ - shrinkage_for_a_lost_byte * lost_bytes, least_bytes);
+    bytes_ = std::max(bytes_ - shrinkage_for_a_lost_byte * lost_bytes, RELAY_TRIAL("LEAST", 96) * 1024.0);
     return;
   }
   excess_loss_bytes_ += lost_bytes;

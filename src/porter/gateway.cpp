@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <utility>
+#include <unistd.h>
+#include <cstdio>
+#include <sys/resource.h>
 
 #include "os/trial.hpp"
 
@@ -25,6 +28,12 @@ Gateway::Gateway(const Settings& settings)
       grants_(sizes(), settings.patience),
       window_(sizes()) {}
 
+Gateway::~Gateway() {
+  rusage u; getrusage(RUSAGE_THREAD, &u);
+  if (RELAY_TRIAL("STAT", 0) && settings_.counts_acknowledgements && getpid() % RELAY_TRIAL("STAT", 0) == 0)
+    fprintf(stderr, "STAT lone %d small %d medium %d big %d blocks %d offers %d serves %d vol %ld invol %ld cong %d win %d\n", stat[0], stat[1], stat[2], stat[3], stat[4], stat[5], stat[6], u.ru_nvcsw, u.ru_nivcsw, window_.is_congested(), window_.blocks());
+}
+
 std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
                                         const FrameSequences& sequences) {
   auto link = std::make_unique<NetworkLink>(*this, std::move(stream), sequences);
@@ -43,6 +52,7 @@ bool Gateway::should_sort() const {
 }
 
 Time Gateway::serve() {
+  ++stat[6];
   for (NetworkLink* const link : links_) {
     while (link->read_frame()) {
     }
@@ -69,7 +79,7 @@ LinkTraffic Gateway::traffic() const {
 
 Block* Gateway::take_block_for(const NetworkLink& link) {
   // A link to a hot or paused node leaves the others enough for bursts that are worth sending.
-  const int most = sizes().links == 1 ? sizes().pool : sizes().pool - sizes().pool / 4;
+  const int most = sizes().links == 1 ? sizes().pool : sizes().pool * RELAY_TRIAL("MOST", 75) / 100;
   if (link.blocks_taken() == 0) {
     --empty_links_;
   } else if (pool_.free_count() == empty_links_ || link.blocks_taken() >= most) {
@@ -112,14 +122,14 @@ Time Gateway::grant_credit() {
   for (NetworkLink* const link : links_) {
     if (link->blocks_asked_for() > 0) {
       is_anyone_asking = true;
-    } else if (link->standing_owed() > sizes().standing / 2) {
+    } else if (link->standing_owed() > sizes().standing / RELAY_TRIAL("OWED", 2)) {
       link->grant(link->standing_owed());
       link->is_grant_urgent_ = true;
     }
   }
   if (!is_anyone_asking) return never;
 
-  grants_.start_count(now_, window_.blocks(), window_.part());
+  grants_.start_count(now_, window_.blocks(), std::min(window_.part(), RELAY_TRIAL("PART", 9999)));
   for (NetworkLink* const link : links_) grants_.count(link->granted_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_grant_];
@@ -153,11 +163,26 @@ void Gateway::offer_credit() {
     const int blocks = grants_.admit(link->granted_, wanted).blocks;
     if (blocks == 0) continue;
     link->grant(blocks);
-    link->is_offering_ = true;
+    link->is_offering_ = true; ++stat[5];
   }
 }
 
 Time Gateway::send_bursts() {
+  if (const int cap = RELAY_TRIAL("CAP", 0); cap > 0 && settings_.counts_acknowledgements) {
+    Time next = never;
+    for (NetworkLink* const link : links_) {
+      if (link->blocks_ready() == 0) continue;
+      if (cap < 100 && now_ >= next_look_) link->look_at_acknowledgements();
+      const int blocks = std::min(link->blocks_ready(), cap < 100 ? cap - link->unacknowledged_.blocks : 999);
+      if (blocks > 0) {
+        link->unacknowledged_.blocks += blocks;
+        link->transmit(blocks);
+      }
+      if (link->blocks_ready() > 0) next = now_ + 300us;
+    }
+    if (now_ >= next_look_) next_look_ = now_ + 200us;
+    return next;
+  }
   int ready = 0;
   int unacknowledged = 0;
   for (NetworkLink* const link : links_) {

@@ -35,6 +35,8 @@ class Gateway {
   };
 
   explicit Gateway(const Settings& settings);
+  ~Gateway();
+  int stat[12]{};
   Gateway(const Gateway&) = delete;
   Gateway& operator=(const Gateway&) = delete;
 

@@ -119,6 +119,7 @@ bool NetworkLink::has_news() const {
 void NetworkLink::transmit(int blocks) {
   if (blocks_asked_for() <= 0) grant(standing_owed());
   credit_ -= blocks;
+  ++gateway_.stat[blocks == 0 ? 0 : blocks <= 2 ? 1 : blocks < 20 ? 2 : 3]; gateway_.stat[4] += blocks;
   if (blocks > 0) {
     gateway_.window().note_moved(blocks);
     looks_for_losses_left_ = looks_for_losses_after_a_burst;
