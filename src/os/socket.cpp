@@ -23,7 +23,7 @@ struct alignas(cmsghdr) DescriptorSpace {
   std::array<std::byte, CMSG_SPACE(max_descriptors * sizeof(int))> bytes{};
 };
 
-using Vectors = std::array<iovec, 256>;
+using Vectors = std::array<iovec, 16>;
 
 msghdr message_of(std::span<const std::span<std::byte>> parts, Vectors& vectors) {
   const std::size_t count = std::min(parts.size(), vectors.size());
@@ -156,10 +156,11 @@ Transfer Socket::receive(std::span<std::byte> room, std::vector<Descriptor>& des
   return transfer;
 }
 
-Transfer Socket::send_parts(std::span<const std::span<std::byte>> parts) {
+Transfer Socket::send_parts(std::span<const std::span<std::byte>> parts, bool has_more) {
   Vectors vectors;
   const msghdr message = message_of(parts, vectors);
-  return transfer_of(::sendmsg(descriptor_.number(), &message, MSG_NOSIGNAL));
+  const int flags = MSG_NOSIGNAL | (has_more ? MSG_MORE : 0);
+  return transfer_of(::sendmsg(descriptor_.number(), &message, flags));
 }
 
 Transfer Socket::receive_parts(std::span<const std::span<std::byte>> parts) {
@@ -188,6 +189,10 @@ void Socket::widen_receive_buffer(std::size_t bytes) {
 
 void Socket::retry_steadily() {
   set_option(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+}
+
+void Socket::limit_unsent(std::size_t bytes) {
+  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
 }
 
 void Socket::avoid_pacing() {

@@ -68,7 +68,7 @@ class Socket {
   Transfer receive(std::span<std::byte> room);
   Transfer receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors);
   /// Gather and scatter. Each may stop short of the last parts, if there are very many.
-  Transfer send_parts(std::span<const std::span<std::byte>> parts);
+  Transfer send_parts(std::span<const std::span<std::byte>> parts, bool has_more = false);
   Transfer receive_parts(std::span<const std::span<std::byte>> parts);
   /// Until this is called, a peer's attempt to send any fails, from Linux 6.16. Even to discard a
   /// stranger's is not safe: closing a socket that lingers blocks for as long as its maker likes.
@@ -81,6 +81,8 @@ class Socket {
   /// Keeps the kernel from backing off while fewer than four packets are unacknowledged: for six
   /// retries if the peer is silent, and for as long as it answers that it has no room.
   void retry_steadily();
+  /// Has it take no more while about this much has yet to be sent for the first time.
+  void limit_unsent(std::size_t bytes);
   /// Changes from BBR, if that is the host's default, to a plain loss-based congestion control.
   void avoid_pacing();
   /// Has the kernel probe the peer whenever the connection is idle for this long.

@@ -110,7 +110,7 @@ Time Gateway::release_chains() {
     }
     if (link->blocks_held_back() > (longest ? longest->blocks_held_back() : 0)) longest = link;
   }
-  if (longest != nullptr && soon_free <= sizes().pool / low_water_divisor) {
+  if (longest != nullptr && soon_free <= sizes().pool * RELAY_TRIAL("LOW", 6) / 100) {
     longest->stop_holding_back();
     next = std::min(next, now_ + settings_.patience);
   }

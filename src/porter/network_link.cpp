@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "link/runs.hpp"
+#include "os/trial.hpp"
 #include "porter/gateway.hpp"
 
 namespace relay {
@@ -125,17 +126,17 @@ void NetworkLink::transmit(int blocks) {
     looks_for_losses_left_ = looks_for_losses_after_a_burst;
     due_since_ = gateway_.now();
   }
-  parts_to_write_.clear();
-  do {
-    const int frame_blocks = std::min<int>(blocks, FrameHeader::max_blocks);
-    append_frame(frame_blocks);
-    blocks -= frame_blocks;
-  } while (blocks > 0);
-  unwritten_ = parts_to_write_;
+  if (blocks > due_blocks_) {
+    is_tail_due_ = false;
+    chain_.push(close_tail());
+    ++due_blocks_;
+  }
+  cleared_blocks_ = blocks;
+  make_frame();
   continue_writing();
 }
 
-void NetworkLink::append_frame(int blocks) {
+void NetworkLink::make_frame() {
   FrameHeader header{.epoch = static_cast<std::uint32_t>(cargo_.epoch),
                      .item_bytes = static_cast<std::uint32_t>(cargo_.item_bytes),
                      .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
@@ -144,50 +145,46 @@ void NetworkLink::append_frame(int blocks) {
                      .lost_blocks = std::exchange(untold_losses_, 0)};
   is_grant_urgent_ = false;
 
+  const int blocks = std::min<int>(cleared_blocks_, std::min<int>(FrameHeader::max_blocks, RELAY_TRIAL("FRAME", 64) * 1024 / gateway_.sizes().block_bytes ?: 1));
+  cleared_blocks_ -= blocks;
+  due_blocks_ -= blocks;
   BlockChecksums checksums{};
-  const std::size_t header_part = parts_to_write_.size();
-  parts_to_write_.push_back(bytes_of(lone_header_));
+  parts_to_write_[0] = blocks > 0 ? chain_.front().memory.first(frame_header_bytes) : bytes_of(lone_header_);
   for (int index = 0; index < blocks; ++index) {
-    Block& block = next_due_block();
+    Block& block = chain_.pop();
     leaving_.push(block);
     header.packed |= (block.is_packed ? 1 : 0) << index;
     header.sorted |= (block.is_sorted ? 1 : 0) << index;
     checksums[index] = block.checksum;
-    if (index == 0) parts_to_write_[header_part] = block.memory.first(frame_header_bytes);
-    parts_to_write_.push_back(block.payload);
+    parts_to_write_[index + 1] = block.payload;
   }
 
   header.backlog = told_backlog_ = backlog();
   header.has_more = told_has_more_ = has_more_ || backlog() > 0;
-  sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
-  std::memcpy(parts_to_write_[header_part].data(), &header, sizeof header);
+  unwritten_ = std::span{parts_to_write_}.first(blocks + 1);
+  sequences_.sending.seal(header, unwritten_.subspan(1), checksums);
+  std::memcpy(parts_to_write_[0].data(), &header, sizeof header);
   ++traffic_.frames_sent;
-}
-
-Block& NetworkLink::next_due_block() {
-  if (due_blocks_ == 0) {
-    is_tail_due_ = false;
-    return close_tail();
-  }
-  --due_blocks_;
-  return chain_.pop();
 }
 
 void NetworkLink::continue_writing() {
   while (is_writing() && fault_ == LinkFault::none) {
-    const std::size_t bytes = stream_->write(unwritten_);
+    const std::size_t bytes = stream_->write(unwritten_, /*has_more=*/cleared_blocks_ > 0);
     if (bytes == 0) return note_fault(stream_->fault());
     unwritten_ = skip(unwritten_, bytes);
     traffic_.wire_bytes += bytes;
     gateway_.note_activity();
+    if (is_writing()) continue;
+    while (!leaving_.empty()) gateway_.give_back(*this, leaving_.pop());
+    if (cleared_blocks_ > 0) make_frame();
   }
-  while (!leaving_.empty()) gateway_.give_back(*this, leaving_.pop());
 }
 
 void NetworkLink::look_at_acknowledgements() {
   if (unacknowledged_.blocks == 0) return;
   std::size_t bytes = stream_->unacknowledged_bytes();
   for (const std::span<std::byte> part : unwritten_) bytes += part.size();
+  bytes += cleared_blocks_ * gateway_.sizes().block_bytes;
 
   // A kernel may be slow to acknowledge a small last packet, which then holds memory but is no load
   // on the network. A few headers are neither.

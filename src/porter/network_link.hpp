@@ -51,8 +51,7 @@ class NetworkLink final : public Link {
   bool has_news() const;
   /// Sends frames with that many blocks, or one with none.
   void transmit(int blocks);
-  void append_frame(int blocks);
-  Block& next_due_block();
+  void make_frame();
   Block& close_tail();
   bool is_writing() const { return !unwritten_.empty(); }
   void continue_writing();
@@ -90,8 +89,12 @@ class NetworkLink final : public Link {
   int due_blocks_ = 0;
   /// When its backlog began, or last shrank.
   Time due_since_{};
+  /// Of those, the ones that have their credit and wait only for the stream. Each frame is made as
+  /// late as can be, so that it carries the newest credit.
+  int cleared_blocks_ = 0;
+  /// The frame that is being written.
   BlockChain leaving_;
-  std::vector<std::span<std::byte>> parts_to_write_;
+  std::array<std::span<std::byte>, FrameHeader::max_blocks + 1> parts_to_write_;
   std::span<std::span<std::byte>> unwritten_;
   FrameHeader lone_header_;
 
