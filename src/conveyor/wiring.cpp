@@ -107,7 +107,7 @@ int Wiring::pools_alike(int hop) const {
 
 SharedPool::Memory Wiring::memory_of(LinkId owner) const {
   const auto& mapping = mappings_.at({first_alike(owner.hop), owner.peer});
-  if (RELAY_TRIAL("SKEW", 0) != 0 && owner.hop != LinkId::tree) {
+  if (RELAY_TRIAL("SKEW", 0) != 0 && (owner.hop == 0 || owner.hop == 2)) {
     const std::size_t first = SharedPool::bytes_for(16, buffers_of(0));
     return {mapping, owner.hop == 0 ? mapping->bytes().first(first) : mapping->bytes().subspan(first)};
   }
@@ -224,7 +224,7 @@ std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> conn
 }
 
 const BufferSizes& Wiring::buffers_of(int hop) const {
-  if (const int skew = RELAY_TRIAL("SKEW", 0); skew != 0 && hop != LinkId::tree) {
+  if (const int skew = RELAY_TRIAL("SKEW", 0); skew != 0 && (hop == 0 || hop == 2)) {
     static BufferSizes skewed[3];
     skewed[hop] = plan_.buffers();
     skewed[hop].ring_bytes = skewed[hop].ring_bytes * (100 + (hop - 1) * skew) / 100;

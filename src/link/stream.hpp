@@ -31,6 +31,9 @@ class Stream {
   /// About how many had to be sent again, in all. It falls when that proves to have been needless.
   virtual std::uint64_t lost_bytes() { return 0; }
 
+  /// Has the kernel acknowledge what has arrived, if it is still waiting to.
+  virtual void acknowledge() {}
+
   /// See Link::examine().
   virtual void examine(Duration /*patience*/) {}
 

@@ -64,6 +64,10 @@ Time Gateway::serve() {
   const Time next_send = send_bursts();
   for (NetworkLink* const link : links_) {
     if (link->has_news()) link->transmit(0);
+    if (RELAY_TRIAL("ACK", 1) && link->granted_.in_flight == 0 && link->blocks_to_acknowledge_ > sizes().standing) {
+      link->blocks_to_acknowledge_ = 0;
+      link->stream_->acknowledge();
+    }
   }
   return std::min({next_release, next_grant, next_send});
 }

@@ -144,6 +144,7 @@ void NetworkLink::make_frame() {
                      .returned = static_cast<std::uint32_t>(std::exchange(untold_returned_, 0)),
                      .lost_blocks = std::exchange(untold_losses_, 0)};
   is_grant_urgent_ = false;
+  blocks_to_acknowledge_ = 0;
 
   const int blocks = std::min<int>(cleared_blocks_, std::min<int>(FrameHeader::max_blocks, RELAY_TRIAL("FRAME", 64) * 1024 / gateway_.sizes().block_bytes ?: 1));
   cleared_blocks_ -= blocks;
@@ -374,6 +375,7 @@ void NetworkLink::accept_frame() {
   has_news_of_stream_ |= peer_has_more_ != (header_.has_more != 0);
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
+  blocks_to_acknowledge_ += header_.blocks;
   granted_.moved_at = gateway_.now();
   gateway_.window().note_moved(header_.blocks);
 }

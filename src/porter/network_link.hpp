@@ -118,6 +118,8 @@ class NetworkLink final : public Link {
   Claim granted_;
   int peers_credit_ = 0;
   int peers_backlog_ = 0;
+  /// Since this end last wrote, which acknowledges all that came before.
+  int blocks_to_acknowledge_ = 0;
   bool peer_has_more_ = false;
   /// That has changed since is_pressing() was last asked.
   bool has_news_of_stream_ = false;
