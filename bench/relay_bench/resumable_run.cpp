@@ -5,6 +5,7 @@
 
 #include "common/exchange.hpp"
 #include "relay/state/state.hpp"
+#include "relay/updates/array.hpp"
 #include "relay_bench/output.hpp"
 #include "workload/patterns.hpp"
 
@@ -12,7 +13,7 @@ namespace bench {
 namespace {
 
 constexpr std::uint64_t entries_per_process = 65536;
-constexpr std::uint64_t slices_per_process = 32;
+constexpr std::uint64_t slices_per_process = 16;
 
 /// The low bits of an entry count the updates that were added to it.
 constexpr std::uint64_t count_mask = (1 << 24) - 1;
@@ -46,6 +47,13 @@ void require_done(relay::Status status, const relay::Job& job) {
   if (status == relay::Status::failed) throw JobFailed(job.failure().value());
 }
 
+bool has_newcomers(const relay::Job& job) {
+  for (relay::Rank rank = 0; rank < job.size(); ++rank) {
+    if (!job.previous_rank(rank)) return true;
+  }
+  return false;
+}
+
 void note(Tally& tally, std::uint64_t index, std::uint64_t amount) {
   tally.count += amount & count_mask;
   tally.checksum += weigh(index, amount);
@@ -59,7 +67,7 @@ TimedRun ResumableRun::run(const relay::Job& job, const auto& slices) {
   options.conveyor.packing = false;
   relay::Updates updates{job};
   relay::Array<std::uint64_t> table{updates, entries_per_process * slices.processes, options};
-  relay::State state{checkpoints_, updates, table};
+  relay::State state{checkpoints_, updates};
   require_done(state.restore(), job);
 
   const auto make = [&](std::uint64_t slice, auto update) { slices.make(slice, update); };
@@ -88,7 +96,10 @@ TimedRun ResumableRun::run(const relay::Job& job, const auto& slices) {
 }
 
 TimedRun ResumableRun::attempt(const relay::Job& job, std::optional<std::uint64_t>& seed) {
-  launch_ = agree_on_launch(job);
+  // Those that stay in the job agree on whether the last agreement was done (P6).
+  is_agreed_ = is_agreed_ && !has_newcomers(job);
+  if (!is_agreed_) launch_ = agree_on_launch(job);
+  is_agreed_ = true;
   seed = launch_->seed;
   if (job.rank() == 0 && job.generation() == 0) print_heading(job, settings_, *seed);
   const auto run_with = [&]<typename Pattern>(const Pattern& pattern) {

@@ -95,7 +95,7 @@ void Wiring::make_pool(int hop, std::span<const Rank> peers) {
     mapping.move_to_huge_pages();
     mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
   }
-  const bool is_read_in_batches = hop != LinkId::tree && process_.waiter().crowding() > 1;
+  const bool is_read_in_batches = hop != LinkId::tree && !has_own_core();
   pools_[hop] = std::make_shared<SharedPool>(
       memory_of({hop, generation_.self}), writers, buffers,
       is_read_in_batches ? SharedPool::Blocks::shared : SharedPool::Blocks::dealt_out);
@@ -121,15 +121,18 @@ bool Wiring::is_remote(Rank peer) const {
 }
 
 LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
-  LinkSet set{.pool = pools_[hop]};
-  const auto remote_count =
-      static_cast<int>(std::ranges::count_if(peers, std::bind_front(&Wiring::is_remote, this)));
+  // With one hop on one node, widening the items costs more than was saved on their way.
+  const bool does_narrowing_pay = plan_.hops() > 1 || plan_.network_crossings() > 0;
+  LinkSet set{.pool = pools_[hop], .may_narrow = plan_.may_pack() && does_narrowing_pay};
+  std::vector<Rank> remote_peers;
+  std::ranges::copy_if(peers, std::back_inserter(remote_peers),
+                       std::bind_front(&Wiring::is_remote, this));
   std::size_t credit_bytes = 0;
-  if (parts_ && remote_count > 0) {
-    Gateway::Settings settings = gateway_settings(hop, remote_count);
+  if (parts_ && !remote_peers.empty()) {
+    Gateway::Settings settings = gateway_settings(hop, remote_peers);
     // Fibonacci hashing, which spreads any even sequence of ranks.
     const std::uint32_t fraction = static_cast<std::uint32_t>(generation_.self) * 0x9e3779b9U;
-    settings.first_link = std::uint64_t{fraction} * remote_count >> 32;
+    settings.first_link = std::uint64_t{fraction} * remote_peers.size() >> 32;
     set.gateway = std::make_unique<Gateway>(settings);
     credit_bytes = settings.sizes.link_credit() * settings.sizes.block_bytes;
   }
@@ -145,12 +148,22 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
   return set;
 }
 
-Gateway::Settings Wiring::gateway_settings(int hop, int links) const {
+bool Wiring::has_own_core() const {
+  return process_.waiter().crowding() == 1;
+}
+
+Gateway::Settings Wiring::gateway_settings(int hop, std::span<const Rank> remote_peers) const {
+  const auto links = static_cast<int>(remote_peers.size());
   if (hop == LinkId::tree) {
     return {.sizes = GatewaySizes::for_notes(links, tree_link_buffers.frame_bytes),
             .counts_acknowledgements = false};
   }
-  return {.sizes = plan_.gateway_of(generation_.self, links),
+  const GatewaySizes sizes = plan_.gateway_of(generation_.self, links);
+  const Shape& shape = generation_.shape;
+  const os::Socket& socket = parts_->at({hop, remote_peers.front()}).connection->socket();
+  return {.sizes = has_own_core() ? sizes.in_short_bursts() : sizes,
+          .path = {.gateways = static_cast<int>(shape.ranks_on(shape.node_of(generation_.self)).size()),
+                   .packet_bytes = socket.largest_packet_bytes()},
           .may_pack = plan_.may_pack(),
           .patience = Patience{process_.waiter().crowding()}.longest()};
 }
@@ -160,7 +173,7 @@ std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
   const bool carries_items = id.hop != LinkId::tree;
   const SharedLink::Settings settings{
       .block_bytes = buffers.block_bytes,
-      .sends_in_batches = carries_items && process_.waiter().crowding() > 1,
+      .sends_in_batches = carries_items && !has_own_core(),
       .outlasts_the_cache = carries_items && is_hop_cold_[id.hop]};
   const SharedLink::End self{generation_.self, pools_[id.hop]};
   if (id.peer == generation_.self)
@@ -195,17 +208,17 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   if (plan_.fabric() != Fabric::tcp && id.hop != LinkId::tree) {
     return gateway.add_link(make_fabric_stream(std::move(connection)), sequences);
   }
+  // Credit must not wait behind a long queue of this end's items. A short one has to be refilled
+  // often, which on a shared core would cost a wake-up each time.
+  constexpr std::size_t most_unsent_bytes = 16 << 10;
+  if (has_own_core()) socket.limit_unsent(most_unsent_bytes);
   // While this process is paused its kernel must take all that was granted, or it might drop
   // packets that it had invited. The sender's retries would then grow to minutes apart.
-  if (RELAY_TRIAL("UNSENT", 64)) socket.limit_unsent(RELAY_TRIAL("UNSENT", 64) << 10);
   constexpr std::size_t overhead_of_small_packets = 4;
   if (const int bytes = RELAY_TRIAL("RCVBUF", 0) * 512; bytes > 0) {
     setsockopt(socket.descriptor().number(), SOL_SOCKET, SO_RCVBUFFORCE, &bytes, sizeof bytes);
   } else {
     socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
-  }
-  if (const int bytes = RELAY_TRIAL("CLAMP", 0) << 10; bytes > 0) {
-    setsockopt(socket.descriptor().number(), 6, 10, &bytes, sizeof bytes);
   }
   return gateway.add_link(
       std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller()),

@@ -1,9 +1,24 @@
 #include "link/shared_link.hpp"
 
 #include <algorithm>
+#include <new>
 #include <utility>
 
 namespace relay {
+namespace {
+
+/// At the front of a narrow block. The store of written_records publishes it.
+struct NarrowHeader {
+  std::uint64_t constant;
+  /// How many the block has when it is full. Its last send may add spare ones.
+  std::atomic<std::uint64_t> records;
+};
+
+NarrowHeader& header_of(std::byte* block) {
+  return *reinterpret_cast<NarrowHeader*>(block);
+}
+
+}  // namespace
 
 SharedLink::SharedLink(const End& self, const End& peer,
                        std::shared_ptr<const Doorbell> peers_doorbell, const Settings& settings)
@@ -22,7 +37,8 @@ SharedLink::~SharedLink() {
 /// Both ends start again at the front of the block that they are in.
 void SharedLink::begin(const Cargo& cargo) {
   cargo_ = cargo;
-  block_records_ = settings_.block_bytes / cargo.record_bytes;
+  can_narrow_ = cargo.can_narrow(settings_.block_bytes) &&
+                out_.pool->longest_queue() <= Cursor::marked_blocks;
   has_announced_cargo_ = false;
   out_.records_in_block = 0;
   in_.records_in_block = 0;
@@ -36,8 +52,26 @@ std::span<std::byte> SharedLink::reserve() {
     press_peer();
     if (!take_block()) return {};
   }
-  return {out_.block + out_.records_in_block * cargo_.record_bytes,
-          (block_records_ - out_.records_in_block) * cargo_.record_bytes};
+  if (out_.records_in_block == 0) begin_block();
+  return {out_.first_record + out_.records_in_block * out_.record_bytes,
+          (out_.block_records - out_.records_in_block) * out_.record_bytes};
+}
+
+void SharedLink::begin_block() {
+  room_form_ = can_narrow_ ? preferred_form_ : Form{};
+  lay_out_block(out_, room_form_);
+  if (room_form_.is_narrow) {
+    new (out_.block) NarrowHeader{room_form_.constant, out_.block_records};
+  }
+  if (out_.is_block_narrow() != room_form_.is_narrow) out_.narrow_blocks ^= out_.block_bit();
+}
+
+void SharedLink::lay_out_block(Cursor& cursor, const Form& form) const {
+  const std::size_t header_bytes = form.is_narrow ? sizeof(NarrowHeader) : 0;
+  cursor.first_record = cursor.block + header_bytes;
+  cursor.record_bytes = cargo_.in(form).record_bytes;
+  cursor.block_records =
+      (settings_.block_bytes - header_bytes) / cursor.record_bytes - form.spare_records();
 }
 
 bool SharedLink::take_block() {
@@ -67,7 +101,12 @@ Holding SharedLink::send(std::size_t bytes, SendReason reason) {
     queue.item_bytes.store(cargo_.item_bytes, std::memory_order_relaxed);
   }
   const std::uint64_t blocks_before = out_.blocks;
-  if (move_on(out_, bytes)) out_.pool->prefetch_for_writer(out_.place, out_.blocks);
+  if (const std::size_t records = out_.records_in_block + bytes / out_.record_bytes;
+      records > out_.block_records) {
+    header_of(out_.block).records.store(records, std::memory_order_relaxed);
+  }
+  if (bytes > 0 && move_on(out_, bytes)) out_.pool->prefetch_for_writer(out_.place, out_.blocks);
+  queue.narrow_blocks.store(out_.narrow_blocks, std::memory_order_relaxed);
   // These pair with the loads in look_for_records(): a reader that sees the end of a stream sees
   // all its records. The second also orders them before the look at the peer's flag and doorbell.
   queue.written_records.store(out_.records, std::memory_order_release);
@@ -100,9 +139,14 @@ std::span<const std::byte> SharedLink::peek() {
   if (written_records_ == in_.records) look_for_records();
   if (written_records_ == in_.records) return {};
   if (in_.block == nullptr) in_.block = in_.pool->memory_of(in_.place, in_.blocks);
+  peeked_form_ = in_.is_block_narrow() ? Form{true, header_of(in_.block).constant} : Form{};
+  lay_out_block(in_, peeked_form_);
+  if (peeked_form_.is_narrow) {
+    in_.block_records = header_of(in_.block).records.load(std::memory_order_relaxed);
+  }
   const auto records = std::min<std::uint64_t>(written_records_ - in_.records,
-                                               block_records_ - in_.records_in_block);
-  return {in_.block + in_.records_in_block * cargo_.record_bytes, records * cargo_.record_bytes};
+                                               in_.block_records - in_.records_in_block);
+  return {in_.first_record + in_.records_in_block * in_.record_bytes, records * in_.record_bytes};
 }
 
 void SharedLink::release(std::size_t bytes) {
@@ -110,10 +154,10 @@ void SharedLink::release(std::size_t bytes) {
 }
 
 bool SharedLink::move_on(Cursor& cursor, std::size_t bytes) const {
-  const std::size_t records = bytes / cargo_.record_bytes;
+  const std::size_t records = bytes / cursor.record_bytes;
   cursor.records += records;
   cursor.records_in_block += records;
-  if (cursor.records_in_block < block_records_) return false;
+  if (cursor.records_in_block < cursor.block_records) return false;
   ++cursor.blocks;
   cursor.block = nullptr;
   cursor.records_in_block = 0;
@@ -134,6 +178,7 @@ void SharedLink::look_for_records() {
     fault_ = LinkFault::mismatched;
   } else {
     written_records_ = written;
+    in_.narrow_blocks = queue.narrow_blocks.load(std::memory_order_relaxed);
   }
 }
 

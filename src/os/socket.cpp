@@ -244,6 +244,13 @@ PeerSigns Socket::peer_signs() const {
 }
 
 /// Linux counts needless retransmissions only in packets, so they are taken to be of average size.
+std::size_t Socket::largest_packet_bytes() const {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  ::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info.tcpi_advmss;
+}
+
 std::uint64_t Socket::lost_bytes() const {
   tcp_info info{};
   socklen_t length = sizeof info;

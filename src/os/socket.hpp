@@ -97,6 +97,8 @@ class Socket {
   PeerSigns peer_signs() const;
   /// Bytes sent again since the connection began, less those that then arrived twice.
   std::uint64_t lost_bytes() const;
+  /// The payload of the largest packet that its route allows.
+  std::size_t largest_packet_bytes() const;
   std::size_t unacknowledged_bytes() const;
   /// Whether a TCP peer's kernel has acknowledged all that was sent.
   bool is_acknowledged() const;

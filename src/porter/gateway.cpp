@@ -2,9 +2,6 @@
 
 #include <algorithm>
 #include <utility>
-#include <unistd.h>
-#include <cstdio>
-#include <sys/resource.h>
 
 #include "os/trial.hpp"
 
@@ -26,13 +23,7 @@ Gateway::Gateway(const Settings& settings)
       sends_(sizes(), settings.patience),
       inbox_(sizes().total_credit(), sizes().block_bytes),
       grants_(sizes(), settings.patience),
-      window_(sizes()) {}
-
-Gateway::~Gateway() {
-  rusage u; getrusage(RUSAGE_THREAD, &u);
-  if (RELAY_TRIAL("STAT", 0) && settings_.counts_acknowledgements && getpid() % RELAY_TRIAL("STAT", 0) == 0)
-    fprintf(stderr, "STAT lone %d small %d medium %d big %d blocks %d offers %d serves %d vol %ld invol %ld cong %d win %d\n", stat[0], stat[1], stat[2], stat[3], stat[4], stat[5], stat[6], u.ru_nvcsw, u.ru_nivcsw, window_.is_congested(), window_.blocks());
-}
+      window_(sizes(), settings.path) {}
 
 std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
                                         const FrameSequences& sequences) {
@@ -52,7 +43,6 @@ bool Gateway::should_sort() const {
 }
 
 Time Gateway::serve() {
-  ++stat[6];
   for (NetworkLink* const link : links_) {
     while (link->read_frame()) {
     }
@@ -167,26 +157,11 @@ void Gateway::offer_credit() {
     const int blocks = grants_.admit(link->granted_, wanted).blocks;
     if (blocks == 0) continue;
     link->grant(blocks);
-    link->is_offering_ = true; ++stat[5];
+    link->is_offering_ = true;
   }
 }
 
 Time Gateway::send_bursts() {
-  if (const int cap = RELAY_TRIAL("CAP", 0); cap > 0 && settings_.counts_acknowledgements) {
-    Time next = never;
-    for (NetworkLink* const link : links_) {
-      if (link->blocks_ready() == 0) continue;
-      if (cap < 100 && now_ >= next_look_) link->look_at_acknowledgements();
-      const int blocks = std::min(link->blocks_ready(), cap < 100 ? cap - link->unacknowledged_.blocks : 999);
-      if (blocks > 0) {
-        link->unacknowledged_.blocks += blocks;
-        link->transmit(blocks);
-      }
-      if (link->blocks_ready() > 0) next = now_ + 300us;
-    }
-    if (now_ >= next_look_) next_look_ = now_ + 200us;
-    return next;
-  }
   int ready = 0;
   int unacknowledged = 0;
   for (NetworkLink* const link : links_) {

@@ -21,6 +21,7 @@ class Gateway {
  public:
   struct Settings {
     GatewaySizes sizes;
+    CongestionWindow::Path path;
     /// About what this end sends. It reads packed blocks either way.
     bool may_pack = false;
     /// If not, it sends blocks in the form of link/runs.hpp only while the network is congested.
@@ -35,8 +36,6 @@ class Gateway {
   };
 
   explicit Gateway(const Settings& settings);
-  ~Gateway();
-  int stat[12]{};
   Gateway(const Gateway&) = delete;
   Gateway& operator=(const Gateway&) = delete;
 
@@ -105,6 +104,8 @@ struct LinkSet {
   /// What the others write into.
   std::shared_ptr<SharedPool> pool;
   std::vector<std::unique_ptr<Link>> links;
+  /// About what this end sends. It reads narrow blocks either way.
+  bool may_narrow = false;
 };
 
 }  // namespace relay

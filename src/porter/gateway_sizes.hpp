@@ -3,6 +3,8 @@
 
 #include <cstddef>
 
+#include "link/frame.hpp"
+
 namespace relay {
 
 struct GatewaySizes {
@@ -20,9 +22,14 @@ struct GatewaySizes {
   int standing = 1;
   /// What all links together may have under way besides, in each direction.
   int floating = 0;
+  /// The most in one frame. Credit for the other direction leaves only between two frames.
+  int frame = FrameHeader::max_blocks;
 
   /// The largest that fit, or the smallest if none do.
   static GatewaySizes within(std::size_t bytes, int links, std::size_t block_bytes);
+  /// For a process with a core of its own, which needs no waking. Short bursts cost it little, and
+  /// several are then under way at a time, which keeps a slow network busy.
+  GatewaySizes in_short_bursts() const;
   static std::size_t least_bytes(int links, std::size_t block_bytes) {
     return GatewaySizes{.links = links, .block_bytes = block_bytes, .pool = links}.footprint();
   }

@@ -12,18 +12,57 @@ using detail::decode;
 using detail::encode;
 using detail::Reader;
 
+namespace {
+
 constexpr const char* must_resume_alike =
     "this phase was begun by run_resumable(). Call that again, with the same container and slices";
 
-Keeper::Keeper(Store& store, const Job& job, detail::Kept kept)
-    : store_(store), job_(job), kept_(std::move(kept)), exchange_(job, store.options.conveyor) {
-  kept_.containers.push_back(receipts_.as_container());
+std::vector<int> nodes_of(const Job& job) {
+  std::vector<int> node_of_rank(job.size());
+  for (Rank rank = 0; rank < job.size(); ++rank) node_of_rank[rank] = job.node_of(rank);
+  return node_of_rank;
+}
+
+}  // namespace
+
+Keeper::Keeper(Store& store, Updates& updates, detail::KeptValues values)
+    : store_(store),
+      updates_(updates),
+      job_(updates.job()),
+      values_(std::move(values)),
+      exchange_(job_, store.options.conveyor, store.spares),
+      holders_by_shard_(place_copies(nodes_of(job_), job_.rank(), store.options.copies)),
+      makers_(order_makers(nodes_of(job_))),
+      receipts_(makers_) {
   if (!store.options.directory.empty()) directory_.emplace(store.options.directory);
-  const bool is_newcomer = job.generation() > 0 && !job.previous_rank(job.rank());
+  const bool is_newcomer = job_.generation() > 0 && !job_.previous_rank(job_.rank());
   if (!std::exchange(store.was_used, true) && !is_newcomer) store.confirmed_phases = 0;
 }
 
+void Keeper::list_parts() {
+  parts_by_number_ = updates_.kept_parts();
+  label_ = values_.label;
+  for (const auto& [number, part] : parts_by_number_) {
+    if (!part->save) {
+      throw MisuseError(
+          "a State can keep only plain values, strings, and vectors of those. Give the container "
+          "that has others the option is_scratch");
+    }
+    parts_.push_back(part);
+    label_ = detail::hash_key(label_ + 1) ^ part->label;
+  }
+  parts_.push_back(&receipts_.part());
+}
+
+void Keeper::require_same_parts() const {
+  if (updates_.kept_parts() == parts_by_number_) return;
+  throw MisuseError(
+      "a container has been made or destroyed since the restore, and is not scratch. Make it "
+      "before, or give it the option is_scratch");
+}
+
 void Keeper::restore() {
+  list_parts();
   std::vector<Inventory> inventories;
   for (const Bytes& bytes : exchange_.gather(encode(take_inventory(store_)))) {
     inventories.push_back(decode<Inventory>(bytes));
@@ -49,36 +88,36 @@ void Keeper::restore() {
 
   // The loss took copies along, so make new ones. A program makes its first state again by itself.
   HeldCommit& commit = open_commit(choice.manifest.phases, choice.manifest.attempts);
-  if (choice.source != Source::nothing) save_containers(commit);
+  if (choice.source != Source::nothing) save_parts(commit);
   send_copies(commit);
   if (choice.source != Source::disk) write_to_disk(commit);
   confirm(commit);
 }
 
 void Keeper::commit() {
+  require_same_parts();
   if (!last_commit_->manifest.attempts.empty()) throw MisuseError(must_resume_alike);
   commit_phase();
 }
 
-void Keeper::run_feed(Updates& updates, const detail::Feed& feed) {
+void Keeper::run_feed(const detail::Feed& feed) {
+  require_same_parts();
   Progress progress = start_feed(feed);
   try {
-    run_rounds(updates, feed, progress);
+    run_rounds(feed, progress);
     commit_phase();
   } catch (const EpochFailed&) {
     if (feed.applied_by_sender != nullptr) salvage(progress, *feed.applied_by_sender);
     throw;
   }
-  receipts_.clear();
   if (feed.applied_by_sender != nullptr) feed.applied_by_sender->clear();
 }
 
 Progress Keeper::start_feed(const detail::Feed& feed) const {
-  const auto fed = std::ranges::find(kept_.containers, feed.part, &detail::KeptContainer::part);
-  if (fed == kept_.containers.end()) {
-    throw MisuseError("run_resumable: the State must keep the container");
+  const std::uint64_t container = index_of(*feed.part);
+  if (container == parts_.size()) {
+    throw MisuseError("run_resumable: the container is scratch, or belongs to another Updates");
   }
-  const std::uint64_t container = fed - kept_.containers.begin();
   for (const Attempt& attempt : last_commit_->manifest.attempts) {
     if (attempt.progress.container != container || attempt.progress.slices != feed.slices) {
       throw MisuseError(must_resume_alike);
@@ -87,43 +126,46 @@ Progress Keeper::start_feed(const detail::Feed& feed) const {
   return {container, feed.slices, 0};
 }
 
-void Keeper::run_rounds(Updates& updates, const detail::Feed& feed, Progress& progress) {
+void Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
   std::uint64_t sent = sent_at_last_commit_[progress.container];
+  const std::uint64_t place = std::ranges::find(makers_, job_.rank()) - makers_.begin();
   for (;; ++progress.rounds_done) {
     if (feed.applied_by_sender != nullptr) {
       feed.applied_by_sender->assign(job_.size(), 0);
-      if (kept_.containers[progress.container].updates_sent() != sent) {
+      if (feed.part->updates_sent() != sent) {
         throw MisuseError("run_resumable: its container got other updates since the last commit");
       }
     }
     const std::uint64_t first_slice = progress.rounds_done * job_.size();
     if (first_slice >= feed.slices) return;
 
-    if (const std::uint64_t slice = first_slice + job_.rank(); slice < feed.slices) {
-      auto skips = receipts_.skips_for(slice, last_commit_->manifest.attempts);
+    if (const std::uint64_t slice = first_slice + place; slice < feed.slices) {
+      SkipCounts counts = receipts_.skips_for(slice, last_commit_->manifest.attempts);
+      std::vector<detail::Skips> skips;
+      for (auto& by_owner : counts)
+        skips.push_back({detail::Divisor{by_owner.size()}, by_owner.data()});
       sent += feed.send_slice(slice, skips);
-      if (!updates.failure() && is_any_left(skips)) {
+      if (!job_.failure() && is_any_left(counts)) {
         throw MisuseError("run_resumable: slice " + std::to_string(slice) +
                           " gave other updates than before the loss");
       }
     }
-    if (updates.finish() == Status::failed) throw EpochFailed{};
+    if (updates_.finish() == Status::failed) throw EpochFailed{};
   }
 }
 
 /// The copies that others hold stay as they are. So a restore gets this part either as it is now,
 /// with its receipts, or as it was, without them.
 void Keeper::salvage(const Progress& progress, std::span<const std::uint64_t> applied_by_sender) {
-  const auto attempt = static_cast<std::uint32_t>(last_commit_->manifest.attempts.size());
-  receipts_.write(attempt, job_.rank(), progress.rounds_done, applied_by_sender);
-  save_container(*last_commit_, progress.container);
-  save_container(*last_commit_, kept_.containers.size() - 1);
+  receipts_.write(last_commit_->manifest, job_.rank(), progress.rounds_done, applied_by_sender);
+  save_part(*last_commit_, *parts_[progress.container]);
+  save_part(*last_commit_, receipts_.part());
   last_commit_->salvaged = progress;
 }
 
 void Keeper::commit_phase() {
   HeldCommit& commit = open_commit(phases_ + 1, {});
-  save_containers(commit);
+  save_parts(commit);
   send_copies(commit);
   write_to_disk(commit);
   confirm(commit);
@@ -131,16 +173,15 @@ void Keeper::commit_phase() {
 
 void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks) {
   const Manifest& manifest = choice.manifest;
-  if (manifest.label != kept_.label) {
+  if (manifest.label != label_) {
     throw MisuseError(
-        "the last commit has other containers or values than this State. Name the same types and "
+        "the last commit has other containers or values than this State. Make the same types and "
         "sizes in the same order, or use another directory");
   }
-  Reader values{manifest.values};
-  for (const detail::KeptValue& value : kept_.values) value.load(values);
+  values_.load(Reader{manifest.values});
 
   exchange_.begin([this](Rank /*from*/, std::uint64_t container, const Bytes& entries) {
-    kept_.containers[container].load(Reader{entries});
+    parts_[container]->load(Reader{entries});
   });
   for (const auto& [id, extent] : tasks) {
     const bool is_on_disk = choice.source == Source::disk;
@@ -153,7 +194,7 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
 
     const std::size_t container = manifest.container_of(id);
     std::vector<Bytes> by_owner(job_.size());
-    kept_.containers[container].deal(Reader{shard}, by_owner);
+    parts_[container]->deal(Reader{shard}, by_owner);
     std::vector<Message> messages;
     for (Rank owner = 0; owner < job_.size(); ++owner) {
       if (!by_owner[owner].empty()) messages.push_back({owner, container, by_owner[owner]});
@@ -164,9 +205,9 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
 }
 
 HeldCommit& Keeper::open_commit(std::uint64_t phases, std::vector<Attempt> attempts) {
-  Manifest manifest{next_serial_++, phases, job_.size(),        kept_.containers.size(),
-                    kept_.label,    {},     std::move(attempts)};
-  for (const detail::KeptValue& value : kept_.values) value.save(manifest.values);
+  Manifest manifest{next_serial_++, phases, job_.size(),        parts_.size(),
+                    label_,         {},     std::move(attempts)};
+  values_.save(manifest.values);
   HeldCommit& commit = store_.commits[manifest.serial] = {manifest, job_.rank(), {}, {}};
   for (std::size_t shard = 0; shard < manifest.shards_per_rank(); ++shard) {
     commit.shards[manifest.first_shard(job_.rank(), 0) + shard] = {};
@@ -174,17 +215,23 @@ HeldCommit& Keeper::open_commit(std::uint64_t phases, std::vector<Attempt> attem
   return commit;
 }
 
-void Keeper::save_container(HeldCommit& commit, std::size_t container) const {
+std::size_t Keeper::index_of(const detail::KeptPart& part) const {
+  return std::ranges::find(parts_, &part) - parts_.begin();
+}
+
+void Keeper::save_part(HeldCommit& commit, const detail::KeptPart& part) const {
   std::vector<Bytes> shards(shards_per_part);
-  kept_.containers[container].save(shards);
-  ShardId id = commit.manifest.first_shard(job_.rank(), container);
+  part.save(shards, [this](std::size_t bytes) {
+    Bytes buffer = store_.spares.take(bytes);
+    buffer.clear();
+    return buffer;
+  });
+  ShardId id = commit.manifest.first_shard(job_.rank(), index_of(part));
   for (Bytes& shard : shards) commit.shards[id++] = std::move(shard);
 }
 
-void Keeper::save_containers(HeldCommit& commit) const {
-  // The last is the receipts, which a phase that is over no longer needs.
-  const std::size_t count = kept_.containers.size() - (commit.manifest.attempts.empty() ? 1 : 0);
-  for (std::size_t container = 0; container < count; ++container) save_container(commit, container);
+void Keeper::save_parts(HeldCommit& commit) const {
+  for (const detail::KeptPart* const part : parts_) save_part(commit, *part);
 }
 
 void Keeper::send_copies(HeldCommit& commit) {
@@ -193,11 +240,9 @@ void Keeper::send_copies(HeldCommit& commit) {
   const Bytes manifest = encode(commit.manifest);
   std::vector<Message> messages{{(job_.rank() + 1) % job_.size(), manifest_tag, manifest}};
 
-  std::vector<int> node_of_rank(job_.size());
-  for (Rank rank = 0; rank < job_.size(); ++rank) node_of_rank[rank] = job_.node_of(rank);
-  const auto holders = place_copies(node_of_rank, job_.rank(), store_.options.copies);
   for (const auto& [id, shard] : commit.shards) {
-    for (const Rank holder : holders[id % shards_per_part]) messages.push_back({holder, id, shard});
+    for (const Rank holder : holders_by_shard_[id % shards_per_part])
+      messages.push_back({holder, id, shard});
   }
 
   exchange_.begin([&](Rank from, std::uint64_t tag, Bytes bytes) {
@@ -234,9 +279,14 @@ void Keeper::write_to_disk(const HeldCommit& commit) {
 void Keeper::confirm(HeldCommit& commit) {
   last_commit_ = &commit;
   sent_at_last_commit_.clear();
-  for (const auto& kept : kept_.containers) sent_at_last_commit_.push_back(kept.updates_sent());
+  for (const auto* part : parts_) sent_at_last_commit_.push_back(part->updates_sent());
   store_.confirmed_phases = phases_ = commit.manifest.phases;
-  store_.commits.erase(store_.commits.begin(), store_.commits.find(commit.manifest.serial));
+  receipts_.drop_those_before(phases_);
+  store_.spares.clear();
+  while (store_.commits.begin()->first != commit.manifest.serial) {
+    auto older = store_.commits.extract(store_.commits.begin());
+    for (auto& [id, shard] : older.mapped().shards) store_.spares.give(std::move(shard));
+  }
 }
 
 }  // namespace relay::state

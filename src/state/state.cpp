@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <exception>
+#include <new>
 #include <thread>
 
 #include "os/text.hpp"
@@ -35,10 +36,11 @@ std::size_t Checkpoints::held_bytes() const {
   return bytes;
 }
 
-State::State(Checkpoints& checkpoints, Updates& updates, detail::Kept&& kept) : updates_(updates) {
+State::State(detail::KeptValues values, Checkpoints& checkpoints, Updates& updates)
+    : updates_(updates) {
   // Making a conveyor serves no open phase, so others might wait for this process for ever.
   has_failed_ = updates.finish() == Status::failed;
-  keeper_ = std::make_unique<state::Keeper>(*checkpoints.store_, updates.job(), std::move(kept));
+  keeper_ = std::make_unique<state::Keeper>(*checkpoints.store_, updates, std::move(values));
 }
 
 State::~State() = default;
@@ -71,7 +73,7 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
 
 Status State::run_feed(const detail::Feed& feed) {
   require_restore("run_resumable");
-  return finish_phase_and([&] { keeper_->run_feed(updates_, feed); });
+  return finish_phase_and([&] { keeper_->run_feed(feed); });
 }
 
 void State::require_restore(const char* call) const {
@@ -88,6 +90,10 @@ Status State::finish_phase_and(const std::function<void()>& step) {
     // The job knows why.
   } catch (const MisuseError& error) {
     abort_for(updates_.job(), error, Reason::misuse);
+  } catch (const std::bad_alloc&) {
+    abort_for(updates_.job(),
+              Error{"too little memory for a State: the system refused an allocation"},
+              Reason::aborted);
   } catch (const std::exception& error) {
     abort_for(updates_.job(), error, Reason::aborted);
   }
