@@ -21,7 +21,7 @@ class Gateway {
  public:
   struct Settings {
     GatewaySizes sizes;
-    CongestionWindow::Path path;
+    CongestionWindow::Path path{};
     /// About what this end sends. It reads packed blocks either way.
     bool may_pack = false;
     /// If not, it sends blocks in the form of link/runs.hpp only while the network is congested.

@@ -8,6 +8,7 @@ namespace {
 // Those of 256 nodes of 16.
 constexpr GatewaySizes sizes{.links = 16, .block_bytes = 8 << 10, .standing = 1, .floating = 53};
 constexpr int blocks_in_a_packet = 7;
+constexpr CongestionWindow::Path large_packets{.gateways = 16, .packet_bytes = 60'000};
 
 void move(CongestionWindow& window, int blocks) {
   for (; blocks > 0; --blocks) window.note_moved(1);
@@ -22,20 +23,20 @@ void lose_steadily(CongestionWindow& window, int times, int blocks_between) {
 }
 
 TEST(CongestionWindow, LeavesTheLimitToMemoryOnAClearNetwork) {
-  CongestionWindow window{sizes};
+  CongestionWindow window{sizes, large_packets};
   move(window, 2000);
   EXPECT_GE(window.part(), sizes.link_credit());
 }
 
 TEST(CongestionWindow, IgnoresTheLossOfOnePacketInAThousand) {
-  CongestionWindow window{sizes};
+  CongestionWindow window{sizes, large_packets};
   lose_steadily(window, 100, 1000 * blocks_in_a_packet);
   EXPECT_FALSE(window.is_congested());
   EXPECT_GE(window.part(), sizes.link_credit());
 }
 
 TEST(CongestionWindow, GivesSmallPartsOnceTwoLossesComeCloseTogether) {
-  CongestionWindow window{sizes};
+  CongestionWindow window{sizes, large_packets};
   move(window, 2000);
   lose_steadily(window, 2, 100);
   EXPECT_TRUE(window.is_congested());
@@ -44,7 +45,7 @@ TEST(CongestionWindow, GivesSmallPartsOnceTwoLossesComeCloseTogether) {
 }
 
 TEST(CongestionWindow, StaysSmallButOpenForAsLongAsLossesGoOn) {
-  CongestionWindow window{sizes};
+  CongestionWindow window{sizes, large_packets};
   lose_steadily(window, 1000, 100 * blocks_in_a_packet);
   EXPECT_TRUE(window.is_congested());
   EXPECT_LE(window.part(), blocks_in_a_packet);
@@ -52,15 +53,24 @@ TEST(CongestionWindow, StaysSmallButOpenForAsLongAsLossesGoOn) {
 }
 
 TEST(CongestionWindow, IsClearAgainOnceLossesHaveLongStopped) {
-  CongestionWindow window{sizes};
+  CongestionWindow window{sizes, large_packets};
   lose_steadily(window, 10, 10);
   move(window, 20'000);
   EXPECT_FALSE(window.is_congested());
   EXPECT_GE(window.part(), sizes.link_credit());
 }
 
+TEST(CongestionWindow, GivesANodeAboutTheSameHoweverManyGatewaysItHas) {
+  const auto blocks_of_node = [](int gateways) {
+    CongestionWindow window{sizes, {.gateways = gateways, .packet_bytes = 1448}};
+    lose_steadily(window, 1000, 10);
+    return gateways * window.blocks();
+  };
+  EXPECT_NEAR(blocks_of_node(16), blocks_of_node(2), blocks_of_node(2) / 8);
+}
+
 TEST(CongestionWindow, AllowsABlockHoweverLargeThatIs) {
-  CongestionWindow window{{.links = 1, .block_bytes = 4 << 20}};
+  CongestionWindow window{{.links = 1, .block_bytes = 4 << 20}, large_packets};
   lose_steadily(window, 10, 1);
   EXPECT_EQ(window.blocks(), 1);
   EXPECT_EQ(window.part(), 1);

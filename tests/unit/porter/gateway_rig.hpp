@@ -29,7 +29,7 @@ class Path {
 
   void put(std::span<const std::byte> bytes) {
     packets_.push_back({now_ + latency, {bytes.begin(), bytes.end()}});
-    unacknowledged_.emplace_back(now_ + round_trip, bytes.size());
+    unacknowledged_.emplace_back(now_ + round_trip + acknowledgement_delay, bytes.size());
     while (!bytes.empty()) bytes = bytes.subspan(overhear(bytes));
   }
 
@@ -57,6 +57,19 @@ class Path {
     return bytes;
   }
 
+  /// Of all that has arrived.
+  void acknowledge() {
+    for (auto& [due, bytes] : unacknowledged_) {
+      if (due - acknowledgement_delay <= now_ + latency) due = std::min(due, now_ + latency);
+    }
+  }
+
+  bool has_room() { return most_unacknowledged_bytes > unacknowledged_bytes(); }
+
+  Duration acknowledgement_delay{};
+  std::size_t most_unacknowledged_bytes = SIZE_MAX;
+  /// A write has been turned away, so its node is woken once there is room.
+  bool is_awaited = false;
   /// Nothing arrives and nothing is acknowledged.
   bool is_cut = false;
   std::uint64_t lost_bytes = 0;
@@ -96,6 +109,8 @@ class MemoryStream final : public Stream {
   std::size_t write(std::span<const std::span<std::byte>> parts, bool /*has_more*/) override {
     std::size_t bytes = 0;
     for (const std::span<std::byte> part : parts) {
+      out_.is_awaited = !out_.has_room();
+      if (out_.is_awaited) break;
       out_.put(part);
       bytes += part.size();
     }
@@ -108,6 +123,7 @@ class MemoryStream final : public Stream {
     return bytes;
   }
   std::size_t unacknowledged_bytes() override { return out_.unacknowledged_bytes(); }
+  void acknowledge() override { in_.acknowledge(); }
   std::uint64_t lost_bytes() override { return out_.lost_bytes; }
 
  private:
@@ -177,8 +193,10 @@ class Node {
   void wake() { deadline_ = {}; }
 
   void take_turn_if_due(Time now) {
-    const auto has_arrivals = [](const End& end) { return end.in.has_arrivals(); };
-    if (is_paused || (now < deadline_ && std::ranges::none_of(ends_, has_arrivals))) return;
+    const auto stirs = [](const End& end) {
+      return end.in.has_arrivals() || (end.out.is_awaited && end.out.has_room());
+    };
+    if (is_paused || (now < deadline_ && std::ranges::none_of(ends_, stirs))) return;
     const std::uint64_t activity_before = activity();
     gateway_.set_time(now);
     for (End& end : ends_) end.push();

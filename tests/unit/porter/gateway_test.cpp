@@ -162,6 +162,32 @@ TEST(Gateway, ALinkThatIsReadSlowlyHoldsUpAnotherForNoLongerThanPatience) {
   EXPECT_LE(star.to[0].near.longest_gap, patience + a_moment);
 }
 
+TEST(Gateway, DoesNotWaitOutTheKernelsDelayedAcknowledgements) {
+  const auto items_sent = [](Duration acknowledgement_delay) {
+    Star star;
+    End& near = star.to[0].near;
+    near.out.acknowledgement_delay = acknowledgement_delay;
+    near.to_push = endless;
+    star.run_for(10 * patience);
+    return star.to[0].far.pulled;
+  };
+  EXPECT_GE(items_sent(40ms), items_sent(0ms) * 3 / 4);
+}
+
+TEST(Gateway, CreditOvertakesABurstThatASlowStreamHasNotYetTaken) {
+  Star star;
+  const auto [near, far] = star.to[0];
+  constexpr int blocks = 40;
+  near.out.most_unacknowledged_bytes = rig_block_bytes / 2;
+  near.to_push = blocks * items_per_block;
+  ASSERT_TRUE(star.run_until([&to = star.to[0]] { return to.near.out.blocks > 2; }, a_moment));
+  const long blocks_begun = near.out.blocks;
+
+  far.to_push = near.to_push;
+  ASSERT_TRUE(star.run_until([&to = star.to[0]] { return to.far.out.blocks > 2; }, patience));
+  EXPECT_LE(near.out.blocks, blocks_begun + star.hub.sizes.frame);
+}
+
 TEST(Gateway, OneLinkCannotTakeTheWholePool) {
   Star star;
   for (Node* const spoke : star.spokes) spoke->is_paused = true;
