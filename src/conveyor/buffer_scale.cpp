@@ -5,7 +5,6 @@
 
 #include "conveyor/tuning.hpp"
 #include "link/footprint.hpp"
-#include "os/trial.hpp"
 #include "relay/base/window.hpp"
 
 namespace relay {
@@ -35,7 +34,7 @@ BufferScale::BufferScale(std::size_t bound_bytes, std::size_t max_item_bytes,
       max_socket_bytes_(cap_under(bound_bytes, max_socket_bytes)) {}
 
 BufferSizes BufferScale::at(std::size_t unit_bytes) const {
-  const std::size_t network_link_bytes = unit_bytes * RELAY_TRIAL("UNITS", half_units_per_network_link) / 2;
+  const std::size_t network_link_bytes = unit_bytes * half_units_per_network_link / 2;
   const std::size_t socket =
       unless_overridden(std::clamp(network_link_bytes / sockets_per_network_link, min_socket_bytes,
                                    max_socket_bytes_),

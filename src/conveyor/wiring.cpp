@@ -4,11 +4,6 @@
 #include "link/shared_link.hpp"
 #include "link/tcp_stream.hpp"
 #include "os/cores.hpp"
-#include "os/trial.hpp"
-#include <sched.h>
-#include <sys/socket.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 namespace relay {
 namespace {
@@ -57,17 +52,6 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       parent_(tree.parent),
       is_hop_cold_(find_cold_hops(process, generation, plan, routes)) {
   check_built(plan.fabric());
-  if (const int policy = RELAY_TRIAL("POLICY", -1); policy >= 0) {
-    struct {
-      std::uint32_t size, policy;
-      std::uint64_t flags;
-      std::int32_t nice;
-      std::uint32_t priority;
-      std::uint64_t runtime, deadline, period;
-    } attributes{48, static_cast<std::uint32_t>(policy), 0, RELAY_TRIAL("NICE", 0), 0,
-                 RELAY_TRIAL("SLICE", 0) * 1000ULL, 0, 0};
-    syscall(SYS_sched_setattr, 0, &attributes, 0);
-  }
   std::vector<LinkOrder> orders;
   const auto order = [&](int hop, std::span<const Rank> peers) {
     make_pool(hop, peers);
@@ -89,7 +73,7 @@ void Wiring::make_pool(int hop, std::span<const Rank> peers) {
   if (writers.empty()) return;
   const BufferSizes& buffers = buffers_of(hop);
   if (hop == first_alike(hop)) {
-    const std::size_t bytes = SharedPool::bytes_for(writers.size(), buffers) + (pools_alike(hop) - 1) * SharedPool::bytes_for(writers.size(), buffers_of(2));
+    const std::size_t bytes = SharedPool::bytes_for(writers.size(), buffers) * pools_alike(hop);
     descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
     os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
     mapping.move_to_huge_pages();
@@ -107,10 +91,6 @@ int Wiring::pools_alike(int hop) const {
 
 SharedPool::Memory Wiring::memory_of(LinkId owner) const {
   const auto& mapping = mappings_.at({first_alike(owner.hop), owner.peer});
-  if (RELAY_TRIAL("SKEW", 0) != 0 && (owner.hop == 0 || owner.hop == 2)) {
-    const std::size_t first = SharedPool::bytes_for(16, buffers_of(0));
-    return {mapping, owner.hop == 0 ? mapping->bytes().first(first) : mapping->bytes().subspan(first)};
-  }
   const std::size_t bytes = mapping->bytes().size() / pools_alike(owner.hop);
   return {mapping,
           mapping->bytes().subspan(owner.hop == first_alike(owner.hop) ? 0 : bytes, bytes)};
@@ -215,11 +195,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // While this process is paused its kernel must take all that was granted, or it might drop
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;
-  if (const int bytes = RELAY_TRIAL("RCVBUF", 0) * 512; bytes > 0) {
-    setsockopt(socket.descriptor().number(), SOL_SOCKET, SO_RCVBUFFORCE, &bytes, sizeof bytes);
-  } else {
-    socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
-  }
+  socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
   return gateway.add_link(
       std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller()),
       sequences);
@@ -237,12 +213,6 @@ std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> conn
 }
 
 const BufferSizes& Wiring::buffers_of(int hop) const {
-  if (const int skew = RELAY_TRIAL("SKEW", 0); skew != 0 && (hop == 0 || hop == 2)) {
-    static BufferSizes skewed[3];
-    skewed[hop] = plan_.buffers();
-    skewed[hop].ring_bytes = skewed[hop].ring_bytes * (100 + (hop - 1) * skew) / 100;
-    return skewed[hop];
-  }
   return hop == LinkId::tree ? tree_link_buffers : plan_.buffers();
 }
 

@@ -29,10 +29,7 @@ struct FrameHeader {
   std::uint32_t narrow : 8 = 0;
   std::uint32_t item_bytes = 0;
   /// How many more blocks may be sent the other way.
-  std::uint32_t credit : 20 = 0;
-  /// The credit was not asked for. What can't be used at once must be returned.
-  std::uint32_t is_offer : 1 = 0;
-  std::uint32_t returned : 11 = 0;
+  std::uint32_t credit = 0;
   /// How many blocks are ready to follow this frame. Beyond its credit, this is how a sender asks.
   std::uint32_t backlog = 0;
   std::uint8_t blocks : 7 = 0;

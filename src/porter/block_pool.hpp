@@ -14,7 +14,7 @@
 
 namespace relay {
 
-/// Its memory has room for a frame's header, the headroom of packing, the records, and slack.
+/// Its memory has room for the headroom of packing, the records, and slack.
 struct Block {
   static constexpr std::size_t records_offset = 128;
   static_assert(records_offset >= frame_header_bytes + packing_headroom_bytes);

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "os/trial.hpp"
-
 namespace relay {
 namespace {
 
@@ -50,14 +48,10 @@ Time Gateway::serve() {
   }
   const Time next_release = release_chains();
   const Time next_grant = grant_credit();
-  if (RELAY_TRIAL("OFFER", 0)) offer_credit();
   const Time next_send = send_bursts();
   for (NetworkLink* const link : links_) {
     if (link->has_news()) link->transmit(0);
-    if (RELAY_TRIAL("ACK", 1) && link->granted_.in_flight == 0 && link->blocks_to_acknowledge_ > sizes().standing) {
-      link->blocks_to_acknowledge_ = 0;
-      link->stream_->acknowledge();
-    }
+    link->acknowledge_burst();
   }
   return std::min({next_release, next_grant, next_send});
 }
@@ -73,7 +67,7 @@ LinkTraffic Gateway::traffic() const {
 
 Block* Gateway::take_block_for(const NetworkLink& link) {
   // A link to a hot or paused node leaves the others enough for bursts that are worth sending.
-  const int most = sizes().links == 1 ? sizes().pool : sizes().pool * RELAY_TRIAL("MOST", 75) / 100;
+  const int most = sizes().links == 1 ? sizes().pool : sizes().pool - sizes().pool / 4;
   if (link.blocks_taken() == 0) {
     --empty_links_;
   } else if (pool_.free_count() == empty_links_ || link.blocks_taken() >= most) {
@@ -104,7 +98,7 @@ Time Gateway::release_chains() {
     }
     if (link->blocks_held_back() > (longest ? longest->blocks_held_back() : 0)) longest = link;
   }
-  if (longest != nullptr && soon_free <= sizes().pool * RELAY_TRIAL("LOW", 6) / 100) {
+  if (longest != nullptr && soon_free <= sizes().pool / low_water_divisor) {
     longest->stop_holding_back();
     next = std::min(next, now_ + settings_.patience);
   }
@@ -116,14 +110,14 @@ Time Gateway::grant_credit() {
   for (NetworkLink* const link : links_) {
     if (link->blocks_asked_for() > 0) {
       is_anyone_asking = true;
-    } else if (link->standing_owed() > sizes().standing / RELAY_TRIAL("OWED", 2)) {
+    } else if (link->standing_owed() > sizes().standing / 2) {
       link->grant(link->standing_owed());
       link->is_grant_urgent_ = true;
     }
   }
   if (!is_anyone_asking) return never;
 
-  grants_.start_count(now_, window_.blocks(), std::min(window_.part(), RELAY_TRIAL("PART", 9999)));
+  grants_.start_count(now_, window_.blocks(), window_.part());
   for (NetworkLink* const link : links_) grants_.count(link->granted_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_grant_];
@@ -135,30 +129,12 @@ Time Gateway::grant_credit() {
       link.grant(blocks);
       link.is_grant_urgent_ |= blocks > 0;
       // Bursts that cross share packets: this grant brings a request, and the peer's burst a grant.
-      if (blocks > 0 && 100 * link.blocks_held_back() >= RELAY_TRIAL("CROSS", 50) * sizes().burst) link.stop_holding_back();
+      if (blocks > 0 && 2 * link.blocks_held_back() >= sizes().burst) link.stop_holding_back();
     }
     next_to_grant_ = (next_to_grant_ + 1) % links_.size();
   }
   const auto is_asking = [](const NetworkLink* link) { return link->blocks_asked_for() > 0; };
   return std::ranges::any_of(links_, is_asking) ? grants_.next_stall() : never;
-}
-
-/// A request brings credit for the other direction, so the peer needs no request of its own.
-void Gateway::offer_credit() {
-  for (NetworkLink* const link : links_) {
-    const bool is_about_to_ask = link->told_backlog_ == 0 && link->backlog() > link->credit_ + 1;
-    if (!is_about_to_ask || !link->peer_has_more_ || link->peers_backlog_ > 0 ||
-        link->peers_credit_ > sizes().standing || window_.is_congested()) {
-      continue;
-    }
-    grants_.start_count(now_, window_.blocks(), window_.part());
-    for (NetworkLink* const other : links_) grants_.count(other->granted_);
-    const int wanted = std::min(link->backlog() + 2, sizes().burst - 1);
-    const int blocks = grants_.admit(link->granted_, wanted).blocks;
-    if (blocks == 0) continue;
-    link->grant(blocks);
-    link->is_offering_ = true;
-  }
 }
 
 Time Gateway::send_bursts() {

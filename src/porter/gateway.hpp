@@ -68,7 +68,6 @@ class Gateway {
   // Each returns when it wants to be called again.
   Time release_chains();
   Time grant_credit();
-  void offer_credit();
   Time send_bursts();
   void look_for_losses();
   /// The most blocks that may be unacknowledged, as far as the network goes.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "link/footprint.hpp"
-#include "os/trial.hpp"
 #include "porter/block_pool.hpp"
 
 namespace relay {
@@ -38,17 +37,17 @@ GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t bloc
   const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
   const GatewaySizes one_block{.block_bytes = block_bytes, .pool = 1, .floating = 1};
   const Split split =
-      links <= RELAY_TRIAL("FEW", few_links) && bytes / links >= ample_link_bytes ? with_few_links : with_many_links;
+      links <= few_links && bytes / links >= ample_link_bytes ? with_few_links : with_many_links;
 
   const std::size_t credit_cost = one_block.inbox_bytes() + one_block.kernel_bytes();
-  const auto credit = static_cast<int>(spare_bytes() * (RELAY_TRIAL("CREDIT", 0) ?: split.credit_percent) / 100 / credit_cost);
-  sizes.standing += credit * (RELAY_TRIAL("STANDING", 0) ?: split.standing_percent) / 100 / links;
+  const auto credit = static_cast<int>(spare_bytes() * split.credit_percent / 100 / credit_cost);
+  sizes.standing += credit * split.standing_percent / 100 / links;
   sizes.floating = credit - (sizes.standing - 1) * links;
   sizes.pool += static_cast<int>(spare_bytes() / one_block.pool_bytes());
 
   // One grant should cover a burst and the standing credit for afterwards.
   const int one_grant = std::max(sizes.link_credit() - sizes.standing, sizes.standing);
-  const auto longest_burst = static_cast<int>((RELAY_TRIAL("BURST", 0) * 1024 ?: split.longest_burst_bytes) / block_bytes);
+  const auto longest_burst = static_cast<int>(split.longest_burst_bytes / block_bytes);
   sizes.burst = std::max(std::min({one_grant, sizes.pool / 2, longest_burst}), 1);
   return sizes;
 }

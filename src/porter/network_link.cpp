@@ -164,8 +164,6 @@ void NetworkLink::make_frame() {
   FrameHeader header{.epoch = static_cast<std::uint32_t>(cargo_.epoch) & FrameHeader::epoch_mask,
                      .item_bytes = static_cast<std::uint32_t>(cargo_.item_bytes),
                      .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
-                     .is_offer = std::exchange(is_offering_, false),
-                     .returned = static_cast<std::uint32_t>(std::exchange(untold_returned_, 0)),
                      .lost_blocks = std::exchange(untold_losses_, 0)};
   is_grant_urgent_ = false;
   blocks_to_acknowledge_ = 0;
@@ -174,7 +172,7 @@ void NetworkLink::make_frame() {
   cleared_blocks_ -= blocks;
   due_blocks_ -= blocks;
   BlockChecksums checksums{};
-  parts_to_write_[0] = blocks > 0 ? chain_.front().memory.first(frame_header_bytes) : bytes_of(lone_header_);
+  parts_to_write_[0] = bytes_of(leaving_header_);
   for (int index = 0; index < blocks; ++index) {
     Block& block = chain_.pop();
     leaving_.push(block);
@@ -189,7 +187,7 @@ void NetworkLink::make_frame() {
   header.has_more = told_has_more_ = has_more_ || backlog() > 0;
   unwritten_ = std::span{parts_to_write_}.first(blocks + 1);
   sequences_.sending.seal(header, unwritten_.subspan(1), checksums);
-  std::memcpy(parts_to_write_[0].data(), &header, sizeof header);
+  leaving_header_ = header;
   ++traffic_.frames_sent;
 }
 
@@ -247,6 +245,14 @@ void NetworkLink::grant(int blocks) {
   peers_credit_ += blocks;
   untold_credit_ += blocks;
   granted_.blocks = peers_credit_ + arriving_.size() + arrived_.size();
+}
+
+/// The kernel would wait 40 ms for something to send with the last packet's acknowledgement. The
+/// peer's floating blocks are not free for its other links until then.
+void NetworkLink::acknowledge_burst() {
+  if (granted_.in_flight > 0 || blocks_to_acknowledge_ <= gateway_.sizes().standing) return;
+  blocks_to_acknowledge_ = 0;
+  stream_->acknowledge();
 }
 
 /// The few blocks that bring a request can wait for the burst that has been granted.
@@ -377,15 +383,7 @@ bool NetworkLink::accept_header() {
   unread_ = std::span{parts_to_read_}.first(header_.blocks + 1);
 
   credit_ += static_cast<int>(header_.credit);
-  if (header_.is_offer) {
-    stop_holding_back();
-    const int unused = std::max(credit_ - backlog() - gateway_.sizes().standing, 0);
-    credit_ -= unused;
-    untold_returned_ += unused;
-    is_grant_urgent_ = true;
-  }
-  peers_credit_ -= header_.blocks + header_.returned;
-  granted_.blocks -= header_.returned;
+  peers_credit_ -= header_.blocks;
   peers_backlog_ = static_cast<int>(header_.backlog);
   granted_.in_flight = std::min(peers_credit_, peers_backlog_) + header_.blocks;
   if (header_.lost_blocks > 0) gateway_.window().note_lost(header_.lost_blocks);

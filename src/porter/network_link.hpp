@@ -68,6 +68,7 @@ class NetworkLink final : public Link {
   /// Standing credit that the peer has used, and could have again.
   int standing_owed() const;
   void grant(int blocks);
+  void acknowledge_burst();
   /// Returns whether it read a whole frame.
   bool read_frame();
   bool accept_header();
@@ -95,10 +96,10 @@ class NetworkLink final : public Link {
   /// late as can be, so that it carries the newest credit.
   int cleared_blocks_ = 0;
   /// The frame that is being written.
+  FrameHeader leaving_header_;
   BlockChain leaving_;
   std::array<std::span<std::byte>, FrameHeader::max_blocks + 1> parts_to_write_;
   std::span<std::span<std::byte>> unwritten_;
-  FrameHeader lone_header_;
 
   int credit_ = 0;
   Claim unacknowledged_;
@@ -113,8 +114,6 @@ class NetworkLink final : public Link {
   int untold_credit_ = 0;
   std::uint8_t untold_losses_ = 0;
   bool is_grant_urgent_ = false;
-  bool is_offering_ = false;
-  int untold_returned_ = 0;
 
   /// The peer's credit, and the blocks that have arrived and are not yet released.
   Claim granted_;
