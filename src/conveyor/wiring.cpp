@@ -141,20 +141,20 @@ Gateway::Settings Wiring::gateway_settings(int hop, std::span<const Rank> remote
   const GatewaySizes sizes = plan_.gateway_of(generation_.self, links);
   const Shape& shape = generation_.shape;
   const os::Socket& socket = parts_->at({hop, remote_peers.front()}).connection->socket();
-  return {.sizes = has_own_core() ? sizes.in_short_bursts() : sizes,
-          .path = {.gateways = static_cast<int>(shape.ranks_on(shape.node_of(generation_.self)).size()),
-                   .packet_bytes = socket.largest_packet_bytes()},
-          .may_pack = plan_.may_pack(),
-          .patience = Patience{process_.waiter().crowding()}.longest()};
+  return {
+      .sizes = has_own_core() ? sizes.in_short_bursts() : sizes,
+      .path = {.gateways = static_cast<int>(shape.ranks_on(shape.node_of(generation_.self)).size()),
+               .packet_bytes = socket.largest_packet_bytes()},
+      .may_pack = plan_.may_pack(),
+      .patience = Patience{process_.waiter().crowding()}.longest()};
 }
 
 std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
   const BufferSizes& buffers = buffers_of(id.hop);
   const bool carries_items = id.hop != LinkId::tree;
-  const SharedLink::Settings settings{
-      .block_bytes = buffers.block_bytes,
-      .sends_in_batches = carries_items && !has_own_core(),
-      .outlasts_the_cache = carries_items && is_hop_cold_[id.hop]};
+  const SharedLink::Settings settings{.block_bytes = buffers.block_bytes,
+                                      .sends_in_batches = carries_items && !has_own_core(),
+                                      .outlasts_the_cache = carries_items && is_hop_cold_[id.hop]};
   const SharedLink::End self{generation_.self, pools_[id.hop]};
   if (id.peer == generation_.self)
     return std::make_unique<SharedLink>(self, self, nullptr, settings);

@@ -106,6 +106,7 @@ class SortedLink : public testing::Test {
                       .pool = 8,
                       .standing = 4,
                       .floating = 60},
+            .path = {.gateways = 16},
             .may_pack = may_pack,
             .always_sorts = always_sorts};
   }
