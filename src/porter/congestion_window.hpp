@@ -7,8 +7,9 @@
 // While the network is clear, the window soon outgrows memory, and bursts are as large as can be.
 // A stray loss changes nothing.
 //
-// Steady losses show that it is congested. The window then falls to its first size, and is handed
-// out in small parts. It shrinks in proportion to what is lost, as in Mathis's Relentless TCP, and
+// Steady losses show that it is congested. The window then falls to little more than its share of
+// a switch's queue, and is handed out in small parts.
+// It shrinks in proportion to what is lost, as in Mathis's Relentless TCP, and
 // grows slowly, but ever faster while nothing is lost, until the network counts as clear again.
 #pragma once
 
@@ -18,7 +19,14 @@ namespace relay {
 
 class CongestionWindow {
  public:
-  explicit CongestionWindow(const GatewaySizes& sizes);
+  /// What a gateway knows of the network before it has sent anything.
+  struct Path {
+    /// Those that share its node's link, itself included.
+    int gateways = 1;
+    std::size_t packet_bytes = 0;
+  };
+
+  CongestionWindow(const GatewaySizes& sizes, const Path& path);
 
   bool is_congested() const { return is_congested_; }
   int blocks() const { return in_blocks(bytes_); }
@@ -33,6 +41,9 @@ class CongestionWindow {
   int in_blocks(double bytes) const;
 
   double block_bytes_;
+  /// While congested.
+  double least_bytes_;
+  double clear_again_bytes_;
   double most_bytes_;
   double bytes_;
   bool is_congested_ = false;

@@ -27,6 +27,9 @@ constexpr Split with_few_links{75, 75, 48 << 10};
 constexpr int few_links = 12;
 constexpr std::size_t ample_link_bytes = 600 << 10;
 
+constexpr std::size_t short_burst_bytes = 96 << 10;
+constexpr std::size_t short_frame_bytes = 32 << 10;
+
 }  // namespace
 
 GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t block_bytes) {
@@ -46,6 +49,16 @@ GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t bloc
   const int one_grant = std::max(sizes.link_credit() - sizes.standing, sizes.standing);
   const auto longest_burst = static_cast<int>(split.longest_burst_bytes / block_bytes);
   sizes.burst = std::max(std::min({one_grant, sizes.pool / 2, longest_burst}), 1);
+  return sizes;
+}
+
+GatewaySizes GatewaySizes::in_short_bursts() const {
+  const auto at_most = [&](int blocks, std::size_t bytes) {
+    return std::clamp(static_cast<int>(bytes / block_bytes), 1, blocks);
+  };
+  GatewaySizes sizes = *this;
+  sizes.burst = at_most(burst, short_burst_bytes);
+  sizes.frame = at_most(frame, short_frame_bytes);
   return sizes;
 }
 
