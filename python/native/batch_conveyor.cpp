@@ -1,5 +1,6 @@
 #include "batch_conveyor.hpp"
 
+#include <algorithm>
 #include <cstring>
 #include <string>
 #include <type_traits>
@@ -75,9 +76,16 @@ std::size_t BatchConveyor::push_sized(Column<Target> targets, const Outgoing& ba
 template <typename Size>
 std::size_t BatchConveyor::pull_sized(Incoming batch, std::size_t next, Size item_bytes) {
   while (next < batch.room) {
-    const Arrivals<std::span<const std::byte>> arrivals{
-        pull_records(item_bytes, batch.room - next)};
+    const detail::Records records = pull_records(item_bytes, batch.room - next);
+    const Arrivals<std::span<const std::byte>> arrivals{records};
     if (arrivals.empty()) break;
+    // Without tags, the records are bare items from one sender.
+    if (records.record_bytes == item_bytes) {
+      std::memcpy(batch.items + next * item_bytes, records.first, records.count * item_bytes);
+      std::fill_n(batch.senders + next, records.count, arrivals[0].from);
+      next += records.count;
+      continue;
+    }
     for (const auto& [item, from] : arrivals) {
       batch.senders[next] = from;
       std::memcpy(batch.items + next * item_bytes, item.data(), item_bytes);

@@ -105,15 +105,25 @@ class CountersHandle {
   /// Adds from index `next` on, and returns the first index that is left.
   std::size_t add_for_a_while(const Additions batch, std::size_t next) {
     const Stint stint{session_};
-    Container& container = *container_;
     do {
-      while (next < batch.count && container.try_update(batch.keys[next], batch.amounts[next])) {
-        ++next;
-      }
+      next = add_until_refused(*container_, batch, next);
       // After the last update too, so that the others have room while this process is in Python.
       phases_->progress();
     } while (next < batch.count && !stint.is_over());
     return next;
+  }
+
+  /// A function of its own, or the loop's variables would not all get registers.
+  [[gnu::noinline]] static std::size_t add_until_refused(Container& container,
+                                                         const Additions batch, std::size_t next) {
+    auto key = batch.keys.from(next);
+    auto amount = batch.amounts.from(next);
+    std::size_t left = batch.count - next;
+    for (; left > 0 && container.try_update(key[0], amount[0]); --left) {
+      key = key.from(1);
+      amount = amount.from(1);
+    }
+    return batch.count - left;
   }
 
   Session& session_;

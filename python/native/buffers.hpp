@@ -21,6 +21,10 @@ struct Column {
     std::memcpy(&value, first + static_cast<std::ptrdiff_t>(index) * stride_bytes, sizeof value);
     return value;
   }
+
+  Column from(std::size_t index) const {
+    return {first + static_cast<std::ptrdiff_t>(index) * stride_bytes, stride_bytes};
+  }
 };
 
 /// Keeps an array of one dimension alive and in place. Make and destroy it with the GIL.

@@ -52,6 +52,41 @@ class _Batch(NamedTuple):
     item_bytes: np.ndarray
 
 
+def _room_for(count, dtype):
+    return Arrivals(np.empty(count, dtype), np.empty(count, np.int32))
+
+
+def _slice(arrivals, start, stop=None):
+    return Arrivals(arrivals.items[start:stop], arrivals.senders[start:stop])
+
+
+class _Collection:
+    """All the arrivals of an epoch, which are pulled straight into the arrays that are returned."""
+
+    def __init__(self, dtype, expected):
+        self.count = 0
+        self._dtype = dtype
+        # Pages that are never written cost nothing.
+        self._room = _room_for(expected + expected // 8 + 16, dtype)
+
+    def free_room(self):
+        if self.count == len(self._room.senders):
+            self._move_to(2 * self.count)
+        return _slice(self._room, self.count)
+
+    def arrivals(self):
+        # A slice keeps all of the room alive.
+        if self.count < len(self._room.senders) // 2:
+            self._move_to(self.count)
+        return _slice(self._room, 0, self.count)
+
+    def _move_to(self, size):
+        room = _room_for(size, self._dtype)
+        for old, new in zip(self._room, room):
+            _arguments.as_bytes(new[:self.count])[:] = _arguments.as_bytes(old[:self.count])
+        self._room = room
+
+
 class Conveyor:
     """Every process makes its conveyors in the same order, with the same dtype and options.
 
@@ -70,12 +105,11 @@ class Conveyor:
 
     def exchange(self, targets, items):
         """Runs a whole epoch that sends items[i] to targets[i], and returns all the Arrivals."""
-        parts = [self._room_for(0)]
-        # Copies, because a small part would keep all of its room alive.
-        parts += (Arrivals(part.items.copy(), part.senders.copy())
-                  for part in self._run_epoch([self._batch(targets, items)]))
-        return Arrivals(np.concatenate([part.items for part in parts], dtype=self.dtype.base),
-                        np.concatenate([part.senders for part in parts]))
+        batch = self._batch(targets, items)
+        collection = _Collection(self.dtype, expected=len(batch.targets))
+        for part in self._run_epoch([batch], collection.free_room):
+            collection.count += len(part.senders)
+        return collection.arrivals()
 
     def stream(self, batches):
         """Runs a whole epoch that sends each (targets, items) of `batches`, and yields Arrivals.
@@ -84,7 +118,8 @@ class Conveyor:
         Once the loop over this ends, every process has dealt with all its arrivals. Leaving the
         loop early fails the job. Raises JobFailed.
         """
-        return self._run_epoch(self._batch(targets, items) for targets, items in batches)
+        return self._run_epoch((self._batch(targets, items) for targets, items in batches),
+                               lambda: _room_for(self._batch_items, self.dtype))
 
     def begin(self, *, until_quiet=False):
         """Starts an epoch for a loop of your own. With until_quiet, a pull may cause pushes."""
@@ -99,9 +134,9 @@ class Conveyor:
 
     def pull(self, max_items=None):
         """The Arrivals so far, which may be none. Never waits."""
-        room = self._room_for(self._batch_items if max_items is None else max_items)
+        room = _room_for(self._batch_items if max_items is None else max_items, self.dtype)
         count = self._native.pull(_arguments.as_bytes(room.items), room.senders)
-        return Arrivals(room.items[:count], room.senders[:count])
+        return _slice(room, 0, count)
 
     def advance(self, no_more_pushes):
         """Moves items along, and returns True until the epoch is done. Raises JobFailed."""
@@ -110,17 +145,17 @@ class Conveyor:
     def statistics(self):
         return Statistics.of(self._native)
 
-    def _run_epoch(self, batches):
+    def _run_epoch(self, batches, next_room):
         _keep_freed_batches()
         self.begin()
         try:
             for batch in batches:
                 next_item = 0
                 while next_item < len(batch.targets):
-                    progress = yield from self._drive(batch, next_item)
+                    progress = yield from self._drive(batch, next_item, next_room())
                     next_item = progress.next
-            closing = self._batch(0, self._room_for(0).items)
-            while (yield from self._drive(closing, 0)).is_working:
+            closing = self._batch(0, np.empty(0, self.dtype))
+            while (yield from self._drive(closing, 0, next_room())).is_working:
                 pass
         except BaseException as cause:
             # The others would wait for ever. If the job has failed already, this changes nothing.
@@ -132,16 +167,12 @@ class Conveyor:
         rank = self.job.rank
         return f"rank {rank} (on {self.job.host_of(rank)}) gave up an epoch: it {how}"
 
-    def _drive(self, batch, next_item):
-        room = self._room_for(self._batch_items)
+    def _drive(self, batch, next_item, room):
         progress = self._native.drive(*batch, next_item, _arguments.as_bytes(room.items),
                                       room.senders)
         if progress.pulled > 0:
-            yield Arrivals(room.items[:progress.pulled], room.senders[:progress.pulled])
+            yield _slice(room, 0, progress.pulled)
         return progress
-
-    def _room_for(self, count):
-        return Arrivals(np.empty(count, self.dtype), np.empty(count, np.int32))
 
     def _batch(self, targets, items):
         items = _arguments.items(items, self.dtype.base)

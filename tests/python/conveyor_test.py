@@ -34,6 +34,21 @@ class Delivery(unittest.TestCase):
 
         run_cleanly(program)
 
+    def test_an_exchange_returns_far_more_or_far_fewer_items_than_it_sent(self):
+        def program():
+            job = relay.Job.join()
+            sent = np.arange(100_000 * job.rank)
+            targets = np.where(sent % 1000 == 0, 3, 0)
+            items, senders = relay.Conveyor(job, np.int64).exchange(targets, sent)
+            for sender in range(job.size):
+                sent = np.arange(100_000 * sender)
+                wanted = sent[np.where(sent % 1000 == 0, 3, 0) == job.rank]
+                assert np.array_equal(items[senders == sender], wanted)
+            assert items.base.nbytes <= 2 * items.nbytes + 8
+            return len(items)
+
+        self.assertEqual(run_cleanly(program), [599_400, 0, 0, 600])
+
     def test_a_stream_with_a_hot_target_keeps_order_over_three_hops(self):
         def program():
             job = relay.Job.join()

@@ -6,7 +6,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-enum { relay_write_ahead_bytes = 320, relay_read_ahead_bytes = 1024 };
+enum { relay_write_ahead_bytes = 320, relay_read_ahead_bytes = 3072 };
 
 typedef struct relay_turn {
   uint16_t link;

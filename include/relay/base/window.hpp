@@ -35,7 +35,7 @@ struct WriteWindow {
 
 /// The lines ahead are in another core's cache, or in none. Asking for them early hides the wait.
 inline constexpr std::size_t write_ahead_bytes = 320;
-inline constexpr std::size_t read_ahead_bytes = 1024;
+inline constexpr std::size_t read_ahead_bytes = 3072;
 
 /// What push() needs.
 struct PushState {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -30,6 +31,8 @@ class ArrayPart {
       : array_size_(array_size),
         ranks_(job.size()),
         rank_(job.rank()),
+        rank_bits_(std::countr_zero(ranks_)),
+        shifted_indices_(std::has_single_bit(ranks_) ? array_size : 0),
         by_ranks_(ranks_),
         quick_indices_(std::min(array_size, by_ranks_.dividend_limit())),
         values_(array_size / ranks_ + (rank_ < array_size % ranks_ ? 1 : 0)) {}
@@ -61,6 +64,8 @@ class ArrayPart {
 
   // For Container and Gather. The sender checks an index: the label says that sizes are the same.
   detail::Place<Key> place_of(Key index) const {
+    if (index < shifted_indices_)
+      return {static_cast<Rank>(index & (ranks_ - 1)), index >> rank_bits_};
     if (index >= quick_indices_) [[unlikely]] {
       if (index >= array_size_) reject(index);
       return {owner_among(ranks_, index), index / ranks_};
@@ -106,6 +111,9 @@ class ArrayPart {
   std::uint64_t array_size_;
   std::uint64_t ranks_;
   std::uint64_t rank_;
+  int rank_bits_;
+  /// All of them if the job's size is a power of two, and otherwise none.
+  std::uint64_t shifted_indices_;
   detail::Divisor by_ranks_;
   /// All of them, unless the array's size times the job's exceeds 64 bits.
   std::uint64_t quick_indices_;
