@@ -137,6 +137,12 @@ bool Engine::renew_window(std::size_t link) {
   return false;
 }
 
+bool Engine::push_pair(detail::Turn turn, detail::WordPair item) {
+  if (!porters_.front().has_room(turn.link) && !renew_window(turn.link)) return false;
+  porters_.front().write_pair(turn, item);
+  return true;
+}
+
 bool Engine::next_arrivals() {
   if (phase_ == Phase::unused) throw MisuseError("pull: no epoch has begun. Call begin() first");
   has_asked_for_arrivals_ = true;

@@ -37,6 +37,7 @@ class Engine {
   void flush(Time now);
   bool admit_push(Rank target);
   bool renew_window(std::size_t link);
+  bool push_pair(detail::Turn turn, detail::WordPair item);
   bool next_arrivals();
   void unpull();
   void set_revision(Revision revision) { revision_ = revision; }
