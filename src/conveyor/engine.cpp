@@ -41,6 +41,7 @@ Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
     : ledger_(ledger),
       conveyor_(conveyor),
       self_(self),
+      lull_per_item_(crowding == 1 ? Duration{1ns} : crowding * 4ns),
       most_empty_turns_(crowding == 1 ? 8 : 0),
       first_turns_(std::move(routes.first_turns)),
       porters_(make_porters(std::move(routes.hops), make_links, crowding)),
@@ -231,7 +232,6 @@ void Engine::reopen() {
 /// has had a turn without is not, unless that was only an instant beside the pushing before it.
 /// The instant is counted in turns too, since one turn with sockets may outlast the whole lull.
 bool Engine::is_caller_streaming(Time now) {
-  constexpr Duration lull_per_item = 1ns;
   constexpr std::uint64_t most_items = 20'000;
   constexpr int items_per_empty_turn = 32;
   const std::uint64_t pushed = porters_.front().taken();
@@ -241,7 +241,7 @@ bool Engine::is_caller_streaming(Time now) {
 
   if (has_tried) {
     const auto items = static_cast<int>(std::min(pushed - pushed_by_last_flush_, most_items));
-    streaming_until_ = now + lull_per_item * items;
+    streaming_until_ = now + lull_per_item_ * items;
     empty_turns_left_ = std::min(items / items_per_empty_turn, most_empty_turns_);
   } else if (empty_turns_left_ > 0) {
     --empty_turns_left_;

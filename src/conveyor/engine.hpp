@@ -81,6 +81,9 @@ class Engine {
   Ledger& ledger_;
   ConveyorId conveyor_;
   Rank self_;
+  /// The pause that a stream outlasts. On a shared core it is about a tenth of the time that the
+  /// items took, since each early block there costs a wake-up.
+  Duration lull_per_item_;
   /// That a stream outlasts. None on a shared core, where an empty turn gives the core away.
   int most_empty_turns_;
   std::vector<detail::Turn> first_turns_;
