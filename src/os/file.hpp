@@ -12,7 +12,8 @@ namespace relay::os {
 /// Makes the names in it durable.
 void sync_folder(const std::filesystem::path& path);
 
-/// Makes all of an absolute path that is missing, and syncs each new folder's parent.
+/// Makes what is missing of the path, and syncs the folder and the way to it. It does so even if
+/// they were there, since whoever made them may have died before syncing them.
 void make_synced_folders(const std::filesystem::path& path);
 
 /// The file must be new. It and its folder are synced.

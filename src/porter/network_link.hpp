@@ -51,8 +51,7 @@ class NetworkLink final : public Link {
   bool has_news() const;
   /// Sends frames with that many blocks, or one with none.
   void transmit(int blocks);
-  void append_frame(int blocks);
-  Block& next_due_block();
+  void make_frame();
   /// Without the spare ones.
   std::size_t records_left_in_tail() const;
   Block& close_tail();
@@ -69,6 +68,7 @@ class NetworkLink final : public Link {
   /// Standing credit that the peer has used, and could have again.
   int standing_owed() const;
   void grant(int blocks);
+  void acknowledge_burst();
   /// Returns whether it read a whole frame.
   bool read_frame();
   bool accept_header();
@@ -92,10 +92,14 @@ class NetworkLink final : public Link {
   int due_blocks_ = 0;
   /// When its backlog began, or last shrank.
   Time due_since_{};
+  /// Of those, the ones that have their credit and wait only for the stream. Each frame is made as
+  /// late as can be, so that it carries the newest credit.
+  int cleared_blocks_ = 0;
+  /// The frame that is being written.
+  FrameHeader leaving_header_;
   BlockChain leaving_;
-  std::vector<std::span<std::byte>> parts_to_write_;
+  std::array<std::span<std::byte>, FrameHeader::max_blocks + 1> parts_to_write_;
   std::span<std::span<std::byte>> unwritten_;
-  FrameHeader lone_header_;
 
   int credit_ = 0;
   Claim unacknowledged_;
@@ -115,6 +119,8 @@ class NetworkLink final : public Link {
   Claim granted_;
   int peers_credit_ = 0;
   int peers_backlog_ = 0;
+  /// Since this end last wrote, which acknowledges all that came before.
+  int blocks_to_acknowledge_ = 0;
   bool peer_has_more_ = false;
   /// That has changed since is_pressing() was last asked.
   bool has_news_of_stream_ = false;

@@ -67,10 +67,14 @@ Bytes read_bytes(const fs::path& path, std::uint64_t offset, std::uint64_t size)
 
 }  // namespace
 
+void Directory::make_durable() const {
+  os::make_synced_folders(path_);
+}
+
 std::vector<Extent> Directory::write_shards(std::uint64_t serial, std::uint64_t writer, Rank origin,
                                             std::span<const std::string_view> shards) const {
   const fs::path folder = path_ / (folder_name(serial, writer) + unfinished_suffix);
-  os::make_synced_folders(fs::absolute(folder));
+  fs::create_directories(folder);
   os::write_synced_file(folder / file_name(origin), shards);
 
   std::vector<Extent> extents;
