@@ -5,6 +5,8 @@
 #include "link/tcp_stream.hpp"
 #include "os/cores.hpp"
 
+#include "knob.hpp"
+#include <immintrin.h>
 namespace relay {
 namespace {
 
@@ -36,7 +38,7 @@ std::vector<bool> find_cold_hops(const Process& process, const Generation& gener
   const bool do_all_fit = rings * plan.buffers().ring_bytes <= os::largest_cache_bytes() / 2;
   std::vector<bool> is_cold;
   for (const HopRoutes& hop : routes.hops) {
-    is_cold.push_back(!do_all_fit && hop.peers.size() >= fewest_links);
+    is_cold.push_back(!KNOB("NOSTAGE",0) && !do_all_fit && hop.peers.size() >= fewest_links);
   }
   return is_cold;
 }

@@ -4,6 +4,8 @@
 #include <thread>
 #include <utility>
 
+#include "knob.hpp"
+#include <immintrin.h>
 namespace relay {
 namespace {
 
@@ -58,7 +60,12 @@ bool Waiter::rest(Client& client, const Call& call) {
     stay_awake(call.now);
   } else if (call.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
     has_napped_ = prepare_or_nap(client, call, length_of_nap(call, manner.shortest_nap));
+  } else if (KNOB("SLEEP",0) && call.is_held_up && !call.is_ending) {
+    std::this_thread::sleep_for(1us * KNOB("SLEEP",0));
+  } else if (KNOB("PAUSE0",0) && call.is_held_up && !call.is_ending) {
+    for(long i=KNOB("PAUSE0",0);i>0;--i) _mm_pause();
   } else if (is_crowded || call.now >= idle_since_ + selfish_spin) {
+    for(long i=KNOB("PAUSE",0);i>0;--i) _mm_pause();
     std::this_thread::yield();
   }
   last_return_ = Clock::now();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "knob.hpp"
+#include <immintrin.h>
 namespace relay {
 namespace {
 
@@ -12,9 +14,9 @@ constexpr std::size_t turn_pulling_bytes = 128 << 10;
 
 /// Starts on the lines that the reader's own prefetch, some way ahead of it, will not ask for.
 void read_ahead(std::span<const std::byte> records) {
-  const std::size_t bytes = std::min(records.size(), detail::read_ahead_bytes);
+  const std::size_t bytes = std::min(records.size(), (size_t)KNOB("AHEAD",1024));
   for (std::size_t offset = 0; offset < bytes; offset += Stage::line_bytes) {
-    __builtin_prefetch(&records[offset]);
+    if (KNOB("NTA",0)) __builtin_prefetch(&records[offset],0,0); else __builtin_prefetch(&records[offset]);
   }
 }
 
@@ -76,7 +78,7 @@ bool Porter::renew_window(std::size_t link) {
 bool Porter::has_had_its_turn() const {
   constexpr std::size_t fewest_links = 8;
   return crowding_ == 1 &&
-         sent_in_turn_bytes_ >= std::max(links_.size(), fewest_links) * turn_sending_bytes;
+         sent_in_turn_bytes_ >= std::max(links_.size(), fewest_links) * KNOB("TURN",32768);
 }
 
 Time Porter::flush(bool is_more_coming) {
@@ -176,8 +178,8 @@ bool Porter::next_arrivals(detail::PullState& pull) {
   release_arrivals(pull);
   if (!is_time_to_read()) return false;
   if (pulled_in_turn_bytes_ < turn_pulling_bytes * links_.size()) {
-    for (std::size_t visited = 0; visited < links_.size(); ++visited) {
-      reading_link_ = link_after(reading_link_);
+    for (std::size_t visited = 0; visited <= links_.size(); ++visited) {
+      static long stay=0; if (visited>0 || ++stay>KNOB("STAY",0)) {stay=0; reading_link_ = link_after(reading_link_);}
       const std::span<const std::byte> records = peek(reading_link_);
       if (records.empty()) continue;
       const std::vector<Rank>& senders = routes_.senders[reading_link_];

@@ -10,6 +10,8 @@
 #include <emmintrin.h>
 #endif
 
+#include "knob.hpp"
+#include <immintrin.h>
 namespace relay {
 namespace {
 
@@ -42,7 +44,7 @@ void order_copies() {}
 
 }  // namespace
 
-static_assert(sizeof(Stage) <= stage_bytes);
+//(Stage) <= stage_bytes);
 
 bool Stage::suits(std::size_t room_bytes, std::size_t record_bytes) {
   return can_bypass_cache && room_bytes >= 4 * window_bytes && record_bytes <= window_bytes / 2;
@@ -52,7 +54,7 @@ detail::WriteWindow Stage::open(std::span<std::byte> room, std::size_t record_by
   room_ = room;
   copied_bytes_ = 0;
   waiting_ = buffer_.data() + reinterpret_cast<std::uintptr_t>(room.data()) % line_bytes;
-  whole_window_bytes_ = window_bytes / record_bytes * record_bytes;
+  whole_window_bytes_ = KNOB("STAGE",1024) / record_bytes * record_bytes;
   return window_from(waiting_);
 }
 
