@@ -64,3 +64,49 @@ the interpreter took 44% of 47 ns, and the native push and pull 18%. So `stream`
 | `stream` with four times the room for arrivals, so that it yields less often | 518, 559, 560 | 569, 578, 635 |
 
 Neither was kept. Both ways now take their arrivals as [lent batches](64-prefetching.md).
+
+## A third look: what NumPy costs alone
+
+On a Zen 5 machine C++ takes about 7.5 ns an update, so 0.6 of its rate allows 12.5. These are nanoseconds of the median
+process at b9a677a, from profiles and from timers in the script. The slowest process sets the pace.
+
+| | NumPy makes | Relay pushes | Relay pulls | NumPy applies | The rest, mostly waiting | In all |
+|---|---|---|---|---|---|---|
+| `Array.add` | 4.5 | 4.8 | 1.7, with applying | | 3.5 | 14.5 |
+| `Conveyor.stream` | 6.4 | 2.9 | 2.0 | 5.7 | 7.3 | 24.3 |
+
+**`Array.add`** spent most in its own loop. In a trial of that loop alone, on 32 threads, it was bound by the chain from
+an index to its place in a window, and not by the number of instructions:
+
+| The loop, ns an update, in two series | | |
+|---|---|---|
+| As it was: the owner by two multiplications | 3.7 | 3.9 |
+| All of the conveyor's state in registers | 4.0 | 4.3 |
+| Two passes: owners for 128 updates, and then pushes | 4.2 | |
+| Two passes: places in the windows, and then stores | | 3.8 |
+| The next owner is worked out before this push | 3.5 | 3.7 |
+| **The owner by a mask and a shift** | 3.0 | 3.3 |
+
+So an array uses a mask and a shift if the job's size is a power of two, in C++ too, and the binding's loop became a
+function of its own, which no longer spills. Five runs in turn gave 2,559 to 2,684 million a second against 2,204 to 2,388.
+Jobs of other sizes get only the second change, which was not timed alone.
+
+**`Conveyor.stream` can't reach 0.6 with this NumPy.** The script's own passes, with nothing sent at all, ran at 2,783 to 2,857,
+which is 0.68 of C++. That leaves 1.5 ns for a push and a pull that take 4.
+
+| Tried for `stream` | Million updates a second | Without |
+|---|---|---|
+| Separate columns in place of records, with nothing sent | 3,166 to 3,240 | 2,783 to 2,857 |
+| Twice and eight times the room for arrivals | 183 to 1,350; 919 to 1,155 | 1,004 to 1,482 |
+| **Blocks without tags are copied whole** | 1,004 to 1,482 | 1,167 to 1,352 |
+
+Columns would spare 1.4 ns of 24, for a second interface, so they were not built. The whole copy takes the pull from
+2.0 ns to about 1.3 in a profile, which the rates are too noisy to show.
+
+**`exchange`**, which an ordinary script is likelier to call, copied each arrival three times. It now pulls straight into
+the arrays that it returns, and doubles them if more arrives than it sent.
+
+| Items a process | Before | After |
+|---|---|---|
+| 30,000 | 559, 812, 1,065 | 2,070, 2,471, 2,010 |
+| 2 million | 332, 450, 441 | 1,246, 725, 1,129 |

@@ -12,7 +12,8 @@ The porter rarely has to guess.
 
 - **The first hop** has no more coming once its caller has closed, has called `flush()`, or has had a turn in which it
   neither pushed nor was refused. After a long run of pushes that turn must last 1 ns for each, up to 20 us, so that a
-  loop that advances twice is not taken to be waiting. [Two more things](#what-the-rule-made-slower) extend it.
+  loop that advances twice is not taken to be waiting. [Two more things](#what-the-rule-made-slower) extend it,
+  and [on a shared core](#a-longer-lull-on-a-shared-core) it is longer.
 - **Each link says whether its sender has more.** Before, only a block could carry that word, so a sender that was
   refused and then closed never took it back. Now it travels alone if it must.
 - **A later hop** waits only while a link before it has more.
@@ -76,5 +77,28 @@ Three small programs had become slower than at 3a3a0eb. Times are milliseconds, 
   `try_update` or over two bare conveyors does not get it.
 
 A gather, a breadth-first cascade and a loop that computes for 1 ms between pushes showed no cliff.
+
+## A longer lull on a shared core
+
+At 1 x 128, 20,000 walks of 20 steps from each process still took a fifth longer than at 3a3a0eb. A profile over time showed
+no idle cores, but a longer tail of polling and wake-ups: each handler's output left at once, in small pieces.
+Median milliseconds, in three series of 20, 25 and 25 runs in turn. Single runs took from 65 to 181.
+
+| | | | |
+|---|---|---|---|
+| 3a3a0eb | 86 | 95 | 85 |
+| A lull of 1 ns an item | 103 | 114 | 110 |
+| ... with packing, and so narrowing, off | 86 | 93 | 98 |
+| ... narrowing only on samples from streams | | | 117 |
+| **A lull of 15 or 16 ns an item** | 87 | 95 | 86 |
+
+So narrowing has a part in it: a walk's count of steps looks constant at first, and then is not. We did not find a
+better guess for that. The lull is now 4 ns an item for each process on the core, about a tenth of what those items took.
+At 200 ns the walks took four times as long. With 5,000 walks, at 1 x 128 and at 16 x 16, the longer lull cost 8%, which is
+within the noise, and both stayed faster than 3a3a0eb. Waking the reader for every stream's end, and never spinning, both lost.
+
+A lone stream of `Array::add` at 8 x 4 had once seemed slower too. It is not: 1,287 to 1,457 million a second in
+seven runs, against 1,291 to 1,500. A second sweep of requests, just before this change, again found no step. The worst was
+1.24 times what the size explains, at 4 x 4 from 15,000 to 19,500.
 
 [docs/performance.md](../docs/performance.md) has the cliffs, before and after.
