@@ -78,7 +78,7 @@ process at b9a677a, from profiles and from timers in the script. The slowest pro
 **`Array.add`** spent most in its own loop. In a trial of that loop alone, on 32 threads, it was bound by the chain from
 an index to its place in a window, and not by the number of instructions:
 
-| The loop, ns an update, in two series | | |
+| The loop, ns an update | First series | Second |
 |---|---|---|
 | As it was: the owner by two multiplications | 3.7 | 3.9 |
 | All of the conveyor's state in registers | 4.0 | 4.3 |

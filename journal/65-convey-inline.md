@@ -25,6 +25,10 @@ updates a second. A process pushed 30 million uniform or 8 million hot items.
 | **No call**, at fd88d1f | 1,205, 2,026, 1,935 | 493, 523, 492 |
 | `relay-bench` in C++, at fd88d1f | 2,660, 2,283, 2,517 | 676, 832, 791 |
 
+Against bale itself, on a Zen 5 machine at febefed, the inline form reached 1.91 on uniform traffic and 1.57 on hot, with
+bale's buffers at 128 KiB. A sweep of 8 to 512 KiB, with two and four buffers, found four of 8 KiB better for bale on uniform traffic,
+and the advantage is then 1.35. [docs/performance.md](../docs/performance.md#large-tables-conveyh-and-python) has the ranges.
+
 ## The choice
 
 Inline. The price is that the layout in `relay/base/window.h` is compiled into programs, so it is now part of

@@ -84,7 +84,7 @@ At 1 x 128, 20,000 walks of 20 steps from each process still took a fifth longer
 no idle cores, but a longer tail of polling and wake-ups: each handler's output left at once, in small pieces.
 Median milliseconds, in three series of 20, 25 and 25 runs in turn. Single runs took from 65 to 181.
 
-| | | | |
+| | First series | Second | Third |
 |---|---|---|---|
 | 3a3a0eb | 86 | 95 | 85 |
 | A lull of 1 ns an item | 103 | 114 | 110 |
