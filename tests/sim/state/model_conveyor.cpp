@@ -1,6 +1,5 @@
 // The members of ConveyorBase that a State and its containers use, on the model. It keeps P1 to P3,
-// and takes every liberty that those leave: a failed epoch delivers any prefix for each
-// pair.
+// and takes every liberty that those leave: a failed epoch delivers any prefix for each pair.
 #include <algorithm>
 #include <utility>
 
@@ -28,8 +27,9 @@ class Station {
         pull_(pull),
         windows_(size_),
         rooms_(size_) {
-    for (Rank target = 0; target < size_; ++target)
+    for (Rank target = 0; target < size_; ++target) {
       turns_.push_back({.link = static_cast<std::uint16_t>(target)});
+    }
   }
 
   void begin(std::size_t item_bytes, Ending ending) {
@@ -144,8 +144,9 @@ class Station {
       return member->is_killed && !epoch_->is_closed[generation_.rank_of(*member)];
     };
     if (items.size() == pull_.record_bytes ||
-        std::ranges::none_of(generation_.members, holds_it_open))
+        std::ranges::none_of(generation_.members, holds_it_open)) {
       return;
+    }
     const auto second = items.begin() + static_cast<long>(pull_.record_bytes);
     if (plant_ == Plant::gap) {
       items.erase(items.begin(), second);
@@ -163,8 +164,9 @@ class Station {
 
   Status outcome(const Job& job) {
     if (epoch_->is_complete && !done_at_) done_at_ = world_.draw_arrival();
-    if (!generation_.failure)
+    if (!generation_.failure) {
       return done_at_ && world_.now() >= *done_at_ ? Status::done : Status::working;
+    }
     if (!job.failure()) return Status::working;
     const bool must_agree = world_.scenario().keeps_p6 && !process_.is_cut_off;
     const bool is_done = must_agree ? epoch_->is_done_for_survivors

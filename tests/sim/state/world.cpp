@@ -35,8 +35,9 @@ chaos::Report World::run() {
     // The next job would be told the same.
     if (latest().failure && !latest().aborts.empty() && !has_disk_failed_) break;
     is_last = has_finished_;
-    if (is_last || is_power_cut_)
+    if (is_last || is_power_cut_) {
       disk_->cut_power(is_last ? 0 : random_.pick({0, 50, 50, 80}), random_);
+    }
   }
   check();
   return std::move(report_);
@@ -136,10 +137,12 @@ void World::live() {
     }
     const Failure failure = job.failure().value();
     trace("p{} failed when {}: {}", self.id, name_of(phases.step()), failure.message);
-    if (job.rank() == 0)
+    if (job.rank() == 0) {
       ++report_.state_counts[fmt::format("failures when {}", name_of(phases.step()))];
-    if (failure.reason == Reason::aborted || failure.reason == Reason::misuse)
+    }
+    if (failure.reason == Reason::aborted || failure.reason == Reason::misuse) {
       record.abort = failure.message;
+    }
     if (record.abort || self.is_cut_off) return;
   }
 }

@@ -99,8 +99,9 @@ Status Phases::run_resumable(auto& container, auto update_of) {
   };
   const Status status = state_.run_resumable(container, plan_.slices, make);
   // In a large job, some have made no slice of the second half.
-  if (status == Status::done && plan_.slices / 2 + updates_.job().size() > plan_.slices)
+  if (status == Status::done && plan_.slices / 2 + updates_.job().size() > plan_.slices) {
     pass_(step_);
+  }
   return status;
 }
 

@@ -64,8 +64,9 @@ void draw_state(Dice& dice, Setup& setup) {
   setup.state->may_start_afresh = dice.one_in(4);
   setup.phase_updates = 20'000 << dice.between(0, 6);
   // Enough for shards of megabytes.
-  if (std::reduce(setup.nodes.begin(), setup.nodes.end()) <= 6 && dice.one_in(5))
+  if (std::reduce(setup.nodes.begin(), setup.nodes.end()) <= 6 && dice.one_in(5)) {
     setup.phase_updates = 12'000'000;
+  }
   // So that most faults find the job at work on its state.
   setup.workload.mix = EpochMix::short_only;
 }
