@@ -35,9 +35,15 @@ Twenty errors were put into `src/state/` by hand, one at a time. Seven were a mi
 | Only some tens of thousands of seeds | 2: removing old commits before the barrier, and starting afresh over a first commit, which has a unit test |
 | Nothing | 1: keeping newer commits that are not whole, which costs only memory |
 
+Seven of them, in receipts, copies and the choice of a commit, were also built into `relay-chaos`. Its `state-*` scenarios
+caught each. They missed an eighth, removing the old commit just before publishing the new, which the simulator catches.
+
 ## Wrong guesses
 
 - At first the model kept P6, and a restore that took any survivor's count of rounds went unnoticed. `State` is meant to
   need only P3, so in a third of the runs survivors may now miss a `done`.
 - A gap planted in every conveyor garbled the commits' own messages, and was caught for that. It is now planted only in
   those of containers, and only in an epoch that is bound to fail, so it is the count of updates that must show it.
+- `state-several-in-one-phase` ended with the state gone in 7 of 96 runs on crowded cores, and rightly. Clients read their
+  orders inside a phase that had already failed, so two victims died with no restore between them. They now read them
+  before the restore, and each of 96 runs resumed four times.
