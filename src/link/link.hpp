@@ -127,7 +127,7 @@ class Link {
   /// A costly look for a connection that has gone silent by itself, to be made now and then.
   virtual void examine(Duration /*patience*/) {}
 
-  /// For a reader who finds that the records make no sense.
+  /// For a reader who finds that the records make no sense, and will not read past that point.
   void note_damage() { fault_ = LinkFault::damaged; }
   LinkFault fault() const { return fault_; }
   const LinkTraffic& traffic() const { return traffic_; }

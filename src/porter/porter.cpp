@@ -72,7 +72,7 @@ bool Porter::renew_window(std::size_t link) {
   const std::size_t record_bytes = cargo_.in(form).record_bytes;
   outgoing_[link].window_start = room.data();
   outgoing_[link].form = form;
-  move_window(link, {room.data(), room.data() + room.size()});
+  move_window(link, room);
   if (stages_[link] && Stage::suits(room.size(), record_bytes)) {
     outgoing_[link].stage = stages_[link].get();
     move_window(link, stages_[link]->open(room, record_bytes));
@@ -311,18 +311,19 @@ std::size_t Porter::filled_items(std::size_t link) const {
   return records - outgoing.escapes * Form::escape_extra_records;
 }
 
-void Porter::move_window(std::size_t link, const detail::WriteWindow& room) {
+void Porter::move_window(std::size_t link, std::span<std::byte> room) {
   const Form& form = outgoing_[link].form;
-  windows_[link] = {.next = room.next,
-                    .end = form.is_narrow ? room.next : room.end,
-                    .narrow_end = form.is_narrow ? room.end : room.next,
-                    .constant = form.constant};
+  detail::WriteWindow& window = windows_[link];
+  window.next = window.end = window.narrow_end = room.data();
+  (form.is_narrow ? window.narrow_end : window.end) += room.size();
+  window.constant = form.constant;
 }
 
 bool Porter::refill_window(std::size_t link) {
   if (outgoing_[link].stage == nullptr) return false;
-  move_window(link, outgoing_[link].stage->refill(windows_[link]));
-  return has_room(link);
+  const std::span<std::byte> room = outgoing_[link].stage->refill(windows_[link].next);
+  move_window(link, room);
+  return !room.empty();
 }
 
 void Porter::send_window(std::size_t link, SendReason reason) {

@@ -120,7 +120,7 @@ class Porter {
 
   std::size_t filled_bytes(std::size_t link) const;
   std::size_t filled_items(std::size_t link) const;
-  void move_window(std::size_t link, const detail::WriteWindow& room);
+  void move_window(std::size_t link, std::span<std::byte> room);
   /// Moves on to the next window within the same room, if the link has a stage.
   bool refill_window(std::size_t link);
   void send_window(std::size_t link, SendReason reason);

@@ -15,7 +15,7 @@ bool Stage::suits(std::size_t room_bytes, std::size_t record_bytes) {
   return os::can_bypass_cache && room_bytes >= 4 * window_bytes && record_bytes <= window_bytes / 2;
 }
 
-detail::WriteWindow Stage::open(std::span<std::byte> room, std::size_t record_bytes) {
+std::span<std::byte> Stage::open(std::span<std::byte> room, std::size_t record_bytes) {
   room_ = room;
   copied_bytes_ = 0;
   waiting_ = buffer_.data() + reinterpret_cast<std::uintptr_t>(room.data()) % line_bytes;
@@ -23,8 +23,8 @@ detail::WriteWindow Stage::open(std::span<std::byte> room, std::size_t record_by
   return window_from(waiting_);
 }
 
-detail::WriteWindow Stage::refill(detail::WriteWindow full) {
-  if (filled_bytes(full.next) >= room_.size()) return {full.next, full.next};
+std::span<std::byte> Stage::refill(std::byte* next) {
+  if (filled_bytes(next) >= room_.size()) return {next, next};
 
   // The rest of the room's first line belongs to earlier records, which may be in use.
   if (waiting_ != buffer_.data()) {
@@ -33,7 +33,7 @@ detail::WriteWindow Stage::refill(detail::WriteWindow full) {
     copied_bytes_ = head_bytes;
     waiting_ += head_bytes;
   }
-  const auto waiting_bytes = static_cast<std::size_t>(full.next - waiting_);
+  const auto waiting_bytes = static_cast<std::size_t>(next - waiting_);
   const std::size_t whole_lines_bytes = waiting_bytes / line_bytes * line_bytes;
   os::copy_past_cache(room_.data() + copied_bytes_, waiting_, whole_lines_bytes);
   copied_bytes_ += whole_lines_bytes;
@@ -47,8 +47,8 @@ void Stage::close(const std::byte* next) {
   if (copied_bytes_ > 0) os::order_copies();
 }
 
-detail::WriteWindow Stage::window_from(std::byte* next) const {
-  return {next, next + std::min(whole_window_bytes_, room_.size() - filled_bytes(next))};
+std::span<std::byte> Stage::window_from(std::byte* next) const {
+  return {next, std::min(whole_window_bytes_, room_.size() - filled_bytes(next))};
 }
 
 }  // namespace relay

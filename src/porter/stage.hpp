@@ -10,8 +10,6 @@
 #include <cstddef>
 #include <span>
 
-#include "relay/base/window.hpp"
-
 namespace relay {
 
 class Stage {
@@ -24,11 +22,10 @@ class Stage {
   static bool suits(std::size_t room_bytes, std::size_t record_bytes);
 
   /// Returns the first window on `room`, which holds a whole number of records.
-  detail::WriteWindow open(std::span<std::byte> room, std::size_t record_bytes);
-  /// Takes a window that is full, or that an escape has overrun. Returns the next, or one without
-  /// room if
-  /// the room is full too.
-  detail::WriteWindow refill(detail::WriteWindow full);
+  std::span<std::byte> open(std::span<std::byte> room, std::size_t record_bytes);
+  /// Takes a window that has been written up to `next`: its end, or a little further by an escape.
+  /// Returns the next window, which is empty if the room is full too.
+  std::span<std::byte> refill(std::byte* next);
   /// Puts all that was written, up to `next`, into the room. Later stores are ordered after that.
   void close(const std::byte* next);
 
@@ -38,7 +35,7 @@ class Stage {
   }
 
  private:
-  detail::WriteWindow window_from(std::byte* next) const;
+  std::span<std::byte> window_from(std::byte* next) const;
 
   /// A byte has the same place in its line here as it will have in the room.
   alignas(line_bytes) std::array<std::byte, window_bytes + 2 * line_bytes> buffer_;

@@ -5,6 +5,8 @@
 
 #include <vector>
 
+#include "relay/base/window.hpp"
+
 namespace relay {
 namespace {
 
@@ -17,18 +19,19 @@ std::byte byte_at(std::size_t place) {
 /// Writes records as a push does, slack included, and returns where the last window was left.
 const std::byte* write_through(Stage& stage, std::span<std::byte> room, std::size_t record_bytes,
                                std::size_t total_bytes) {
-  detail::WriteWindow window = stage.open(room, record_bytes);
+  std::span<std::byte> window = stage.open(room, record_bytes);
   for (std::size_t written = 0; written < total_bytes;) {
-    if (window.next == window.end) window = stage.refill(window);
-    EXPECT_EQ(stage.filled_bytes(window.next), written);
-    for (std::size_t at = 0; at < record_bytes; ++at) *window.next++ = byte_at(written++);
-    std::fill_n(window.next, detail::window_slack_bytes, std::byte{0xff});
+    if (window.empty()) window = stage.refill(window.data());
+    EXPECT_EQ(stage.filled_bytes(window.data()), written);
+    for (std::size_t at = 0; at < record_bytes; ++at) window[at] = byte_at(written++);
+    window = window.subspan(record_bytes);
+    std::fill_n(window.data(), detail::window_slack_bytes, std::byte{0xff});
   }
   if (total_bytes == room.size()) {
-    window = stage.refill(window);
-    EXPECT_EQ(window.next, window.end);
+    window = stage.refill(window.data());
+    EXPECT_TRUE(window.empty());
   }
-  return window.next;
+  return window.data();
 }
 
 TEST(Stage, PutsExactlyWhatWasWrittenIntoTheRoomAtAnyAlignment) {
