@@ -30,8 +30,9 @@ class Wiring {
   void make_pool(int hop, std::span<const Rank> peers);
   int pools_alike(int hop) const;
   SharedPool::Memory memory_of(LinkId owner) const;
+  bool has_own_core() const;
   bool is_remote(Rank peer) const;
-  Gateway::Settings gateway_settings(int hop, int links) const;
+  Gateway::Settings gateway_settings(int hop, std::span<const Rank> remote_peers) const;
   std::unique_ptr<Link> make_shared_link(LinkId id);
   std::unique_ptr<Link> make_network_link(LinkId id, Gateway& gateway, std::size_t credit_bytes);
   std::unique_ptr<Stream> make_fabric_stream(std::unique_ptr<Channel> connection);
