@@ -61,8 +61,9 @@ class ConveyorBase {
     if (detail::try_write(window, item, item_bytes, turn.tag, push_.record_bytes)) [[likely]] {
       return true;
     }
-    if (item_bytes == sizeof(detail::WordPair))
+    if (item_bytes == sizeof(detail::WordPair)) {
       return push_pair(turn.link, turn.tag, detail::read_pair(item));
+    }
     if (!renew_window(turn.link)) return false;
     detail::write_record(window, item, item_bytes, turn.tag, push_.record_bytes);
     return true;
@@ -132,7 +133,7 @@ class ConveyorBase {
   // the next advance() does not take the turn for the end of a stream.
   void note_wait_elsewhere();
 
-  // The slow halves of push and pull, which run once a buffer.
+  // The slow halves of push and pull, which run once a buffer, or for an escape.
   bool admit_push(Rank target);
   bool renew_window(std::size_t link);
   bool push_pair(std::uint16_t link, detail::Tag tag, detail::WordPair item);

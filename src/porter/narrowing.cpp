@@ -1,6 +1,7 @@
 #include "porter/narrowing.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 namespace relay {
 namespace {
@@ -40,6 +41,21 @@ void write_escape(detail::WriteWindow& window, detail::WordPair item, detail::Ta
   for (const std::uint64_t word : {detail::escape_word, item.first, item.second}) {
     detail::write_record(window, &word, sizeof word, tag, record_bytes);
   }
+}
+
+Moved widen(std::span<const std::byte> records, const Cargo& cargo, const Form& form,
+            std::span<std::byte> buffer) {
+  const std::size_t wide_bytes = cargo.record_bytes;
+  std::byte* wide = buffer.data();
+  const std::byte* const last = wide + buffer.size() - wide_bytes - detail::window_slack_bytes;
+  return read_narrow(records, cargo, form, [&](detail::WordPair item, detail::Tag tag) {
+    if (wide > last) return false;
+    std::memcpy(wide, &item.first, sizeof item.first);
+    std::memcpy(wide + sizeof item.first, &item.second, sizeof item.second);
+    std::memcpy(wide + sizeof item, &tag, sizeof tag);
+    wide += wide_bytes;
+    return true;
+  });
 }
 
 }  // namespace relay

@@ -43,49 +43,46 @@ class FormChooser {
 void write_escape(detail::WriteWindow& window, detail::WordPair item, detail::Tag tag,
                   std::size_t record_bytes);
 
-/// Reads the items of narrow records one by one.
-class NarrowReader {
- public:
-  NarrowReader(std::span<const std::byte> records, std::size_t record_bytes, std::uint64_t constant)
-      : next_(records.data()),
-        end_(records.data() + records.size()),
-        record_bytes_(record_bytes),
-        constant_(constant) {}
-
-  /// Calls take(item, tag) for each item until that returns false, which leaves the item unread.
-  /// The tag is not masked.
-  [[gnu::always_inline]] void read_while(auto take) {
-    for (; next_ != end_; next_ += record_bytes_) {
-      __builtin_prefetch(next_ + detail::read_ahead_bytes);
-      const detail::Tag tag = detail::read_tag(next_, detail::word_bytes, 0xffff);
-      if (const std::uint64_t first = detail::read_word(next_); first != detail::escape_word) {
-        if (!take(detail::WordPair{first, constant_}, tag)) return;
-        continue;
-      }
-      const std::size_t extra_bytes = Form::escape_extra_records * record_bytes_;
-      is_cut_short_ = static_cast<std::size_t>(end_ - next_) <= extra_bytes;
-      if (is_cut_short_) return;
-      const detail::WordPair item{detail::read_word(next_ + record_bytes_),
-                                  detail::read_word(next_ + extra_bytes)};
-      if (!take(item, tag)) return;
-      next_ += extra_bytes;
-      ++escapes_;
-    }
-  }
-
-  /// The first record that has not been read.
-  const std::byte* next() const { return next_; }
-  std::size_t escapes() const { return escapes_; }
-  /// Whether the records ended within an escape, as no writer's do.
-  bool is_cut_short() const { return is_cut_short_; }
-
- private:
-  const std::byte* next_;
-  const std::byte* end_;
-  std::size_t record_bytes_;
-  std::uint64_t constant_;
-  std::size_t escapes_ = 0;
-  bool is_cut_short_ = false;
+/// How far the front of some records was read.
+struct Moved {
+  std::size_t bytes = 0;
+  std::size_t items = 0;
+  /// They ended within an escape, as no sound writer's do.
+  bool is_cut_short = false;
 };
+
+/// Calls take(item, tag) for each item until that returns false, which leaves the item unread. The
+/// tag is not masked.
+[[gnu::always_inline]] inline Moved read_narrow(std::span<const std::byte> records,
+                                                const Cargo& cargo, const Form& form, auto take) {
+  const std::size_t record_bytes = cargo.in(form).record_bytes;
+  const std::size_t extra_bytes = Form::escape_extra_records * record_bytes;
+  const std::uint64_t constant = form.constant;
+  std::size_t escapes = 0;
+  bool is_cut_short = false;
+
+  const std::byte* next = records.data();
+  for (const std::byte* const end = next + records.size(); next != end; next += record_bytes) {
+    __builtin_prefetch(next + detail::read_ahead_bytes);
+    const detail::Tag tag = detail::read_tag(next, detail::word_bytes, 0xffff);
+    if (const std::uint64_t first = detail::read_word(next); first != detail::escape_word)
+        [[likely]] {
+      if (!take({first, constant}, tag)) break;
+      continue;
+    }
+    is_cut_short = static_cast<std::size_t>(end - next) <= extra_bytes;
+    if (is_cut_short) break;
+    if (!take({detail::read_word(next + record_bytes), detail::read_word(next + extra_bytes)}, tag))
+      break;
+    next += extra_bytes;
+    ++escapes;
+  }
+  const auto bytes = static_cast<std::size_t>(next - records.data());
+  return {bytes, bytes / record_bytes - escapes * Form::escape_extra_records, is_cut_short};
+}
+
+/// Fills the front of `buffer` with wide records, and leaves the slack of a window after them.
+Moved widen(std::span<const std::byte> records, const Cargo& cargo, const Form& form,
+            std::span<std::byte> buffer);
 
 }  // namespace relay

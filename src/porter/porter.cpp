@@ -1,9 +1,9 @@
 #include "porter/porter.hpp"
 
 #include <algorithm>
-#include <cstring>
 
 #include "link/footprint.hpp"
+#include "porter/sorting.hpp"
 
 namespace relay {
 namespace {
@@ -219,7 +219,7 @@ std::span<const std::byte> Porter::find_arrivals() {
       const std::span<const std::byte> records = peek(reading_link_);
       if (records.empty()) continue;
       read_ahead(records);
-      return links_[reading_link_]->peeked_form().is_narrow ? widen(records) : records;
+      return links_[reading_link_]->peeked_form().is_narrow ? take_widened(records) : records;
     }
     is_reading_ = false;
   }
@@ -343,118 +343,30 @@ void Porter::send_window(std::size_t link, SendReason reason) {
   outgoing_[link] = {.held_since = held_since, .has_promised_more = reason != SendReason::last};
 }
 
-NarrowReader Porter::read_narrow(std::size_t link, std::span<const std::byte> records) const {
-  const Form& form = links_[link]->peeked_form();
-  return {records, cargo_.in(form).record_bytes, form.constant};
-}
-
-Porter::Moved Porter::finish_reading(std::size_t link, std::span<const std::byte> records,
-                                     const NarrowReader& reader) {
-  if (reader.is_cut_short()) links_[link]->note_damage();
-  const auto bytes = static_cast<std::size_t>(reader.next() - records.data());
-  const std::size_t count = bytes / (cargo_.record_bytes - detail::word_bytes);
-  return {bytes, count - reader.escapes() * Form::escape_extra_records};
-}
-
-std::span<const std::byte> Porter::widen(std::span<const std::byte> records) {
-  const std::size_t wide_bytes = cargo_.record_bytes;
-  std::byte* wide = widening_buffer_.data();
-  const std::byte* const last =
-      wide + widening_buffer_.size() - sizeof(detail::WordPair) - detail::window_slack_bytes;
-  NarrowReader reader = read_narrow(reading_link_, records);
-  reader.read_while([&](detail::WordPair item, detail::Tag tag) {
-    if (wide > last) return false;
-    std::memcpy(wide, &item.first, sizeof item.first);
-    std::memcpy(wide + sizeof item.first, &item.second, sizeof item.second);
-    std::memcpy(wide + sizeof item, &tag, sizeof tag);
-    wide += wide_bytes;
-    return true;
-  });
-  const Moved moved = finish_reading(reading_link_, records, NarrowReader{reader});
-  if (moved.bytes > 0) links_[reading_link_]->release(moved.bytes);
+std::span<const std::byte> Porter::take_widened(std::span<const std::byte> records) {
+  const Moved moved =
+      widen(records, cargo_, links_[reading_link_]->peeked_form(), widening_buffer_);
+  release(reading_link_, moved);
   keeps_its_turn_ = moved.bytes < records.size();
-  widened_ = {widening_buffer_.data(), moved.items * wide_bytes};
+  widened_ = std::span{widening_buffer_}.first(moved.items * cargo_.record_bytes);
   return widened_;
 }
 
-[[gnu::noinline]] bool Porter::forward_pair(detail::Turn turn, detail::WordPair item) {
-  if (!has_room(turn.link) && !renew_window(turn.link)) return false;
-  write_pair(turn, item);
-  return true;
-}
-
-template <std::size_t ItemBytes>
-Porter::Moved Porter::sort_onto(Porter& next, std::size_t link,
-                                std::span<const std::byte> records) const {
-  // In locals, because the compiler must assume that every byte written could change a member.
-  const std::size_t item_bytes = ItemBytes != 0 ? ItemBytes : cargo_.item_bytes;
-  const std::size_t in_bytes = cargo_.record_bytes;
-  const std::size_t out_bytes = next.record_bytes();
-  const std::span<const detail::Turn> turns = routes_.turns[link];
-  const auto tag_mask = static_cast<detail::Tag>(turns.size() - 1);
-  detail::WriteWindow* const windows = next.windows();
-
-  const std::byte* record = records.data();
-  for (const std::byte* const end = record + records.size(); record != end; record += in_bytes) {
-    __builtin_prefetch(record + detail::read_ahead_bytes);
-    const detail::Turn turn = turns[detail::read_tag(record, item_bytes, tag_mask)];
-    detail::WriteWindow& window = windows[turn.link];
-    if (detail::try_write(window, record, item_bytes, turn.tag, out_bytes)) [[likely]] {
-      continue;
-    }
-    if constexpr (ItemBytes == sizeof(detail::WordPair)) {
-      if (!next.forward_pair(turn, detail::read_pair(record))) break;
-    } else {
-      if (!next.renew_window(turn.link)) break;
-      detail::write_record(window, record, item_bytes, turn.tag, out_bytes);
-    }
-  }
-  const auto bytes = static_cast<std::size_t>(record - records.data());
-  return {bytes, bytes / in_bytes};
-}
-
-Porter::Moved Porter::sort_narrow_onto(Porter& next, std::size_t link,
-                                       std::span<const std::byte> records) {
-  const std::size_t out_bytes = next.record_bytes();
-  const std::span<const detail::Turn> turns = routes_.turns[link];
-  const auto tag_mask = static_cast<detail::Tag>(turns.size() - 1);
-  detail::WriteWindow* const windows = next.windows();
-
-  NarrowReader reader = read_narrow(link, records);
-  reader.read_while([&](detail::WordPair item, detail::Tag tag) __attribute__((always_inline)) {
-    const detail::Turn turn = turns[tag & tag_mask];
-    detail::WriteWindow& window = windows[turn.link];
-    if (detail::try_write_narrow(window, item, turn.tag, out_bytes)) [[likely]] {
-      return true;
-    }
-    return detail::try_write(window, &item, sizeof item, turn.tag, out_bytes) ||
-           next.forward_pair(turn, item);
-  });
-  return finish_reading(link, records, NarrowReader{reader});
+void Porter::release(std::size_t link, const Moved& moved) {
+  if (moved.bytes > 0) links_[link]->release(moved.bytes);
+  if (moved.is_cut_short) links_[link]->note_damage();
 }
 
 bool Porter::forward_link(std::size_t link, Porter& next) {
-  const auto sort = [&](std::span<const std::byte> records) {
-    if (links_[link]->peeked_form().is_narrow) return sort_narrow_onto(next, link, records);
-    switch (cargo_.item_bytes) {
-      case 8:
-        return sort_onto<8>(next, link, records);
-      case 16:
-        return sort_onto<16>(next, link, records);
-      case 32:
-        return sort_onto<32>(next, link, records);
-      default:
-        return sort_onto<0>(next, link, records);
-    }
-  };
-
   const std::uint64_t passed_on_before = passed_on_;
   std::size_t moved_bytes = 0;
   for (auto records = peek(link); !records.empty(); records = peek(link)) {
-    const bool has_its_turn = moved_bytes < turn_forwarding_bytes;
-    if (has_its_turn) read_ahead(records);
-    const Moved moved = has_its_turn ? sort(records) : Moved{};
-    if (moved.bytes > 0) links_[link]->release(moved.bytes);
+    Moved moved;
+    if (moved_bytes < turn_forwarding_bytes) {
+      read_ahead(records);
+      moved = sort_onto(next, records, cargo_, links_[link]->peeked_form(), routes_.turns[link]);
+    }
+    release(link, moved);
     passed_on_ += moved.items;
     moved_bytes += moved.bytes;
     if (moved.bytes < records.size()) {

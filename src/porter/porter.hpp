@@ -112,12 +112,6 @@ class Porter {
     std::size_t escapes = 0;
   };
 
-  /// How far the front of some records was read.
-  struct Moved {
-    std::size_t bytes = 0;
-    std::size_t items = 0;
-  };
-
   std::size_t filled_bytes(std::size_t link) const;
   std::size_t filled_items(std::size_t link) const;
   void move_window(std::size_t link, std::span<std::byte> room);
@@ -133,16 +127,8 @@ class Porter {
   bool is_time_to_read();
   std::span<const std::byte> find_arrivals();
   /// Takes records from the link whose turn it is, and leaves them in widened_.
-  std::span<const std::byte> widen(std::span<const std::byte> records);
-  NarrowReader read_narrow(std::size_t link, std::span<const std::byte> records) const;
-  Moved finish_reading(std::size_t link, std::span<const std::byte> records,
-                       const NarrowReader& reader);
-  /// Renews the window if need be. Returns false if there is no room.
-  bool forward_pair(detail::Turn turn, detail::WordPair item);
-  /// ItemBytes is 0 for a size known only at run time.
-  template <std::size_t ItemBytes>
-  Moved sort_onto(Porter& next, std::size_t link, std::span<const std::byte> records) const;
-  Moved sort_narrow_onto(Porter& next, std::size_t link, std::span<const std::byte> records);
+  std::span<const std::byte> take_widened(std::span<const std::byte> records);
+  void release(std::size_t link, const Moved& moved);
   bool forward_link(std::size_t link, Porter& next);
   std::size_t link_after(std::size_t link) const {
     return link + 1 == links_.size() ? 0 : link + 1;
