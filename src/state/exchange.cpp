@@ -12,19 +12,15 @@ namespace {
 
 using detail::Bytes;
 
-/// Large enough that a cell costs little more than its bytes, and small enough to waste little on
-/// the short messages that a restore sends between all pairs of a large job.
-constexpr std::size_t cell_bytes = 512;
-
 /// Targets take turns, so that all their routes are busy at once.
 constexpr int cells_per_turn = 32;
 
 }  // namespace
 
 Exchange::Exchange(const Job& job, const ConveyorOptions& options, SpareBuffers& spares)
-    : conveyor_(job, options, cell_bytes), spares_(spares), by_sender_(job.size()) {}
+    : conveyor_(job, options, large_cell_bytes), spares_(spares), by_sender_(job.size()) {}
 
-void Exchange::begin(Receive receive) {
+void Exchange::begin(std::size_t cell_bytes, Receive receive) {
   receive_ = std::move(receive);
   conveyor_.begin(cell_bytes);
 }
@@ -61,7 +57,8 @@ void Exchange::finish() {
 
 std::vector<Bytes> Exchange::gather(std::string_view bytes) {
   std::vector<Bytes> by_rank(conveyor_.job().rank() == 0 ? by_sender_.size() : 0);
-  begin([&](Rank from, std::uint64_t /*tag*/, Bytes got) { by_rank[from] = std::move(got); });
+  begin(small_cell_bytes,
+        [&](Rank from, std::uint64_t /*tag*/, Bytes got) { by_rank[from] = std::move(got); });
   send(std::array{Message{0, 0, bytes}});
   finish();
   return by_rank;
@@ -73,7 +70,8 @@ Bytes Exchange::scatter(std::span<const Bytes> by_rank) {
     messages.push_back({rank, 0, by_rank[rank]});
   }
   Bytes own;
-  begin([&](Rank /*from*/, std::uint64_t /*tag*/, Bytes got) { own = std::move(got); });
+  begin(small_cell_bytes,
+        [&](Rank /*from*/, std::uint64_t /*tag*/, Bytes got) { own = std::move(got); });
   send(messages);
   finish();
   return own;
@@ -82,25 +80,26 @@ Bytes Exchange::scatter(std::span<const Bytes> by_rank) {
 bool Exchange::push_cell(Outgoing& outgoing) {
   if (outgoing.messages.empty()) return false;
   const Message& message = outgoing.messages.front();
+  const std::size_t cell_bytes = conveyor_.item_bytes();
   const std::size_t header_bytes = outgoing.cells_sent == 0 ? sizeof(Header) : 0;
   const std::size_t offset = outgoing.cells_sent * cell_bytes + header_bytes - sizeof(Header);
   const std::string_view piece = message.bytes.substr(offset, cell_bytes - header_bytes);
 
   // The processor does not foresee a message's next page.
-  constexpr std::size_t lead_bytes = 4 * cell_bytes;
+  constexpr std::size_t lead_bytes = 4 * large_cell_bytes;
   if (offset + lead_bytes + cell_bytes < message.bytes.size()) {
     for (std::size_t at = 0; at < cell_bytes; at += 64)
       __builtin_prefetch(piece.data() + lead_bytes + at);
   }
 
-  std::array<char, cell_bytes> padded;
+  std::array<char, large_cell_bytes> padded;
   std::span<const char> cell = piece;
   if (piece.size() < cell_bytes) {
     const Header header{message.tag, message.bytes.size()};
     padded.fill(0);
     std::memcpy(padded.data(), &header, header_bytes);
     std::ranges::copy(piece, padded.begin() + header_bytes);
-    cell = padded;
+    cell = std::span{padded}.first(cell_bytes);
   }
   if (!conveyor_.push(message.target, std::as_bytes(cell))) return false;
 
@@ -113,7 +112,8 @@ bool Exchange::advance_and_pull(bool no_more_pushes) {
   const Status status = conveyor_.advance(no_more_pushes);
   if (status == Status::failed) throw EpochFailed{};
   while (const auto arrival = conveyor_.pull()) {
-    take_cell(arrival->from, {reinterpret_cast<const char*>(arrival->item.data()), cell_bytes});
+    take_cell(arrival->from,
+              {reinterpret_cast<const char*>(arrival->item.data()), arrival->item.size()});
   }
   return status == Status::working;
 }
@@ -128,8 +128,8 @@ void Exchange::take_cell(Rank from, std::string_view cell) {
   }
   cell = cell.substr(0, header.size - filled);
   // A large message starts on a page, and would have left the cache before anyone reads it.
-  if (header.size >= detail::huge_page_bytes && cell.size() == cell_bytes) {
-    os::copy_past_cache(&bytes[filled], cell.data(), cell_bytes);
+  if (header.size >= detail::huge_page_bytes && cell.size() == large_cell_bytes) {
+    os::copy_past_cache(&bytes[filled], cell.data(), large_cell_bytes);
   } else {
     cell.copy(&bytes[filled], cell.size());
   }

@@ -30,7 +30,11 @@ class Exchange {
 
   Exchange(const Job& job, const ConveyorOptions& options, SpareBuffers& spares);
 
-  void begin(Receive receive);
+  /// A message is padded to whole cells, and each cell costs a push and a pull.
+  static constexpr std::size_t small_cell_bytes = 128;
+  static constexpr std::size_t large_cell_bytes = 512;
+
+  void begin(std::size_t cell_bytes, Receive receive);
   /// Returns once the conveyor has taken them all. It receives meanwhile.
   void send(std::span<const Message> messages);
   void finish();

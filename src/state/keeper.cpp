@@ -180,28 +180,42 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
   }
   values_.load(Reader{manifest.values});
 
-  exchange_.begin([this](Rank /*from*/, std::uint64_t container, const Bytes& entries) {
-    parts_[container]->load(Reader{entries});
-  });
-  for (const auto& [id, extent] : tasks) {
+  exchange_.begin(Exchange::small_cell_bytes,
+                  [this](Rank /*from*/, std::uint64_t container, const Bytes& entries) {
+                    parts_[container]->load(Reader{entries});
+                  });
+  // Small shards go together, or a large job would send little but headers and padding.
+  constexpr std::size_t batch_bytes = 1 << 20;
+  std::vector<Bytes> by_owner(job_.size());
+  std::size_t batched_bytes = 0;
+  for (std::size_t index = 0; index < tasks.size(); ++index) {
+    const auto& [id, extent] = tasks[index];
     const bool is_on_disk = choice.source == Source::disk;
     Bytes read;
     if (is_on_disk) {
       read = directory_->read_shard(manifest.serial, choice.writer, manifest.origin_of(id), extent);
     }
     const Bytes& shard = is_on_disk ? read : store_.commits.at(manifest.serial).shards.at(id);
-    if (shard.empty()) continue;
-
     const std::size_t container = manifest.container_of(id);
-    std::vector<Bytes> by_owner(job_.size());
-    parts_[container]->deal(Reader{shard}, by_owner);
-    std::vector<Message> messages;
-    for (Rank owner = 0; owner < job_.size(); ++owner) {
-      if (!by_owner[owner].empty()) messages.push_back({owner, container, by_owner[owner]});
-    }
-    exchange_.send(messages);
+    if (!shard.empty()) parts_[container]->deal(Reader{shard}, by_owner);
+    batched_bytes += shard.size();
+
+    const bool has_more =
+        index + 1 < tasks.size() && manifest.container_of(tasks[index + 1].shard) == container;
+    if (has_more && batched_bytes < batch_bytes) continue;
+    send_dealt(container, by_owner);
+    batched_bytes = 0;
   }
   exchange_.finish();
+}
+
+void Keeper::send_dealt(std::size_t container, std::span<Bytes> by_owner) {
+  std::vector<Message> messages;
+  for (Rank owner = 0; owner < job_.size(); ++owner) {
+    if (!by_owner[owner].empty()) messages.push_back({owner, container, by_owner[owner]});
+  }
+  exchange_.send(messages);
+  for (Bytes& entries : by_owner) Bytes{}.swap(entries);
 }
 
 HeldCommit& Keeper::open_commit(std::uint64_t phases, std::vector<Attempt> attempts) {
@@ -245,7 +259,7 @@ void Keeper::send_copies(HeldCommit& commit) {
       messages.push_back({holder, id, shard});
   }
 
-  exchange_.begin([&](Rank from, std::uint64_t tag, Bytes bytes) {
+  exchange_.begin(Exchange::large_cell_bytes, [&](Rank from, std::uint64_t tag, Bytes bytes) {
     if (tag != manifest_tag) {
       commit.shards[tag] = std::move(bytes);
     } else if (bytes != manifest) {

@@ -35,6 +35,7 @@ class Keeper {
   void require_same_parts() const;
   std::size_t index_of(const detail::KeptPart& part) const;
   void deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks);
+  void send_dealt(std::size_t container, std::span<Bytes> by_owner);
 
   Progress start_feed(const detail::Feed& feed) const;
   void run_rounds(const detail::Feed& feed, Progress& progress);
