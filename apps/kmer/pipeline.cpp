@@ -70,8 +70,10 @@ class Pipeline {
       for (const CountedKmer<Word>& entry : counts) spectrum_.add(entry.count);
       take(counts);
     };
-    if (settings_.sends_updates)
-      return count_updates(team_, reads_, kept_.counters, tally_and_take);
+    if (settings_.sends_updates) {
+      return count_updates(team_, reads_, settings_.resumes_updates ? &kept_.counters : nullptr,
+                           tally_and_take);
+    }
     return count_super_kmers(team_, reads_, filing_, tally_and_take);
   }
 

@@ -16,7 +16,7 @@ struct Carryover {
   GraphCheckpoint graph;
   /// One of them is used, as k decides.
   std::tuple<Filing<Narrow>, Filing<Wide>> filings;
-  /// For --updates.
+  /// For --updates --resume.
   relay::Checkpoints counters{{.may_start_afresh = true}};
 };
 

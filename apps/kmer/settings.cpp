@@ -95,8 +95,13 @@ void add_count_command(CLI::App& app, Settings& settings) {
   command.add_option("--dump", settings.result_path, "Write the lines of `jellyfish dump -c`")
       ->type_name("FILE");
   add_min_count(command, settings, "Leave rarer k-mers out of the dump (1)");
-  command.add_flag("--updates", settings.sends_updates,
-                   "Send a 16-byte update for each k-mer, not super-k-mers");
+  CLI::Option* const updates =
+      command.add_flag("--updates", settings.sends_updates,
+                       "Send a 16-byte update for each k-mer, not super-k-mers");
+  command
+      .add_flag("--resume", settings.resumes_updates,
+                "Keep the counters through a loss, at twice the memory")
+      ->needs(updates);
   add_running_flags(command, settings);
 }
 
@@ -166,9 +171,9 @@ void refuse_overwriting(const Settings& settings) {
 
 std::uint64_t Settings::fingerprint() const {
   const std::string text = fmt::format(
-      "{} {} {} {} {} {} {} {} {} {} {}", static_cast<int>(command), reads.size(), k, min_count,
-      sends_updates, cleans, result_path.empty(), static_cast<int>(graph_format), writes_parts,
-      histogram_max, checkpoint_directory.empty());
+      "{} {} {} {} {} {} {} {} {} {} {} {}", static_cast<int>(command), reads.size(), k, min_count,
+      sends_updates, resumes_updates, cleans, result_path.empty(), static_cast<int>(graph_format),
+      writes_parts, histogram_max, checkpoint_directory.empty());
   return hash_text(text);
 }
 

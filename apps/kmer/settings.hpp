@@ -20,6 +20,7 @@ struct Settings {
   int k = 31;
   std::uint64_t min_count = 1;
   bool sends_updates = false;
+  bool resumes_updates = false;
   bool cleans = false;
   /// Higher counts share the last bin of the histogram. The default is Jellyfish's.
   std::uint64_t histogram_max = 10000;

@@ -140,8 +140,9 @@ class Resuming(KmerTest):
         self.assertGreater(self.count(kills=["2@reading", "1@counting"], files=files), 0)
 
     def test_updates(self):
-        self.assertGreater(self.count("--updates", kills=["0@reading"]), len(self.counts) / 5)
-        self.assertEqual(self.count("--updates", kills=["1@reading", "2@counting"],
+        flags = ("--updates", "--resume")
+        self.assertGreater(self.count(*flags, kills=["0@reading"]), len(self.counts) / 5)
+        self.assertEqual(self.count(*flags, kills=["1@reading", "2@counting"],
                                     launcher_flags=["--restart"]), len(self.counts))
 
 

@@ -53,8 +53,6 @@ void require_done(relay::Status status, const Team& team) {
   if (status == relay::Status::failed) throw JobFailed{team.job().failure().value()};
 }
 
-/// Where a gzipped file can be entered depends on the job's size, so this starts again after a
-/// loss.
 template <KmerWord Word>
 Intake count_in_one_go(Team& team, Reads& reads, relay::Updates& updates,
                        Counters<Word>& counters) {
@@ -113,19 +111,20 @@ Intake count_resumably(Team& team, Reads& reads, relay::Checkpoints& checkpoints
 }  // namespace
 
 template <KmerWord Word>
-Intake count_updates(Team& team, Reads& reads, relay::Checkpoints& checkpoints,
+Intake count_updates(Team& team, Reads& reads, relay::Checkpoints* checkpoints,
                      const CountsHandler<Word>& take) {
   relay::Updates updates{team.job()};
   Counters<Word> counters{updates};
-  const Intake intake = reads.has_gzipped()
+  // Where a gzipped file can be entered depends on the job's size, and a slice must not.
+  const Intake intake = checkpoints == nullptr || reads.has_gzipped()
                             ? count_in_one_go<Word>(team, reads, updates, counters)
-                            : count_resumably<Word>(team, reads, checkpoints, updates, counters);
+                            : count_resumably<Word>(team, reads, *checkpoints, updates, counters);
   team.move_to(Step::counting);
   hand_over(team, counters, take);
   return intake;
 }
 
-template Intake count_updates(Team&, Reads&, relay::Checkpoints&, const CountsHandler<Narrow>&);
-template Intake count_updates(Team&, Reads&, relay::Checkpoints&, const CountsHandler<Wide>&);
+template Intake count_updates(Team&, Reads&, relay::Checkpoints*, const CountsHandler<Narrow>&);
+template Intake count_updates(Team&, Reads&, relay::Checkpoints*, const CountsHandler<Wide>&);
 
 }  // namespace kmer

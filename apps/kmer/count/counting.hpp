@@ -21,8 +21,9 @@ Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing,
                          const CountsHandler<Word>& take);
 
 /// Sends every k-mer as an update to a distributed hash map: 16 bytes, or 24 if k is above 32.
+/// It can resume only with `checkpoints`, and only if no file is gzipped.
 template <KmerWord Word>
-Intake count_updates(Team& team, Reads& reads, relay::Checkpoints& checkpoints,
+Intake count_updates(Team& team, Reads& reads, relay::Checkpoints* checkpoints,
                      const CountsHandler<Word>& take);
 
 }  // namespace kmer
