@@ -16,19 +16,26 @@ constexpr double tolerated_loss = 0.005;
 constexpr double most_excess_loss_bytes = 72 << 10;
 
 // While congested.
-constexpr double least_bytes = 96 << 10;
+constexpr double least_bytes_of_a_node = 640 << 10;
+constexpr double least_bytes_of_a_gateway = 32 << 10;
+constexpr double least_packets = 1.64;
+/// These two are multiples of the least.
+constexpr double restart = 4.0 / 3;
+constexpr double clear_again = 4 * restart;
 constexpr double first_step_bytes = 256;
 constexpr double windows_to_double_the_step = 64;
 constexpr double shrinkage_for_a_lost_byte = 0.5;
-constexpr double clear_again_bytes = 4 * first_bytes;
 constexpr int small_parts = 3;
 
 }  // namespace
 
 // At its largest, even one part is more than memory allows.
-CongestionWindow::CongestionWindow(const GatewaySizes& sizes)
+CongestionWindow::CongestionWindow(const GatewaySizes& sizes, const Path& path)
     : block_bytes_(static_cast<double>(sizes.block_bytes)),
-      most_bytes_(std::max(2 * sizes.total_credit() * block_bytes_, clear_again_bytes)),
+      least_bytes_(std::max({least_bytes_of_a_node / path.gateways, least_bytes_of_a_gateway,
+                             least_packets * static_cast<double>(path.packet_bytes)})),
+      clear_again_bytes_(clear_again * least_bytes_),
+      most_bytes_(std::max(2 * sizes.total_credit() * block_bytes_, clear_again_bytes_)),
       bytes_(first_bytes) {}
 
 int CongestionWindow::part() const {
@@ -41,7 +48,7 @@ void CongestionWindow::note_moved(int blocks) {
     const double windows = moved_bytes / bytes_;
     step_bytes_ *= std::exp2(windows / windows_to_double_the_step);
     bytes_ += windows * step_bytes_;
-    is_congested_ = bytes_ < clear_again_bytes;
+    is_congested_ = bytes_ < clear_again_bytes_;
   } else {
     excess_loss_bytes_ = std::max(excess_loss_bytes_ - tolerated_loss * moved_bytes, 0.0);
     bytes_ = std::min(bytes_ + growth * moved_bytes, most_bytes_);
@@ -52,14 +59,14 @@ void CongestionWindow::note_lost(int blocks) {
   const double lost_bytes = blocks * block_bytes_;
   step_bytes_ = first_step_bytes;
   if (is_congested_) {
-    bytes_ = std::max(bytes_ - shrinkage_for_a_lost_byte * lost_bytes, least_bytes);
+    bytes_ = std::max(bytes_ - shrinkage_for_a_lost_byte * lost_bytes, least_bytes_);
     return;
   }
   excess_loss_bytes_ += lost_bytes;
   if (excess_loss_bytes_ <= most_excess_loss_bytes) return;
   is_congested_ = true;
   excess_loss_bytes_ = 0;
-  bytes_ = first_bytes;
+  bytes_ = restart * least_bytes_;
 }
 
 int CongestionWindow::in_blocks(double bytes) const {

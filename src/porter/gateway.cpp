@@ -21,7 +21,7 @@ Gateway::Gateway(const Settings& settings)
       sends_(sizes(), settings.patience),
       inbox_(sizes().total_credit(), sizes().block_bytes),
       grants_(sizes(), settings.patience),
-      window_(sizes()) {}
+      window_(sizes(), settings.path) {}
 
 std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
                                         const FrameSequences& sequences) {
@@ -51,6 +51,7 @@ Time Gateway::serve() {
   const Time next_send = send_bursts();
   for (NetworkLink* const link : links_) {
     if (link->has_news()) link->transmit(0);
+    link->acknowledge_burst();
   }
   return std::min({next_release, next_grant, next_send});
 }

@@ -37,6 +37,9 @@ class Directory {
  public:
   explicit Directory(std::filesystem::path path) : path_(std::move(path)) {}
 
+  /// Makes the directory if need be. All the commits that it shows then outlast a power cut.
+  void make_durable() const;
+
   /// Writes and syncs one rank's shards.
   std::vector<Extent> write_shards(std::uint64_t serial, std::uint64_t writer, Rank origin,
                                    std::span<const std::string_view> shards) const;

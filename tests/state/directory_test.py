@@ -88,7 +88,7 @@ class FullDisk(DirectoryTest):
         script = f'{mount} && "$@"; status=$?; cp -r {small} {self.directory}; exit $status'
         record = self.run_job(4, 2, 20, flags=["--directory", small],
                               before=["unshare", "-rm", "sh", "-c", script, "sh"])
-        self.assert_all_fail(record, 4, "could not write .*No space left")
+        self.assert_all_fail(record, 4, "could not write .*No space left.*room on that disk")
         self.assertGreater(record.confirmed(), 0)
         self.assert_right(self.run_job(3, 1, 8, flags=self.flags), 8, 3, record.confirmed())
 
