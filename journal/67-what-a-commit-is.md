@@ -13,8 +13,8 @@ The same must work from disk, in a new job. A program that does not use this mus
 | Fixed partitions, with a table from partition to rank | Only the lost share moves | One more lookup in every update of every program, and an array's `local()` would no longer be r, r + n and so on. |
 | **Entries under their global keys, dealt out again by a restore** | The containers stay as they are. Memory, disk, fewer ranks and more ranks are one path. | A restore moves everything. |
 
-Only the third was built. Its price is in the table below: a restore takes as long as sending the state three
-to five times. If that matters beside a phase, partitions are the next step.
+Only the third was built. Its price is that on one host a restore takes as long as sending the state six
+to eight times. If that matters beside a phase, partitions are the next step.
 
 A `State` keeps every container of its `Updates`, unless one is marked as scratch. At first it was told which to
 keep (b9a677a), so that no other container would compile code to save itself, and one that can't be saved would
@@ -36,25 +36,9 @@ This was settled by counting, for 256 nodes of 16 with one copy.
 
 Holders are counted by process and not by node. Otherwise the last survivor of a node would get a whole node's copies.
 
-## Time
-
-`relay-updates-cost --part commits`, with 256 MiB a process as 4 emulated nodes, on 12 hardware threads of a
-shared machine that was busy with other work. Time over that of sending as many bytes as 16-byte updates: the
-median of three runs in turn, and the range.
-
-| Shards are held | Processes | `Array`, commit | `HashMap`, commit | `Array`, restore | `HashMap`, restore |
-|---|---|---|---|---|---|
-| **On the heap** | 12 | 1.61 (1.58 to 1.73) | 1.53 (1.32 to 2.17) | 4.39 (2.52 to 5.93) | 5.16 (4.70 to 5.42) |
-| **On the heap** | 8 | 2.53 (2.30 to 2.56) | 1.74 (1.52 to 2.15) | 2.77 (2.73 to 6.89) | 4.83 (4.24 to 6.63) |
-| On fresh huge pages | 8 | 7.80 (2.54 to 10.98) | 4.41 (2.24 to 9.51) | 5.35 (3.88 to 7.50) | stopped |
-
-**The target of 1.3 is missed.** The yardstick keeps nothing, while a commit fills 512 MiB of fresh memory, and on
-one machine there is no slow wire for that to hide behind. It has not been measured on a real network.
-
 ## What failed
 
-- **Huge pages** were meant to save the page faults, and made a commit two to three times slower. We guess that
-  finding them is dear on a busy virtual machine. Reusing the buffers of the commit before last was not tried,
-  since it would hold the peak of memory for ever.
+- **Huge pages** first made a commit two to three times slower, and were dropped. They came back with
+  [the reuse of buffers](74-what-a-commit-costs.md).
 - **The benchmark hung**, because it made its `State` in an open phase. Making a conveyor serves no container,
   so those still sending waited for those who had arrived. A `State` now finishes the phase first.

@@ -31,14 +31,40 @@ Replay's loss then costs 2.6 s and not 0.7, because [a restore moves the whole t
 Replay was kept, since real k-mer tables are gigabytes. Slices were removed from `relay-bench`, but a program gets
 them from `State::run`, and the documents say when to prefer that.
 
-## The targets have not been shown to be met
+## What a loss costs
 
-At 16 x 16, with 16 million updates a process, the machine was too busy to tell. The plain phase took 23.8 and 34.4 s
-in two runs. Between them `--resume` took 13.5 s without a fault, 19.2 s with a process killed after 6.8 s, and 23.5 s
-with one killed after 12.2 s. All were verified. Taken at face value, a loss costs 1.4 and 1.7 times the resumable
-phase, which would miss the target, but the same program differed by 1.4 times from one run to the next. This needs
-an idle machine. If replay does prove slow, suspect the division that finds an index's old owner, and the rounds that
-are nearly empty but still wait for everyone.
+Seconds for the main job, in turn, and all verified. Each row is one pass of `bench/scale/run.py`.
+[resume.jsonl](../docs/scaling/resume.jsonl) has the records of the real machines.
+
+| | Commit | Plain | `--resume` | Killed at about 50% | Killed at about 90% |
+|---|---|---|---|---|---|
+| 16 x 16 emulated, 78 million a process | 087a9d4 | 20.12 | 19.42 | 24.66 | 23.76 |
+| | | 19.92 | 21.27 | 25.18 | 25.99 |
+| | | 21.73 | 20.54 | 26.61 | 25.97 |
+| 64 one-core machines x 16, 4.5 million | 5ff1657 | 26.79 | 27.40 | 33.28 | 31.30 |
+| | | 24.46 | 25.82 | 31.72 | 34.07 |
+| | | 25.73 | 26.25 | 32.37 | 31.20 |
+| The same | 087a9d4 | 23.77 | 25.70 | 28.58 | 29.68 |
+| | | 25.53 | 26.15 | 30.30 | 28.96 |
+| | | 25.48 | 25.66 | 29.62 | 29.27 |
+
+With a machine destroyed at 85% the phase took 55.68 s, of which 28.36 went by before anyone was told.
+
+Traces of single runs showed where the time went.
+
+- **Rounds.** Each cost about 30 ms emulated, in a replay too, and 90 ms on the machines. There 16 rounds made a phase of
+  10 s 1.15 times as long (d4d3e44). Many had been chosen so that the last would be short, since after a loss it has the few
+  slices that are left over. Those now go to different nodes, where each has the node's cores and network to itself, and four rounds do.
+- **Padding.** A restore sent every owner a message for every shard. At 1,024 processes that was 8 MiB of cells for a table
+  of 512 KiB. Small shards now go together, in smaller cells, which is the difference between the two series.
+- **Making conveyors** takes 0.3 s each emulated, and 0.5 to 0.8 s on the machines. An attempt made three, and now makes two.
+- **Replay** takes 3 ns an update, a tenth of the emulated phase. It no longer divides, but that was not measured by itself.
+
+About 4 s are left on the machines: 0.3 to be told, 0.6 to regroup, 1.6 for the conveyors, 0.7 to restore, 0.5 to replay
+and 0.3 for the last round and its commit. The target of 1.15 would allow that in a phase of 27 s. Keeping links through a regroup is the next step.
+
+One simplification failed. Receipts were saved in every commit, to be rid of a special case, and those of an earlier
+phase came back with a lost rank's copies. The tests of several losses caught it. A receipt now names its phase.
 
 ## How does a count become a position?
 

@@ -38,6 +38,29 @@ def count(end, victims, directory):
         return str(failure)
 
 
+def count_much():
+    """Shards are large enough to be streamed, and later commits fill the buffers of earlier ones."""
+    checkpoints = relay.Checkpoints()
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        sums = relay.Array(updates, 9_000_001)
+        counts = relay.HashMap(updates)
+        for number in relay.State(checkpoints, updates).phases(5):
+            if number == 4 and launch_rank == 0:
+                os.kill(os.getpid(), signal.SIGKILL)
+            sums.local[:] += sums.local_indices * number
+            keys = np.arange(job.rank, 4_400_000 + 100_000 * number, job.size)
+            counts.add(keys, keys)
+        keys, values = counts.local_entries()
+        keys = keys.astype(np.int64)
+        phases = np.minimum(5, 48 - keys // 100_000)
+        return bool((sums.local == 10 * sums.local_indices).all()
+                    and (values == keys * phases).all()), len(keys)
+
+    return relay.Job.join().run_with_recovery(attempt)
+
+
 class State(unittest.TestCase):
     def assert_right(self, outcome, size, end, begun):
         self.assertEqual([result[1] for result in outcome.results.values()], [begun] * size)
@@ -51,6 +74,10 @@ class State(unittest.TestCase):
         directory = str(temporary_folder(self))
         run(count, 4, [0, 1, 2, 3], directory)
         self.assert_right(run(count, 4, [], directory, processes=3), size=3, end=4, begun=[2, 3])
+
+    def test_large_parts_come_back_from_their_copies(self):
+        results = run(count_much, processes=2, nodes=1).results
+        self.assertEqual([tuple(result) for result in results.values()], [(True, 4_800_000)])
 
     def test_all_are_told_when_it_is_gone(self):
         results = run(count, 4, [0, 1], None, processes=5, nodes=5).results

@@ -13,6 +13,9 @@ TEST(Divisor, IsExactAtBothEndsOfItsRange) {
       for (const std::uint64_t dividend : {step, divisor.dividend_limit() - 1 - step}) {
         ASSERT_EQ(divisor.quotient_of(dividend), dividend / ranks) << dividend << " / " << ranks;
       }
+      for (const std::uint64_t dividend : {step, divisor.dividend_limit() - ranks + step, ~step}) {
+        ASSERT_EQ(divisor.remainder_of(dividend), dividend % ranks) << dividend << " % " << ranks;
+      }
     }
   }
 }
