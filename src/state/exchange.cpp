@@ -88,8 +88,9 @@ bool Exchange::push_cell(Outgoing& outgoing) {
   // The processor does not foresee a message's next page.
   constexpr std::size_t lead_bytes = 4 * large_cell_bytes;
   if (offset + lead_bytes + cell_bytes < message.bytes.size()) {
-    for (std::size_t at = 0; at < cell_bytes; at += 64)
+    for (std::size_t at = 0; at < cell_bytes; at += 64) {
       __builtin_prefetch(piece.data() + lead_bytes + at);
+    }
   }
 
   std::array<char, large_cell_bytes> padded;

@@ -144,8 +144,9 @@ void Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
     if (const std::uint64_t slice = first_slice + place; slice < feed.slices) {
       SkipCounts counts = receipts_.skips_for(slice, last_commit_->manifest.attempts);
       std::vector<detail::Skips> skips;
-      for (auto& by_owner : counts)
+      for (auto& by_owner : counts) {
         skips.push_back({detail::Divisor{by_owner.size()}, by_owner.data()});
+      }
       sent += feed.send_slice(slice, skips);
       if (!job_.failure() && is_any_left(counts)) {
         throw MisuseError("run_resumable: slice " + std::to_string(slice) +
@@ -257,8 +258,9 @@ void Keeper::send_copies(HeldCommit& commit) {
   std::vector<Message> messages{{(job_.rank() + 1) % job_.size(), manifest_tag, manifest}};
 
   for (const auto& [id, shard] : commit.shards) {
-    for (const Rank holder : holders_by_shard_[id % shards_per_part])
+    for (const Rank holder : holders_by_shard_[id % shards_per_part]) {
       messages.push_back({holder, id, shard});
+    }
   }
 
   exchange_.begin(Exchange::large_cell_bytes, [&](Rank from, std::uint64_t tag, Bytes bytes) {

@@ -81,8 +81,9 @@ Intake count_resumably(Team& team, Reads& reads, relay::Checkpoints& checkpoints
   std::uint64_t fingerprint = reads.fingerprint();
   relay::State state{checkpoints, updates, slices, fingerprint};
   require_done(state.restore(), team);
-  if (fingerprint != reads.fingerprint())
+  if (fingerprint != reads.fingerprint()) {
     throw std::runtime_error("the reads changed during the run");
+  }
   const std::uint64_t resumed_items = counters.local().size();
 
   bool has_read = false;
