@@ -64,8 +64,9 @@ class ArrayPart {
 
   // For Container and Gather. The sender checks an index: the label says that sizes are the same.
   detail::Place<Key> place_of(Key index) const {
-    if (index < shifted_indices_)
+    if (index < shifted_indices_) {
       return {static_cast<Rank>(index & (ranks_ - 1)), index >> rank_bits_};
+    }
     if (index >= quick_indices_) [[unlikely]] {
       if (index >= array_size_) reject(index);
       return {owner_among(by_ranks_, index), index / ranks_};
