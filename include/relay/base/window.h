@@ -6,7 +6,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-enum { relay_write_ahead_bytes = 320, relay_read_ahead_bytes = 1024, relay_escape_word = 0x9e37 };
+enum { relay_write_ahead_bytes = 320, relay_read_ahead_bytes = 3072, relay_escape_word = 0x9e37 };
 
 typedef struct relay_turn {
   uint16_t link;
