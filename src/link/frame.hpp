@@ -32,7 +32,9 @@ struct FrameHeader {
   std::uint32_t credit = 0;
   /// How many blocks are ready to follow this frame. Beyond its credit, this is how a sender asks.
   std::uint32_t backlog = 0;
-  std::uint8_t blocks : 7 = 0;
+  std::uint8_t blocks : 6 = 0;
+  /// Its sender can't wait for the kernel's delayed acknowledgement.
+  std::uint8_t wants_acknowledgement : 1 = 0;
   /// See Link::has_more().
   std::uint8_t has_more : 1 = 0;
   /// A bit for each block that is in the form of packing.hpp.

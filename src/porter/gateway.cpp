@@ -8,6 +8,7 @@ namespace {
 
 /// The pool is low with this share of it left.
 constexpr int low_water_divisor = 16;
+constexpr Duration acknowledgement_delay = 40ms;
 constexpr Duration loss_look_interval = 100ms;
 constexpr Duration shortest_look_interval = 50us;
 constexpr Duration longest_look_interval = 100ms;
@@ -51,7 +52,6 @@ Time Gateway::serve() {
   const Time next_send = send_bursts();
   for (NetworkLink* const link : links_) {
     if (link->has_news()) link->transmit(0);
-    link->acknowledge_burst();
   }
   return std::min({next_release, next_grant, next_send});
 }
@@ -79,6 +79,12 @@ Block* Gateway::take_block_for(const NetworkLink& link) {
 void Gateway::give_back(const NetworkLink& link, Block& block) {
   pool_.give_back(block);
   if (link.blocks_taken() == 0) ++empty_links_;
+}
+
+/// A kernel holds back the acknowledgement of a last packet, and until it comes the burst keeps
+/// floating blocks from the other links. To ask for it costs a packet.
+bool Gateway::note_burst() {
+  return now_ < std::exchange(last_burst_at_, now_) + acknowledgement_delay;
 }
 
 Time Gateway::release_chains() {

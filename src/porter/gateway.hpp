@@ -59,6 +59,9 @@ class Gateway {
   bool should_sort() const;
   Time now() const { return now_; }
   void note_activity() { ++activity_; }
+  /// Returns whether bursts follow each other so closely that this one should be acknowledged at
+  /// once.
+  bool note_burst();
   /// Null if that link can't have one now.
   Block* take_block_for(const NetworkLink& link);
   void give_back(const NetworkLink& link, Block& block);
@@ -88,6 +91,7 @@ class Gateway {
   /// Nothing tells a sender of an acknowledgement, so one that waits for it has to keep looking.
   Time waiting_since_ = never;
   Time next_look_{};
+  Time last_burst_at_{};
 
   BlockPool inbox_;
   Quota grants_;

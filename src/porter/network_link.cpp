@@ -156,6 +156,7 @@ void NetworkLink::transmit(int blocks) {
     ++due_blocks_;
   }
   cleared_blocks_ = blocks;
+  wants_acknowledgement_ = blocks > gateway_.sizes().standing && gateway_.note_burst();
   make_frame();
   continue_writing();
 }
@@ -166,7 +167,6 @@ void NetworkLink::make_frame() {
                      .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
                      .lost_blocks = std::exchange(untold_losses_, 0)};
   is_grant_urgent_ = false;
-  blocks_to_acknowledge_ = 0;
 
   const int blocks = std::min(cleared_blocks_, gateway_.sizes().frame);
   cleared_blocks_ -= blocks;
@@ -183,6 +183,7 @@ void NetworkLink::make_frame() {
     parts_to_write_[index + 1] = block.payload;
   }
 
+  header.wants_acknowledgement = wants_acknowledgement_ && cleared_blocks_ == 0;
   header.backlog = told_backlog_ = backlog();
   header.has_more = told_has_more_ = has_more_ || backlog() > 0;
   unwritten_ = std::span{parts_to_write_}.first(blocks + 1);
@@ -245,14 +246,6 @@ void NetworkLink::grant(int blocks) {
   peers_credit_ += blocks;
   untold_credit_ += blocks;
   granted_.blocks = peers_credit_ + arriving_.size() + arrived_.size();
-}
-
-/// The kernel would wait 40 ms for something to send with the last packet's acknowledgement. The
-/// peer's floating blocks are not free for its other links until then.
-void NetworkLink::acknowledge_burst() {
-  if (granted_.in_flight > 0 || blocks_to_acknowledge_ <= gateway_.sizes().standing) return;
-  blocks_to_acknowledge_ = 0;
-  stream_->acknowledge();
 }
 
 /// The few blocks that bring a request can wait for the burst that has been granted.
@@ -408,7 +401,7 @@ void NetworkLink::accept_frame() {
   has_news_of_stream_ |= peer_has_more_ != (header_.has_more != 0);
   peer_has_more_ = header_.has_more != 0;
   granted_.in_flight -= header_.blocks;
-  blocks_to_acknowledge_ += header_.blocks;
+  if (header_.wants_acknowledgement) stream_->acknowledge();
   granted_.moved_at = gateway_.now();
   gateway_.window().note_moved(header_.blocks);
 }

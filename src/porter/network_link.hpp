@@ -68,7 +68,6 @@ class NetworkLink final : public Link {
   /// Standing credit that the peer has used, and could have again.
   int standing_owed() const;
   void grant(int blocks);
-  void acknowledge_burst();
   /// Returns whether it read a whole frame.
   bool read_frame();
   bool accept_header();
@@ -95,6 +94,7 @@ class NetworkLink final : public Link {
   /// Of those, the ones that have their credit and wait only for the stream. Each frame is made as
   /// late as can be, so that it carries the newest credit.
   int cleared_blocks_ = 0;
+  bool wants_acknowledgement_ = false;
   /// The frame that is being written.
   FrameHeader leaving_header_;
   BlockChain leaving_;
@@ -119,8 +119,6 @@ class NetworkLink final : public Link {
   Claim granted_;
   int peers_credit_ = 0;
   int peers_backlog_ = 0;
-  /// Since this end last wrote, which acknowledges all that came before.
-  int blocks_to_acknowledge_ = 0;
   bool peer_has_more_ = false;
   /// That has changed since is_pressing() was last asked.
   bool has_news_of_stream_ = false;
