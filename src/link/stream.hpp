@@ -18,8 +18,7 @@ class Stream {
   virtual ~Stream() = default;
 
   /// Returns how many bytes it took. The rest stay in place, and are offered again.
-  /// `has_more` says that another call follows as soon as these have been taken.
-  virtual std::size_t write(std::span<const std::span<std::byte>> parts, bool has_more) = 0;
+  virtual std::size_t write(std::span<const std::span<std::byte>> parts) = 0;
   /// False if read() would certainly find nothing.
   virtual bool is_readable() const = 0;
   /// Fills the parts in order, and returns how many bytes it moved.

@@ -13,11 +13,11 @@ TcpStream::TcpStream(os::Socket socket, os::Poller& poller)
   readiness_.writable = true;
 }
 
-std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts, bool has_more) {
+std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts) {
   if (!readiness_.writable) return 0;
   // A link is idle between its bursts, and Linux would then acknowledge each packet by itself.
-  if (!has_more) socket_.delay_acknowledgements();
-  const os::Transfer transfer = socket_.send_parts(parts, has_more);
+  socket_.delay_acknowledgements();
+  const os::Transfer transfer = socket_.send_parts(parts);
   if (transfer.result == Result::would_block) readiness_.writable = false;
   if (transfer.result == Result::broken) fault_ = LinkFault::reset;
   return transfer.bytes;

@@ -11,7 +11,7 @@ class TcpStream final : public Stream {
  public:
   TcpStream(os::Socket socket, os::Poller& poller);
 
-  std::size_t write(std::span<const std::span<std::byte>> parts, bool has_more) override;
+  std::size_t write(std::span<const std::span<std::byte>> parts) override;
   bool is_readable() const override { return readiness_.readable; }
   std::size_t read(std::span<const std::span<std::byte>> parts) override;
   std::size_t unacknowledged_bytes() override { return socket_.unacknowledged_bytes(); }

@@ -23,7 +23,7 @@ struct alignas(cmsghdr) DescriptorSpace {
   std::array<std::byte, CMSG_SPACE(max_descriptors * sizeof(int))> bytes{};
 };
 
-using Vectors = std::array<iovec, 16>;
+using Vectors = std::array<iovec, 256>;
 
 msghdr message_of(std::span<const std::span<std::byte>> parts, Vectors& vectors) {
   const std::size_t count = std::min(parts.size(), vectors.size());
@@ -156,11 +156,10 @@ Transfer Socket::receive(std::span<std::byte> room, std::vector<Descriptor>& des
   return transfer;
 }
 
-Transfer Socket::send_parts(std::span<const std::span<std::byte>> parts, bool has_more) {
+Transfer Socket::send_parts(std::span<const std::span<std::byte>> parts) {
   Vectors vectors;
   const msghdr message = message_of(parts, vectors);
-  const int flags = MSG_NOSIGNAL | (has_more ? MSG_MORE : 0);
-  return transfer_of(::sendmsg(descriptor_.number(), &message, flags));
+  return transfer_of(::sendmsg(descriptor_.number(), &message, MSG_NOSIGNAL));
 }
 
 Transfer Socket::receive_parts(std::span<const std::span<std::byte>> parts) {

@@ -68,7 +68,7 @@ class Socket {
   Transfer receive(std::span<std::byte> room);
   Transfer receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors);
   /// Gather and scatter. Each may stop short of the last parts, if there are very many.
-  Transfer send_parts(std::span<const std::span<std::byte>> parts, bool has_more = false);
+  Transfer send_parts(std::span<const std::span<std::byte>> parts);
   Transfer receive_parts(std::span<const std::span<std::byte>> parts);
   /// Until this is called, a peer's attempt to send any fails, from Linux 6.16. Even to discard a
   /// stranger's is not safe: closing a socket that lingers blocks for as long as its maker likes.

@@ -13,8 +13,8 @@ std::size_t stride_of(std::size_t block_bytes) {
 }  // namespace
 
 std::size_t BlockPool::footprint(std::size_t block_bytes) {
-  // Besides the block: its place in the free list.
-  return stride_of(block_bytes) + sizeof(Block) + sizeof(Block*);
+  // Besides the block: its place in the free list, and in the list of a write's parts.
+  return stride_of(block_bytes) + sizeof(Block) + sizeof(Block*) + 2 * sizeof(std::span<std::byte>);
 }
 
 BlockPool::BlockPool(int blocks, std::size_t block_bytes)

@@ -7,16 +7,17 @@
 #include <span>
 #include <vector>
 
+#include "link/frame.hpp"
 #include "link/link.hpp"
 #include "link/packing.hpp"
 #include "os/mapping.hpp"
 
 namespace relay {
 
-/// Its memory has room for the headroom of packing, the records, and slack.
+/// Its memory has room for a frame's header, the headroom of packing, the records, and slack.
 struct Block {
-  static constexpr std::size_t records_offset = 64;
-  static_assert(records_offset >= packing_headroom_bytes);
+  static constexpr std::size_t records_offset = 128;
+  static_assert(records_offset >= frame_header_bytes + packing_headroom_bytes);
 
   std::span<std::byte> memory;
   Block* next = nullptr;

@@ -194,10 +194,11 @@ bool Gateway::send_within_quota() {
   for (NetworkLink* const link : links_) sends_.count(link->unacknowledged_);
   for (std::size_t visited = 0; visited < links_.size(); ++visited) {
     NetworkLink& link = *links_[next_to_send_];
-    if (const int wanted = link.blocks_ready(); wanted > 0) {
+    while (const int wanted = std::min(link.blocks_ready(), sizes().write)) {
       const auto [blocks, keeps_its_turn] = sends_.admit(link.unacknowledged_, wanted);
-      if (keeps_its_turn) break;
-      if (blocks > 0) link.transmit(blocks);
+      if (keeps_its_turn) return false;
+      if (blocks == 0) break;
+      link.transmit(blocks);
     }
     next_to_send_ = (next_to_send_ + 1) % links_.size();
   }

@@ -28,7 +28,7 @@ constexpr int few_links = 12;
 constexpr std::size_t ample_link_bytes = 600 << 10;
 
 constexpr std::size_t short_burst_bytes = 96 << 10;
-constexpr std::size_t short_frame_bytes = 32 << 10;
+constexpr std::size_t short_write_bytes = 48 << 10;
 
 }  // namespace
 
@@ -58,7 +58,7 @@ GatewaySizes GatewaySizes::in_short_bursts() const {
   };
   GatewaySizes sizes = *this;
   sizes.burst = at_most(burst, short_burst_bytes);
-  sizes.frame = at_most(frame, short_frame_bytes);
+  sizes.write = at_most(write, short_write_bytes);
   return sizes;
 }
 

@@ -2,8 +2,7 @@
 #pragma once
 
 #include <cstddef>
-
-#include "link/frame.hpp"
+#include <limits>
 
 namespace relay {
 
@@ -22,8 +21,8 @@ struct GatewaySizes {
   int standing = 1;
   /// What all links together may have under way besides, in each direction.
   int floating = 0;
-  /// The most in one frame. Credit for the other direction leaves only between two frames.
-  int frame = FrameHeader::max_blocks;
+  /// The most that goes to a stream at a time. Credit for the other direction waits behind it.
+  int write = std::numeric_limits<int>::max();
 
   /// The largest that fit, or the smallest if none do.
   static GatewaySizes within(std::size_t bytes, int links, std::size_t block_bytes);

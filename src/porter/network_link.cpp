@@ -150,66 +150,71 @@ void NetworkLink::transmit(int blocks) {
     looks_for_losses_left_ = looks_for_losses_after_a_burst;
     due_since_ = gateway_.now();
   }
-  if (blocks > due_blocks_) {
-    is_tail_due_ = false;
-    chain_.push(close_tail());
-    ++due_blocks_;
-  }
-  cleared_blocks_ = blocks;
-  wants_acknowledgement_ = blocks > gateway_.sizes().standing && gateway_.note_burst();
-  make_frame();
+  parts_to_write_.clear();
+  do {
+    const int frame_blocks = std::min<int>(blocks, FrameHeader::max_blocks);
+    blocks -= frame_blocks;
+    append_frame(frame_blocks, /*is_last=*/blocks == 0);
+  } while (blocks > 0);
+  unwritten_ = parts_to_write_;
   continue_writing();
 }
 
-void NetworkLink::make_frame() {
+void NetworkLink::append_frame(int blocks, bool is_last) {
   FrameHeader header{.epoch = static_cast<std::uint32_t>(cargo_.epoch) & FrameHeader::epoch_mask,
                      .item_bytes = static_cast<std::uint32_t>(cargo_.item_bytes),
                      .credit = static_cast<std::uint32_t>(std::exchange(untold_credit_, 0)),
                      .lost_blocks = std::exchange(untold_losses_, 0)};
   is_grant_urgent_ = false;
 
-  const int blocks = std::min(cleared_blocks_, gateway_.sizes().frame);
-  cleared_blocks_ -= blocks;
-  due_blocks_ -= blocks;
   BlockChecksums checksums{};
-  parts_to_write_[0] = bytes_of(leaving_header_);
+  const std::size_t header_part = parts_to_write_.size();
+  parts_to_write_.push_back(bytes_of(lone_header_));
   for (int index = 0; index < blocks; ++index) {
-    Block& block = chain_.pop();
+    Block& block = next_due_block();
     leaving_.push(block);
     header.narrow |= (block.form.is_narrow ? 1 : 0) << index;
     header.packed |= (block.is_packed ? 1 : 0) << index;
     header.sorted |= (block.is_sorted ? 1 : 0) << index;
     checksums[index] = block.checksum;
-    parts_to_write_[index + 1] = block.payload;
+    if (index == 0) parts_to_write_[header_part] = block.memory.first(frame_header_bytes);
+    parts_to_write_.push_back(block.payload);
   }
 
-  header.wants_acknowledgement = wants_acknowledgement_ && cleared_blocks_ == 0;
+  const bool ends_burst = is_last && blocks > 0 && std::min(backlog(), credit_) == 0 &&
+                          unacknowledged_.blocks > gateway_.sizes().standing;
+  header.wants_acknowledgement = ends_burst && gateway_.note_burst();
   header.backlog = told_backlog_ = backlog();
   header.has_more = told_has_more_ = has_more_ || backlog() > 0;
-  unwritten_ = std::span{parts_to_write_}.first(blocks + 1);
-  sequences_.sending.seal(header, unwritten_.subspan(1), checksums);
-  leaving_header_ = header;
+  sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
+  std::memcpy(parts_to_write_[header_part].data(), &header, sizeof header);
   ++traffic_.frames_sent;
+}
+
+Block& NetworkLink::next_due_block() {
+  if (due_blocks_ == 0) {
+    is_tail_due_ = false;
+    return close_tail();
+  }
+  --due_blocks_;
+  return chain_.pop();
 }
 
 void NetworkLink::continue_writing() {
   while (is_writing() && fault_ == LinkFault::none) {
-    const std::size_t bytes = stream_->write(unwritten_, /*has_more=*/cleared_blocks_ > 0);
+    const std::size_t bytes = stream_->write(unwritten_);
     if (bytes == 0) return note_fault(stream_->fault());
     unwritten_ = skip(unwritten_, bytes);
     traffic_.wire_bytes += bytes;
     gateway_.note_activity();
-    if (is_writing()) continue;
-    while (!leaving_.empty()) gateway_.give_back(*this, leaving_.pop());
-    if (cleared_blocks_ > 0) make_frame();
   }
+  while (!leaving_.empty()) gateway_.give_back(*this, leaving_.pop());
 }
 
 void NetworkLink::look_at_acknowledgements() {
   if (unacknowledged_.blocks == 0) return;
   std::size_t bytes = stream_->unacknowledged_bytes();
   for (const std::span<std::byte> part : unwritten_) bytes += part.size();
-  bytes += cleared_blocks_ * gateway_.sizes().block_bytes;
 
   // A kernel may be slow to acknowledge a small last packet, which then holds memory but is no load
   // on the network. A few headers are neither.

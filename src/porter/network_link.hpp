@@ -51,7 +51,8 @@ class NetworkLink final : public Link {
   bool has_news() const;
   /// Sends frames with that many blocks, or one with none.
   void transmit(int blocks);
-  void make_frame();
+  void append_frame(int blocks, bool is_last);
+  Block& next_due_block();
   /// Without the spare ones.
   std::size_t records_left_in_tail() const;
   Block& close_tail();
@@ -91,15 +92,10 @@ class NetworkLink final : public Link {
   int due_blocks_ = 0;
   /// When its backlog began, or last shrank.
   Time due_since_{};
-  /// Of those, the ones that have their credit and wait only for the stream. Each frame is made as
-  /// late as can be, so that it carries the newest credit.
-  int cleared_blocks_ = 0;
-  bool wants_acknowledgement_ = false;
-  /// The frame that is being written.
-  FrameHeader leaving_header_;
   BlockChain leaving_;
-  std::array<std::span<std::byte>, FrameHeader::max_blocks + 1> parts_to_write_;
+  std::vector<std::span<std::byte>> parts_to_write_;
   std::span<std::span<std::byte>> unwritten_;
+  FrameHeader lone_header_;
 
   int credit_ = 0;
   Claim unacknowledged_;

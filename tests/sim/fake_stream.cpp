@@ -26,7 +26,7 @@ FakeStream::~FakeStream() {
       stage_.now() + stage_.random.skewed_up_to(delay));
 }
 
-std::size_t FakeStream::write(std::span<const std::span<std::byte>> parts, bool /*has_more*/) {
+std::size_t FakeStream::write(std::span<const std::span<std::byte>> parts) {
   if (stage_.now() >= in_.ends_at && in_.ending == LinkFault::reset) fault_ = LinkFault::reset;
   if (fault_ == LinkFault::reset || stage_.now() < writable_at_) return 0;
   stage_.on_moment(Moment::step, self_.id);

@@ -33,7 +33,7 @@ class FakeStream final : public Stream {
   FakeStream(Stage& stage, Body& self, Body& peer, Wire& out, Wire& in, Use use);
   ~FakeStream() override;
 
-  std::size_t write(std::span<const std::span<std::byte>> parts, bool has_more) override;
+  std::size_t write(std::span<const std::span<std::byte>> parts) override;
   bool is_readable() const override { return has_arrivals() || stage_.now() >= in_.ends_at; }
   std::size_t read(std::span<const std::span<std::byte>> parts) override;
   std::size_t unacknowledged_bytes() override;

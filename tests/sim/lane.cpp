@@ -107,7 +107,7 @@ Gateway::Settings Lane::draw_gateway(int hop, int links) const {
     sizes.standing += random.pick({0, 0, 1, 3});
     sizes.floating = random.pick({0, 1, 4, 16});
     sizes.burst = random.between(1, std::min(sizes.link_credit(), std::max(sizes.pool / 2, 1)));
-    sizes.frame = std::min(sizes.frame, sizes.burst);
+    if (sizes.standing == 1) sizes.write = sizes.burst;
   }
   return {.sizes = sizes,
           .may_pack = !random.one_in(4),

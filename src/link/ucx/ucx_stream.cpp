@@ -57,7 +57,7 @@ void UcxStream::tend() {
   if (endpoint_ && endpoint_->has_failed()) note_fault(LinkFault::reset);
 }
 
-std::size_t UcxStream::write(std::span<const std::span<std::byte>> parts, bool /*has_more*/) {
+std::size_t UcxStream::write(std::span<const std::span<std::byte>> parts) {
   const std::span<const std::byte> bytes = parts.front();
   if (piece_bytes_ == 0 && can_send()) {
     const std::size_t credit_bytes = read_by_peer_bytes_ + window_bytes_ - sent_bytes_;

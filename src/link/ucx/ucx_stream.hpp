@@ -17,7 +17,7 @@ class UcxStream final : public Stream {
             const BufferSizes& sizes);
   ~UcxStream() override;
 
-  std::size_t write(std::span<const std::span<std::byte>> parts, bool has_more) override;
+  std::size_t write(std::span<const std::span<std::byte>> parts) override;
   bool is_readable() const override { return !inbox_.is_empty(); }
   std::size_t read(std::span<const std::span<std::byte>> parts) override;
   void examine(Duration patience) override;

@@ -106,7 +106,7 @@ class MemoryStream final : public Stream {
  public:
   MemoryStream(Path& out, Path& in) : out_(out), in_(in) {}
 
-  std::size_t write(std::span<const std::span<std::byte>> parts, bool /*has_more*/) override {
+  std::size_t write(std::span<const std::span<std::byte>> parts) override {
     std::size_t bytes = 0;
     for (const std::span<std::byte> part : parts) {
       out_.is_awaited = !out_.has_room();

@@ -20,7 +20,8 @@ Gateway::Settings roomy(int links) {
                     .pool = 96,
                     .burst = 16,
                     .standing = 2,
-                    .floating = 48},
+                    .floating = 48,
+                    .write = 8},
           .patience = patience};
 }
 
@@ -185,7 +186,7 @@ TEST(Gateway, CreditOvertakesABurstThatASlowStreamHasNotYetTaken) {
 
   far.to_push = near.to_push;
   ASSERT_TRUE(star.run_until([&to = star.to[0]] { return to.far.out.blocks > 2; }, patience));
-  EXPECT_LE(near.out.blocks, blocks_begun + star.hub.sizes.frame);
+  EXPECT_LE(near.out.blocks, blocks_begun + star.hub.sizes.write);
 }
 
 TEST(Gateway, OneLinkCannotTakeTheWholePool) {

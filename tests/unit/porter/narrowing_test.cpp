@@ -21,7 +21,7 @@ using test::Bytes;
 /// What is written comes back.
 class Echo final : public Stream {
  public:
-  std::size_t write(std::span<const std::span<std::byte>> parts, bool /*has_more*/) override {
+  std::size_t write(std::span<const std::span<std::byte>> parts) override {
     const std::size_t before = bytes.size();
     for (const std::span<std::byte> part : parts)
       bytes.insert(bytes.end(), part.begin(), part.end());
