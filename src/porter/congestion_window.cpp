@@ -25,7 +25,13 @@ constexpr double clear_again = 4 * restart;
 constexpr double first_step_bytes = 256;
 constexpr double windows_to_double_the_step = 64;
 constexpr double shrinkage_for_a_lost_byte = 0.5;
-constexpr int small_parts = 3;
+
+/// What a node's connections keep in flight however much they lose.
+double least_bytes_of_tcp(const GatewaySizes& sizes, const CongestionWindow::Path& path) {
+  constexpr double packets_of_a_connection = 2;
+  return packets_of_a_connection * static_cast<double>(path.packet_bytes) * path.gateways *
+         sizes.links;
+}
 
 }  // namespace
 
@@ -36,10 +42,11 @@ CongestionWindow::CongestionWindow(const GatewaySizes& sizes, const Path& path)
                              least_packets * static_cast<double>(path.packet_bytes)})),
       clear_again_bytes_(clear_again * least_bytes_),
       most_bytes_(std::max(2 * sizes.total_credit() * block_bytes_, clear_again_bytes_)),
+      is_left_to_tcp_(least_bytes_of_tcp(sizes, path) < least_bytes_of_a_node),
       bytes_(first_bytes) {}
 
 int CongestionWindow::part() const {
-  return in_blocks(bytes_ / (is_congested_ ? small_parts : 2));
+  return in_blocks(limit_bytes() / (is_congested_ ? small_parts : 2));
 }
 
 void CongestionWindow::note_moved(int blocks) {

@@ -11,6 +11,9 @@
 // a switch's queue, and is handed out in small parts.
 // It shrinks in proportion to what is lost, as in Mathis's Relentless TCP, and
 // grows slowly, but ever faster while nothing is lost, until the network counts as clear again.
+//
+// TCP does better alone where the node has so few connections that a queue holds the two packets of
+// each below which it can't go. The window then keeps its states, but limits nothing.
 #pragma once
 
 #include "porter/gateway_sizes.hpp"
@@ -23,13 +26,13 @@ class CongestionWindow {
   struct Path {
     /// Those that share its node's link, itself included.
     int gateways = 1;
-    std::size_t packet_bytes = 0;
+    std::size_t packet_bytes = 64 << 10;
   };
 
   CongestionWindow(const GatewaySizes& sizes, const Path& path);
 
   bool is_congested() const { return is_congested_; }
-  int blocks() const { return in_blocks(bytes_); }
+  int blocks() const { return in_blocks(limit_bytes()); }
   /// The most that one link should get at a time, so that a slow peer leaves the wire to others.
   int part() const;
 
@@ -38,6 +41,9 @@ class CongestionWindow {
   void note_lost(int blocks);
 
  private:
+  static constexpr int small_parts = 3;
+
+  double limit_bytes() const { return is_left_to_tcp_ ? small_parts * most_bytes_ : bytes_; }
   int in_blocks(double bytes) const;
 
   double block_bytes_;
@@ -45,6 +51,7 @@ class CongestionWindow {
   double least_bytes_;
   double clear_again_bytes_;
   double most_bytes_;
+  bool is_left_to_tcp_;
   double bytes_;
   bool is_congested_ = false;
   /// While clear: what was lost beyond the share that is tolerated.

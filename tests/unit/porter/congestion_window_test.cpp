@@ -62,11 +62,19 @@ TEST(CongestionWindow, IsClearAgainOnceLossesHaveLongStopped) {
 
 TEST(CongestionWindow, GivesANodeAboutTheSameHoweverManyGatewaysItHas) {
   const auto blocks_of_node = [](int gateways) {
-    CongestionWindow window{sizes, {.gateways = gateways, .packet_bytes = 1448}};
+    CongestionWindow window{sizes, {.gateways = gateways, .packet_bytes = 9000}};
     lose_steadily(window, 1000, 10);
     return gateways * window.blocks();
   };
-  EXPECT_NEAR(blocks_of_node(16), blocks_of_node(2), blocks_of_node(2) / 8);
+  EXPECT_NEAR(blocks_of_node(16), blocks_of_node(4), blocks_of_node(4) / 8);
+}
+
+TEST(CongestionWindow, LeavesAFewConnectionsOfSmallPacketsToTcp) {
+  CongestionWindow window{sizes, {.gateways = 2, .packet_bytes = 1448}};
+  EXPECT_GE(window.part(), sizes.link_credit());
+  lose_steadily(window, 1000, 10);
+  EXPECT_TRUE(window.is_congested());
+  EXPECT_GE(window.part(), sizes.link_credit());
 }
 
 TEST(CongestionWindow, AllowsABlockHoweverLargeThatIs) {
