@@ -8,9 +8,9 @@
 // A stray loss changes nothing.
 //
 // Steady losses show that it is congested. The window then falls to little more than its share of
-// a switch's queue, and is handed out in small parts.
-// It shrinks in proportion to what is lost, as in Mathis's Relentless TCP, and
-// grows slowly, but ever faster while nothing is lost, until the network counts as clear again.
+// a switch's queue, and is handed out in small parts. It shrinks in proportion to what is lost, as
+// in Mathis's Relentless TCP, and grows slowly, but ever faster while nothing is lost, until the
+// network counts as clear again.
 //
 // TCP does better alone where the node has so few connections that a queue holds the two packets of
 // each below which it can't go. The window then keeps its states, but limits nothing.

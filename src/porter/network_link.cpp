@@ -181,9 +181,8 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
     parts_to_write_.push_back(block.payload);
   }
 
-  const bool ends_burst = is_last && blocks > 0 && std::min(backlog(), credit_) == 0 &&
-                          unacknowledged_.blocks > gateway_.sizes().standing;
-  header.wants_acknowledgement = ends_burst && gateway_.note_burst();
+  const bool has_borrowed = unacknowledged_.blocks > gateway_.sizes().standing;
+  header.wants_acknowledgement = is_last && blocks > 0 && has_borrowed && gateway_.note_burst();
   header.backlog = told_backlog_ = backlog();
   header.has_more = told_has_more_ = has_more_ || backlog() > 0;
   sequences_.sending.seal(header, std::span{parts_to_write_}.subspan(header_part + 1), checksums);
