@@ -38,6 +38,7 @@ double least_bytes_of_tcp(const GatewaySizes& sizes, const CongestionWindow::Pat
 // At its largest, even one part is more than memory allows.
 CongestionWindow::CongestionWindow(const GatewaySizes& sizes, const Path& path)
     : block_bytes_(static_cast<double>(sizes.block_bytes)),
+      blocks_in_a_packet_(static_cast<int>(path.packet_bytes / sizes.block_bytes)),
       least_bytes_(std::max({least_bytes_of_a_node / path.gateways, least_bytes_of_a_gateway,
                              least_packets * static_cast<double>(path.packet_bytes)})),
       clear_again_bytes_(clear_again * least_bytes_),
@@ -46,7 +47,9 @@ CongestionWindow::CongestionWindow(const GatewaySizes& sizes, const Path& path)
       bytes_(first_bytes) {}
 
 int CongestionWindow::part() const {
-  return in_blocks(limit_bytes() / (is_congested_ ? small_parts : 2));
+  if (!is_congested_) return in_blocks(limit_bytes() / 2);
+  // Each part costs a grant and an acknowledgement, so it should at least fill a packet.
+  return std::max(in_blocks(limit_bytes() / small_parts), blocks_in_a_packet_);
 }
 
 void CongestionWindow::note_moved(int blocks) {

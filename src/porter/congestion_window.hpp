@@ -47,6 +47,7 @@ class CongestionWindow {
   int in_blocks(double bytes) const;
 
   double block_bytes_;
+  int blocks_in_a_packet_;
   /// While congested.
   double least_bytes_;
   double clear_again_bytes_;

@@ -48,8 +48,8 @@ TEST(CongestionWindow, StaysSmallButOpenForAsLongAsLossesGoOn) {
   CongestionWindow window{sizes, large_packets};
   lose_steadily(window, 1000, 100 * blocks_in_a_packet);
   EXPECT_TRUE(window.is_congested());
-  EXPECT_LE(window.part(), blocks_in_a_packet);
-  EXPECT_GT(window.part(), 1);
+  EXPECT_EQ(window.part(), blocks_in_a_packet);
+  EXPECT_GE(window.blocks(), window.part());
 }
 
 TEST(CongestionWindow, IsClearAgainOnceLossesHaveLongStopped) {
