@@ -68,9 +68,9 @@ prove needless. Uncapped, the count of gateways that took the network for conges
 | | Clear | Congested |
 |---|---|---|
 | Begins | at the start, or when the window has regained 512 KiB | when losses exceed 0.5% by 72 KiB |
-| The window | grows from 128 KiB by 12% of what moves | restarts at 128 KiB, and is at least 96 |
+| The window | grows from 128 KiB by 12% of what moves | restarts at 128 KiB, and is at least 96; [less with small packets](#an-ordinary-ethernet) |
 | A loss | changes nothing | takes off half its size |
-| One grant | a whole burst | a third of the window |
+| One grant | a whole burst | a third of the window, but at least a packet |
 | Unacknowledged | as memory allows | one and a half windows |
 | A chain leaves | when it is long, or the pool is low | as soon as it fills a grant |
 
@@ -90,40 +90,82 @@ without a loss. A fixed small window is still 5 to 10% faster on the capped netw
 These changed nothing beyond the noise on 256 machines: blocks of 16 KiB, half the receive buffer, and a third more
 credit at the pool's expense. Acknowledging at once did not help a sender's window.
 
-**Fewer packets did not buy the time that we expected.** [docs/scaling.md](../docs/scaling.md) has the runs. The
-slowest machine is never idle, the job has a fifth of its core, and the others wait for it for the last fifth of the
-phase. Four times the memory gained 7%. Our guess is that a lone small packet, such as a request or a grant, costs the
-tunnel far more than one among many. Credit that is granted ahead, without a request, is the next design to try.
+## Why the floors on real machines are missed
+
+**Fewer packets did not buy the time that we expected.** The slowest machine is never idle, and the others wait for it. We guessed that
+lone requests and grants were its cost, and built a second design, in which a request brings credit for the other direction along,
+and the peer returns what it can't use at once (e6cdbdf, with `RELAY_X_OFFER=1`). It was removed.
+
+These are 256 machines, uncapped, with 4 million items a process. The time wanders with whichever machine is slowest, so the table also
+has the seconds of processor that the median machine spent, and its packets. Single runs, within half an hour.
+
+| Design | Seconds | Processor: all; the job's | Thousand packets |
+|---|---|---|---|
+| Before credit (3a3a0eb), five runs | 23.2 to 31.4 | 13.2 to 14.9; 4.2 to 4.7 | 52 to 55 |
+| **Request and grant** (d674cfa), three runs | 21.7 to 22.4 | 12.0 to 12.3; 3.6 to 3.7 | 40 |
+| ... written frame by frame, as the next four rows were | 23.1, 24.6 | 12.9; 3.9 | 45 |
+| Credit that is offered with a request | 22.7 | 12.5; 3.9 | 44.5 |
+| A smaller receive buffer, to get fewer acknowledgements | 22.6 | 12.7; 4.0 | 44 |
+| Larger pools within the node, at the gateway's expense | 23.2 | 13.1; 3.9 | 48 |
+| No bound on what a sender's kernel holds, which would break P9 | 21.8, 22.4 | 12.5, 12.7; 3.8 | 43 |
+| The prototype, in which the gateway sorts | 19.3 | 10.8; 3.1 | 43 |
+| The prototype, in which the sender sorts, for 256 nodes at once | 18.5 | 10.1; 2.3 | 43 |
+| Request and grant in 32 MiB | 17.2 | 8.9; 2.2 | 37 |
+| Raw TCP | 11.9, 12.7 | 5.8, 6.1; 0.5 | 41 |
+
+The guess was wrong: Relay sends no more packets than raw TCP does. It has three times the context switches and twice the
+interrupts, because the tunnel and 16 processes take turns on one core, and each turn starts with cold caches. What shortens the phase is
+longer turns, and so more memory. The prototype has no failure detector and no bound on its kernel's memory, and gives 5.7 MiB to
+its pools where Relay can give 5.0. It is the only design in 8 MiB that reaches about 1.3 times the old rate.
+
+Into a hot node, more credit (12.6 s) and no prompt acknowledgements (12.0 s) did not beat the same code without (10.5 and 11.9 s). That
+node is never idle either, and spends 1.7 s in the job and 4.7 s in the network, where raw TCP spends 0.2 and 3.3.
+
+On one machine at 256 x 16, offered credit took 12.0, 10.4 and 10.8 s against 11.6, 10.9 and 10.5. Larger pools within the node gained
+3 to 5% there in three rounds, which they lose on real machines. A fifth of that machine's time is the benchmark's own table, which
+is cold at each turn.
+
+## A grant is at least a packet
+
+The [mends to credit's waits](70-what-credit-waits-for.md) cost the capped network its floor. These are 256 machines with 1.5 million
+items a process, which the link could carry in 19.1 s.
+
+| Rule while congested | Seconds | Thousand packets a node |
+|---|---|---|
+| Before those mends (b9a677a) | 25.0 | |
+| Grants of 40 KiB, each acknowledged at once | 27.1, 28.0, 27.3, 26.2 | 50 to 54 |
+| ... not acknowledged at once | 24.1 | |
+| **Grants of at least a whole packet** (b9db835) | 23.0, 23.7; and later 23.3, 25.0, 26.7 | 37 |
 
 ## An ordinary Ethernet
 
-Nine two-core machines of 8 processes, with two hops. The rule was that of 42e2acf, or f63cd33 at an MTU of 9,000, and
-**these runs were not repeated with two states**. Except under the cap, the windows stayed above what memory allows.
-The figures are MB/s a node, before credit and then with it. Only the 9,000 rows have a delay and loss together.
+Nine two-core machines of 8 processes, with two hops, at b9db835. The figures are seconds for 3 million items a process, or 4 million at
+an MTU of 9,000: before credit, and then with it.
 
-| MTU | Network | The host's default is BBR | Cubic | With BBR kept |
-|---|---|---|---|---|
-| 1,500 | the least round trip, 1 to 2 ms | 100, 83; 95, 92 | 87, 88; 90, 85 | 88 |
-| 1,500 | 2 ms more | 85, 83; 93, 98 | 93, 107; 98, 109 | 66 |
-| 1,500 | 0.1% loss | 87, 88; 82, 83 | 101, 104; 91, 90 | 95 |
-| 1,500 | capped | 16.2; 14.8 | 16.6; 15.6 | 14.2 |
-| 9,000 | the least round trip | 167, 188; 158, 139 | 166, 182; 147, 157 | |
-| 9,000 | 2 ms more, and 0.1% loss | 146, 149; 133, 120 | 162, 160; 142, 151 | |
-
-So at this small shape, where frames were large already, credit costs up to a sixth. Swapping BBR for Reno is still right:
-keeping it lost in three cases of four here, by 12% on the capped 17 machines, and by 14 to 18% behind a shallow queue.
-It won under random loss.
-
-**A shallow queue is the weak case.** Eight namespaces of 4 processes shared 12 cores of a busy machine, behind ports of
-1 Gbit/s with queues of 128 KiB. These runs have the final rule, and 6 million items a process, in seconds.
-
-| MTU | Default | Before credit | With it |
+| MTU | Network | The host's default is BBR | Cubic |
 |---|---|---|---|
-| 1,500 | BBR | 3.5, 3.4 | 3.9, 4.5 |
-| 1,500 | cubic | 3.5, 3.5 | 4.0, 4.5 |
-| 9,000 | BBR | 3.8, 3.2 | 4.2, 3.4 |
-| 9,000 | cubic | 3.4, 4.1 | 5.6, 5.2 |
+| 1,500 | the least round trip, 1 to 2 ms | 4.94, 4.45; 4.77, 5.04 | 4.52, 4.57; 4.98, 4.82 |
+| 1,500 | 2 ms more, and 0.1% loss | 7.55, 7.89; 7.69, 8.08 | 5.52, 5.50; 5.92, 5.91 |
+| 9,000 | the least round trip | 3.94, 3.69; 3.96, 3.74 | 3.31, 3.28; 3.51, 3.38 |
+| 9,000 | 2 ms more, and 0.1% loss | 4.56, 4.63; 4.39, 4.61 | 3.80, 4.11; 4.25, 3.91 |
 
-Fewer packets are lost with credit, and yet it is slower. A fixed window of 48 KiB lost almost none, and took 3.3 and
-3.9 s beside the old code's 3.4 and 3.7. So the least window, 96 KiB, is probably too large for such a queue. It was set
-for packets of 60,000 bytes, and should perhaps follow the packet size. That was not tried.
+So at this small shape, where frames were large already, credit is from 5% faster to 13% slower. With an earlier rule (42e2acf) it cost up to a sixth.
+Swapping BBR for Reno was tried again then: keeping BBR lost in three cases of four at an MTU of 1,500, by 12% on the capped 17 machines, and by
+14 to 18% behind a shallow queue. It won under random loss.
+
+**A shallow queue was the weak case.** Namespaces on one quiet machine had ports of 1 Gbit/s with queues of 128 KiB. The host's default was
+BBR, which Relay swaps for Reno; cubic and a delay could not be had there. These are MB/s of payload a node, of a possible 112 to 116,
+after [the mends to credit's own waits](70-what-credit-waits-for.md).
+
+| The congested window | 8 x 4, MTU 1,500 | 8 x 4, MTU 9,000 | 16 x 16 on two hops, MTU 1,500 |
+|---|---|---|---|
+| Before credit | 101, 101 | 109, 103 | 97, 92 |
+| At least 96 KiB a gateway | 85, 87 | 95 | 85 |
+| At least 32 KiB | | | 92 |
+| At least 256 KiB | 94 | | |
+| None | 99 | 101 | 82 |
+| At least 640 KiB a node (d674cfa) | 87, 76 | 80, 80 | 93, 89 |
+| **The same, but none where TCP can do it alone** | 100, 101 | 102, 102 | unchanged |
+
+The queue is the node's, so the least window is a share of it, but never under 32 KiB or 1.6 packets. And the window is needed only
+because TCP can't go below two packets a connection. Where those of all a node's connections fit 640 KiB, TCP finds the rate better.

@@ -25,8 +25,10 @@ a last, lone packet. Over loopback that packet holds up to 8 blocks, so a few li
 | 256 x 1 | 571 | 407 | | **480** |
 | 256 x 16 | | 551 | | 536 |
 
-Not counting would give up the bound. Acknowledging costs no packet, or hardly one: the kernel's timer would have sent it anyway.
-**Jobs of one process a node are still up to a sixth slower than before credit**, where the processor is the limit.
+Not counting would give up the bound. On 256 real machines, where a gateway sends a burst every 100 ms and has no need of it,
+acknowledging every burst cost 2,000 packets in 45,000. So the sender asks for it, and only if its last write was under 40 ms ago.
+With nearly that rule 32 x 1 ran at 1,524 to 1,700; its final form was not timed there.
+**Jobs of one process a node are still a tenth to a quarter slower than before credit**, where the processor is the limit.
 
 ## Grants waited behind the granter's own items
 
@@ -41,15 +43,19 @@ direction waited behind it. The other end then built up a backlog of its own, be
 | All credit standing, so that nobody asks | 85 | 100 | 87 |
 | At most 64 KiB unacknowledged on a link (e6cdbdf) | 103 | 108 | 94 |
 | At most 16 KiB unsent in a socket, and frames of 32 KiB that are made only as it takes them (a3e7ff4) | 96 | 105 | 92 |
-| **... and bursts of at most 96 KiB** | **97** | **105** | 95 |
-| ... and TCP's window clamped to 64 KiB instead | 93 | | 94 |
+| ... and bursts of at most 96 KiB | 97 | | |
+| ... or instead TCP's window clamped to 64 KiB | 93 | | 94 |
+| The short queue and bursts, with plain writes of 48 KiB (d674cfa) | 96, 95 | 98, 95 | |
+| **... and [no congestion window where TCP can do it alone](61-how-much-to-grant.md#an-ordinary-ethernet)** | **103, 103** | **108, 109** | |
+| ... with writes of 32 KiB, which cost 8 to 18% over loopback | 107, 104 | 110, 110 | |
 
 A limit on what is unacknowledged is best here. But it is a fixed window, which would starve a long or a fast path, and nothing
 wakes a sender when an acknowledgement comes. A limit on what is unsent leaves the window to TCP, and the kernel does the waking.
 
-Each refill is a wake-up. With 128 processes a core, at 256 x 16, the short queue cost 4 to 11% in three rounds. So only a process
-with a core of its own keeps its queue short and its bursts small. Over loopback, 8 x 4 then ran at 1,529 and 1,553, against 1,665 and
-1,546 without, and 1,457 and 1,493 before credit.
+Each refill is a wake-up. With 128 processes a core, at 256 x 16, the short queue cost up to 14% in three rounds. So only a process
+with a core of its own keeps its queue short and its bursts small. One that shares a core writes a whole burst in one call. Writing it
+frame by frame, with `MSG_MORE`, took 43,600 packets for 39,500 on 256 real machines, and 5% more of the processor: each acknowledgement
+that comes between two writes pushes a part-filled packet out.
 
 A second connection for credit, as in the prototype, would avoid the wait altogether. It doubles the connections, and credit could no
 longer ride with items. It was not built.
@@ -63,7 +69,7 @@ code had 115. Both cost rate where the processor is the limit, and a process on 
 
 ## Wrong guesses
 
-- *It is the losses.* It was as slow with hardly any, and switching the congestion window off changed nothing.
+- *It is the losses.* It was as slow with hardly any. The congestion window did harm too, but that showed only once the queue was short.
 - *Acknowledging at once does not help a sender*, as [an earlier entry](61-how-much-to-grant.md) had found. That was on machines where a
   gateway sends five bursts a second. With a core it sends thousands.
 - *The scheduler.* Running the processes as `SCHED_BATCH` or `SCHED_IDLE`, or with slices of 30 to 50 ms, changed nothing.
