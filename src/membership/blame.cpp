@@ -3,93 +3,110 @@
 #include <algorithm>
 #include <array>
 #include <map>
-#include <optional>
-#include <set>
-#include <utility>
 
 namespace relay {
 namespace {
 
-/// For each node that has a dead link, the other ends.
-using DeadLinks = std::map<int, std::set<int>>;
-/// The less, the better a quorum can spare them.
-using Cost = std::pair<int, Rank>;
+/// For each agent that has a dead link, the other ends.
+using DeadLinks = std::map<int, AgentSet>;
 
-/// A quorum counts survivors, and the lowest of them breaks a tie.
-Cost cost_of(const RankSet& ranks, const RankSet& lost) {
-  const std::vector<Rank> survivors = (ranks - lost).ranks();
-  return {static_cast<int>(survivors.size()), survivors.empty() ? 0 : -survivors.front()};
+/// The less, the better a quorum can spare them. The lowest agent breaks a tie.
+std::pair<int, int> cost_of(const AgentSet& agents, const Electorate& electorate) {
+  return {electorate.votes_of(agents), agents.empty() ? 0 : -agents.ranks().front()};
 }
 
-/// The smaller side of each group of linked nodes. Nothing, if a group does not fall into two.
-std::optional<RankSet> smaller_sides(const DeadLinks& links, const RankSet& lost,
-                                     const Shape& shape) {
-  RankSet blamed;
-  std::map<int, int> side_of;
+/// The smaller side of each group of linked agents. Nothing, if a group does not fall into two.
+std::optional<AgentSet> smaller_sides(const DeadLinks& links, const Electorate& electorate) {
+  AgentSet blamed;
+  AgentSet seen;
   for (const auto& [first, its_ends] : links) {
-    if (!side_of.emplace(first, 0).second) continue;
-    std::array<RankSet, 2> sides;
+    if (!seen.insert(first)) continue;
+    std::array<AgentSet, 2> sides;
+    sides[0].insert(first);
     for (std::vector<int> to_visit{first}; !to_visit.empty();) {
-      const int node = to_visit.back();
+      const int agent = to_visit.back();
       to_visit.pop_back();
-      const int side = side_of.at(node);
-      sides[side].merge(whole_node(shape, node));
-      for (const int end : links.at(node)) {
-        if (side_of.emplace(end, 1 - side).second) to_visit.push_back(end);
-        if (side_of.at(end) == side) return std::nullopt;
+      const bool side = sides[1].contains(agent);
+      for (const int end : links.at(agent).ranks()) {
+        if (sides[side].contains(end)) return std::nullopt;
+        sides[!side].insert(end);
+        if (seen.insert(end)) to_visit.push_back(end);
       }
     }
-    blamed.merge(cost_of(sides[0], lost) < cost_of(sides[1], lost) ? sides[0] : sides[1]);
+    blamed.merge(sides[cost_of(sides[1], electorate) < cost_of(sides[0], electorate)]);
   }
   return blamed;
 }
 
-/// The node with the most dead links, the cheapest among equals, until no link is left.
-RankSet worst_nodes(DeadLinks links, const RankSet& lost, const Shape& shape) {
-  std::map<int, Cost> costs;
-  for (const auto& [node, ends] : links) costs[node] = cost_of(whole_node(shape, node), lost);
-  const auto merit = [&](const auto& entry) {
-    return std::pair{-std::ssize(entry.second), costs.at(entry.first)};
-  };
-  RankSet blamed;
-  while (!links.empty()) {
-    const auto worst = links.extract(std::ranges::min_element(links, {}, merit));
-    blamed.merge(whole_node(shape, worst.key()));
-    for (const int end : worst.mapped()) {
-      links.at(end).erase(worst.key());
-      if (links.at(end).empty()) links.erase(end);
+/// The agent with the most dead links, the highest among equals, until no link is left.
+AgentSet worst_agents(const DeadLinks& links) {
+  AgentSet blamed;
+  while (true) {
+    std::pair worst{0, 0};
+    for (const auto& [agent, ends] : links) {
+      if (!blamed.contains(agent)) worst = std::max(worst, {(ends - blamed).count(), agent});
     }
+    if (worst.first == 0) return blamed;
+    blamed.insert(worst.second);
   }
-  return blamed;
 }
 
-/// Whether a node that is spared has as many accusers as are kept. It may then have others.
-bool may_leave_dead_links(const RankSet& blamed, const std::vector<Complaint>& complaints,
-                          const Shape& shape) {
-  std::map<int, int> accusers_of;
-  return std::ranges::any_of(complaints, [&](const Complaint& complaint) {
-    return ++accusers_of[complaint.accused] >= enough_accusers &&
-           !blamed.includes(whole_node(shape, complaint.accused));
-  });
+AgentSet cover(const DeadLinks& links, const Electorate& electorate) {
+  const AgentSet worst = worst_agents(links);
+  const std::optional<AgentSet> smaller = smaller_sides(links, electorate);
+  return smaller && cost_of(*smaller, electorate) <= cost_of(worst, electorate) ? *smaller : worst;
 }
 
 }  // namespace
 
-RankSet blame_for(const std::vector<Complaint>& complaints, const RankSet& lost,
-                  const Shape& shape) {
-  DeadLinks links;
-  for (const auto& [accuser, accused] : complaints) {
-    links[accuser].insert(accused);
-    links[accused].insert(accuser);
+AgentSet name_agents(std::span<const Report> reports, const Electorate& electorate, int self,
+                     AgentSet named) {
+  AgentSet accused;
+  AgentSet vouched;
+  vouched.insert(self);
+  for (int agent = 0; agent < electorate.size(); ++agent) {
+    const Report& report = reports[agent];
+    named.merge(report.gone | report.given_up);
+    if (report.has_left) named.insert(agent);
   }
-  // A few bad nodes are no split, even if their links happen to fall into two sides.
-  const RankSet worst = worst_nodes(links, lost, shape);
-  const std::optional<RankSet> smaller = smaller_sides(links, lost, shape);
-  if (!smaller) return worst;
-  // But so few accusers are kept that a whole split looks like the fault of three on each side.
-  const bool is_split = (*smaller - lost).count() <= (worst - lost).count() ||
-                        may_leave_dead_links(worst, complaints, shape);
-  return is_split ? *smaller : worst;
+  for (const int agent : (electorate.everyone() - named - reports[self].unreachable).ranks()) {
+    accused.merge(reports[agent].unreachable);
+    vouched.merge(reports[agent].vouched);
+  }
+  named.merge(accused - vouched);
+
+  DeadLinks links;
+  for (const int agent : (electorate.everyone() - named).ranks()) {
+    for (const int end : (reports[agent].unreachable - named).ranks()) {
+      links[agent].insert(end);
+      links[end].insert(agent);
+    }
+  }
+  return named | cover(links, electorate);
+}
+
+Assessment assess(std::span<const Report> reports, const Electorate& electorate, AgentSet named) {
+  std::optional<Cause> cause;
+  std::optional<EpochByConveyor> possible;
+  EpochByConveyor done;
+  RankSet lost = electorate.ranks_of(named);
+  for (const Report& report : reports) {
+    lost.merge(report.exited | report.expelled);
+    raise_to(done, report.done);
+    if (report.cause && (!cause || *report.cause < *cause)) cause = report.cause;
+    if (!report.is_final()) continue;
+    if (!possible) possible = report.possible;
+    lower_to(*possible, report.possible);
+  }
+  // One that leaves lets go of its links too, and only that is cause for alarm.
+  if (!lost.empty() && cause.value().reason > Reason::lost) cause = leaving_cause();
+  return {{{cause.value(), lost}, std::move(named), std::move(done)}, possible.value()};
+}
+
+Verdict verdict_for(Rank rank, const Ruling& ruling) {
+  const Verdict& verdict = ruling.verdict;
+  if (!verdict.lost.contains(rank) || verdict.cause.reason != Reason::lost) return verdict;
+  return {{Reason::excluded, "the others have gone on without this process"}, verdict.lost};
 }
 
 }  // namespace relay

@@ -1,18 +1,29 @@
-// Chooses which ends of the dead links to name, when both ends of each are present.
-//
-// That is so for a single dead link, but also for a split that has healed or is open one way. Its
-// complaints all run between two sides, and naming the smaller costs the larger nothing. So the
-// choice never takes a quorum from those that could reach each other all along.
+// Who is lost, and how the epochs ended: pure functions of the agents' reports.
 #pragma once
 
-#include <vector>
+#include <span>
 
-#include "membership/view.hpp"
+#include "membership/electorate.hpp"
+#include "membership/messages.hpp"
 
 namespace relay {
 
-/// Whole nodes, with an end of every complaint among them, and with few that are not lost already.
-RankSet blame_for(const std::vector<Complaint>& complaints, const RankSet& lost,
-                  const Shape& shape);
+/// `reports` are by agent, and those that `self` has not heard from are empty. It names, besides
+/// those that are `named` already:
+///
+/// 1. agents that have gone, or that passed the pause limit;
+/// 2. agents that are unreachable for this side, and that nobody on it vouches for;
+/// 3. one end of each dead link that is left, and as few nodes as it can find.
+AgentSet name_agents(std::span<const Report> reports, const Electorate& electorate, int self,
+                     AgentSet named);
+
+struct Assessment {
+  Ruling ruling;
+  /// No epoch above these can be done anywhere.
+  EpochByConveyor possible;
+};
+
+/// At least one report must have a cause.
+Assessment assess(std::span<const Report> reports, const Electorate& electorate, AgentSet named);
 
 }  // namespace relay

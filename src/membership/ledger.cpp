@@ -31,12 +31,30 @@ bool lower_to(EpochByConveyor& epochs, const EpochByConveyor& ceiling) {
   return has_changed;
 }
 
+LedgerMemory::Reading LedgerMemory::read() {
+  Reading reading;
+  for (const Row& row : rows()) {
+    reading.done.push_back(row.done);
+    reading.possible.push_back(std::max<Epoch>(reading.done.back(), row.voted));
+  }
+  while (!reading.possible.empty() && reading.possible.back() == 0) reading.possible.pop_back();
+  reading.done.resize(reading.possible.size());
+  return reading;
+}
+
+void LedgerMemory::reset() {
+  for (Row& row : rows()) row.voted = row.done = 0;
+  header().is_halted = false;
+}
+
 ConveyorId Ledger::add_conveyor() {
   const std::scoped_lock lock{mutex_};
+  const auto conveyor = static_cast<ConveyorId>(awaited_.size());
+  // A shortage of memory must show now, and not at a vote.
+  if (!is_halted()) memory_.row(conveyor);
   awaited_.push_back(0);
-  voted_.push_back(0);
-  if (done_.size() < voted_.size()) done_.push_back(0);
-  return static_cast<ConveyorId>(voted_.size() - 1);
+  if (done_.size() < awaited_.size()) done_.push_back(0);
+  return conveyor;
 }
 
 void Ledger::await(ConveyorId conveyor, Epoch epoch) {
@@ -47,18 +65,18 @@ void Ledger::await(ConveyorId conveyor, Epoch epoch) {
 
 bool Ledger::vote(ConveyorId conveyor, Epoch epoch) {
   const std::scoped_lock lock{mutex_};
-  if (is_halted()) return false;
-  voted_[conveyor] = epoch;
-  return true;
+  if (!is_halted()) memory_.row(conveyor).voted = epoch;
+  return !is_halted();
 }
 
 void Ledger::withdraw_vote(ConveyorId conveyor) {
   const std::scoped_lock lock{mutex_};
-  voted_[conveyor] = 0;
+  if (!is_halted()) memory_.row(conveyor).voted = 0;
 }
 
 bool Ledger::finish(ConveyorId conveyor, Epoch epoch) {
   const std::scoped_lock lock{mutex_};
+  if (!is_halted()) memory_.row(conveyor).done = epoch;
   if (is_halted()) return false;
   done_[conveyor] = std::max(done_[conveyor], epoch);
   return true;
@@ -72,8 +90,7 @@ void Ledger::raise_alarm(Cause cause) {
 Status Ledger::status(ConveyorId conveyor, Epoch epoch) const {
   const std::scoped_lock lock{mutex_};
   if (epoch <= done_[conveyor]) return Status::done;
-  if (verdict_ && epoch > epoch_of(ruled_possible_, conveyor)) return Status::failed;
-  return Status::working;
+  return verdict_ ? Status::failed : Status::working;
 }
 
 std::optional<Verdict> Ledger::verdict() const {
@@ -86,49 +103,27 @@ std::optional<Cause> Ledger::take_cause() {
   return std::exchange(cause_, std::nullopt);
 }
 
-void Ledger::halt() {
+void Ledger::note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all) {
   const std::scoped_lock lock{mutex_};
-  is_halted_ = true;
-  has_news_ = true;
-}
-
-EpochByConveyor Ledger::done() const {
-  const std::scoped_lock lock{mutex_};
-  return done_;
-}
-
-EpochByConveyor Ledger::possible() const {
-  const std::scoped_lock lock{mutex_};
-  EpochByConveyor possible = done_;
-  raise_to(possible, voted_);
-  return possible;
-}
-
-void Ledger::learn_done(const EpochByConveyor& done) {
-  const std::scoped_lock lock{mutex_};
+  if (verdict_) return;
   if (raise_to(done_, done)) has_news_ = true;
-}
-
-void Ledger::note_leaver(const EpochByConveyor& done) {
-  learn_done(done);
-  const std::scoped_lock lock{mutex_};
-  if (!done_by_all_leavers_) done_by_all_leavers_ = done;
-  lower_to(*done_by_all_leavers_, done);
+  done_by_all_leavers_ = done_by_all;
   for (ConveyorId conveyor = 0; conveyor < awaited_.size(); ++conveyor) {
     check_against_leavers(conveyor);
   }
 }
 
-void Ledger::rule(const Verdict& verdict, const EpochByConveyor& possible) {
+void Ledger::rule(const Verdict& verdict, const EpochByConveyor& done) {
   const std::scoped_lock lock{mutex_};
-  if (!verdict_) verdict_ = verdict;
-  ruled_possible_ = possible;
+  if (verdict_) return;
+  verdict_ = verdict;
+  raise_to(done_, done);
+  is_halted_ = true;
 }
 
 void Ledger::record_cause(Cause cause) {
   if (!cause_ || cause < *cause_) cause_ = std::move(cause);
   is_halted_ = true;
-  has_news_ = true;
   on_cause_();
 }
 

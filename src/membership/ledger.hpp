@@ -1,9 +1,10 @@
 // One process's record of how far each conveyor's epochs have got. It is the only place where the
-// endgame, on the application's thread, meets membership, on the control thread.
+// endgame meets membership. Part of it lies in memory that the node's agent shares, so that the
+// agent can halt and read it even while the process is stopped, or after it has died.
 //
 // P6 rests on one rule: an epoch is done only after every process has voted for it, and a halted
-// ledger takes no more votes and accepts no more `done` from the endgame. So what a ledger says
-// when it halts stays true: `done` is a floor, and `possible` is a ceiling, for the whole job.
+// ledger takes no more votes and accepts no more `done` from the endgame. So what the agent reads
+// as it halts one stays true: `done` is a floor, and `possible` is a ceiling, for the whole job.
 #pragma once
 
 #include <atomic>
@@ -11,9 +12,11 @@
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "membership/verdict.hpp"
+#include "os/clock.hpp"
 
 namespace relay {
 
@@ -28,10 +31,55 @@ using EpochByConveyor = std::vector<Epoch>;
 bool raise_to(EpochByConveyor& epochs, const EpochByConveyor& floor);
 bool lower_to(EpochByConveyor& epochs, const EpochByConveyor& ceiling);
 
+/// What the application's thread is up to.
+struct Attendance {
+  /// When it last called advance(), or until when it is waiting in Relay.
+  std::atomic<Time> last_call{};
+};
+
+/// What a process shares with its agent, through all generations. There is no lock, which a stopped
+/// process would keep. Each side writes before it reads, and all of it is sequentially consistent:
+/// the process writes a row and then reads the flag; the agent sets the flag and then reads rows.
+class LedgerMemory {
+ public:
+  struct Header {
+    std::atomic<bool> is_halted = false;
+    Attendance attendance;
+  };
+  struct Row {
+    std::atomic<Epoch> voted = 0;
+    std::atomic<Epoch> done = 0;
+  };
+  struct Reading {
+    EpochByConveyor done;
+    EpochByConveyor possible;
+  };
+
+  virtual ~LedgerMemory() = default;
+
+  virtual Header& header() = 0;
+  /// For the process: a conveyor's row, which is added if need be.
+  virtual Row& row(ConveyorId conveyor) = 0;
+
+  // For the agent.
+
+  /// The reading is final if the ledger was halted first, or if the process has gone.
+  Reading read();
+  /// For a new generation, while the process waits for it.
+  void reset();
+
+ private:
+  /// All that the process has added by now.
+  virtual std::span<Row> rows() = 0;
+};
+
 class Ledger {
  public:
-  /// `on_cause` is called, from either thread, when there is a new cause for membership to take.
-  explicit Ledger(std::function<void()> on_cause = [] {}) : on_cause_(std::move(on_cause)) {}
+  /// `memory` must outlive it. `on_cause` is called, from either thread, when there
+  /// is a new cause to take to the agent.
+  explicit Ledger(
+      LedgerMemory& memory, std::function<void()> on_cause = [] {})
+      : memory_(memory), shared_halt_(memory.header().is_halted), on_cause_(std::move(on_cause)) {}
 
   // For conveyors.
 
@@ -47,42 +95,39 @@ class Ledger {
   /// Halts, and has the whole job fail.
   void raise_alarm(Cause cause);
 
-  bool is_halted() const { return is_halted_.load(); }
+  bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
   /// Until this is true, status() can tell nothing that the endgame does not know.
-  bool has_news() const { return has_news_.load(); }
+  bool has_news() const { return has_news_.load() || is_halted(); }
   Status status(ConveyorId conveyor, Epoch epoch) const;
   std::optional<Verdict> verdict() const;
 
-  // For membership.
+  // For the thread that speaks with the agent.
 
   std::optional<Cause> take_cause();
-  void halt();
-  EpochByConveyor done() const;
-  EpochByConveyor possible() const;
-  void learn_done(const EpochByConveyor& done);
-  /// A process has left, knowing this much to be done. Any later epoch raises the alarm.
-  void note_leaver(const EpochByConveyor& done);
-  /// From now on, epochs above `possible` have failed.
-  void rule(const Verdict& verdict, const EpochByConveyor& possible);
+  /// Processes have left. All knew `done_by_all` to be done, so any later epoch raises the alarm.
+  void note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all);
+  /// Halts. Epochs that are not `done` have failed. Only the first ruling counts.
+  void rule(const Verdict& verdict, const EpochByConveyor& done);
 
  private:
   /// These need the lock.
   void record_cause(Cause cause);
   void check_against_leavers(ConveyorId conveyor);
 
+  LedgerMemory& memory_;
+  const std::atomic<bool>& shared_halt_;
   std::function<void()> on_cause_;
   // Sequentially consistent, as the doorbell that follows a change of either requires.
+  /// Unlike the shared flag, this stays set when the memory goes on to the next generation.
   std::atomic<bool> is_halted_ = false;
   std::atomic<bool> has_news_ = false;
 
   mutable std::mutex mutex_;
   EpochByConveyor awaited_;
-  EpochByConveyor voted_;
   EpochByConveyor done_;
   std::optional<EpochByConveyor> done_by_all_leavers_;
   std::optional<Cause> cause_;
   std::optional<Verdict> verdict_;
-  EpochByConveyor ruled_possible_;
 };
 
 }  // namespace relay

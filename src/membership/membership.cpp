@@ -1,279 +1,347 @@
 #include "membership/membership.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace relay {
 namespace {
 
-/// Nobody waits for an accused node, but whether it is present decides who is named. If it is
-/// paused, the word of its kernel needs this long to reach everyone.
-constexpr Duration time_to_vouch = 150ms;
-/// Nor does anybody wait for a refuser. If it is alive, it may hear that from the last to answer.
-constexpr Duration time_to_object = 200ms;
-/// The links of one cut time out up to a round of keepalive apart.
-constexpr Duration time_for_all_complaints = 1s;
+/// After this, agents that answer but have not reported are taken to be paused.
+constexpr Duration time_to_report = 600ms;
+/// How long to wait for a decision, if those that have reported are a quorum, and if they are not.
+constexpr Duration time_to_decide = 3s;
+constexpr Duration time_for_stragglers = 200ms;
+/// A report goes to everyone, so changes are gathered for this long.
+constexpr Duration report_interval = 50ms;
 
-const Cause exit_cause{Reason::lost, "exited without leaving the job"};
-const Cause refusal_cause{Reason::broken_link, "a connection between two processes was refused"};
-const Cause silence_cause{Reason::lost, "did not answer the network for the timeout"};
-const Cause exclusion_cause{Reason::excluded, "the others have gone on without this process"};
+bool exceeds(const EpochByConveyor& epochs, EpochByConveyor floor) {
+  return raise_to(floor, epochs);
+}
 
 }  // namespace
 
-Membership::Membership(const Roster& roster, const Shape& shape, Rank self, Ledger& ledger)
+Membership::Membership(const Roster& roster, const Electorate& electorate, Mesh& mesh)
     : roster_(roster),
-      shape_(shape),
-      self_(self),
-      ledger_(ledger),
-      tempo_(shape),
-      witness_(shape, self) {
-  if (roster.mixes_veterans_and_newcomers()) note(gossip_.entered.insert(self));
-}
-
-void Membership::note_refusal(Rank rank, Refusal refusal, bool is_call_needed, Time now) {
-  // No firewall can forge a newcomer's word, so it is always a loss. It is no exit by itself, since
-  // the address may have gone to another host. But a replacement can take the port just after a
-  // crash, and to give up on the rank then would keep its exit from lowering the quorum.
-  const bool is_replaced = refusal == Refusal::by_newcomer;
-  if (is_replaced && !witness_.may_prove_an_exit(rank, gossip_.view)) {
-    if (witness_.waits_for_close_of(rank, now)) return;
-    return give_up_on(rank, "has given way to a new process at its address", now);
+      mesh_(mesh),
+      electorate_(electorate),
+      self_(electorate_.number_of(mesh.self().id).value()),
+      reports_(electorate_.size()),
+      heard_at_(electorate_.size()),
+      staying_(electorate.everyone()),
+      judging_(self_),
+      regrouping_(self_) {
+  static constexpr PeerStatus own_status{.answered_at = never, .is_connected = true};
+  for (int agent = 0; agent < electorate_.size(); ++agent) {
+    statuses_.push_back(agent == self_ ? &own_status : &mesh.status_of(electorate_.id_of(agent)));
   }
-  // An exit must not count before the list that may name it.
-  if (is_surely_absent(rank) || hearsay_) return;
-  if (witness_.can_confirm_exit_of(rank)) {
-    const bool may_be_lost = witness_.may_be_lost(std::min(alarmed_at_, now));
-    return may_be_lost ? give_up_on(rank, exit_cause.detail, now) : witness_exit(rank, now);
+}
+
+void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
+  if (const auto* const report = std::get_if<Report>(&message)) {
+    if (is_well_formed(*report) && !report->has_left) merge(from, *report, now);
+  } else if (const auto* const farewell = std::get_if<Farewell>(&message)) {
+    const auto is_sound = [&](const auto& vote) {
+      return !vote.value || is_well_formed(*vote.value);
+    };
+    if (!is_well_formed(farewell->report) || !is_sound(farewell->on_ruling) ||
+        !is_sound(farewell->on_succession)) {
+      return;
+    }
+    merge(from, farewell->report, now);
+    judging_.hear_last(from, farewell->on_ruling, now);
+    regrouping_.hear_last(from, farewell->on_succession, now);
   }
-  // A lone refusal counts as silence, so that a firewall's cut gets the same timeout as any other.
-  View& view = gossip_.view;
-  const bool are_processes_dying = !view.condemned().empty();
-  // Nobody has an old watch on a newcomer, so nothing else would show that it died at its start.
-  const bool never_started = !is_alarmed() && is_call_needed && !witness_.has_watched(rank) &&
-                             roster_.previous_ranks[rank] == Roster::newcomer;
-  if (!is_replaced && !are_processes_dying && !never_started) return;
-  alarm(refusal_cause, now);
-  note_view(view.refused.insert(rank), now);
+  hear_about(judging_, from, message, now);
+  hear_about(regrouping_, from, message, now);
 }
 
-void Membership::witness_exit(Rank rank, Time now) {
-  if (leavers_.contains(rank) || gossip_.view.exited.contains(rank)) return;
-  // It may have helped the other side to regroup first, so its exit must not shrink the quorum.
-  if (is_lost(rank)) return;
-  alarm(exit_cause, now);
-  note_view(gossip_.view.exited.insert(rank), now);
-}
-
-void Membership::give_up_on(Rank rank, const std::string& why, Time now) {
-  if (is_surely_absent(rank)) return;
-  alarm({Reason::lost, why}, now);
-  note_view(gossip_.view.gone.insert(rank), now);
-}
-
-void Membership::complain_of(int node, Time now) {
-  if (has_enough_accusers(gossip_.view, shape_, node) || remaining_on(node).empty()) return;
-  alarm(silence_cause, now);
-  note_view(gossip_.view.add(Complaint{shape_.node_of(self_), node}), now);
-}
-
-void Membership::sight_firewall(Time now) {
-  if (!is_excluded()) note_view(gossip_.view.add_sighting(), now);
-}
-
-void Membership::attest(Rank rank) {
-  note(gossip_.roll_call.present.insert(rank));
-}
-
-void Membership::resign(const Cause& cause, Time now) {
-  alarm(cause, now);
-  note_view(gossip_.view.lost.insert(self_), now);
-  if (!gossip_.verdict) gossip_.verdict = {cause, gossip_.view.lost};
-}
-
-void Membership::tick(Time now) {
-  if (const auto cause = ledger_.take_cause()) alarm(*cause, now);
-  if (!is_alarmed() || successor_) return;
-  note_running(now);
-  if (hearsay_) {
-    // The next tick answers the roll call, once the last words of the lost have been heard.
-    if (is_excluded() || now >= hearsay_->due_at()) take_favourite(now);
-    return;
+template <typename Value>
+void Membership::hear_about(Paxos<Value>& paxos, int from, const PeerMessage::Body& message,
+                            Time now) {
+  if (const auto* const proposal = std::get_if<Proposal<Value>>(&message)) {
+    if (paxos.decision()) return send(from, *paxos.decision(), now);
+    if (proposal->value && !is_well_formed(*proposal->value)) return;
+    paxos.hear(*proposal, now);
+    send(from, paxos.vote(), now);
+  } else if (const auto* const vote = std::get_if<Vote<Value>>(&message)) {
+    if (!vote->value || is_well_formed(*vote->value)) paxos.hear(from, *vote, now);
+  } else if (const auto* const decision = std::get_if<Value>(&message)) {
+    if (is_well_formed(*decision)) paxos.learn(*decision);
   }
+}
 
-  note(raise_to(gossip_.done, ledger_.done()));
-  if (!is_excluded()) {
-    const bool has_new_leavers = gossip_.view.exited.merge(leavers_);
-    // One that leaves lets go of its links too, and that may be noticed first.
-    if (has_new_leavers && gossip_.cause.reason > Reason::lost) alarm(leaving_cause(), now);
-    note_view(has_new_leavers, now);
-    note_view(witness_.testify(gossip_.view, is_an_epoch_done(), alarmed_at_), now);
-    answer_roll_call();
-    judge(now);
+void Membership::merge(int from, const Report& report, Time now) {
+  Report& known = reports_[from];
+  if (report.version <= known.version) return;
+  const RankSet ranks = report.exited | report.expelled;
+  const bool is_evidence = lost_.merge(ranks | electorate_.ranks_of(report.gone | report.given_up));
+  if (is_evidence || report.unreachable != known.unreachable) evidence_at_ = now;
+  if (report.is_final() && reported_.insert(from)) reported_at_ = now;
+  if (report.has_left) left_.insert(from);
+  if (!alarm_) alarm_ = report.cause;
+  accused_.merge(report.unreachable);
+  known = report;
+  heard_at_[from] = now;
+  assessment_.reset();
+}
+
+bool Membership::is_well_formed(const Report& report) const {
+  const auto are_agents = [&](const auto&... sets) {
+    return (sets.fits(electorate_.size()) && ...);
+  };
+  return report.exited.fits(roster_.size()) && report.expelled.fits(roster_.size()) &&
+         are_agents(report.gone, report.given_up, report.unreachable, report.vouched);
+}
+
+bool Membership::is_well_formed(const Ruling& ruling) const {
+  return ruling.verdict.lost.fits(roster_.size()) && ruling.named.fits(electorate_.size());
+}
+
+void Membership::repeat_to(int agent, Time now) {
+  const auto repeat = [&](const auto& paxos) {
+    if (paxos.decision()) return send(agent, *paxos.decision(), now);
+    if (paxos.proposal()) send(agent, *paxos.proposal(), now);
+    if (paxos.vote().promised.round > 0) send(agent, paxos.vote(), now);
+  };
+  if (reports_[self_].version > 0) send(agent, reports_[self_], now);
+  repeat(judging_);
+  repeat(regrouping_);
+}
+
+void Membership::send(int agent, PeerMessage::Body message, Time now) {
+  const PeerMessage whole{roster_.id, roster_.generation, std::move(message)};
+  mesh_.send(electorate_.id_of(agent), wire::encode(whole), now);
+}
+
+void Membership::broadcast(PeerMessage::Body message, Time now) {
+  const wire::Bytes bytes =
+      wire::encode(PeerMessage{roster_.id, roster_.generation, std::move(message)});
+  for (int agent = 0; agent < electorate_.size(); ++agent) {
+    mesh_.send(electorate_.id_of(agent), bytes, now);
   }
-  update_ledger();
-  consider_regroup(now);
-  next_tick_ = deadline(now);
 }
 
-Time Membership::deadline(Time now) const {
-  if (hearsay_) return std::min(hearsay_->due_at(), now + search_step);
-  if (!is_alarmed() || is_excluded() || successor_) return never;
-  if (!gossip_.roll_call.answered.contains(self_)) return now;
-  Time deadline = regroup_terms_ && now < replacements_due_ ? replacements_due_ : never;
-  if (!has_settled(now)) return std::min(deadline, view_changed_at_ + settling_time);
-  if (!covers_everyone(gossip_.roll_call.present | written_off_) ||
-      gossip_.view.rests_on_refusals() || now < search_start() + 20 * tempo_.stretch(search_step)) {
-    deadline = std::min(deadline, now + search_step);
+bool Membership::complain_of(int agent, Time now) {
+  if (!timed_out_.insert(agent)) return false;
+  evidence_at_ = now;
+  return true;
+}
+
+std::optional<Cause> Membership::look_for_trouble(Time now) {
+  std::optional<Cause> cause;
+  for (int agent = 0; agent < electorate_.size(); ++agent) {
+    const PeerStatus& status = status_of(agent);
+    if (status.is_unreachable && complain_of(agent, now)) {
+      cause = {Reason::lost, "did not answer the network for the timeout"};
+    }
+    // Those that left are reported too, since their farewells may not have reached everyone.
+    const bool has_left = left_.contains(agent);
+    if (status.is_gone && (!has_left || own_.cause) && own_.gone.insert(agent) && !has_left) {
+      cause = crash_cause();
+    }
   }
-  return deadline;
+  if (cause || own_.cause) return cause;
+  return judging_.decision() ? judging_.decision()->verdict.cause : alarm_;
 }
 
-bool Membership::is_gathering() const {
-  return !is_alarmed() && !gossip_.entered.empty() && !covers_everyone(gossip_.entered);
+void Membership::step(const Wishes& wishes, Time now) {
+  deadline_ = never;
+  if (own_.cause) {
+    alarmed_at_ = std::min(alarmed_at_, now);
+    update_doubts();
+  }
+  publish(now);
+  if (!own_.cause) return;
+  seek_ruling(now);
+  if (!told_) return;
+  seek_succession(wishes, now);
+  publish(now);
 }
 
-bool Membership::is_settling_a_crash() const {
-  return is_alarmed() && !gossip_.verdict && gossip_.cause == exit_cause;
+void Membership::update_doubts() {
+  own_.has_doubts = false;
+  own_.vouched = {};
+  for (int agent = 0; agent < electorate_.size(); ++agent) {
+    const PeerStatus& status = status_of(agent);
+    if (status.is_gone || timed_out_.contains(agent)) continue;
+    // Some packet is always being lost in a large job, so an answer since the news is enough.
+    const bool is_in_doubt =
+        status.is_late && status.answered_at < std::max(evidence_at_, alarmed_at_);
+    own_.has_doubts |=
+        is_in_doubt && !(judging_.decision() && judging_.decision()->named.contains(agent));
+    if (!is_in_doubt && agent != self_ && accused_.contains(agent)) own_.vouched.insert(agent);
+  }
+  if (!own_.has_doubts) own_.unreachable = timed_out_;
 }
 
-bool Membership::must_hand_on_outcome() const {
-  if (!is_alarmed()) return is_an_epoch_done();
-  return gossip_.verdict || gossip_.cause.reason != Reason::broken_link;
+void Membership::publish(Time now) {
+  const Report& sent = reports_[self_];
+  if (own_ == sent || !has_come(published_at_ + report_interval, now)) return;
+  published_at_ = now;
+  ++own_.version;
+  merge(self_, own_, now);
+  broadcast(own_, now);
+  // The report is evidence too, which may call for another.
+  deadline_ = std::min(deadline_, now + report_interval);
 }
 
-Gossip Membership::outcome() const {
-  Gossip outcome = gossip_;
-  raise_to(outcome.done, ledger_.done());
-  return outcome;
+bool Membership::has_settled(Time now) {
+  if (!has_come(std::max(evidence_at_, alarmed_at_) + settling_time, now)) return false;
+  if (!reports_[self_].cause || own_.has_doubts ||
+      own_.unreachable != reports_[self_].unreachable) {
+    return false;
+  }
+  if (!assessment_) {
+    const AgentSet named = judging_.decision() ? judging_.decision()->named : AgentSet{};
+    assessment_ = assess(reports_, electorate_, name_agents(reports_, electorate_, self_, named));
+    staying_ = electorate_.everyone() - assessment_->ruling.named;
+  }
+  // The list must be whole, so every agent that stays has to answer or time out. One with doubts
+  // will know within the timeout, unless it has been paused.
+  return std::ranges::all_of((staying() - timed_out_).ranks(), [&](int agent) {
+    return status_of(agent).answered_at >= alarmed_at_ &&
+           (!reports_[agent].has_doubts || has_come(heard_at_[agent] + mesh_.timeout(), now));
+  });
+}
+
+void Membership::seek_ruling(Time now) {
+  std::optional<Ruling> ruling;
+  bool is_in_doubt = false;
+  if (!judging_.decision() && has_settled(now)) {
+    const Verdict& verdict = assessment_->ruling.verdict;
+    // A paused agent may be the only one to know that an epoch was done, or why a link broke.
+    const bool needs_all = exceeds(assessment_->possible, assessment_->ruling.done) ||
+                           (verdict.lost.empty() && verdict.cause.reason == Reason::broken_link);
+    if (reported_.includes(staying() - timed_out_) ||
+        (!needs_all && has_come(reported_at_ + time_to_report, now))) {
+      ruling = assessment_->ruling;
+    }
+    is_in_doubt = exceeds(assessment_->possible, own_.done) && staying().contains(self_);
+  }
+  ruling_ready_at_ = ruling ? std::min(ruling_ready_at_, now) : never;
+  pursue(judging_, ruling, ruling_ready_at_, /*allow_minority=*/false, now);
+
+  if (judging_.decision()) return take_ruling(*judging_.decision(), now);
+  if (!ruling || told_) return;
+  // Without a quorum, an outcome may be given only if no decision could differ on it, or if this
+  // agent can't be part of one anyway.
+  const Duration patience =
+      electorate_.is_quorum(reported_ - timed_out_, left_) ? time_to_decide : time_for_stragglers;
+  if (!electorate_.is_quorum(staying(), left_) ||
+      (!is_in_doubt && has_come(ruling_ready_at_ + patience, now))) {
+    told_ = ruling;
+    lost_.merge(ruling->verdict.lost);
+  }
+}
+
+void Membership::take_ruling(const Ruling& ruling, Time now) {
+  if (std::exchange(has_taken_decision_, true)) return;
+  assessment_.reset();
+  lost_.merge(ruling.verdict.lost);
+  // Their links to the proposer may be the dead ones.
+  for (const int agent : ruling.named.ranks()) send(agent, ruling, now);
+  if (!told_) told_ = ruling;
+  const bool is_contradicted = exceeds(told_->done, ruling.done) ||
+                               exceeds(ruling.done, told_->done) ||
+                               !(told_->named - ruling.named - own_.gone).empty();
+  if (is_contradicted && !ruling.named.contains(self_)) own_.given_up.insert(self_);
+}
+
+void Membership::seek_succession(const Wishes& wishes, Time now) {
+  std::optional<Succession> succession;
+  minority_.reset();
+  if (!wishes.is_ready) own_.is_ready = false;
+  if (has_settled(now)) {
+    if (!electorate_.is_quorum(staying(), left_)) minority_ = electorate_.votes_of(staying());
+    const bool may_go_on = minority_ ? wishes.allow_minority : judging_.decision().has_value();
+    if (wishes.is_ready && may_go_on) succession = draw_succession(wishes);
+  }
+  if (succession && !own_.is_ready) {
+    // Replacements can be expected for those that exited, but not for those that were cut off.
+    const auto is_complete = [&] {
+      RankSet replaceable;
+      for (const Report& report : reports_)
+        replaceable.merge(report.exited | electorate_.ranks_of(report.gone));
+      return roster_.after(*succession).size() >=
+             roster_.size() - (succession->lost - replaceable).count();
+    };
+    own_.is_ready =
+        !wishes.replacements_due || has_come(*wishes.replacements_due, now) || is_complete();
+  }
+  own_.awaits_replacements = succession && !own_.is_ready;
+  const auto is_ready = [&](int agent) {
+    return agent == self_ ? own_.is_ready : reports_[agent].is_ready;
+  };
+  if (succession && (!wishes.replacements_due || !is_well_formed(*succession) ||
+                     !std::ranges::all_of(staying().ranks(), is_ready))) {
+    succession.reset();
+  }
+  succession_ready_at_ = succession ? std::min(succession_ready_at_, now) : never;
+  pursue(regrouping_, succession, succession_ready_at_, minority_ && wishes.allow_minority, now);
+}
+
+Succession Membership::draw_succession(const Wishes& wishes) const {
+  Succession succession = wishes.outsiders;
+  succession.lost = lost_ | assessment_->ruling.verdict.lost;
+  for (const int agent : staying().ranks()) {
+    const std::vector<Member>& applicants = reports_[agent].applicants;
+    succession.applicants.insert(succession.applicants.end(), applicants.begin(), applicants.end());
+  }
+  return succession;
+}
+
+template <typename Value>
+void Membership::pursue(Paxos<Value>& paxos, const std::optional<Value>& value, Time ready_at,
+                        bool allow_minority, Time now) {
+  if (value) {
+    // Those that have reported take turns, the lowest first, and the named last.
+    const std::vector<int> order = (reported_ - assessment_->ruling.named).ranks();
+    const auto place = static_cast<int>(std::ranges::find(order, self_) - order.begin());
+    if (has_come(paxos.turn(ready_at, place), now)) {
+      paxos.start(now);
+      broadcast(*paxos.proposal(), now);
+    }
+  }
+  const auto is_quorum = [&](const AgentSet& voters, const AgentSet& left) {
+    return electorate_.is_quorum(voters, left) || (allow_minority && voters.includes(staying()));
+  };
+  while (paxos.advance(value, is_quorum, now)) {
+    if (paxos.decision()) return broadcast(*paxos.decision(), now);
+    broadcast(*paxos.proposal(), now);
+  }
 }
 
 Farewell Membership::farewell() const {
-  if (version_ == 0) return {ledger_.done(), std::nullopt};
-  return {ledger_.done(), gossip_};
+  Farewell farewell{own_, judging_.vote(), regrouping_.vote()};
+  ++farewell.report.version;
+  farewell.report.has_left = true;
+  return farewell;
 }
 
-bool Membership::is_an_epoch_done() const {
-  return std::ranges::any_of(ledger_.done(), [](Epoch epoch) { return epoch > 0; });
-}
-
-bool Membership::is_absent(Rank rank) const {
-  const View& view = gossip_.view;
-  return is_surely_absent(rank) || (view.refused.contains(rank) && view.are_refusals_believed());
-}
-
-bool Membership::is_surely_absent(Rank rank) const {
-  const View& view = gossip_.view;
-  return is_lost(rank) || view.exited.contains(rank) || view.gone.contains(rank) ||
-         leavers_.contains(rank);
-}
-
-std::vector<Rank> Membership::remaining_on(int node) const {
-  std::vector<Rank> ranks;
-  for (const Rank rank : shape_.ranks_on(node)) {
-    if (!is_absent(rank)) ranks.push_back(rank);
+std::optional<Leavers> Membership::leavers() const {
+  if (own_.cause || lost_.empty()) return std::nullopt;
+  std::optional<Leavers> leavers;
+  for (const Report& report : reports_) {
+    if (!report.done_by_leavers) continue;
+    if (!leavers) leavers = {.done_by_all = *report.done_by_leavers};
+    raise_to(leavers->done, report.done);
+    lower_to(leavers->done_by_all, *report.done_by_leavers);
   }
-  return ranks;
+  return leavers;
 }
 
-bool Membership::have_the_accused_had_their_chance(Time now) const {
-  // If one of them is present, a split may look like a dead link until all its complaints are in.
-  const RankSet accused = written_off_ - gossip_.view.condemned();
-  const bool is_any_present = accused - gossip_.roll_call.present != accused;
-  if (is_any_present && now < first_accused_at_ + time_for_all_complaints) return false;
-  return has_settled(now - tempo_.stretch(time_to_vouch)) && now >= search_start();
+bool Membership::needs_own_vote() const {
+  return staying_.contains(self_) && !minority_ &&
+         std::ranges::none_of(reports_, &Report::awaits_replacements);
 }
 
-std::optional<Time> Membership::attestation_since(Time now) const {
-  if (!is_alarmed() || !has_settled(now)) return std::nullopt;
-  return view_changed_at_;
+bool Membership::is_excluded(Rank rank) const {
+  return lost_.contains(rank) || own_.given_up.contains(self_);
 }
 
-bool Membership::has_quorum_in(const Gossip& gossip) const {
-  return has_quorum(gossip.view, roster_, covers_everyone(gossip.entered));
-}
-
-void Membership::alarm(const Cause& cause, Time now) {
-  if (!is_alarmed()) {
-    gossip_.is_calm = false;
-    ledger_.halt();
-    gossip_.done = ledger_.done();
-    gossip_.possible = ledger_.possible();
-    alarmed_at_ = view_changed_at_ = progressed_at_ = now;
-  } else if (cause >= gossip_.cause) {
-    return;
-  }
-  gossip_.cause = cause;
-  ++version_;
-}
-
-void Membership::note_view(bool has_grown, Time now) {
-  if (!has_grown) return;
-  gossip_.roll_call = {};
-  if (!gossip_.upheld.includes(gossip_.view.lost) && has_quorum_in(gossip_)) {
-    gossip_.upheld.merge(gossip_.view.lost);
-  }
-  written_off_ = written_off(gossip_.view, shape_);
-  is_any_accused_ = !open_complaints(gossip_.view, shape_).empty();
-  has_taken_a_side_ |= is_any_complaint_settled(gossip_.view, shape_);
-  if (is_any_accused_) {
-    first_accused_at_ = std::min(first_accused_at_, now);
-    attentive_since_ = std::min(attentive_since_, now);
-  }
-  view_changed_at_ = progressed_at_ = now;
-  roll_complete_at_ = never;
-  is_confirming_ = false;
-  ++version_;
-}
-
-void Membership::answer_roll_call() {
-  ignored_ = gossip_.view.lost;
-  note(gossip_.roll_call.answered.insert(self_));
-  note(gossip_.roll_call.present.insert(self_));
-}
-
-void Membership::draw_list(Time now) {
-  View& view = gossip_.view;
-  const RankSet& present = gossip_.roll_call.present;
-  if (gossip_.verdict && is_judged() && !is_any_accused_) return;
-  const bool is_any_accused = is_any_accused_;
-  const bool is_due = is_any_accused ? have_the_accused_had_their_chance(now) : has_settled(now);
-  if (!covers_everyone(present | written_off_)) return;
-  roll_complete_at_ = std::min(roll_complete_at_, now);
-  if (!is_confirming_ && !is_due) return;
-  if (view.rests_on_refusals() && now < roll_complete_at_ + time_to_object) return;
-
-  note_view(view.lost.merge(name_the_lost(view, shape_, present)), now);
-  // Whom an accusation condemns depends on who was present, which others may have seen otherwise.
-  // Their conclusions merge with this one, and a roll call completes only under the whole.
-  is_confirming_ = is_any_accused && !is_excluded();
-  if (is_confirming_ || gossip_.verdict) return;
-  // A kernel vouches for a process that is slow to die, and whose links have broken already.
-  const bool blames_only_a_link = view.lost.empty() && gossip_.cause.reason == Reason::broken_link;
-  if (blames_only_a_link && !covers_everyone(gossip_.roll_call.answered)) return;
-
-  // A process that dies breaks its links too, and some may notice that first.
-  if (!view.lost.empty() && gossip_.cause.reason > Reason::lost) alarm(exit_cause, now);
-  gossip_.verdict = {gossip_.cause, view.lost};
-  ++version_;
-}
-
-void Membership::judge(Time now) {
-  draw_list(now);
-  // Everyone who answered has stopped listening to the lost, so `done` can never rise again.
-  if (gossip_.verdict && covers_everyone(gossip_.roll_call.answered | gossip_.view.lost)) {
-    note(lower_to(gossip_.possible, gossip_.done));
-  }
-}
-
-void Membership::update_ledger() {
-  ledger_.learn_done(gossip_.done);
-  if (!gossip_.verdict) return;
-  if (!is_excluded()) {
-    ledger_.rule(*gossip_.verdict, gossip_.possible);
-    return;
-  }
-  const bool was_told = gossip_.verdict->cause.reason == Reason::lost;
-  ledger_.rule({was_told ? exclusion_cause : gossip_.verdict->cause, gossip_.view.lost}, {});
+bool Membership::has_come(Time time, Time now) {
+  if (now < time) deadline_ = std::min(deadline_, time);
+  return now >= time;
 }
 
 }  // namespace relay

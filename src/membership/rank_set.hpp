@@ -1,4 +1,4 @@
-// A set of ranks, one bit each. Sets only grow, which is what lets gossip merge them in any order.
+// A set of ranks, one bit each.
 #pragma once
 
 #include <cstdint>
@@ -42,5 +42,8 @@ class RankSet {
 };
 
 RankSet operator|(RankSet one, const RankSet& other);
+
+/// The same for a generation's agents, by their numbers in its Electorate.
+using AgentSet = RankSet;
 
 }  // namespace relay

@@ -6,10 +6,24 @@
 #include <tuple>
 #include <vector>
 
+#include "membership/rank_set.hpp"
 #include "relay/base/rank.hpp"
 #include "route/shape.hpp"
 
 namespace relay {
+
+/// Random, and new each time an agent starts.
+using AgentId = std::uint64_t;
+
+/// Where an agent listens for the others.
+struct AgentAddress {
+  AgentId id = 0;
+  std::string ip;
+  std::uint16_t port = 0;
+
+  static auto fields(auto& self) { return std::tie(self.id, self.ip, self.port); }
+  bool operator==(const AgentAddress&) const = default;
+};
 
 struct Member {
   /// Random, and new each time a process starts. It also names the process's local socket.
@@ -21,12 +35,27 @@ struct Member {
   std::string host;
   std::string ip;
   std::uint16_t port = 0;
+  AgentId agent = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.incarnation, self.launch_rank, self.node_key, self.host, self.ip,
-                    self.port);
+                    self.port, self.agent);
   }
   bool operator==(const Member&) const = default;
+};
+
+/// What leads from one generation to the next.
+struct Succession {
+  RankSet lost;
+  /// Those that the roster has room for are admitted.
+  std::vector<Member> applicants;
+  /// Of the applicants, where they are new too.
+  std::vector<AgentAddress> agents;
+
+  /// Whether it can follow a generation of that size, of which somebody must be left.
+  bool fits(int size) const { return lost.fits(size) && lost.count() < size; }
+
+  static auto fields(auto& self) { return std::tie(self.lost, self.applicants, self.agents); }
 };
 
 struct Roster {
@@ -40,24 +69,27 @@ struct Roster {
   /// The generation before, and each member's rank in it or `newcomer`.
   std::uint64_t previous_id = 0;
   std::vector<Rank> previous_ranks;
+  /// Those that have members.
+  std::vector<AgentAddress> agents;
 
   static constexpr Rank newcomer = -1;
 
   /// Generation 0, in which everyone is a newcomer.
-  static Roster first(std::uint64_t id, std::vector<Member> members);
+  static Roster first(std::uint64_t id, std::vector<Member> members,
+                      std::vector<AgentAddress> agents = {});
 
   int size() const { return static_cast<int>(members.size()); }
   /// Nodes are numbered in the order of their lowest ranks.
   Shape shape() const;
   /// `newcomer` if that process is not a member.
   Rank rank_of(std::uint64_t incarnation) const;
-  bool mixes_veterans_and_newcomers() const;
+  Roster after(const Succession& succession) const;
   /// Check this of any roster that was received.
   bool is_well_formed() const;
 
   static auto fields(auto& self) {
     return std::tie(self.id, self.generation, self.launch_size, self.members, self.previous_id,
-                    self.previous_ranks);
+                    self.previous_ranks, self.agents);
   }
 };
 

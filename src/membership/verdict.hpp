@@ -24,6 +24,10 @@ inline Cause leaving_cause() {
   return {Reason::lost, "left the job while others still needed it"};
 }
 
+inline Cause crash_cause() {
+  return {Reason::lost, "exited without leaving the job"};
+}
+
 struct Verdict {
   Cause cause;
   RankSet lost;

@@ -1,5 +1,5 @@
-// A roster as the meeting point sends it. One host sends a copy to every node, so what the
-// processes of a node have in common is said once.
+// A roster as it is sent. Every process gets a copy, so what those of a node have in common is
+// said once.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +10,7 @@
 
 #include "membership/roster.hpp"
 
-namespace relay::rendezvous {
+namespace relay {
 
 /// Of a host's name or address.
 constexpr std::size_t max_text_bytes = 256;
@@ -42,11 +42,12 @@ class PackedRoster {
     std::uint64_t node_key = 0;
     std::string host;
     std::string ip;
+    AgentId agent = 0;
     std::vector<Seat> seats;
 
     bool can_hold(const Member& member) const;
     static auto fields(auto& self) {
-      return std::tie(self.node_key, self.host, self.ip, self.seats);
+      return std::tie(self.node_key, self.host, self.ip, self.agent, self.seats);
     }
   };
 
@@ -55,4 +56,4 @@ class PackedRoster {
   std::vector<Run> runs_;
 };
 
-}  // namespace relay::rendezvous
+}  // namespace relay

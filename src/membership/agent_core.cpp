@@ -1,0 +1,488 @@
+#include "membership/agent_core.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "os/text.hpp"
+
+namespace relay {
+namespace {
+
+constexpr const char* excluded =
+    "the others have named this process lost. Start it again to have it readmitted";
+
+/// A request goes to everyone, so changes are gathered for this long.
+constexpr Duration request_delay = 50ms;
+
+bool is_absent(const PeerStatus& status) {
+  return status.is_gone || status.is_unreachable;
+}
+
+}  // namespace
+
+AgentCore::AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts)
+    : mesh_(network, std::move(self), timeouts.timeout), timeouts_(timeouts) {}
+
+void AgentCore::connect_to(const std::vector<AgentAddress>& agents, Time now) {
+  for (const AgentAddress& agent : agents) {
+    if (agent.id != mesh_.self().id) mesh_.add(agent, now);
+  }
+}
+
+bool AgentCore::is_connected() const {
+  return std::ranges::all_of(mesh_.peers(), [&](AgentId peer) {
+    return mesh_.status_of(peer).is_connected || mesh_.status_of(peer).is_gone;
+  });
+}
+
+void AgentCore::enrol(const Member& member, bool is_applicant, const Timeouts& timeouts,
+                      LedgerMemory& ledger) {
+  processes_[member.incarnation] = {.standing = {member, is_applicant}, .ledger = &ledger};
+  if (!std::exchange(has_own_timeouts_, true)) timeouts_ = timeouts;
+  timeouts_.timeout = std::min(timeouts_.timeout, timeouts.timeout);
+  if (timeouts.pause_limit) {
+    timeouts_.pause_limit =
+        std::min(*timeouts.pause_limit, timeouts_.pause_limit.value_or(Duration::max()));
+  }
+  mesh_.set_timeout(timeouts_.timeout);
+}
+
+void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time now) {
+  Process& process = processes_.at(incarnation);
+  if (!process.is_present) return;
+  if (const auto* const cause = std::get_if<Cause>(&message)) {
+    if (process.rank && !process.request) raise_alarm(*cause);
+  } else if (const auto* const link = std::get_if<DeadLink>(&message)) {
+    if (process.rank && link->peer >= 0 && link->peer < roster_->size())
+      report_dead_link(*process.rank, link->peer, now);
+  } else if (const auto* const request = std::get_if<RegroupRequest>(&message)) {
+    if (!process.rank) return refuse(process, excluded);
+    process.request = *request;
+    process.asked_at = now;
+    process.standing.is_carrying_on = true;
+    if (!has_told_ruling_) raise_alarm({Reason::regrouping, "a process called regroup()"});
+  } else if (std::holds_alternative<FailureSeen>(message)) {
+    process.standing.has_failed = true;
+    process.standing.is_carrying_on = false;
+  } else {
+    process.has_left = true;
+    note_exit(incarnation);
+  }
+}
+
+void AgentCore::note_exit(std::uint64_t incarnation) {
+  Process& process = processes_.at(incarnation);
+  if (!std::exchange(process.is_present, false)) return;
+  process.standing.is_carrying_on = false;
+  process.request.reset();
+  if (process.rank) report_exit(process);
+}
+
+void AgentCore::report_exit(const Process& process) {
+  Report& report = membership_->own_report();
+  report.exited.insert(*process.rank);
+  if (!process.has_left) return raise_alarm(crash_cause());
+  if (report.cause) return;
+  EpochByConveyor done = process.ledger->read().done;
+  // It may have been told of its last epoch by this agent, and not by the endgame.
+  if (leavers_) raise_to(done, leavers_->done);
+  raise_to(report.done, done);
+  if (!report.done_by_leavers) report.done_by_leavers = done;
+  lower_to(*report.done_by_leavers, done);
+}
+
+void AgentCore::report_dead_link(Rank rank, Rank peer, Time now) {
+  const int agent = electorate_->number_of(roster_->members[peer].agent).value();
+  const bool is_here = agent == membership_->self();
+  if (!is_here) membership_->complain_of(agent, now);
+  raise_alarm({is_here ? Reason::broken_link : Reason::lost,
+               concat("rank ", rank, " could not connect to ", name_ranks(*roster_, {peer}),
+                      " for the timeout")});
+}
+
+bool AgentCore::is_carrying_on() const {
+  return std::ranges::any_of(processes_, [](const auto& entry) {
+    return entry.second.rank && entry.second.standing.is_carrying_on;
+  });
+}
+
+std::vector<AgentCore::Notice> AgentCore::step(Time now) {
+  for (const Mesh::Event& event : mesh_.step(encode(Ping{}), now)) {
+    if (event.message) {
+      hear(event.peer, *event.message, now);
+    } else {
+      repeat_to(event.peer, now);
+    }
+  }
+  if (!roster_ || farewell_) return std::exchange(notices_, {});
+
+  while (membership_) {
+    if (const auto cause = membership_->look_for_trouble(now)) raise_alarm(*cause);
+    watch_for_pauses(now);
+    // Nobody needs to know of them until there is a regroup.
+    if (membership_->own_report().cause) membership_->own_report().applicants = applicants();
+    membership_->step(wishes(), now);
+    tell_processes();
+    if (!membership_->succession()) break;
+    succeed(*membership_->succession(), now);
+  }
+  look_after_applicants(now);
+  return std::exchange(notices_, {});
+}
+
+Time AgentCore::deadline() const {
+  if (farewell_) return mesh_.deadline();
+  if (!membership_) return std::min(mesh_.deadline(), request_due_);
+  return std::min({mesh_.deadline(), membership_->deadline(), pauses_->deadline()});
+}
+
+void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
+  const PeerMessage::Body& body = message.body;
+  if (std::holds_alternative<Ping>(body)) send(from, Pong{}, now);
+  if (farewell_) return;
+  if (!roster_ || message.generation > roster_->generation)
+    return hear_too_early(from, message, now);
+
+  const std::optional<int> agent = electorate_->number_of(from);
+  if (const auto* const request = std::get_if<JoinRequest>(&body); request != nullptr && !agent) {
+    if (join_requests_.insert_or_assign(from, *request).second) introduce(from, now);
+  } else if (const auto* const others = std::get_if<OtherApplicants>(&body)) {
+    connect_to(others->agents, now);
+  }
+  const auto* const succession = std::get_if<Succession>(&body);
+  if (message.roster_id != roster_->id) {
+    if (succession == nullptr && message.generation < roster_->generation) {
+      bring_up_to_date(from, message.roster_id, now);
+    }
+  } else if (agent && succession != nullptr && succession->fits(roster_->size())) {
+    succeed(*succession, now);
+  } else if (agent && membership_) {
+    if (std::holds_alternative<PresenceQuery>(body)) send(from, presence(now), now);
+    if (const auto* const theirs = std::get_if<Presence>(&body))
+      pauses_->hear(*agent, *theirs, now);
+    membership_->hear(*agent, body, now);
+  }
+}
+
+void AgentCore::hear_too_early(AgentId from, const PeerMessage& message, Time now) {
+  if (const auto* const packed = std::get_if<PackedRoster>(&message.body);
+      packed != nullptr && roster_) {
+    // Anyone else may be of a side that went on by itself.
+    auto roster = electorate_->number_of(from) ? packed->unpack() : std::nullopt;
+    if (roster && roster->generation == message.generation) enter(std::move(*roster), now);
+    return;
+  }
+  if (std::holds_alternative<Pong>(message.body) || std::holds_alternative<Ping>(message.body)) {
+    // The peer answers this with what was missed.
+    if (roster_ && asked_.insert(from).second) send(from, Pong{}, now);
+    return;
+  }
+  early_.push_back({from, message});
+  hear_too_early(from, {message.roster_id, message.generation, Pong{}}, now);
+}
+
+void AgentCore::bring_up_to_date(AgentId peer, std::uint64_t its_roster, Time now) {
+  if (its_roster == 0 || !informed_.insert({peer, its_roster}).second) return;
+  if (succession_ && its_roster == roster_->previous_id) {
+    mesh_.send(peer, wire::encode(PeerMessage{its_roster, roster_->generation - 1, *succession_}),
+               now);
+  } else {
+    send(peer, PackedRoster{*roster_}, now);
+  }
+}
+
+void AgentCore::introduce(AgentId outsider, Time now) {
+  OtherApplicants others;
+  for (const auto& [id, request] : join_requests_) {
+    if (id != outsider) others.agents.push_back(mesh_.address_of(id));
+  }
+  if (!others.agents.empty()) send(outsider, std::move(others), now);
+}
+
+void AgentCore::repeat_to(AgentId peer, Time now) {
+  if (!roster_) return;
+  if (farewell_) return send(peer, *farewell_, now);
+  // One of the two may be behind, and must hear so afresh.
+  std::erase_if(informed_, [&](const auto& entry) { return entry.first == peer; });
+  asked_.erase(peer);
+  send(peer, Pong{}, now);
+  if (join_requests_.contains(peer)) introduce(peer, now);
+
+  const std::optional<int> agent = electorate_->number_of(peer);
+  if (!agent) return;
+  if (!membership_) return send(peer, own_request_, now);
+  membership_->repeat_to(*agent, now);
+  pauses_->ask_again(*agent, now);
+  send(peer, presence(now), now);
+}
+
+void AgentCore::send(AgentId peer, PeerMessage::Body message, Time now) {
+  mesh_.send(peer, encode(std::move(message)), now);
+}
+
+wire::Bytes AgentCore::encode(PeerMessage::Body message) const {
+  if (!roster_) return wire::encode(PeerMessage{0, -1, std::move(message)});
+  return wire::encode(PeerMessage{roster_->id, roster_->generation, std::move(message)});
+}
+
+void AgentCore::succeed(Succession succession, Time now) {
+  // The agent that saw it decided has told the others, but not the outsiders.
+  for (const auto& [outsider, request] : join_requests_) send(outsider, succession, now);
+  Roster next = roster_->after(succession);
+  enter(std::move(next), now, std::move(succession));
+}
+
+void AgentCore::enter(Roster roster, Time now, std::optional<Succession> succession) {
+  std::unordered_map<std::uint64_t, Rank> ranks;
+  for (Rank rank = 0; rank < roster.size(); ++rank) ranks[roster.members[rank].incarnation] = rank;
+  if (membership_) close_generation(ranks);
+  roster_ = std::move(roster);
+  succession_ = std::move(succession);
+  electorate_.emplace(*roster_);
+  connect_to(roster_->agents, now);
+  // Any that the roster has no address for will time out.
+  for (int agent = 0; agent < electorate_->size(); ++agent)
+    connect_to({{electorate_->id_of(agent)}}, now);
+  std::erase_if(join_requests_,
+                [&](const auto& entry) { return electorate_->number_of(entry.first).has_value(); });
+  own_request_ = {};
+  informed_.clear();
+  asked_.clear();
+
+  if (electorate_->number_of(mesh_.self().id)) {
+    membership_.emplace(*roster_, *electorate_, mesh_);
+    pauses_.emplace(*roster_, *membership_, timeouts_);
+    admit(ranks);
+  }
+  for (const Mesh::Event& event : std::exchange(early_, {})) hear(event.peer, *event.message, now);
+}
+
+void AgentCore::close_generation(const RanksByIncarnation& staying) {
+  // The others may have gone on before this agent heard that anything was wrong.
+  Ruling ruling{.verdict = {crash_cause()}, .done = membership_->own_report().done};
+  for (Rank rank = 0; rank < roster_->size(); ++rank) {
+    if (!staying.contains(roster_->members[rank].incarnation)) ruling.verdict.lost.insert(rank);
+  }
+  for (auto& [incarnation, process] : processes_) {
+    if (process.is_member() && !has_told_ruling_) notices_.push_back({{incarnation}, ruling});
+    if (process.request && !staying.contains(incarnation)) refuse(process, excluded);
+    process.rank.reset();
+  }
+  pauses_.reset();
+  membership_.reset();
+  leavers_.reset();
+  has_told_ruling_ = false;
+}
+
+void AgentCore::admit(const RanksByIncarnation& ranks) {
+  std::vector<const Process*> absent;
+  for (auto& [incarnation, process] : processes_) {
+    const auto found = ranks.find(incarnation);
+    if (found == ranks.end()) continue;
+    // One that was refused meanwhile is not waiting for this, and is lost to it.
+    const bool is_waiting = process.is_waiting_to_join() || process.request;
+    process.request.reset();
+    process.is_present &= is_waiting;
+    process.rank = found->second;
+    process.standing = {.member = process.standing.member,
+                        .generation = roster_->generation,
+                        .is_carrying_on = is_waiting};
+    process.is_new = false;
+    process.ledger->reset();
+    if (!is_waiting) absent.push_back(&process);
+  }
+  for (const Process* const process : absent) report_exit(*process);
+  tell_members(PackedRoster{*roster_});
+}
+
+void AgentCore::raise_alarm(const Cause& cause) {
+  Report& report = membership_->own_report();
+  if (!report.cause) {
+    for (auto& [incarnation, process] : processes_) {
+      if (process.rank) process.ledger->header().is_halted = true;
+    }
+    read_ledgers();
+  }
+  if (!report.cause || cause < *report.cause) report.cause = cause;
+}
+
+void AgentCore::read_ledgers() {
+  Report& report = membership_->own_report();
+  std::optional<EpochByConveyor> possible;
+  for (auto& [incarnation, process] : processes_) {
+    if (!process.rank) continue;
+    const LedgerMemory::Reading reading = process.ledger->read();
+    raise_to(report.done, reading.done);
+    if (!possible) possible = reading.possible;
+    lower_to(*possible, reading.possible);
+  }
+  if (leavers_) raise_to(report.done, leavers_->done);
+  report.possible = possible.value_or(EpochByConveyor{});
+  raise_to(report.possible, report.done);
+}
+
+Presence AgentCore::presence(Time now) const {
+  Presence presence;
+  for (const auto& [incarnation, process] : processes_) {
+    if (!process.is_member() || membership_->lost().contains(*process.rank)) continue;
+    const Duration away = std::min<Duration>(process.absence(now), 24h);
+    presence.is_any_waiting |= away < PauseMonitor::lapse;
+    if (away < PauseMonitor::lapse) continue;
+    presence.absences.push_back({*process.rank, static_cast<std::uint32_t>(away / 1ms)});
+  }
+  return presence;
+}
+
+void AgentCore::watch_for_pauses(Time now) {
+  if (now < pauses_->deadline()) return;
+  const std::optional<std::string> line = pauses_->review(presence(now), now);
+  const Report& report = membership_->own_report();
+  if (!report.expelled.empty() || !(report.given_up.empty() || report.cause)) {
+    raise_alarm({Reason::lost, "was paused for longer than the pause limit"});
+  }
+  if (!line) return;
+  const auto waiting = std::ranges::find_if(processes_, [&](const auto& entry) {
+    return entry.second.is_member() && entry.second.absence(now) < PauseMonitor::lapse;
+  });
+  if (waiting != processes_.end()) notices_.push_back({{waiting->first}, Warning{*line}});
+}
+
+Membership::Wishes AgentCore::wishes() const {
+  Membership::Wishes wishes{.is_ready = true, .allow_minority = true};
+  if (!membership_->ruling()) return {};
+  for (const auto& [incarnation, process] : processes_) {
+    if (!process.is_member() || membership_->is_excluded(*process.rank)) continue;
+    if (!process.request) return {};
+    const Time due =
+        process.asked_at +
+        std::min<std::uint64_t>(process.request->replacement_wait_ms, 1ULL << 40) * 1ms;
+    wishes.replacements_due = std::max(due, wishes.replacements_due.value_or(due));
+    wishes.allow_minority &= process.request->allow_minority;
+  }
+  wishes.outsiders = outsiders();
+  return wishes;
+}
+
+/// Only those that are connected with all the rest: one that was paused before it could be called
+/// would pass for unreachable.
+Succession AgentCore::outsiders() const {
+  Succession admitted;
+  if (join_requests_.empty()) return admitted;
+  std::vector<AgentId> others;
+  for (const int agent : membership_->staying().ranks())
+    others.push_back(electorate_->id_of(agent));
+  for (const auto& [id, request] : join_requests_) {
+    const auto is_connected = [&, &connected = request.connected](AgentId other) {
+      return std::ranges::binary_search(connected, other);
+    };
+    const PeerStatus& status = mesh_.status_of(id);
+    if (status.is_late || is_absent(status) || !std::ranges::all_of(others, is_connected)) continue;
+    others.push_back(id);
+    admitted.agents.push_back(mesh_.address_of(id));
+    std::ranges::copy(request.applicants, std::back_inserter(admitted.applicants));
+  }
+  return admitted;
+}
+
+std::vector<Member> AgentCore::applicants() const {
+  std::vector<Member> members;
+  for (const auto& [incarnation, process] : processes_) {
+    if (process.is_waiting_to_join()) members.push_back(process.standing.member);
+  }
+  return members;
+}
+
+void AgentCore::tell_processes() {
+  if (auto leavers = membership_->leavers(); leavers && leavers != leavers_) {
+    leavers_ = std::move(leavers);
+    tell_members(*leavers_);
+  }
+  if (!membership_->ruling()) return;
+  if (!std::exchange(has_told_ruling_, true)) tell_members(*membership_->ruling());
+  for (auto& [incarnation, process] : processes_) {
+    if (!process.request) continue;
+    if (membership_->is_excluded(*process.rank)) {
+      refuse(process, excluded);
+    } else if (membership_->minority() && !process.request->allow_minority) {
+      refuse(process,
+             concat("only ", *membership_->minority(), " of ",
+                    electorate_->votes_of(electorate_->everyone()),
+                    " nodes are on this side, and the rest may be carrying on without them"));
+    }
+  }
+}
+
+void AgentCore::look_after_applicants(Time now) {
+  for (const AgentId peer : mesh_.peers()) {
+    if (!is_absent(mesh_.status_of(peer)) || electorate_->number_of(peer)) continue;
+    mesh_.forget(peer);
+    join_requests_.erase(peer);
+  }
+  JoinRequest request{applicants()};
+  if (!request.applicants.empty() && !has_members_left()) {
+    for (auto& [incarnation, process] : processes_) {
+      if (!process.is_waiting_to_join()) continue;
+      refuse(process, "no member of the job is left, or none can be reached");
+      process.is_present = false;
+    }
+  }
+  if (membership_) return;
+  for (const AgentId peer : mesh_.peers()) {
+    if (mesh_.status_of(peer).is_connected) request.connected.push_back(peer);
+  }
+  if (request == own_request_) return void(request_due_ = never);
+  request_due_ = std::min(request_due_, now + request_delay);
+  if (now < request_due_) return;
+  request_due_ = never;
+  own_request_ = std::move(request);
+  for (const AgentAddress& agent : roster_->agents) send(agent.id, own_request_, now);
+}
+
+bool AgentCore::has_members_left() const {
+  return std::ranges::any_of(electorate_->everyone().ranks(), [&](int agent) {
+    if (!membership_) return !is_absent(mesh_.status_of(electorate_->id_of(agent)));
+    return !is_absent(membership_->status_of(agent)) &&
+           !membership_->lost().includes(electorate_->ranks_of(agent));
+  });
+}
+
+bool AgentCore::is_needed() const {
+  const auto has_crashed = [](const auto& entry) {
+    return entry.second.rank && !entry.second.is_present && !entry.second.has_left;
+  };
+  return membership_ && !farewell_ && std::ranges::any_of(processes_, has_crashed) &&
+         membership_->needs_own_vote() && has_members_left();
+}
+
+void AgentCore::leave(Time now) {
+  if (farewell_) return;
+  for (const auto& [incarnation, process] : processes_) note_exit(incarnation);
+  if (membership_ && !membership_->own_report().cause) read_ledgers();
+  farewell_ = membership_ ? membership_->farewell() : Farewell{};
+  const wire::Bytes bytes = encode(*farewell_);
+  for (const AgentId peer : mesh_.peers()) mesh_.send(peer, bytes, now);
+}
+
+/// A peer that has read the farewell hangs up.
+bool AgentCore::has_left() const {
+  return farewell_ && std::ranges::all_of(mesh_.peers(), [&](AgentId peer) {
+           const PeerStatus& status = mesh_.status_of(peer);
+           return status.is_told || !status.is_connected || status.is_unreachable;
+         });
+}
+
+void AgentCore::refuse(Process& process, std::string why) {
+  process.request.reset();
+  process.standing.is_carrying_on = false;
+  notices_.push_back({{process.standing.member.incarnation}, Refusal{std::move(why)}});
+}
+
+void AgentCore::tell_members(ToProcess message) {
+  Notice notice{.message = std::move(message)};
+  for (const auto& [incarnation, process] : processes_) {
+    if (process.is_member()) notice.to.push_back(incarnation);
+  }
+  notices_.push_back(std::move(notice));
+}
+
+}  // namespace relay

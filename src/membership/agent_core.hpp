@@ -1,0 +1,148 @@
+// An agent without its sockets, through all generations: its own processes, its mesh, and the
+// membership of the generation that it has members in. Without members it is an outsider, which
+// follows the generations and asks for its spares and replacements to be admitted.
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "membership/pause_monitor.hpp"
+
+namespace relay {
+
+/// What the agent knows of one of its processes.
+struct Standing {
+  Member member;
+  /// A spare or a replacement that no regroup has admitted.
+  bool is_applicant = false;
+  /// The last that it was a member of.
+  int generation = 0;
+  /// The application has been told that this generation failed.
+  bool has_failed = false;
+  /// Not once it has gone, nor from a failure until it asks to regroup.
+  bool is_carrying_on = true;
+};
+
+class AgentCore {
+ public:
+  struct Notice {
+    /// Incarnations.
+    std::vector<std::uint64_t> to;
+    ToProcess message;
+  };
+
+  AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts);
+
+  /// The others' addresses are known before the roster is. Only a whole mesh may form a job, or an
+  /// agent that was paused before it could be called would pass for unreachable.
+  void connect_to(const std::vector<AgentAddress>& agents, Time now);
+  bool is_connected() const;
+  /// The first generation, or the latest for an agent that comes late.
+  void start(Roster roster, Time now) { enter(std::move(roster), now); }
+  const std::optional<Roster>& roster() const { return roster_; }
+
+  // Processes are known by their incarnations.
+
+  /// `ledger` must outlive this. Of the processes' timeouts, the shortest count.
+  void enrol(const Member& member, bool is_applicant, const Timeouts& timeouts,
+             LedgerMemory& ledger);
+  void hear(std::uint64_t process, const FromProcess& message, Time now);
+  void note_exit(std::uint64_t process);
+  const Standing& standing(std::uint64_t process) const { return processes_.at(process).standing; }
+  /// Whether some process here goes on with the job.
+  bool is_carrying_on() const;
+
+  /// Call after any of the above, after anything on the network, and at the deadline.
+  std::vector<Notice> step(Time now);
+  Time deadline() const;
+
+  /// An agent whose processes have crashed still has a vote, which the survivors may need.
+  bool is_needed() const;
+  /// Says farewell. Any process that is still here is lost. Keep stepping until has_left().
+  void leave(Time now);
+  bool has_left() const;
+
+ private:
+  struct Process {
+    Standing standing;
+    LedgerMemory* ledger = nullptr;
+    /// In the current generation.
+    std::optional<Rank> rank;
+    bool is_present = true;
+    bool has_left = false;
+    /// It has yet to be given a generation.
+    bool is_new = true;
+    /// While it waits in regroup().
+    std::optional<RegroupRequest> request;
+    Time asked_at{};
+
+    bool is_waiting_to_join() const { return is_present && is_new; }
+    bool is_member() const { return is_present && rank; }
+    Duration absence(Time now) const {
+      return now - std::min(now, ledger->header().attendance.last_call.load());
+    }
+  };
+  using RanksByIncarnation = std::unordered_map<std::uint64_t, Rank>;
+
+  void hear(AgentId from, const PeerMessage& message, Time now);
+  void hear_too_early(AgentId from, const PeerMessage& message, Time now);
+  void bring_up_to_date(AgentId peer, std::uint64_t its_roster, Time now);
+  void introduce(AgentId outsider, Time now);
+  void repeat_to(AgentId peer, Time now);
+  void send(AgentId peer, PeerMessage::Body message, Time now);
+  wire::Bytes encode(PeerMessage::Body message) const;
+
+  void succeed(Succession succession, Time now);
+  void enter(Roster roster, Time now, std::optional<Succession> succession = {});
+  void close_generation(const RanksByIncarnation& staying);
+  void admit(const RanksByIncarnation& ranks);
+
+  void raise_alarm(const Cause& cause);
+  void read_ledgers();
+  void report_exit(const Process& process);
+  void report_dead_link(Rank rank, Rank peer, Time now);
+  Presence presence(Time now) const;
+  void watch_for_pauses(Time now);
+  Membership::Wishes wishes() const;
+  Succession outsiders() const;
+  std::vector<Member> applicants() const;
+  void tell_processes();
+  void look_after_applicants(Time now);
+  /// Anywhere that answers.
+  bool has_members_left() const;
+  void refuse(Process& process, std::string why);
+  void tell_members(ToProcess message);
+
+  Mesh mesh_;
+  Timeouts timeouts_;
+  bool has_own_timeouts_ = false;
+  std::map<std::uint64_t, Process> processes_;
+  std::vector<Notice> notices_;
+
+  std::optional<Roster> roster_;
+  std::optional<Electorate> electorate_;
+  /// What led to the roster, for agents that are one generation behind.
+  std::optional<Succession> succession_;
+  /// Unless this agent is an outsider.
+  std::optional<Membership> membership_;
+  std::optional<PauseMonitor> pauses_;
+  /// What the processes have been told of it.
+  std::optional<Leavers> leavers_;
+  bool has_told_ruling_ = false;
+
+  /// Messages of a later generation, and the peers that have been asked what led to it.
+  std::vector<Mesh::Event> early_;
+  std::set<AgentId> asked_;
+  /// Peers that have been brought up to date, and from which roster.
+  std::set<std::pair<AgentId, std::uint64_t>> informed_;
+
+  /// What outsiders ask of this agent, and what it has asked as one.
+  std::map<AgentId, JoinRequest> join_requests_;
+  JoinRequest own_request_;
+  Time request_due_ = never;
+  /// Once it leaves.
+  std::optional<Farewell> farewell_;
+};
+
+}  // namespace relay

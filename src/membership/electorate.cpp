@@ -1,0 +1,44 @@
+#include "membership/electorate.hpp"
+
+#include <unordered_set>
+
+namespace relay {
+
+Electorate::Electorate(const Roster& roster) {
+  std::unordered_set<std::uint64_t> nodes;
+  for (Rank rank = 0; rank < roster.size(); ++rank) {
+    const Member& member = roster.members[rank];
+    const auto [entry, is_new] = numbers_.try_emplace(member.agent, size());
+    if (is_new) agents_.push_back({member.agent});
+    everyone_.insert(entry->second);
+    Entry& agent = agents_[entry->second];
+    agent.ranks.insert(rank);
+    agent.votes += nodes.insert(member.node_key).second ? 1 : 0;
+  }
+}
+
+std::optional<int> Electorate::number_of(AgentId id) const {
+  const auto found = numbers_.find(id);
+  return found == numbers_.end() ? std::nullopt : std::optional{found->second};
+}
+
+RankSet Electorate::ranks_of(const AgentSet& agents) const {
+  RankSet ranks;
+  for (const int agent : agents.ranks()) ranks.merge(ranks_of(agent));
+  return ranks;
+}
+
+int Electorate::votes_of(const AgentSet& agents) const {
+  int votes = 0;
+  for (const int agent : agents.ranks()) votes += agents_[agent].votes;
+  return votes;
+}
+
+bool Electorate::is_quorum(const AgentSet& voters, const AgentSet& left) const {
+  const AgentSet counted = everyone_ - left;
+  const int margin = 2 * votes_of(voters - left) - votes_of(counted);
+  if (margin != 0 || counted.empty()) return margin > 0;
+  return voters.contains(counted.ranks().front());
+}
+
+}  // namespace relay

@@ -1,0 +1,41 @@
+// The agents of one generation, numbered in the order of their lowest ranks, and the rule for a
+// quorum. An agent has one vote for each node that it serves: more than one only if it emulates.
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "membership/roster.hpp"
+
+namespace relay {
+
+class Electorate {
+ public:
+  explicit Electorate(const Roster& roster);
+
+  int size() const { return static_cast<int>(agents_.size()); }
+  const AgentSet& everyone() const { return everyone_; }
+  AgentId id_of(int agent) const { return agents_[agent].id; }
+  std::optional<int> number_of(AgentId id) const;
+  const RankSet& ranks_of(int agent) const { return agents_[agent].ranks; }
+  RankSet ranks_of(const AgentSet& agents) const;
+  int votes_of(const AgentSet& agents) const;
+
+  /// More than half of the votes, or half with the lowest agent's. Those that have `left` in good
+  /// order do not count, for or against.
+  bool is_quorum(const AgentSet& voters, const AgentSet& left) const;
+
+ private:
+  struct Entry {
+    AgentId id = 0;
+    int votes = 0;
+    RankSet ranks;
+  };
+
+  std::vector<Entry> agents_;
+  AgentSet everyone_;
+  std::unordered_map<AgentId, int> numbers_;
+};
+
+}  // namespace relay

@@ -1,0 +1,186 @@
+#include "membership/mesh.hpp"
+
+#include <algorithm>
+
+namespace relay {
+namespace {
+
+/// The kernel gives up after 127 probes, which must not come before the timeout.
+constexpr int probes_per_timeout = 10;
+/// How long an acknowledgement or a call may take before the peer counts as late.
+constexpr Duration round_trip = 250ms;
+/// Nothing wakes the agent when an acknowledgement comes.
+constexpr Duration look_interval = 50ms;
+/// A step that is this late follows a pause, and the peers get as long again.
+constexpr Duration own_pause = 1s;
+
+/// So that the looks at many peers share one wake-up.
+Time rounded_up(Time time, Duration grid) {
+  return time + grid - (time.time_since_epoch() + grid - 1ns) % grid - 1ns;
+}
+
+bool is_closed(const Connection& connection) {
+  return connection.state() > Connection::State::open;
+}
+
+}  // namespace
+
+Mesh::Mesh(Network& network, AgentAddress self, Duration timeout)
+    : network_(network), self_(std::move(self)) {
+  set_timeout(timeout);
+}
+
+void Mesh::set_timeout(Duration timeout) {
+  // Keepalive counts in whole seconds, and a short timeout must leave time for a second try.
+  timeout_ = std::max(timeout, std::clamp<Duration>(timeout + 1s, 2s, 3s));
+  keepalive_ = std::chrono::ceil<std::chrono::seconds>(timeout_ / probes_per_timeout);
+  for (auto& [id, peer] : peers_) {
+    if (peer.incoming) peer.incoming->keep_alive(keepalive_);
+    peer.next_look = {};
+  }
+}
+
+const PeerStatus& Mesh::add(const AgentAddress& agent, Time now) {
+  const auto [entry, is_new] = peers_.try_emplace(agent.id);
+  if (is_new) {
+    entry->second = {.address = agent, .status = {.answered_at = now}, .callable_at = now};
+    deadline_ = std::min(deadline_, now);
+  }
+  return entry->second.status;
+}
+
+std::vector<AgentId> Mesh::peers() const {
+  std::vector<AgentId> ids;
+  for (const auto& [id, peer] : peers_) ids.push_back(id);
+  return ids;
+}
+
+std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
+  if (deadline_ != never && now >= deadline_ + own_pause) awake_since_ = now;
+  accept(now);
+  deadline_ = never;
+  std::vector<Event> events;
+  for (auto& [id, peer] : peers_) {
+    read(peer, events, now);
+    if (peer.status.is_gone) continue;
+    keep_calling(peer, events, now);
+    if (now >= peer.next_look) look(peer, ping, now);
+    peer.status.is_connected = peer.incoming && peer.outgoing;
+    deadline_ = std::min(deadline_, peer.next_look);
+  }
+  return events;
+}
+
+void Mesh::send(AgentId id, const wire::Bytes& message, Time now) {
+  const auto found = peers_.find(id);
+  if (found == peers_.end() || !found->second.outgoing) return;
+  Peer& peer = found->second;
+  // Nothing piles up in front of a paused peer.
+  peer.has_missed_messages |= !peer.outgoing->is_flushed();
+  if (!peer.has_missed_messages) write(peer, message, now);
+}
+
+void Mesh::accept(Time now) {
+  for (Network::Call& call : network_.accept(now)) {
+    const auto caller = wire::decode<AgentAddress>(call.first_message);
+    if (!caller || caller->id == self_.id) continue;
+    if (add(*caller, now).is_gone) continue;
+    Peer& peer = peers_.at(caller->id);
+    peer.incoming = std::move(call.connection);
+    peer.incoming->keep_alive(keepalive_);
+  }
+}
+
+void Mesh::read(Peer& peer, std::vector<Event>& events, Time now) {
+  if (!peer.incoming) return;
+  bool is_gone = false;
+  while (const auto bytes = peer.incoming->receive()) {
+    auto message = wire::decode<PeerMessage>(*bytes);
+    if (!message) continue;
+    is_gone |= std::holds_alternative<Farewell>(message->body);
+    events.push_back({peer.address.id, std::move(message)});
+  }
+  if (is_gone || peer.incoming->state() == Connection::State::finished) {
+    peer = {.address = peer.address, .status = {.is_gone = true}};
+  } else if (is_closed(*peer.incoming)) {
+    peer.incoming.reset();
+    peer.next_look = now;
+  }
+}
+
+void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
+  using enum Connection::State;
+  for (std::unique_ptr<Connection>* const connection : {&peer.outgoing, &peer.call}) {
+    if (!*connection) continue;
+    (*connection)->receive();
+    if (!is_closed(**connection)) continue;
+    connection->reset();
+    peer.next_look = now;
+  }
+  if (peer.call && peer.call->state() == open) {
+    peer.outgoing = std::move(peer.call);
+    peer.status.answered_at = std::max(peer.status.answered_at, peer.called_at);
+    peer.unacknowledged_since = never;
+    peer.has_missed_messages = true;
+    write(peer, wire::encode(self_), now);
+  }
+  if (peer.has_missed_messages && peer.outgoing && peer.outgoing->is_flushed()) {
+    peer.has_missed_messages = false;
+    events.push_back({peer.address.id});
+  }
+
+  // The kernel's own retries grow too far apart. A call that a paused peer's kernel has taken is
+  // kept for as long as that kernel answers, or they would fill its queue.
+  const Duration patience = 2 * keepalive_ + 2 * round_trip;
+  if (peer.call && now >= peer.next_look && now >= peer.called_at + patience) {
+    const auto answer = peer.call->state() == greeting ? peer.call->last_answer(now) : std::nullopt;
+    if (!answer || now >= *answer + patience) peer.call.reset();
+  }
+  if (!peer.call && needs_call(peer, now) && now >= peer.called_at + round_trip) {
+    peer.called_at = now;
+    peer.call = network_.dial(peer.address);
+  }
+}
+
+bool Mesh::needs_call(const Peer& peer, Time now) const {
+  return !peer.outgoing || now - keepalive_ >= peer.unacknowledged_since;
+}
+
+void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
+  PeerStatus& status = peer.status;
+  if (peer.outgoing && peer.unacknowledged_since != never && peer.outgoing->is_acknowledged()) {
+    status.answered_at = std::max(status.answered_at, peer.written_at);
+    peer.unacknowledged_since = never;
+  }
+  if (const auto answer = peer.incoming ? peer.incoming->last_answer(now) : std::nullopt) {
+    status.answered_at = std::max(status.answered_at, *answer);
+  }
+  if (!needs_call(peer, now) || (peer.call && peer.call->state() == Connection::State::greeting)) {
+    peer.callable_at = now;
+  }
+
+  // The kernel's timers are coarse. Keepalive is tried only once, but TCP retries a ping.
+  const Duration grace = Duration{keepalive_} / 4;
+  const Time overdue_at = status.answered_at + keepalive_ + grace;
+  if (now >= overdue_at && peer.outgoing && peer.unacknowledged_since == never) {
+    write(peer, ping, now);
+  }
+  status.is_told = peer.outgoing && peer.unacknowledged_since == never && !peer.has_missed_messages;
+  status.is_late = !peer.outgoing || now - round_trip >= peer.unacknowledged_since;
+  status.is_unreachable = now >= std::min(status.answered_at, peer.callable_at) + timeout_ &&
+                          now >= awake_since_ + own_pause;
+  peer.next_look = status.is_told
+                       ? rounded_up(overdue_at, grace)
+                       : rounded_up(now + 1ns, status.is_unreachable ? grace : look_interval);
+}
+
+void Mesh::write(Peer& peer, const wire::Bytes& message, Time now) {
+  peer.outgoing->send(message);
+  peer.status.is_told = false;
+  peer.written_at = now;
+  peer.unacknowledged_since = std::min(peer.unacknowledged_since, now);
+  peer.next_look = std::min(peer.next_look, rounded_up(now + 1ns, look_interval));
+  deadline_ = std::min(deadline_, peer.next_look);
+}
+
+}  // namespace relay

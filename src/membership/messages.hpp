@@ -1,0 +1,195 @@
+// What agents say to each other, and to their own processes. Between agents, anything may be lost
+// when a connection is replaced, or come twice: each message is the sender's whole state on its
+// subject, and is sent again on a new connection.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "membership/ledger.hpp"
+#include "membership/packed_roster.hpp"
+#include "membership/paxos.hpp"
+
+namespace relay {
+
+/// A message with nothing in it but its kind.
+template <int Kind>
+struct Signal {
+  static auto fields(auto&) { return std::tuple{}; }
+};
+
+/// All that one agent knows at first hand. It goes to every other whenever it has changed.
+struct Report {
+  std::uint64_t version = 0;
+  /// Set once it has halted its processes' ledgers.
+  std::optional<Cause> cause;
+  /// These two are final once it has halted or left.
+  EpochByConveyor done;
+  EpochByConveyor possible;
+  /// What all of its processes that left in good order knew to be done.
+  std::optional<EpochByConveyor> done_by_leavers;
+
+  /// Its own processes that have crashed or left.
+  RankSet exited;
+  /// Processes anywhere that have passed the pause limit.
+  RankSet expelled;
+  /// Agents that it saw exit.
+  AgentSet gone;
+  /// Agents that have passed the pause limit; or itself, if it can't stay in the job.
+  AgentSet given_up;
+  /// Agents that have not answered it for the timeout. That is never taken back.
+  AgentSet unreachable;
+  /// Of those that others find unreachable, the ones that do answer it.
+  AgentSet vouched;
+  /// Some agent has been silent for a while, so `unreachable` may be about to grow.
+  bool has_doubts = false;
+
+  /// All its processes that are still there wait in regroup().
+  bool is_ready = false;
+  /// They would be, if enough had applied.
+  bool awaits_replacements = false;
+  /// Its spares and replacements.
+  std::vector<Member> applicants;
+  bool has_left = false;
+
+  bool is_final() const { return cause || has_left; }
+  bool operator==(const Report&) const = default;
+  static auto fields(auto& self) {
+    return std::tie(self.version, self.cause, self.done, self.possible, self.done_by_leavers,
+                    self.exited, self.expelled, self.gone, self.given_up, self.unreachable,
+                    self.vouched, self.has_doubts, self.is_ready, self.awaits_replacements,
+                    self.applicants, self.has_left);
+  }
+};
+
+/// How a generation failed. Every epoch that is not done has failed.
+struct Ruling {
+  Verdict verdict;
+  /// The agents that are lost with all their processes.
+  AgentSet named;
+  EpochByConveyor done;
+
+  static auto fields(auto& self) { return std::tie(self.verdict, self.named, self.done); }
+};
+
+/// The last word of an agent that leaves in good order.
+struct Farewell {
+  Report report;
+  Vote<Ruling> on_ruling;
+  Vote<Succession> on_succession;
+
+  static auto fields(auto& self) {
+    return std::tie(self.report, self.on_ruling, self.on_succession);
+  }
+};
+
+/// From an agent that has no members, on behalf of its spares and replacements.
+struct JoinRequest {
+  std::vector<Member> applicants;
+  /// The agents that it has both connections with, in ascending order.
+  std::vector<AgentId> connected;
+
+  bool operator==(const JoinRequest&) const = default;
+  static auto fields(auto& self) { return std::tie(self.applicants, self.connected); }
+};
+
+/// In reply: the other agents that are asking, so that they too connect before they are admitted.
+struct OtherApplicants {
+  std::vector<AgentAddress> agents;
+
+  static auto fields(auto& self) { return std::tie(self.agents); }
+};
+
+/// Which of an agent's processes are calling Relay.
+struct Presence {
+  struct Absence {
+    Rank rank = 0;
+    std::uint32_t milliseconds = 0;
+
+    static auto fields(auto& self) { return std::tie(self.rank, self.milliseconds); }
+  };
+
+  bool is_any_waiting = false;
+  std::vector<Absence> absences;
+
+  static auto fields(auto& self) { return std::tie(self.is_any_waiting, self.absences); }
+};
+
+/// Has the peer's kernel acknowledge something, and the peer try its own connection.
+using Ping = Signal<0>;
+/// Says nothing but the sender's generation.
+using Pong = Signal<1>;
+using PresenceQuery = Signal<2>;
+
+/// Every connection opens with the dialler's AgentAddress. After that it carries these.
+struct PeerMessage {
+  /// A bare Ruling or Succession is a decision. A roster is for an agent that is far behind.
+  using Body = std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling,
+                            Proposal<Succession>, Vote<Succession>, Succession, Farewell,
+                            PackedRoster, JoinRequest, OtherApplicants, PresenceQuery, Presence>;
+
+  /// The generation that it is about.
+  std::uint64_t roster_id = 0;
+  int generation = 0;
+  Body body;
+
+  static auto fields(auto& self) { return std::tie(self.roster_id, self.generation, self.body); }
+};
+
+// From a process to its agent. All are about the last generation that it was given.
+
+struct RegroupRequest {
+  std::uint64_t replacement_wait_ms = 0;
+  bool allow_minority = false;
+
+  static auto fields(auto& self) { return std::tie(self.replacement_wait_ms, self.allow_minority); }
+};
+
+/// A conveyor's link to that rank could not be made for the timeout.
+struct DeadLink {
+  Rank peer = 0;
+
+  static auto fields(auto& self) { return std::tie(self.peer); }
+};
+
+using Leave = Signal<3>;
+/// The application has been told that the generation failed.
+using FailureSeen = Signal<4>;
+
+/// A Cause raises the alarm.
+using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen>;
+
+// From an agent to one of its processes.
+
+struct Leavers {
+  EpochByConveyor done;
+  EpochByConveyor done_by_all;
+
+  bool operator==(const Leavers&) const = default;
+  static auto fields(auto& self) { return std::tie(self.done, self.done_by_all); }
+};
+
+/// To a regroup, or to an applicant.
+struct Refusal {
+  std::string why;
+
+  static auto fields(auto& self) { return std::tie(self.why); }
+};
+
+/// For the process's log.
+struct Warning {
+  std::string line;
+
+  static auto fields(auto& self) { return std::tie(self.line); }
+};
+
+/// A roster is that of a new generation, with this process in it.
+using ToProcess = std::variant<PackedRoster, Leavers, Ruling, Refusal, Warning>;
+
+/// The verdict as that rank gets it.
+Verdict verdict_for(Rank rank, const Ruling& ruling);
+
+}  // namespace relay

@@ -1,0 +1,62 @@
+// All that an agent's core needs of the network. Real sockets are in agent/, and the simulator has
+// fake ones.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "link/wire.hpp"
+#include "membership/roster.hpp"
+#include "os/clock.hpp"
+
+namespace relay {
+
+/// An authenticated stream of messages. Destroying it resets it: only an exit closes it in order.
+class Connection {
+ public:
+  enum class State {
+    connecting,
+    greeting,  ///< Some kernel has answered. A paused peer leaves it here, and so may a stranger.
+    open,
+    finished,  ///< Closed in good order by the other end.
+    failed,    ///< Refused, denied, reset or damaged.
+  };
+
+  virtual ~Connection() = default;
+
+  /// As of the last receive().
+  virtual State state() const = 0;
+  /// Makes what progress it can. All that has arrived is returned before it finishes or fails.
+  virtual std::optional<wire::Bytes> receive() = 0;
+  /// Queues a message, which leaves once the connection is open.
+  virtual void send(std::span<const std::byte> message) = 0;
+  /// Whether this host's kernel has taken all that was sent.
+  virtual bool is_flushed() const = 0;
+  /// Whether the peer's kernel has.
+  virtual bool is_acknowledged() const = 0;
+
+  /// Has the kernel probe the peer after each such time in which nothing arrived.
+  virtual void keep_alive(std::chrono::seconds interval) = 0;
+  /// When the peer's kernel last answered. Nothing if data came last, since that does not show
+  /// that the path works in both directions.
+  virtual std::optional<Time> last_answer(Time now) const = 0;
+};
+
+class Network {
+ public:
+  struct Call {
+    std::unique_ptr<Connection> connection;
+    wire::Bytes first_message;
+  };
+
+  virtual ~Network() = default;
+
+  /// Null if it can't even be tried.
+  virtual std::unique_ptr<Connection> dial(const AgentAddress& agent) = 0;
+  /// Those that have been authenticated since the last time.
+  virtual std::vector<Call> accept(Time now) = 0;
+};
+
+}  // namespace relay

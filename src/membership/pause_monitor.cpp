@@ -1,0 +1,86 @@
+#include "membership/pause_monitor.hpp"
+
+#include <algorithm>
+
+#include "os/text.hpp"
+
+namespace relay {
+
+PauseMonitor::PauseMonitor(const Roster& roster, Membership& membership, const Timeouts& timeouts)
+    : roster_(roster),
+      membership_(membership),
+      limit_(timeouts.pause_limit),
+      long_wait_(std::clamp<Duration>(timeouts.timeout, 2s, 10s)),
+      next_warning_(long_wait_),
+      interval_(std::min(long_wait_, limit_.value_or(long_wait_)) / 8),
+      peers_(membership.electorate().size()) {}
+
+std::optional<std::string> PauseMonitor::review(const Presence& own, Time now) {
+  const bool was_paused_too = now > last_review_ + std::max(4 * interval_, lapse);
+  last_review_ = now;
+  if (was_paused_too || !own.is_any_waiting) waiting_since_ = now;
+  if (!own.is_any_waiting) return std::nullopt;
+
+  awaited_ = {};
+  longest_absence_ = {};
+  const int self = membership_.self();
+  hear(self, own, now);
+  judge(self, now);
+  // Once the next agent falls short all are asked, or a run of paused ones would take long to find.
+  bool is_covered = false;
+  for (int step = 1; step < std::ssize(peers_) && !(is_covered && step == 2); ++step) {
+    const int agent = (self + step) % static_cast<int>(peers_.size());
+    if (membership_.lost().includes(membership_.electorate().ranks_of(agent))) continue;
+    is_covered = is_covered || judge(agent, now);
+    if (peers_[agent].asked_at != never) continue;
+    peers_[agent].asked_at = now;
+    membership_.send(agent, PresenceQuery{}, now);
+  }
+
+  if (awaited_.empty()) next_warning_ = long_wait_;
+  if (longest_absence_ < next_warning_) return std::nullopt;
+  next_warning_ = 2 * longest_absence_;
+  return concat("waiting for ", name_ranks(roster_, awaited_.ranks()),
+                ": stopped, cut off or busy outside Relay for ", longest_absence_ / 1s, " s");
+}
+
+bool PauseMonitor::judge(int agent, Time now) {
+  Peer& peer = peers_[agent];
+  if (membership_.status_of(agent).is_late) peer.late_at = now;
+  const RankSet& ranks = membership_.electorate().ranks_of(agent);
+  if (peer.asked_at == never) {
+    if (now > peer.answered_at + 2 * interval_) return true;
+    for (const auto& [rank, milliseconds] : peer.presence.absences) {
+      if (!ranks.contains(rank)) continue;
+      const Duration absence =
+          std::min<Duration>(milliseconds * 1ms, peer.answered_at - waiting_since_);
+      note_absence(rank, absence);
+      if (limit_ && absence >= *limit_) membership_.own_report().expelled.insert(rank);
+    }
+    return peer.presence.is_any_waiting;
+  }
+  const Time silent_since = std::max(peer.asked_at, waiting_since_);
+  for (const Rank rank : ranks.ranks()) note_absence(rank, now - silent_since);
+  if (limit_ && now >= std::max(silent_since, peer.late_at) + *limit_) {
+    membership_.own_report().given_up.insert(agent);
+  }
+  return false;
+}
+
+void PauseMonitor::note_absence(Rank rank, Duration absence) {
+  if (absence < long_wait_ || membership_.lost().contains(rank)) return;
+  awaited_.insert(rank);
+  longest_absence_ = std::max(longest_absence_, absence);
+}
+
+void PauseMonitor::hear(int agent, const Presence& presence, Time now) {
+  peers_[agent] = {.answered_at = now, .presence = presence};
+}
+
+void PauseMonitor::ask_again(int agent, Time now) {
+  if (peers_[agent].asked_at == never) return;
+  peers_[agent].late_at = now;
+  membership_.send(agent, PresenceQuery{}, now);
+}
+
+}  // namespace relay
