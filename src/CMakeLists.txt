@@ -10,15 +10,37 @@ if(RELAY_WITH_UCX)
 else()
   list(FILTER relay_sources EXCLUDE REGEX "/src/link/ucx/[^/]+$")
 endif()
-add_library(relay STATIC ${relay_sources})
+list(FILTER relay_sources EXCLUDE REGEX "/src/(agent/main|job/agent_program)\\.cpp$")
+add_library(relay_objects OBJECT ${relay_sources})
+
+# The library carries the agent's program as data. That is linked from an archive of the same
+# objects, and so takes only those that it needs.
+add_library(relay_archive STATIC $<TARGET_OBJECTS:relay_objects>)
+add_executable(relay-agent agent/main.cpp)
+target_link_libraries(relay-agent PRIVATE relay_archive Threads::Threads ${SODIUM_LIBRARY})
+if(NOT RELAY_SANITIZE)
+  target_link_options(relay-agent PRIVATE -s)
+endif()
+# The expression keeps a multi-configuration generator from adding a folder.
+set_target_properties(relay-agent PROPERTIES RUNTIME_OUTPUT_DIRECTORY $<1:${CMAKE_CURRENT_BINARY_DIR}>)
+set(agent_file ${CMAKE_CURRENT_BINARY_DIR}/relay-agent)
+set_source_files_properties(job/agent_program.cpp PROPERTIES OBJECT_DEPENDS ${agent_file}
+                            COMPILE_DEFINITIONS RELAY_AGENT_FILE="${agent_file}"
+                            COMPILE_OPTIONS -fno-lto)
+
+add_library(relay STATIC $<TARGET_OBJECTS:relay_objects> job/agent_program.cpp)
+add_dependencies(relay relay-agent)
 add_library(Relay::relay ALIAS relay)
 # -lrelay is the C interface.
-set_target_properties(relay PROPERTIES OUTPUT_NAME relay++ POSITION_INDEPENDENT_CODE ON)
-target_compile_features(relay PUBLIC cxx_std_20)
-target_compile_options(relay PRIVATE -fno-semantic-interposition)
-target_include_directories(relay
-  PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
-  PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${SODIUM_INCLUDE_DIR} ${XXHASH_INCLUDE_DIR})
+set_target_properties(relay PROPERTIES OUTPUT_NAME relay++)
+foreach(target relay_objects relay-agent relay)
+  set_target_properties(${target} PROPERTIES POSITION_INDEPENDENT_CODE ON)
+  target_compile_features(${target} PUBLIC cxx_std_20)
+  target_compile_options(${target} PRIVATE -fno-semantic-interposition)
+  target_include_directories(${target}
+    PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+    PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${SODIUM_INCLUDE_DIR} ${XXHASH_INCLUDE_DIR})
+endforeach()
 target_link_libraries(relay PRIVATE Threads::Threads $<BUILD_INTERFACE:${SODIUM_LIBRARY}>
                                     $<INSTALL_INTERFACE:Relay::sodium>)
 if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
@@ -26,13 +48,14 @@ if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
   # Lets the inline push prefetch for writing. Processors without the instruction ignore it.
   set(inline_flags -mprfchw)
   target_compile_options(relay PUBLIC $<$<COMPILE_LANGUAGE:CXX>:${inline_flags}>)
+  target_compile_options(relay_objects PRIVATE ${inline_flags})
 endif()
 
 # UCX is loaded at run time, and only by a program that asks for it.
 if(RELAY_WITH_UCX)
   find_path(UCX_INCLUDE_DIR ucp/api/ucp.h REQUIRED)
   find_library(UCX_LIBRARY libucp.so.0 REQUIRED)
-  target_include_directories(relay SYSTEM PRIVATE ${UCX_INCLUDE_DIR})
+  target_include_directories(relay_objects SYSTEM PRIVATE ${UCX_INCLUDE_DIR})
   target_link_libraries(relay PRIVATE ${CMAKE_DL_LIBS})
   set_source_files_properties(link/ucx/library.cpp PROPERTIES
                               COMPILE_DEFINITIONS RELAY_UCX_LIBRARY="${UCX_LIBRARY}")

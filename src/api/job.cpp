@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "bootstrap/launch.hpp"
 #include "job/process.hpp"
-#include "muster/launch.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -38,8 +38,8 @@ Job Job::join(const Group& group, const JobOptions& options) {
 }
 
 std::optional<Rank> Job::rank_from_launcher() {
-  if (const auto ticket = rendezvous::Ticket::from_environment()) return ticket->launch_rank;
-  if (const auto launch = muster::Launch::from_environment()) return launch->rank;
+  if (const auto ticket = bootstrap::Ticket::from_environment()) return ticket->launch_rank;
+  if (const auto launch = bootstrap::Launch::from_environment()) return launch->rank;
   return std::nullopt;
 }
 

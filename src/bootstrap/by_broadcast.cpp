@@ -1,8 +1,8 @@
 // The courier of a group: one broadcast, which every rank takes part in exactly once.
-#include "muster/invitation.hpp"
+#include "bootstrap/invitation.hpp"
 #include "relay/base/error.hpp"
 
-namespace relay::muster {
+namespace relay::bootstrap {
 namespace {
 
 class BroadcastCourier : public Courier {
@@ -41,4 +41,4 @@ std::unique_ptr<Courier> by_broadcast(const Group& group) {
   return std::make_unique<BroadcastCourier>(group.broadcast);
 }
 
-}  // namespace relay::muster
+}  // namespace relay::bootstrap

@@ -6,14 +6,14 @@
 #include <cerrno>
 #include <filesystem>
 
+#include "bootstrap/invitation.hpp"
 #include "link/handshake.hpp"
-#include "muster/invitation.hpp"
 #include "os/address.hpp"
 #include "os/descriptor.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"
 
-namespace relay::muster {
+namespace relay::bootstrap {
 namespace {
 
 namespace fs = std::filesystem;
@@ -108,4 +108,4 @@ std::unique_ptr<Courier> by_file(const std::string& job_name) {
   return std::make_unique<FileCourier>(job_name);
 }
 
-}  // namespace relay::muster
+}  // namespace relay::bootstrap

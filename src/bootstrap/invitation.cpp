@@ -1,8 +1,11 @@
-#include "muster/invitation.hpp"
+#include "bootstrap/invitation.hpp"
 
+#include "link/secret.hpp"
+#include "os/address.hpp"
+#include "os/environment.hpp"
 #include "os/text.hpp"
 
-namespace relay::muster {
+namespace relay::bootstrap {
 namespace {
 
 constexpr const char* heading = "relay-invitation-1";
@@ -23,4 +26,12 @@ std::optional<Invitation> Invitation::parse(const std::string& text) {
   return invitation;
 }
 
-}  // namespace relay::muster
+std::string agents_socket_for(const std::string& secret) {
+  return "relay-agent-" + Secret{secret}.narrowed(os::network_key()).fingerprint();
+}
+
+Duration invited_timeout() {
+  return os::seconds_from_environment("RELAY_STARTUP_TIMEOUT_S").value_or(60s);
+}
+
+}  // namespace relay::bootstrap

@@ -7,9 +7,10 @@
 #include <optional>
 #include <string>
 
+#include "os/clock.hpp"
 #include "relay/base/group.hpp"
 
-namespace relay::muster {
+namespace relay::bootstrap {
 
 struct Invitation {
   /// A name, or a numeric address.
@@ -25,6 +26,12 @@ struct Invitation {
   static std::optional<Invitation> parse(const std::string& text);
   bool operator==(const Invitation&) const = default;
 };
+
+/// The name of the local socket of this host's agent, for the job with that secret. A stranger who
+/// sees it on one host can't guess it on another.
+std::string agents_socket_for(const std::string& secret);
+/// RELAY_STARTUP_TIMEOUT_S, for each of the two rounds.
+Duration invited_timeout();
 
 class Courier {
  public:
@@ -42,4 +49,4 @@ std::unique_ptr<Courier> by_broadcast(const Group& group);
 /// It goes when rank 0's courier does.
 std::unique_ptr<Courier> by_file(const std::string& job_name);
 
-}  // namespace relay::muster
+}  // namespace relay::bootstrap

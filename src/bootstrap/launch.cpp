@@ -1,4 +1,4 @@
-#include "muster/launch.hpp"
+#include "bootstrap/launch.hpp"
 
 #include <unistd.h>
 
@@ -10,7 +10,7 @@
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
 
-namespace relay::muster {
+namespace relay::bootstrap {
 namespace {
 
 std::string values_of(std::initializer_list<const char*> variables) {
@@ -95,4 +95,4 @@ std::optional<Launch> Launch::from_environment() {
   return Launch{*rank, *size, concat(launcher->name, ' ', name)};
 }
 
-}  // namespace relay::muster
+}  // namespace relay::bootstrap

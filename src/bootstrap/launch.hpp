@@ -7,7 +7,7 @@
 
 #include "relay/base/rank.hpp"
 
-namespace relay::muster {
+namespace relay::bootstrap {
 
 struct Launch {
   Rank rank = 0;
@@ -20,4 +20,4 @@ struct Launch {
   static std::optional<Launch> from_environment();
 };
 
-}  // namespace relay::muster
+}  // namespace relay::bootstrap

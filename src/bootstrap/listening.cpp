@@ -1,11 +1,11 @@
-#include "rendezvous/listening.hpp"
+#include "bootstrap/listening.hpp"
 
 #include "link/handshake.hpp"
 #include "os/environment.hpp"
 #include "os/interface.hpp"
 #include "os/text.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 
 std::optional<os::Address> chosen_address(const JobOptions& options) {
   auto host = options.listen_address;
@@ -35,8 +35,20 @@ os::Socket listen_at(const os::Address& address, const JobOptions& options) {
     const auto port = static_cast<std::uint16_t>(ports.first + (start + attempt) % count);
     if (auto listener = os::Socket::listen(address.with_port(port))) return std::move(*listener);
   }
-  throw StartupError(concat("no free port on ", address.ip(), range ? " in RELAY_PORT_RANGE" : "",
-                            ". Each process on a host needs one"));
+  throw StartupError(concat(
+      "no free port on ", address.ip(), range ? " in RELAY_PORT_RANGE" : "",
+      ". Each process on a host needs one, and so does its agent in a job of several hosts"));
 }
 
-}  // namespace relay::rendezvous
+Timeouts timeouts_from(const JobOptions& options) {
+  const auto chosen = [](std::optional<Duration> from_code, const char* variable) {
+    return from_code ? from_code : os::seconds_from_environment(variable);
+  };
+  Timeouts timeouts{chosen(options.timeout, "RELAY_TIMEOUT_S").value_or(30s),
+                    chosen(options.pause_limit, "RELAY_PAUSE_LIMIT_S")};
+  if (timeouts.timeout <= 0s) throw MisuseError("the timeout (RELAY_TIMEOUT_S) must be above zero");
+  if (timeouts.pause_limit <= 0s) timeouts.pause_limit.reset();
+  return timeouts;
+}
+
+}  // namespace relay::bootstrap

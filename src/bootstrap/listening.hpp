@@ -1,12 +1,13 @@
-// Where a process listens on the network: the address and the ports that the user has chosen.
+// What the user has chosen for a process or an agent: where it listens, and its timeouts.
 #pragma once
 
 #include <optional>
 
+#include "membership/timeouts.hpp"
 #include "os/socket.hpp"
 #include "relay/base/options.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 
 /// Nothing if the user has named neither an address nor an interface.
 std::optional<os::Address> chosen_address(const JobOptions& options);
@@ -14,4 +15,7 @@ std::optional<os::Address> chosen_address(const JobOptions& options);
 /// On any free port that the options allow. Throws StartupError if there is none.
 os::Socket listen_at(const os::Address& address, const JobOptions& options);
 
-}  // namespace relay::rendezvous
+/// From the options, or else the environment.
+Timeouts timeouts_from(const JobOptions& options);
+
+}  // namespace relay::bootstrap

@@ -1,19 +1,23 @@
-// What is said at start-up. Each node's agent has one channel to the meeting point, and each
-// process has one to its node's agent.
+// What is said at start-up, under any launcher. Each agent has one channel to the rendezvous, and
+// each process has one to its agent.
 //
-//   process            agent                    meeting point
+//   process            agent                    rendezvous
 //                      Announcement      ->
-//                                        <-     Placement, once every node has announced itself
+//   Arrival *    ->    Arrival           ->
+//   Ticket *     <-                      <-     Placement, once all are there
+//                      AgentAddress      ->
+//                                        <-     Directory, once all agents listen
+//                      Connected         ->     once it has connections with them all
 //   Enrolment    ->    Enrolments        ->
-//   Formed       <-                      <-     Charter, once every process has enrolled
-//   Regrouped, Failed, Intent
+//   Enrolled     <-                      <-     JobDescriptor, once every process has enrolled
 //
-// A StartFailure may take the place of either answer. An agent that has lost the meeting point
-// while its job runs calls again:
+// * `relay run` needs neither: it announces how many processes it has, and starts them with their
+// tickets. A StartFailure may take the place of any answer. A `relay run` that has lost the
+// rendezvous while its job runs calls again:
 //
 //                      Announcement      ->     with a RunningJob
-//                                        <-     CharterWanted, unless it knows as much
-//                      Charter           ->
+//                                        <-     DescriptorWanted, unless it knows as much
+//                      JobDescriptor     ->
 #pragma once
 
 #include <cstdint>
@@ -23,12 +27,12 @@
 #include <variant>
 #include <vector>
 
-#include "membership/roster.hpp"
+#include "bootstrap/rank_layout.hpp"
+#include "bootstrap/ticket.hpp"
+#include "membership/messages.hpp"
 #include "os/text.hpp"
-#include "rendezvous/packed_roster.hpp"
-#include "rendezvous/seating.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 
 /// What a launcher says of the job that its processes are still in.
 struct RunningJob {
@@ -38,6 +42,7 @@ struct RunningJob {
   static auto fields(auto& self) { return std::tie(self.run_id, self.generation); }
 };
 
+/// Under another launcher only the host counts, and the ranks come as arrivals.
 struct Announcement {
   int node_rank = 0;
   int node_count = 1;
@@ -53,6 +58,21 @@ struct Announcement {
     return std::tie(self.node_rank, self.node_count, self.process_count, self.spare_count,
                     self.host, self.cores_key, self.job);
   }
+};
+
+/// A process that another launcher has started, and the place that it was given.
+struct Arrival {
+  Rank rank = 0;
+  int job_size = 1;
+  std::uint64_t cores_key = 0;
+
+  static auto fields(auto& self) { return std::tie(self.rank, self.job_size, self.cores_key); }
+};
+
+struct Directory {
+  std::vector<AgentAddress> agents;
+
+  static auto fields(auto& self) { return std::tie(self.agents); }
 };
 
 /// Those since the last such message. It is empty if only a spare has begun to wait.
@@ -71,31 +91,24 @@ struct Absence {
   static auto fields(auto& self) { return std::tie(self.launch_rank, self.how); }
 };
 
-/// The sender's start-up timeout has passed.
-struct GivingUp {
-  static auto fields(auto&) { return std::tie(); }
-};
-
-/// All that a meeting point needs to give restarted launchers their places back.
-struct Charter {
-  Seating seating;
+/// All that a rendezvous needs to give restarted launchers their places back.
+struct JobDescriptor {
+  RankLayout layout;
   PackedRoster roster;
 
-  static auto fields(auto& self) { return std::tie(self.seating, self.roster); }
+  static auto fields(auto& self) { return std::tie(self.layout, self.roster); }
 };
 
-struct CharterWanted {
-  static auto fields(auto&) { return std::tie(); }
-};
-
+using Connected = Signal<10>;
+/// The sender's start-up timeout has passed.
+using GivingUp = Signal<11>;
+using DescriptorWanted = Signal<12>;
 /// The job ended well on the sender's node, so the next launcher in its place is of another job.
-struct Farewell {
-  static auto fields(auto&) { return std::tie(); }
-};
+using EndedWell = Signal<13>;
 
 struct StartFailure {
   std::string message;
-  /// Launch ranks, ascending. There are none before the placement.
+  /// Launch ranks, ascending. There may be none before the placement.
   std::vector<Rank> missing;
 
   static auto fields(auto& self) { return std::tie(self.message, self.missing); }
@@ -108,51 +121,38 @@ inline std::string explain(const StartFailure& failure) {
   return concat("the job did not start", names, ": ", failure.message);
 }
 
-using ToMeeting = std::variant<Announcement, Enrolments, Absence, GivingUp, Farewell, Charter>;
-using FromMeeting = std::variant<Placement, Charter, StartFailure, CharterWanted, Farewell>;
+using ToServer = std::variant<Announcement, Arrival, AgentAddress, Connected, Enrolments, Absence,
+                              GivingUp, EndedWell, JobDescriptor>;
+using FromServer =
+    std::variant<Placement, Directory, JobDescriptor, StartFailure, DescriptorWanted, EndedWell>;
 
+/// Comes with the descriptor of the process's SharedLedger.
 struct Enrolment {
   /// From the process's ticket.
   int serial = 0;
   std::uint64_t incarnation = 0;
   std::string ip;
   std::uint16_t port = 0;
+  std::uint32_t timeout_ms = 0;
+  std::optional<std::uint32_t> pause_limit_ms;
 
   static auto fields(auto& self) {
-    return std::tie(self.serial, self.incarnation, self.ip, self.port);
+    return std::tie(self.serial, self.incarnation, self.ip, self.port, self.timeout_ms,
+                    self.pause_limit_ms);
   }
 };
 
-/// Comes with the descriptor of a SharedRoster.
-struct Formed {
+/// The agent has reached the rendezvous, so the invitation is not that of an earlier job.
+using Reached = Signal<14>;
+
+/// The job has formed. A roster follows at once, or for an applicant once it is admitted.
+struct Enrolled {
   Member member;
-  std::size_t roster_bytes = 0;
 
-  static auto fields(auto& self) { return std::tie(self.member, self.roster_bytes); }
+  static auto fields(auto& self) { return std::tie(self.member); }
 };
 
-/// Comes with the descriptor of a SharedRoster, unless roster_bytes is zero.
-struct Regrouped {
-  int generation = 0;
-  std::size_t roster_bytes = 0;
+using ToAgent = std::variant<Arrival, Enrolment, FromProcess>;
+using FromAgent = std::variant<Reached, Ticket, Enrolled, StartFailure, ToProcess>;
 
-  static auto fields(auto& self) { return std::tie(self.generation, self.roster_bytes); }
-};
-
-struct Failed {
-  int generation = 0;
-
-  static auto fields(auto& self) { return std::tie(self.generation); }
-};
-
-/// A process has begun to regroup; or it has been refused, or is leaving.
-struct Intent {
-  bool is_carrying_on = false;
-
-  static auto fields(auto& self) { return std::tie(self.is_carrying_on); }
-};
-
-using ToAgent = std::variant<Enrolment, Regrouped, Failed, Intent>;
-using FromAgent = std::variant<Formed, StartFailure>;
-
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

@@ -1,4 +1,4 @@
-#include "rendezvous/ticket.hpp"
+#include "bootstrap/ticket.hpp"
 
 #include <cstdlib>
 #include <sstream>
@@ -8,7 +8,7 @@
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 namespace {
 
 /// Everything but the secret, separated by spaces. RELAY_RANK and RELAY_SIZE are for the user.
@@ -45,4 +45,4 @@ Callee agent_at(const std::string& socket_name) {
   return {Purpose::enrolment, checksum(std::as_bytes(std::span{socket_name}), 0)};
 }
 
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

@@ -1,15 +1,16 @@
-// What a launcher tells a process before it starts. It travels in the environment, so that it
-// passes through wrappers such as shell scripts, debuggers and tracers.
+// What an agent tells a process before it enrols. From `relay run` it travels in the environment,
+// so that it passes through wrappers such as shell scripts, debuggers and tracers.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <tuple>
 
 #include "link/callee.hpp"
 #include "relay/base/rank.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 
 struct Ticket {
   Rank launch_rank = 0;
@@ -26,6 +27,11 @@ struct Ticket {
   /// How many cores the launcher pins them over, or zero if it does not.
   int pinned_cores = 0;
 
+  static auto fields(auto& self) {
+    return std::tie(self.launch_rank, self.job_size, self.agent, self.serial, self.secret,
+                    self.run_id, self.suggested_ip, self.core_sharers);
+  }
+
   /// Nothing without a launcher. Throws MisuseError if a part is missing or makes no sense.
   static std::optional<Ticket> from_environment();
   /// Changes this process's own environment.
@@ -35,4 +41,4 @@ struct Ticket {
 /// The agent that has a local socket of that name.
 Callee agent_at(const std::string& socket_name);
 
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

@@ -8,7 +8,7 @@
 namespace relay {
 namespace {
 
-class DeadLink final : public Link {
+class UnmadeLink final : public Link {
  public:
   void begin(const Cargo&) override {}
   std::span<std::byte> reserve() override { return {}; }
@@ -118,7 +118,7 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
   }
   for (const Rank peer : peers) {
     if (!parts_) {
-      set.links.push_back(std::make_unique<DeadLink>());
+      set.links.push_back(std::make_unique<UnmadeLink>());
     } else if (is_remote(peer)) {
       set.links.push_back(make_network_link({hop, peer}, *set.gateway, credit_bytes));
     } else {

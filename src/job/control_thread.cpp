@@ -11,6 +11,9 @@
 namespace relay {
 namespace {
 
+/// While the application waits for an errand, the agent is told this often that it is not paused.
+constexpr Duration attendance_interval = 250ms;
+
 /// The application's signals are for its own threads, and a new thread inherits its maker's mask.
 template <typename Work>
 std::thread start_without_signals(Work work) {
@@ -20,15 +23,13 @@ std::thread start_without_signals(Work work) {
 
 }  // namespace
 
-ControlThread::ControlThread(const Secret& secret, const Timeouts& timeouts, const Member& self,
-                             std::vector<os::Socket> listeners, Doorbell& doorbell,
-                             Attendance& attendance)
-    : attendance_(attendance),
+ControlThread::ControlThread(const Secret& secret, const Timeouts& timeouts,
+                             ControlPlane::Parts parts)
+    : attendance_(parts.ledger_memory->header().attendance),
       switchboard_(secret, timeouts),
       bell_(std::make_shared<os::Bell>()),
       bell_readiness_(switchboard_.poller, bell_->descriptor(), os::Readiness::Interest::reading),
-      plane_(switchboard_, self, std::move(listeners), doorbell, attendance,
-             [bell = bell_] { bell->ring(); }),
+      plane_(switchboard_, std::move(parts), [bell = bell_] { bell->ring(); }),
       thread_(start_without_signals([this] { serve(); })) {}
 
 ControlThread::~ControlThread() {
@@ -50,15 +51,11 @@ void ControlThread::run(const Errand& errand) {
 
 void ControlThread::serve() {
   ::pthread_setname_np(::pthread_self(), "relay-control");
-  while (!plane_.has_left() || switchboard_.is_hanging_up()) {
+  while (!plane_.has_left(Clock::now())) {
     switchboard_.wait();
     const Time now = Clock::now();
-    // A pause may have cut the wait short or followed it. A step must see all that happened before
-    // `now`, or it would vouch for a peer that has long since died.
-    switchboard_.poller.wait(0s);
     const std::scoped_lock lock{mutex_};
     try {
-      if (errand_ != nullptr) attendance_.last_call.store(now, std::memory_order_relaxed);
       plane_.step(now);
       continue_errand(now);
     } catch (const std::exception& error) {
@@ -69,15 +66,19 @@ void ControlThread::serve() {
       }
       finish_errand(std::current_exception());
     }
-    if (is_stopping_ && !plane_.has_left() && plane_.may_leave(now)) plane_.leave(now);
+    if (is_stopping_) plane_.leave(now);
   }
 }
 
 void ControlThread::continue_errand(Time now) {
   const auto shortage = std::exchange(switchboard_.shortage, std::nullopt);
   if (errand_ == nullptr) return;
+  const bool is_finished = (*errand_)(plane_, now);
+  attendance_.last_call.store(is_finished ? now : now + attendance_interval,
+                              std::memory_order_relaxed);
+  switchboard_.wake_by(now + attendance_interval);
+  if (is_finished) return finish_errand(nullptr);
   if (shortage) throw os::Exhausted(*shortage);
-  if ((*errand_)(plane_, now)) finish_errand(nullptr);
 }
 
 void ControlThread::finish_errand(std::exception_ptr error) {

@@ -17,8 +17,7 @@ class ControlThread {
   /// Run on the control thread after each step, until it returns true.
   using Errand = std::function<bool(ControlPlane& plane, Time now)>;
 
-  ControlThread(const Secret& secret, const Timeouts& timeouts, const Member& self,
-                std::vector<os::Socket> listeners, Doorbell& doorbell, Attendance& attendance);
+  ControlThread(const Secret& secret, const Timeouts& timeouts, ControlPlane::Parts parts);
   /// Leaves the job in good order.
   ~ControlThread();
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -14,11 +15,13 @@ namespace relay {
 
 class Generation {
  public:
-  Generation(Roster members, Rank own_rank, std::function<void()> on_cause)
+  Generation(Roster members, Rank own_rank, std::shared_ptr<LedgerMemory> memory,
+             std::function<void()> on_cause)
       : roster(std::move(members)),
         shape(roster.shape()),
         self(own_rank),
-        ledger(std::move(on_cause)) {
+        ledger(*memory, std::move(on_cause)),
+        ledger_memory_(std::move(memory)) {
     incarnations_.reserve(roster.members.size());
     for (const Member& member : roster.members) incarnations_.push_back(member.incarnation);
   }
@@ -37,6 +40,7 @@ class Generation {
   Ledger ledger;
 
  private:
+  std::shared_ptr<LedgerMemory> ledger_memory_;
   std::vector<std::uint64_t> incarnations_;
 };
 

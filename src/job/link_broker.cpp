@@ -10,6 +10,7 @@ namespace relay {
 namespace {
 
 constexpr Duration look_interval = 250ms;
+constexpr Duration time_for_a_last_attempt = 1s;
 
 /// Within a node, each end sends its doorbell's two descriptors, and its pool.
 LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
@@ -21,9 +22,8 @@ LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
 
 }  // namespace
 
-LinkBroker::LinkBroker(Switchboard& switchboard, Generation& generation, Lookout& lookout,
-                       const Doorbell& doorbell)
-    : switchboard_(switchboard), generation_(generation), lookout_(lookout), doorbell_(doorbell) {}
+LinkBroker::LinkBroker(Switchboard& switchboard, Generation& generation, const Doorbell& doorbell)
+    : switchboard_(switchboard), generation_(generation), doorbell_(doorbell) {}
 
 void LinkBroker::order(ConveyorId conveyor, std::uint64_t plan, const std::vector<LinkOrder>& links,
                        Time now) {
@@ -34,12 +34,15 @@ void LinkBroker::order(ConveyorId conveyor, std::uint64_t plan, const std::vecto
     const Rank peer = link.id.peer;
     if (peer < generation_.self) continue;
 
-    Hello hello = hello_to(peer, Purpose::link, generation_);
-    hello.link = {conveyor, link.id.hop, plan};
-    const os::Address address = address_of(peer, generation_);
-    calls_.emplace(
-        link.id, Call{{switchboard_, address, hello, {.descriptors = descriptors_for(link)}}, now});
-    lookout_.watch(peer, now);
+    const Member& member = generation_.roster.members[peer];
+    const Hello hello{generation_.own_entry().incarnation,
+                      member.incarnation,
+                      generation_.roster.id,
+                      conveyor,
+                      link.id.hop,
+                      plan};
+    const os::Address address = address_of(member, generation_.own_entry());
+    calls_.emplace(link.id, Call{{switchboard_, address, hello, descriptors_for(link)}, now});
   }
   switchboard_.wake_by(now);
 }
@@ -59,7 +62,7 @@ std::optional<std::map<LinkId, LinkParts>> LinkBroker::collect() {
   return std::exchange(finished_, {});
 }
 
-void LinkBroker::welcome(Rank rank, const LinkRequest& request, std::unique_ptr<Channel> channel) {
+void LinkBroker::welcome(Rank rank, const Hello& request, std::unique_ptr<Channel> channel) {
   Visit visit{.plan = request.plan};
   if (channel->socket().is_local()) {
     visit.parts = parts_from(channel->take_descriptors());
@@ -84,10 +87,16 @@ void LinkBroker::step(Time now) {
   });
 }
 
+std::optional<Rank> LinkBroker::take_dead_link() {
+  for (auto& [id, call] : calls_) {
+    const bool is_dead = call.unanswered >= switchboard_.timeouts.timeout + time_for_a_last_attempt;
+    if (is_dead && !std::exchange(call.is_reported, true)) return id.peer;
+  }
+  return std::nullopt;
+}
+
 bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
-  while (const auto message = call.line.receive(now)) {
-    if (!std::holds_alternative<Accepted>(*message)) continue;
-    std::unique_ptr<Channel> channel = call.line.release();
+  if (std::unique_ptr<Channel> channel = call.dialer.step(now)) {
     LinkParts& parts = finished_[id];
     if (channel->socket().is_local()) {
       parts = parts_from(channel->take_descriptors());
@@ -98,17 +107,9 @@ bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
     return true;
   }
 
-  // A host that is lost is the lookout's business. This is for one connection that can't be made.
   // A longer gap between two looks was this process's own pause, in which it tried nothing.
   const Duration waited = std::min(now - std::exchange(call.last_look, now), 2 * look_interval);
-  call.unanswered = call.line.last_answer(now) ? 0s : call.unanswered + waited;
-  if (call.unanswered >= switchboard_.timeouts.for_one_connection()) {
-    generation_.ledger.raise_alarm(
-        {Reason::broken_link,
-         concat("rank ", generation_.self, " could not connect to ",
-                name_ranks(generation_.roster, {id.peer}), " in ", call.line.attempts(),
-                " attempts, although its host answers otherwise")});
-  }
+  call.unanswered = call.dialer.is_answered() ? 0s : call.unanswered + waited;
   switchboard_.wake_by(now + look_interval);
   return false;
 }

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "job/dialer.hpp"
 #include "job/generation.hpp"
-#include "job/lookout.hpp"
 #include "link/doorbell.hpp"
 #include "link/link.hpp"
 
@@ -29,8 +29,7 @@ struct LinkParts {
 
 class LinkBroker {
  public:
-  LinkBroker(Switchboard& switchboard, Generation& generation, Lookout& lookout,
-             const Doorbell& doorbell);
+  LinkBroker(Switchboard& switchboard, Generation& generation, const Doorbell& doorbell);
 
   /// One conveyor at a time. `plan` is the fingerprint that its peers must share.
   void order(ConveyorId conveyor, std::uint64_t plan, const std::vector<LinkOrder>& links,
@@ -38,15 +37,18 @@ class LinkBroker {
   /// All that was ordered, once it is there.
   std::optional<std::map<LinkId, LinkParts>> collect();
 
-  void welcome(Rank rank, const LinkRequest& request, std::unique_ptr<Channel> channel);
+  void welcome(Rank rank, const Hello& request, std::unique_ptr<Channel> channel);
   void step(Time now);
+  /// A peer that could not be called for the timeout. Each is given once.
+  std::optional<Rank> take_dead_link();
 
  private:
   struct Call {
-    Line line;
+    Dialer dialer;
     Time last_look;
     /// For how long this process has been running and has seen no connection stand.
     Duration unanswered{};
+    bool is_reported = false;
   };
 
   struct Visit {
@@ -65,7 +67,6 @@ class LinkBroker {
 
   Switchboard& switchboard_;
   Generation& generation_;
-  Lookout& lookout_;
   const Doorbell& doorbell_;
 
   std::optional<ConveyorId> conveyor_;

@@ -1,6 +1,5 @@
 #include "job/messages.hpp"
 
-#include "job/generation.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -15,18 +14,6 @@ os::Address address_of(const Member& member, const Member& caller) {
   // No connection can be made to the broadcast address, so such a member is lost like any other
   // that can't be reached.
   return address ? *address : *os::Address::parse("255.255.255.255", member.port);
-}
-
-os::Address address_of(Rank rank, const Generation& generation) {
-  return address_of(generation.roster.members[rank], generation.own_entry());
-}
-
-Hello hello_to(Rank rank, Purpose purpose, const Generation& generation) {
-  return {.purpose = purpose,
-          .from = generation.own_entry().incarnation,
-          .to = generation.roster.members[rank].incarnation,
-          .roster_id = generation.roster.id,
-          .generation = generation.roster.generation};
 }
 
 }  // namespace relay

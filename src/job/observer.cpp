@@ -7,7 +7,6 @@
 
 #include "insight/card.hpp"
 #include "job/messages.hpp"
-#include "job/vigil.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
 
@@ -100,7 +99,8 @@ Reply Observer::reply_to(const Question& question, Time now) {
   if (std::holds_alternative<AskRoster>(question)) return current_->roster;
   if (std::holds_alternative<AskReading>(question)) {
     Reading reading = logbook_.reading(current_->roster.generation, now);
-    reading.away = in_microseconds(now - attendance_.last_call.load(std::memory_order_relaxed));
+    reading.away =
+        in_microseconds(now - std::min(now, attendance_.last_call.load(std::memory_order_relaxed)));
     return reading;
   }
   if (!stats_path_) return Acknowledgement{false};

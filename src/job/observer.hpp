@@ -19,8 +19,6 @@
 
 namespace relay {
 
-struct Attendance;
-
 class Observer {
  public:
   explicit Observer(const Attendance& attendance);

@@ -6,7 +6,6 @@
 #include <memory>
 
 #include "job/control_thread.hpp"
-#include "job/launcher_link.hpp"
 #include "job/waiter.hpp"
 #include "relay/base/options.hpp"
 
@@ -33,7 +32,7 @@ class Process {
   /// The application has been told that this generation failed.
   void note_failure(const Generation& generation);
 
-  int core_sharers() const { return launcher_.core_sharers(); }
+  int core_sharers() const { return agent_.core_sharers(); }
   Waiter& waiter() { return waiter_; }
   insight::Logbook& logbook() { return observer_.logbook(); }
   const Timeouts& timeouts() const { return timeouts_; }
@@ -42,11 +41,11 @@ class Process {
   JobOptions options_;
   Timeouts timeouts_;
   int process_id_;
-  LauncherLink launcher_;
+  AgentClient agent_;
   Doorbell doorbell_;
-  Attendance attendance_;
+  std::shared_ptr<SharedLedger> ledger_memory_ = std::make_shared<SharedLedger>();
   Waiter waiter_;
-  Observer observer_{attendance_};
+  Observer observer_{ledger_memory_->header().attendance};
   std::map<std::uint64_t, std::weak_ptr<const Doorbell>> neighbours_doorbells_;
   int last_failure_reported_ = -1;
   /// Null before joining and after leaving.

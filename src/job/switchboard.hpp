@@ -8,17 +8,9 @@
 #include <string>
 
 #include "link/channel.hpp"
+#include "membership/timeouts.hpp"
 
 namespace relay {
-
-struct Timeouts {
-  Duration timeout{};
-  std::optional<Duration> pause_limit;
-
-  /// How long one connection may go unanswered while its host still answers others. It leaves room
-  /// for TCP's back-off after a cut that healed just in time.
-  Duration for_one_connection() const { return 2 * timeout + 2s; }
-};
 
 class Switchboard {
  public:

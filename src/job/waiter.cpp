@@ -53,7 +53,6 @@ bool Waiter::rest(Client& client, const Call& call) {
   const Duration allowance = std::exchange(has_napped_, false) ? cold_turn : 0us;
   const bool was_absent = call.now > last_return_ + manner.absence + allowance;
   const bool is_idle = !has_moved(client);
-  if (!is_idle) attendance_.last_progress.store(call.now, std::memory_order_relaxed);
   if (!is_idle || was_absent || call.max_nap == 0s) {
     stay_awake(call.now);
   } else if (call.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {

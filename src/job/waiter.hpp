@@ -9,8 +9,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "job/vigil.hpp"
 #include "link/doorbell.hpp"
+#include "membership/ledger.hpp"
 
 namespace relay {
 

@@ -9,23 +9,17 @@ namespace relay {
 
 enum class Purpose : std::uint8_t {
   // Of a call to a process. Its id is its incarnation.
-  control,  ///< Gossip and questions, both ways.
-  watch,    ///< Nothing but last words, so that the kernels' keepalive never stops.
-  link,     ///< One of a conveyor's links.
-  apply,    ///< A spare or a replacement asks to be admitted at the next regroup.
-  tether,   ///< Idle, until its end shows an exit. See job/tethers.hpp.
-  inquiry,  ///< Asks only whether the one called is still at its address. See job/inquiry.hpp.
-  status,   ///< For `relay status` and the statistics. See insight/enquiry.hpp.
+  link,    ///< One of a conveyor's links.
+  status,  ///< For `relay status` and the statistics. See insight/enquiry.hpp.
 
-  // Of a call at start-up.
-  rendezvous,  ///< To the meeting point. A job has only one, so it needs no id.
-  enrolment,   ///< To a launcher, from one of its processes. Its id is made of its socket's name.
-  convener,    ///< A job has only one.
-  steward,     ///< Its id is its node's os::network_key().
+  // Of a call to an agent.
+  mesh,        ///< From another agent. Its id is its AgentId.
+  enrolment,   ///< From one of its processes. Its id is made of its local socket's name.
+  rendezvous,  ///< A job has only one, so it needs no id.
 };
 
 struct Callee {
-  Purpose purpose = Purpose::control;
+  Purpose purpose = Purpose::link;
   std::uint64_t id = 0;
 
   bool operator==(const Callee&) const = default;
@@ -35,12 +29,7 @@ struct Callee {
 using Callees = std::vector<Callee>;
 
 inline Callees callees_of_process(std::uint64_t incarnation) {
-  using enum Purpose;
-  Callees callees;
-  for (const Purpose purpose : {control, watch, link, apply, tether, inquiry, status}) {
-    callees.push_back({purpose, incarnation});
-  }
-  return callees;
+  return {{Purpose::link, incarnation}, {Purpose::status, incarnation}};
 }
 
 }  // namespace relay

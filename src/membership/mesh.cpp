@@ -119,6 +119,7 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
   }
   if (peer.call && peer.call->state() == open) {
     peer.outgoing = std::move(peer.call);
+    peer.outgoing->keep_alive(0s);
     peer.status.answered_at = std::max(peer.status.answered_at, peer.called_at);
     peer.unacknowledged_since = never;
     peer.has_missed_messages = true;
@@ -139,6 +140,7 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
   if (!peer.call && needs_call(peer, now) && now >= peer.called_at + round_trip) {
     peer.called_at = now;
     peer.call = network_.dial(peer.address);
+    if (peer.call) peer.call->keep_alive(keepalive_);
   }
 }
 

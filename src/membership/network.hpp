@@ -37,7 +37,7 @@ class Connection {
   /// Whether the peer's kernel has.
   virtual bool is_acknowledged() const = 0;
 
-  /// Has the kernel probe the peer after each such time in which nothing arrived.
+  /// Has the kernel probe the peer after each such time in which nothing arrived. Zero stops that.
   virtual void keep_alive(std::chrono::seconds interval) = 0;
   /// When the peer's kernel last answered. Nothing if data came last, since that does not show
   /// that the path works in both directions.

@@ -7,17 +7,9 @@
 #pragma once
 
 #include "membership/membership.hpp"
+#include "membership/timeouts.hpp"
 
 namespace relay {
-
-struct Timeouts {
-  Duration timeout{};
-  std::optional<Duration> pause_limit;
-
-  /// How long one connection may go unanswered while its host still answers others. It leaves room
-  /// for TCP's back-off after a cut that healed just in time.
-  Duration for_one_connection() const { return 2 * timeout + 2s; }
-};
 
 class PauseMonitor {
  public:

@@ -6,9 +6,11 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <filesystem>
 #include <mutex>
 #include <system_error>
 #include <unordered_set>
+#include <vector>
 
 #include "os/text.hpp"
 
@@ -77,6 +79,16 @@ void raise_descriptor_limit() {
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void close_descriptors_from(int first) {
+  std::vector<int> numbers;
+  for (const auto& entry : std::filesystem::directory_iterator{"/proc/self/fd"}) {
+    numbers.push_back(std::stoi(entry.path().filename()));
+  }
+  for (const int number : numbers) {
+    if (number >= first) ::close(number);
+  }
 }
 
 Descriptor& Descriptor::operator=(Descriptor&& other) noexcept {

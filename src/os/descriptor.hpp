@@ -20,6 +20,9 @@ class Exhausted : public Error {
 /// Lifts the soft limit on open files to the hard one.
 void raise_descriptor_limit();
 
+/// Closes that one, and all above it.
+void close_descriptors_from(int first);
+
 class Descriptor {
  public:
   Descriptor() = default;

@@ -21,17 +21,27 @@ constexpr std::size_t huge_page_bytes = 2 << 20;
 }  // namespace
 
 Descriptor make_shared_memory(std::size_t bytes, const char* label) {
+  auto memory = Descriptor::checked(::memfd_create(label, MFD_CLOEXEC), "create shared memory");
+  grow_shared_memory(memory, bytes);
+  return memory;
+}
+
+void grow_shared_memory(const Descriptor& memory, std::size_t bytes) {
   const std::string action = concat("allocate ", bytes, " bytes of shared memory");
   // Passing the limit on file sizes would raise SIGXFSZ instead of returning an error.
   if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur) {
     errno = EFBIG;
     throw_system_error(action + " (see ulimit -f)");
   }
-  auto memory = Descriptor::checked(::memfd_create(label, MFD_CLOEXEC), "create shared memory");
   while (::fallocate(memory.number(), 0, 0, static_cast<off_t>(bytes)) != 0) {
     if (errno != EINTR) throw_system_error(action);
   }
-  return memory;
+}
+
+std::size_t size_of_shared_memory(const Descriptor& memory) {
+  struct stat status {};
+  if (::fstat(memory.number(), &status) != 0) throw_system_error("inspect shared memory");
+  return static_cast<std::size_t>(status.st_size);
 }
 
 void let_kernel_reclaim(std::span<std::byte> memory) {
@@ -66,10 +76,7 @@ Mapping Mapping::shared(const Descriptor& memory, std::size_t bytes) {
 }
 
 Mapping Mapping::shared(const Descriptor& memory) {
-  struct stat status {};
-  if (::fstat(memory.number(), &status) != 0) throw_system_error("inspect shared memory");
-  return aligned(static_cast<std::size_t>(status.st_size), MAP_SHARED | MAP_POPULATE,
-                 memory.number());
+  return aligned(size_of_shared_memory(memory), MAP_SHARED | MAP_POPULATE, memory.number());
 }
 
 Mapping Mapping::anonymous(std::size_t bytes) {

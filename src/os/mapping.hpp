@@ -12,6 +12,8 @@ namespace relay::os {
 /// Zeroed and fully allocated, so that a shortage is an error now and not a signal later.
 /// The label shows in /proc.
 Descriptor make_shared_memory(std::size_t bytes, const char* label = "relay");
+void grow_shared_memory(const Descriptor& memory, std::size_t bytes);
+std::size_t size_of_shared_memory(const Descriptor& memory);
 
 /// For private memory whose contents no longer matter. Its pages stay, unless the system needs
 /// them.

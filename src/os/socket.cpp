@@ -239,7 +239,8 @@ PeerSigns Socket::peer_signs() const {
   // Steady retries come so fast that their number says little.
   const auto slowing_retries = std::min(info.tcpi_retransmits, info.tcpi_backoff);
   return {.silence = std::chrono::milliseconds{info.tcpi_last_ack_recv},
-          .unanswered = std::max(slowing_retries, info.tcpi_probes)};
+          .unanswered = std::max(slowing_retries, info.tcpi_probes),
+          .since_data = std::chrono::milliseconds{info.tcpi_last_data_recv}};
 }
 
 /// Linux counts needless retransmissions only in packets, so they are taken to be of average size.

@@ -40,6 +40,8 @@ struct PeerSigns {
   Duration silence{};
   /// Retransmissions and probes in a row that have had no answer, not counting steady retries.
   int unanswered = 0;
+  /// Since it last sent data, which counts as an acknowledgement too.
+  Duration since_data{};
 
   /// Retries can be minutes apart, so on a lossy network the time alone proves nothing.
   bool is_deaf(Duration patience) const {

@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <exception>
 
+#include "agent/side_process.hpp"
 #include "command_line.hpp"
 #include "plan/plan_command.hpp"
 #include "report/report_command.hpp"
@@ -22,6 +23,8 @@ int main(int argc, char** argv) {
   relay::tool::add_plan_command(app);
   relay::tool::add_status_command(app);
   relay::tool::add_report_command(app);
+  // Not for people: see RELAY_AGENT in docs/launchers.md.
+  app.add_subcommand("agent")->group("")->callback([&] { exit_code = relay::run_side_process(); });
 
   try {
     relay::cli::parse(app, argc, argv);

@@ -12,8 +12,8 @@
 #include <thread>
 #include <utility>
 
+#include "bootstrap/ticket.hpp"
 #include "os/environment.hpp"
-#include "rendezvous/ticket.hpp"
 
 namespace bench {
 namespace {
@@ -42,8 +42,7 @@ os::Address own_address() {
     const os::Address chosen = os::Address::resolve(*host, 0);
     if (!chosen.is_wildcard()) return chosen;
   }
-  return os::Address::resolve(relay::rendezvous::Ticket::from_environment().value().suggested_ip,
-                              0);
+  return os::Address::resolve(relay::bootstrap::Ticket::from_environment().value().suggested_ip, 0);
 }
 
 os::Socket listen_on_free_port() {

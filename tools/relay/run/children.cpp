@@ -31,11 +31,11 @@ struct Pipe {
   }
 };
 
-bool reads_input(const rendezvous::Ticket& ticket) {
+bool reads_input(const bootstrap::Ticket& ticket) {
   return ticket.launch_rank == 0;
 }
 
-void leave_the_launchers_group(const rendezvous::Ticket& ticket) {
+void leave_the_launchers_group(const bootstrap::Ticket& ticket) {
   // A background group that reads its terminal is stopped, but another session may read it freely.
   if (reads_input(ticket) && ::isatty(STDIN_FILENO) != 0) {
     ::setsid();
@@ -64,7 +64,7 @@ Children::~Children() {
   for (const auto& [pid, serial] : serial_of_) ::waitpid(pid, nullptr, 0);
 }
 
-void Children::spawn(const rendezvous::Ticket& ticket, std::optional<int> core) {
+void Children::spawn(const bootstrap::Ticket& ticket, std::optional<int> core) {
   if (spawned_count_ % children_per_lifeline == 0) lifelines_.emplace_back();
   // Waiting for every child's exec would start them one by one, and the first speaks for the rest.
   const bool must_wait = spawned_count_++ == 0 || reads_input(ticket);
@@ -117,7 +117,7 @@ bool Children::has_descendants() const {
   return std::ranges::any_of(lifelines_, &os::Lifeline::is_held);
 }
 
-void Children::become_child(const rendezvous::Ticket& ticket, std::optional<int> core,
+void Children::become_child(const bootstrap::Ticket& ticket, std::optional<int> core,
                             pid_t launcher, const os::Descriptor& error_pipe) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != launcher) ::_exit(1);

@@ -11,8 +11,8 @@
 #include <unordered_map>
 #include <vector>
 
+#include "bootstrap/ticket.hpp"
 #include "os/lifeline.hpp"
-#include "rendezvous/ticket.hpp"
 #include "run/signals.hpp"
 
 namespace relay::tool {
@@ -51,7 +51,7 @@ class Children {
   ~Children();
 
   /// Throws CannotRun if the first child can't start the program.
-  void spawn(const rendezvous::Ticket& ticket, std::optional<int> core);
+  void spawn(const bootstrap::Ticket& ticket, std::optional<int> core);
   /// One that has ended, if any has. A stopped child has not.
   std::optional<Exit> reap();
   bool is_empty() const { return serial_of_.empty(); }
@@ -63,7 +63,7 @@ class Children {
   bool has_descendants() const;
 
  private:
-  [[noreturn]] void become_child(const rendezvous::Ticket& ticket, std::optional<int> core,
+  [[noreturn]] void become_child(const bootstrap::Ticket& ticket, std::optional<int> core,
                                  pid_t launcher, const os::Descriptor& error_pipe);
 
   std::vector<std::string> command_;

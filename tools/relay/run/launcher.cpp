@@ -16,20 +16,12 @@ constexpr Duration time_to_clean_up = 2s;
 /// Processes that stop on one error end within this, and get one line that won't bury the error.
 constexpr Duration time_to_gather_exits = 1s;
 
-std::optional<rendezvous::MeetingPoint> open_meeting(os::Poller& poller,
-                                                     const RunOptions& options) {
-  if (options.node_rank != 0) return std::nullopt;
-  return std::optional<rendezvous::MeetingPoint>{std::in_place, poller, options.venue.listen(),
-                                                 Secret{options.secret}, options.node_count};
-}
-
 }  // namespace
 
 Launcher::Launcher(RunOptions options)
     : options_(std::move(options)),
       cores_(os::allowed_cores()),
       signals_(poller_),
-      meeting_(open_meeting(poller_, options_)),
       agent_(poller_, agent_config(), Clock::now()),
       children_(options_.command, signals_) {}
 
@@ -43,39 +35,44 @@ int Launcher::run() {
     dismiss_stragglers(Clock::now());
   }
   const int code = exit_code();
-  if (code == 0) agent_.say_farewell();
-  if (code == 0 && meeting_) meeting_->say_farewell();
-  linger();
+  // The survivors may need this node's vote, unless they have had their time.
+  while (agent_.is_needed() && !ending_signal_ && !is_dismissing_) wait_and_step(never);
+  leave(code == 0);
   return code;
 }
 
-rendezvous::Delegate::Config Launcher::agent_config() const {
-  return {.venue = meeting_ ? rendezvous::Venue::of_listener(meeting_->address()) : options_.venue,
-          .secret = options_.secret,
-          .node = {.node_rank = options_.node_rank,
-                   .node_count = options_.node_count,
-                   .process_count = options_.process_count,
-                   .spare_count = options_.spare_count,
-                   .host = os::host_name(),
-                   .cores_key = os::cores_key()},
-          .startup_timeout = [this](int job_size) {
-            return options_.startup_timeout + job_size * options_.startup_timeout_per_process;
-          }};
+Agent::Config Launcher::agent_config() const {
+  Agent::Config config{.rendezvous = {.address = options_.address,
+                                      .secret = options_.secret,
+                                      .node = {.node_rank = options_.node_rank,
+                                               .node_count = options_.node_count,
+                                               .process_count = options_.process_count,
+                                               .spare_count = options_.spare_count,
+                                               .host = os::host_name(),
+                                               .cores_key = os::cores_key()},
+                                      .startup_timeout = [this](int job_size) {
+                                        return startup_timeout(job_size);
+                                      }}};
+  if (options_.node_rank == 0) config.rendezvous_listener = options_.address.listen();
+  return config;
+}
+
+Duration Launcher::startup_timeout(int job_size) const {
+  return options_.startup_timeout + job_size * options_.startup_timeout_per_process;
 }
 
 void Launcher::wait_and_step(Time limit) {
-  poller_.wait_until(std::min({limit, agent_.deadline(), meeting_ ? meeting_->deadline() : never}));
+  poller_.wait_until(std::min(limit, agent_.deadline()));
+  // A pause may have followed the wait, and a step must see all that happened before `now`.
+  const Time now = Clock::now();
+  poller_.wait(0s);
   bool has_exits = false;
   while (const auto signal = signals_.take()) {
     has_exits |= *signal == SIGCHLD;
     if (*signal != SIGCHLD) pass_on(*signal);
   }
-  agent_.step(Clock::now());
   if (has_exits) reap_children();
-  if (meeting_) {
-    if (agent_.roster()) meeting_->note_roster(*agent_.roster());
-    meeting_->step(Clock::now());
-  }
+  agent_.step(now);
   if (agent_.failure() && !std::exchange(has_reported_failure_, true)) {
     os::write_log_line(agent_.failure()->message);
   }
@@ -94,7 +91,7 @@ void Launcher::pass_on(int signal) {
 }
 
 void Launcher::start_children() {
-  const rendezvous::Placement& placement = *agent_.placement();
+  const bootstrap::Placement& placement = *agent_.placement();
   const Shape shape = Shape::even(options_.process_count, options_.emulated_nodes);
   std::vector<std::uint64_t> node_keys(options_.emulated_nodes);
   std::ranges::generate(node_keys, random_number);
@@ -115,7 +112,7 @@ void Launcher::start_children() {
 }
 
 void Launcher::spawn(const Post& post, bool is_applicant) {
-  rendezvous::Ticket ticket = agent_.expect(post.launch_rank, post.node_key, is_applicant);
+  bootstrap::Ticket ticket = agent_.expect(post.launch_rank, post.node_key, is_applicant);
   if (post.core) ticket.pinned_cores = static_cast<int>(cores_.size());
   posts_.push_back(post);
   is_running_.push_back(false);
@@ -215,7 +212,7 @@ std::optional<Launcher::Patience> Launcher::patience_with_stragglers() const {
   }
   // The job may live on elsewhere. A replacement must start, and the others must regroup.
   return Patience{
-      agent_config().startup_timeout(agent_.placement()->job_size) + options_.recovery_time,
+      startup_timeout(agent_.placement()->job_size) + options_.recovery_time,
       "only replacements or spares are left here, and the job has admitted none. See the other "
       "hosts' logs for whether it still runs; a longer --startup-timeout gives it more time"};
 }
@@ -236,10 +233,12 @@ void Launcher::report_dismissal(const Patience& patience) const {
 
 /// The other launchers may not have heard the last word yet, and a wrapper's program or a filter
 /// on its output may still be finishing. The poller reports neither.
-void Launcher::linger() {
+void Launcher::leave(bool ended_well) {
   const Time limit = Clock::now() + time_to_clean_up;
-  while (Clock::now() < limit &&
-         (children_.has_descendants() || (meeting_ && !meeting_->is_flushed()))) {
+  while (Clock::now() < limit && children_.has_descendants()) wait_and_step(Clock::now() + 5ms);
+  agent_.leave(ended_well, Clock::now());
+  while (Clock::now() < limit ? !agent_.has_left() || !agent_.is_flushed()
+                              : !agent_.has_left() && !ending_signal_) {
     wait_and_step(Clock::now() + 5ms);
   }
 }
@@ -263,15 +262,16 @@ int Launcher::exit_code() const {
 }
 
 bool Launcher::has_ended_well(const Exit& exit) const {
-  return exit.code == 0 && !agent_.standing(exit.serial).has_failed();
+  return exit.code == 0 && !agent_.standing(exit.serial).has_failed;
 }
 
-/// The job went on without it. Those that went on are in the roster, and answer for themselves.
+/// The job went on here without it. Those that went on answer for themselves.
 bool Launcher::is_forgiven(const Exit& exit) const {
-  const rendezvous::Standing& standing = agent_.standing(exit.serial);
-  const std::optional<Roster>& roster = agent_.roster();
-  return roster && roster->generation > standing.generation &&
-         roster->rank_of(standing.member.incarnation) == Roster::newcomer;
+  const int generation = agent_.standing(exit.serial).generation;
+  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
+    if (agent_.standing(serial).generation > generation) return true;
+  }
+  return false;
 }
 
 }  // namespace relay::tool

@@ -5,8 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "rendezvous/meeting_point.hpp"
-#include "rendezvous/node_agent.hpp"
+#include "agent/agent.hpp"
 #include "run/children.hpp"
 #include "run/run_options.hpp"
 #include "run/signals.hpp"
@@ -37,7 +36,8 @@ class Launcher {
     bool is_routine_for_spares = false;
   };
 
-  rendezvous::Delegate::Config agent_config() const;
+  Agent::Config agent_config() const;
+  Duration startup_timeout(int job_size) const;
   void wait_and_step(Time limit);
   void pass_on(int signal);
 
@@ -51,7 +51,7 @@ class Launcher {
   void dismiss_stragglers(Time now);
   std::optional<Patience> patience_with_stragglers() const;
   void report_dismissal(const Patience& patience) const;
-  void linger();
+  void leave(bool ended_well);
 
   int exit_code() const;
   bool has_ended_well(const Exit& exit) const;
@@ -61,8 +61,7 @@ class Launcher {
   std::vector<int> cores_;
   os::Poller poller_;
   Signals signals_;
-  std::optional<rendezvous::MeetingPoint> meeting_;
-  rendezvous::NodeAgent agent_;
+  Agent agent_;
   Children children_;
 
   /// These two are by serial.

@@ -15,7 +15,7 @@
 namespace relay::tool {
 namespace {
 
-using rendezvous::max_processes;
+using bootstrap::max_processes;
 
 constexpr const char* examples = R"(Examples:
   relay run -n 32 PROGRAM ARGS                      a job on this host
@@ -26,7 +26,7 @@ constexpr const char* examples = R"(Examples:
 Each process gets RELAY_RANK and RELAY_SIZE, and rank 0 gets standard input. Signals are passed on.
 When a process dies the others run on. The exit code is 0 if every process exited with 0 and none
 was left with a failed job, or if the job regrouped without those that did not. A launcher that
-has no process left does not wait to hear of a regroup.)";
+has no process left fails, though it may stay a while for the survivors' quorum.)";
 
 /// The flags that RunOptions does not hold as they are.
 struct Flags {
@@ -89,7 +89,8 @@ void add_environment_flags(CLI::App& command) {
       "for launchers to meet, and again for processes to join (60, or after --timeout)");
   add("--listen-address", "IP", "RELAY_LISTEN_ADDRESS", "where the processes listen");
   add("--interface", "NAME|SUBNET", "RELAY_INTERFACE", "or on which network, such as ib0");
-  add("--port-range", "FIRST-LAST", "RELAY_PORT_RANGE", "and on which ports, one each");
+  add("--port-range", "FIRST-LAST", "RELAY_PORT_RANGE",
+      "and on which ports: one each, and one for this launcher");
   add("--memory", "BYTES", "RELAY_MEMORY_BYTES", "the bound for each conveyor and process (8M)");
   add("--stats", "FILE", "RELAY_STATS", "write statistics at the end, for `relay report`");
 }
@@ -140,7 +141,7 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
   if (options.node_count == 1) {
     options.secret = random_secret();
   } else if (has_node_rank && !flags.rendezvous.empty()) {
-    options.venue = rendezvous::Venue::parse(flags.rendezvous);
+    options.address = bootstrap::RendezvousAddress::parse(flags.rendezvous);
     options.secret = read_secret(flags);
   } else {
     throw MisuseError(

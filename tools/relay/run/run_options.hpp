@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "bootstrap/rendezvous_address.hpp"
 #include "os/clock.hpp"
-#include "rendezvous/venue.hpp"
 
 namespace relay::tool {
 
@@ -22,7 +22,7 @@ struct RunOptions {
 
   int node_count = 1;
   int node_rank = 0;
-  rendezvous::Venue venue = rendezvous::Venue::on_this_host();
+  bootstrap::RendezvousAddress address = bootstrap::RendezvousAddress::on_this_host();
   std::string secret;
 
   /// The start-up timeout is the first, plus the second for each process of the job.

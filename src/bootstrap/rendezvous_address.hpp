@@ -1,4 +1,4 @@
-// Where a job's meeting point is: HOST:PORT, or a local socket if the job has only one host.
+// Where a job's rendezvous is: HOST:PORT, or a local socket if the job has only one host.
 #pragma once
 
 #include <cstdint>
@@ -7,16 +7,16 @@
 
 #include "os/socket.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 
-class Venue {
+class RendezvousAddress {
  public:
   /// HOST:PORT, with an IPv6 address in brackets. Throws MisuseError.
-  static Venue parse(const std::string& text);
+  static RendezvousAddress parse(const std::string& text);
   /// A new one that no other host can reach.
-  static Venue on_this_host();
+  static RendezvousAddress on_this_host();
   /// The way to a listener of this process.
-  static Venue of_listener(const os::Address& address);
+  static RendezvousAddress of_listener(const os::Address& address);
 
   /// Listens on the host's address if it is numeric and this host's own, and otherwise on all.
   os::Socket listen() const;
@@ -25,8 +25,9 @@ class Venue {
   const std::string& to_string() const { return text_; }
 
  private:
-  explicit Venue(const os::Address& address) : text_(address.to_string()), fixed_(address) {}
-  Venue() = default;
+  explicit RendezvousAddress(const os::Address& address)
+      : text_(address.to_string()), fixed_(address) {}
+  RendezvousAddress() = default;
 
   std::string text_;
   std::string host_;
@@ -35,4 +36,4 @@ class Venue {
   std::optional<os::Address> fixed_;
 };
 
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

@@ -1,5 +1,5 @@
 // Which ranks each node of a job has. Every launcher keeps a copy, so that any one of them can
-// tell a meeting point that has started again.
+// tell a rendezvous that has started again.
 #pragma once
 
 #include <cstdint>
@@ -9,7 +9,7 @@
 
 #include "relay/base/rank.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 
 /// Bounds every count that is received, so that no sum of them overflows.
 inline constexpr int max_processes = 1 << 20;
@@ -17,26 +17,27 @@ inline constexpr int max_processes = 1 << 20;
 struct Placement {
   std::uint64_t run_id = 0;
   int job_size = 0;
+  int agent_count = 1;
   Rank first_rank = 0;
   Rank first_spare_rank = 0;
-  /// The ranks below this go missing with the meeting point.
+  /// The ranks below this go missing with the rendezvous.
   int ranks_on_node_zero = 0;
   /// The processes of the job that share this node's cores, and how many come before its own.
   int core_sharers = 0;
   int earlier_core_sharers = 0;
-  /// Where other hosts reached the meeting point. Empty if all came by loopback.
-  std::string meeting_ip;
+  /// Where other hosts reached the rendezvous. Empty if all came by loopback.
+  std::string server_ip;
   /// The job formed with an earlier launcher in this place, so these processes must apply.
   bool is_late = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.run_id, self.job_size, self.first_rank, self.first_spare_rank,
-                    self.ranks_on_node_zero, self.core_sharers, self.earlier_core_sharers,
-                    self.meeting_ip, self.is_late);
+    return std::tie(self.run_id, self.job_size, self.agent_count, self.first_rank,
+                    self.first_spare_rank, self.ranks_on_node_zero, self.core_sharers,
+                    self.earlier_core_sharers, self.server_ip, self.is_late);
   }
 };
 
-struct Seating {
+struct RankLayout {
   struct Share {
     int process_count = 1;
     int spare_count = 0;
@@ -49,7 +50,7 @@ struct Seating {
   };
 
   std::uint64_t run_id = 0;
-  std::string meeting_ip;
+  std::string server_ip;
   /// By node rank.
   std::vector<Share> shares;
 
@@ -58,7 +59,7 @@ struct Seating {
   /// By node rank.
   std::vector<Placement> placements() const;
 
-  static auto fields(auto& self) { return std::tie(self.run_id, self.meeting_ip, self.shares); }
+  static auto fields(auto& self) { return std::tie(self.run_id, self.server_ip, self.shares); }
 };
 
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

@@ -12,14 +12,21 @@
 #include <string>
 #include <vector>
 
+#include "bootstrap/messages.hpp"
 #include "link/reception.hpp"
-#include "rendezvous/messages.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 
-class MeetingPoint {
+class RendezvousServer {
  public:
-  MeetingPoint(os::Poller& poller, os::Socket listener, const Secret& secret, int node_count);
+  /// One is zero: `relay run` knows how many launchers will come, and any other how many processes.
+  struct Expecting {
+    int node_count = 0;
+    int job_size = 0;
+  };
+
+  RendezvousServer(os::Poller& poller, os::Socket listener, const Secret& secret,
+                   Expecting expecting);
 
   /// Call after every wait on the poller.
   void step(Time now);
@@ -28,20 +35,23 @@ class MeetingPoint {
 
   /// Keeps it for restarted launchers, if it is of a later generation than the one it has.
   void note_roster(const Roster& roster);
-  /// The job ended well on this node, so the others must not look for this meeting point again.
-  void say_farewell();
+  /// The job ended well on this node, so the others must not look for this rendezvous again.
+  void say_ended_well();
   /// Whether all that it has said has reached the other hosts.
   bool is_flushed() const;
 
  private:
   enum class Phase { announcing, enrolling, formed, abandoned };
 
-  /// One for each node rank.
+  /// One for each agent: by node rank, or else in the order of calling.
   struct Seat {
     std::unique_ptr<Channel> channel;
     Announcement node;
     Placement placement;
-    bool has_said_farewell = false;
+    std::vector<Rank> ranks;
+    std::optional<AgentAddress> address;
+    bool is_connected = false;
+    bool has_ended_well = false;
   };
 
   /// A launcher that has announced itself, and has no seat yet.
@@ -60,30 +70,37 @@ class MeetingPoint {
   void seat_survivor(Claim claim);
   void serve(Seat& seat);
   /// Returns whether the message made sense.
-  bool handle(Seat& seat, ToMeeting message);
+  bool handle(Seat& seat, ToServer message);
+  void note_arrival(Seat& seat, const Arrival& arrival);
+  bool note_address(Seat& seat, const AgentAddress& address);
   bool enrol(const Seat& seat, std::vector<Member> members);
-  bool note_charter(const Seat& seat, Charter charter);
+  bool note_descriptor(const Seat& seat, JobDescriptor descriptor);
   void vacate(Seat& seat);
-  void note_absence(Rank first, int count, const std::string& explanation);
+  void note_absence(const std::vector<Rank>& ranks, const std::string& explanation);
 
+  bool have_all_come() const;
   void place_nodes();
   void form_job();
   void resume_job(Time now);
   void enter_formed_phase();
   StartFailure describe_timeout() const;
   void abandon(const StartFailure& failure);
-  void broadcast(const FromMeeting& message);
+  void broadcast(const FromServer& message);
 
   Reception reception_;
+  /// Whether agents bring the ranks that another launcher has given.
+  bool takes_arrivals_;
   std::vector<Seat> seats_;
+  Directory directory_;
   std::list<Claim> claims_;
   Time next_review_ = never;
   Phase phase_ = Phase::announcing;
   /// Empty until the nodes are placed, or a survivor has told of its job.
-  std::optional<Seating> seating_;
+  std::optional<RankLayout> layout_;
 
-  /// By launch rank, with incarnation 0 until the process enrols.
+  /// By launch rank, with incarnation 0 until the process enrols, and no host until it arrives.
   std::vector<Member> members_;
+  int arrived_count_ = 0;
   int enrolled_count_ = 0;
   /// A program that never joins may end when it likes, so an absence counts only once some process
   /// waits for the job.
@@ -92,4 +109,4 @@ class MeetingPoint {
   Roster roster_;
 };
 
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

@@ -1,18 +1,18 @@
-#include "rendezvous/delegate.hpp"
+#include "bootstrap/rendezvous_client.hpp"
 
 #include <algorithm>
 #include <numeric>
 
 #include "os/text.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 namespace {
 
 constexpr Duration first_call_interval = 10ms;
 constexpr Duration last_call_interval = 500ms;
 /// The kernel's own retries grow too far apart to notice a host that has just come up.
 constexpr Duration patience_with_a_silent_host = 4s;
-/// After the timeout, how long the meeting point has to say who is missing.
+/// After the timeout, how long the rendezvous has to say who is missing.
 constexpr Duration patience_for_the_names = 2s;
 
 bool fits(const Placement& placement, const Announcement& node) {
@@ -23,13 +23,13 @@ bool fits(const Placement& placement, const Announcement& node) {
          is_within(placement.ranks_on_node_zero, 1, placement.job_size) &&
          is_within(placement.core_sharers, 1, placement.job_size) &&
          is_within(placement.earlier_core_sharers, 0, placement.job_size) &&
-         (placement.meeting_ip.empty() || os::Address::parse(placement.meeting_ip, 0));
+         (placement.server_ip.empty() || os::Address::parse(placement.server_ip, 0));
 }
 
 }  // namespace
 
-std::unique_ptr<Channel> call_meeting(os::Poller& poller, const os::Address& address,
-                                      const Secret& secret) {
+std::unique_ptr<Channel> call_server(os::Poller& poller, const os::Address& address,
+                                     const Secret& secret) {
   auto channel = Channel::dial(poller, address, secret, {Purpose::rendezvous});
   if (!address.is_local() && channel->socket().own_address().to_string() == address.to_string()) {
     channel->socket().reset_on_close();
@@ -38,7 +38,7 @@ std::unique_ptr<Channel> call_meeting(os::Poller& poller, const os::Address& add
   return channel;
 }
 
-Delegate::Delegate(os::Poller& poller, Config config, Time now)
+RendezvousClient::RendezvousClient(os::Poller& poller, Config config, Time now)
     : poller_(poller),
       config_(std::move(config)),
       next_call_(now),
@@ -47,28 +47,31 @@ Delegate::Delegate(os::Poller& poller, Config config, Time now)
   timeout_ = now + config_.startup_timeout(std::min<std::int64_t>(likely_size, max_processes));
 }
 
-void Delegate::step(Time now) {
+void RendezvousClient::step(Time now) {
   while (channel_) {
-    auto message = channel_->receive_as<FromMeeting>();
+    auto message = channel_->receive_as<FromServer>();
     if (!message) break;
     if (!is_settled_ && !handle(std::move(*message))) channel_.reset();
   }
   if (is_settled_) return;
+  was_reached_ |= has_reached_server();
   if (!placement_) {
     keep_calling(now);
   } else if ((!channel_ || channel_->is_closed()) && is_awaited_) {
-    blame_node_zero("the launcher of node rank 0 has gone before the job formed");
+    blame_node_zero(
+        concat(config_.is_invited ? "the agent of rank 0" : "the launcher of node rank 0",
+               " has gone before the job formed"));
   }
   if (!is_settled_) watch_the_clock(now);
 }
 
-Time Delegate::deadline() const {
+Time RendezvousClient::deadline() const {
   if (is_settled_) return never;
   const bool is_calling = !channel_ || channel_->state() == Channel::State::connecting;
   return !placement_ && is_calling ? std::min(next_call_, timeout_) : timeout_;
 }
 
-void Delegate::enrol(Enrolments enrolments, Time now) {
+void RendezvousClient::enrol(Enrolments enrolments, Time now) {
   if (is_settled_) return;
   if (!std::exchange(is_awaited_, true)) {
     timeout_ = now + config_.startup_timeout(placement_->job_size);
@@ -76,29 +79,37 @@ void Delegate::enrol(Enrolments enrolments, Time now) {
   send(std::move(enrolments));
 }
 
-void Delegate::send(const ToMeeting& message) {
+void RendezvousClient::arrive(const Arrival& arrival) {
+  arrivals_.push_back(arrival);
+  send(arrival);
+}
+
+void RendezvousClient::send(const ToServer& message) {
   if (channel_) channel_->send(wire::encode(message));
 }
 
-void Delegate::dial(Time now) {
+void RendezvousClient::dial(Time now) {
   try {
-    meeting_address_ = config_.venue.resolve();
-    channel_ = call_meeting(poller_, meeting_address_, Secret{config_.secret});
+    server_address_ = config_.address.resolve();
+    channel_ = call_server(poller_, server_address_, Secret{config_.secret});
   } catch (const Error& error) {
     last_obstacle_ = error.what();
   }
   send(config_.node);
+  for (const Arrival& arrival : arrivals_) send(arrival);
   next_call_ = now + (channel_ ? patience_with_a_silent_host : last_call_interval);
 }
 
-void Delegate::keep_calling(Time now) {
+void RendezvousClient::keep_calling(Time now) {
   if (now >= next_call_ && (!channel_ || channel_->state() == Channel::State::connecting)) {
     channel_.reset();
     dial(now);
   }
   if (!channel_ || !channel_->is_closed()) return;
-  if (channel_->state() == Channel::State::denied) {
-    return fail({concat("the rendezvous ", config_.venue.to_string(),
+  if (config_.is_invited && was_reached_)
+    return blame_node_zero("rank 0 or its agent has gone before the job formed");
+  if (channel_->state() == Channel::State::denied && !config_.is_invited) {
+    return fail({concat("the rendezvous ", config_.address.to_string(),
                         " has a different secret, or "
                         "is not Relay. Give every launcher the same RELAY_SECRET or "
                         "--secret-file")});
@@ -109,9 +120,13 @@ void Delegate::keep_calling(Time now) {
   call_interval_ = std::min(2 * call_interval_, last_call_interval);
 }
 
-bool Delegate::handle(FromMeeting message) {
+bool RendezvousClient::handle(FromServer message) {
   if (const auto* const placement = std::get_if<Placement>(&message)) {
     return accept_placement(*placement);
+  }
+  if (auto* const directory = std::get_if<Directory>(&message)) {
+    if (placement_) directory_ = std::move(*directory);
+    return placement_.has_value();
   }
   if (auto* const failure = std::get_if<StartFailure>(&message)) {
     const auto is_rank = [](Rank rank) { return rank >= 0 && rank < max_processes; };
@@ -119,31 +134,31 @@ bool Delegate::handle(FromMeeting message) {
     fail(std::move(*failure));
     return true;
   }
-  auto* const charter = std::get_if<Charter>(&message);
-  return charter != nullptr && accept_charter(std::move(*charter));
+  auto* const descriptor = std::get_if<JobDescriptor>(&message);
+  return descriptor != nullptr && accept_descriptor(std::move(*descriptor));
 }
 
-bool Delegate::accept_charter(Charter charter) {
-  std::optional<Roster> roster = charter.roster.unpack();
+bool RendezvousClient::accept_descriptor(JobDescriptor descriptor) {
+  std::optional<Roster> roster = descriptor.roster.unpack();
   if (!placement_ || !roster || roster->launch_size != placement_->job_size) return false;
-  outcome_ = {std::move(*roster), std::move(charter.seating), meeting_address_,
+  outcome_ = {std::move(*roster), std::move(descriptor.layout), server_address_,
               std::move(channel_)};
   is_settled_ = true;
   return true;
 }
 
-bool Delegate::accept_placement(const Placement& placement) {
+bool RendezvousClient::accept_placement(const Placement& placement) {
   if (placement_ || !fits(placement, config_.node)) return false;
   placement_ = placement;
   timeout_ = never;
   has_given_up_ = false;
   const os::Address own = channel_->socket().own_address();
   own_ip_ = own.is_local() ? "127.0.0.1" : own.ip();
-  if (own.is_loopback() && !placement.meeting_ip.empty()) own_ip_ = placement.meeting_ip;
+  if (own.is_loopback() && !placement.server_ip.empty()) own_ip_ = placement.server_ip;
   return true;
 }
 
-void Delegate::watch_the_clock(Time now) {
+void RendezvousClient::watch_the_clock(Time now) {
   if (now < timeout_) return;
   if (channel_ && channel_->state() == Channel::State::open && !has_given_up_) {
     send(GivingUp{});
@@ -151,22 +166,30 @@ void Delegate::watch_the_clock(Time now) {
     timeout_ = now + patience_for_the_names;
     return;
   }
+  if (config_.is_invited) {
+    return blame_node_zero(
+        concat("the agent on ", config_.node.host, " timed out calling rank 0's at ",
+               config_.address.to_string(), " (", last_obstacle_,
+               "). If rank 0 is in Job::join(), set RELAY_INTERFACE to a network that all hosts "
+               "share. If it is only slow, raise RELAY_STARTUP_TIMEOUT_S"));
+  }
   blame_node_zero(concat("timed out with node rank 0 missing (",
                          channel_ && has_given_up_ ? "no answer" : last_obstacle_, " at ",
-                         config_.venue.to_string(),
+                         config_.address.to_string(),
                          "). Check that its launcher runs, or raise --startup-timeout"));
 }
 
-void Delegate::blame_node_zero(const std::string& explanation) {
-  std::vector<Rank> missing(placement_ ? placement_->ranks_on_node_zero : 0);
+void RendezvousClient::blame_node_zero(const std::string& explanation) {
+  std::vector<Rank> missing(placement_ ? placement_->ranks_on_node_zero
+                                       : (config_.is_invited ? 1 : 0));
   std::iota(missing.begin(), missing.end(), 0);
   fail({explanation, std::move(missing)});
 }
 
-void Delegate::fail(StartFailure failure) {
+void RendezvousClient::fail(StartFailure failure) {
   failure.message = explain(failure);
   failure_ = std::move(failure);
   is_settled_ = true;
 }
 
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

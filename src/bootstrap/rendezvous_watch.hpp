@@ -1,32 +1,32 @@
-// A node's end of its channel to the meeting point, once the job has formed. If the meeting point
+// A node's end of its channel to the rendezvous, once the job has formed. If the rendezvous
 // goes, it calls that address for as long as the job runs here, and tells a new one of the job.
 #pragma once
 
 #include <memory>
 
+#include "bootstrap/messages.hpp"
 #include "link/channel.hpp"
-#include "rendezvous/messages.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 
-class Liaison {
+class RendezvousWatch {
  public:
   struct Config {
     /// Not a name, since a name server that is down would hold up the whole launcher.
     os::Address address;
     Secret secret;
     Announcement node;
-    Seating seating;
+    RankLayout layout;
   };
 
-  Liaison(os::Poller& poller, Config config, std::unique_ptr<Channel> channel);
+  RendezvousWatch(os::Poller& poller, Config config, std::unique_ptr<Channel> channel);
 
   /// Call after every wait on the poller. `running` is the latest roster, or null if no process
   /// here is carrying on: a job that is over must not draw in the next one at this address.
   void step(Time now, const Roster* running);
   Time deadline() const { return deadline_; }
 
-  void say_farewell();
+  void say_ended_well();
 
  private:
   void call(Time now, const Roster& running);
@@ -40,7 +40,7 @@ class Liaison {
   std::unique_ptr<Channel> channel_;
   /// When to give up a call that is still connecting, or to make the next.
   Time deadline_ = never;
-  bool has_heard_farewell_ = false;
+  bool has_ended_well_ = false;
 };
 
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

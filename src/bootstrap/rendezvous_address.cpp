@@ -1,11 +1,11 @@
-#include "rendezvous/venue.hpp"
+#include "bootstrap/rendezvous_address.hpp"
 
 #include <charconv>
 
 #include "link/handshake.hpp"
 #include "os/text.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 namespace {
 
 bool is_own(const os::Address& address) {
@@ -18,36 +18,36 @@ bool is_own(const os::Address& address) {
 
 }  // namespace
 
-Venue Venue::parse(const std::string& text) {
-  Venue venue;
-  venue.text_ = text;
+RendezvousAddress RendezvousAddress::parse(const std::string& text) {
+  RendezvousAddress address;
+  address.text_ = text;
   const std::size_t colon = text.rfind(':');
   const char* const end = text.data() + text.size();
   const bool has_port = colon != std::string::npos && colon > 0 &&
-                        std::from_chars(text.data() + colon + 1, end, venue.port_).ptr == end;
-  if (!has_port || venue.port_ == 0) {
+                        std::from_chars(text.data() + colon + 1, end, address.port_).ptr == end;
+  if (!has_port || address.port_ == 0) {
     throw MisuseError(
         concat("the rendezvous is \"", text, "\", but must be HOST:PORT, such as alpha:7000"));
   }
-  venue.host_ = text.substr(0, colon);
-  if (venue.host_.starts_with('[') && venue.host_.ends_with(']')) {
-    venue.host_ = venue.host_.substr(1, venue.host_.size() - 2);
+  address.host_ = text.substr(0, colon);
+  if (address.host_.starts_with('[') && address.host_.ends_with(']')) {
+    address.host_ = address.host_.substr(1, address.host_.size() - 2);
   }
-  venue.fixed_ = os::Address::parse(venue.host_, venue.port_);
-  return venue;
+  address.fixed_ = os::Address::parse(address.host_, address.port_);
+  return address;
 }
 
-Venue Venue::on_this_host() {
-  return Venue{os::Address::local(concat("relay-meeting-", std::hex, random_number()))};
+RendezvousAddress RendezvousAddress::on_this_host() {
+  return RendezvousAddress{os::Address::local(concat("relay-meeting-", std::hex, random_number()))};
 }
 
-Venue Venue::of_listener(const os::Address& address) {
-  if (!address.is_wildcard()) return Venue{address};
+RendezvousAddress RendezvousAddress::of_listener(const os::Address& address) {
+  if (!address.is_wildcard()) return RendezvousAddress{address};
   const char* const loopback = address.family() == AF_INET6 ? "::1" : "127.0.0.1";
-  return Venue{*os::Address::parse(loopback, address.port())};
+  return RendezvousAddress{*os::Address::parse(loopback, address.port())};
 }
 
-os::Socket Venue::listen() const {
+os::Socket RendezvousAddress::listen() const {
   os::Address address = resolve();
   // A host's own name often resolves to loopback there, and to something else everywhere else.
   if (!fixed_ || !is_own(address)) {
@@ -62,8 +62,8 @@ os::Socket Venue::listen() const {
   return std::move(*listener);
 }
 
-os::Address Venue::resolve() const {
+os::Address RendezvousAddress::resolve() const {
   return fixed_ ? *fixed_ : os::Address::resolve(host_, port_);
 }
 
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

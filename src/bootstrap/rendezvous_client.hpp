@@ -1,4 +1,4 @@
-// A node's end of its channel to the meeting point. It calls until it is answered, keeps the
+// A node's end of its channel to the rendezvous. It calls until it is answered, keeps the
 // start-up timeout, and ends up with a roster or with the reason why there is none.
 #pragma once
 
@@ -7,40 +7,47 @@
 #include <optional>
 #include <string>
 
+#include "bootstrap/messages.hpp"
+#include "bootstrap/rendezvous_address.hpp"
 #include "link/channel.hpp"
-#include "rendezvous/messages.hpp"
-#include "rendezvous/venue.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 
 /// Nothing if the call has answered itself, as one to a free port of this host may.
-std::unique_ptr<Channel> call_meeting(os::Poller& poller, const os::Address& address,
-                                      const Secret& secret);
+std::unique_ptr<Channel> call_server(os::Poller& poller, const os::Address& address,
+                                     const Secret& secret);
 
-class Delegate {
+class RendezvousClient {
  public:
   struct Config {
-    Venue venue;
+    RendezvousAddress address;
     std::string secret;
     Announcement node;
     /// The limit on each of the two rounds, for a job of that size.
     std::function<Duration(int job_size)> startup_timeout;
+    /// The address is from an invitation, which may be that of an earlier job.
+    bool is_invited = false;
   };
 
-  /// The job has formed. The channel goes with it, for a Liaison to keep.
+  /// The job has formed. The channel goes with it, for a RendezvousWatch to keep.
   struct Outcome {
     Roster roster;
-    Seating seating;
-    os::Address meeting_address;
+    RankLayout layout;
+    os::Address server_address;
     std::unique_ptr<Channel> channel;
   };
 
-  Delegate(os::Poller& poller, Config config, Time now);
+  RendezvousClient(os::Poller& poller, Config config, Time now);
 
   /// Call after every wait on the poller.
   void step(Time now);
   Time deadline() const;
 
+  const Config& config() const { return config_; }
+  bool has_reached_server() const {
+    return placement_ || (channel_ && channel_->state() == Channel::State::open);
+  }
+  const std::optional<Directory>& directory() const { return directory_; }
   const std::optional<Placement>& placement() const { return placement_; }
   /// Once placed: the address by which other hosts can reach this one.
   const std::string& own_ip() const { return own_ip_; }
@@ -50,37 +57,42 @@ class Delegate {
 
   /// These processes now wait for the job. The first call starts the second round's clock.
   void enrol(Enrolments enrolments, Time now);
-  void send(const ToMeeting& message);
+  void arrive(const Arrival& arrival);
+  void send(const ToServer& message);
+  void fail(StartFailure failure);
 
  private:
   void dial(Time now);
   void keep_calling(Time now);
   /// Returns whether the message made sense.
-  bool handle(FromMeeting message);
+  bool handle(FromServer message);
   bool accept_placement(const Placement& placement);
-  bool accept_charter(Charter charter);
+  bool accept_descriptor(JobDescriptor descriptor);
   void watch_the_clock(Time now);
   void blame_node_zero(const std::string& explanation);
-  void fail(StartFailure failure);
 
   os::Poller& poller_;
   Config config_;
-  os::Address meeting_address_;
+  os::Address server_address_;
   std::unique_ptr<Channel> channel_;
   Time next_call_;
   Duration call_interval_;
   std::string last_obstacle_ = "no answer";
 
   Time timeout_ = never;
+  bool was_reached_ = false;
   bool is_awaited_ = false;
   bool has_given_up_ = false;
   /// With a roster or a failure.
   bool is_settled_ = false;
 
   std::optional<Placement> placement_;
+  std::optional<Directory> directory_;
+  /// They are said again on each call.
+  std::vector<Arrival> arrivals_;
   std::string own_ip_;
   std::optional<Outcome> outcome_;
   std::optional<StartFailure> failure_;
 };
 
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

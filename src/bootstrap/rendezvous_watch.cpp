@@ -1,10 +1,10 @@
-#include "rendezvous/liaison.hpp"
+#include "bootstrap/rendezvous_watch.hpp"
 
 #include <algorithm>
 
-#include "rendezvous/delegate.hpp"
+#include "bootstrap/rendezvous_client.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 namespace {
 
 /// One caller is enough to tell of the job, so each of a large one calls seldom. All together make
@@ -16,18 +16,19 @@ constexpr Duration patience_with_a_silent_host = 900ms;
 
 }  // namespace
 
-Liaison::Liaison(os::Poller& poller, Config config, std::unique_ptr<Channel> channel)
+RendezvousWatch::RendezvousWatch(os::Poller& poller, Config config,
+                                 std::unique_ptr<Channel> channel)
     : poller_(poller), config_(std::move(config)), channel_(std::move(channel)) {
   watch_the_host();
 }
 
-void Liaison::step(Time now, const Roster* running) {
+void RendezvousWatch::step(Time now, const Roster* running) {
   if (channel_) {
     if (listen(now, running)) return;
     channel_.reset();
     deadline_ = never;
   }
-  if (running == nullptr || has_heard_farewell_) {
+  if (running == nullptr || has_ended_well_) {
     deadline_ = never;
   } else if (deadline_ == never) {
     deadline_ = now + draw_interval();
@@ -36,29 +37,29 @@ void Liaison::step(Time now, const Roster* running) {
   }
 }
 
-void Liaison::say_farewell() {
-  if (channel_) channel_->send(wire::encode(ToMeeting{Farewell{}}));
+void RendezvousWatch::say_ended_well() {
+  if (channel_) channel_->send(wire::encode(ToServer{EndedWell{}}));
 }
 
-void Liaison::call(Time now, const Roster& running) {
+void RendezvousWatch::call(Time now, const Roster& running) {
   deadline_ = now + patience_with_a_silent_host;
   try {
-    channel_ = call_meeting(poller_, config_.address, config_.secret);
+    channel_ = call_server(poller_, config_.address, config_.secret);
   } catch (const os::Exhausted&) {
     // The job can do without this call, and there will be another.
   }
   if (!channel_) return;
   watch_the_host();
-  config_.node.job = RunningJob{config_.seating.run_id, running.generation};
-  channel_->send(wire::encode(ToMeeting{config_.node}));
+  config_.node.job = RunningJob{config_.layout.run_id, running.generation};
+  channel_->send(wire::encode(ToServer{config_.node}));
 }
 
-bool Liaison::listen(Time now, const Roster* running) {
-  while (const auto message = channel_->receive_as<FromMeeting>()) {
-    has_heard_farewell_ |= std::holds_alternative<Farewell>(*message);
-    if (has_heard_farewell_) continue;
-    if (!std::holds_alternative<CharterWanted>(*message) || running == nullptr) return false;
-    channel_->send(wire::encode(ToMeeting{Charter{config_.seating, PackedRoster{*running}}}));
+bool RendezvousWatch::listen(Time now, const Roster* running) {
+  while (const auto message = channel_->receive_as<FromServer>()) {
+    has_ended_well_ |= std::holds_alternative<EndedWell>(*message);
+    if (has_ended_well_) continue;
+    if (!std::holds_alternative<DescriptorWanted>(*message) || running == nullptr) return false;
+    channel_->send(wire::encode(ToServer{JobDescriptor{config_.layout, PackedRoster{*running}}}));
   }
   if (channel_->state() == Channel::State::connecting) return now < deadline_;
   deadline_ = never;
@@ -66,15 +67,15 @@ bool Liaison::listen(Time now, const Roster* running) {
 }
 
 /// A host that lost power has closed nothing. Once it is back, it answers a probe with a reset.
-void Liaison::watch_the_host() {
+void RendezvousWatch::watch_the_host() {
   channel_->socket().keep_alive(std::chrono::ceil<std::chrono::seconds>(draw_interval()));
 }
 
-/// At random, since all the nodes lose the meeting point at the same moment.
-Duration Liaison::draw_interval() const {
+/// At random, since all the nodes lose the rendezvous at the same moment.
+Duration RendezvousWatch::draw_interval() const {
   const Duration mean =
       std::max(shortest_interval, config_.node.node_count * interval_for_each_node);
   return mean / 2 + Duration{random_number() % static_cast<std::uint64_t>(mean.count())};
 }
 
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

@@ -1,30 +1,31 @@
-#include "rendezvous/seating.hpp"
+#include "bootstrap/rank_layout.hpp"
 
 #include <unordered_map>
 
 #include "os/address.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 
-bool Seating::Share::is_well_formed() const {
+bool RankLayout::Share::is_well_formed() const {
   return process_count > 0 && process_count <= max_processes && spare_count >= 0 &&
          spare_count <= max_processes;
 }
 
-bool Seating::is_well_formed() const {
+bool RankLayout::is_well_formed() const {
   std::int64_t total = 0;
   for (const Share& share : shares) {
     if (!share.is_well_formed()) return false;
     total += share.process_count + share.spare_count;
   }
   return total > 0 && total <= max_processes &&
-         (meeting_ip.empty() || os::Address::parse(meeting_ip, 0));
+         (server_ip.empty() || os::Address::parse(server_ip, 0));
 }
 
-std::vector<Placement> Seating::placements() const {
+std::vector<Placement> RankLayout::placements() const {
   Placement next{.run_id = run_id,
+                 .agent_count = static_cast<int>(shares.size()),
                  .ranks_on_node_zero = shares.front().process_count,
-                 .meeting_ip = meeting_ip};
+                 .server_ip = server_ip};
   std::unordered_map<std::uint64_t, int> core_sharers;
   for (const Share& share : shares) {
     next.job_size += share.process_count;
@@ -45,4 +46,4 @@ std::vector<Placement> Seating::placements() const {
   return placements;
 }
 
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

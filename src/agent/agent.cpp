@@ -1,0 +1,270 @@
+#include "agent/agent.hpp"
+
+#include <algorithm>
+
+#include "bootstrap/invitation.hpp"
+#include "bootstrap/listening.hpp"
+#include "os/environment.hpp"
+
+namespace relay {
+namespace {
+
+using namespace bootstrap;
+
+/// For channels that the poller can't speak for.
+constexpr Duration retry_interval = 5ms;
+
+std::optional<RendezvousServer> open_server(os::Poller& poller, Agent::Config& config) {
+  if (!config.rendezvous_listener) return std::nullopt;
+  config.rendezvous.address =
+      RendezvousAddress::of_listener(config.rendezvous_listener->own_address());
+  return std::optional<RendezvousServer>{
+      std::in_place, poller, std::move(*config.rendezvous_listener),
+      Secret{config.rendezvous.secret},
+      RendezvousServer::Expecting{config.job_size ? 0 : config.rendezvous.node.node_count,
+                                  config.job_size.value_or(0)}};
+}
+
+void tell(Channel& channel, const FromAgent& message) {
+  channel.send(wire::encode(message));
+}
+
+}  // namespace
+
+Agent::Agent(os::Poller& poller, Config config, Time now)
+    : poller_(poller),
+      is_side_process_(config.local_listener.has_value()),
+      socket_name_(is_side_process_ ? agents_socket_for(config.rendezvous.secret)
+                                    : concat("relay-agent-", std::hex, random_number())),
+      server_(open_server(poller, config)),
+      client_(poller, config.rendezvous, now) {
+  if (!is_side_process_) return;
+  reception_.emplace(poller, std::move(*config.local_listener), Secret{config.rendezvous.secret},
+                     Callees{agent_at(socket_name_)});
+}
+
+Agent::~Agent() {
+  if (network_) network_->die();
+}
+
+void Agent::step(Time now) {
+  for (Caller& caller : reception_ ? reception_->step(now) : std::vector<Caller>{}) {
+    greet(std::move(caller));
+  }
+  for (Guest& guest : guests_) listen_to(guest, now);
+  follow_start_up(now);
+  for (int serial = 0; serial < std::ssize(guests_); ++serial) answer(serial);
+
+  if (core_) {
+    for (const AgentCore::Notice& notice : core_->step(now)) deliver(notice);
+    if (client_.directory() && !has_said_connected_ && core_->is_connected()) {
+      has_said_connected_ = true;
+      client_.send(Connected{});
+    }
+  }
+  const auto needs_retry = [](const Guest& guest) {
+    return guest.channel && guest.channel->needs_retry();
+  };
+  next_retry_ = std::ranges::any_of(guests_, needs_retry) ? now + retry_interval : never;
+  if (watch_) watch_->step(now, core_->is_carrying_on() ? roster() : nullptr);
+  if (server_ && roster() != nullptr) server_->note_roster(*roster());
+  if (server_) server_->step(now);
+  // Only `relay run` can be started again.
+  if (is_side_process_ && roster() != nullptr && is_flushed()) server_.reset();
+}
+
+Time Agent::deadline() const {
+  const auto of = [](const auto& part) { return part ? part->deadline() : never; };
+  return std::min({client_.deadline(), next_retry_, of(server_), of(watch_), of(reception_),
+                   of(network_), of(core_)});
+}
+
+void Agent::follow_start_up(Time now) {
+  if (enrolments_) client_.enrol(*std::exchange(enrolments_, std::nullopt), now);
+  const bool had_directory = client_.directory().has_value();
+  client_.step(now);
+  if (placement() && !core_ && !failure()) join_the_mesh(now);
+  if (client_.directory() && !had_directory && core_)
+    core_->connect_to(client_.directory()->agents, now);
+
+  auto outcome = client_.take_outcome();
+  if (!outcome) return;
+  core_->start(std::move(outcome->roster), now);
+  // A stranger's call must not end a running job.
+  reception_->tolerate_shortage();
+  if (is_side_process_) return;
+  watch_.emplace(poller_,
+                 RendezvousWatch::Config{outcome->server_address, Secret{client_.config().secret},
+                                         client_.config().node, outcome->layout},
+                 std::move(outcome->channel));
+}
+
+void Agent::join_the_mesh(Time now) {
+  const Secret secret = Secret{client_.config().secret}.narrowed(placement()->run_id);
+  AgentAddress address{id_};
+  std::optional<os::Socket> listener;
+  if (placement()->agent_count > 1) {
+    listener =
+        listen_at(chosen_address({}).value_or(os::Address::resolve(client_.own_ip(), 0)), {});
+    const os::Address own = listener->own_address();
+    address = {id_, own.is_wildcard() ? client_.own_ip() : own.ip(), own.port()};
+  }
+  network_.emplace(poller_, secret, id_, std::move(listener));
+  core_.emplace(*network_, address, timeouts_from({}));
+  client_.send(address);
+  if (is_side_process_) return client_.enrol({}, now);
+
+  auto local = os::Socket::listen(os::Address::local(socket_name_));
+  if (!local) throw Error(concat("the local socket ", socket_name_, " is already in use"));
+  reception_.emplace(poller_, std::move(*local), secret, Callees{agent_at(socket_name_)});
+}
+
+Ticket Agent::expect(Rank launch_rank, std::uint64_t node_key, bool is_applicant) {
+  guests_.push_back({{.launch_rank = launch_rank, .node_key = node_key}, is_applicant});
+  return ticket_for(static_cast<int>(guests_.size()) - 1);
+}
+
+Ticket Agent::ticket_for(int serial) const {
+  const Guest& guest = guests_[serial];
+  const auto sharers = is_side_process_
+                           ? std::ranges::count(guests_, guest.cores_key, &Guest::cores_key)
+                           : placement()->core_sharers;
+  return {.launch_rank = guest.member.launch_rank,
+          .job_size = placement()->job_size,
+          .agent = socket_name_,
+          .serial = serial,
+          .secret = client_.config().secret,
+          .run_id = placement()->run_id,
+          .suggested_ip = client_.own_ip(),
+          .core_sharers = static_cast<int>(sharers)};
+}
+
+Standing Agent::standing(int serial) const {
+  const Guest& guest = guests_[serial];
+  if (guest.member.incarnation == 0) return {guest.member, guest.is_applicant};
+  return core_->standing(guest.member.incarnation);
+}
+
+void Agent::note_exit(int serial, const std::string& how) {
+  Guest& guest = guests_[serial];
+  guest.has_gone = true;
+  if (roster() == nullptr && !failure() && !guest.is_applicant) {
+    client_.send(Absence{guest.member.launch_rank, how});
+  }
+  // Its last words count for the exit code. A wrapper's program may live on, and keep the channel.
+  if (guest.channel) guest.channel->recheck();
+  listen_to(guest, Clock::now());
+}
+
+bool Agent::has_processes() const {
+  return std::ranges::any_of(guests_, [](const Guest& guest) { return !guest.has_gone; });
+}
+
+void Agent::leave(bool ended_well, Time now) {
+  if (roster() != nullptr) core_->leave(now);
+  if (!ended_well) return;
+  if (server_) server_->say_ended_well();
+  watch_ ? watch_->say_ended_well() : client_.send(EndedWell{});
+}
+
+void Agent::greet(Caller caller) {
+  const auto message = wire::decode<ToAgent>(caller.introduction);
+  const auto* const arrival = message ? std::get_if<Arrival>(&*message) : nullptr;
+  const auto* const enrolment = message ? std::get_if<Enrolment>(&*message) : nullptr;
+  std::optional<std::string> objection =
+      concat("the agent on ", os::host_name(), " could make no sense of an enrolment");
+  if (is_side_process_ && arrival != nullptr && !placement()) {
+    guests_.push_back({.member = {.launch_rank = arrival->rank, .node_key = id_},
+                       .cores_key = arrival->cores_key,
+                       .channel = std::move(caller.channel)});
+    return client_.arrive(*arrival);
+  }
+  if (!is_side_process_ && enrolment != nullptr && enrolment->serial >= 0 &&
+      enrolment->serial < std::ssize(guests_)) {
+    Guest& guest = guests_[enrolment->serial];
+    objection = enrol(guest, *enrolment, *caller.channel);
+    if (!objection) guest.channel = std::move(caller.channel);
+  }
+  if (objection) tell(*caller.channel, StartFailure{*objection});
+}
+
+std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment,
+                                        Channel& channel) {
+  Member& member = guest.member;
+  const std::string who = concat("rank ", member.launch_rank, " on ", client_.config().node.host);
+  if (member.incarnation != 0 || guest.has_gone) {
+    return who + " has already joined or ended. Each process that `relay run` starts may join once";
+  }
+  std::vector<os::Descriptor> descriptors = channel.take_descriptors();
+  if (!core_ || descriptors.size() != 1 || enrolment.incarnation == 0 ||
+      guest_of_.contains(enrolment.incarnation) ||
+      !os::Address::parse(enrolment.ip, enrolment.port)) {
+    return who + " sent an enrolment that makes no sense";
+  }
+  try {
+    guest.ledger.emplace(std::move(descriptors.front()));
+  } catch (const Error& error) {
+    return concat(who, " could not enrol: ", error.what());
+  }
+  member = {enrolment.incarnation,
+            member.launch_rank,
+            member.node_key,
+            client_.config().node.host,
+            enrolment.ip,
+            enrolment.port,
+            id_};
+  guest_of_[member.incarnation] = &guest;
+  Timeouts timeouts{enrolment.timeout_ms * 1ms};
+  if (enrolment.pause_limit_ms)
+    timeouts.pause_limit = std::max(*enrolment.pause_limit_ms, 1U) * 1ms;
+  core_->enrol(member, guest.is_applicant, timeouts, *guest.ledger);
+  if (!enrolments_) enrolments_.emplace();
+  if (!guest.is_applicant) enrolments_->members.push_back(member);
+  return std::nullopt;
+}
+
+void Agent::answer(int serial) {
+  Guest& guest = guests_[serial];
+  if (!guest.channel || guest.answers == 3) return;
+  const auto give = [&](int number, const FromAgent& message) {
+    if (guest.answers < number) tell(*guest.channel, message);
+    guest.answers = std::max(guest.answers, number);
+  };
+  if (failure()) return give(3, *failure());
+  if (is_side_process_ && client_.has_reached_server()) give(1, Reached{});
+  if (is_side_process_ && core_ && guest.answers < 2) give(2, ticket_for(serial));
+  if (roster() != nullptr && guest.ledger) give(3, Enrolled{guest.member});
+}
+
+void Agent::listen_to(Guest& guest, Time now) {
+  if (!guest.channel) return;
+  bool is_leaving = false;
+  while (const auto message = guest.channel->receive_as<ToAgent>()) {
+    if (const auto* const enrolment = std::get_if<Enrolment>(&*message)) {
+      if (const auto objection = enrol(guest, *enrolment, *guest.channel))
+        tell(*guest.channel, StartFailure{*objection});
+    } else if (const auto* const said = std::get_if<FromProcess>(&*message);
+               said != nullptr && guest.ledger) {
+      core_->hear(guest.member.incarnation, *said, now);
+      is_leaving |= std::holds_alternative<Leave>(*said);
+    }
+  }
+  if (!is_leaving && !guest.channel->is_closed()) return;
+  if (guest.ledger) core_->note_exit(guest.member.incarnation);
+  if (is_side_process_ && !std::exchange(guest.has_gone, true) && roster() == nullptr &&
+      !failure()) {
+    client_.send(Absence{guest.member.launch_rank, "ended or left"});
+  }
+  // A launcher may kill this agent as soon as its last process has ended. So that one waits until
+  // its channel closes, which is when the agent has said farewell.
+  if (guest.channel->is_closed() || !is_side_process_ || has_processes()) guest.channel.reset();
+}
+
+void Agent::deliver(const AgentCore::Notice& notice) {
+  const wire::Bytes bytes = wire::encode(FromAgent{notice.message});
+  for (const std::uint64_t incarnation : notice.to) {
+    if (Channel* const channel = guest_of_.at(incarnation)->channel.get()) channel->send(bytes);
+  }
+}
+
+}  // namespace relay

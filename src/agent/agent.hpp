@@ -1,0 +1,108 @@
+// A node's agent, with its sockets: it takes its processes through start-up, and then carries
+// messages between them and its core (membership/agent_core.hpp). It is part of `relay run`, and
+// under any other launcher a process of its own (side_process.hpp). It starts no processes.
+#pragma once
+
+#include <deque>
+
+#include "agent/socket_network.hpp"
+#include "bootstrap/rendezvous_client.hpp"
+#include "bootstrap/rendezvous_server.hpp"
+#include "bootstrap/rendezvous_watch.hpp"
+#include "bootstrap/shared_ledger.hpp"
+#include "membership/agent_core.hpp"
+
+namespace relay {
+
+class Agent {
+ public:
+  struct Config {
+    bootstrap::RendezvousClient::Config rendezvous;
+    /// For the agent that hosts the rendezvous.
+    std::optional<os::Socket> rendezvous_listener;
+    /// Under another launcher: where processes call, and how many the job has.
+    std::optional<os::Socket> local_listener;
+    std::optional<int> job_size;
+  };
+
+  Agent(os::Poller& poller, Config config, Time now);
+  ~Agent();
+
+  /// Call after every wait on the poller.
+  void step(Time now);
+  Time deadline() const;
+
+  const std::optional<bootstrap::Placement>& placement() const { return client_.placement(); }
+  /// The latest that is known here, once the job has formed.
+  const Roster* roster() const { return core_ && core_->roster() ? &*core_->roster() : nullptr; }
+  const std::optional<bootstrap::StartFailure>& failure() const { return client_.failure(); }
+  /// Ends the start-up, and tells the processes why.
+  void fail(const std::string& why) { client_.fail({why}); }
+
+  // For `relay run`, once placed.
+
+  /// Makes room for a process. Serials count up from 0.
+  bootstrap::Ticket expect(Rank launch_rank, std::uint64_t node_key, bool is_applicant);
+  Standing standing(int serial) const;
+  /// What it started has ended. `how` is such as "exited with code 3".
+  void note_exit(int serial, const std::string& how);
+
+  /// Whether any process has come, and whether any is still there.
+  bool has_had_processes() const { return !guests_.empty(); }
+  bool has_processes() const;
+  /// See AgentCore.
+  bool is_needed() const { return roster() != nullptr && core_->is_needed(); }
+  /// Keep stepping until has_left(). If the job `ended_well`, no launcher may return to it here.
+  void leave(bool ended_well, Time now);
+  bool has_left() const { return roster() == nullptr || core_->has_left(); }
+  /// Whether all that it has said as the rendezvous has reached the other hosts.
+  bool is_flushed() const { return !server_ || server_->is_flushed(); }
+
+ private:
+  struct Guest {
+    /// Its incarnation is 0 until it enrols.
+    Member member;
+    bool is_applicant = false;
+    std::uint64_t cores_key = 0;
+    std::unique_ptr<Channel> channel;
+    std::optional<SharedLedger> ledger;
+    /// The last of Reached, Ticket, and Enrolled or StartFailure that it has been sent, from 1.
+    int answers = 0;
+    bool has_gone = false;
+  };
+
+  void join_the_mesh(Time now);
+  void follow_start_up(Time now);
+  void greet(Caller caller);
+  /// Returns why not, if it can't be.
+  std::optional<std::string> enrol(Guest& guest, const bootstrap::Enrolment& enrolment,
+                                   Channel& channel);
+  bootstrap::Ticket ticket_for(int serial) const;
+  void answer(int serial);
+  void listen_to(Guest& guest, Time now);
+  void deliver(const AgentCore::Notice& notice);
+
+  os::Poller& poller_;
+  const bool is_side_process_;
+  const AgentId id_ = random_number();
+  const std::string socket_name_;
+  std::optional<bootstrap::RendezvousServer> server_;
+  bootstrap::RendezvousClient client_;
+  /// Takes over from the client once the job has formed, for launchers that return.
+  std::optional<bootstrap::RendezvousWatch> watch_;
+  std::optional<Reception> reception_;
+
+  /// By serial.
+  std::deque<Guest> guests_;
+  std::unordered_map<std::uint64_t, Guest*> guest_of_;
+  /// Yet to be sent to the rendezvous.
+  std::optional<bootstrap::Enrolments> enrolments_;
+  bool has_said_connected_ = false;
+  Time next_retry_ = never;
+
+  /// Once placed.
+  std::optional<SocketNetwork> network_;
+  std::optional<AgentCore> core_;
+};
+
+}  // namespace relay

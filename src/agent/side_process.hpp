@@ -1,0 +1,19 @@
+// The agent under srun, mpirun or a communicator: a process of its own, which the first process of
+// the job on each host starts (job/agent_launch.hpp), and which ends after the last.
+#pragma once
+
+namespace relay {
+
+/// What it inherits: where the host's processes call; its own program, unless that is a file; and
+/// on rank 0's host the rendezvous.
+inline constexpr int local_listener_number = 3;
+inline constexpr int program_number = 4;
+inline constexpr int rendezvous_listener_number = 5;
+inline constexpr const char* invitation_variable = "RELAY_AGENT_INVITATION";
+/// Only on rank 0's host.
+inline constexpr const char* job_size_variable = "RELAY_AGENT_JOB_SIZE";
+
+/// Returns the exit code: at once, in the process that was started, whose child is the agent.
+int run_side_process();
+
+}  // namespace relay

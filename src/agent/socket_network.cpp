@@ -1,0 +1,86 @@
+#include "agent/socket_network.hpp"
+
+#include "os/log.hpp"
+
+namespace relay {
+namespace {
+
+class SocketConnection final : public Connection {
+ public:
+  SocketConnection(std::unique_ptr<Channel> channel, const bool& is_dying)
+      : channel_(std::move(channel)), is_dying_(is_dying) {}
+
+  ~SocketConnection() override {
+    channel_->leave_poller();
+    if (!is_dying_) channel_->socket().reset_on_close();
+  }
+
+  State state() const override {
+    switch (channel_->state()) {
+      case Channel::State::connecting:
+        return State::connecting;
+      case Channel::State::greeting:
+        return State::greeting;
+      case Channel::State::open:
+        return State::open;
+      case Channel::State::finished:
+        return State::finished;
+      default:
+        return State::failed;
+    }
+  }
+
+  std::optional<wire::Bytes> receive() override { return channel_->receive(); }
+  void send(std::span<const std::byte> message) override { channel_->send(message); }
+  bool is_flushed() const override { return channel_->is_flushed(); }
+  bool is_acknowledged() const override {
+    return is_flushed() && channel_->socket().is_acknowledged();
+  }
+  void keep_alive(std::chrono::seconds interval) override {
+    interval > 0s ? channel_->socket().keep_alive(interval)
+                  : channel_->socket().stop_keeping_alive();
+  }
+
+  std::optional<Time> last_answer(Time now) const override {
+    const os::PeerSigns signs = channel_->socket().peer_signs();
+    if (signs.silence >= signs.since_data) return std::nullopt;
+    return now - signs.silence;
+  }
+
+ private:
+  std::unique_ptr<Channel> channel_;
+  const bool& is_dying_;
+};
+
+}  // namespace
+
+SocketNetwork::SocketNetwork(os::Poller& poller, const Secret& secret, AgentId self,
+                             std::optional<os::Socket> listener)
+    : poller_(poller), secret_(secret) {
+  if (!listener) return;
+  reception_.emplace(poller, std::move(*listener), secret, Callees{{Purpose::mesh, self}});
+  reception_->tolerate_shortage();
+}
+
+std::unique_ptr<Connection> SocketNetwork::dial(const AgentAddress& agent) {
+  const auto address = os::Address::parse(agent.ip, agent.port);
+  if (!address) return nullptr;
+  try {
+    return std::make_unique<SocketConnection>(
+        Channel::dial(poller_, *address, secret_, {Purpose::mesh, agent.id}), is_dying_);
+  } catch (const Error& error) {
+    if (!std::exchange(has_warned_, true)) os::log(os::LogLevel::warn, error.what());
+    return nullptr;
+  }
+}
+
+std::vector<Network::Call> SocketNetwork::accept(Time now) {
+  std::vector<Call> calls;
+  for (Caller& caller : reception_ ? reception_->step(now) : std::vector<Caller>{}) {
+    calls.push_back({std::make_unique<SocketConnection>(std::move(caller.channel), is_dying_),
+                     std::move(caller.introduction)});
+  }
+  return calls;
+}
+
+}  // namespace relay

@@ -1,0 +1,29 @@
+// A process's LedgerMemory in real shared memory, which it hands to its agent as it enrols.
+#pragma once
+
+#include "membership/ledger.hpp"
+#include "os/mapping.hpp"
+
+namespace relay {
+
+class SharedLedger final : public LedgerMemory {
+ public:
+  SharedLedger();
+  /// The agent's view of one. Throws Error if it is not one.
+  explicit SharedLedger(os::Descriptor memory);
+
+  int descriptor() const { return memory_.number(); }
+  Header& header() override { return *reinterpret_cast<Header*>(first_page_.bytes().data()); }
+  Row& row(ConveyorId conveyor) override;
+
+ private:
+  std::span<Row> rows() override;
+  std::span<Row> mapped_rows();
+
+  os::Descriptor memory_;
+  /// The header must not move, so the memory is mapped a second time once it has grown.
+  os::Mapping first_page_;
+  os::Mapping whole_;
+};
+
+}  // namespace relay

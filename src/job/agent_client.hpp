@@ -1,0 +1,62 @@
+// A process's side of start-up: it finds its agent, or starts one, and enrols. With no launcher and
+// no group, the process is a job of one, and has no agent.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "bootstrap/invitation.hpp"
+#include "bootstrap/messages.hpp"
+#include "bootstrap/shared_ledger.hpp"
+#include "link/channel.hpp"
+#include "membership/timeouts.hpp"
+#include "relay/base/options.hpp"
+
+namespace relay {
+
+/// What the control thread takes over.
+struct AgentConnection {
+  /// In no poller. Null in a job of one.
+  std::unique_ptr<Channel> channel;
+  /// The agent ends with its last process, which must give it time to say farewell.
+  bool is_side_process = false;
+};
+
+class AgentClient {
+ public:
+  /// Under any launcher but `relay run`, and in a group, it waits until all the processes have
+  /// come. Throws StartupError if they do not.
+  explicit AgentClient(const JobOptions& options = {},
+                       const std::optional<Group>& group = std::nullopt);
+
+  /// The same in every process of this run of this job, and in no other.
+  Secret secret() const { return Secret{ticket_.secret}.narrowed(ticket_.run_id); }
+  /// Where to listen, unless the user says otherwise. Numeric.
+  const std::string& suggested_ip() const { return ticket_.suggested_ip; }
+  /// How many of the job's processes share a core on this host, rounded up.
+  int crowding() const;
+  /// How many processes share this one's cores, on whichever emulated nodes.
+  int core_sharers() const { return ticket_.core_sharers; }
+
+  /// Waits until the job has formed, and returns this process's entry. Throws StartupError if it
+  /// does not form.
+  Member enrol(std::uint64_t incarnation, const std::string& ip, std::uint16_t port,
+               const Timeouts& timeouts, const SharedLedger& ledger);
+  AgentConnection release();
+
+ private:
+  void arrive(Rank rank, int job_size, bootstrap::Courier& courier, const JobOptions& options);
+  bootstrap::Invitation host_rendezvous(int job_size, bootstrap::Courier& courier,
+                                        const JobOptions& options);
+  /// Nothing at the deadline, or if the channel closes. A StartFailure is thrown.
+  template <typename Answer>
+  std::optional<Answer> await(Time deadline);
+  [[noreturn]] void throw_about_agent(const char* trouble) const;
+
+  bootstrap::Ticket ticket_;
+  bool is_side_process_ = false;
+  os::Poller poller_;
+  std::unique_ptr<Channel> channel_;
+};
+
+}  // namespace relay

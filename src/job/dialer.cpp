@@ -1,0 +1,94 @@
+#include "job/dialer.hpp"
+
+#include <algorithm>
+
+namespace relay {
+namespace {
+
+constexpr Duration shortest_back_off = 2ms;
+constexpr Duration longest_back_off = 500ms;
+constexpr std::chrono::seconds late_handshakes_keepalive = 1s;
+
+}  // namespace
+
+Dialer::Dialer(Switchboard& switchboard, const os::Address& address, const Hello& hello,
+               std::vector<int> descriptors)
+    : switchboard_(switchboard),
+      address_(address),
+      hello_(hello),
+      descriptors_(std::move(descriptors)) {}
+
+std::unique_ptr<Channel> Dialer::step(Time now) {
+  if (patient_attempt_) follow_patient_attempt();
+  if (!channel_ && now >= next_dial_) dial(now);
+  if (channel_) {
+    const std::optional<Message> answer = channel_->receive_as<Message>();
+    if (answer && std::holds_alternative<Accepted>(*answer)) {
+      channel_->socket().stop_keeping_alive();
+      return std::move(channel_);
+    }
+    if (answer || channel_->is_closed() || now >= attempt_deadline() || has_handshake_died(now))
+      drop(now);
+  }
+  if (!channel_) {
+    switchboard_.wake_by(next_dial_);
+  } else {
+    switchboard_.wake_by(channel_->needs_retry() ? now + shortest_back_off : attempt_deadline());
+    switchboard_.wake_by(next_examination_);
+  }
+  return nullptr;
+}
+
+/// The kernel's own retries grow ever further apart, so a fresh attempt finds a healed path sooner.
+/// Each has a new port, and so may be given a different route.
+Time Dialer::attempt_deadline() const {
+  if (!is_connecting()) return never;
+  return dialled_at_ + std::clamp<Duration>(switchboard_.timeouts.timeout / 10, 1s, 5s);
+}
+
+void Dialer::dial(Time now) {
+  dialled_at_ = now;
+  next_examination_ = address_.is_local() ? never : now + switchboard_.timeouts.timeout;
+  try {
+    channel_ = Channel::dial(switchboard_.poller, address_, switchboard_.secret,
+                             {Purpose::link, hello_.to});
+  } catch (const os::Exhausted& error) {
+    if (!std::exchange(patient_attempt_, nullptr)) switchboard_.shortage = error.what();
+    return drop(now);
+  }
+  tell(*channel_, hello_, descriptors_);
+}
+
+void Dialer::follow_patient_attempt() {
+  // Nothing is said before the peer has spoken, so the attempt that loses leaves no trace there.
+  const bool has_lost = is_answered();
+  if (!has_lost) patient_attempt_->receive();
+  if (has_lost || patient_attempt_->is_closed()) {
+    patient_attempt_.reset();
+  } else if (patient_attempt_->state() != Channel::State::connecting) {
+    channel_ = std::move(patient_attempt_);
+  }
+}
+
+/// Only keepalive can tell a paused peer from one whose reset was lost, or from a dead route.
+bool Dialer::has_handshake_died(Time now) {
+  if (now < next_examination_) return false;
+  next_examination_ = now + switchboard_.timeouts.timeout;
+  channel_->socket().keep_alive(late_handshakes_keepalive);
+  return channel_->socket().peer_signs().is_deaf(switchboard_.timeouts.for_one_connection());
+}
+
+void Dialer::drop(Time now) {
+  if (!is_connecting()) {
+    if (channel_) channel_->socket().reset_on_close();
+    patient_attempt_.reset();
+  } else if (!patient_attempt_ || now >= patient_until_) {
+    patient_attempt_ = std::move(channel_);
+    patient_until_ = now + switchboard_.timeouts.timeout;
+  }
+  channel_.reset();
+  next_dial_ = now + back_off_;
+  back_off_ = std::clamp(2 * back_off_, shortest_back_off, longest_back_off);
+}
+
+}  // namespace relay

@@ -1,0 +1,48 @@
+// A call for one link, which is made again and again until it is accepted.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "job/messages.hpp"
+#include "job/switchboard.hpp"
+
+namespace relay {
+
+class Dialer {
+ public:
+  /// The descriptors go with every Hello, and must outlive it.
+  Dialer(Switchboard& switchboard, const os::Address& address, const Hello& hello,
+         std::vector<int> descriptors);
+
+  /// Call at every step, until it returns the connection.
+  std::unique_ptr<Channel> step(Time now);
+  /// Whether the peer's kernel has taken the current attempt. A paused peer leaves it at that.
+  bool is_answered() const { return channel_ && !is_connecting(); }
+
+ private:
+  bool is_connecting() const { return channel_ && channel_->state() == Channel::State::connecting; }
+  Time attempt_deadline() const;
+  void dial(Time now);
+  void follow_patient_attempt();
+  bool has_handshake_died(Time now);
+  void drop(Time now);
+
+  Switchboard& switchboard_;
+  os::Address address_;
+  Hello hello_;
+  std::vector<int> descriptors_;
+
+  std::unique_ptr<Channel> channel_;
+  /// An earlier one that is still unanswered. On a slow path, fresh attempts would all end too
+  /// soon.
+  std::unique_ptr<Channel> patient_attempt_;
+  Time patient_until_{};
+  Time dialled_at_{};
+  Time next_dial_{};
+  /// Of a handshake that is late.
+  Time next_examination_ = never;
+  Duration back_off_{};
+};
+
+}  // namespace relay

@@ -1,0 +1,19 @@
+// How long a node may be silent, and a process paused.
+#pragma once
+
+#include <optional>
+
+#include "os/clock.hpp"
+
+namespace relay {
+
+struct Timeouts {
+  Duration timeout{};
+  std::optional<Duration> pause_limit;
+
+  /// How long one connection may go unanswered while its host still answers others. It leaves room
+  /// for TCP's back-off after a cut that healed just in time.
+  Duration for_one_connection() const { return 2 * timeout + 2s; }
+};
+
+}  // namespace relay
