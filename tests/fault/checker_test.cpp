@@ -7,7 +7,6 @@ namespace chaos {
 namespace {
 
 using relay::Reason;
-using testing::Not;
 
 const Ranks everyone{0, 1, 2, 3};
 
@@ -164,12 +163,71 @@ TEST_F(PlantedInFailure, ListThatOmitsTheLost) {
   EXPECT_THAT(job.check_after_leaving({0, 1}), Finds("P4", "omits 2"));
 }
 
-TEST_F(PlantedInFailure, ListsMayDifferByALaterLoss) {
+TEST_F(PlantedInFailure, ALaterLossMayBeLeftOutOfEveryListButNotOfOne) {
   job.log_fault("kill 3");
   job.log_fault("kill 2");
   job.tell_failed({0}, {3});
   job.tell_failed({1}, {2, 3});
-  EXPECT_THAT(job.check_after_leaving({0, 1}), IsClean());
+  EXPECT_THAT(job.check_after_leaving({0, 1}), Finds("P4", "rank 1 was told of 2-3"));
+
+  PretendJob agreed;
+  agreed.log_fault("kill 3");
+  agreed.log_fault("kill 2");
+  agreed.tell_failed({0, 1}, {3});
+  EXPECT_THAT(agreed.check_after_leaving({0, 1}), IsClean());
+}
+
+TEST_F(PlantedInFailure, ListsMayDifferOnlyWhileNoMajorityOfAgentsRuns) {
+  for (const auto& [stopped, is_clean] : {std::pair{"0-1", true}, {"0", false}}) {
+    PretendJob paused;
+    paused.log_fault(std::string{"stop-agent "} + stopped);
+    paused.log_fault("kill 3");
+    paused.tell_failed({2}, {3});
+    paused.log_fault("kill 1");
+    paused.log_fault(std::string{"continue-agent "} + stopped);
+    paused.tell_failed({0}, {1, 3});
+    EXPECT_EQ(paused.check_after_leaving({0, 2}).findings.empty(), is_clean) << stopped;
+  }
+}
+
+TEST_F(PlantedInFailure, StoppedAgentTakenForALoss) {
+  job.log_fault("stop-agent 3", 3 * PretendJob::timeout);
+  job.tell_failed({0, 1, 2}, {3});
+  EXPECT_THAT(job.check_after_leaving(everyone), Finds("P5", "3 was not lost"));
+}
+
+TEST_F(PlantedInFailure, StoppedAgentHoldsBackOnlyTheExitsOfItsOwnNode) {
+  job.log_fault("stop-agent 1");
+  job.log_fault("kill 1-3");
+  job.tell_failed({0}, {3});
+  EXPECT_THAT(job.check_after_leaving({0}), Finds("P4", "but it omits 2"));
+}
+
+TEST_F(PlantedInFailure, ProcessesOfAKilledAgentMustAllBeNamed) {
+  PretendJob whole{{0, 1, 2, 2}};
+  whole.log_fault("kill-agent 2-3");
+  whole.tell_failed({0, 1}, {2, 3});
+  whole.tell_failed({2, 3}, {2, 3}, Reason::excluded);
+  EXPECT_THAT(whole.check_after_leaving(everyone), IsClean());
+
+  PretendJob partial{{0, 1, 2, 2}};
+  partial.log_fault("kill-agent 2-3");
+  partial.tell_failed({0, 1}, {3});
+  EXPECT_THAT(partial.check_after_leaving(everyone), Finds("P4", "omits 2"));
+}
+
+TEST_F(PlantedInFailure, CutOfTwoThirdsOfTheTimeoutTakenForALoss) {
+  job.log_fault("cut 3", PretendJob::timeout * 2 / 3);
+  job.tell_failed({0, 1, 2}, {3});
+  EXPECT_THAT(job.check_after_leaving(everyone), Finds("P4", "3 was not lost"));
+}
+
+TEST_F(PlantedInFailure, TwoBriefCutsTakenForALoss) {
+  job.log_fault("cut 3", 3);
+  job.log_fault("heal", 2);
+  job.log_fault("cut 3", 1);
+  job.tell_failed({0, 1, 2}, {3});
+  EXPECT_THAT(job.check_after_leaving(everyone), Finds("P4", "3 was not lost"));
 }
 
 TEST_F(PlantedInFailure, TwoListsOnOneSide) {
@@ -242,13 +300,59 @@ TEST_F(PlantedInFailure, MajorityThatIsRefused) {
   EXPECT_THAT(job.check_after_leaving(everyone), Finds("regroup", "had the right to go on"));
 }
 
-TEST_F(PlantedInFailure, MajorityOfNewcomersMayBeRefusedOnlyUntilOneOfThemHasPushed) {
+TEST_F(PlantedInFailure, MajorityOfNewcomersThatIsRefused) {
   job.replace_all_but_rank_0();
   job.log_fault("cut 0", PretendJob::timeout);
   job[1].note_refusal("too few");
-  EXPECT_THAT(job.check_after_leaving({}), Not(Finds("regroup", "had the right to go on")));
-  job.push(2, 3);
   EXPECT_THAT(job.check_after_leaving({}), Finds("regroup", "had the right to go on"));
+}
+
+TEST_F(PlantedInFailure, MostProcessesOnFewNodesAreAMinority) {
+  PretendJob uneven{{0, 1, 1, 1}};
+  uneven.log_fault("cut 0", PretendJob::timeout);
+  uneven.tell_failed({0}, {1, 2, 3});
+  uneven.tell_failed({1, 2, 3}, {0});
+  uneven[0].note_refusal("too few");
+  uneven.regroup({1, 2, 3});
+  const Report report = uneven.check_after_leaving(everyone);
+  EXPECT_THAT(report, Finds("regroup", "the minority 1-3"));
+  EXPECT_THAT(report, Finds("regroup", "nodes 0 had the right to go on"));
+}
+
+TEST_F(PlantedInFailure, DeadProcessesCostNoVoteEvenBesideACut) {
+  job.log_fault("kill 1-2");
+  job.log_fault("cut 0", PretendJob::timeout);
+  job.tell_failed({3}, {0, 1, 2});
+  job[3].note_refusal("too few");
+  EXPECT_THAT(job.check_after_leaving({0, 3}), Finds("regroup", "nodes 1-3 had the right"));
+}
+
+TEST_F(PlantedInFailure, DeadProcessesBehindACutGiveNoVote) {
+  job.log_fault("kill 0-2");
+  job.log_fault("cut 3", PretendJob::timeout);
+  job.tell_failed({3}, {0, 1, 2});
+  job.regroup({3});
+  EXPECT_THAT(job.check_after_leaving({3}), Finds("regroup", "the minority 3"));
+}
+
+TEST_F(PlantedInFailure, KilledAgentsCountButDoNotVote) {
+  for (const bool goes_on : {false, true}) {
+    PretendJob halved;
+    halved.log_fault("kill 0-1");
+    halved.log_fault("kill-agent 0-1");
+    halved.tell_failed({2, 3}, {0, 1});
+    goes_on ? halved.regroup({2, 3}) : halved[2].note_refusal("too few");
+    EXPECT_EQ(halved.check_after_leaving({2, 3}).findings.empty(), !goes_on);
+  }
+}
+
+TEST_F(PlantedInFailure, NodesThatLeftDoNotCount) {
+  job.log_fault("kill 1");
+  job.log_fault("kill-agent 1");
+  job.tell_failed({0, 2, 3}, {1});
+  job.check_after_leaving({2, 3});
+  job[0].note_refusal("too few");
+  EXPECT_THAT(job.check_after_leaving({0}), Finds("regroup", "nodes 0 had the right"));
 }
 
 TEST_F(PlantedInFailure, ListThatNamesAHealthyNewcomer) {
@@ -257,13 +361,15 @@ TEST_F(PlantedInFailure, ListThatNamesAHealthyNewcomer) {
   EXPECT_THAT(job.check_after_leaving({}), Finds("P4", "but 3 was not lost"));
 }
 
-TEST_F(PlantedInFailure, OfTheNewcomersOnlyOneThatJoinedARivalMayBeNamed) {
+TEST_F(PlantedInFailure, RivalThatFinishedNoEpochIsStillASecondGenerationAndNoExcuse) {
   job.replace_all_but_rank_0(/*does_last_join_a_rival=*/true);
   job.tell_failed({0, 1}, {2, 3});
-  EXPECT_THAT(job.check_after_leaving({}), Finds("P4", "but 2 was not lost"));
+  const Report report = job.check_after_leaving({});
+  EXPECT_THAT(report, Finds("P4", "but 2-3 was not lost"));
+  EXPECT_THAT(report, Finds("regroup", "two sides"));
 }
 
-TEST_F(PlantedInFailure, OfTheVeteransOnlyThoseThatWentOnWithoutTheObserverMayBeNamed) {
+TEST_F(PlantedInFailure, VeteransThatWentOnWithoutTheObserverMayNotBeNamedEither) {
   job.log_fault("cut 2-3", PretendJob::timeout + 1);
   job.tell_failed({0, 1}, {2, 3});
   job.regroup({0, 1});
@@ -271,39 +377,30 @@ TEST_F(PlantedInFailure, OfTheVeteransOnlyThoseThatWentOnWithoutTheObserverMayBe
   job.advance({});
   Lineup rival;
   rival.generation = 1;
-  rival.launch_ranks = rival.previous_ranks = {0, 1, 2, 3};
+  rival.launch_ranks = rival.previous_ranks = rival.nodes = {0, 1, 2, 3};
   rival.hosts = {"host0", "host1", "host2", "host3"};
   job[3].note_joined(rival, 3);
   job[3].begin_epoch();
   job.tell_failed({3}, {0, 1, 2});
-  EXPECT_THAT(job.check_after_leaving({}), Finds("P4", "but 2 was not lost"));
+  EXPECT_THAT(job.check_after_leaving({}), Finds("P4", "but 0-2 was not lost"));
 }
 
-TEST_F(PlantedInFailure, OnlyALongCutThatHasJustHealedCountsAgainstAGenerationWithNewcomers) {
+TEST_F(PlantedInFailure, CutThatHealedBeforeAGenerationWithNewcomersIsNoExcuse) {
   struct Case {
+    const char* cut;
     Seconds cut_age;
     Seconds heal_age;
-    const char* finding;
   };
   constexpr Seconds timeout = PretendJob::timeout;
-  for (const Case& test :
-       {Case{timeout + 1, 0, "but 2 was not lost"}, Case{timeout - 2, 0, "but 2-3 was not lost"},
-        Case{timeout + 3, 2, "but 2-3 was not lost"}}) {
+  for (const Case& test : {Case{"cut 3 0-1", timeout + 1, 0}, Case{"cut 3 0-1", timeout - 2, 0},
+                           Case{"cut 3 0-1", timeout + 3, 2}, Case{"cut 3", timeout + 1, 0}}) {
     PretendJob healed;
-    healed.log_fault("cut 3 0-1", test.cut_age);
+    healed.log_fault(test.cut, test.cut_age);
     healed.log_fault("heal", test.heal_age);
     healed.replace_all_but_rank_0();
     healed.tell_failed({0, 1}, {2, 3});
-    EXPECT_THAT(healed.check_after_leaving({}), Finds("P4", test.finding));
+    EXPECT_THAT(healed.check_after_leaving({}), Finds("P4", "but 2-3 was not lost"));
   }
-}
-
-TEST_F(PlantedInFailure, PartitionThatHasJustHealedDoesNotExcuseNamingBothSides) {
-  job.log_fault("cut 3", PretendJob::timeout + 1);
-  job.log_fault("heal");
-  job.replace_all_but_rank_0();
-  job.tell_failed({0, 1}, {2, 3});
-  EXPECT_THAT(job.check_after_leaving({}), Finds("P4", "but 2 was not lost"));
 }
 
 TEST_F(PlantedInFailure, FaultNotedLateIsExcusedOnlyByClockSkew) {

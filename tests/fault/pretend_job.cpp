@@ -17,19 +17,20 @@ void let_time_pass() {
   std::this_thread::sleep_for(std::chrono::microseconds{100});
 }
 
-Lineup lineup_of(int generation, const Ranks& launch_ranks) {
+}  // namespace
+
+Lineup PretendJob::lineup_of(int generation, const Ranks& launch_ranks) const {
   Lineup lineup{.generation = generation};
   for (const Rank rank : launch_ranks) {
     lineup.launch_ranks.push_back(rank);
     lineup.previous_ranks.push_back(generation == 0 ? Lineup::newcomer : rank);
+    lineup.nodes.push_back(nodes_[rank]);
     lineup.hosts.push_back(fmt::format("host{}", rank));
   }
   return lineup;
 }
 
-}  // namespace
-
-PretendJob::PretendJob() {
+PretendJob::PretendJob(std::vector<int> nodes) : nodes_(std::move(nodes)) {
   std::string pattern = std::filesystem::temp_directory_path() / "relay-pretend-XXXXXX";
   if (::mkdtemp(pattern.data()) == nullptr) throw_system_error("create " + pattern);
   directory_ = pattern;

@@ -15,8 +15,8 @@ class PretendJob {
   static constexpr int size = 4;
   static constexpr Seconds timeout = 30;
 
-  /// All have joined, each on a host of its own, and begun the first epoch.
-  PretendJob();
+  /// All have joined, and begun the first epoch. `nodes` are by launch rank.
+  explicit PretendJob(std::vector<int> nodes = {0, 1, 2, 3});
   ~PretendJob();
 
   /// The latest process with that launch rank.
@@ -43,6 +43,9 @@ class PretendJob {
   Report check_after_leaving(const Ranks& ranks, Seconds clock_skew = 0);
 
  private:
+  Lineup lineup_of(int generation, const Ranks& launch_ranks) const;
+
+  std::vector<int> nodes_;
   std::filesystem::path directory_;
   std::deque<Recorder> recorders_;
   std::string fault_log_;

@@ -15,6 +15,7 @@ class Verdict:
     must_name: set
     may_name: set
     one_list: bool = True
+    may_exclude: set = frozenset()  # Its own ranks, if it may be told `excluded`.
 
 
 def check(events, epochs, verdicts, calm_promise):
@@ -29,7 +30,8 @@ def check(events, epochs, verdicts, calm_promise):
 
     for generation in members:
         yield from check_views(generation, members)
-        yield from check_rivals(generation, members[generation], epochs, verdicts)
+        yield from check_rivals(generation, members[generation])
+        yield from check_one_list(generation, members.get(generation + 1, {}), failures)
     for epoch, ledgers in epochs.items():
         ranks = members[epoch[0]]
         for pids in group_by_view(ranks):
@@ -82,13 +84,24 @@ def check_verdict(verdict, failures):
             yield verdict.promise, f"{where}: the reason is {reason}, not {verdict.reasons}"
         if missing := verdict.must_name - set(lost):
             yield verdict.promise, f"{where}: the list {lost} lacks {sorted(missing)}"
-        if healthy := set(lost) - verdict.may_name:
+        excluded = verdict.may_exclude if reason == "excluded" else set()
+        if excluded - set(lost):
+            yield verdict.promise, f"{where}: {sorted(excluded)} are excluded by the list {lost}"
+        if healthy := set(lost) - verdict.may_name - excluded:
             yield verdict.promise, f"{where}: the list {lost} names healthy {sorted(healthy)}"
         if list(lost) != sorted(set(lost)):
             yield verdict.promise, f"{where}: the list {lost} is not ascending"
     lists = {tuple(failure["lost"]) for failure in told}
     if verdict.one_list and len(lists) > 1:
         yield verdict.promise, f"{where}: one side got the lists {sorted(lists)}"
+
+
+def check_one_list(generation, successors, failures):
+    """All that stay in the job were told the same, however the losses overlapped."""
+    lists = {tuple(failure["lost"]) for failure in failures
+             if failure["generation"] == generation and failure["pid"] in successors}
+    if len(lists) > 1:
+        yield "P4", f"generation {generation}: those that went on got the lists {sorted(lists)}"
 
 
 def check_views(generation, members):
@@ -112,14 +125,7 @@ def group_by_view(members):
     return list(groups.values())
 
 
-def check_rivals(generation, members, epochs, verdicts):
-    """Only the two sides of a cut may see a generation differently, and only one may run it."""
-    rivals = group_by_view(members)
-    sides = [set(verdict.pids) for verdict in verdicts if verdict.generation == generation]
-    for side in sides or [set(members)]:
-        if sum(bool(side & pids) for pids in rivals) > 1:
-            yield "regroup", f"one side has clashing views of generation {generation}: {rivals}"
-    ran = {pid for epoch, ledgers in epochs.items() if epoch[0] == generation
-           for pid, ledger in ledgers.items() if ledger.status == DONE}
-    if sum(bool(ran & pids) for pids in rivals) > 1:
-        yield "regroup", f"two jobs ran as generation {generation}: {rivals}"
+def check_rivals(generation, members):
+    """There is exactly one next generation, even across a cut."""
+    if len(rivals := group_by_view(members)) > 1:
+        yield "regroup", f"there are clashing views of generation {generation}: {rivals}"

@@ -172,5 +172,8 @@ class Job:
     def ranks_on(self, view, hosts):
         return [rank for rank in view.ranks if self.hosts[view.pids[rank]] in hosts]
 
+    def hosts_of(self, pids):
+        return {self.hosts[pid] for pid in pids}
+
     def logs(self):
         return "".join(path.read_text(errors="replace") for path in self.folder.glob("host*.log"))

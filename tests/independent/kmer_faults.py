@@ -216,9 +216,8 @@ def split(trial, run):
     trial.job.network.split(inside)
     trial.step(f"split off hosts {inside}")
     run.send(SIGCONT, pids)
-    per_host = trial.job.shape.per_host
     sides = inside, [host for host in run.hosts if host not in inside]
-    return sorted(sides, key=lambda hosts: (sum(per_host[host] for host in hosts), 0 in hosts))
+    return sorted(sides, key=lambda hosts: (len(hosts), 0 in hosts))
 
 
 SCENARIOS = (kmer_crashes, kmer_drill, kmer_pause, kmer_partition, kmer_late_partition)

@@ -4,7 +4,7 @@ import os
 import re
 import subprocess
 
-PORT_RANGE = range(7100, 7132)
+PORT_RANGE = range(7100, 7133)  # For up to 32 processes and their agent.
 MAX_HOSTS = 1000  # A bridge takes 1,023 ports.
 
 
@@ -75,10 +75,26 @@ class Network:
     def plug(self, host, state):
         shell("ip", "-n", self.names[host], "link", "set", "eth0", state)
 
+    def detach(self, host):
+        shell("ip", "-n", self.hub, "link", "set", f"port{host}", "nomaster")
+
+    def reboot(self, host):
+        """A detached host gets a new namespace, which knows none of the old one's connections."""
+        name = self.names[host]
+        hardware = shell(*self.on(host), "cat", "/sys/class/net/eth0/address").strip()
+        shell("ip", "-n", self.hub, "link", "del", f"port{host}")
+        shell("ip", "-batch", "-", feed=f"netns del {name}\nnetns add {name}")
+        shell("ip", "-n", self.hub, "link", "add", f"port{host}", "type", "veth",
+              "peer", "name", "eth0", "address", hardware, "netns", name)
+        self.bring_up(host)
+
+    def attach(self, host):
+        shell("ip", "-n", self.hub, "link", "set", f"port{host}", "master", "switch", "up")
+
     def connections(self, host):
-        """Maps each one's (own end, other end) to its pid, and whether keepalive probes it."""
-        lines = shell(*self.on(host), "ss", "-tonpH", "state", "established").splitlines()
-        return {tuple(line.split()[2:4]): (int(pid[1]), "keepalive" in line)
+        """Maps each one's (own end, other end) to its pid."""
+        lines = shell(*self.on(host), "ss", "-tnpH", "state", "established").splitlines()
+        return {tuple(line.split()[2:4]): int(pid[1])
                 for line in lines if (pid := re.search(r"pid=(\d+)", line))}
 
     def socket_bytes(self, host):

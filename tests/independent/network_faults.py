@@ -19,15 +19,28 @@ def some_hosts(trial):
     return trial.pick(hosts, len(hosts) // 2)
 
 
-def has_majority(ranks, view):
-    return (2 * len(ranks), 0 in ranks) >= (len(view.pids), True)
+def is_quorum(hosts, electorate):
+    """More than half of the hosts, or half with the lowest."""
+    return (2 * len(set(hosts) & electorate), min(electorate) in hosts) >= (len(electorate), True)
+
+
+def has_majority(trial, ranks, view):
+    job = trial.job
+    return is_quorum(job.hosts_of(view.pids[rank] for rank in ranks), job.hosts_of(view.pids))
+
+
+def lesser_host(trial):
+    """The last of the smallest hosts that are no quorum by themselves."""
+    hosts = all_hosts(trial)
+    return min((host for host in reversed(hosts) if not is_quorum([host], set(hosts))),
+               key=trial.job.shape.per_host.__getitem__)
 
 
 def expect_two_sides(trial, view, hosts, since):
     """Each side names the other, and only the majority carries on, even if the cut then heals."""
     inside = trial.job.ranks_on(view, hosts)
     minority, majority = sorted((inside, view.without(inside)),
-                                key=lambda ranks: has_majority(ranks, view))
+                                key=lambda ranks: has_majority(trial, ranks, view))
     failures = trial.told(view, majority, minority) + trial.told(view, minority, majority)
     trial.in_time("cut time", failures, since, trial.job.shape.timeout_s + 2)
     next_view = trial.regrouped(view, majority)
@@ -46,12 +59,12 @@ def partition(trial):
 
 
 def allowed_minority(trial):
-    """The rest die behind a cut, so no exit is witnessed, and only `allow_minority` helps."""
+    """The rest die behind a cut, so their hosts give no vote, and only `allow_minority` helps."""
     job = trial.job
     job.command_on = lambda host: [*job.client_on(host), "--allow-minority"]
     view = trial.start()
     trial.load(view)
-    host = min(reversed(all_hosts(trial)), key=job.shape.per_host.__getitem__)
+    host = lesser_host(trial)
     job.network.split([host])
     trial.step(f"split off host {host}")
     few = job.ranks_on(view, [host])
@@ -68,6 +81,29 @@ def unplugged(trial):
     trial.job.network.plug(host, "down")
     expect_two_sides(trial, view, [host], trial.step(f"unplugged host {host}"))
     trial.job.network.plug(host, "up")
+
+
+def silent_strangers_take_the_ports(trial):
+    """A host restarts unseen. Whatever then accepts calls at its ports is no sign of life."""
+    job = trial.job
+    view = trial.start()
+    trial.load(view)
+    host = lesser_host(trial)
+    lost = job.ranks_on(view, [host])
+    job.network.detach(host)
+    since = trial.step(f"host {host} restarts, and a silent program takes its ports")
+    job.launchers[host].kill()
+    job.await_deaths([view.pids[rank] for rank in lost])
+    job.network.reboot(host)
+    script = pathlib.Path(__file__).with_name("squatter.py")
+    squatter = job.cleanup.enter_context(subprocess.Popen(
+        [*job.network.on(host), sys.executable, "-B", script], stdout=subprocess.PIPE))
+    job.cleanup.callback(squatter.kill)
+    trial.require("checker", squatter.stdout.readline(), "the ports were not taken")
+    job.network.attach(host)
+    failures = trial.told(view, view.without(lost), lost)
+    trial.in_time("cut time", failures, since, job.shape.timeout_s + 2)
+    trial.regrouped(view, view.without(lost))
 
 
 def rejecting_host(trial):
@@ -93,7 +129,7 @@ def shatter(trial):
     for ranks in (job.ranks_on(view, side) for side in sides):
         failures = trial.told(view, ranks, view.without(ranks))
         trial.in_time("cut time", failures, since, job.shape.timeout_s + 2)
-        if has_majority(ranks, view):
+        if has_majority(trial, ranks, view):
             trial.regrouped(view, ranks)
         else:
             trial.refused(view, ranks)
@@ -143,7 +179,8 @@ def settle_any_way(trial, view):
     survivors = view.without(trial.job.wait("all to regroup or be refused", refused_ranks)[0])
     trial.last_view = None
     if survivors:
-        trial.require("regroup", has_majority(survivors, view), f"only {survivors} carried on")
+        trial.require("regroup", has_majority(trial, survivors, view),
+                      f"only {survivors} carried on")
         trial.regrouped(view, survivors)
 
 
@@ -171,11 +208,11 @@ def dead_link(trial):
         trial.told(view, named, named, ("excluded",))
     trial.in_time("cut time", failures, since, job.shape.timeout_s + 2)
     trial.last_view = None
-    if has_majority(survivors, view):
+    if has_majority(trial, survivors, view):
         trial.regrouped(view, survivors)
         trial.refused(view, named)
     else:
-        trial.require("regroup", len(job.launchers) > 2, "the majority of two hosts was named")
+        trial.require("regroup", False, "the end that was named was needed for a majority")
         trial.refused(view, view.ranks)
 
 
@@ -308,4 +345,5 @@ def impostor(trial):
 
 SCENARIOS = (cut_of_24_s, partition, unplugged, partition_during_pause, heal_at_the_timeout,
              dead_link, short_cuts, crash_during_cut, packet_loss, reset_connection, damaged_frame,
-             strangers, impostor, rejecting_host, shatter, cut_in_a_jam, allowed_minority)
+             strangers, impostor, rejecting_host, shatter, cut_in_a_jam, allowed_minority,
+             silent_strangers_take_the_ports)

@@ -5,6 +5,7 @@ import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from job import Mode, Order
+from network_faults import has_majority
 from trial import ONE_LIST_S, SLACK_S
 
 UNDER_WAY = (Mode.mixed, Mode.brief)
@@ -134,16 +135,36 @@ def slow_goodbye(trial):
 
 
 def launcher_crash(trial):
+    """Its host still counts, and has no vote. So the second of two hosts may not carry on."""
     view = trial.start()
     trial.load(view)
-    host = trial.pick(list(range(len(trial.job.launchers))), 1)[0]
+    survivors = kill_launcher(trial, view, trial.pick(list(range(len(trial.job.launchers))), 1)[0])
+    if has_majority(trial, survivors, view):
+        trial.regrouped(view, survivors)
+    else:
+        trial.refused(view, survivors)
+        trial.last_view = None
+
+
+def launcher_crash_with_allowed_minority(trial):
+    """The first of two."""
+    job = trial.job
+    job.shape.per_host = job.shape.per_host[:2]
+    job.command_on = lambda host: [*job.client_on(host), "--allow-minority"]
+    view = trial.start()
+    trial.load(view)
+    trial.regrouped(view, kill_launcher(trial, view, 0))
+
+
+def kill_launcher(trial, view, host):
+    """Returns the survivors, once they have been told."""
     lost = trial.job.ranks_on(view, [host])
     began = trial.step(f"SIGKILL to the launcher of host {host}")
     trial.job.launchers[host].kill()
     died = trial.job.await_deaths([view.pids[rank] for rank in lost])
     failures = trial.told(view, view.without(lost), lost, exact=died - began < ONE_LIST_S)
     trial.in_time("crash time", failures, died, 0.3 + SLACK_S)
-    trial.regrouped(view, view.without(lost))
+    return view.without(lost)
 
 
 def replacements(trial):
@@ -271,4 +292,4 @@ def own_accord(trial):
 
 SCENARIOS = (calm, crashes, crash_at_done, pause_at_done_then_crash, crash_during_pause, cascade,
              launcher_crash, replacements, spares, long_pause, stutter, pause_limit, own_accord,
-             long_wait, storm, slow_goodbye, long_computation)
+             long_wait, storm, slow_goodbye, long_computation, launcher_crash_with_allowed_minority)

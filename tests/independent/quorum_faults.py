@@ -5,7 +5,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from firewalls import FIREWALLS, REFUSES_CALLS, draw_firewall, prepare_firewall, raise_firewall
 from job import Mode
-from network_faults import all_hosts, expect_two_sides, some_hosts
+from network_faults import all_hosts, expect_two_sides, lesser_host, some_hosts
 from regroup_faults import expect_one_winner_at_most
 from sides import await_entry, carries_on, pids_of, settle, settle_split
 from trial import SLACK_S
@@ -157,7 +157,7 @@ def firewall_against_calls(trial):
     lost = trial.pick(view.ranks, 1)
     trial.crash(view, lost)
     trial.told(view, view.without(lost), lost)
-    settle_split(trial, view, hosts, lost)
+    settle_split(trial, view, hosts, lost, is_heard=True)
 
 
 def firewall_during_regroup(trial):
@@ -216,20 +216,20 @@ def mass_crash_beside_a_firewall(trial):
     inside = trial.job.ranks_on(view, hosts)
     survivors = trial.pick(inside, 1) + trial.pick(view.without(inside), 1)
     trial.crash(view, view.without(survivors))
-    settle(trial, view, [pids_of(view, [rank]) for rank in survivors])
+    winners = settle(trial, view, [pids_of(view, [rank]) for rank in survivors], is_heard=True)
+    trial.require("regroup", winners, "neither survivor carried on, though no vote was lost")
 
 
 def neighbours_of(trial, host):
-    """The pids elsewhere that have a connection with this host which either end probes."""
+    """The pids elsewhere that have a connection with this host."""
     inside = trial.job.network.connections(host)
-    outside = {ends: owner for other in all_hosts(trial) if other != host
-               for ends, owner in trial.job.network.connections(other).items()}
-    return {pid for (own, far), (pid, is_probed) in outside.items()
-            if (far, own) in inside and (is_probed or inside[far, own][1])}
+    return {pid for other in all_hosts(trial) if other != host
+            for (own, far), pid in trial.job.network.connections(other).items()
+            if (far, own) in inside}
 
 
 def firewall_as_all_neighbours_die(trial, hosts=20):
-    """One host is walled off just as all die that it watches, or that watch it."""
+    """One host is walled off just as all processes die that have a connection with it."""
     shape = trial.job.shape
     shape.per_host, shape.hops, shape.conveyors, shape.max_item_bytes = [4] * hosts, 3, 1, 16
     shape.memory_bytes, shape.max_nap_s, shape.timeout_s = 8 << 20, 0.25, 10
@@ -244,12 +244,11 @@ def firewall_as_all_neighbours_die(trial, hosts=20):
     trial.require("checker", lost and len(outside) > len(inside), f"{len(lost)} are neighbours")
     raise_firewall(trial, [host])
     trial.crash(view, lost)
-    # Those outside are a majority, or else the job is small and they witness every exit.
-    settle(trial, view, [inside, outside], outside)
+    settle(trial, view, [inside, outside], outside, is_heard=True)
 
 
 def firewall_as_neighbours_of_many_die(trial):
-    """The same with over 256 processes, where the host has no connection with the rest."""
+    """The same with 260 processes."""
     firewall_as_all_neighbours_die(trial, hosts=65)
 
 
@@ -272,6 +271,8 @@ def outlive_the_majority(trial, view, sleepers):
         crash_all_but(trial, later, trial.pick(later.ranks, 1))
     job.network.heal()
     time.sleep(trial.random.choice((0, 2)))
+    for launcher in job.launchers:
+        launcher.send_signal(SIGCONT)
     trial.send(SIGCONT, view, sleepers)
     side = pids_of(view, sleepers)
     trial.require("regroup", not carries_on(trial, view, side),
@@ -288,11 +289,23 @@ def sleepers_past_the_limit(trial):
     outlive_the_majority(trial, view, sleepers)
 
 
-def sleepers_behind_a_cut(trial):
-    """With no pause limit. They sleep through the whole cut, so they never see it time out."""
+def most_sleep_past_the_limit(trial):
+    """Their hosts still vote, so a single process carries on."""
+    trial.job.shape.flags = ("--pause-limit", PAUSE_LIMIT_S)
     view = trial.start()
     trial.load(view)
-    host = min(reversed(all_hosts(trial)), key=lambda host: trial.job.shape.per_host[host])
+    sleepers = view.without(trial.pick(view.ranks, 1))
+    trial.send(SIGSTOP, view, sleepers)
+    outlive_the_majority(trial, view, sleepers)
+
+
+def sleepers_behind_a_cut(trial, stops_agent=False):
+    """With no pause limit. They sleep through the whole cut."""
+    view = trial.start()
+    trial.load(view)
+    host = lesser_host(trial)
+    if stops_agent:
+        trial.job.launchers[host].send_signal(SIGSTOP)
     sleepers = trial.job.ranks_on(view, [host])
     trial.send(SIGSTOP, view, sleepers)
     others = [other for other in all_hosts(trial) if other != host]
@@ -300,6 +313,11 @@ def sleepers_behind_a_cut(trial):
     trial.job.network.cut(directions := trial.random.choice((outward + inward, outward, inward)))
     trial.step(f"cut {directions}")
     outlive_the_majority(trial, view, sleepers)
+
+
+def sleepers_and_agent_behind_a_cut(trial):
+    """Nothing on their host sees the cut time out. It finds only that the rest have gone."""
+    sleepers_behind_a_cut(trial, stops_agent=True)
 
 
 def sleepers_and_one_survivor(trial):
@@ -317,7 +335,7 @@ def sleepers_and_one_survivor(trial):
     trial.send(SIGCONT, view, sleepers)
     sides = [pids_of(view, keeper), pids_of(view, sleepers)]
     winners = [side for side in sides if carries_on(trial, view, side)]
-    trial.require("regroup", len(winners) < 2, f"both sides carried on: {winners}")
+    trial.require("regroup", winners == sides[:1], f"{winners} carried on, not {sides[0]} alone")
     trial.allow_losses(sides[0], range(3))
     trial.last_view = None
 
@@ -340,4 +358,5 @@ SCENARIOS = (mass_crash, mass_crash_with_restarts, mass_crash_around_sleepers,
              firewall_against_calls, crash_behind_a_brief_firewall, mass_crash_during_cut,
              mass_crash_beside_a_firewall, sleepers_past_the_limit, sleepers_behind_a_cut,
              mass_crash_after_a_pause, sleepers_and_one_survivor, firewall_during_regroup,
-             firewall_as_all_neighbours_die, firewall_as_neighbours_of_many_die)
+             firewall_as_all_neighbours_die, firewall_as_neighbours_of_many_die,
+             most_sleep_past_the_limit, sleepers_and_agent_behind_a_cut)

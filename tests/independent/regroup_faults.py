@@ -4,7 +4,7 @@ import time
 from signal import SIGCONT, SIGSTOP
 
 from job import Mode
-from network_faults import all_hosts, some_hosts
+from network_faults import all_hosts, lesser_host, some_hosts
 
 
 def cut_during_regroup(trial):
@@ -23,7 +23,7 @@ def cut_during_regroup(trial):
 def half_formed_generation(trial):
     """The last process joins the regroup behind a cut, which may be one-way at first.
 
-    The two sides may then count their majorities in different generations, perhaps with newcomers.
+    One side may then be in the next generation, perhaps with newcomers, and the other not.
     """
     job = trial.job
     job.shape.flags = trial.random.choice(((), ("--restart",), ("--spares", 2)))
@@ -56,7 +56,7 @@ def spares_behind_a_cut(trial):
     trial.tested.add("newcomers")
     view = trial.start()
     trial.load(view)
-    host = min(reversed(all_hosts(trial)), key=lambda host: job.shape.per_host[host])
+    host = lesser_host(trial)
     lost = job.ranks_on(view, [host])
     job.network.split([host])
     trial.step(f"split off host {host}")

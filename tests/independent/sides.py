@@ -3,6 +3,7 @@
 import time
 
 from job import HANG_S, Mode, Stuck
+from network_faults import is_quorum
 
 
 def pids_of(view, ranks):
@@ -39,8 +40,12 @@ def carries_on(trial, view, side):
     return job.wait(f"pids {sorted(side)} to carry on or be refused", attempt) == ["running"]
 
 
-def settle(trial, view, sides, rightful=()):
-    """At most one side may carry on, the rightful one must, and none may name its own."""
+def settle(trial, view, sides, rightful=(), is_heard=False):
+    """At most one side may carry on, the rightful one must, and none may name its own.
+
+    If the verdict `is_heard` across the split, a side that loses may be told that it is excluded.
+    Returns the sides that carried on.
+    """
     sides = [side for side in sides if side]
     winners = [side for side in sides if carries_on(trial, view, side)]
     trial.require("regroup", len(winners) < 2, f"{len(winners)} sides carried on: {winners}")
@@ -50,13 +55,30 @@ def settle(trial, view, sides, rightful=()):
     for side in sides:
         failed = {event["generation"] for event in trial.job.events("failed")
                   if event["pid"] in side and event["generation"] >= view.generation}
-        trial.allow_losses(side, failed)
+        trial.allow_losses(side, failed, may_be_excluded=is_heard and side not in winners)
     trial.last_view = None
+    return winners
 
 
-def settle_split(trial, view, hosts, lost):
-    """A majority of the whole generation is rightful whoever witnessed the exits."""
-    inside = pids_of(view, trial.job.ranks_on(view, hosts))
-    sides = [side - pids_of(view, lost) for side in (inside, set(view.pids) - inside)]
-    larger = max(sides, key=len)
-    settle(trial, view, sides, larger if 2 * len(larger) > len(view.pids) else ())
+def settle_split(trial, view, hosts, lost, is_heard=False):
+    """The side with most hosts carries on, however few of its processes live, and no other may.
+
+    A regroup may have dropped the emptied hosts before the split. So a side is rightful if it is a
+    quorum of every generation that spans the split, and barred if it is a quorum of none.
+    """
+    job = trial.job
+    parts = set(hosts), job.hosts_of(view.pids) - set(hosts)
+    sides = [pids_of(view, job.ranks_on(view, part)) - pids_of(view, lost) for part in parts]
+    winners = settle(trial, view, sides, is_heard=is_heard)
+    electorates = [job.hosts_of(view.pids[rank] for rank in member["launch_ranks"])
+                   for member in job.events("member")]
+    for part, side in zip(parts, sides):
+        votes = [is_quorum(part, electorate) for electorate in electorates
+                 if all(electorate & each for each in parts)]
+        has_split_nothing = not all(sides)  # The regroup may have come first, and left one side.
+        if side in winners:
+            trial.require("regroup", any(votes) or has_split_nothing,
+                          f"the minority of hosts {sorted(part)} carried on")
+        else:
+            trial.require("regroup", not side or not all(votes),
+                          f"the majority of hosts {sorted(part)} was refused")

@@ -94,17 +94,18 @@ class Trial:
         self.require("regroup", kept == expected, f"{kept} carried on, not {expected}")
         return self.last_view
 
-    def allow_losses(self, side, generations, reasons=("lost",)):
-        """These generations may fail, but the pids of `side` may name only others."""
+    def allow_losses(self, side, generations, may_be_excluded=False):
+        """These generations may fail, but `side` may name only others, unless it is excluded."""
+        reasons = ("lost", "excluded") if may_be_excluded else ("lost",)
         self.tested.add("P4")
         for generation in generations:
             members = [member for member in self.job.events("member", generation=generation)
                        if member["pid"] in side]
             size = max((len(member["launch_ranks"]) for member in members), default=0)
-            suspects = set(range(size)) - {member["rank"] for member in members}
+            own = {member["rank"] for member in members}
             self.verdicts.append(checker.Verdict(
-                "P4", generation, [member["pid"] for member in members], reasons, set(), suspects,
-                one_list=False))
+                "P4", generation, [member["pid"] for member in members], reasons, set(),
+                set(range(size)) - own, one_list=False, may_exclude=own))
 
     def running_without(self, pids):
         def attempt():

@@ -1,6 +1,6 @@
 """The flags of docs/launchers.md keep survivors alive under mpirun and mpiexec."""
 
-from losses import CONVENER_AND_A_STEWARD, ENDLESS, RECOVERING, LossTest
+from losses import ENDLESS, RANK_0_AND_A_NODE, RECOVERING, AgentFaults, LossTest
 from mpi import MPIEXEC, MPIRUN
 from site_harness import main
 
@@ -8,14 +8,15 @@ from site_harness import main
 IN_A_SHELL = ["sh", "-c", '"$@"; exit', "-"]
 
 
-class OpenMpi(LossTest):
+class OpenMpi(AgentFaults, LossTest):
+    forgiving_launcher = [*MPIRUN, "--mca", "orte_abort_on_non_zero_status", 0, *IN_A_SHELL]
     rank_variable = "OMPI_COMM_WORLD_RANK"
 
     def test_survivors_carry_on_with_the_flag_and_a_shell(self):
         flag = ["--mca", "orte_abort_on_non_zero_status", 0]
         run = self.start(*MPIRUN, *flag, *IN_A_SHELL, *RECOVERING)
-        self.kill_ranks(CONVENER_AND_A_STEWARD)
-        self.check_recovered(run, CONVENER_AND_A_STEWARD, exit_code=0)
+        self.kill_ranks(RANK_0_AND_A_NODE)
+        self.check_recovered(run, RANK_0_AND_A_NODE, exit_code=0)
 
     def test_without_them_the_job_is_ended(self):
         run = self.start(*MPIRUN, *ENDLESS)
@@ -23,13 +24,14 @@ class OpenMpi(LossTest):
         self.check_ended_by_launcher(run)
 
 
-class Mpich(LossTest):
+class Mpich(AgentFaults, LossTest):
+    forgiving_launcher = [*MPIEXEC, *IN_A_SHELL]
     rank_variable = "PMI_RANK"
 
     def test_survivors_carry_on_with_a_shell(self):
         run = self.start(*MPIEXEC, *IN_A_SHELL, *RECOVERING)
-        self.kill_ranks(CONVENER_AND_A_STEWARD)
-        self.check_recovered(run, CONVENER_AND_A_STEWARD, exit_code=137)
+        self.kill_ranks(RANK_0_AND_A_NODE)
+        self.check_recovered(run, RANK_0_AND_A_NODE, exit_code=137)
 
     def test_without_it_the_job_is_ended(self):
         run = self.start(*MPIEXEC, *ENDLESS)

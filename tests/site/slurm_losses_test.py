@@ -2,20 +2,21 @@
 
 import subprocess
 
-from losses import AT_LENGTH, CONVENER_AND_A_STEWARD, ENDLESS, RECOVERING, LossTest, kill
+from losses import AT_LENGTH, ENDLESS, RANK_0_AND_A_NODE, RECOVERING, AgentFaults, LossTest, kill
 from site_harness import BIN, main
 from slurm import ENVIRONMENT, SRUN, AsSlurmUser, start_slurm
 
 EXAMPLE = ["sbatch", "--wait", BIN / "relay.sbatch", *AT_LENGTH]
 
 
-class Losses(AsSlurmUser, LossTest):
+class Losses(AsSlurmUser, AgentFaults, LossTest):
+    forgiving_launcher = [*SRUN, "--kill-on-bad-exit=0", "--wait=0"]
     rank_variable = "SLURM_PROCID"
 
     def test_survivors_carry_on_with_the_flags(self):
         run = self.start(*SRUN, "--kill-on-bad-exit=0", "--wait=0", *RECOVERING)
-        self.kill_ranks(CONVENER_AND_A_STEWARD)
-        self.check_recovered(run, CONVENER_AND_A_STEWARD, exit_code=137)
+        self.kill_ranks(RANK_0_AND_A_NODE)
+        self.check_recovered(run, RANK_0_AND_A_NODE, exit_code=137)
 
     def test_without_them_the_job_is_ended(self):
         run = self.start(*SRUN, *ENDLESS)

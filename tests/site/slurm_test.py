@@ -91,13 +91,16 @@ class TheInvitation(AsSlurmUser, SiteTest):
             lines = subprocess.check_output(sockets, text=True).splitlines()
             return sorted(re.search(r"(\S+):\d+\s*$", line)[1] for line in lines)
 
-        def processes_with_a_steward():
-            listings = [subprocess.check_output([*on_host(host), "ss", "-Hx"], text=True)
+        def processes_with_a_local_connection():
+            listings = [subprocess.check_output([*on_host(host), "ss", "-Hxp"], text=True)
                         for host in ("node1", "node2", "node3")]
-            return "".join(listings).count("@relay-steward-")
+            return len(set(re.findall(r'"relay-bench",pid=(\d+)', "".join(listings))))
 
-        wait_until(lambda: processes_with_a_steward() == 23, "all but one have arrived")
-        self.assertEqual(callers(), ["10.1.0.2", "10.1.0.3", "127.0.0.1"])
+        wait_until(lambda: processes_with_a_local_connection() == 23, "all but one have arrived")
+        remote = ["10.1.0.2", "10.1.0.3"]
+        wait_until(lambda: set(remote) <= set(callers()), "the other nodes have called")
+        # The first node need not call itself.
+        self.assertIn(callers(), (remote, [*remote, "127.0.0.1"]))
         self.release_last_rank()
         self.check_verified(run, (24, 3))
 

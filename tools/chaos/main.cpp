@@ -99,6 +99,7 @@ void add_check(CLI::App& app, int& status) {
   command.footer(
       "Each line of the fault log is a time (`date +%s.%N`, or FROM..TO) and one of\n"
       "  kill WHO    destroy WHO    stop WHO    continue WHO\n"
+      "  kill-agent WHO    stop-agent WHO    continue-agent WHO\n"
       "  cut WHO [WHO]    mute WHO [WHO]    break    heal\n"
       "where WHO lists launch ranks and host names, as in 0,4-7,delta.");
   command.callback([=, &status] { status = run_check(*settings); });
@@ -117,6 +118,8 @@ void add_run(CLI::App& app, int& status) {
       ->excludes(names)
       ->capture_default_str();
   command.add_flag("--state", settings->keeps_state, "The random jobs commit, restore and resume")
+      ->excludes(names);
+  command.add_flag("--agents", settings->strikes_agents, "Most of the random faults strike agents")
       ->excludes(names);
   command.add_option("--parallel", settings->parallel, "Runs at once (one for every two cores)");
   command.add_option("--timeout", settings->timeout, "Relay's timeout in seconds (mostly 2)")

@@ -82,6 +82,12 @@ class Ranks {
   std::vector<Word> words_;
 };
 
+inline Ranks operator&(const Ranks& some, const Ranks& others) {
+  return some - (some - others);
+}
+
+using Nodes = Ranks;
+
 /// "0,4-7", or "nobody".
 std::string to_text(const Ranks& ranks);
 /// One rank, or a range such as "4-7". Nothing if the text is neither.

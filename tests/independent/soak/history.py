@@ -44,6 +44,7 @@ class Process:
     pauses: list = dataclasses.field(default_factory=list)
     ending: Ending = None
     gone: float = None
+    agent_killed: float = None  # Perhaps after the process itself had died.
 
     def __repr__(self):
         return f"pid {self.pid} on host {self.host}"
@@ -192,6 +193,7 @@ class History:
         for index, crew in enumerate(crews):
             self.processes += crew
             for process in crew if index in blows else ():
+                process.agent_killed = blows[index].time
                 ended = process.ending.time if process.ending else process.gone
                 if not ended or ended > blows[index].time:
                     process.ending = blows[index]
@@ -256,3 +258,6 @@ class History:
 
     def host_of(self, view, rank):
         return view.launch_ranks[rank] // self.per_host
+
+    def hosts_of(self, view, ranks):
+        return {self.host_of(view, rank) for rank in ranks}

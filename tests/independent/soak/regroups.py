@@ -1,8 +1,10 @@
-"""Regrouping: one line of generations, by majorities, with all survivors and waiting newcomers."""
+"""Regrouping: one line of generations, by majorities of hosts, with survivors and newcomers."""
 
 import collections
 
+from history import BLOWS
 from verdicts import as_ranges
+from world import is_quorum
 
 # A newcomer that has been running this long before a failure is surely waiting.
 SETTLED_IN_S = 3
@@ -11,6 +13,7 @@ SETTLED_IN_S = 3
 def check(world):
     views = world.history.views
     yield from check_succession(views)
+    yield from check_rivals(views)
     for view in views:
         yield from (("regroup", f"{view}: {text}") for text in check_lineup(view))
         if view.parent:
@@ -32,6 +35,14 @@ def check_succession(views):
         if is_traceable and ancestor is None:
             yield "regroup", f"two sides finished epochs: {before}, and {view}"
         latest[view.job] = view
+
+
+def check_rivals(views):
+    """There is exactly one next generation, whether or not it finishes an epoch."""
+    firsts = {}
+    for view in views:
+        if (first := firsts.setdefault((view.job, view.generation), view)) is not view:
+            yield "regroup", f"a generation has two lineups: {first}, and {view}"
 
 
 def oldest_ancestor(view):
@@ -60,7 +71,7 @@ def check_lineup(view):
 
 
 def check_majority(world, view):
-    """Any exit may have been witnessed, but not the end of a destroyed host."""
+    """A host whose processes are all gone may have voted, unless it was dead or cut off."""
     parent, kept = view.parent, set(view.kept)
     dropped = set(range(parent.size)) - kept
     hosts = sorted({world.history.host_of(parent, rank) for rank in kept})
@@ -68,13 +79,29 @@ def check_majority(world, view):
     reasons = world.losses_in_company(dropped, view.entered, next(by_host), by_host)
     if healthy := dropped - set(reasons):
         yield f"the healthy ranks {as_ranges(healthy)} of the generation before were left out"
-    losses = world.losses(parent, hosts[0], view.entered)
-    exited = {rank for rank in dropped for loss in losses.get(rank, ())
-              if loss.kind in ("crash", "exit", "power_loss", "unknown")}
-    lost_with_records = {rank for rank in dropped if not world.occupants(parent, rank)}
-    counted = set(range(parent.size)) - exited - lost_with_records
-    if (2 * len(kept), min(counted) in kept) < (len(counted), True):
-        yield f"a minority regrouped: {as_ranges(kept)} of {as_ranges(counted)}"
+    losses = without_refusals(world.losses(parent, hosts[0], view.entered))
+    running = {rank for rank in dropped if world.occupants(parent, rank)
+               and not any(loss.kind in ("crash", "exit", "power_loss", "destroy")
+                           for loss in losses.get(rank, ()))}
+    cut_off = {rank for rank in losses for loss in losses[rank]
+               if loss.kind == "cut" and loss.certain and loss.latest < view.conceived}
+    dead = {host for host, (_, latest) in world.agent_deaths(parent).items()
+            if latest < view.conceived}
+    electorate = world.history.hosts_of(parent, range(parent.size))
+    voters = set(hosts) | electorate - dead - world.history.hosts_of(parent, running | cut_off)
+    left = hosts_that_left(world, parent, view.entered) - set(hosts)
+    if not is_quorum(voters, electorate) and not is_quorum(voters, electorate - left):
+        yield f"a minority regrouped: hosts {as_ranges(voters)} of {as_ranges(electorate)}"
+
+
+def hosts_that_left(world, view, time):
+    """In good order: one process at least, and none is still running or was refused."""
+    endings = collections.defaultdict(set)
+    for rank in range(view.size):
+        for process in world.occupants(view, rank):
+            has_ended = process.ending and process.ending.time - world.skew_s < time
+            endings[process.host].add(process.ending.kind if has_ended else "running")
+    return {host for host, kinds in endings.items() if kinds - set(BLOWS) == {"leaving"}}
 
 
 def without_refusals(losses):
@@ -97,7 +124,9 @@ def check_refusals(world):
         others_went_on = any(stint.next_view for stint in view.stints)
         losses = world.losses(view, host, process.ending.time, excluded=others_went_on)
         gone = gone_for(process.stints[-1], losses)
-        if view not in wronged and process.stints[-1].rank not in gone and has_quorum(view, gone):
+        if view in wronged or process.stints[-1].rank in gone:
+            continue
+        if has_quorum(world, view, {rank: losses[rank] for rank in gone}, process.ending.time):
             wronged.add(view)
             yield "regroup", (f"{view}: {process.stints[-1]} was refused, though only "
                               f"{as_ranges(gone)} were lost ({process.ending.message})")
@@ -111,13 +140,17 @@ def gone_for(stint, losses):
             if loss.kind != "exit" and (loss.kind != "unknown" or rank in named)}
 
 
-def has_quorum(view, gone):
-    """Until a view has finished an epoch, it may need a majority of its old members too."""
-    electorates = [set(range(view.size))]
-    if view.previous_ranks and not view.finished_an_epoch:
-        electorates.append(set(view.previous_ranks))
-    return all((2 * len(ranks - gone), min(ranks) not in gone) >= (len(ranks), True)
-               for ranks in electorates)
+def has_quorum(world, view, losses, time):
+    """The death of processes costs no vote. A cut does, and the death of a host or its launcher."""
+    history = world.history
+    silent = {rank for rank in losses if any(loss.kind not in ("crash", "exit")
+                                             for loss in losses[rank])}
+    dead = {host for host, (earliest, _) in world.agent_deaths(view).items() if earliest < time}
+    electorate = history.hosts_of(view, range(view.size))
+    left = hosts_that_left(world, view, time)
+    voters = electorate - dead - left - history.hosts_of(view, silent)
+    # A host that left behind a cut can't have said so.
+    return is_quorum(voters, electorate - left) and (not silent or is_quorum(voters, electorate))
 
 
 def check_newcomers(world, view):

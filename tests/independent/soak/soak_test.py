@@ -141,7 +141,7 @@ class NarrowPortRange(unittest.TestCase):
     def test_a_host_that_comes_back_on_its_old_ports_is_still_missed(self):
         options = local.parse_options([
             "--hosts=4", "--per-host=4", "--seconds=18", "--timeout=3", "--seed=1", f"--bin={BIN}",
-            "--fault-gap=1e9", "--grace=10", "--launcher-flags=--port-range 7100-7103",
+            "--fault-gap=1e9", "--grace=10", "--launcher-flags=--port-range 7100-7104",
             "--faults", "power_loss"])
         local.rehearse(options)
         self.addCleanup(shutil.rmtree, options.folder)

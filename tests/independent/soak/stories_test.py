@@ -115,6 +115,61 @@ class Refusals(Story):
         self.assertEqual(self.findings(power_loss, self.destroy_later(2)), "")
 
 
+class Votes(Story):
+    def kill_launchers(self, time, hosts):
+        for host in hosts:
+            self.records[host].append(f"{time} 0 killed")
+
+    def test_the_death_of_processes_costs_no_vote(self):
+        self.note(10, range(9), "killed")
+        self.refuse(10.3, [9], "lost", range(9))
+        self.assertRegex(self.findings(), "regroup: .* was refused")
+
+    def test_a_single_process_may_go_on_with_the_votes_of_empty_hosts(self):
+        self.note(10, range(9), "killed")
+        self.go_on_without(10.3, range(9))
+        self.assertEqual(self.findings(), "")
+
+    def test_a_host_whose_launcher_was_killed_counts_and_has_no_vote(self):
+        self.kill_launchers(10, [0, 1, 2])
+        self.go_on_without(10.3, range(6))
+        self.assertRegex(self.findings(), r"a minority regrouped: hosts \[3-4\] of \[0-4\]")
+        self.setUp()
+        self.kill_launchers(10, [0, 1, 2])
+        self.refuse(10.3, range(6, 10), "lost", range(6))
+        self.assertEqual(self.findings(), "")
+
+    def test_exits_behind_a_cut_do_not_make_a_minority_a_majority(self):
+        self.note(11, range(6), "killed")
+        self.go_on_without(13, range(6))
+        self.assertRegex(self.findings(cut([3, 4], 10, 20)), "a minority regrouped")
+
+    def test_a_rival_that_finishes_no_epoch_is_noticed(self):
+        self.go_on_without(13, [8, 9])
+        self.go_on_without(13, range(8))
+        self.assertRegex(self.findings(cut([4], 10, 20)), "has two lineups")
+
+
+class Lists(Story):
+    def test_those_that_go_on_together_may_not_differ_even_by_a_later_loss(self):
+        self.note(10, [9], "killed")
+        self.note(10.25, [0], "killed")
+        self.note(10.3, range(1, 5), "failed lost 9")
+        self.note(10.3, range(5, 9), "failed lost 0,9")
+        self.regroup(10.4, range(1, 9))
+        self.assertRegex(self.findings(), "one side got two lists")
+
+    def test_only_a_frozen_host_may_hold_back_an_exit_and_only_its_own(self):
+        for host, expected in ((0, "^$"), (1, r"\[0\] were lost too")):
+            self.setUp()
+            self.note(10, [0], "killed")
+            self.note(12, [9], "killed")
+            self.note(12.3, range(1, 9), "failed lost 9")
+            self.regroup(15, range(1, 9))
+            freeze = {"kind": "freeze", "hosts": [host], "start": 10, "end": 14}
+            self.assertRegex(self.findings(freeze), expected)
+
+
 class CutDuringRegroup(Story):
     """Rank 9 is killed. As the rest regroup, host 3 is cut off for about the timeout."""
 

@@ -5,6 +5,10 @@ import dataclasses
 import functools
 
 from history import Failure
+from world import is_quorum
+
+# From an alarm to the news.
+RULING_S = 1
 
 
 @dataclasses.dataclass
@@ -76,7 +80,7 @@ def check(world, view, verdicts):
             problems.setdefault((promise, text, verdict.failure), verdict)
     for (promise, text, failure), verdict in problems.items():
         yield promise, f"{verdict}, {text} ({failure.message})"
-    yield from check_one_list(verdicts)
+    yield from check_one_list(world, view, verdicts)
     yield from check_whole_hosts(verdicts)
     yield from check_one_outcome(view, verdicts)
 
@@ -112,22 +116,24 @@ def check_list(world, verdict):
         yield "P4", f"but {as_ranges(due - lost)} were lost too"
 
 
-def check_one_list(verdicts):
-    """Those that go on together were a side. Their lists may differ only by a later loss."""
+def check_one_list(world, view, verdicts):
+    """Those that go on together got one list, unless no majority of the hosts was running."""
     sides = collections.defaultdict(dict)
     for verdict in verdicts:
-        for next_view in verdict.next_views:
+        for next_view in verdict.next_views if had_running_majority(world, view, verdict) else ():
             sides[next_view].setdefault(verdict.failure.lost, verdict)
-    for side in sides.values():
-        for verdict in side.values():
-            if not (trigger := verdict.trigger) or trigger.kind == "unknown":
-                continue
-            first_losses = {rank for rank in verdict.failure.lost if rank in verdict.losses
-                            and all(loss.cause == trigger.cause for loss in verdict.losses[rank])}
-            for other in side.values():
-                is_same_loss = other.trigger and other.trigger.cause == trigger.cause
-                if is_same_loss and first_losses - set(other.failure.lost):
-                    yield "P4", f"one side got two lists. {verdict}, and {other}"
+    for first, *others in (side.values() for side in sides.values()):
+        for other in others:
+            yield "P4", f"one side got two lists. {first}, and {other}"
+
+
+def had_running_majority(world, view, verdict):
+    hosts = world.history.hosts_of(view, range(view.size))
+    time = verdict.failure.time
+    if not (frozen := world.frozen(time - RULING_S, time)):
+        return True
+    dead = {host for host, (earliest, _) in world.agent_deaths(view).items() if earliest < time}
+    return is_quorum(hosts - frozen - dead, hosts)
 
 
 def check_whole_hosts(verdicts):

@@ -55,6 +55,11 @@ def kind_of(cause):
     return cause.kind if isinstance(cause, Fault) else "pause" if cause == "pause" else "crash"
 
 
+def is_quorum(voters, electorate):
+    """More than half of the hosts, or half with the lowest."""
+    return (2 * len(voters & electorate), min(electorate) in voters) >= (len(electorate), True)
+
+
 class World:
     def __init__(self, history, faults, skew_s):
         self.history, self.skew_s = history, skew_s
@@ -127,6 +132,10 @@ class World:
         deaths = [self.deaths[process] for process in occupants if process in self.deaths]
         if len(occupants) > 1:
             deaths = [death._replace(certain=False) for death in deaths]
+        # A frozen host may hold back the news of its own exits.
+        deaths = [death._replace(certain=False)
+                  if death.kind == "crash" and host in self.frozen(death.earliest, death.latest)
+                  else death for death in deaths]
         for fault in self.of_kind("destroy"):
             if host not in fault.hosts or occupants:
                 continue
@@ -139,6 +148,23 @@ class World:
                            for blow in self.of_kind("power_loss")
                            if host in blow.hosts and self.begun(blow)[1] > since]
         return [death for death in deaths if death.earliest <= time]
+
+    def frozen(self, start, end):
+        """The hosts that may have been, at some point of that time."""
+        return {host for fault in self.of_kind("freeze") for host in fault.hosts
+                if self.begun(fault)[0] < end and self.over(fault) > start}
+
+    def agent_deaths(self, view):
+        """By host, the earliest and the latest that the agent of its members can have died."""
+        deaths = collections.defaultdict(list)
+        for rank in range(view.size):
+            host, occupants = self.history.host_of(view, rank), self.occupants(view, rank)
+            deaths[host] += [(time - self.skew_s, time + KILL_S + self.skew_s)
+                             for process in occupants[-1:] if (time := process.agent_killed)]
+            since = occupants[-1].started if occupants else view.conceived - self.timeout_s
+            deaths[host] += [self.begun(fault) for fault in self.of_kind("power_loss", "destroy")
+                             if host in fault.hosts and self.begun(fault)[1] > since]
+        return {host: min(spans) for host, spans in deaths.items() if spans}
 
     def can_time_out(self, cut, view, time):
         longest_s = min(time, self.over(cut)) - self.begun(cut)[0]

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "check/check.hpp"
+#include "check/quorum.hpp"
 
 namespace chaos {
 namespace {
@@ -11,7 +12,13 @@ namespace {
 class FailureCheck {
  public:
   FailureCheck(const History& history, const Generation& generation, Report& report)
-      : history_(history), generation_(generation), losses_(history, generation), report_(report) {}
+      : history_(history),
+        generation_(generation),
+        losses_(history, generation),
+        quorum_(history, generation),
+        report_(report) {
+    for (const Member& member : generation.members) standings_.push_back(standing_of(member));
+  }
 
   void run() {
     for (const Member& member : generation_.members) {
@@ -28,6 +35,24 @@ class FailureCheck {
   }
 
  private:
+  /// For one that was told of a failure.
+  enum class Standing { out_of_the_job, majority_paused, majority_running };
+
+  /// Its own list tells whether it stays: the nodes that it names as silent or dead have no vote.
+  Standing standing_of(const Member& member) const {
+    if (member.stint == nullptr || !member.stint->failure) return Standing::out_of_the_job;
+    const Notice& failure = *member.stint->failure;
+    const Ranks without_agent = losses_.maybe_without_agent(member.stint->rank, failure.at);
+    const Nodes left = quorum_.left_by(failure.at);
+    const Nodes voters = quorum_.nodes() - quorum_.nodes_of(failure.lost & without_agent);
+    const bool has_gone_on = member.stint != &member.process->stints.back();
+    if (!has_gone_on && !quorum_.is_met(voters, left)) return Standing::out_of_the_job;
+    const Ranks paused = losses_.under_paused_agents(losses_.first_alarm(), failure.at);
+    const bool is_running =
+        paused.empty() || quorum_.is_met(voters - quorum_.nodes_of(paused), left);
+    return is_running ? Standing::majority_running : Standing::majority_paused;
+  }
+
   void check_reason(const Stint& told) {
     const Notice& failure = *told.failure;
     const bool is_excluded = failure.lost.contains(told.rank);
@@ -44,27 +69,14 @@ class FailureCheck {
   void check_names_only_the_lost(const Stint& told) {
     const Notice& failure = *told.failure;
     const Ranks healthy = failure.lost - losses_.nameable(told.rank, failure.at) -
-                          losses_.left_before(failure.epoch, failure.at) -
-                          those_who_gave_up_on(told);
+                          losses_.left_before(failure.epoch, failure.at);
     if (healthy.empty()) return;
     const bool was_only_paused = std::ranges::any_of(healthy, [&](Rank rank) {
-      const Process* const process = generation_.members.at(rank).process;
-      return process != nullptr && !process->pauses.empty();
+      const Member& member = generation_.members.at(rank);
+      return !member.agent_pauses.empty() ||
+             (member.process != nullptr && !member.process->pauses.empty());
     });
     add(was_only_paused ? "P5" : "P4", told, fmt::format("{} was not lost", to_text(healthy)));
-  }
-
-  /// The pause limit makes a sleeper a side of its own, and each side may name the other.
-  Ranks those_who_gave_up_on(const Stint& sleeper) const {
-    Ranks ranks;
-    if (!losses_.has_passed_pause_limit(sleeper.rank, sleeper.failure->at)) return ranks;
-    for (const Member& member : generation_.members) {
-      const Stint* const other = member.stint;
-      if (other != nullptr && other->failure && other->failure->lost.contains(sleeper.rank)) {
-        ranks.insert(other->rank);
-      }
-    }
-    return ranks;
   }
 
   void check_names_all_the_lost(const Stint& told) {
@@ -88,6 +100,7 @@ class FailureCheck {
 
   void compare_with_the_others(const Stint& told) {
     const Notice& failure = *told.failure;
+    if (standings_[told.rank] == Standing::out_of_the_job) return;
     const Ranks killed = losses_.killed_by(failure.at);
     for (const Member& member : generation_.members) {
       if (member.stint == nullptr || !are_on_one_side(told, *member.stint)) continue;
@@ -101,15 +114,13 @@ class FailureCheck {
       if (has_done && !may_have_known_alone()) {
         return add("P6", told, fmt::format("rank {} had that epoch done", other.rank));
       }
-      if (other.failure && !agree(failure.lost, other.failure->lost)) {
+      const bool must_have_one_list = standings_[told.rank] == Standing::majority_running &&
+                                      standings_[other.rank] == Standing::majority_running;
+      if (must_have_one_list && failure.lost != other.failure->lost) {
         return add("P4", told,
                    fmt::format("rank {} was told of {}", other.rank, to_text(other.failure->lost)));
       }
     }
-  }
-
-  bool agree(const Ranks& one, const Ranks& other) const {
-    return one == other || one - struck_later_ == other - struck_later_;
   }
 
   static bool are_on_one_side(const Stint& one, const Stint& other) {
@@ -140,8 +151,10 @@ class FailureCheck {
   const History& history_;
   const Generation& generation_;
   Losses losses_;
-  Ranks struck_later_ = losses_.struck_later();
+  Quorum quorum_;
   Report& report_;
+  /// By rank.
+  std::vector<Standing> standings_;
 };
 
 }  // namespace

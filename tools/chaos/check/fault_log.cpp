@@ -18,14 +18,17 @@ struct Verb {
 };
 
 // In the order of the enumerators.
-constexpr std::array<Verb, 8> verbs{{{"kill", 1, 1},
-                                     {"destroy", 1, 1},
-                                     {"stop", 1, 1},
-                                     {"continue", 1, 1},
-                                     {"cut", 1, 2},
-                                     {"mute", 1, 2},
-                                     {"heal", 0, 0},
-                                     {"break", 0, 0}}};
+constexpr std::array<Verb, 11> verbs{{{"kill", 1, 1},
+                                      {"destroy", 1, 1},
+                                      {"stop", 1, 1},
+                                      {"continue", 1, 1},
+                                      {"cut", 1, 2},
+                                      {"mute", 1, 2},
+                                      {"heal", 0, 0},
+                                      {"break", 0, 0},
+                                      {"kill-agent", 1, 1},
+                                      {"stop-agent", 1, 1},
+                                      {"continue-agent", 1, 1}}};
 
 Seconds parse_time(const std::string& text) {
   std::istringstream stream{text};
@@ -56,7 +59,8 @@ Fault parse_fault(const std::vector<std::string>& words, const RanksByHost& host
       words.size() < 2 ? verbs.end() : std::ranges::find(verbs, words[1], &Verb::name);
   if (verb == verbs.end()) {
     throw std::runtime_error(
-        "expected a time, and then kill, destroy, stop, continue, cut, mute, heal or break");
+        "expected a time, and then kill, destroy, stop, continue, cut, mute, heal, break, "
+        "kill-agent, stop-agent or continue-agent");
   }
   const std::size_t parties = words.size() - 2;
   if (parties < verb->fewest_parties || parties > verb->most_parties) {

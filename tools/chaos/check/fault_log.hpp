@@ -3,6 +3,8 @@
 //   TIME kill WHO            crashed, on a host that still answers
 //   TIME destroy WHO         the host went silent for good, and its records are not to be trusted
 //   TIME stop WHO            until `continue WHO`
+//   TIME kill-agent WHO      the agent of those processes died. Any that died with it need a `kill`
+//   TIME stop-agent WHO      their agent, but not they, until `continue-agent WHO`
 //   TIME cut WHO [WHO]       both ways, until `heal`. The second party defaults to everyone else
 //   TIME mute WHO [WHO]      the same, but only what the first party sends is dropped
 //   TIME heal                ends every cut and mute
@@ -23,7 +25,19 @@
 namespace chaos {
 
 struct Fault {
-  enum class Kind { kill, destroy, stop, resume, cut, mute, heal, breakage };
+  enum class Kind {
+    kill,
+    destroy,
+    stop,
+    resume,
+    cut,
+    mute,
+    heal,
+    breakage,
+    kill_agent,
+    stop_agent,
+    resume_agent
+  };
 
   Seconds earliest = 0;
   Seconds latest = 0;

@@ -13,12 +13,6 @@ const Lineup* lineup_of(const Generation& generation) {
 
 }  // namespace
 
-bool Generation::has_worked() const {
-  return std::ranges::any_of(members, [](const Member& member) {
-    return member.stint != nullptr && member.stint->has_finished_an_epoch;
-  });
-}
-
 History::History(std::vector<Record> records, std::istream& fault_log, Seconds clock_skew)
     : clock_skew_(clock_skew) {
   if (records.empty()) throw std::runtime_error("found no records (.events files) to check");
@@ -65,6 +59,7 @@ void History::apply(const Fault& fault) {
 
   for (const Rank rank : fault.who) {
     if (fault.kind == destroy) destructions_.emplace(rank, when);
+    strike_agent(fault.kind, rank, when);
     Process* const process = process_running_at(rank, when);
     if (process == nullptr) continue;
     if (fault.kind == kill || fault.kind == destroy) process->killed = when;
@@ -73,15 +68,26 @@ void History::apply(const Fault& fault) {
   }
 }
 
+void History::strike_agent(Fault::Kind kind, Rank launch_rank, const Window& when) {
+  using enum Fault::Kind;
+  std::vector<Spell>& pauses = agent_pauses_[launch_rank];
+  const bool is_paused = !pauses.empty() && pauses.back().end.latest == never;
+  if (is_paused && (kind == resume_agent || kind == kill_agent)) pauses.back().end = when;
+  if (!is_paused && kind == stop_agent) pauses.push_back({.start = when});
+  if (kind == kill_agent) agent_deaths_.emplace(launch_rank, when);
+}
+
 void History::add_cut(const Fault& fault, const Window& when) {
-  const bool is_relapse = std::ranges::any_of(cuts_, [&](const Cut& earlier) {
-    return when.earliest < earlier.end.latest + timeout() / 4;
-  });
+  Seconds silent_since = when.earliest;
+  for (const Cut& earlier : cuts_) {
+    if (when.earliest >= earlier.end.latest + timeout() / 4) continue;
+    silent_since = std::min(silent_since, earlier.silent_since);
+  }
   cuts_.push_back({{.start = when},
                    fault.who,
                    fault.others.empty() ? launch_ranks_ - fault.who : fault.others,
                    fault.kind == Fault::Kind::cut,
-                   is_relapse});
+                   silent_since});
 }
 
 void History::heal(const Window& when) {
@@ -125,12 +131,24 @@ void History::find_generations() {
   for (Generation& generation : generations_) {
     for (Member& member : generation.members) {
       if (member.process == nullptr) find_absentee(generation, member);
-      const auto [first, last] = destructions_.equal_range(member.launch_rank);
-      const Seconds started_at = member.process != nullptr ? member.process->started_at : 0;
-      const auto blow = std::find_if(
-          first, last, [&](const auto& entry) { return entry.second.latest >= started_at; });
-      if (blow != last) member.destroyed = blow->second;
+      find_faults_of_node(member);
     }
+  }
+}
+
+/// What struck before its process started befell an earlier host or agent.
+void History::find_faults_of_node(Member& member) const {
+  const Seconds started_at = member.process != nullptr ? member.process->started_at : 0;
+  const auto first_of = [&](const std::multimap<Rank, Window>& blows) {
+    const auto [first, last] = blows.equal_range(member.launch_rank);
+    const auto blow = std::find_if(
+        first, last, [&](const auto& entry) { return entry.second.latest >= started_at; });
+    return blow != last ? blow->second : Window{};
+  };
+  member.destroyed = first_of(destructions_);
+  member.agent_killed = first_of(agent_deaths_);
+  if (const auto pauses = agent_pauses_.find(member.launch_rank); pauses != agent_pauses_.end()) {
+    member.agent_pauses = pauses->second;
   }
 }
 

@@ -31,8 +31,8 @@ struct Cut : Spell {
   Ranks one_side;
   Ranks other_side;
   bool is_two_way = true;
-  /// It came so soon after another that the two may count as one.
-  bool is_relapse = false;
+  /// Its start, or that of the cuts which it followed too soon for an answer to get through.
+  Seconds silent_since = 0;
 
   bool touches(Rank rank) const { return one_side.contains(rank) || other_side.contains(rank); }
   bool separates(Rank one, Rank other) const {
@@ -54,6 +54,9 @@ struct Member {
   const Stint* stint = nullptr;
   /// When its host went silent for good.
   Window destroyed;
+  /// These may have come after the process itself had died.
+  Window agent_killed;
+  std::vector<Spell> agent_pauses;
 };
 
 struct Generation {
@@ -64,8 +67,6 @@ struct Generation {
   Seconds formed_at = never;
 
   int size() const { return static_cast<int>(members.size()); }
-  /// Whether any member has finished an epoch in it.
-  bool has_worked() const;
 };
 
 class History {
@@ -93,9 +94,11 @@ class History {
   void apply(const Fault& fault);
   void add_cut(const Fault& fault, const Window& when);
   void heal(const Window& when);
+  void strike_agent(Fault::Kind kind, Rank launch_rank, const Window& when);
   Process* process_running_at(Rank launch_rank, const Window& when);
   void find_generations();
   void find_absentee(const Generation& generation, Member& member) const;
+  void find_faults_of_node(Member& member) const;
 
   Seconds clock_skew_;
   std::list<Process> processes_;
@@ -105,6 +108,8 @@ class History {
   std::vector<Cut> cuts_;
   std::vector<Spell> breakages_;
   std::multimap<Rank, Window> destructions_;
+  std::multimap<Rank, Window> agent_deaths_;
+  std::map<Rank, std::vector<Spell>> agent_pauses_;
   Ranks struck_;
 };
 

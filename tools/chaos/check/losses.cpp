@@ -5,14 +5,21 @@
 namespace chaos {
 namespace {
 
-/// A cut that heals within this share of the timeout has healed "well within" it.
-constexpr double harmless_share_of_timeout = 1.0 / 3;
 /// A pause is timed from the last call of Relay, which on a busy host is well before the stop.
 constexpr double harmless_share_of_pause_limit = 0.5;
-/// A host that has answered again is not accused any later than this.
-constexpr Seconds time_to_notice_healing = 0.5;
-/// The timeout runs from a host's last answer, which may be this long before a cut.
-constexpr Seconds keepalive_interval = 1;
+
+/// A cut that heals this soon has healed "well within" the timeout. The timeout runs from the last
+/// answer, up to a second before the cut, and the next question may come a second after it heals.
+/// The default of 30 s survives 25.
+Seconds longest_harmless_cut(Seconds timeout) {
+  return std::max(timeout / 3, std::min(timeout - 2, timeout * 25 / 30));
+}
+
+bool was_agent_paused(const Member& member, Seconds from, Seconds until) {
+  return std::ranges::any_of(member.agent_pauses, [&](const Spell& pause) {
+    return pause.start.earliest <= until && pause.end.latest >= from;
+  });
+}
 
 }  // namespace
 
@@ -23,7 +30,7 @@ Losses::Losses(const History& history, const Generation& generation)
   for (const Cut& cut : history.cuts()) {
     const Seconds alarm = alarm_of(cut);
     if (cut.end.latest < formed_at || cut.end.latest < alarm) continue;
-    blows_.push_back({Blow::Kind::silence, cut.start, alarm, ranks_touched_by(cut), &cut});
+    blows_.push_back({Blow::Kind::silence, cut.start, alarm, ranks_touched_by(cut), &cut, true});
   }
   for (const Spell& breakage : history.breakages()) {
     if (breakage.end.latest < formed_at) continue;
@@ -35,37 +42,48 @@ Losses::Losses(const History& history, const Generation& generation)
 void Losses::add_blows_of(Rank rank) {
   const Member& member = generation_.members[rank];
   if (const Window when = member.destroyed; when.earliest != never) {
-    blows_.push_back({Blow::Kind::silence, when, when.earliest, {rank}});
+    blows_.push_back({Blow::Kind::silence, when, when.earliest, {rank}, nullptr, true});
     return;
   }
   if (member.process == nullptr) return;
   if (const Window when = member.process->killed; when.earliest != never) {
     blows_.push_back({Blow::Kind::crash, when, when.earliest, {rank}});
   }
-  const Seconds harmless = history_.pause_limit() * harmless_share_of_pause_limit;
-  for (const Spell& pause : member.process->pauses) {
-    if (pause.longest_by(never) <= harmless || pause.end.latest < generation_.formed_at) continue;
-    blows_.push_back({Blow::Kind::other, pause.start, pause.start.earliest + harmless, {rank}});
+  const Seconds ended_at = std::min(member.process->killed.latest, member.process->left_at);
+  if (const Window when = member.agent_killed; when.earliest < ended_at) {
+    blows_.push_back({Blow::Kind::crash, when, when.earliest, {rank}, nullptr, true});
   }
+  add_long_pauses(rank, member.process->pauses, /*strikes_agent=*/false);
+  add_long_pauses(rank, member.agent_pauses, /*strikes_agent=*/true);
   if (const Seconds left_at = member.process->left_at; left_at != never) {
     const Window when{left_at - history_.clock_skew(), never};
     blows_.push_back({Blow::Kind::other, when, when.earliest});
   }
 }
 
-Ranks Losses::nameable(Rank observer, Seconds time) const {
-  Ranks ranks =
-      newcomers_to_a_rival() | cut_apart_while_gathering(observer) | gone_on_without(observer);
-  for (const Blow* const blow : blows_by(time)) {
-    if (blow->alarm > time) continue;
-    const bool spares_own_side = blow->cut != nullptr && is_partition(*blow->cut, time);
-    for (const Rank rank : blow->victims) {
-      if (!spares_own_side || blow->cut->separates(launch_rank(observer), launch_rank(rank))) {
-        ranks.insert(rank);
-      }
-    }
+void Losses::add_long_pauses(Rank rank, const std::vector<Spell>& pauses, bool strikes_agent) {
+  const Seconds harmless = history_.pause_limit() * harmless_share_of_pause_limit;
+  for (const Spell& pause : pauses) {
+    if (pause.longest_by(never) <= harmless || pause.end.latest < generation_.formed_at) continue;
+    const Seconds alarm = pause.start.earliest + harmless;
+    blows_.push_back({Blow::Kind::other, pause.start, alarm, {rank}, nullptr, strikes_agent});
   }
+}
+
+Ranks Losses::nameable(Rank observer, Seconds time) const {
+  Ranks ranks;
+  for (const Blow& blow : blows_) ranks = std::move(ranks) | victims_for(observer, blow, time);
   return ranks;
+}
+
+Ranks Losses::victims_for(Rank observer, const Blow& blow, Seconds time) const {
+  if (blow.alarm > time) return {};
+  if (blow.cut == nullptr || !is_partition(*blow.cut, time)) return blow.victims;
+  Ranks other_side;
+  for (const Rank rank : blow.victims) {
+    if (blow.cut->separates(launch_rank(observer), launch_rank(rank))) other_side.insert(rank);
+  }
+  return other_side;
 }
 
 Ranks Losses::killed_by(Seconds time) const {
@@ -95,6 +113,7 @@ Ranks Losses::due(Rank observer, Seconds time) const {
     const bool is_first = blow->alarm == first_alarm_ || blow->when.latest <= settling_since;
     if (!is_first || blow->kind == Blow::Kind::other) continue;
     if (blow->cut != nullptr && !is_partition(*blow->cut, time)) continue;
+    if (!blow->strikes_agent && is_news_held_back(*blow, time)) continue;
     for (const Rank rank : blow->victims) {
       if (!blow->cut || blow->cut->separates(launch_rank(observer), launch_rank(rank))) {
         ranks.insert(rank);
@@ -102,6 +121,12 @@ Ranks Losses::due(Rank observer, Seconds time) const {
     }
   }
   return ranks;
+}
+
+/// Only its own agent can tell of a process's exit.
+bool Losses::is_news_held_back(const Blow& crash, Seconds time) const {
+  const Member& victim = generation_.members[*crash.victims.begin()];
+  return was_agent_paused(victim, crash.when.earliest, time);
 }
 
 const Cut* Losses::lone_dead_link(Seconds time) const {
@@ -115,19 +140,46 @@ const Cut* Losses::lone_dead_link(Seconds time) const {
   return link;
 }
 
-Ranks Losses::struck_later() const {
+Ranks Losses::maybe_without_agent(Rank observer, Seconds time) const {
   Ranks ranks;
   for (const Blow& blow : blows_) {
-    const bool is_first = blow.alarm == first_alarm_ && blow.kind != Blow::Kind::other;
-    if (!is_first) ranks = ranks | blow.victims;
+    if (blow.strikes_agent) ranks = std::move(ranks) | victims_for(observer, blow, time);
+  }
+  for (Rank rank = 0; rank < generation_.size(); ++rank) {
+    if (generation_.members[rank].agent_killed.earliest <= time) ranks.insert(rank);
   }
   return ranks;
 }
 
-bool Losses::has_passed_pause_limit(Rank rank, Seconds time) const {
-  return std::ranges::any_of(blows_, [&](const Blow& blow) {
-    return blow.kind == Blow::Kind::other && blow.victims.contains(rank) && blow.alarm <= time;
-  });
+Ranks Losses::surely_without_agent(Rank observer, Seconds from, Seconds until) const {
+  Ranks ranks;
+  for (const Blow& blow : blows_) {
+    if (blow.cut != nullptr && blow.when.latest <= from && is_partition(*blow.cut, until)) {
+      ranks = std::move(ranks) | victims_for(observer, blow, until);
+    }
+  }
+  for (Rank rank = 0; rank < generation_.size(); ++rank) {
+    const Member& member = generation_.members[rank];
+    if (std::min(member.agent_killed.latest, member.destroyed.latest) <= from) ranks.insert(rank);
+  }
+  return ranks;
+}
+
+Ranks Losses::under_paused_agents(Seconds from, Seconds until) const {
+  Ranks ranks;
+  for (Rank rank = 0; rank < generation_.size(); ++rank) {
+    if (was_agent_paused(generation_.members[rank], from, until)) ranks.insert(rank);
+  }
+  return ranks;
+}
+
+Ranks Losses::past_pause_limit(Seconds time) const {
+  Ranks ranks;
+  for (const Blow& blow : blows_) {
+    if (blow.kind != Blow::Kind::other || blow.alarm > time) continue;
+    ranks = std::move(ranks) | blow.victims;
+  }
+  return ranks;
 }
 
 bool Losses::may_link_have_broken(Seconds time) const {
@@ -165,6 +217,7 @@ std::optional<Losses::Onset> Losses::sole_onset(Seconds time) const {
     return member.process != nullptr && std::ranges::any_of(member.process->pauses, is_in_the_way);
   };
   if (std::ranges::any_of(generation_.members, was_paused) ||
+      !under_paused_agents(first->when.earliest, time).empty() ||
       std::ranges::any_of(history_.cuts(), is_in_the_way)) {
     return {};
   }
@@ -173,72 +226,6 @@ std::optional<Losses::Onset> Losses::sole_onset(Seconds time) const {
   const Seconds skew = history_.clock_skew();
   const Seconds struck_at = is_silent ? first->when.latest - skew : first->when.earliest + skew;
   return Onset{is_silent, std::max(struck_at, generation_.formed_at)};
-}
-
-/// Two sides of a cut may admit the same process, which can join only one of them.
-Ranks Losses::newcomers_to_a_rival() const {
-  Ranks ranks;
-  for (Rank rank = 0; rank < generation_.size(); ++rank) {
-    const Member& member = generation_.members[rank];
-    const bool is_newcomer = generation_.lineup.is_newcomer(rank);
-    if (!is_newcomer || member.stint != nullptr || member.process == nullptr) continue;
-    const auto& stints = member.process->stints;
-    if (!stints.empty() && stints.front().lineup->generation == generation_.lineup.generation) {
-      ranks.insert(rank);
-    }
-  }
-  return ranks;
-}
-
-/// Those in a rival that left `observer` out are another side. Whether they had the right to do so
-/// is judged in the generation before.
-Ranks Losses::gone_on_without(Rank observer) const {
-  const auto is_rival = [&](const Stint& stint) {
-    // The observer's own is none, and to search it for every pair of ranks would take hours.
-    return &*stint.lineup != &generation_.lineup &&
-           stint.lineup->generation == generation_.lineup.generation &&
-           std::ranges::count(stint.lineup->launch_ranks, launch_rank(observer)) == 0;
-  };
-  Ranks ranks;
-  for (Rank rank = 0; rank < generation_.size(); ++rank) {
-    const Process* const process = generation_.members[rank].process;
-    if (process != nullptr && std::ranges::any_of(process->stints, is_rival)) ranks.insert(rank);
-  }
-  return ranks;
-}
-
-/// A regroup waits for its newcomers, so their generation is older than any record of it. A cut may
-/// have parted its members for the timeout, and healed just before that wait ended.
-Ranks Losses::cut_apart_while_gathering(Rank observer) const {
-  if (std::ranges::count(generation_.lineup.previous_ranks, Lineup::newcomer) == 0 ||
-      generation_.lineup.generation == 0 || generation_.has_worked()) {
-    return {};
-  }
-  for (const Cut& cut : history_.cuts()) {
-    const Seconds healed_for = generation_.formed_at - cut.end.latest;
-    if (healed_for < 0 || healed_for > time_to_notice_healing + history_.clock_skew()) continue;
-    if (cut.longest_by(never) + keepalive_interval < history_.timeout()) continue;
-    const auto has_member = [&](const Ranks& side) {
-      return std::ranges::any_of(generation_.lineup.launch_ranks,
-                                 [&](Rank rank) { return side.contains(rank); });
-    };
-    if (has_member(cut.one_side) && has_member(cut.other_side)) return blamed_for(cut, observer);
-  }
-  return {};
-}
-
-/// A cut that heals may pass for dead links, of which either end may be named. But a survivor that
-/// names the whole other side of a partition must not be swayed by that side when it comes back.
-Ranks Losses::blamed_for(const Cut& cut, Rank observer) const {
-  const Ranks both_ends = ranks_touched_by(cut);
-  const Stint* const stint = generation_.members[observer].stint;
-  if (stint == nullptr || !stint->failure || !is_partition(cut, cut.end.earliest)) return both_ends;
-  Ranks other_side;
-  for (const Rank rank : both_ends) {
-    if (cut.separates(launch_rank(observer), launch_rank(rank))) other_side.insert(rank);
-  }
-  const Ranks& named = stint->failure->lost;
-  return (other_side - named).empty() && !named.contains(observer) ? other_side : both_ends;
 }
 
 Ranks Losses::ranks_touched_by(const Cut& cut) const {
@@ -250,7 +237,7 @@ Ranks Losses::ranks_touched_by(const Cut& cut) const {
 }
 
 Seconds Losses::alarm_of(const Cut& cut) const {
-  return cut.start.earliest + (cut.is_relapse ? 0 : history_.timeout() * harmless_share_of_timeout);
+  return std::max(cut.start.earliest, cut.silent_since + longest_harmless_cut(history_.timeout()));
 }
 
 bool Losses::is_partition(const Cut& cut, Seconds time) const {

@@ -25,10 +25,17 @@ class Losses {
   Ranks due(Rank observer, Seconds time) const;
   /// The dead link that alone explains a failure at that time. One of its ends must be named.
   const Cut* lone_dead_link(Seconds time) const;
-  /// Those who were struck after the first loss, over whom two lists of one side may differ.
-  Ranks struck_later() const;
+  /// Those whose agent may by then have been dead, or lost to `observer`.
+  Ranks maybe_without_agent(Rank observer, Seconds time) const;
+  /// Those whose agent was dead, or out of `observer`'s reach, for all of that time.
+  Ranks surely_without_agent(Rank observer, Seconds from, Seconds until) const;
+  /// Those whose agent may have been paused at some point of that time.
+  Ranks under_paused_agents(Seconds from, Seconds until) const;
+  /// Those who may by then have been paused for longer than the pause limit.
+  Ranks past_pause_limit(Seconds time) const;
+  /// No fault can have been noticed before this.
+  Seconds first_alarm() const { return first_alarm_; }
 
-  bool has_passed_pause_limit(Rank rank, Seconds time) const;
   bool may_link_have_broken(Seconds time) const;
   bool were_cut_apart(Rank one, Rank other, Seconds time) const;
   bool is_any_cut_long(Seconds time) const;
@@ -51,13 +58,15 @@ class Losses {
     Seconds alarm;
     Ranks victims;
     const Cut* cut = nullptr;
+    /// It strikes the victims' agent, and not only them.
+    bool strikes_agent = false;
   };
 
   void add_blows_of(Rank rank);
-  Ranks newcomers_to_a_rival() const;
-  Ranks gone_on_without(Rank observer) const;
-  Ranks cut_apart_while_gathering(Rank observer) const;
-  Ranks blamed_for(const Cut& cut, Rank observer) const;
+  void add_long_pauses(Rank rank, const std::vector<Spell>& pauses, bool strikes_agent);
+  /// Those of its victims whom `observer` may name at that time.
+  Ranks victims_for(Rank observer, const Blow& blow, Seconds time) const;
+  bool is_news_held_back(const Blow& crash, Seconds time) const;
   Ranks ranks_touched_by(const Cut& cut) const;
   Seconds alarm_of(const Cut& cut) const;
   /// Whether it splits the whole generation in two, and still does at that time.

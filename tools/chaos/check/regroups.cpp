@@ -1,22 +1,17 @@
 // The rules of regrouping: dense ranks, a true map from the old ones, nobody healthy left out,
-// nobody lost kept, exact agreement, and a majority to go on.
+// nobody lost kept, exact agreement, and a majority of the nodes to go on.
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <limits>
 
 #include "check/check.hpp"
+#include "check/quorum.hpp"
 
 namespace chaos {
 namespace {
 
 constexpr int any_epoch = std::numeric_limits<int>::max();
-
-bool is_quorum(const Ranks& side, const Ranks& counted) {
-  const std::size_t present = counted.size() - (counted - side).size();
-  if (2 * present != counted.size()) return 2 * present > counted.size();
-  return counted.empty() || side.contains(*counted.begin());
-}
 
 /// The old ranks of those in a new generation.
 Ranks veterans_of(const Lineup& lineup) {
@@ -32,19 +27,19 @@ const Stint* next_stint(const Member& member) {
   return member.stint + 1;
 }
 
-bool has_taken_part(const Stint& stint) {
-  const auto is_any = [](Count count) { return count > 0; };
-  return stint.has_finished_an_epoch || std::ranges::any_of(stint.epochs, [&](const Epoch& epoch) {
-           return std::ranges::any_of(epoch.pushed, is_any) ||
-                  std::ranges::any_of(epoch.pulled, is_any);
-         });
-}
-
 class RegroupCheck {
  public:
   RegroupCheck(const History& history, const Generation& generation, Report& report)
-      : history_(history), generation_(generation), losses_(history, generation), report_(report) {
-    for (Rank rank = 0; rank < generation.size(); ++rank) everyone_.insert(rank);
+      : history_(history),
+        generation_(generation),
+        losses_(history, generation),
+        quorum_(history, generation),
+        report_(report) {
+    for (Rank rank = 0; rank < generation.size(); ++rank) {
+      everyone_.insert(rank);
+      const Stint* const stint = generation.members[rank].stint;
+      if (stint != nullptr && stint->refusal) refused_.insert(rank);
+    }
   }
 
   void run() {
@@ -54,6 +49,7 @@ class RegroupCheck {
       if (const Stint* const next = next_stint(member)) {
         if (!is_numbered_well(*member.stint, *next)) continue;
         check_who_went_on(*member.stint, *next);
+        check_majority(*member.stint, *next);
         check_agreement(*member.stint, *next);
       } else if (member.stint != nullptr && member.stint->refusal) {
         check_refusal(*member.stint);
@@ -65,8 +61,7 @@ class RegroupCheck {
   void check_is_the_only_job() {
     for (const Generation& other : history_.generations()) {
       if (&other == &generation_) return;
-      if (other.lineup.generation == generation_.lineup.generation && other.has_worked() &&
-          generation_.has_worked()) {
+      if (other.lineup.generation == generation_.lineup.generation) {
         report_.add("regroup", fmt::format("two sides both went on as generation {}",
                                            other.lineup.generation));
       }
@@ -98,11 +93,20 @@ class RegroupCheck {
     const Ranks named = old.failure ? old.failure->lost : Ranks{};
     const Ranks kept = named - (everyone_ - veterans);
     if (!kept.empty()) add(old, "went on with the lost " + to_text(kept));
+  }
 
-    // It can't be known whose exit was witnessed, so both extremes get the benefit of the doubt.
-    const Ranks killed = losses_.killed_by(next.joined_at);
-    if (!is_quorum(veterans, everyone_) && !is_quorum(veterans, everyone_ - (killed - veterans)) &&
-        !is_quorum(veterans, everyone_ - ((killed | left) - veterans))) {
+  /// A node that has no process left may have voted, unless its agent was dead or out of reach. One
+  /// that was left out with a running process had no vote. A node that left may yet have counted.
+  void check_majority(const Stint& old, const Stint& next) {
+    const Ranks veterans = veterans_of(*next.lineup);
+    const Seconds time = next.joined_at;
+    const Ranks running = everyone_ - losses_.killed_by(time) - losses_.past_pause_limit(time) -
+                          (losses_.left_before(any_epoch, time) - refused_);
+    const Seconds asked_at = old.failure ? old.failure->at : old.joined_at;
+    const Ranks without_vote = running | losses_.surely_without_agent(old.rank, asked_at, time);
+    const Nodes voters =
+        quorum_.nodes_of(veterans) | (quorum_.nodes() - quorum_.nodes_of(without_vote));
+    if (!quorum_.is_met(voters) && !quorum_.is_met(voters, quorum_.left_by(time))) {
       add(old, "went on with the minority " + to_text(veterans));
     }
   }
@@ -119,25 +123,16 @@ class RegroupCheck {
 
   void check_refusal(const Stint& refused) {
     const Seconds time = refused.refusal->at;
-    const Ranks left = losses_.left_before(any_epoch, time) - Ranks{refused.rank};
-    const Ranks side = everyone_ - losses_.nameable(refused.rank, time) - left;
-    // An exit behind a cut has no witness on this side. Nor does that of a process which was lost
-    // before it left, since it may have served another side in between.
-    const Ranks exited = losses_.killed_by(time) | (left - losses_.nameable(refused.rank, time));
-    const Ranks witnessed = losses_.is_any_cut_long(time) ? Ranks{} : exited;
-    if (side.contains(refused.rank) && is_quorum(side, everyone_ - witnessed) &&
-        (has_seen_all_enter(side) || is_quorum(side, veterans() - witnessed))) {
-      add(refused, fmt::format("was refused (\"{}\"), but its side {} had the right to go on",
-                               refused.refusal->message, to_text(side)));
+    if (losses_.nameable(refused.rank, time).contains(refused.rank)) return;
+    const Nodes voters =
+        quorum_.nodes() - quorum_.nodes_of(losses_.maybe_without_agent(refused.rank, time));
+    const Nodes left = quorum_.left_by(time);
+    // A node that left behind a cut can't have said so.
+    if (losses_.is_any_cut_long(time) && !quorum_.is_met(voters - left)) return;
+    if (quorum_.is_met(voters, left)) {
+      add(refused, fmt::format("was refused (\"{}\"), but its nodes {} had the right to go on",
+                               refused.refusal->message, to_text(voters - left)));
     }
-  }
-
-  /// Nobody is given a healthy generation until it knows that every member has entered.
-  bool has_seen_all_enter(const Ranks& side) const {
-    return std::ranges::any_of(side, [&](Rank rank) {
-      const Stint* const stint = generation_.members[rank].stint;
-      return stint != nullptr && has_taken_part(*stint);
-    });
   }
 
   /// Their ranks in this generation.
@@ -173,8 +168,10 @@ class RegroupCheck {
   const History& history_;
   const Generation& generation_;
   Losses losses_;
+  Quorum quorum_;
   Report& report_;
   Ranks everyone_;
+  Ranks refused_;
 };
 
 }  // namespace

@@ -35,6 +35,7 @@ Lineup lineup_of(const relay::Job& job) {
   for (Rank rank = 0; rank < job.size(); ++rank) {
     lineup.launch_ranks.push_back(job.launch_rank(rank));
     lineup.previous_ranks.push_back(job.previous_rank(rank).value_or(Lineup::newcomer));
+    lineup.nodes.push_back(job.node_of(rank));
     lineup.hosts.push_back(job.host_of(rank));
   }
   return lineup;

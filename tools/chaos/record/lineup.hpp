@@ -15,6 +15,7 @@ struct Lineup {
   int generation = 0;
   std::vector<Rank> launch_ranks;
   std::vector<Rank> previous_ranks;
+  std::vector<int> nodes;
   std::vector<std::string> hosts;
 
   bool is_newcomer(Rank rank) const { return previous_ranks[rank] == newcomer; }
@@ -22,8 +23,8 @@ struct Lineup {
   auto operator<=>(const Lineup&) const = default;
 };
 
-/// The generation, and then `COUNT LAUNCH_RANK PREVIOUS_RANK "HOST"` for each run of members on
-/// one host whose numbers count up. Two lineups are equal just if their texts are.
+/// The generation, and then `COUNT LAUNCH_RANK PREVIOUS_RANK NODE "HOST"` for each run of members
+/// on one node whose numbers count up. Two lineups are equal just if their texts are.
 std::string lineup_text(const Lineup& lineup);
 /// Throws std::runtime_error if the text is not of that form.
 Lineup parse_lineup(const std::string& text);

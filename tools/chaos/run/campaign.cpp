@@ -167,6 +167,7 @@ std::vector<Scenario> named_scenarios() {
   std::ranges::move(pause_scenarios(), std::back_inserter(scenarios));
   std::ranges::move(network_scenarios(), std::back_inserter(scenarios));
   std::ranges::move(quorum_scenarios(), std::back_inserter(scenarios));
+  std::ranges::move(agent_scenarios(), std::back_inserter(scenarios));
   std::ranges::move(state_scenarios(), std::back_inserter(scenarios));
   return scenarios;
 }
@@ -180,8 +181,8 @@ int run_campaign(const CampaignSettings& settings) {
                             : std::nullopt;
   if (obstacle) std::erase_if(scenarios, needs_network);
   for (int run = 0; is_random && run < settings.runs; ++run) {
-    scenarios.push_back(
-        random_scenario(settings.first_seed + run, !obstacle, settings.keeps_state));
+    scenarios.push_back(random_scenario(settings.first_seed + run, !obstacle, settings.keeps_state,
+                                        settings.strikes_agents));
   }
   for (Scenario& scenario : scenarios) {
     scenario.setup.timeout = settings.timeout.value_or(scenario.setup.timeout);

@@ -17,6 +17,7 @@ struct CampaignSettings {
   int runs = 10;
   std::uint64_t first_seed = 1;
   bool keeps_state = false;
+  bool strikes_agents = false;
   /// Zero for one in every two cores.
   int parallel = 0;
   /// In place of the few seconds that scenarios choose.

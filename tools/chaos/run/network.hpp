@@ -12,8 +12,6 @@
 
 namespace chaos {
 
-using Nodes = Ranks;
-
 class Network {
  public:
   /// Why this process can't make one, or nothing if it can.

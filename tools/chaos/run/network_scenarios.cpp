@@ -1,6 +1,4 @@
 // The network fails. The usual job is 4 nodes of 3, each in a namespace of its own.
-#include <algorithm>
-
 #include "run/scenario.hpp"
 
 namespace chaos {
@@ -10,13 +8,6 @@ Nodes nodes_from(int first, int last) {
   Nodes nodes;
   for (int node = first; node <= last; ++node) nodes.insert(node);
   return nodes;
-}
-
-void expect_refused(const std::vector<const ClientView*>& clients) {
-  const auto is_refused = [](const ClientView* client) {
-    return client->record.stints.back().refusal.has_value();
-  };
-  Trial::expect(std::ranges::all_of(clients, is_refused), "the minority to be refused a regroup");
 }
 
 /// `losers` are the side that may not go on.
@@ -32,7 +23,7 @@ auto partition(Nodes losers, bool both_ways = true) {
     }
     trial.await_told(trial.members());
     trial.expect_job_of(trial.cluster().ranks_on(winners));
-    expect_refused(minority);
+    Trial::expect_refused(minority);
   };
 }
 
@@ -43,7 +34,7 @@ auto partition_by_firewall(bool with_resets) {
     trial.reject({0}, {1, 2, 3}, with_resets);
     trial.await_told(trial.members());
     trial.expect_job_of(trial.cluster().ranks_on({1, 2, 3}));
-    expect_refused(minority);
+    Trial::expect_refused(minority);
   };
 }
 
@@ -57,7 +48,7 @@ auto crash_behind_firewall(bool is_late) {
     trial.kill({1});
     trial.await_told(trial.members());
     trial.expect_job_of({2, 3, 4});
-    expect_refused(survivor);
+    Trial::expect_refused(survivor);
   };
 }
 
@@ -96,7 +87,7 @@ void split_in_three(Trial& trial) {
   trial.cut({1}, {2});
   trial.await_told(trial.members());
   trial.expect_job_of({});
-  expect_refused(everyone);
+  Trial::expect_refused(everyone);
 }
 
 auto kill_one_link(bool both_ways) {
@@ -162,7 +153,7 @@ void heal_after_timeout(Trial& trial) {
   trial.heal();
   trial.resume(minority);
   trial.expect_job_of(majority);
-  expect_refused(returning);
+  Trial::expect_refused(returning);
   sleep_for(trial.timeout());
   trial.await_steady();
   Trial::expect(trial.generation() == 1, "those that came back not to disturb the survivors");
@@ -222,7 +213,7 @@ std::vector<Scenario> network_scenarios() {
   return {
       {"partition-uneven", loaded, partition({0})},
       {"partition-even", loaded, partition({1, 2})},
-      {"partition-by-processes-not-nodes", with_nodes({1, 1, 1, 5}), partition({0, 1, 2})},
+      {"partition-by-nodes-not-processes", with_nodes({1, 1, 1, 5}), partition({3})},
       {"partition-many-nodes", with_nodes(std::vector(24, 1)), partition({1, 2, 3, 5, 8, 13, 21})},
       {"partition-among-128-nodes", with_nodes(std::vector(128, 1)),
        partition(nodes_from(70, 127))},

@@ -60,7 +60,11 @@ int Child::wait() {
 }
 
 void Child::kill() {
-  if (!exit_status_) ::kill(pid_, SIGKILL);
+  signal(SIGKILL);
+}
+
+void Child::signal(int number) {
+  if (!exit_status_) ::kill(pid_, number);
 }
 
 void Child::reap(int flags) {

@@ -25,6 +25,7 @@ class Child {
   std::optional<int> exit_status();
   int wait();
   void kill();
+  void signal(int number);
 
  private:
   void reap(int flags);

@@ -1,5 +1,5 @@
-// Who may go on. A witnessed exit lowers the majority that a regroup needs, so these offer false
-// signs of an exit, which must not count, and hide true ones, which must.
+// Who may go on. Votes are those of nodes: the death of processes costs none, and nothing but a
+// node's leaving lowers the majority that a regroup needs.
 #include <algorithm>
 
 #include "run/scenario.hpp"
@@ -24,25 +24,24 @@ void expect_refusal_of(Trial& trial, const std::vector<const ClientView*>& minor
   }
 }
 
-/// The crash is witnessed, but says nothing of why its node-mates refuse connections later on.
+/// Of two nodes the first goes on, although the second has more processes even after its crash.
 auto firewall_after_crash(bool with_resets) {
   return [=](Trial& trial) {
     trial.cluster().network().refuse_without_limit();
     start_under_load(trial);
-    const auto minority = trial.clients({0, 1});
-    // The paused hold the others in the regroup until the firewall is in place. Only a new
-    // connection heeds "port unreachable", and rank 1 makes one to look for rank 2.
+    const auto minority = trial.clients({2, 3, 4});
+    // The paused hold the others in the regroup until the firewall is in place.
     trial.stop({1, 2});
     trial.kill({5});
     trial.await_told({0, 3, 4});
     trial.reject({0}, {1}, with_resets);
     trial.resume({1, 2});
     expect_refusal_of(trial, minority);
-    trial.expect_job_of({2, 3, 4});
+    trial.expect_job_of({0, 1});
   };
 }
 
-/// With no connection, the sleeper can be told nothing. It finds only that the rest are gone.
+/// The sleeper has made no connection, and wakes when the rest are gone.
 void sleep_through_the_job(Trial& trial) {
   constexpr Seconds time_to_enrol = 2;
   const Ranks others{1, 2, 3};
@@ -66,7 +65,7 @@ void sleep_through_the_job(Trial& trial) {
 }
 
 /// The victims die as they enter a generation, before they have accepted its connections. The
-/// survivor is not the lowest rank, so it can go on only by counting their exits.
+/// survivor is not the lowest rank, so it can go on only with the votes of their nodes.
 void crash_all_but_one_after_regroup(Trial& trial) {
   trial.start();
   Ranks victims = trial.members();
@@ -78,6 +77,50 @@ void crash_all_but_one_after_regroup(Trial& trial) {
   trial.kill({first_victim});
   trial.await_gone(victims);
   trial.expect_job_of({survivor});
+}
+
+/// Three nodes of five have one process left between them, and the other two have six.
+void outvote_with_empty_nodes(Trial& trial) {
+  start_under_load(trial);
+  const auto minority = trial.clients(trial.cluster().ranks_on({3, 4}));
+  // It holds the others in the regroup until the cut is in place.
+  trial.stop({2});
+  trial.kill({0, 1});
+  trial.await_told(trial.members() - Ranks{2});
+  trial.cut({0, 1, 2}, {3, 4});
+  trial.resume({2});
+  expect_refusal_of(trial, minority);
+  trial.expect_job_of({2});
+}
+
+/// Two processes are left, far apart. Neither may wait for the cut to heal.
+void cut_in_regroup_after_mass_crash(Trial& trial) {
+  start_under_load(trial);
+  const Nodes few{5};
+  const Rank loser = *trial.cluster().ranks_on(few).begin();
+  const Rank winner = std::ranges::max(trial.cluster().ranks_on({22}));
+  const auto minority = trial.clients({loser});
+  trial.stop({winner});
+  trial.kill(trial.members() - Ranks{loser, winner});
+  trial.await_told({loser});
+  sleep_for(trial.timeout());
+  trial.cut(few, trial.cluster().nodes() - few);
+  trial.resume({winner});
+  expect_refusal_of(trial, minority);
+  trial.expect_job_of({winner});
+}
+
+/// Of the two nodes that then count, the survivor's is the lower.
+void outlast_nodes_that_left(Trial& trial) {
+  start_under_load(trial);
+  const Ranks leavers = trial.cluster().ranks_on({2, 3});
+  for (const Rank rank : leavers) trial.order_to_leave(rank);
+  trial.stop({0});
+  trial.kill_launcher(1);
+  trial.await_gone(leavers);
+  sleep_for(trial.timeout());
+  trial.resume({0});
+  trial.expect_job_of(trial.cluster().ranks_on({0}));
 }
 
 }  // namespace
@@ -99,6 +142,13 @@ std::vector<Scenario> quorum_scenarios() {
       {"crash-all-but-one-after-regroup",
        {.nodes = {1, 1, 1, 1, 1}},
        crash_all_but_one_after_regroup},
+      {"nodes-without-processes-vote",
+       {.nodes = {1, 1, 1, 3, 3}, .needs_network = true, .workload = endless_push},
+       outvote_with_empty_nodes},
+      {"nodes-that-left-do-not-count", {.workload = endless_push}, outlast_nodes_that_left},
+      {"partition-in-regroup-after-mass-crash",
+       {.nodes = std::vector(32, 2), .needs_network = true, .workload = endless_push},
+       cut_in_regroup_after_mass_crash},
   };
 }
 

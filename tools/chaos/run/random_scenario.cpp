@@ -79,7 +79,7 @@ class Round {
     for (const Rank rank : members_) nodes_.insert(trial.cluster().node_of(rank));
   }
 
-  void play() {
+  void play(bool strikes_agents) {
     constexpr std::array process_faults{
         &Round::pause_in_endgame,     &Round::end_amid_faults, &Round::pause_in_regroup,
         &Round::pause_and_kill_often, &Round::kill_some,       &Round::kill_node,
@@ -102,6 +102,7 @@ class Round {
     const bool can_cut = trial_.cluster().setup().needs_network && nodes_.size() > 1;
     const auto& faults = can_cut && !dice_.one_in(4) ? network_faults : process_faults;
     sleep_for(dice_.up_to(0.3));
+    if (strikes_agents && !dice_.one_in(4)) return aim_at_agents(can_cut);
     if (trial_.cluster().setup().state && !dice_.one_in(4)) return aim_at_state(can_cut);
     (this->*faults[dice_.between(0, faults.size() - 1)])();
   }
@@ -323,6 +324,25 @@ class Round {
     trial_.heal();
   }
 
+  /// Some are stopped, perhaps in a regroup, and something else may fail meanwhile.
+  void aim_at_agents(bool can_cut) {
+    if (dice_.one_in(3)) kill_and_await_regroup();
+    if (dice_.one_in(5)) return kill_launcher();
+    const Nodes paused = dice_.some_of(nodes_);
+    const Ranks sleepers = dice_.one_in(2) ? trial_.cluster().ranks_on(paused) : Ranks{};
+    trial_.stop_agents(paused);
+    trial_.stop(sleepers);
+    sleep_for(dice_.up_to(0.1));
+    const bool cuts = can_cut && dice_.one_in(2);
+    if (cuts) split();
+    if (!dice_.one_in(3)) dice_.one_in(3) ? kill_launcher() : kill_some();
+    sleep_for(dice_.up_to(2 * trial_.timeout()));
+    trial_.resume(sleepers);
+    trial_.resume_agents(paused);
+    if (cuts) trial_.heal();
+    outlast_verdicts();
+  }
+
   void aim_at_state(bool can_cut) {
     constexpr std::array steps{Moment::updating, Moment::committing, Moment::committing,
                                Moment::resumable, Moment::resumable};
@@ -396,16 +416,18 @@ class Round {
 
 }  // namespace
 
-Scenario random_scenario(std::uint64_t seed, bool may_use_network, bool keeps_state) {
+Scenario random_scenario(std::uint64_t seed, bool may_use_network, bool keeps_state,
+                         bool strikes_agents) {
   Dice dice{seed};
   Setup setup = draw_setup(dice, may_use_network);
   if (keeps_state) draw_state(dice, setup);
-  return {fmt::format("seed-{}", seed), std::move(setup), [dice](Trial& trial) mutable {
+  return {fmt::format("seed-{}", seed), std::move(setup),
+          [dice, strikes_agents](Trial& trial) mutable {
             trial.start();
             for (int rounds = dice.between(1, 3); rounds > 0; --rounds) {
               Ranks members = trial.await_steady();
               if (members.size() < 2) return;
-              Round{trial, dice, std::move(members)}.play();
+              Round{trial, dice, std::move(members)}.play(strikes_agents);
             }
           }};
 }

@@ -34,9 +34,11 @@ std::vector<Scenario> crash_scenarios();
 std::vector<Scenario> pause_scenarios();
 std::vector<Scenario> network_scenarios();
 std::vector<Scenario> quorum_scenarios();
+std::vector<Scenario> agent_scenarios();
 std::vector<Scenario> state_scenarios();
 
 /// The seed fixes the job and the faults. Where exactly they strike still varies from run to run.
-Scenario random_scenario(std::uint64_t seed, bool may_use_network, bool keeps_state);
+Scenario random_scenario(std::uint64_t seed, bool may_use_network, bool keeps_state,
+                         bool strikes_agents);
 
 }  // namespace chaos

@@ -76,10 +76,12 @@ void Trial::kill(const Ranks& ranks) {
 void Trial::kill_launcher(int node) {
   const Ranks ranks = cluster_.ranks_on({node});
   const auto victims = clients(ranks);
-  inflict({.kind = Kind::kill, .who = ranks}, [&] {
+  Fault fault = inflict({.kind = Kind::kill, .who = ranks}, [&] {
     cluster_.launcher(node).kill();
     cluster_.launcher(node).wait();
   });
+  fault.kind = Kind::kill_agent;
+  fault_log_ << to_line(fault) << std::endl;
   await_exit_of(victims);
 }
 
@@ -89,6 +91,14 @@ void Trial::stop(const Ranks& ranks) {
 
 void Trial::resume(const Ranks& ranks) {
   signal(Kind::resume, ranks, SIGCONT);
+}
+
+void Trial::stop_agents(const Nodes& nodes) {
+  signal_agents(Kind::stop_agent, nodes, SIGSTOP);
+}
+
+void Trial::resume_agents(const Nodes& nodes) {
+  signal_agents(Kind::resume_agent, nodes, SIGCONT);
 }
 
 void Trial::cut(const Nodes& some, const Nodes& others) {
@@ -201,6 +211,13 @@ void Trial::expect_no_failure() {
   expect(!await_steady().empty() && generation_ == 0, "the job to go on without a failure");
 }
 
+void Trial::expect_refused(const std::vector<const ClientView*>& clients) {
+  const auto is_refused = [](const ClientView* client) {
+    return client->record.stints.back().refusal.has_value();
+  };
+  expect(std::ranges::all_of(clients, is_refused), "the minority to be refused a regroup");
+}
+
 void Trial::expect_message(Rank rank, const std::string& words) {
   std::string message;
   for (const ClientView* const client : clients({rank})) {
@@ -212,11 +229,18 @@ void Trial::expect_message(Rank rank, const std::string& words) {
          fmt::format("a message with \"{}\", not \"{}\"", words, message));
 }
 
-void Trial::inflict(Fault fault, const std::function<void()>& action) {
+Fault Trial::inflict(Fault fault, const std::function<void()>& action) {
   fault.earliest = now();
   action();
   fault.latest = now();
   fault_log_ << to_line(fault) << std::endl;
+  return fault;
+}
+
+void Trial::signal_agents(Kind kind, const Nodes& nodes, int number) {
+  inflict({.kind = kind, .who = cluster_.ranks_on(nodes)}, [&] {
+    for (const int node : nodes) cluster_.launcher(node).signal(number);
+  });
 }
 
 void Trial::signal(Kind kind, const Ranks& ranks, int number) {

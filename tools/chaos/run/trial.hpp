@@ -37,9 +37,13 @@ class Trial {
   void finish();
 
   void kill(const Ranks& ranks);
+  /// It is the node's agent, and takes its processes along.
   void kill_launcher(int node);
   void stop(const Ranks& ranks);
   void resume(const Ranks& ranks);
+  /// Only the launchers. Their processes run on.
+  void stop_agents(const Nodes& nodes);
+  void resume_agents(const Nodes& nodes);
   void cut(const Nodes& some, const Nodes& others);
   /// Drops only what `senders` send.
   void mute(const Nodes& senders, const Nodes& receivers);
@@ -77,6 +81,9 @@ class Trial {
   /// Waits until the job is steady. It must never have failed.
   void expect_no_failure();
 
+  /// Each must have ended with a refusal to regroup.
+  static void expect_refused(const std::vector<const ClientView*>& clients);
+
   /// The latest failure that this rank was told of must have these words in its message.
   void expect_message(Rank rank, const std::string& words);
 
@@ -84,7 +91,9 @@ class Trial {
   std::vector<const ClientView*> clients(const Ranks& ranks);
 
  private:
-  void inflict(Fault fault, const std::function<void()>& action);
+  /// Returns the fault with its times.
+  Fault inflict(Fault fault, const std::function<void()>& action);
+  void signal_agents(Fault::Kind kind, const Nodes& nodes, int number);
   void signal(Fault::Kind kind, const Ranks& ranks, int number);
   void await_exit_of(const std::vector<const ClientView*>& clients);
   void order(Rank rank, const std::string& text);
