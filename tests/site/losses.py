@@ -100,7 +100,8 @@ class AgentFaults:
     def check_went_on(self, run, lost, agents):
         run.finish()
         found = {rank: report["lost"] for rank, report in self.verified_reports().items()}
-        self.assertEqual(found, {rank: lost for rank in range(SIZE) if rank not in lost}, run.output)
+        survivors = set(range(SIZE)) - set(lost)
+        self.assertEqual(found, dict.fromkeys(survivors, lost), run.output)
         wait_until(lambda: not any(map(is_alive, agents)), "no agent outlives the job")
 
     def test_the_processes_of_a_killed_agent_are_excluded_and_named(self):

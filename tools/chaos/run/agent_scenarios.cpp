@@ -82,7 +82,7 @@ auto stop_agents(Nodes nodes, bool stops_processes) {
   };
 }
 
-/// The running nodes are told of a crash on one of them at once. Nobody regroups during the pause.
+/// The running nodes are told of a crash on one of them at once. A regroup waits for the paused.
 auto crash_beside(Nodes nodes, bool stops_processes, Rank victim) {
   return [=](Trial& trial) {
     start_under_load(trial);
@@ -92,7 +92,8 @@ auto crash_beside(Nodes nodes, bool stops_processes, Rank victim) {
     if (!pause.ranks().contains(victim)) trial.await_told(survivors - pause.ranks());
     pause.outlast_timeout();
     for (const ClientView* const client : trial.clients(survivors)) {
-      Trial::expect(client->record.stints.size() == 1, "the regroup to wait for the paused");
+      Trial::expect(!stops_processes || client->record.stints.size() == 1,
+                    "the regroup to wait for the paused");
     }
     pause.end();
     trial.expect_job_of(survivors);

@@ -110,6 +110,27 @@ void cut_in_regroup_after_mass_crash(Trial& trial) {
   trial.expect_job_of({winner});
 }
 
+/// They sleep through the death of all around them, and regroup. The one that they wait for is then
+/// cut off, and has nothing to say, so only their own clocks can tell them.
+auto cut_off_the_last_to_regroup(Ranks sleepers) {
+  return [sleepers](Trial& trial) {
+    start_under_load(trial);
+    const auto minority = trial.clients({0});
+    trial.stop(sleepers | Ranks{0});
+    trial.kill(trial.members() - sleepers - Ranks{0});
+    sleep_for(trial.timeout());
+    trial.resume(sleepers);
+    trial.await_told(sleepers);
+    sleep_for(trial.timeout());
+    trial.cut({0}, trial.cluster().nodes() - Nodes{0});
+    trial.await("the others to regroup without rank 0",
+                [&] { return trial.clients(sleepers).at(0)->record.stints.size() > 1; });
+    trial.resume({0});
+    expect_refusal_of(trial, minority);
+    trial.expect_job_of(sleepers);
+  };
+}
+
 /// Of the two nodes that then count, the survivor's is the lower.
 void outlast_nodes_that_left(Trial& trial) {
   start_under_load(trial);
@@ -145,6 +166,9 @@ std::vector<Scenario> quorum_scenarios() {
       {"nodes-without-processes-vote",
        {.nodes = {1, 1, 1, 3, 3}, .needs_network = true, .workload = endless_push},
        outvote_with_empty_nodes},
+      {"partition-of-the-last-to-regroup",
+       {.needs_network = true, .workload = endless_push},
+       cut_off_the_last_to_regroup({6, 7, 8})},
       {"nodes-that-left-do-not-count", {.workload = endless_push}, outlast_nodes_that_left},
       {"partition-in-regroup-after-mass-crash",
        {.nodes = std::vector(32, 2), .needs_network = true, .workload = endless_push},
