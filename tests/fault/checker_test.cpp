@@ -203,6 +203,15 @@ TEST_F(PlantedInFailure, StoppedAgentHoldsBackOnlyTheExitsOfItsOwnNode) {
   EXPECT_THAT(job.check_after_leaving({0}), Finds("P4", "but it omits 2"));
 }
 
+TEST_F(PlantedInFailure, AgentThatWokeBeforeTheNextLossHoldsNothingBack) {
+  job.log_fault("stop-agent 1");
+  job.log_fault("kill 1");
+  job.log_fault("continue-agent 1");
+  job.log_fault("kill 3");
+  job.tell_failed({0, 2}, {3});
+  EXPECT_THAT(job.check_after_leaving({0, 2}), Finds("P4", "but it omits 1"));
+}
+
 TEST_F(PlantedInFailure, ProcessesOfAKilledAgentMustAllBeNamed) {
   PretendJob whole{{0, 1, 2, 2}};
   whole.log_fault("kill-agent 2-3");
@@ -273,6 +282,17 @@ TEST_F(PlantedInFailure, SideThatDisagreesOnTheOutcome) {
   job.tell_done({0});
   job.tell_failed({1, 2}, {3});
   EXPECT_THAT(job.check_after_leaving({0, 1, 2}), Finds("P6", "rank 0 had that epoch done"));
+}
+
+TEST_F(PlantedInFailure, CutDoesNotExcuseTwoOutcomesAmongThoseThatGoOnTogether) {
+  job.advance(everyone);
+  job.log_fault("cut 2-3", PretendJob::timeout);
+  job.log_fault("heal");
+  job.tell_done({2});
+  job[2].begin_epoch();
+  job.tell_failed({0, 1, 2}, {3});
+  job.regroup({0, 1, 2});
+  EXPECT_THAT(job.check_after_leaving(everyone), Finds("P6", "rank 2 had that epoch done"));
 }
 
 TEST_F(PlantedInFailure, RegroupWithoutAHealthyProcess) {

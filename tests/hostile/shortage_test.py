@@ -111,7 +111,7 @@ class Descriptors(Shortage):
         job = self.start_hoarding()
         os.kill(job.pids(RANKS)[1], signal.SIGKILL)
         for failure in job.wait_for("failed", RANKS - 1).values():
-            self.assertIn(failure.split()[0], ("[1,]", "[0,1,]"), job.story())
+            self.assertEqual(failure.split()[0], "[1,]", job.story())
         self.stop_file.touch()
         job.finish()
         self.assertEqual(job.story().count("died of signal"), 1, job.story())

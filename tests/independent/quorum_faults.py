@@ -287,6 +287,12 @@ def sleepers_past_the_limit(trial):
     sleepers = trial.pick(view.ranks, (len(view.pids) - 1) // 2)
     trial.send(SIGSTOP, view, sleepers)
     outlive_the_majority(trial, view, sleepers)
+    expect_only_sleepers_named(trial, view, sleepers)
+
+
+def expect_only_sleepers_named(trial, view, sleepers):
+    """They may not name those who gave up on them. The limit may strike them one by one."""
+    trial.told(view, sleepers, sleepers, ("lost", "excluded"), exact=False)
 
 
 def most_sleep_past_the_limit(trial):
@@ -297,6 +303,7 @@ def most_sleep_past_the_limit(trial):
     sleepers = view.without(trial.pick(view.ranks, 1))
     trial.send(SIGSTOP, view, sleepers)
     outlive_the_majority(trial, view, sleepers)
+    expect_only_sleepers_named(trial, view, sleepers)
 
 
 def sleepers_behind_a_cut(trial, stops_agent=False):
@@ -337,6 +344,7 @@ def sleepers_and_one_survivor(trial):
     winners = [side for side in sides if carries_on(trial, view, side)]
     trial.require("regroup", winners == sides[:1], f"{winners} carried on, not {sides[0]} alone")
     trial.allow_losses(sides[0], range(3))
+    expect_only_sleepers_named(trial, view, sleepers)
     trial.last_view = None
 
 

@@ -1,6 +1,7 @@
 """Follows each side of a job into its next generation, and judges which of them may carry on."""
 
 import time
+from operator import itemgetter
 
 from job import HANG_S, Mode, Stuck
 from network_faults import is_quorum
@@ -64,20 +65,20 @@ def settle_split(trial, view, hosts, lost, is_heard=False):
     """The side with most hosts carries on, however few of its processes live, and no other may.
 
     A regroup may have dropped the emptied hosts before the split. So a side is rightful if it is a
-    quorum of every generation that spans the split, and barred if it is a quorum of none.
+    quorum of every generation that spans the split, and barred unless it is one of the last.
     """
     job = trial.job
     parts = set(hosts), job.hosts_of(view.pids) - set(hosts)
     sides = [pids_of(view, job.ranks_on(view, part)) - pids_of(view, lost) for part in parts]
     winners = settle(trial, view, sides, is_heard=is_heard)
     electorates = [job.hosts_of(view.pids[rank] for rank in member["launch_ranks"])
-                   for member in job.events("member")]
+                   for member in sorted(job.events("member"), key=itemgetter("generation"))]
     for part, side in zip(parts, sides):
         votes = [is_quorum(part, electorate) for electorate in electorates
                  if all(electorate & each for each in parts)]
         has_split_nothing = not all(sides)  # The regroup may have come first, and left one side.
         if side in winners:
-            trial.require("regroup", any(votes) or has_split_nothing,
+            trial.require("regroup", votes[-1] or has_split_nothing,
                           f"the minority of hosts {sorted(part)} carried on")
         else:
             trial.require("regroup", not side or not all(votes),

@@ -169,6 +169,14 @@ class Lists(Story):
             freeze = {"kind": "freeze", "hosts": [host], "start": 10, "end": 14}
             self.assertRegex(self.findings(freeze), expected)
 
+    def test_a_host_that_has_thawed_holds_nothing_back(self):
+        self.note(10, [0], "killed")
+        self.note(20, [9], "killed")
+        self.note(20.3, range(1, 9), "failed lost 9")
+        self.regroup(21, range(1, 9))
+        freeze = {"kind": "freeze", "hosts": [0], "start": 10, "end": 14}
+        self.assertRegex(self.findings(freeze), r"\[0\] were lost too")
+
 
 class CutDuringRegroup(Story):
     """Rank 9 is killed. As the rest regroup, host 3 is cut off for about the timeout."""

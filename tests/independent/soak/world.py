@@ -132,10 +132,7 @@ class World:
         deaths = [self.deaths[process] for process in occupants if process in self.deaths]
         if len(occupants) > 1:
             deaths = [death._replace(certain=False) for death in deaths]
-        # A frozen host may hold back the news of its own exits.
-        deaths = [death._replace(certain=False)
-                  if death.kind == "crash" and host in self.frozen(death.earliest, death.latest)
-                  else death for death in deaths]
+        deaths = [self.held_back(death, host, time) for death in deaths]
         for fault in self.of_kind("destroy"):
             if host not in fault.hosts or occupants:
                 continue
@@ -148,6 +145,16 @@ class World:
                            for blow in self.of_kind("power_loss")
                            if host in blow.hosts and self.begun(blow)[1] > since]
         return [death for death in deaths if death.earliest <= time]
+
+    def held_back(self, death, host, time):
+        """A frozen host may hold back the news of its own exits, until it thaws."""
+        for freeze in self.of_kind("freeze") if death.kind == "crash" else ():
+            thaw = self.over(freeze)
+            overlaps = self.begun(freeze)[0] < death.latest and thaw > death.earliest
+            if host in freeze.hosts and overlaps:
+                death = death._replace(latest=max(death.latest, thaw),
+                                       certain=death.certain and thaw < time)
+        return death
 
     def frozen(self, start, end):
         """The hosts that may have been, at some point of that time."""

@@ -123,10 +123,20 @@ Ranks Losses::due(Rank observer, Seconds time) const {
   return ranks;
 }
 
-/// Only its own agent can tell of a process's exit.
+/// Only its own agent can tell of a process's exit. One that slept through it, and woke before
+/// anything else could raise the alarm, has no excuse.
 bool Losses::is_news_held_back(const Blow& crash, Seconds time) const {
-  const Member& victim = generation_.members[*crash.victims.begin()];
-  return was_agent_paused(victim, crash.when.earliest, time);
+  const Rank victim = *crash.victims.begin();
+  const std::vector<int>& nodes = generation_.lineup.nodes;
+  Seconds alarm_elsewhere = time;
+  for (const Blow& blow : blows_) {
+    if (blow.kind == Blow::Kind::crash && nodes[*blow.victims.begin()] == nodes[victim]) continue;
+    alarm_elsewhere = std::min(alarm_elsewhere, blow.alarm);
+  }
+  return std::ranges::any_of(generation_.members[victim].agent_pauses, [&](const Spell& pause) {
+    if (pause.start.earliest > time || pause.end.latest < crash.when.earliest) return false;
+    return pause.start.latest >= first_alarm_ || pause.end.latest >= alarm_elsewhere;
+  });
 }
 
 const Cut* Losses::lone_dead_link(Seconds time) const {
