@@ -1,37 +1,73 @@
-// A process as its kernel sees it: two threads that sleep, wake and may be stopped, and an end.
+// Processes and agents as their kernels see them: threads that sleep, wake and may be stopped, and
+// an end.
 //
 // A fault may strike in the middle of a step. The step then runs on, but what it sends is held
 // back until the pause is over, or dropped if the process is dead.
 #pragma once
 
 #include <functional>
+#include <span>
+#include <vector>
 
 #include "stage.hpp"
 
 namespace relay::sim {
 
+struct Interval {
+  Time start;
+  Time end;
+
+  bool overlaps(const Interval& other) const { return start <= other.end && other.start <= end; }
+};
+
 /// It runs only when woken, so that a wake-up that the real code fails to ask for shows as a hang.
 class Thread {
  public:
-  Thread(Stage& stage, std::function<void()> step) : stage_(stage), step_(std::move(step)) {}
+  Thread(Stage& stage, std::function<void()> step, Duration least_delay = 1us)
+      : stage_(stage), step_(std::move(step)), least_delay_(least_delay) {}
 
   void wake();
   /// Only the earliest is kept, so each step must ask again.
-  void wake_by(Time time);
-  void pause_until(Time time) { paused_until_ = std::max(paused_until_, time); }
+  void wake_by(Time time) {
+    if (time < alarm_clock_) set_alarm_clock(time);
+  }
+  void pause_until(Time time);
   void end() { paused_until_ = never; }
 
   /// Now, unless it is paused; `never` once it has ended.
   Time runs_at() const { return std::max(stage_.now(), paused_until_); }
-  /// When its last pause was, or will be, over.
-  Time paused_until() const { return paused_until_; }
+  bool is_running() const { return paused_until_ <= stage_.now(); }
+  /// In order, and apart from each other.
+  std::span<const Interval> pauses() const { return pauses_; }
+  bool was_paused_in(const Interval& interval) const;
+  /// When the last pause that began by then was, or will be, over.
+  Time resumed_at(Time time) const;
 
  private:
+  void set_alarm_clock(Time time);
+
   Stage& stage_;
   std::function<void()> step_;
+  Duration least_delay_;
+  std::vector<Interval> pauses_;
   Time paused_until_{};
   Time alarm_clock_ = never;
   bool is_woken_ = false;
+};
+
+struct AgentBody {
+  bool is_alive() const { return ended_at == never; }
+  bool had_died_by(Time time) const { return was_killed && ended_at <= time; }
+
+  /// The host's number for a first agent. Later ones are numbered on from there.
+  int id;
+  int host;
+  Thread thread;
+
+  Time ended_at = never;
+  /// When it began its farewells.
+  Time left_at = never;
+  bool was_killed = false;
 };
 
 struct Body {
@@ -40,22 +76,21 @@ struct Body {
   /// The launch rank of a first member. Later processes are numbered on from there.
   int id;
   int host;
+  AgentBody& agent;
   Thread application;
   Thread control;
 
+  Time started_at;
   Time ended_at = never;
-  /// When it ended or, if that was earlier, began its farewells.
+  /// When it ended or, if that was earlier, was refused a place in the job.
   Time gone_at = never;
-  /// From then on another process answers at its port.
-  Time port_taken_at = never;
-  bool is_usurper_a_stranger = false;
   bool has_crashed = false;
-  /// Its kernel went with it, and closed nothing.
-  bool has_lost_power = false;
-  bool was_frozen = false;
+  Time link_reset_at = never;
   // Faults that wait for their chance.
   bool must_leave = false;
+  bool must_abort = false;
   bool must_reset_a_link = false;
+  bool must_miss_a_link = false;
 };
 
 }  // namespace relay::sim

@@ -1,5 +1,5 @@
-// One generation of the job as only the simulator sees it: all its processes at once, the links
-// between them, and the record of what each was told.
+// One generation of the job as only the simulator sees it: all its processes and agents at once,
+// the links between them, and the record of what each was told.
 #pragma once
 
 #include <map>
@@ -9,9 +9,10 @@
 
 #include "conveyor/plan.hpp"
 #include "delivery_checker.hpp"
+#include "endgame/endgame.hpp"
 #include "fake_shared_link.hpp"
 #include "fake_stream.hpp"
-#include "membership/ledger.hpp"
+#include "membership/messages.hpp"
 
 namespace relay::sim {
 
@@ -26,48 +27,70 @@ struct Outcome {
   Status status = Status::working;
   Time begun_at;
   Time ended_at;
-  /// When the application was last paused, until then.
-  Time paused_until;
-  /// If it failed.
-  Verdict verdict;
 };
 
 struct MemberRecord {
   Body* body = nullptr;
+  /// Its place among the cohort's agents.
+  int agent = 0;
   Time entered_at = never;
-  Time alarmed_at = never;
   std::map<EpochId, Outcome> outcomes;
-  /// Its connections were up before there was any trouble.
-  bool was_connected = false;
-  bool was_refused = false;
-  /// As its view last stood.
-  RankSet lost;
-  /// Disputed refusers on which it had a watch of its own.
-  RankSet disputed;
-  /// When the last dispute that it knew of was taken back; `never` while one stands.
-  Time doubted_until{};
-  /// As its ledger stood when it halted.
-  EpochByConveyor possible;
+  /// What its failed epochs were told, and when it reached the process.
+  std::optional<Verdict> verdict;
+  Time told_at = never;
+  /// When it ended its last epoch before the others' last.
+  Time quit_at = never;
+  Time asked_to_regroup_at = never;
+  Time refused_at = never;
+};
+
+struct AgentRecord {
+  AgentBody* body = nullptr;
+  RankSet ranks;
+  int nodes = 0;
+  Time entered_at = never;
+  Time halted_at = never;
+  /// As its ledgers stood then: the most that any had done, and the least that all had voted for.
+  LedgerMemory::Reading reading;
+};
+
+/// A message of the endgame on its way, in a job that runs the light program.
+struct Wave {
+  Time arrival;
+  bool is_from_parent = false;
+  WaveMessage message;
 };
 
 struct Cohort {
-  Cohort(Roster members, int hops)
-      : roster(std::move(members)),
-        shape(roster.shape()),
-        plan(shape, DeliveryChecker::max_item_bytes, {.memory_bytes = 1 << 30, .hops = hops}),
-        records(roster.members.size()) {}
+  explicit Cohort(Roster members)
+      : roster(std::move(members)), shape(roster.shape()), records(roster.members.size()) {}
 
   Body& body_of(Rank rank) const { return *records[rank].body; }
 
   const Roster roster;
   const Shape shape;
-  const Plan plan;
+  /// Unless the program is the light one.
+  std::optional<Plan> plan;
+  Time founded_at{};
   /// By rank.
   std::vector<MemberRecord> records;
+  /// In the order of their lowest ranks.
+  std::vector<AgentRecord> agents;
+  /// What the agents told each other had been decided.
+  std::optional<Ruling> decision;
+
+  /// When a process first aborted.
+  Time aborted_at = never;
+  /// The ends of each link that could not be made, and when the caller gave up.
+  std::vector<std::tuple<Rank, Rank, Time>> unmade_links;
+  bool was_wait_logged = false;
+
   /// By conveyor, hop, writer and reader.
   using Direction = std::tuple<ConveyorId, int, Rank, Rank>;
   std::map<Direction, Pipe> pipes;
   std::map<Direction, Wire> wires;
+  /// By reader.
+  std::vector<std::vector<Wave>> waves;
   std::map<EpochId, DeliveryChecker> deliveries;
 };
 
@@ -76,8 +99,8 @@ inline std::uint64_t incarnation_of(int process) {
   return process + 1;
 }
 
-inline int process_of(const Member& member) {
-  return static_cast<int>(member.incarnation) - 1;
+inline int process_of(std::uint64_t incarnation) {
+  return static_cast<int>(incarnation) - 1;
 }
 
 }  // namespace relay::sim

@@ -24,7 +24,7 @@ FakeSharedLink::FakeSharedLink(Stage& stage, Body& self, Body& peer, Pipe& out, 
 FakeSharedLink::~FakeSharedLink() {
   if (self_.has_crashed) return;
   out_.ends_at =
-      std::max(stage_.network.arrival(self_.host, peer_.host, stage_.now()), out_.last_arrival);
+      std::max(stage_.paths.arrival(self_.host, peer_.host, stage_.now()), out_.last_arrival);
   wake_peer_at(out_.ends_at);
 }
 
@@ -45,7 +45,7 @@ Holding FakeSharedLink::send(std::size_t bytes, SendReason reason) {
   stage_.on_moment(Moment::step, self_.id);
   if (!self_.is_alive()) return Holding::nothing;
   const Time departure = self_.application.runs_at();
-  const Time arrival = stage_.network.arrival(self_.host, peer_.host, departure);
+  const Time arrival = stage_.paths.arrival(self_.host, peer_.host, departure);
   out_.last_arrival = std::max(out_.last_arrival, arrival);
   const bool has_more = stage_.scenario.makes_promises && reason != SendReason::last;
   out_.promise_ends_at = has_more ? never : out_.last_arrival;

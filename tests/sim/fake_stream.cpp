@@ -33,6 +33,7 @@ std::size_t FakeStream::write(std::span<const std::span<std::byte>> parts) {
   if (!self_.is_alive()) return 0;
   const Time departure = self_.application.runs_at();
   if (std::exchange(self_.must_reset_a_link, false)) {
+    self_.link_reset_at = stage_.now();
     fault_ = LinkFault::reset;
     end(LinkFault::reset, departure);
     // The poller would report it.
@@ -102,7 +103,7 @@ std::size_t FakeStream::some_of(std::size_t bytes) {
 
 void FakeStream::transmit(std::vector<std::byte> bytes, Time departure) {
   Random& random = stage_.random;
-  const Time arrival = stage_.network.arrival(self_.host, peer_.host, departure);
+  const Time arrival = stage_.paths.arrival(self_.host, peer_.host, departure);
   out_.last_arrival = std::max(out_.last_arrival, arrival);
   wake_at(stage_, peer_, out_.last_arrival);
 
@@ -110,7 +111,7 @@ void FakeStream::transmit(std::vector<std::byte> bytes, Time departure) {
   Time acknowledged_at = never;
   if (out_.last_arrival != never) {
     const Duration delay = random.one_in(16) ? longest_acknowledgement_delay : Duration{};
-    acknowledged_at = stage_.network.arrival(peer_.host, self_.host,
+    acknowledged_at = stage_.paths.arrival(peer_.host, self_.host,
                                              out_.last_arrival + random.skewed_up_to(delay));
   }
   acknowledgements_.push_back({acknowledged_at, bytes.size(), random.one_in(16)});
@@ -122,7 +123,7 @@ void FakeStream::transmit(std::vector<std::byte> bytes, Time departure) {
 void FakeStream::end(LinkFault ending, Time departure) {
   if (out_.ending != LinkFault::none) return;
   out_.ending = ending;
-  out_.ends_at = stage_.network.arrival(self_.host, peer_.host, departure);
+  out_.ends_at = stage_.paths.arrival(self_.host, peer_.host, departure);
   if (ending == LinkFault::closed) out_.ends_at = std::max(out_.ends_at, out_.last_arrival);
   wake_at(stage_, peer_, out_.ends_at);
 }

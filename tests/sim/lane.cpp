@@ -1,7 +1,5 @@
 #include "lane.hpp"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
 #include "link/footprint.hpp"
@@ -11,7 +9,7 @@ namespace relay::sim {
 Lane::Lane(const Post& post)
     : post_(post),
       epoch_{.conveyor = post.ledger.add_conveyor()},
-      engine_(post.ledger, epoch_.conveyor, post.rank, post.cohort.plan.routes_of(post.rank),
+      engine_(post.ledger, epoch_.conveyor, post.rank, post.cohort.plan->routes_of(post.rank),
               tree_position(post.cohort.shape, post.rank), std::bind_front(&Lane::make_links, this),
               post.stage.scenario.crowding) {
   engine_.attach(push_, pull_);
@@ -24,10 +22,7 @@ bool Lane::is_connected() const {
 
 void Lane::begin(Ending ending) {
   ++epoch_.epoch;
-  Cohort& cohort = post_.cohort;
-  const std::uint64_t key = scramble(cohort.roster.id + epoch_.conveyor) + epoch_.epoch;
-  checker_ =
-      &cohort.deliveries.try_emplace(epoch_, post_.stage, key, cohort.roster.size()).first->second;
+  checker_ = &post_.checker_of(epoch_);
   engine_.begin(checker_->item_bytes(), ending);
   status_ = Status::working;
   begun_at_ = post_.stage.now();
@@ -36,12 +31,12 @@ void Lane::begin(Ending ending) {
 void Lane::advance(bool no_more_pushes) {
   if (!is_working() || !post_.body.is_alive()) return;
   checker_->note_advance(post_.rank, no_more_pushes);
-  const bool had_voted = has_voted();
+  const bool had_voted = post_.has_voted(epoch_);
   status_ = engine_.advance(no_more_pushes, post_.stage.now());
   if (!post_.body.is_alive()) return;
   if (!is_working()) {
-    record_outcome();
-  } else if (!had_voted && has_voted()) {
+    post_.record_outcome(epoch_, status_, begun_at_);
+  } else if (!had_voted && post_.has_voted(epoch_)) {
     post_.stage.on_moment(Moment::vote, post_.body.id);
   }
 }
@@ -79,14 +74,13 @@ void Lane::keep() {
 
 LinkSet Lane::make_links(int hop, std::span<const Rank> peers) {
   const auto is_remote = [&](Rank peer) {
-    return post_.cohort.body_of(peer).host != post_.body.host;
+    return !post_.cohort.shape.share_node(peer, post_.rank);
   };
   LinkSet set{.may_narrow = true};
   if (const auto links = static_cast<int>(std::ranges::count_if(peers, is_remote)); links > 0) {
     set.gateway = std::make_unique<Gateway>(draw_gateway(hop, links));
   }
   for (const Rank peer : peers) {
-    peers_.push_back(peer);
     set.links.push_back(is_remote(peer) ? set.gateway->add_link(make_stream({hop, peer}), {})
                                         : make_shared_link({hop, peer}));
   }
@@ -138,23 +132,6 @@ std::unique_ptr<Stream> Lane::make_stream(LinkId id) {
 
 Rank Lane::sender_of(const std::byte* record) const {
   return pull_.senders[detail::read_tag(record, checker_->item_bytes(), pull_.tag_mask)];
-}
-
-bool Lane::has_voted() const {
-  return post_.ledger.possible()[epoch_.conveyor] >= epoch_.epoch;
-}
-
-void Lane::record_outcome() {
-  Stage& stage = post_.stage;
-  const bool is_done = status_ == Status::done;
-  const Verdict verdict = is_done ? Verdict{} : post_.ledger.verdict().value();
-  post_.record().outcomes[epoch_] = {status_, begun_at_, stage.now(),
-                                     post_.body.application.paused_until(), verdict};
-  stage.trace("process {} (rank {}): epoch {} of conveyor {} {} {}", post_.body.id, post_.rank,
-              epoch_.epoch, epoch_.conveyor, is_done ? "done" : to_string(verdict.cause.reason),
-              verdict.lost.ranks());
-  if (is_done) checker_->note_done(post_.rank);
-  stage.on_moment(is_done ? Moment::done : Moment::failed, post_.body.id);
 }
 
 }  // namespace relay::sim

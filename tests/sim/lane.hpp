@@ -15,7 +15,6 @@ class Lane {
  public:
   explicit Lane(const Post& post);
 
-  const std::vector<Rank>& peers() const { return peers_; }
   /// Whether every peer has made its end too.
   bool is_connected() const;
 
@@ -39,12 +38,9 @@ class Lane {
   std::unique_ptr<Link> make_shared_link(LinkId id);
   std::unique_ptr<Stream> make_stream(LinkId id);
   Rank sender_of(const std::byte* record) const;
-  bool has_voted() const;
-  void record_outcome();
 
   Post post_;
   EpochId epoch_;
-  std::vector<Rank> peers_;
   /// For each link, whether its peer has made its end.
   std::vector<const bool*> far_ends_;
   detail::PushState push_;

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -23,7 +24,7 @@ struct Settings {
   std::uint64_t first_seed = std::random_device{}();
   std::uint64_t runs = 1;
   unsigned threads = std::max(1u, std::thread::hardware_concurrency());
-  Scale scale = Scale::mixed;
+  Scale scale = Scale::any;
   Story story = nullptr;
   Plant plant = Plant::none;
   bool is_exhaustive = false;
@@ -32,10 +33,28 @@ struct Settings {
   bool always_sorts = false;
   bool has_silent_cuts = false;
   bool has_taken_ports = false;
-  // A rank, and one of its steps.
-  std::vector<int> crash;
-  std::vector<int> pause;
+  /// One run of an exhaustive sweep.
+  std::optional<Fault> extra_fault;
 };
+
+/// A fault that an exhaustive sweep adds before each send of a process, or of its agent.
+struct Probe {
+  const char* flag;
+  Fault::Kind kind;
+  Moment moment;
+
+  Fault at(Rank rank, int step) const {
+    const bool is_pause = kind == Fault::Kind::freeze || kind == Fault::Kind::stop_agent;
+    return {.kind = kind, .moment = moment, .count = step, .victim = rank,
+            .length = is_pause ? std::optional{3 * timeout} : std::nullopt};
+  }
+};
+
+constexpr std::array probes{Probe{"--crash", Fault::Kind::crash, Moment::step},
+                            Probe{"--pause", Fault::Kind::freeze, Moment::step},
+                            Probe{"--kill-agent", Fault::Kind::kill_agent, Moment::message},
+                            Probe{"--stop-agent", Fault::Kind::stop_agent, Moment::message},
+                            Probe{"--end-launcher", Fault::Kind::end_launcher, Moment::message}};
 
 class Sweep {
  public:
@@ -54,28 +73,34 @@ class Sweep {
     }
     for (std::thread& worker : workers) worker.join();
     fmt::print(
-        "{} runs, {} broke a promise. {} events, {} faults, {} epochs done ({} in a race with a "
-        "loss), {} failed, {} regroups, {} refused, {} gossips across nodes\n",
-        total_.runs, broken_runs_, total_.events, total_.faults, total_.epochs_done, total_.races,
-        total_.epochs_failed, total_.regroups, total_.refusals, total_.gossips_across_nodes);
+        "{} runs, {} broke a promise. {} above 256 processes, {} of 4,096 or more. {} events, {} "
+        "faults, {} epochs done ({} in a race with a loss), {} failed, {} regroups ({} with "
+        "newcomers), {} refused\n",
+        total_.runs, broken_runs_, total_.large_runs, total_.full_runs, total_.events, total_.faults,
+        total_.epochs_done, total_.races, total_.epochs_failed, total_.regroups, total_.admissions,
+        total_.refusals);
     return broken_runs_ == 0;
   }
 
  private:
   void run_seed(std::uint64_t seed) {
-    const Result result = run_one(seed, settings_.crash, settings_.pause);
+    const Result result = run_one(seed, settings_.extra_fault, "");
     if (!settings_.is_exhaustive) return;
-    for (Rank rank = 0; rank < std::ssize(result.steps); ++rank) {
-      for (int step = 1; step <= result.steps[rank]; ++step) {
-        run_one(seed, {rank, step}, {});
-        run_one(seed, {}, {rank, step});
+    for (const Probe& probe : probes) {
+      const std::vector<int>& sends = probe.moment == Moment::step ? result.steps : result.messages;
+      for (Rank rank = 0; rank < std::ssize(sends); ++rank) {
+        for (int step = 1; step <= sends[rank]; ++step) {
+          run_one(seed, probe.at(rank, step), fmt::format(" {} {} {}", probe.flag, rank, step));
+        }
       }
     }
   }
 
-  Result run_one(std::uint64_t seed, const std::vector<int>& crash, const std::vector<int>& pause) {
+  Result run_one(std::uint64_t seed, const std::optional<Fault>& extra_fault, const std::string& its_flag) {
     Scenario scenario =
         settings_.story ? settings_.story(seed) : draw_scenario(seed, settings_.scale);
+    if (!settings_.story && settings_.scale < Scale::ambush) add_agents(scenario);
+    add_sockets(scenario);
     add_gateways(scenario);
     scenario.plant = settings_.plant;
     scenario.has_firewalls = !settings_.has_silent_cuts;
@@ -83,25 +108,13 @@ class Sweep {
     if (settings_.has_batches) scenario.crowding = Random{seed}.pick({1, 2, 16});
     scenario.always_sorts = settings_.always_sorts;
     if (settings_.has_taken_ports) add_taken_ports(scenario);
-    if (!crash.empty()) {
-      scenario.faults.push_back({.moment = Moment::step, .count = crash[1], .victim = crash[0]});
-    }
-    if (!pause.empty()) {
-      scenario.faults.push_back({.kind = Fault::Kind::freeze,
-                                 .moment = Moment::step,
-                                 .count = pause[1],
-                                 .victim = pause[0],
-                                 .length = 3 * timeout});
-    }
+    if (extra_fault) scenario.faults.push_back(*extra_fault);
     const Result result = sim::run(scenario, settings_.is_traced);
 
     const std::scoped_lock lock{mutex_};
     total_.add(result.coverage);
     if (result.violations.empty() || ++broken_runs_ > most_runs_shown) return result;
-    fmt::print("Replay with --trace --seed {}{}{} and the same options: {}\n", seed,
-               crash.empty() ? "" : fmt::format(" --crash {} {}", crash[0], crash[1]),
-               pause.empty() ? "" : fmt::format(" --pause {} {}", pause[0], pause[1]),
-               describe(scenario));
+    fmt::print("Replay with --trace --seed {}{} and the same options: {}\n", seed, its_flag, describe(scenario));
     const std::size_t shown = std::min(most_violations_shown, result.violations.size());
     for (const Violation& violation : std::span{result.violations}.first(shown)) {
       fmt::print("  {}: {}\n", violation.promise, violation.detail);
@@ -130,7 +143,7 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--trace", settings.is_traced, "Print what happens. Best with one run");
   app.add_flag(
       "--exhaustive", settings.is_exhaustive,
-      "Repeat each seed with a crash, and with a pause, of each rank before each of its sends");
+      "Repeat each seed with each process and each agent ended, and paused, before each send");
   app.add_flag("--batches", settings.has_batches,
                "Full buffers promise more, and in two runs of three the cores are shared");
   app.add_flag("--sorted", settings.always_sorts,
@@ -138,13 +151,17 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--silent-cuts", settings.has_silent_cuts, "No cut is a firewall that answers");
   app.add_flag("--taken-ports", settings.has_taken_ports,
                "Others take the ports of the dead, and each seed gets one fault more");
-  app.add_option("--crash", settings.crash, "RANK STEP: replay one run of --exhaustive")
-      ->expected(2);
-  app.add_option("--pause", settings.pause, "RANK STEP: the same, for a pause")->expected(2);
+  for (const Probe& probe : probes) {
+    const auto choose = [&](const std::pair<Rank, int>& send) {
+      settings.extra_fault = probe.at(send.first, send.second);
+    };
+    app.add_option_function<std::pair<Rank, int>>(probe.flag, choose, "RANK STEP: replay one run of --exhaustive");
+  }
   add_choice(app, "--scale", settings.scale,
-             "Up to 6 processes, up to 84 (the default), up to 10 with many items, 272 to 512, "
-             "257 to 290, 64 to 96, 4,096, or 16,384",
-             {{"small", Scale::small},
+             "The size and kind of the jobs: see README.md. Default: any",
+             {{"any", Scale::any},
+              {"small", Scale::small},
+              {"full", Scale::full},
               {"mixed", Scale::mixed},
               {"flood", Scale::flood},
               {"large", Scale::large},
@@ -160,7 +177,7 @@ void add_options(CLI::App& app, Settings& settings) {
               {"repeated-item", Plant::repeated_item},
               {"reordered-item", Plant::reordered_item},
               {"early-done", Plant::early_done},
-              {"wrong-list", Plant::wrong_list}});
+              {"wrong-list", Plant::wrong_list}, {"short-list", Plant::short_list}, {"split-list", Plant::split_list}, {"split-outcome", Plant::split_outcome}, {"late-news", Plant::late_news}, {"no-news", Plant::no_news}, {"unlogged-wait", Plant::unlogged_wait}, {"sleeping-kernel", Plant::sleeping_kernel}, {"forged-close", Plant::forged_close}, {"minority-goes-on", Plant::minority_goes_on}, {"false-refusal", Plant::false_refusal}});
 }
 
 }  // namespace

@@ -4,263 +4,246 @@
 
 #include <algorithm>
 
-#include "troubles.hpp"
+#include "delay_checker.hpp"
 
 namespace relay::sim {
 namespace {
 
-constexpr Duration news_of_a_crash = 1s;
-/// A frozen process is vouched for by a keepalive, which may be a second away, for each view.
-constexpr Duration news_despite_a_freeze = 3s;
-constexpr Duration news_of_a_cut = timeout + 2s;
-
-/// One process's outcome of one epoch.
+/// A process that failed an epoch. An agent tells all of its own alike, so one speaks for them.
 struct Told {
   Rank rank;
   const MemberRecord& record;
-  const Outcome& outcome;
 
-  const RankSet& named() const { return outcome.verdict.lost; }
+  const RankSet& named() const { return record.verdict->lost; }
+  Time time() const { return record.told_at; }
 };
 
-class EpochChecker {
+class OutcomeChecker {
  public:
-  EpochChecker(Stage& stage, const Cohort& cohort, const Troubles& troubles, EpochId epoch)
-      : stage_(stage), cohort_(cohort), troubles_(troubles), epoch_(epoch) {}
+  OutcomeChecker(Stage& stage, const Cohort& cohort, const Troubles& troubles)
+      : stage_(stage), cohort_(cohort), troubles_(troubles) {}
 
-  void check(bool was_link_reset) {
-    std::vector<Told> done;
-    std::vector<Told> failed;
+  void check(const std::list<Cohort>& cohorts) {
+    std::vector<Told> speakers;
+    std::vector<const Verdict*> last_verdicts(cohort_.agents.size());
     for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
       const MemberRecord& record = cohort_.records[rank];
-      const auto found = record.outcomes.find(epoch_);
-      if (found == record.outcomes.end()) continue;
-      (found->second.status == Status::done ? done : failed)
-          .push_back({rank, record, found->second});
+      if (!record.verdict) continue;
+      const Told told{rank, record};
+      check_reason(told);
+      const Verdict* const last = std::exchange(last_verdicts[record.agent], &*record.verdict);
+      if (last == nullptr || last->lost != told.named()) speakers.push_back(told);
     }
-    find_witnesses();
-    for (const Told& told : failed) {
-      check_cause(told, was_link_reset);
+    for (const Told& told : speakers) {
       check_none_healthy(told);
-      check_no_node_mate(told);
-      if (!was_link_reset) check_against_sole_cut(told);
-      check_promptness(told);
-      check_against_sole_power_loss(told);
-      for (const Told& other : done) check_same_outcome(other, told);
+      check_all_named(told);
+      check_against_sole_cut(told);
     }
-    check_all_named(failed);
-    if (!was_link_reset) check_same_list(failed);
+    check_same_list(speakers);
+    for (const auto& [epoch, delivery] : cohort_.deliveries) {
+      check_same_outcome(epoch);
+      for (const Cohort& next : cohorts) {
+        if (next.roster.previous_id == cohort_.roster.id) check_same_outcome(epoch, next.roster);
+      }
+    }
   }
 
  private:
-  /// P5: pauses and short cuts fail nothing.
-  void check_cause(const Told& told, bool was_link_reset) {
-    if (blames_a_delayed_leaver(told.outcome.verdict.cause)) return;
-    const bool has_loss = troubles_.first_loss <= told.outcome.ended_at;
-    if (has_loss || !troubles_.long_cuts.empty() || was_link_reset) {
-      if (!told.named().empty() || was_link_reset) return;
-      stage_.report("P4", "rank {} failed with an empty list", told.rank);
-    } else if (cohort_.roster.generation == 0 || told.named().empty()) {
+  /// P4 and P5: a failure has a cause, and only those that are named are told `excluded`.
+  void check_reason(const Told& told) {
+    const Reason reason = told.record.verdict->cause.reason;
+    if (reason == Reason::aborted && cohort_.aborted_at <= told.time()) return;
+    const bool is_excluded = told.named().contains(told.rank);
+    if (told.named().empty()) {
+      if (reason == Reason::broken_link && has_a_link_broken(told.time())) return;
       stage_.report("P5", "rank {} failed although nobody was lost", told.rank);
+    } else if (reason != (is_excluded ? Reason::excluded : Reason::lost)) {
+      stage_.report("P4", "rank {} is given the reason {}", told.rank, to_string(reason));
     }
   }
 
-  /// P4: no healthy process is named, nor one that left after it had this epoch's outcome.
+  /// Between two live processes. One that lets go of its conveyor and is paused breaks its links.
+  bool has_a_link_broken(Time time) const {
+    const auto is_within_a_host = [&](const auto& link) {
+      return cohort_.records[std::get<0>(link)].agent == cohort_.records[std::get<1>(link)].agent;
+    };
+    return std::ranges::any_of(cohort_.unmade_links, is_within_a_host) ||
+           std::ranges::any_of(cohort_.records, [&](const MemberRecord& record) {
+             const Body& body = *record.body;
+             return (body.link_reset_at >= cohort_.founded_at && body.link_reset_at <= time) ||
+                    (record.quit_at <= time && body.ended_at > troubles_.first_alarm());
+           });
+  }
+
+  /// Accuracy. And no cut runs through a host, so it is no excuse for naming a neighbour alone.
   void check_none_healthy(const Told& told) {
     for (const Rank rank : told.named().ranks()) {
       const MemberRecord& named = cohort_.records[rank];
-      if (troubles_.is_at_a_long_cut(named.body->host) || named.entered_at == never) continue;
-      // Each side names the other, also where the sides were drawn around a dead link.
-      if (named.lost.contains(told.rank) && troubles_.is_at_a_long_cut(told.record.body->host)) {
-        continue;
+      if (!troubles_.may_name(rank, told.time())) {
+        return stage_.report("Accuracy", "rank {} names rank {}, which is healthy", told.rank, rank);
       }
-      if (named.body->gone_at > told.outcome.ended_at) {
-        stage_.report("P4", "rank {} names rank {}, which is healthy", told.rank, rank);
-      } else if (!named.body->has_crashed && named.outcomes.contains(epoch_) &&
-                 could_hear_farewell(told, rank)) {
-        stage_.report("P4", "rank {} names rank {}, which left in good order", told.rank, rank);
+      if (named.agent == told.record.agent && !told.named().contains(told.rank) &&
+          named.body->gone_at > told.time() &&
+          !troubles_.has_passed_pause_limit(named.body->application, told.time())) {
+        return stage_.report("Accuracy", "rank {} names rank {}, which runs on its own host",
+                             told.rank, rank);
       }
-    }
-  }
-
-  /// P4: no cut runs through a host, so it is no excuse for naming a process on one's own.
-  void check_no_node_mate(const Told& told) {
-    if (told.named().contains(told.rank)) return;
-    for (const Rank mate : cohort_.shape.ranks_on(cohort_.shape.node_of(told.rank))) {
-      const MemberRecord& record = cohort_.records[mate];
-      const bool is_running =
-          record.entered_at != never && record.body->gone_at > told.outcome.ended_at;
-      if (is_running && told.named().contains(mate)) {
-        stage_.report("P4", "rank {} names rank {}, which runs on its own host", told.rank, mate);
+      if (has_left_after_the_same_epoch(named, told) &&
+          !troubles_.may_name_agent(named.agent, told.time())) {
+        return stage_.report("Accuracy", "rank {} names rank {}, which left in good order",
+                             told.rank, rank);
       }
     }
   }
 
-  /// P4: whoever crashed before anything was being settled is on every list of the survivors.
-  void check_all_named(const std::vector<Told>& failed) {
+  bool has_left_after_the_same_epoch(const MemberRecord& named, const Told& told) const {
+    const Body& body = *named.body;
+    if (body.has_crashed || body.ended_at > told.time() ||
+        troubles_.has_passed_pause_limit(body.application, told.time())) {
+      return false;
+    }
+    return std::ranges::any_of(told.record.outcomes, [&](const auto& entry) {
+      return entry.second.status == Status::failed && named.outcomes.contains(entry.first);
+    });
+  }
+
+  /// P4: no list is drawn before the first alarm, so whoever was lost by then is on it. A paused
+  /// agent may hold back news of exits on its own node.
+  void check_all_named(const Told& told) {
+    if (has_lost_agent(told)) return;
+    const Time alarm = troubles_.first_alarm();
     for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
       const Body& body = cohort_.body_of(rank);
-      if (!body.has_crashed || body.ended_at >= troubles_.first_alarm) continue;
-      for (const Told& told : failed) {
-        if (told.named().contains(rank) || told.named().contains(told.rank)) continue;
-        stage_.report("P4", "rank {} does not name rank {}, which crashed", told.rank, rank);
+      if (told.named().contains(rank)) continue;
+      const bool has_crashed = body.has_crashed && body.ended_at < alarm &&
+                               !body.agent.thread.was_paused_in({body.ended_at, told.time()});
+      const bool is_orphaned = body.agent.had_died_by(alarm) && body.gone_at > body.agent.ended_at;
+      if (has_crashed || is_orphaned) {
+        return stage_.report("P4", "rank {} does not name rank {}, which was lost", told.rank, rank);
       }
     }
   }
 
-  /// P4: each side of a partition names just the other, and a dead link has an end named.
+  /// Accuracy and P4: one cut costs hosts of one side only. Each side of a partition names just the
+  /// other, and a dead link has one end named.
   void check_against_sole_cut(const Told& told) {
-    const Cut* const cut = troubles_.sole_cut();
-    if (cut == nullptr || cohort_.roster.generation > 0 || !is_partition(*cut)) return;
-    if (troubles_.stranded.contains(told.rank)) return;
-    RankSet other_side;
+    const Cut* const cut = troubles_.sole_cut(told.time());
+    if (cut == nullptr || has_lost_agent(told)) return;
+    const bool is_partition = std::ranges::count(cut->side_of_host, 0) == 0 && !cut->is_one_way;
+    const int own_side = cut->side_of_host[told.record.body->host];
+    std::optional<int> named_side;
+    if (is_partition) named_side = -own_side;
     for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
-      if (cut->separates(told.record.body->host, cohort_.body_of(rank).host)) {
-        other_side.insert(rank);
+      const Body& body = cohort_.body_of(rank);
+      const int side = cut->side_of_host[body.host];
+      if (!told.named().contains(rank)) {
+        if (!is_partition || side == own_side || body.gone_at <= told.time() ||
+            cut->start > troubles_.first_alarm()) continue;
+        return stage_.report("P4", "rank {} does not name rank {}, across the cut", told.rank, rank);
+      }
+      if (body.gone_at <= told.time() || body.agent.had_died_by(told.time())) continue;
+      if (side != named_side.value_or(side)) {
+        return stage_.report("Accuracy", "rank {} names {}, more than the cut calls for", told.rank,
+                             told.named().ranks());
+      }
+      named_side = side;
+    }
+  }
+
+  /// P4: while a majority of the nodes is running, all that stay get one list.
+  void check_same_list(const std::vector<Told>& speakers) {
+    const Told* model = nullptr;
+    for (const Told& told : speakers) {
+      if (!stays(told) || !has_majority(told, /*must_run=*/true)) continue;
+      if (model == nullptr) model = &told;
+      if (told.named() == model->named()) continue;
+      return stage_.report("P4", "rank {} names {}, but rank {} names {}", model->rank,
+                           model->named().ranks(), told.rank, told.named().ranks());
+    }
+  }
+
+  /// P6: `done` and `failed` meet only if one of the two is out of the job.
+  void check_same_outcome(EpochId epoch) {
+    std::map<int, Rank> done;
+    std::map<int, Rank> failed;
+    for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
+      const MemberRecord& record = cohort_.records[rank];
+      const auto found = record.outcomes.find(epoch);
+      if (found == record.outcomes.end() || (record.verdict && has_lost_agent({rank, record}))) continue;
+      (found->second.status == Status::done ? done : failed).emplace(record.agent, rank);
+    }
+    if (done.empty()) return;
+    for (const auto& [agent, rank] : failed) {
+      const Told told{rank, cohort_.records[rank]};
+      if (!stays(told) || !has_majority(told, /*must_run=*/false)) continue;
+      for (const auto& [other_agent, other] : done) {
+        if (told.named().contains(other) && troubles_.may_name_agent(other_agent, told.time())) continue;
+        return report_split(other, rank, epoch);
       }
     }
-    if (told.named() != other_side) {
-      stage_.report("P4", "rank {} names {}, but the other side is {}", told.rank,
-                    told.named().ranks(), other_side.ranks());
-    }
-    if (!troubles_.has_freezes && stage_.network.cuts().size() == 1) {
-      check_deadline(told, cut->start, news_of_a_cut);
-    }
   }
 
-  /// P4: a host that loses power counts as cut off, whatever strangers take its ports. Newcomers
-  /// end the watches on their predecessors, so the rest are timed from the last port to be taken.
-  void check_against_sole_power_loss(const Told& told) {
-    const std::vector<Fault>& faults = stage_.scenario.faults;
-    if (faults.size() != 1 || faults.front().kind != Fault::Kind::power_loss) return;
-    const Time loss = troubles_.last_loss;
-    if (loss < troubles_.first_loss) return;
-    const Time back_at = stage_.network.cuts().empty() ? loss : stage_.network.cuts().front().end;
-    Time last_taken_at = loss;
-    bool has_newcomers = false;
-    for (const MemberRecord& record : cohort_.records) {
-      const Time taken_at = std::max(record.body->port_taken_at, back_at);
-      if (taken_at >= told.outcome.ended_at || back_at >= loss + timeout) continue;
-      last_taken_at = std::max(last_taken_at, std::min(taken_at, loss + timeout));
-      has_newcomers |= !record.body->is_usurper_a_stranger;
+  /// P6: those that go on together agree, whatever has happened.
+  void check_same_outcome(EpochId epoch, const Roster& next) {
+    std::optional<Rank> done;
+    std::optional<Rank> failed;
+    for (const Rank rank : next.previous_ranks) {
+      if (rank == Roster::newcomer) continue;
+      const auto& outcomes = cohort_.records[rank].outcomes;
+      if (!outcomes.contains(epoch)) continue;
+      (outcomes.at(epoch).status == Status::done ? done : failed) = rank;
     }
-    check_deadline(told, has_newcomers ? last_taken_at : loss, news_of_a_cut);
+    if (done && failed) report_split(*done, *failed, epoch);
   }
 
-  /// P4: unless a later loss strikes, a side gets one list.
-  void check_same_list(const std::vector<Told>& failed) {
-    if (troubles_.last_loss >= troubles_.first_alarm || failed.empty()) return;
-    if (troubles_.long_cuts.empty()) {
-      const auto is_reached = [&](const Told& told) {
-        return !troubles_.stranded.contains(told.rank);
+  void report_split(Rank done, Rank failed, EpochId epoch) {
+    stage_.report("P6", "rank {} got done and rank {} failed, in epoch {} of conveyor {}", done,
+                  failed, epoch.epoch, epoch.conveyor);
+  }
+
+  bool has_lost_agent(const Told& told) const {
+    return told.record.body->agent.had_died_by(told.time());
+  }
+
+  /// Unless its node was rightly named, in its own list or in the one that was decided.
+  bool stays(const Told& told) const {
+    const int agent = told.record.agent;
+    const bool is_named = told.named().contains(told.rank) ||
+                          (cohort_.decision && cohort_.decision->named.contains(agent));
+    return !is_named || !troubles_.may_name_agent(agent, never - 1ns);
+  }
+
+  /// Whether its agent had a quorum within reach, all the way from the first alarm to its news.
+  bool has_majority(const Told& told, bool must_run) const {
+    const Interval wait{troubles_.first_alarm(), told.time()};
+    AgentSet voters;
+    AgentSet left;
+    for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
+      const AgentBody& body = *cohort_.agents[agent].body;
+      const auto is_in_the_way = [&](const Interval& outage) {
+        return outage.start <= wait.end;
       };
-      const auto model = std::ranges::find_if(failed, is_reached);
-      if (model == failed.end()) return;
-      for (const Told& told : failed) compare_lists(*model, told);
-    } else if (troubles_.sole_cut() != nullptr) {
-      for (const Told& one : failed) {
-        for (const Told& other : failed) {
-          if (share_a_side(one, other)) compare_lists(one, other);
-        }
+      if (body.had_died_by(wait.end) || (must_run && body.thread.was_paused_in(wait)) ||
+          troubles_.has_passed_pause_limit(body.thread, wait.end) ||
+          std::ranges::any_of(troubles_.outages_between(agent, told.record.agent), is_in_the_way)) {
+        continue;
       }
+      (body.left_at <= wait.end ? left : voters).insert(agent);
     }
-  }
-
-  void compare_lists(const Told& one, const Told& other) {
-    if (one.named() == other.named()) return;
-    if (troubles_.stranded.contains(one.rank) || troubles_.stranded.contains(other.rank)) return;
-    stage_.report("P4", "rank {} names {}, but rank {} names {}", one.rank, one.named().ranks(),
-                  other.rank, other.named().ranks());
-  }
-
-  /// P6.
-  void check_same_outcome(const Told& done, const Told& failed) {
-    if (done.record.body->has_crashed) return;
-    if (failed.named().contains(done.rank) && troubles_.unheard_leavers.contains(done.rank)) return;
-    if (!troubles_.long_cuts.empty() && !share_a_side(done, failed)) return;
-    stage_.report("P6", "rank {} got done and rank {} failed, in epoch {} of conveyor {}",
-                  done.rank, failed.rank, epoch_.epoch, epoch_.conveyor);
-  }
-
-  /// News of a crash is not held back by a pause, unless there is no witness or all have voted.
-  void check_promptness(const Told& told) {
-    if (troubles_.has_cuts || troubles_.first_loss == never || cohort_.roster.generation > 0) {
-      return;
-    }
-    if (!troubles_.has_freezes) {
-      const bool is_by_leaving = std::ranges::any_of(
-          told.named().ranks(), [&](Rank rank) { return !cohort_.body_of(rank).has_crashed; });
-      const Time loss = std::max(troubles_.last_loss, is_by_leaving ? troubles_.first_alarm : dawn);
-      check_deadline(told, end_of_doubt(told, loss), news_of_a_crash);
-    } else if (first_witness_ != never && !have_all_witnesses_voted_) {
-      const Time loss = std::max(first_witness_, troubles_.last_loss);
-      check_deadline(told, end_of_doubt(told, loss), news_despite_a_freeze);
-    }
-  }
-
-  /// An abandoned dispute holds up those who hear of it, until it is taken back or times out.
-  Time end_of_doubt(const Told& told, Time loss) const {
-    if (!troubles_.has_abandoned_dispute) return loss;
-    return std::clamp(told.record.doubted_until, loss, loss + timeout);
-  }
-
-  void check_deadline(const Told& told, Time loss, Duration allowed) {
-    const Time start = std::max({loss, told.outcome.begun_at, told.outcome.paused_until});
-    if (told.outcome.ended_at <= start + allowed) return;
-    stage_.report("P4", "rank {} got the news after {:.3f} s", told.rank,
-                  to_seconds(told.outcome.ended_at - start));
-  }
-
-  /// A witness is a survivor that was never frozen.
-  void find_witnesses() {
-    for (const MemberRecord& record : cohort_.records) {
-      if (record.body->was_frozen || record.body->has_crashed) continue;
-      first_witness_ = std::min(first_witness_, record.alarmed_at);
-      const bool has_voted = epoch_.conveyor < record.possible.size() &&
-                             record.possible[epoch_.conveyor] >= epoch_.epoch;
-      have_all_witnesses_voted_ &= has_voted || record.alarmed_at == never;
-    }
-  }
-
-  bool blames_a_delayed_leaver(const Cause& cause) const {
-    const auto is_the_far_end = [&](Rank rank) {
-      return cause.detail.starts_with(fmt::format("rank {} let go", rank)) ||
-             cause.detail.ends_with(fmt::format("and rank {} broke", rank));
-    };
-    return cause.reason == Reason::broken_link &&
-           std::ranges::any_of(troubles_.delayed_leavers.ranks(), is_the_far_end);
-  }
-
-  /// One that was itself named lost is told the others' last list, not their first.
-  bool could_hear_farewell(const Told& told, Rank leaver) const {
-    return !troubles_.stranded.contains(told.rank) && !troubles_.unheard_leavers.contains(leaver) &&
-           !told.named().contains(told.rank);
-  }
-
-  static bool is_partition(const Cut& cut) { return std::ranges::count(cut.side_of_host, 0) == 0; }
-
-  static bool share_a_side(const Told& one, const Told& other) {
-    const auto is_lost = [&](Rank rank) {
-      return one.record.lost.contains(rank) || other.record.lost.contains(rank);
-    };
-    return !is_lost(one.rank) && !is_lost(other.rank);
+    return troubles_.is_quorum(voters, left);
   }
 
   Stage& stage_;
   const Cohort& cohort_;
   const Troubles& troubles_;
-  EpochId epoch_;
-  Time first_witness_ = never;
-  bool have_all_witnesses_voted_ = true;
 };
 
 }  // namespace
 
-void check_outcomes(Stage& stage, const Cohort& cohort, bool was_link_reset) {
-  const Troubles troubles{stage, cohort};
-  for (const auto& [epoch, delivery] : cohort.deliveries) {
-    EpochChecker{stage, cohort, troubles, epoch}.check(was_link_reset);
-  }
+void check_outcomes(Stage& stage, const Cohort& cohort, const Troubles& troubles,
+                    const std::list<Cohort>& cohorts) {
+  OutcomeChecker{stage, cohort, troubles}.check(cohorts);
+  check_delays(stage, cohort, troubles);
 }
 
 }  // namespace relay::sim

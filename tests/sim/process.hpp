@@ -1,44 +1,38 @@
-// One simulated process from start to end. It plays the part of job/process.hpp and
-// job/control_plane.hpp: it joins or applies, runs the program, and then regroups or leaves.
+// One simulated process from start to end. It plays the part of src/job: it waits for a roster,
+// runs the program, and then regroups or leaves. Its control thread speaks with the agent.
 #pragma once
 
-#include <list>
 #include <memory>
 #include <optional>
-#include <set>
+#include <vector>
 
-#include "fake_mesh.hpp"
-#include "program.hpp"
+#include "fake_ledger_memory.hpp"
+#include "post.hpp"
 
 namespace relay::sim {
 
-class Process;
-
-/// Everyone and everything that there has been in the job.
-struct Population {
-  /// The one that has this roster, which is made if it is new.
-  Cohort& cohort_of(const Roster& roster, Stage& stage);
-
-  std::list<Cohort> cohorts;
-  Backlogs backlogs;
-  /// By id.
-  std::vector<std::unique_ptr<Process>> processes;
-};
+class Agent;
 
 class Process {
  public:
-  /// Unless it is made to enter() a generation, it applies for admission.
-  Process(Stage& stage, Population& population, int id, int host, Rank launch_rank);
+  struct Letter {
+    /// Null once the agent has gone.
+    std::shared_ptr<const ToProcess> message;
+    /// If that is a roster.
+    Cohort* cohort = nullptr;
+  };
 
-  void enter(Cohort& cohort);
+  Process(Stage& stage, Agent& agent, int id, Rank launch_rank);
+
+  void hear(Letter letter);
   void crash();
   /// Closes all that the process has open, as its kernel does at its end.
-  void let_go();
+  void let_go() { generation_.reset(); }
 
   Body& body() { return body_; }
+  Agent& agent() { return agent_; }
   const Member& member() const { return member_; }
-  /// Whether its lookout keeps an eye on that process.
-  bool watches(const Process& other) const;
+  LedgerMemory& ledger_memory() { return ledger_memory_; }
   /// For the report of a hang.
   const char* occupation() const;
 
@@ -46,32 +40,40 @@ class Process {
   enum class Phase { applying, connecting, running, regrouping, leaving };
 
   struct Generation {
-    Generation(Process& process, Cohort& cohort, OldWatches old_watches);
+    Generation(Process& process, Cohort& cohort);
 
     Ledger ledger;
     Post post;
-    FakeMesh mesh;
-    /// Last, because its engines use the ledger until they go.
-    std::optional<Program> program;
+    /// When it gives up on a link that it can't make.
+    Time link_due = never;
+    /// Last, because it uses the ledger until it goes.
+    std::unique_ptr<Application> program;
   };
 
   void step_application();
+  bool connect();
   void end_program(Status outcome);
+
   void step_control();
-  void keep_record();
-  void apply();
-  void try_to_leave();
+  void read(const Letter& letter);
+  void enter(Cohort& cohort);
+  void take_ruling(Ruling ruling);
+  /// Returns whether the ruling is to be passed on.
+  bool apply_plant(Ruling& ruling);
+  void take_refusal(const std::string& why);
+  void send(FromProcess message);
   void end();
 
   Stage& stage_;
-  Population& population_;
+  Agent& agent_;
   Body body_;
   Member member_;
+  FakeLedgerMemory ledger_memory_;
   Phase phase_ = Phase::applying;
   std::unique_ptr<Generation> generation_;
-  /// The ids of those that have asked this process to sponsor them.
-  std::set<int> applicants_;
-  std::optional<Time> leave_by_;
+  std::vector<Letter> inbox_;
+  std::vector<FromProcess> outbox_;
+  bool has_lost_agent_ = false;
 };
 
 }  // namespace relay::sim

@@ -18,10 +18,6 @@ Program::Program(const Post& post) : post_(post), scenario_(post.stage.scenario)
   }
 }
 
-std::vector<Rank> Program::peers() const {
-  return flows_.front().lane.peers();
-}
-
 bool Program::is_connected() const {
   return std::ranges::all_of(flows_, &Lane::is_connected, &Flow::lane);
 }

@@ -9,16 +9,12 @@
 
 namespace relay::sim {
 
-class Program {
+class Program final : public Application {
  public:
   explicit Program(const Post& post);
 
-  /// Those that it has links to.
-  std::vector<Rank> peers() const;
-  bool is_connected() const;
-
-  /// Once round the loop. Returns `working` until the last epoch is done or any has failed.
-  Status step();
+  bool is_connected() const override;
+  Status step() override;
 
  private:
   struct Flow {

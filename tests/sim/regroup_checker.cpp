@@ -2,154 +2,212 @@
 
 #include <algorithm>
 
-#include "membership/overlay.hpp"
-#include "troubles.hpp"
+#include "agent.hpp"
+#include "process.hpp"
 
 namespace relay::sim {
 namespace {
 
-const Cohort* parent_of(const Cohort& cohort, const std::list<Cohort>& cohorts) {
-  const auto found = std::ranges::find_if(
-      cohorts, [&](const Cohort& other) { return other.roster.id == cohort.roster.previous_id; });
-  return found == cohorts.end() ? nullptr : &*found;
-}
+/// An applicant that has waited this long on a sound network is known to all.
+constexpr Duration time_to_apply = 1s;
 
-bool descends_from(const Cohort* cohort, const Cohort& ancestor, const std::list<Cohort>& cohorts) {
-  while (cohort != nullptr && cohort != &ancestor) cohort = parent_of(*cohort, cohorts);
-  return cohort != nullptr;
-}
+class RegroupChecker {
+ public:
+  RegroupChecker(Population& population, const Cohort& cohort, const Troubles& troubles)
+      : population_(population), stage_(population.stage), cohort_(cohort), troubles_(troubles) {}
 
-Time founded_at(const Cohort& cohort) {
-  return std::ranges::min(cohort.records, {}, &MemberRecord::entered_at).entered_at;
-}
-
-bool has_finished_an_epoch(const Cohort& cohort) {
-  return std::ranges::any_of(cohort.records, [](const MemberRecord& record) {
-    return std::ranges::any_of(
-        record.outcomes, [](const auto& entry) { return entry.second.status == Status::done; });
-  });
-}
-
-/// Ranks are dense and mapped from the old ones, and the job does not outgrow its launch.
-void check_seats(Stage& stage, const Cohort& cohort, const Cohort& parent) {
-  const Roster& roster = cohort.roster;
-  if (roster.size() > roster.launch_size) {
-    stage.report("regroup", "the job has outgrown its launch");
+  void check() {
+    for (const Cohort& next : population_.cohorts) {
+      if (next.roster.previous_id != cohort_.roster.id) continue;
+      check_seats(next.roster);
+      check_survivors(next);
+      check_applicants(next);
+      if (!stage_.scenario.allows_minority) check_quorum(next);
+      for (const Cohort* const rival : successors_) check_rivals(*rival, next);
+      successors_.push_back(&next);
+    }
+    check_refusals();
+    check_job_goes_on();
   }
-  for (Rank rank = 0; rank < roster.size(); ++rank) {
-    const Member& member = roster.members[rank];
-    if (rank > 0 && roster.members[rank - 1].launch_rank >= member.launch_rank) {
-      stage.report("regroup", "rank {} repeats a launch rank or is out of order", rank);
-    }
-    if (roster.previous_ranks[rank] != parent.roster.rank_of(member.incarnation)) {
-      stage.report("regroup", "rank {} is mapped from the wrong old rank", rank);
-    }
-    if (roster.previous_ranks[rank] == Roster::newcomer &&
-        process_of(member) < roster.launch_size) {
-      stage.report("regroup", "process {} came back without a restart", process_of(member));
-    }
-  }
-}
 
-/// Nobody healthy is left behind, and nobody is taken along who had not failed first.
-void check_survivors(Stage& stage, const Cohort& cohort, const Cohort& parent) {
-  const Troubles troubles{stage, parent};
-  const Time founding = founded_at(cohort);
-  for (const MemberRecord& record : parent.records) {
-    const Body& body = *record.body;
-    if (cohort.roster.rank_of(incarnation_of(body.id)) != Roster::newcomer) {
-      if (record.alarmed_at <= founding) continue;
-      stage.report("regroup", "the regroup did not wait for process {}", body.id);
-    } else if (body.gone_at > founding && record.entered_at != never &&
-               !troubles.is_at_a_long_cut(body.host)) {
-      stage.report("regroup", "process {} is healthy but was left behind", body.id);
+ private:
+  /// Ranks are dense and mapped from the old ones, and the job does not outgrow its launch.
+  void check_seats(const Roster& roster) {
+    if (roster.size() > roster.launch_size) stage_.report("regroup", "the job has outgrown its launch");
+    std::map<std::uint64_t, Rank> old_ranks;
+    for (const Member& member : cohort_.roster.members) {
+      old_ranks.emplace(member.incarnation, old_ranks.size());
+    }
+    for (Rank rank = 0; rank < roster.size(); ++rank) {
+      const Member& member = roster.members[rank];
+      if (rank > 0 && roster.members[rank - 1].launch_rank >= member.launch_rank) {
+        stage_.report("regroup", "rank {} repeats a launch rank or is out of order", rank);
+      }
+      const auto old = old_ranks.find(member.incarnation);
+      if (roster.previous_ranks[rank] != (old == old_ranks.end() ? Roster::newcomer : old->second)) {
+        stage_.report("regroup", "rank {} is mapped from the wrong old rank", rank);
+      }
+      if (old == old_ranks.end() && process_of(member.incarnation) < roster.launch_size) {
+        stage_.report("regroup", "process {} came back without a restart", process_of(member.incarnation));
+      }
     }
   }
-}
 
-/// Once an epoch has been done, every process has connections that show its exit to its callers.
-bool do_survivors_have_quorum(const Cohort& cohort) {
-  const auto has_stayed = [&](Rank rank) { return cohort.records[rank].was_refused; };
-  RankSet witnessed;
-  int survivors = 0;
-  for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
-    if (!has_stayed(rank)) continue;
-    ++survivors;
-    for (const Rank callee : Overlay{cohort.shape, rank}.successors()) {
-      if (!has_stayed(callee)) witnessed.insert(callee);
+  /// Nobody healthy is left behind, and nobody is taken along who had not asked, or was named.
+  void check_survivors(const Cohort& next) {
+    RankSet taken;
+    for (const Rank rank : next.roster.previous_ranks) {
+      if (rank != Roster::newcomer) taken.insert(rank);
+    }
+    for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
+      const MemberRecord& record = cohort_.records[rank];
+      const int id = record.body->id;
+      if (!taken.contains(rank)) {
+        if (troubles_.may_name(rank, next.founded_at)) continue;
+        return stage_.report("Accuracy", "process {} is healthy but was left behind", id);
+      }
+      // One that has just gone is lost to the next generation.
+      if (record.asked_to_regroup_at > next.founded_at) {
+        return stage_.report("regroup", "the regroup did not wait for process {}", id);
+      }
+      if (record.verdict->lost.contains(rank)) {
+        return stage_.report("regroup", "process {} was told that it is lost, and went on", id);
+      }
     }
   }
-  return 2 * survivors > cohort.roster.size() - witnessed.count();
-}
 
-/// Newcomers count if anyone on that side saw the whole generation enter.
-bool is_on_larger_side(int host, const Cut& cut, const Cohort& cohort) {
-  if (std::ranges::count(cut.side_of_host, 0) > 0) return false;
-  int beside = 0;
-  bool do_newcomers_count = !cohort.roster.mixes_veterans_and_newcomers();
-  for (const MemberRecord& record : cohort.records) {
-    if (cut.side_of_host[record.body->host] != cut.side_of_host[host]) continue;
-    ++beside;
-    do_newcomers_count |= record.was_connected;
-  }
-  return do_newcomers_count && 2 * beside > cohort.roster.size();
-}
-
-/// The larger side of a partition is never refused. Without a cut nobody is after one loss, and
-/// after several only for want of witnesses.
-void check_refusals(Stage& stage, const Cohort& cohort) {
-  if (stage.scenario.regrouping_percent < 100) return;
-  const Troubles troubles{stage, cohort};
-  const Cut* const cut = troubles.sole_cut();
-  const bool are_exits_witnessed =
-      !troubles.has_cuts && has_finished_an_epoch(cohort) &&
-      (troubles.first_loss == troubles.last_loss || do_survivors_have_quorum(cohort));
-  for (const MemberRecord& record : cohort.records) {
-    if (!record.was_refused) continue;
-    if (are_exits_witnessed || (cut && is_on_larger_side(record.body->host, *cut, cohort))) {
-      stage.report("regroup", "process {} was refused, but not in a minority", record.body->id);
+  /// No seat stays empty while a spare or a replacement could have had it.
+  void check_applicants(const Cohort& next) {
+    if (next.roster.size() == next.roster.launch_size || !stage_.paths.cuts().empty()) return;
+    const auto was_paused = [](const auto& agent) { return !agent->body().thread.pauses().empty(); };
+    if (std::ranges::any_of(population_.agents, was_paused)) return;
+    for (const auto& process : population_.processes) {
+      const Body& body = process->body();
+      const bool is_waiting = body.id >= next.roster.launch_size && body.gone_at > next.founded_at &&
+                              body.started_at + time_to_apply < next.founded_at &&
+                              body.agent.ended_at > next.founded_at && !stage_.scenario.pause_limit &&
+                              cohort_.unmade_links.empty();
+      if (!is_waiting || std::ranges::count(next.roster.members, process->member().launch_rank,
+                                            &Member::launch_rank) > 0) {
+        continue;
+      }
+      const auto was_member = [&](const Cohort& cohort) {
+        return cohort.roster.rank_of(process->member().incarnation) != Roster::newcomer &&
+               cohort.founded_at < next.founded_at;
+      };
+      if (std::ranges::any_of(population_.cohorts, was_member)) continue;
+      return stage_.report("regroup", "process {} applied in time, and was not admitted", body.id);
     }
   }
-}
 
-/// Whether a cut left more than half of the first generation together, and in good health.
-bool has_majority_stayed_together(const Cut& cut, const Cohort& cohort) {
-  const auto is_majority = [&](int side) {
-    const auto is_on_it = [&](const MemberRecord& record) {
-      return record.was_refused && cut.side_of_host[record.body->host] == side;
-    };
-    return 2 * std::ranges::count_if(cohort.records, is_on_it) > cohort.roster.size();
-  };
-  return is_majority(1) || is_majority(-1);
-}
-
-/// However one cut heals, it does not end a job of which a majority could always reach each other.
-void check_job_goes_on(Stage& stage, const std::list<Cohort>& cohorts) {
-  const std::span<const Cut> cuts = stage.network.cuts();
-  if (stage.scenario.regrouping_percent < 100 || cuts.size() != 1 || cohorts.size() > 1) return;
-  if (has_majority_stayed_together(cuts.front(), cohorts.front())) {
-    stage.report("regroup", "nobody went on, although a majority was never parted");
+  /// Each vote takes an agent that lived to see a request, and could then reach one that goes on.
+  void check_quorum(const Cohort& next) {
+    const Time first_request =
+        std::ranges::min(cohort_.records, {}, &MemberRecord::asked_to_regroup_at).asked_to_regroup_at;
+    AgentSet voters;
+    AgentSet left;
+    for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
+      const AgentBody& body = *cohort_.agents[agent].body;
+      const auto could_reach = [&](const AgentRecord& other) {
+        return stage_.paths.opens_at(body.host, other.body->host, first_request) <= next.founded_at;
+      };
+      if (body.left_at <= next.founded_at) left.insert(agent);
+      if (body.ended_at >= first_request && std::ranges::any_of(next.agents, could_reach)) {
+        voters.insert(agent);
+      }
+    }
+    // Those that left may have voted first.
+    if (troubles_.is_quorum(voters, left - voters) || troubles_.is_quorum(voters, left)) return;
+    stage_.report("Quorum", "generation {:x} was formed by a minority", next.roster.id);
   }
-}
+
+  /// Even allow_minority splits a job only where there is cause to name a node.
+  void check_rivals(const Cohort& one, const Cohort& other) {
+    if (stage_.scenario.allows_minority && !doubtful_agents(other.founded_at).empty()) return;
+    stage_.report("Quorum", "generations {:x} and {:x} both follow {:x}", one.roster.id,
+                  other.roster.id, cohort_.roster.id);
+  }
+
+  /// A process is refused only if it may be named, or those that may not are no quorum.
+  void check_refusals() {
+    for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
+      const MemberRecord& record = cohort_.records[rank];
+      const Time time = record.refused_at;
+      if (time == never || record.body->agent.had_died_by(time) ||
+          troubles_.has_passed_pause_limit(record.body->application, time)) {
+        continue;
+      }
+      AgentSet out = doubtful_agents(time);
+      if (const Cut* const cut = troubles_.sole_cut(time); cut != nullptr && is_partition(*cut)) {
+        out = dead_or_across(*cut, record.body->host, time);
+      }
+      if (out.contains(record.agent)) continue;
+      if (!stage_.scenario.allows_minority && !is_quorum_without(out, time)) continue;
+      return stage_.report("Quorum", "process {} was refused, but not in a minority", record.body->id);
+    }
+  }
+
+  /// However one cut heals, it does not end a job of which a majority could always reach each other.
+  void check_job_goes_on() {
+    const std::span<const Cut> cuts = stage_.paths.cuts();
+    if (cuts.size() != 1 || !successors_.empty() || stage_.scenario.pause_limit ||
+        !cohort_.unmade_links.empty()) {
+      return;
+    }
+    for (const int side : {1, -1}) {
+      AgentSet refused;
+      for (const MemberRecord& record : cohort_.records) {
+        const bool is_there = cuts.front().side_of_host[record.body->host] != -side;
+        if (is_there && record.refused_at != never && !record.body->agent.was_killed) refused.insert(record.agent);
+      }
+      if (!troubles_.is_quorum(refused, {})) continue;
+      return stage_.report("Quorum", "nobody went on, although a majority was never parted");
+    }
+  }
+
+  static bool is_partition(const Cut& cut) {
+    return std::ranges::count(cut.side_of_host, 0) == 0 && !cut.is_one_way;
+  }
+
+  AgentSet doubtful_agents(Time time) const {
+    AgentSet agents;
+    for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
+      if (troubles_.may_name_agent(agent, time)) agents.insert(agent);
+    }
+    return agents;
+  }
+
+  AgentSet dead_or_across(const Cut& cut, int host, Time time) const {
+    AgentSet agents;
+    for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
+      const AgentBody& body = *cohort_.agents[agent].body;
+      if (body.had_died_by(time) || cut.separates(host, body.host)) agents.insert(agent);
+    }
+    return agents;
+  }
+
+  /// The death of processes never costs a vote, so an agent counts as gone only if it had to go.
+  bool is_quorum_without(const AgentSet& out, Time time) const {
+    AgentSet voters;
+    AgentSet left;
+    for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
+      if (out.contains(agent)) continue;
+      (cohort_.agents[agent].body->left_at <= time ? left : voters).insert(agent);
+    }
+    return troubles_.is_quorum(voters, left);
+  }
+
+  Population& population_;
+  Stage& stage_;
+  const Cohort& cohort_;
+  const Troubles& troubles_;
+  std::vector<const Cohort*> successors_;
+};
 
 }  // namespace
 
-void check_regroups(Stage& stage, const std::list<Cohort>& cohorts) {
-  check_job_goes_on(stage, cohorts);
-  const Cohort* last_to_carry_on = nullptr;
-  for (const Cohort& cohort : cohorts) {
-    check_refusals(stage, cohort);
-    if (const Cohort* const parent = parent_of(cohort, cohorts)) {
-      check_seats(stage, cohort, *parent);
-      check_survivors(stage, cohort, *parent);
-    }
-    if (!has_finished_an_epoch(cohort)) continue;
-    if (last_to_carry_on && !descends_from(&cohort, *last_to_carry_on, cohorts)) {
-      stage.report("regroup", "generations {:x} and {:x} both carried on as the job",
-                   last_to_carry_on->roster.id, cohort.roster.id);
-    }
-    last_to_carry_on = &cohort;
-  }
+void check_regroups(Population& population, const Cohort& cohort, const Troubles& troubles) {
+  RegroupChecker{population, cohort, troubles}.check();
 }
 
 }  // namespace relay::sim

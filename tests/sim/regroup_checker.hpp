@@ -1,12 +1,11 @@
-// Holds the line of generations against what docs/guarantees.md says of regrouping.
+// Holds what followed one generation against the rule on quorums, and what is said of regrouping.
 #pragma once
 
-#include <list>
-
-#include "cohort.hpp"
+#include "population.hpp"
+#include "troubles.hpp"
 
 namespace relay::sim {
 
-void check_regroups(Stage& stage, const std::list<Cohort>& cohorts);
+void check_regroups(Population& population, const Cohort& cohort, const Troubles& troubles);
 
 }  // namespace relay::sim

@@ -32,17 +32,15 @@ void draw_shape(Scenario& scenario, Random& random, Scale scale) {
   scenario.hops = random.between(1, 3);
 }
 
-/// Just past the size at which gossip changes its tempo.
-void draw_large_shape(Scenario& scenario, Random& random) {
+void draw_large_shape(Scenario& scenario, int hosts) {
   constexpr int width = 16;
-  scenario.host_count = random.between(17, 32);
+  scenario.host_count = hosts;
   for (Rank rank = 0; rank < scenario.host_count * width; ++rank) {
     scenario.host_of_rank.push_back(rank / width);
   }
   scenario.hops = 3;
 }
 
-/// Enough hosts for watches to hesitate.
 void draw_wide_shape(Scenario& scenario, Random& random) {
   scenario.host_count = random.between(257, 290);
   for (int host = 0; host < scenario.host_count; ++host) scenario.host_of_rank.push_back(host);
@@ -126,12 +124,12 @@ Scenario huge_scenario(std::uint64_t seed, Random& random, int hosts) {
 
 Scenario split_scenario(std::uint64_t seed, Random& random, int hosts) {
   Scenario scenario = huge_scenario(seed, random, hosts);
+  scenario.is_light = hosts > 256;
   scenario.faults.front().kind = Fault::Kind::partition;
   scenario.regrouping_percent = 100;
   return scenario;
 }
 
-/// Sparse enough that most processes have no watch with any one host.
 Scenario ambush_scenario(std::uint64_t seed, Random& random) {
   constexpr int width = 4;
   Scenario scenario{.seed = seed, .host_count = random.between(16, 24), .hops = 3};
@@ -150,17 +148,52 @@ Scenario ambush_scenario(std::uint64_t seed, Random& random) {
   return scenario;
 }
 
+Scenario scenario_of_any_scale(std::uint64_t seed) {
+  Random random{seed ^ scramble(1)};
+  if (random.one_in(400)) return draw_scenario(seed, Scale::full);
+  if (!random.one_in(10)) return draw_scenario(seed, Scale::mixed);
+  Scenario scenario = draw_scenario(seed, Scale::large);
+  scenario.is_light = !random.one_in(20);
+  return scenario;
+}
+
+Fault draw_agents_fault(Random& random, const Scenario& scenario) {
+  Fault fault;
+  fault.kind = random.pick({Kind::kill_agent, Kind::kill_launcher, Kind::kill_launcher,
+                            Kind::end_launcher, Kind::stop_agent, Kind::stop_agent,
+                            Kind::stop_launcher, Kind::stop_launcher, Kind::freeze_machine,
+                            Kind::power_loss, Kind::packet_loss, Kind::unmade_link, Kind::abort});
+  draw_timing(fault, random, scenario.size(), !scenario.faults.empty());
+  if (fault.kind <= Kind::stop_launcher && fault.kind != Kind::power_loss) {
+    fault.is_widespread = random.one_in(4);
+  }
+  if (fault.kind == Kind::power_loss || fault.kind >= Kind::stop_agent) {
+    fault.length = random.pick<Duration>(
+        {random.up_to(1s), random.up_to(timeout), random.up_to(3 * timeout), 10 * timeout});
+  }
+  return fault;
+}
+
+/// Each ballot takes an agent a message or two, and its leader three for each peer.
+void time_by_ballot(Fault& fault, Random& random, int hosts) {
+  fault.moment = random.pick({Moment::ballot, Moment::ballot, Moment::message});
+  fault.count = random.between(1, (fault.victim ? 7 : 11) * hosts);
+  fault.delay = {};
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed, Scale scale) {
+  if (scale == Scale::any) return scenario_of_any_scale(seed);
   Random random{seed};
   if (scale == Scale::ambush) return ambush_scenario(seed, random);
   if (scale == Scale::huge) return huge_scenario(seed, random, 1024);
   if (scale == Scale::huge_split) return split_scenario(seed, random, 1024);
   if (scale == Scale::big_split) return split_scenario(seed, random, 256);
   Scenario scenario{.seed = seed};
-  if (scale == Scale::large) {
-    draw_large_shape(scenario, random);
+  if (scale == Scale::large || scale == Scale::full) {
+    draw_large_shape(scenario, scale == Scale::full ? 256 : random.between(17, 32));
+    scenario.is_light = scale == Scale::full;
   } else if (scale == Scale::flood) {
     draw_flood_shape(scenario, random);
   } else if (scale == Scale::wide) {
@@ -189,11 +222,35 @@ void add_gateways(Scenario& scenario) {
   scenario.flushes = random.one_in(4);
 }
 
+void add_sockets(Scenario& scenario) {
+  Random random{scenario.seed ^ scramble(2)};
+  scenario.messages_per_socket = random.pick({3, 1000, 1000, 1000});
+  scenario.sends_past_losses = random.one_in(2);
+  scenario.agents_sleep_too = random.one_in(2);
+}
+
+void add_agents(Scenario& scenario) {
+  Random random{scenario.seed ^ scramble(3)};
+  if (random.one_in(8)) scenario.nodes_per_host = random.between(2, 3);
+  scenario.has_spare_host = scenario.spares > 0 && random.one_in(2);
+  scenario.host_count += scenario.has_spare_host ? 1 : 0;
+  scenario.launchers_return = random.one_in(4);
+  scenario.allows_minority = random.one_in(8);
+  if (random.one_in(8)) scenario.pause_limit = random.pick({timeout / 2, 2 * timeout});
+  scenario.has_taken_ports = random.one_in(4);
+  for (int more = random.pick({0, 0, 0, 1, 1, 2}); more > 0; --more) {
+    scenario.faults.push_back(draw_agents_fault(random, scenario));
+  }
+  for (Fault& fault : std::span{scenario.faults}.subspan(scenario.faults.empty() ? 0 : 1)) {
+    if (random.one_in(3)) time_by_ballot(fault, random, scenario.host_count);
+  }
+}
+
 void add_taken_ports(Scenario& scenario) {
   Random random{scramble(scenario.seed)};
   Fault fault;
   fault.kind = random.pick(
-      {Kind::crash, Kind::crash_node, Kind::crash_node, Kind::power_loss, Kind::moved_address});
+      {Kind::crash, Kind::crash_node, Kind::kill_launcher, Kind::power_loss, Kind::moved_address});
   draw_timing(fault, random, scenario.size(), !scenario.faults.empty());
   if (fault.kind == Kind::power_loss) fault.length = random.up_to(2 * timeout);
   scenario.faults.push_back(fault);
@@ -203,13 +260,14 @@ void add_taken_ports(Scenario& scenario) {
 std::string describe(const Fault& fault) {
   constexpr std::array kinds{"crash", "crash_node", "freeze",     "freeze_node",
                              "stall", "partition",  "dead_link",  "reset_link",
-                             "leave", "ambush",     "power_loss", "moved_address"};
+                             "leave", "ambush",     "power_loss", "moved_address", "kill_agent", "kill_launcher", "end_launcher", "stop_agent", "stop_launcher", "freeze_machine", "packet_loss", "unmade_link", "abort"};
   constexpr std::array moments{"start", "step",   "vote",    "done",
-                               "alarm", "failed", "regroup", "new_generation"};
+                               "alarm", "failed", "regroup", "new_generation", "message", "ballot", "agent_end"};
   std::string text =
       fmt::format("{} {:.6f} s after {} {}", kinds[static_cast<int>(fault.kind)],
                   to_seconds(fault.delay), moments[static_cast<int>(fault.moment)], fault.count);
   if (fault.victim) text += fmt::format(" of process {}", *fault.victim);
+  if (fault.is_widespread) text += ", on most hosts";
   if (fault.length) text += fmt::format(", for {:.3f} s", to_seconds(*fault.length));
   return text;
 }
@@ -219,7 +277,12 @@ std::string describe(const Scenario& scenario) {
   std::string text = fmt::format(
       "{} processes on {} hosts, {} hops, {} epochs of {}, {}% regroup, {} spares", scenario.size(),
       scenario.host_count, scenario.hops, scenario.epochs,
-      workloads[static_cast<int>(scenario.workload)], scenario.regrouping_percent, scenario.spares);
+      scenario.is_light ? "nothing" : workloads[static_cast<int>(scenario.workload)], scenario.regrouping_percent, scenario.spares);
+  if (scenario.nodes_per_host > 1) text += ", emulated nodes";
+  if (scenario.restarts_the_crashed) text += ", restarts";
+  if (scenario.launchers_return) text += ", launchers return";
+  if (scenario.allows_minority) text += ", allow_minority";
+  if (scenario.pause_limit) text += fmt::format(", a pause limit of {} s", *scenario.pause_limit / 1s);
   for (const Fault& fault : scenario.faults) text += "; " + describe(fault);
   return text;
 }

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "network.hpp"
 #include "os/clock.hpp"
+#include "paths.hpp"
 #include "relay/base/rank.hpp"
 
 namespace relay::sim {
@@ -24,23 +24,45 @@ enum class Workload {
   stay_open,      ///< A process closes only once all its items have arrived.
 };
 
-/// Something that a process does, by which a fault can be timed.
-enum class Moment { start, step, vote, done, alarm, failed, regroup, new_generation };
+/// Something that a process or its agent does, by which a fault can be timed.
+enum class Moment {
+  start,
+  step,
+  vote,
+  done,
+  alarm,
+  failed,
+  regroup,
+  new_generation,
+  // Of an agent.
+  message,  ///< It is about to send one peer a report, a farewell or a part of a ballot.
+  ballot,   ///< The same, for the last of those alone.
+  agent_end,
+};
 
 struct Fault {
   enum class Kind {
     crash,
-    crash_node,
+    crash_node,   ///< All the processes of one agent.
     freeze,       ///< The whole process stops. Its kernel does not.
-    freeze_node,  ///< All the processes of one node do.
+    freeze_node,  ///< All the processes of one agent do.
     stall,        ///< Only the application's thread stops.
     partition,
     dead_link,
     reset_link,     ///< One data connection breaks between two live processes.
     leave,          ///< The process leaves in good order when its epoch ends.
-    ambush,         ///< All die that a host has a watch with, and then a firewall shuts it in.
-    power_loss,     ///< A host's processes die with their kernel, which is back after `length`.
-    moved_address,  ///< A host runs on, but its address goes to a host of newcomers for good.
+    ambush,         ///< Half of the processes elsewhere die, and then a firewall shuts a host in.
+    power_loss,     ///< A host's programs die with their kernel, which is back after `length`.
+    moved_address,  ///< A host runs on, but its address goes to another for good.
+    kill_agent,
+    kill_launcher,  ///< An agent and its processes.
+    end_launcher,   ///< An agent kills its processes, and leaves at once.
+    stop_agent,
+    stop_launcher,
+    freeze_machine,  ///< Its kernel stops too.
+    packet_loss,
+    unmade_link,  ///< The next time that the process makes a conveyor, it can't reach a peer.
+    abort,
   };
 
   Kind kind = Kind::crash;
@@ -58,19 +80,43 @@ struct Fault {
   bool is_one_way = false;
   /// Each link of a cut heals at a time of its own, up to this long before the end.
   Duration healing_time{};
+  /// It strikes more than half of the hosts at once.
+  bool is_widespread = false;
 };
 
 /// A bug put into the fakes on purpose, to show that the checkers notice.
-enum class Plant { none, dropped_item, repeated_item, reordered_item, early_done, wrong_list };
+enum class Plant {
+  none,
+  dropped_item,
+  repeated_item,
+  reordered_item,
+  early_done,
+  wrong_list,
+  short_list,
+  split_list,
+  split_outcome,
+  late_news,
+  no_news,
+  unlogged_wait,
+  sleeping_kernel,
+  forged_close,
+  minority_goes_on,
+  false_refusal,
+};
 
-enum class Scale { small, mixed, flood, large, wide, ambush, big_split, huge, huge_split };
+/// `any` is mostly `mixed`, a tenth of the time `large`, and now and then `full`. From `ambush` on, the faults are fixed.
+enum class Scale { any, small, mixed, flood, large, wide, full, ambush, big_split, huge, huge_split };
 
 struct Scenario {
   std::uint64_t seed = 0;
   std::vector<int> host_of_rank;
   int host_count = 1;
   int hops = 1;
+  /// Above 1, each agent emulates several.
+  int nodes_per_host = 1;
 
+  /// Its epochs have no items, and what the lines below say of those does not apply.
+  bool is_light = false;
   Workload workload = Workload::scatter;
   int epochs = 1;
   int most_items = 0;
@@ -83,6 +129,12 @@ struct Scenario {
   int regrouping_percent = 0;
   int spares = 0;
   bool restarts_the_crashed = false;
+  /// The spares have a host to themselves, the last.
+  bool has_spare_host = false;
+  /// A launcher that ends with crashed processes is started again, once.
+  bool launchers_return = false;
+  bool allows_minority = false;
+  std::optional<Duration> pause_limit;
 
   /// Of the links between hosts.
   std::size_t block_bytes = 64;
@@ -100,23 +152,36 @@ struct Scenario {
   Duration longest_wake_up{};
   /// From a process's death until its kernel closes one of its connections.
   Duration longest_exit{};
-  /// By host, if not empty: how early its keepalives are, which makes its watches time out apart.
-  std::vector<Duration> keepalive_leads;
+  // Of the agents' connections.
+  long messages_per_socket = 1000;
+  bool sends_past_losses = false;
 
   std::vector<Fault> faults;
   bool has_firewalls = true;
-  /// Whether newcomers and strangers take most ports of the crashed.
+  /// Whether an agent stops when the last of its processes is frozen.
+  bool agents_sleep_too = false;
+  /// Whether new agents and strangers take most ports of the dead.
   bool has_taken_ports = false;
   /// If so, one in this many is a stranger.
   int usurpers_per_stranger = 4;
   Plant plant = Plant::none;
 
   int size() const { return static_cast<int>(host_of_rank.size()); }
+  std::uint64_t node_of(int host, Rank launch_rank) const {
+    return host * nodes_per_host + launch_rank % nodes_per_host;
+  }
+  Duration replacement_wait() const {
+    return launchers_return ? 3s : restarts_the_crashed ? 1s : 0s;
+  }
 };
 
 Scenario draw_scenario(std::uint64_t seed, Scale scale);
 /// Draws what only the links between hosts care about, for a story too. Nothing else changes.
 void add_gateways(Scenario& scenario);
+/// Draws what only agents care about, and their faults. Call it after draw_scenario().
+void add_agents(Scenario& scenario);
+/// The same for a story, whose job and faults stay as they are.
+void add_sockets(Scenario& scenario);
 /// Has others take ports, and adds one fault that frees some. Nothing else changes.
 void add_taken_ports(Scenario& scenario);
 

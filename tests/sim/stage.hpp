@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "network.hpp"
+#include "paths.hpp"
 #include "random.hpp"
 #include "scenario.hpp"
 #include "timeline.hpp"
@@ -16,7 +16,7 @@
 namespace relay::sim {
 
 struct Violation {
-  /// "P1" to "P8", or "regroup".
+  /// "P1" to "P8", or the name of one of the rules for failures.
   std::string promise;
   std::string detail;
 };
@@ -26,7 +26,7 @@ struct Stage {
       : scenario(planned),
         is_traced(traced),
         random(~planned.seed),
-        network(random, planned.longest_transit) {}
+        paths(random, planned.longest_transit) {}
 
   Time now() const { return timeline.now(); }
 
@@ -52,11 +52,10 @@ struct Stage {
   const bool is_traced;
   Random random;
   Timeline timeline;
-  Network network;
+  Paths paths;
   /// Told of each moment and the process that brought it about. It may strike there and then.
   std::function<void(Moment, int process)> on_moment;
   std::vector<Violation> violations;
-  std::uint64_t gossips_across_nodes = 0;
   bool has_plant_sprung = false;
 };
 

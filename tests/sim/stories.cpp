@@ -138,7 +138,7 @@ Scenario one_way_cut_beside_a_sleeper(std::uint64_t seed) {
 }
 
 /// A random job splits at random, and a process may sleep or a host die meanwhile. In half of the
-/// runs it stands idle first, so that each host's silence dates from a keepalive of its own.
+/// runs it stands idle first, so that each silence dates from a keepalive of its own.
 Scenario random_split(std::uint64_t seed, Random& random, Fault cut, int fewest_hosts = 3,
                       int most_hosts = 12) {
   const int hosts = random.between(fewest_hosts, most_hosts);
@@ -157,10 +157,9 @@ Scenario random_split(std::uint64_t seed, Random& random, Fault cut, int fewest_
   if (random.one_in(2)) {
     cut.delay = 1s;
     scenario.faults.push_back(after_first_epoch(Kind::stall, 0, cut.delay + 100ms));
-    for (int host = 0; host < hosts; ++host) scenario.keepalive_leads.push_back(random.up_to(1s));
   }
   scenario.faults.push_back(cut);
-  for (const Kind kind : {Kind::freeze, Kind::freeze, Kind::crash_node}) {
+  for (const Kind kind : {Kind::freeze, Kind::freeze, Kind::crash_node, Kind::kill_launcher}) {
     if (!random.one_in(4)) continue;
     Fault fault = after_first_epoch(kind, random.below(scenario.size()));
     fault.delay = cut.delay + random.up_to(timeout);
@@ -278,10 +277,84 @@ Scenario cut_off_with_no_watch_left(std::uint64_t seed) {
   return retimed(3470987877, seed);
 }
 
+/// A host dies unseen and is back within the timeout, and a stranger that never speaks has its port.
+Scenario silent_stranger(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_on({0, 0, 1, 1, 2, 2}, seed);
+  scenario.has_taken_ports = true;
+  scenario.usurpers_per_stranger = 1;
+  const Rank victim = random.below(scenario.size());
+  if (random.one_in(2)) {
+    scenario.faults = {after_first_epoch(Kind::power_loss, victim, random.up_to(1s))};
+    return scenario;
+  }
+  // Or a brief firewall has reset its connections by the time that it is killed.
+  std::vector<int> sides(scenario.host_count, -1);
+  sides[scenario.host_of_rank[victim]] = 1;
+  scenario.faults = {after_first_epoch(Kind::stall, 0, 2s), cut_between(sides, Cut::Manner::resets),
+                     {.kind = Kind::kill_launcher, .moment = Moment::done, .delay = 1500ms, .victim = victim}};
+  scenario.faults[1].length = 1600ms;
+  return scenario;
+}
+
+/// So many have crashed that the rest have no links to each other, and then a cut parts them.
+Scenario cut_in_regroup_after_many_crashes(std::uint64_t seed) {
+  Random random{seed + 1};
+  if (random.one_in(2)) return retimed(2767294618, seed);
+  std::vector<int> host_of_rank;
+  for (int host = random.between(4, 12); host > 0; --host) {
+    host_of_rank.insert(host_of_rank.end(), 4, host - 1);
+  }
+  Scenario scenario = job_on(std::move(host_of_rank), seed);
+  scenario.hops = 3;
+  for (Rank rank = 0; rank < scenario.size(); ++rank) {
+    if (!random.one_in(6)) scenario.faults.push_back(after_first_epoch(Kind::crash, rank));
+  }
+  scenario.faults.push_back({.kind = Kind::partition,
+                             .moment = Moment::regroup,
+                             .count = random.between(1, 3),
+                             .delay = random.skewed_up_to(200ms)});
+  return scenario;
+}
+
+/// A crash as an epoch ends, and so two ballots among a few agents, some of which may leave. Under
+/// --exhaustive each agent is killed, and stopped, before each of its messages.
+Scenario ballots(std::uint64_t seed) {
+  Random random{seed + 1};
+  std::vector<int> host_of_rank{0};
+  for (int host = random.between(2, 5); host > 0; --host) host_of_rank.push_back(host - 1);
+  Scenario scenario = job_on(std::move(host_of_rank), seed);
+  scenario.is_light = true;
+  scenario.epochs = 2;
+  scenario.regrouping_percent = random.pick({50, 100});
+  scenario.faults = {{.moment = random.pick({Moment::vote, Moment::done}),
+                      .count = random.between(1, scenario.size())}};
+  return scenario;
+}
+
+/// Three more faults strike agents in the middle of those ballots.
+Scenario troubled_ballots(std::uint64_t seed) {
+  Scenario scenario = ballots(seed);
+  Random random{seed + 2};
+  for (int number = 0; number < 3; ++number) {
+    Fault fault{.kind = random.pick({Kind::kill_agent, Kind::end_launcher, Kind::stop_agent,
+                                     Kind::stop_launcher, Kind::partition, Kind::dead_link}),
+                .moment = Moment::ballot,
+                .count = random.between(1, 10 * scenario.host_count),
+                .length = random.up_to(random.pick<Duration>({1s, 2 * timeout}))};
+    scenario.faults.push_back(fault);
+  }
+  return scenario;
+}
+
 }  // namespace
 
 const std::map<std::string, Story>& stories() {
   static const std::map<std::string, Story> by_name{
+      {"ballots", ballots},
+      {"troubled-ballots", troubled_ballots},
+      {"silent-stranger", silent_stranger},
+      {"cut-in-regroup-after-many-crashes", cut_in_regroup_after_many_crashes},
       {"dead-link-after-exits", dead_link_after_exits},
       {"dead-link-beside-sleepers", dead_link_beside_sleepers},
       {"dead-link-beside-late-sleepers", dead_link_beside_late_sleepers},

@@ -2,109 +2,117 @@
 
 #include <algorithm>
 
-#include "membership/overlay.hpp"
-
 namespace relay::sim {
 namespace {
 
-/// Two short cuts can hide every answer between them, and then count as one.
-bool is_long(const Cut& cut, std::span<const Cut> cuts) {
-  constexpr Duration keepalive_gap = 1s;
-  if (cut.end == never) return true;
-  Time start = cut.start;
-  Time end = cut.end;
-  for (const Cut& other : cuts) {
-    if (other.start > cut.end + keepalive_gap || other.end < cut.start - keepalive_gap) continue;
-    start = std::min(start, other.start);
-    end = std::max(end, other.end);
-  }
-  return end - start > harmless_cut;
-}
+/// Two cuts that are no further apart can hide every answer between them, and then count as one.
+constexpr Duration keepalive_gap = 1200ms;
+/// A pause is seen to begin at the last call before it, and to end at the first after it.
+constexpr Duration pause_blur = 200ms;
 
-RankSet all_but(const RankSet& ranks, const Cohort& cohort) {
-  RankSet others;
-  for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
-    if (!ranks.contains(rank)) others.insert(rank);
-  }
-  return others;
-}
-
-RankSet find_unheard_leavers(const Cohort& cohort) {
-  RankSet heard;
-  for (Rank caller = 0; caller < cohort.roster.size(); ++caller) {
-    for (const Rank callee : Overlay{cohort.shape, caller}.successors()) {
-      if (!cohort.body_of(caller).has_crashed) heard.insert(callee);
-      if (!cohort.body_of(callee).has_crashed) heard.insert(caller);
-    }
-  }
-  return all_but(heard, cohort);
-}
-
-RankSet find_stranded(const Cohort& cohort, const Troubles& troubles) {
-  RankSet reached;
-  for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
-    const MemberRecord& caller = cohort.records[rank];
-    if (caller.was_connected || caller.body->has_crashed) reached.insert(rank);
-    const bool is_asleep = caller.body->was_frozen && !caller.was_connected;
-    if (caller.body->has_crashed || caller.entered_at == never || is_asleep) continue;
-    for (const Rank callee : Overlay{cohort.shape, rank}.successors()) {
-      const bool is_cut_off =
-          caller.lost.contains(callee) && (troubles.is_at_a_long_cut(caller.body->host) ||
-                                           troubles.is_at_a_long_cut(cohort.body_of(callee).host));
-      if (!is_cut_off && !caller.lost.contains(rank)) reached.insert(callee);
-    }
-  }
-  return all_but(reached, cohort);
-}
-
-bool find_abandoned_dispute(const Cohort& cohort) {
-  RankSet disputed;
-  RankSet witnessed;
-  for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
-    const MemberRecord& record = cohort.records[rank];
-    disputed.merge(record.disputed);
-    if (record.body->was_frozen || record.body->has_crashed) continue;
-    witnessed.merge(record.disputed);
-    for (const Rank mate : cohort.shape.ranks_on(cohort.shape.node_of(rank))) {
-      witnessed.insert(mate);
-    }
-  }
-  return !witnessed.includes(disputed);
+Time later_by(Time time, Duration duration) {
+  return time == never ? never : time + duration;
 }
 
 }  // namespace
 
-Troubles::Troubles(const Stage& stage, const Cohort& cohort) {
-  const std::span<const Cut> cuts = stage.network.cuts();
-  has_cuts = !cuts.empty();
-  for (const Cut& cut : cuts) {
-    if (is_long(cut, cuts)) long_cuts.push_back(&cut);
+Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), cohort_(cohort) {
+  for (const AgentRecord& agent : cohort.agents) {
+    first_alarm_ = std::min(first_alarm_, agent.halted_at);
+    const Time death = agent.body->was_killed ? agent.body->ended_at : never;
+    nameable_from_.push_back(std::min(death, passes_limit_at(agent.body->thread)));
   }
-  for (Rank rank = 0; rank < cohort.roster.size(); ++rank) {
-    const MemberRecord& record = cohort.records[rank];
-    const Body& body = *record.body;
-    has_freezes |= body.was_frozen;
-    if (body.must_leave && (body.was_frozen || has_cuts)) delayed_leavers.insert(rank);
-    first_alarm = std::min(first_alarm, record.alarmed_at);
-    // One that never came has left, or gone on with another roster.
-    const bool is_loss = body.has_crashed || body.must_leave || record.entered_at == never;
-    if (!is_loss || body.is_alive()) continue;
-    first_loss = std::min(first_loss, body.gone_at);
-    last_loss = std::max(last_loss, body.ended_at);
+  const auto blame = [&](int agent, int other, Time time) {
+    // Against the dead, there is no call to name the living.
+    if (cohort.agents[agent].body->ended_at < time || cohort.agents[other].body->ended_at < time) return;
+    for (const int end : {agent, other}) nameable_from_[end] = std::min(nameable_from_[end], time);
+  };
+  for (int agent = 0; agent < std::ssize(cohort.agents) && !stage.paths.cuts().empty(); ++agent) {
+    for (int other = 0; other < agent; ++other) {
+      for (const Interval& outage : outages_between(agent, other)) {
+        blame(agent, other, outage.start + harmless_cut);
+      }
+    }
   }
-  if (first_loss != never) unheard_leavers = find_unheard_leavers(cohort);
-  has_abandoned_dispute = find_abandoned_dispute(cohort);
-  if (has_freezes || has_cuts) stranded = find_stranded(cohort, *this);
+  for (const auto& [rank, peer, time] : cohort.unmade_links) {
+    const int agent = cohort.records[rank].agent;
+    if (agent != cohort.records[peer].agent) blame(agent, cohort.records[peer].agent, time);
+  }
 }
 
-bool Troubles::is_at_a_long_cut(int host) const {
-  return std::ranges::any_of(long_cuts,
-                             [&](const Cut* cut) { return cut->side_of_host[host] != 0; });
+bool Troubles::may_name(Rank rank, Time time) const {
+  const MemberRecord& record = cohort_.records[rank];
+  return record.body->gone_at <= time || may_name_agent(record.agent, time) ||
+         has_passed_pause_limit(record.body->application, time);
 }
 
-const Cut* Troubles::sole_cut() const {
-  const bool is_sole = long_cuts.size() == 1 && first_loss == never;
-  return is_sole && long_cuts.front()->end == never ? long_cuts.front() : nullptr;
+std::vector<Interval> Troubles::outages_between(int agent, int other) const {
+  const AgentBody& one = *cohort_.agents[agent].body;
+  const AgentBody& two = *cohort_.agents[other].body;
+  std::vector<Interval> outages;
+  for (const Cut& cut : stage_.paths.cuts()) {
+    if (!cut.stops_connections() || !cut.separates(one.host, two.host)) continue;
+    Interval outage{cut.start, cut.end_between(one.host, two.host)};
+    if (cut.manner == Cut::Manner::resets) outage.end = mended_at(outage.end, one, two);
+    // The packets just before it, and just after, may be among those that are lost.
+    if (stage_.paths.is_lossy(one.host, two.host, outage.start)) outage.start -= keepalive_gap;
+    for (const Duration delay : {0ms, 600ms, 1200ms}) {
+      if (!stage_.paths.is_lossy(one.host, two.host, later_by(outage.end, delay))) continue;
+      outage.end += delay + keepalive_gap;
+      break;
+    }
+    if (!outages.empty() && outage.start - keepalive_gap <= outages.back().end) {
+      outages.back().end = std::max(outages.back().end, outage.end);
+    } else {
+      outages.push_back(outage);
+    }
+  }
+  std::erase_if(outages, [&](const Interval& outage) {
+    return outage.end <= outage.start + harmless_cut || outage.end < cohort_.founded_at - timeout;
+  });
+  return outages;
+}
+
+Time Troubles::mended_at(Time time, const AgentBody& one, const AgentBody& other) const {
+  for (Time before{}; time != never && std::exchange(before, time) != time;) {
+    const Time soon = time + keepalive_gap;
+    time = std::max({time, one.thread.resumed_at(soon), other.thread.resumed_at(soon)});
+    for (const Cut& cut : stage_.paths.cuts()) {
+      if (cut.manner == Cut::Manner::loses_packets || cut.start > soon) continue;
+      if (cut.separates(one.host, other.host)) time = std::max(time, cut.end);
+    }
+  }
+  return time;
+}
+
+const Cut* Troubles::sole_cut(Time time) const {
+  const std::span<const Cut> cuts = stage_.paths.cuts();
+  if (cuts.empty() || (cuts.size() > 1 && cuts[1].start <= time)) return nullptr;
+  const Cut& cut = cuts.front();
+  const bool is_sole = cut.end == never && cut.stops_connections() && cut.start <= time &&
+                       cut.start >= cohort_.founded_at && cohort_.unmade_links.empty() &&
+                       !stage_.scenario.pause_limit;
+  return is_sole ? &cut : nullptr;
+}
+
+bool Troubles::is_quorum(const AgentSet& voters, const AgentSet& left) const {
+  int margin = 0;
+  std::optional<bool> has_lowest;
+  for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
+    if (left.contains(agent)) continue;
+    margin += (voters.contains(agent) ? 1 : -1) * cohort_.agents[agent].nodes;
+    if (!has_lowest) has_lowest = voters.contains(agent);
+  }
+  return margin > 0 || (margin == 0 && has_lowest.value_or(false));
+}
+
+Time Troubles::passes_limit_at(const Thread& thread) const {
+  const std::optional<Duration> limit = stage_.scenario.pause_limit;
+  for (const Interval& pause : thread.pauses()) {
+    if (!limit || pause.end < cohort_.founded_at) continue;
+    if (pause.end - pause.start >= *limit - pause_blur) return pause.start + *limit - pause_blur;
+  }
+  return never;
 }
 
 }  // namespace relay::sim

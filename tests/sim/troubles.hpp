@@ -1,4 +1,5 @@
-// What really befell one generation, which is what its processes' conclusions are held against.
+// What really befell one generation, which is what its processes' conclusions are held against. It
+// is worked out from the faults alone, and uses nothing of the agents' own reasoning.
 #pragma once
 
 #include <vector>
@@ -7,32 +8,41 @@
 
 namespace relay::sim {
 
-struct Troubles {
+/// Agents go by their places in the cohort.
+class Troubles {
+ public:
   Troubles(const Stage& stage, const Cohort& cohort);
 
-  /// Whether a cut that could outlast the timeout ran next to that host.
-  bool is_at_a_long_cut(int host) const;
-  /// The generation's only trouble, if that is a cut for good. Otherwise null.
-  const Cut* sole_cut() const;
+  /// The contract's one rule: by then the agent had died, or been one end of a connection that may
+  /// have been silent or broken for the timeout. Or else it had passed the pause limit.
+  bool may_name_agent(int agent, Time time) const { return nameable_from_[agent] <= time; }
+  /// The same for a process, which may also have gone, or passed the limit by itself.
+  bool may_name(Rank rank, Time time) const;
+  bool has_passed_pause_limit(const Thread& thread, Time time) const {
+    return passes_limit_at(thread) <= time;
+  }
 
-  /// Those that did not heal well within the timeout, alone or together.
-  std::vector<const Cut*> long_cuts;
-  bool has_cuts = false;
-  bool has_freezes = false;
-  /// A refusal was disputed, and all who could have seen that exit and taken the dispute back were
-  /// frozen or crashed. To the rest it looks just like a firewall's.
-  bool has_abandoned_dispute = false;
-  /// Frozen or cut off before they had any connection, while all who were to call them were lost,
-  /// cut off for long or in the same plight. Nobody could leave the outcome for them.
-  RankSet stranded;
-  /// A freeze or a cut may have held back their farewells, so their links broke while they lived.
-  RankSet delayed_leavers;
-  /// Those that left, and whose neighbours in the overlay all crashed with the farewell.
-  RankSet unheard_leavers;
-  Time first_alarm = never;
-  /// Crashes, and departures before the program's end.
-  Time first_loss = never;
-  Time last_loss{};
+  /// The times in which two agents' connections were down, unless that was well within the timeout.
+  std::vector<Interval> outages_between(int agent, int other) const;
+  /// The only cut that there was by then, if it is for good, began in this generation, and nothing
+  /// else could have a live agent named. Otherwise null.
+  const Cut* sole_cut(Time time) const;
+
+  /// More than half of the nodes that have not left, or half with the lowest.
+  bool is_quorum(const AgentSet& voters, const AgentSet& left) const;
+
+  /// When an agent first halted its ledgers.
+  Time first_alarm() const { return first_alarm_; }
+
+ private:
+  Time passes_limit_at(const Thread& thread) const;
+  /// A connection that was reset stays broken while either end is paused, or calls are refused.
+  Time mended_at(Time time, const AgentBody& one, const AgentBody& other) const;
+
+  const Stage& stage_;
+  const Cohort& cohort_;
+  std::vector<Time> nameable_from_;
+  Time first_alarm_ = never;
 };
 
 }  // namespace relay::sim

@@ -1,256 +1,190 @@
 #include "world.hpp"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
+#include "agent.hpp"
 #include "outcome_checker.hpp"
 #include "process.hpp"
 #include "regroup_checker.hpp"
+#include "saboteur.hpp"
 
 namespace relay::sim {
 namespace {
 
-using Kind = Fault::Kind;
-
 /// Once the last fault is over, the job must finish within this.
 constexpr Duration time_to_finish = 20 * timeout;
+constexpr std::uint16_t first_port = 1;
 
 class World {
  public:
   World(const Scenario& scenario, bool is_traced);
-  World(const World&) = delete;
-  World& operator=(const World&) = delete;
-  ~World();
 
   Result run();
 
  private:
-  Process& spawn(int host, Rank launch_rank);
+  void launch();
   void start_job();
   void note(Moment moment, int id);
-  void strike(const Fault& fault, Process& victim);
-  void strike_process(const Fault& fault, Process& victim);
-  void crash(Process& victim);
-  void cut(const Fault& fault, int host);
-  void isolate(int host, Fault fault, Cut::Manner manner);
-  void heal_link_by_link(Cut& cut, Duration healing_time);
-  Fault draw_cut(Fault fault, int host);
-  void ambush(int host);
+  void succeed(Agent& agent);
+  void bring_back(const Agent& predecessor, int host, std::uint16_t port);
+  void check_for_hangs();
   void check();
   void count(const Cohort& cohort);
 
   const Scenario& scenario_;
   Stage stage_;
-  Population population_;
-  /// How often each fault's moment has come about.
-  std::vector<int> moments_seen_;
-  Time calm_from_ = dawn;
-  bool was_link_reset_ = false;
+  Population population_{stage_};
+  Saboteur saboteur_{population_};
+  int agents_unconnected_ = 0;
   Result result_;
 };
 
 World::World(const Scenario& scenario, bool is_traced)
-    : scenario_(scenario), stage_(scenario, is_traced), moments_seen_(scenario.faults.size()) {
+    : scenario_(scenario), stage_(scenario, is_traced) {
   stage_.on_moment = [this](Moment moment, int id) { note(moment, id); };
   result_.steps.resize(scenario.size());
-}
-
-/// Links and sockets wake their peers as they close, so all must close before any process goes.
-World::~World() {
-  for (const auto& process : population_.processes) process->let_go();
+  result_.messages.resize(scenario.size());
 }
 
 Result World::run() {
   try {
-    start_job();
-    while (stage_.now() < calm_from_ + time_to_finish && stage_.timeline.run_next()) continue;
+    launch();
+    while (stage_.now() < saboteur_.calm_from() + time_to_finish && stage_.timeline.run_next()) {
+    }
     check();
   } catch (const std::exception& error) {
     stage_.report("misuse", "a correct program was thrown this: {}", error.what());
   }
   result_.coverage.runs = 1;
+  result_.coverage.large_runs = scenario_.size() > 256;
+  result_.coverage.full_runs = scenario_.size() >= 4096;
+  result_.coverage.faults = saboteur_.faults_struck();
   result_.coverage.events = stage_.timeline.scheduled();
-  result_.coverage.gossips_across_nodes = stage_.gossips_across_nodes;
   result_.violations = stage_.violations;
   return result_;
 }
 
-Process& World::spawn(int host, Rank launch_rank) {
-  const int id = static_cast<int>(population_.processes.size());
-  return *population_.processes.emplace_back(
-      std::make_unique<Process>(stage_, population_, id, host, launch_rank));
+void World::launch() {
+  std::vector<AgentAddress> addresses;
+  for (int host = 0; host < scenario_.host_count; ++host) {
+    addresses.push_back(population_.add_agent(host, first_port).address());
+  }
+  for (Rank rank = 0; rank < scenario_.size() + scenario_.spares; ++rank) {
+    const bool is_spare = rank >= scenario_.size();
+    const int host = !is_spare                  ? scenario_.host_of_rank[rank]
+                     : scenario_.has_spare_host ? scenario_.host_count - 1
+                                                : stage_.random.below(scenario_.host_count);
+    population_.add_process(*population_.agents[host], rank, is_spare);
+  }
+  agents_unconnected_ = scenario_.host_count;
+  for (const auto& agent : population_.agents) {
+    agent->connect_to(addresses, [this] {
+      if (--agents_unconnected_ == 0) start_job();
+    });
+  }
 }
 
 void World::start_job() {
   std::vector<Member> members;
   for (Rank rank = 0; rank < scenario_.size(); ++rank) {
-    members.push_back(spawn(scenario_.host_of_rank[rank], rank).member());
+    members.push_back(population_.processes[rank]->member());
   }
-  Cohort& cohort = population_.cohort_of(Roster::first(1, std::move(members)), stage_);
-  for (Rank rank = 0; rank < scenario_.size(); ++rank) population_.processes[rank]->enter(cohort);
-  for (int spare = 0; spare < scenario_.spares; ++spare) {
-    spawn(stage_.random.below(scenario_.host_count), scenario_.size() + spare);
+  std::vector<AgentAddress> addresses;
+  for (const auto& agent : population_.agents) addresses.push_back(agent->address());
+  if (scenario_.has_spare_host) addresses.pop_back();
+  const Cohort& cohort =
+      population_.cohort_of(Roster::first(1, std::move(members), std::move(addresses)));
+  for (const auto& agent : population_.agents) {
+    stage_.timeline.at(stage_.now() + stage_.paths.draw_transit(),
+                       [&agent = *agent, &cohort] { agent.start(cohort.roster); });
   }
 }
 
 void World::note(Moment moment, int id) {
   Process& process = *population_.processes[id];
-  if (!process.body().is_alive()) return;
-  if (moment == Moment::step && id < scenario_.size()) ++result_.steps[id];
-  for (std::size_t index = 0; index < scenario_.faults.size(); ++index) {
-    const Fault& fault = scenario_.faults[index];
-    if (fault.moment != moment || fault.victim.value_or(id) != id) continue;
-    if (++moments_seen_[index] != fault.count) continue;
-    if (fault.delay == Duration{}) {
-      strike(fault, process);
-    } else {
-      stage_.timeline.at(stage_.now() + fault.delay, [&] { strike(fault, process); });
-    }
+  if (id < scenario_.size()) {
+    result_.steps[id] += moment == Moment::step && process.body().is_alive();
+    result_.messages[id] += moment == Moment::message;
   }
+  if (moment == Moment::agent_end) succeed(process.agent());
+  saboteur_.note(moment, process);
 }
 
-void World::strike(const Fault& fault, Process& victim) {
-  const int host = victim.body().host;
-  stage_.trace("FAULT at process {} on host {}: {}", victim.body().id, host, describe(fault));
-  ++result_.coverage.faults;
-  calm_from_ = std::max(calm_from_, stage_.now() + fault.length.value_or(0s));
-  if (fault.kind == Kind::partition || fault.kind == Kind::dead_link) return cut(fault, host);
-  if (fault.kind == Kind::ambush) return ambush(host);
-  if (fault.kind == Kind::moved_address) return isolate(host, fault, Cut::Manner::moves_address);
-  if (fault.kind == Kind::power_loss) {
-    isolate(host, fault, Cut::Manner::silent);
-  } else if (fault.kind != Kind::crash_node && fault.kind != Kind::freeze_node) {
-    return strike_process(fault, victim);
-  }
-  for (const auto& process : population_.processes) {
-    if (process->body().host == host) strike_process(fault, *process);
-  }
-}
-
-void World::strike_process(const Fault& fault, Process& victim) {
-  Body& body = victim.body();
-  if (!body.is_alive()) return;
-  switch (fault.kind) {
-    case Kind::freeze:
-    case Kind::freeze_node:
-      body.was_frozen = true;
-      body.control.pause_until(stage_.now() + *fault.length);
-      body.control.wake();
-      [[fallthrough]];
-    case Kind::stall:
-      body.application.pause_until(stage_.now() + *fault.length);
-      return;
-    case Kind::reset_link:
-      body.must_reset_a_link = was_link_reset_ = true;
-      return;
-    case Kind::leave:
-      body.must_leave = true;
-      return;
-    default:
-      body.has_lost_power = fault.kind == Kind::power_loss;
-      crash(victim);
-  }
-}
-
-void World::crash(Process& victim) {
-  Body& body = victim.body();
+/// What may come in an agent's place: a stranger at its port, and its launcher started again.
+void World::succeed(Agent& agent) {
   Random& random = stage_.random;
-  victim.crash();
-  if (scenario_.has_taken_ports && !random.one_in(4)) {
-    const Duration longest_vacancy = random.pick<Duration>({10ms, timeout});
-    body.port_taken_at = stage_.now() + random.skewed_up_to(longest_vacancy);
-    body.is_usurper_a_stranger = random.one_in(scenario_.usurpers_per_stranger);
-  }
-  if (!scenario_.restarts_the_crashed) return;
-  stage_.timeline.at(stage_.now() + random.up_to(1s),
-                     [&] { spawn(body.host, victim.member().launch_rank); });
-}
-
-void World::cut(const Fault& fault, int host) {
-  if (scenario_.host_count == 1) return;
-  const Fault drawn = fault.side_of_host.empty() ? draw_cut(fault, host) : fault;
-  stage_.trace("the hosts' sides are {}, in manner {}", drawn.side_of_host,
-               static_cast<int>(drawn.manner));
-  const Time end = fault.length ? stage_.now() + *fault.length : never;
-  Cut cut{stage_.now(), end, drawn.side_of_host, drawn.manner, drawn.is_one_way};
-  if (fault.healing_time > 0s) heal_link_by_link(cut, fault.healing_time);
-  stage_.network.add(std::move(cut));
-  for (const auto& process : population_.processes) process->body().control.wake();
-}
-
-void World::isolate(int host, Fault fault, Cut::Manner manner) {
-  fault.side_of_host.assign(scenario_.host_count, -1);
-  fault.side_of_host[host] = 1;
-  fault.manner = manner;
-  cut(fault, host);
-}
-
-void World::heal_link_by_link(Cut& cut, Duration healing_time) {
-  for (int host = 0; host < scenario_.host_count; ++host) {
-    for (int other = host + 1; other < scenario_.host_count; ++other) {
-      cut.early_ends[{host, other}] = cut.end - stage_.random.up_to(healing_time);
-    }
-  }
-}
-
-Fault World::draw_cut(Fault fault, int host) {
-  const int hosts = scenario_.host_count;
-  std::vector<int>& sides = fault.side_of_host;
-  sides.resize(hosts);
-  if (fault.kind == Kind::partition) {
-    const int odds = stage_.random.pick({2, 2, hosts});
-    for (int& side : sides) side = stage_.random.one_in(odds) ? 1 : -1;
-  }
-  sides[host] = 1;
-  sides[(host + stage_.random.between(1, hosts - 1)) % hosts] = -1;
-  using enum Cut::Manner;
-  // A firewall that refuses the very first call to a process can't be told from its crash.
-  const bool is_any_call_first =
-      scenario_.spares > 0 || scenario_.restarts_the_crashed ||
-      !std::ranges::all_of(population_.cohorts.front().records, &MemberRecord::was_connected);
-  const bool is_silent = is_any_call_first || !scenario_.has_firewalls;
-  fault.manner = is_silent ? silent : stage_.random.pick({silent, refuses, resets});
-  return fault;
-}
-
-/// The firewall goes up as soon as the closes have left.
-void World::ambush(int host) {
-  for (const auto& inside : population_.processes) {
-    if (inside->body().host != host) continue;
-    for (const auto& outside : population_.processes) {
-      if (outside->body().host == host) continue;
-      if (inside->watches(*outside) || outside->watches(*inside)) outside->crash();
-    }
-  }
-  std::vector<int> sides(scenario_.host_count, -1);
-  sides[host] = 1;
-  stage_.timeline.at(stage_.now() + 1ns, [this, sides] {
-    stage_.network.add({stage_.now(), never, sides, Cut::Manner::refuses});
-    for (const auto& process : population_.processes) process->body().control.wake();
+  const int host = agent.body().host;
+  if (agent.body().id != host) return;
+  const bool is_port_taken = scenario_.has_taken_ports && !random.one_in(4);
+  const bool is_by_a_stranger = is_port_taken && random.one_in(scenario_.usurpers_per_stranger);
+  const Duration longest_vacancy = random.pick<Duration>({10ms, timeout});
+  stage_.timeline.at(stage_.now() + random.skewed_up_to(longest_vacancy), [=, this] {
+    if (is_by_a_stranger) population_.listeners[{host, first_port}];
   });
+
+  const auto has_crashed = [](Process* process) { return process->body().has_crashed; };
+  const bool has_failed = agent.body().was_killed || std::ranges::any_of(agent.processes(), has_crashed);
+  if (!has_failed || !(scenario_.launchers_return || is_port_taken)) return;
+  const std::uint16_t port = first_port + (is_port_taken && !is_by_a_stranger ? 0 : 1);
+  stage_.timeline.at(stage_.now() + random.up_to(2s),
+                     [this, &agent, host, port] { bring_back(agent, host, port); });
+}
+
+/// It has the roster from some agent that is running, as it would from the rendezvous.
+void World::bring_back(const Agent& predecessor, int host, std::uint16_t port) {
+  std::vector<const Cohort*> offers;
+  Time retry_at = never;
+  for (const auto& agent : population_.agents) {
+    const AgentBody& body = agent->body();
+    if (agent->cohort() == nullptr || !body.thread.is_running() || body.left_at != never) continue;
+    const Time opening = stage_.paths.opens_at(host, body.host, stage_.now());
+    if (opening == stage_.now()) offers.push_back(agent->cohort());
+    retry_at = std::min(retry_at, opening);
+  }
+  if (offers.empty()) {
+    return stage_.timeline.at(retry_at, [=, this, &predecessor] { bring_back(predecessor, host, port); });
+  }
+  Agent& agent = population_.add_agent(host, port);
+  stage_.trace("agent {} starts on host {}", agent.body().id, host);
+  for (Process* const process : predecessor.processes()) {
+    if (process->body().id >= scenario_.size() + scenario_.spares) break;
+    population_.add_process(agent, process->member().launch_rank, /*is_applicant=*/true);
+  }
+  agent.start(offers[stage_.random.below(static_cast<int>(offers.size()))]->roster);
+}
+
+void World::check_for_hangs() {
+  const bool is_calm = saboteur_.faults_struck() == 0;
+  const char* const promise = !is_calm                                    ? "No hang"
+                              : scenario_.workload == Workload::stay_open ? "P8"
+                                                                          : "P7";
+  for (const auto& process : population_.processes) {
+    if (!process->body().is_alive()) continue;
+    return stage_.report(promise, "process {} hangs, {}", process->body().id, process->occupation());
+  }
+  for (const auto& agent : population_.agents) {
+    if (!agent->body().is_alive()) continue;
+    return stage_.report("No hang", "agent {} outlives its job", agent->body().id);
+  }
 }
 
 void World::check() {
-  const bool is_calm = result_.coverage.faults == 0;
-  const bool awaits_flush = is_calm && scenario_.workload == Workload::stay_open;
-  for (const auto& process : population_.processes) {
-    if (!process->body().is_alive()) continue;
-    stage_.report(awaits_flush ? "P8" : "P7", "process {} hangs, {}", process->body().id,
-                  process->occupation());
-    break;
-  }
+  check_for_hangs();
   for (Cohort& cohort : population_.cohorts) {
     for (auto& [epoch, delivery] : cohort.deliveries) delivery.check_for_gaps();
-    check_outcomes(stage_, cohort, was_link_reset_);
+    const Troubles troubles{stage_, cohort};
+    check_outcomes(stage_, cohort, troubles, population_.cohorts);
+    check_regroups(population_, cohort, troubles);
     count(cohort);
   }
-  check_regroups(stage_, population_.cohorts);
 }
 
 void World::count(const Cohort& cohort) {
   Coverage& coverage = result_.coverage;
-  coverage.regroups += cohort.roster.generation > 0;
+  if (cohort.roster.generation > 0) {
+    ++coverage.regroups;
+    coverage.admissions += std::ranges::count(cohort.roster.previous_ranks, Roster::newcomer) > 0;
+  }
   for (const auto& [epoch, delivery] : cohort.deliveries) {
     bool is_done = false;
     bool was_raced = false;
@@ -258,25 +192,28 @@ void World::count(const Cohort& cohort) {
       const auto outcome = record.outcomes.find(epoch);
       if (outcome == record.outcomes.end() || outcome->second.status != Status::done) continue;
       is_done = true;
-      was_raced |= outcome->second.ended_at > record.alarmed_at;
+      was_raced |= outcome->second.ended_at > cohort.agents[record.agent].halted_at;
     }
     ++(is_done ? coverage.epochs_done : coverage.epochs_failed);
     coverage.races += was_raced;
   }
-  coverage.refusals += std::ranges::any_of(cohort.records, &MemberRecord::was_refused);
+  coverage.refusals += std::ranges::any_of(
+      cohort.records, [](const MemberRecord& record) { return record.refused_at != never; });
 }
 
 }  // namespace
 
 void Coverage::add(const Coverage& other) {
   runs += other.runs;
+  large_runs += other.large_runs;
+  full_runs += other.full_runs;
   events += other.events;
-  gossips_across_nodes += other.gossips_across_nodes;
   faults += other.faults;
   epochs_done += other.epochs_done;
   epochs_failed += other.epochs_failed;
   races += other.races;
   regroups += other.regroups;
+  admissions += other.admissions;
   refusals += other.refusals;
 }
 

@@ -11,14 +11,16 @@ namespace relay::sim {
 /// How much of interest happened, so that a sweep can show that it was not idle.
 struct Coverage {
   std::uint64_t runs = 0;
+  std::uint64_t large_runs = 0;
+  std::uint64_t full_runs = 0;
   std::uint64_t events = 0;
-  std::uint64_t gossips_across_nodes = 0;
   std::uint64_t faults = 0;
   std::uint64_t epochs_done = 0;
   std::uint64_t epochs_failed = 0;
   /// Epochs that some process learnt to be done after its ledger had halted.
   std::uint64_t races = 0;
   std::uint64_t regroups = 0;
+  std::uint64_t admissions = 0;
   std::uint64_t refusals = 0;
 
   void add(const Coverage& other);
@@ -29,6 +31,8 @@ struct Result {
   Coverage coverage;
   /// How many messages and buffers each of the first processes sent.
   std::vector<int> steps;
+  /// How often each of the first agents had a Moment::message, by its lowest rank.
+  std::vector<int> messages;
 };
 
 Result run(const Scenario& scenario, bool is_traced);

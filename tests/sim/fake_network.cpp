@@ -1,0 +1,157 @@
+#include "fake_network.hpp"
+
+#include <string>
+#include <utility>
+
+namespace relay::sim {
+namespace {
+
+/// A caller that has not proved itself by then is turned away.
+constexpr Duration patience_for_a_handshake = timeout;
+
+}  // namespace
+
+class FakeNetwork::FakeConnection final : public Connection {
+ public:
+  /// `callee` is the agent that was dialled, unless this is the end that accepted.
+  FakeConnection(FakeNetwork& network, std::shared_ptr<Socket> socket, AgentId callee = 0)
+      : network_(network),
+        socket_(std::move(socket)),
+        callee_(callee),
+        state_(callee == 0 ? State::open : State::connecting) {}
+  ~FakeConnection() override { network_.part_with(socket_); }
+
+  State state() const override { return state_; }
+
+  std::optional<wire::Bytes> receive() override {
+    const Socket::State below = socket_->poll();
+    if (below == Socket::State::connecting) return std::nullopt;
+    if (below != Socket::State::established) {
+      const bool is_orderly = below == Socket::State::finished ||
+                              network_.stage_.scenario.plant == Plant::forged_close;
+      if (state_ < State::finished) {
+        state_ = is_orderly && state_ == State::open ? State::finished : State::failed;
+      }
+      return std::nullopt;
+    }
+    if (state_ == State::open) return socket_->read();
+    if (state_ == State::connecting) {
+      state_ = State::greeting;
+      write(wire::encode(callee_));
+    } else if (socket_->read()) {
+      state_ = State::open;
+      for (wire::Bytes& message : std::exchange(queued_, {})) write(std::move(message));
+      socket_->poll();
+    }
+    return std::nullopt;
+  }
+
+  void send(std::span<const std::byte> message) override {
+    if (std::exchange(has_introduced_itself_, true)) network_.tap_(message);
+    if (state_ < State::open) {
+      queued_.emplace_back(message.begin(), message.end());
+    } else {
+      write({message.begin(), message.end()});
+    }
+  }
+
+  bool is_flushed() const override { return queued_.empty() && socket_->has_taken_all(); }
+  bool is_acknowledged() const override {
+    return queued_.empty() && network_.held_back_.empty() && socket_->is_acknowledged();
+  }
+  void keep_alive(std::chrono::seconds interval) override { socket_->keep_alive(interval); }
+  std::optional<Time> last_answer(Time /*now*/) const override { return socket_->last_answer(); }
+
+ private:
+  void write(wire::Bytes message) {
+    if (network_.self_.thread.is_running()) return socket_->write(std::move(message));
+    network_.held_back_.emplace_back(
+        [socket = socket_, message = std::move(message)] { socket->write(message); });
+  }
+
+  FakeNetwork& network_;
+  std::shared_ptr<Socket> socket_;
+  AgentId callee_;
+  State state_;
+  bool has_introduced_itself_ = false;
+  std::vector<wire::Bytes> queued_;
+};
+
+FakeNetwork::FakeNetwork(Stage& stage, Listeners& listeners, AgentBody& self, std::uint16_t port,
+                         Tap tap)
+    : stage_(stage),
+      listeners_(listeners),
+      self_(self),
+      endpoint_{self.host, port},
+      tap_(std::move(tap)) {
+  listeners_[endpoint_] = {&self.thread};
+}
+
+AgentAddress FakeNetwork::address() const {
+  return {id_of(self_), std::to_string(endpoint_.host), endpoint_.port};
+}
+
+std::unique_ptr<Connection> FakeNetwork::dial(const AgentAddress& agent) {
+  if (agent.ip.empty() || !self_.is_alive()) return nullptr;
+  auto socket = std::make_shared<Socket>(stage_, &self_.thread, self_.host, std::stoi(agent.ip));
+  socket->connect(listeners_, agent.port);
+  return std::make_unique<FakeConnection>(*this, std::move(socket), agent.id);
+}
+
+std::vector<Network::Call> FakeNetwork::accept(Time now) {
+  for (auto& socket : std::exchange(listeners_.at(endpoint_).backlog, {})) {
+    callers_.push_back({std::move(socket), now});
+  }
+  std::vector<Call> calls;
+  std::vector<Caller> waiting;
+  for (Caller& caller : callers_) {
+    if (!greet(caller, calls)) waiting.push_back(std::move(caller));
+  }
+  callers_ = std::move(waiting);
+  return calls;
+}
+
+bool FakeNetwork::greet(Caller& caller, std::vector<Call>& calls) {
+  Socket& socket = *caller.socket;
+  bool is_a_wrong_number = false;
+  if (auto message = socket.read()) {
+    if (std::exchange(caller.is_welcome, true)) {
+      calls.push_back({std::make_unique<FakeConnection>(*this, caller.socket), std::move(*message)});
+      return true;
+    }
+    is_a_wrong_number = wire::decode<AgentId>(*message) != id_of(self_);
+    if (!is_a_wrong_number) socket.write({});
+  }
+  if (!is_a_wrong_number && socket.poll() <= Socket::State::established &&
+      stage_.now() < caller.taken_at + patience_for_a_handshake) {
+    return false;
+  }
+  socket.reset();
+  return true;
+}
+
+void FakeNetwork::resume() {
+  for (const auto& action : std::exchange(held_back_, {})) action();
+  for (const auto& socket : std::exchange(lingering_, {})) socket->reset();
+}
+
+void FakeNetwork::shut(Parting parting) {
+  parting_ = parting;
+  held_back_.clear();
+  for (const auto& socket : std::exchange(lingering_, {})) part_with(socket);
+  for (const Caller& caller : std::exchange(callers_, {})) part_with(caller.socket);
+  for (const auto& socket : listeners_.at(endpoint_).backlog) part_with(socket);
+  listeners_.erase(endpoint_);
+}
+
+void FakeNetwork::part_with(const std::shared_ptr<Socket>& socket) {
+  if (!parting_ && !self_.thread.is_running()) {
+    lingering_.push_back(socket);
+  } else if (parting_ == Parting::close) {
+    socket->close();
+  } else if (parting_ != Parting::vanish) {
+    socket->reset();
+  }
+}
+
+}  // namespace relay::sim

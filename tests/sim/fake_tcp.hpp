@@ -1,0 +1,106 @@
+// As much of a kernel's TCP as the failure detector can tell: calls, acknowledgements, back-off,
+// windows, keepalive, resets and closes. All of it goes on while the socket's owner is paused.
+//
+// A packet's fate is settled as it leaves, so only those that are lost cost an event. Keepalive
+// probes are worked out afterwards, when the owner next looks.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "body.hpp"
+#include "link/wire.hpp"
+
+namespace relay::sim {
+
+class Socket;
+
+struct Listener {
+  /// Null for a stranger, which never reads, writes or hangs up.
+  Thread* owner = nullptr;
+  /// The calls that its kernel has taken.
+  std::vector<std::shared_ptr<Socket>> backlog;
+};
+
+struct Endpoint {
+  int host = 0;
+  std::uint16_t port = 0;
+
+  auto operator<=>(const Endpoint&) const = default;
+};
+
+using Listeners = std::map<Endpoint, Listener>;
+
+/// One end of a connection. If it is destroyed without a reset or a close, it has vanished with its
+/// kernel, and the peer finds out only by sending to it.
+class Socket : public std::enable_shared_from_this<Socket> {
+ public:
+  enum class State { connecting, established, finished, failed };
+
+  Socket(Stage& stage, Thread* owner, int host, int peer_host)
+      : stage_(stage), owner_(owner), host_(host), peer_host_(peer_host) {}
+  Socket(const Socket&) = delete;
+  Socket& operator=(const Socket&) = delete;
+  ~Socket() { detach(); }
+
+  void connect(Listeners& listeners, std::uint16_t port);
+  /// It ends only once all that has arrived is read. Asks for the owner to be woken at the next news.
+  State poll();
+  std::optional<wire::Bytes> read();
+  void write(wire::Bytes message);
+  void reset();
+  /// As at an exit. The kernel goes on with what it has yet to send.
+  void close();
+
+  /// Otherwise a real socket would have left some of it with the writer.
+  bool has_taken_all() const;
+  bool is_acknowledged() const { return unsent_.empty() && acknowledged_at_ <= stage_.now(); }
+  void keep_alive(Duration interval);
+  std::optional<Time> last_answer();
+
+ private:
+  struct Segment {
+    Time arrival;
+    wire::Bytes bytes;
+  };
+
+  bool has_arrivals() const { return !inbox_.empty() && inbox_.front().arrival <= stage_.now(); }
+  /// Of a packet and its answer. `has_arrived` says whether the packet itself got there.
+  Fate exchange(Time time, bool is_call, bool& has_arrived);
+  void transmit();
+  void deliver();
+  void retry(Duration first_wait, std::function<void(Socket&)> again);
+  void catch_up_on_probes();
+  void schedule_probe(Time after);
+  void fail_at(Time time);
+  void wake_by(Time time) const;
+  void detach();
+
+  Stage& stage_;
+  Thread* owner_;
+  Time established_at_ = never;
+  Time finished_at_ = never;
+  Time failed_at_ = never;
+  Time next_probe_at_ = never;
+  std::vector<Segment> inbox_;
+
+  int host_;
+  int peer_host_;
+  Socket* peer_ = nullptr;
+  Time peer_gone_at_ = never;
+
+  std::vector<wire::Bytes> unsent_;
+  Time acknowledged_at_{};
+  bool is_closing_ = false;
+  bool is_retrying_ = false;
+  int retries_ = 0;
+  int losses_in_a_row_ = 0;
+
+  Duration keepalive_{};
+  Time data_at_{};
+  Time answer_at_{};
+};
+
+}  // namespace relay::sim

@@ -1,0 +1,125 @@
+// The paths between hosts: how long they take, and what becomes of a packet while they are cut.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "os/clock.hpp"
+#include "random.hpp"
+
+namespace relay::sim {
+
+enum class Fate { passes, dropped, rejected };
+
+struct Cut {
+  enum class Manner {
+    silent,
+    refuses,  ///< A firewall that rejects calls, and drops the rest.
+    resets,   ///< One that rejects everything.
+    /// The address of the host with 1 goes to another, which rejects what comes for it.
+    moves_address,
+    // These two let the connections that stand carry on.
+    refuses_calls,
+    loses_packets,
+  };
+
+  Time start;
+  Time end = never;
+  /// By host. Those with 1 can't reach those with -1, and those with 0 reach all.
+  std::vector<int> side_of_host;
+  Manner manner = Manner::silent;
+  /// Those with -1 still hear those with 1.
+  bool is_one_way = false;
+  /// The pairs of hosts, lower first, whose links heal before the end.
+  std::map<std::pair<int, int>, Time> early_ends;
+
+  bool separates(int host, int other) const { return side_of_host[host] * side_of_host[other] < 0; }
+  bool stops_connections() const { return manner < Manner::refuses_calls; }
+
+  bool is_in_the_way(int host, int other, Time time) const {
+    return separates(host, other) && start <= time && time < end_between(host, other);
+  }
+
+  Time end_between(int host, int other) const {
+    const auto found = early_ends.find(std::minmax(host, other));
+    return found == early_ends.end() ? end : found->second;
+  }
+
+  /// Of a packet that it is in the way of.
+  Fate fate_of(int from_host, bool is_call) const {
+    const bool is_outward = side_of_host[from_host] == 1;
+    switch (manner) {
+      case Manner::silent:
+        return is_one_way && is_outward ? Fate::passes : Fate::dropped;
+      case Manner::refuses:
+        return is_call ? Fate::rejected : Fate::dropped;
+      case Manner::resets:
+        return Fate::rejected;
+      case Manner::moves_address:
+        return is_outward ? Fate::dropped : Fate::rejected;
+      case Manner::refuses_calls:
+        return is_call ? Fate::rejected : Fate::passes;
+      default:
+        return Fate::passes;
+    }
+  }
+};
+
+class Paths {
+ public:
+  Paths(Random& random, Duration longest_transit)
+      : random_(random), longest_transit_(longest_transit) {}
+
+  void add(Cut cut) { cuts_.push_back(std::move(cut)); }
+  std::span<const Cut> cuts() const { return cuts_; }
+  Duration draw_transit() { return random_.skewed_up_to(longest_transit_); }
+
+  // Packet by packet, for the agents' connections.
+
+  Fate fate_of(int from_host, int to_host, Time time, bool is_call = false) const {
+    Fate fate = Fate::passes;
+    for (const Cut& cut : cuts_) {
+      if (fate != Fate::passes || !cut.is_in_the_way(from_host, to_host, time)) continue;
+      fate = cut.fate_of(from_host, is_call);
+    }
+    return fate;
+  }
+
+  bool is_lossy(int host, int other, Time time) const {
+    return std::ranges::any_of(cuts_, [&](const Cut& cut) {
+      return cut.manner == Cut::Manner::loses_packets && cut.is_in_the_way(host, other, time);
+    });
+  }
+
+  // For the conveyors' links, whose bytes a cut only holds back.
+
+  /// The first time, from `time` on, at which the path is open. It may be `never`.
+  Time opens_at(int host, int other, Time time) const {
+    for (const Cut& cut : cuts_) {
+      if (!cut.stops_connections() || !cut.is_in_the_way(host, other, time)) continue;
+      time = cut.end_between(host, other);
+    }
+    return time;
+  }
+
+  bool is_open(int host, int other, Time time) const { return opens_at(host, other, time) == time; }
+
+  Time arrival(int from_host, int to_host, Time departure) {
+    constexpr Duration longest_retransmission = 200ms;
+    const Time opening = opens_at(from_host, to_host, departure);
+    if (opening == never) return never;
+    if (opening > departure) return opening + random_.up_to(longest_retransmission);
+    return departure + draw_transit();
+  }
+
+ private:
+  Random& random_;
+  Duration longest_transit_;
+  /// In the order of their starts.
+  std::vector<Cut> cuts_;
+};
+
+}  // namespace relay::sim

@@ -1,0 +1,72 @@
+#include "population.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "agent.hpp"
+#include "process.hpp"
+
+namespace relay::sim {
+
+/// Links wake their peers as they close, so all must close before any process goes.
+Population::~Population() {
+  for (const auto& process : processes) process->let_go();
+  for (const auto& agent : agents) agent->let_go(FakeNetwork::Parting::vanish);
+}
+
+Agent& Population::add_agent(int host, std::uint16_t port) {
+  const int id = static_cast<int>(agents.size());
+  return *agents.emplace_back(std::make_unique<Agent>(*this, id, host, port));
+}
+
+Process& Population::add_process(Agent& agent, Rank launch_rank, bool is_applicant) {
+  const int id = static_cast<int>(processes.size());
+  Process& process =
+      *processes.emplace_back(std::make_unique<Process>(stage, agent, id, launch_rank));
+  agent.enrol(process, is_applicant);
+  return process;
+}
+
+Cohort& Population::cohort_of(const Roster& roster) {
+  if (Cohort* const known = find_cohort(roster.id)) {
+    if (Roster::fields(known->roster) != Roster::fields(roster)) {
+      stage.report("Quorum", "two rosters share one id");
+    }
+    return *known;
+  }
+  Cohort& cohort = cohorts.emplace_back(roster);
+  cohort.founded_at = stage.now();
+  if (stage.scenario.is_light) {
+    cohort.waves.resize(roster.size());
+  } else {
+    cohort.plan.emplace(cohort.shape, DeliveryChecker::max_item_bytes,
+                        ConveyorOptions{.memory_bytes = 1 << 30, .hops = stage.scenario.hops});
+  }
+
+  std::vector<int> ids;
+  std::map<AgentId, int> places;
+  std::set<std::uint64_t> nodes;
+  for (Rank rank = 0; rank < roster.size(); ++rank) {
+    const Member& member = roster.members[rank];
+    Body& body = processes[process_of(member.incarnation)]->body();
+    const auto [place, is_new] = places.try_emplace(member.agent, places.size());
+    if (is_new) cohort.agents.push_back({&body.agent});
+    cohort.agents[place->second].ranks.insert(rank);
+    cohort.agents[place->second].nodes += nodes.insert(member.node_key).second ? 1 : 0;
+    cohort.records[rank] = {&body, place->second};
+    ids.push_back(body.id);
+  }
+  stage.trace("generation {:x} follows {:x}, with processes {}", roster.id, roster.previous_id,
+              ids);
+  return cohort;
+}
+
+Cohort* Population::find_cohort(std::uint64_t roster_id) {
+  const auto found = std::ranges::find_if(
+      cohorts, [&](const Cohort& cohort) { return cohort.roster.id == roster_id; });
+  return found == cohorts.end() ? nullptr : &*found;
+}
+
+}  // namespace relay::sim

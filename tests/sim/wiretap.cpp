@@ -1,0 +1,101 @@
+#include "wiretap.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace relay::sim {
+namespace {
+
+std::string text_of(const Report& report) {
+  return fmt::format(
+      "report {}: {} exited {} expelled {} | gone {} given up {} unreachable {} vouched {} | "
+      "done {} possible {} | {} applicants{}{}{}",
+      report.version, report.cause ? to_string(report.cause->reason) : "", report.exited.ranks(),
+      report.expelled.ranks(), report.gone.ranks(), report.given_up.ranks(),
+      report.unreachable.ranks(), report.vouched.ranks(), report.done, report.possible,
+      report.applicants.size(), report.has_doubts ? ", doubts" : "",
+      report.is_ready ? ", ready" : "", report.awaits_replacements ? ", awaits more" : "");
+}
+
+std::string text_of(const Ruling& ruling) {
+  return fmt::format("ruling: {} {} named {} done {}", to_string(ruling.verdict.cause.reason),
+                     ruling.verdict.lost.ranks(), ruling.named.ranks(), ruling.done);
+}
+
+std::string text_of(const Succession& succession) {
+  return fmt::format("succession: lost {}, {} applicants", succession.lost.ranks(),
+                     succession.applicants.size());
+}
+
+template <typename Value>
+constexpr const char* subject = std::is_same_v<Value, Ruling> ? "ruling" : "succession";
+
+template <typename Value>
+std::string text_of(const Proposal<Value>& proposal) {
+  return fmt::format("proposal {}.{} for a {}", proposal.ballot.round, proposal.ballot.proposer,
+                     proposal.value ? text_of(*proposal.value) : subject<Value>);
+}
+
+template <typename Value>
+std::string text_of(const Vote<Value>& vote) {
+  return fmt::format("vote on a {}: promised {}.{}, accepted {}.{}", subject<Value>,
+                     vote.promised.round, vote.promised.proposer, vote.accepted.round,
+                     vote.accepted.proposer);
+}
+
+std::string text_of(const Farewell& farewell) {
+  return "farewell, with " + text_of(farewell.report);
+}
+
+std::string text_of(const JoinRequest& request) {
+  return fmt::format("{} applicants, connected with ids {}", request.applicants.size(),
+                     request.connected);
+}
+
+std::string text_of(const PackedRoster& /*roster*/) {
+  return "its roster";
+}
+
+/// Pings, questions and their answers.
+std::string text_of(const auto& /*message*/) {
+  return {};
+}
+
+template <typename... Kinds>
+bool is_any_of(const PeerMessage::Body& body) {
+  return (std::holds_alternative<Kinds>(body) || ...);
+}
+
+}  // namespace
+
+void Wiretap::note(std::span<const std::byte> bytes, int process) {
+  if (!sender_.is_alive()) return;
+  if (!std::ranges::equal(bytes, last_bytes_)) {
+    last_bytes_.assign(bytes.begin(), bytes.end());
+    examine(wire::decode<PeerMessage>(bytes).value());
+  }
+  if (is_news_) population_.stage.on_moment(Moment::message, process);
+  if (is_of_a_ballot_) population_.stage.on_moment(Moment::ballot, process);
+}
+
+void Wiretap::examine(const PeerMessage& message) {
+  Stage& stage = population_.stage;
+  is_of_a_ballot_ = is_any_of<Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
+                              Vote<Succession>, Succession>(message.body);
+  is_news_ = is_of_a_ballot_ || is_any_of<Report, Farewell, JoinRequest, PackedRoster>(message.body);
+  if (stage.is_traced && is_news_) {
+    stage.trace("agent {} in {:x} sends {}", sender_.id, message.roster_id,
+                std::visit([](const auto& body) { return text_of(body); }, message.body));
+  }
+
+  const auto* const ruling = std::get_if<Ruling>(&message.body);
+  if (ruling == nullptr) return;
+  std::optional<Ruling>& decision = population_.find_cohort(message.roster_id)->decision;
+  if (!decision) decision = *ruling;
+  if (Ruling::fields(std::as_const(*decision)) != Ruling::fields(*ruling)) {
+    stage.report("Quorum", "agent {} announces a second ruling", sender_.id);
+  }
+}
+
+}  // namespace relay::sim
