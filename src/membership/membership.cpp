@@ -90,7 +90,8 @@ bool Membership::is_well_formed(const Report& report) const {
     return (sets.fits(electorate_.size()) && ...);
   };
   return report.exited.fits(roster_.size()) && report.expelled.fits(roster_.size()) &&
-         are_agents(report.gone, report.given_up, report.unreachable, report.vouched);
+         are_agents(report.gone, report.given_up, report.unreachable, report.vouched) &&
+         (!report.minoritys_ruling || is_well_formed(*report.minoritys_ruling));
 }
 
 bool Membership::is_well_formed(const Ruling& ruling) const {
@@ -222,16 +223,31 @@ void Membership::seek_ruling(Time now) {
   pursue(judging_, ruling, ruling_ready_at_, /*allow_minority=*/false, now);
 
   if (judging_.decision()) return take_ruling(*judging_.decision(), now);
-  if (!ruling || told_) return;
-  // Without a quorum, an outcome may be given only if no decision could differ on it, or if this
-  // agent can't be part of one anyway.
+  if (told_) return;
+  // Without a quorum, an outcome may be given only if this agent can't be part of one anyway, or if
+  // no decision could differ on it.
+  own_.minoritys_ruling = ruling_of_this_minority();
+  if (!own_.minoritys_ruling && ruling && !electorate_.is_quorum(staying(), left_))
+    own_.minoritys_ruling = ruling;
+  told_ = own_.minoritys_ruling;
   const Duration patience =
       electorate_.is_quorum(reported_ - timed_out_, left_) ? time_to_decide : time_for_stragglers;
-  if (!electorate_.is_quorum(staying(), left_) ||
-      (!is_in_doubt && has_come(ruling_ready_at_ + patience, now))) {
+  if (!told_ && ruling && !is_in_doubt && has_come(ruling_ready_at_ + patience, now))
     told_ = ruling;
-    lost_.merge(ruling->verdict.lost);
+  if (told_) lost_.merge(told_->verdict.lost);
+}
+
+/// A minority shares its first ruling. Those that have it soon leave, and must not be named for
+/// that.
+std::optional<Ruling> Membership::ruling_of_this_minority() const {
+  for (const Report& report : reports_) {
+    const std::optional<Ruling>& ruling = report.minoritys_ruling;
+    if (ruling && !ruling->named.contains(self_) && own_.vouched - ruling->named == own_.vouched &&
+        ruling->named.includes(timed_out_) && !exceeds(own_.done, ruling->done)) {
+      return ruling;
+    }
   }
+  return std::nullopt;
 }
 
 void Membership::take_ruling(const Ruling& ruling, Time now) {
@@ -305,7 +321,12 @@ void Membership::pursue(Paxos<Value>& paxos, const std::optional<Value>& value, 
   const auto is_quorum = [&](const AgentSet& voters, const AgentSet& left) {
     return electorate_.is_quorum(voters, left) || (allow_minority && voters.includes(staying()));
   };
-  while (paxos.advance(value, is_quorum, now)) {
+  if (!paxos.proposal()) return;
+  // A report may be from before a cut, so the first phase must have reached all that stay.
+  const bool is_fresh = std::ranges::all_of(
+      (staying() - timed_out_ - paxos.voters()).ranks(),
+      [&](int agent) { return status_of(agent).answered_at >= paxos.proposed_at(); });
+  while (paxos.advance(is_fresh ? value : std::nullopt, is_quorum, now)) {
     if (paxos.decision()) return broadcast(*paxos.decision(), now);
     broadcast(*paxos.proposal(), now);
   }

@@ -91,6 +91,7 @@ class Membership {
   /// Whether the reports can be judged. If so, assessment_ is up to date.
   bool has_settled(Time now);
   void seek_ruling(Time now);
+  std::optional<Ruling> ruling_of_this_minority() const;
   void take_ruling(const Ruling& ruling, Time now);
   void seek_succession(const Wishes& wishes, Time now);
   Succession draw_succession(const Wishes& wishes) const;

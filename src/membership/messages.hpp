@@ -21,6 +21,17 @@ struct Signal {
   static auto fields(auto&) { return std::tuple{}; }
 };
 
+/// How a generation failed. Every epoch that is not done has failed.
+struct Ruling {
+  Verdict verdict;
+  /// The agents that are lost with all their processes.
+  AgentSet named;
+  EpochByConveyor done;
+
+  bool operator==(const Ruling&) const = default;
+  static auto fields(auto& self) { return std::tie(self.verdict, self.named, self.done); }
+};
+
 /// All that one agent knows at first hand. It goes to every other whenever it has changed.
 struct Report {
   std::uint64_t version = 0;
@@ -46,6 +57,8 @@ struct Report {
   AgentSet vouched;
   /// Some agent has been silent for a while, so `unreachable` may be about to grow.
   bool has_doubts = false;
+  /// What it has told its processes, if its side has no quorum.
+  std::optional<Ruling> minoritys_ruling;
 
   /// All its processes that are still there wait in regroup().
   bool is_ready = false;
@@ -60,19 +73,9 @@ struct Report {
   static auto fields(auto& self) {
     return std::tie(self.version, self.cause, self.done, self.possible, self.done_by_leavers,
                     self.exited, self.expelled, self.gone, self.given_up, self.unreachable,
-                    self.vouched, self.has_doubts, self.is_ready, self.awaits_replacements,
-                    self.applicants, self.has_left);
+                    self.vouched, self.has_doubts, self.minoritys_ruling, self.is_ready,
+                    self.awaits_replacements, self.applicants, self.has_left);
   }
-};
-
-/// How a generation failed. Every epoch that is not done has failed.
-struct Ruling {
-  Verdict verdict;
-  /// The agents that are lost with all their processes.
-  AgentSet named;
-  EpochByConveyor done;
-
-  static auto fields(auto& self) { return std::tie(self.verdict, self.named, self.done); }
 };
 
 /// The last word of an agent that leaves in good order.

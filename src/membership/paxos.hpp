@@ -65,6 +65,10 @@ class Paxos {
   const std::optional<Proposal<Value>>& proposal() const { return proposal_; }
   const std::optional<Value>& decision() const { return decision_; }
 
+  /// Those that have agreed to the proposal, and when it was made.
+  const AgentSet& voters() const { return voters_; }
+  Time proposed_at() const { return last_ballot_at_; }
+
   /// Answer with vote().
   void hear(const Proposal<Value>& proposal, Time now) {
     if (proposal.ballot < vote_.promised) return;
@@ -107,12 +111,9 @@ class Paxos {
     if (!proposal_ || !is_quorum(voters_, left_)) return false;
     if (proposal_->value) {
       learn(Value{*proposal_->value});
-    } else if (latest_.value || own_value) {
-      propose({proposal_->ballot, latest_.value ? latest_.value : own_value}, now);
     } else {
-      // Others may have a value, and must not wait for this agent.
-      proposal_.reset();
-      return false;
+      if (!latest_.value && !own_value) return false;
+      propose({proposal_->ballot, latest_.value ? latest_.value : own_value}, now);
     }
     return true;
   }
