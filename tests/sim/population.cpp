@@ -10,6 +10,8 @@
 
 namespace relay::sim {
 
+Population::Population(Stage& shared) : stage(shared) {}
+
 /// Links wake their peers as they close, so all must close before any process goes.
 Population::~Population() {
   for (const auto& process : processes) process->let_go();

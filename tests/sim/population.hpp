@@ -14,7 +14,7 @@ class Agent;
 class Process;
 
 struct Population {
-  explicit Population(Stage& shared) : stage(shared) {}
+  explicit Population(Stage& shared);
   Population(const Population&) = delete;
   Population& operator=(const Population&) = delete;
   ~Population();

@@ -190,8 +190,8 @@ void Process::take_refusal(const std::string& why) {
   send(Leave{});
 }
 
-void Process::send(FromProcess message) {
-  outbox_.push_back(std::move(message));
+void Process::send(const FromProcess& message) {
+  outbox_.push_back(message);
   body_.control.wake();
 }
 

@@ -61,7 +61,7 @@ class Process {
   /// Returns whether the ruling is to be passed on.
   bool apply_plant(Ruling& ruling);
   void take_refusal(const std::string& why);
-  void send(FromProcess message);
+  void send(const FromProcess& message);
   void end();
 
   Stage& stage_;
