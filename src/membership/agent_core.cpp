@@ -82,6 +82,7 @@ void AgentCore::report_exit(const Process& process) {
   Report& report = membership_->own_report();
   report.exited.insert(*process.rank);
   if (!process.has_left) return raise_alarm(crash_cause());
+  if (has_told_ruling_) report.dismissed.insert(*process.rank);
   if (report.cause) return;
   EpochByConveyor done = process.ledger->read().done;
   // It may have been told of its last epoch by this agent, and not by the endgame.
@@ -149,6 +150,10 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
   } else if (const auto* const others = std::get_if<OtherApplicants>(&body)) {
     connect_to(others->agents, now);
   }
+  if (std::holds_alternative<Farewell>(body)) {
+    departed_.insert(from);
+    if (message.generation < roster_->generation) note_departure(from, now);
+  }
   const auto* const succession = std::get_if<Succession>(&body);
   if (message.roster_id != roster_->id) {
     if (succession == nullptr && message.generation < roster_->generation) {
@@ -189,6 +194,14 @@ void AgentCore::bring_up_to_date(AgentId peer, std::uint64_t its_roster, Time no
   } else {
     send(peer, PackedRoster{*roster_}, now);
   }
+}
+
+/// One that left before it knew of this generation has cast no vote in it.
+void AgentCore::note_departure(AgentId peer, Time now) {
+  const std::optional<int> agent = electorate_->number_of(peer);
+  if (!agent || !membership_) return;
+  membership_->hear(*agent, Farewell{{.version = 1, .cause = leaving_cause(), .has_left = true}},
+                    now);
 }
 
 void AgentCore::introduce(AgentId outsider, Time now) {
@@ -254,6 +267,7 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
     pauses_.emplace(*roster_, *membership_, timeouts_);
     admit(ranks);
   }
+  for (const AgentId peer : std::exchange(departed_, {})) note_departure(peer, now);
   for (const Mesh::Event& event : std::exchange(early_, {})) hear(event.peer, *event.message, now);
 }
 

@@ -88,6 +88,7 @@ class AgentCore {
   void hear(AgentId from, const PeerMessage& message, Time now);
   void hear_too_early(AgentId from, const PeerMessage& message, Time now);
   void bring_up_to_date(AgentId peer, std::uint64_t its_roster, Time now);
+  void note_departure(AgentId peer, Time now);
   void introduce(AgentId outsider, Time now);
   void repeat_to(AgentId peer, Time now);
   void send(AgentId peer, PeerMessage::Body message, Time now);
@@ -134,6 +135,8 @@ class AgentCore {
   /// Messages of a later generation, and the peers that have been asked what led to it.
   std::vector<Mesh::Event> early_;
   std::set<AgentId> asked_;
+  /// Peers that have left, and may yet turn up in the next roster.
+  std::set<AgentId> departed_;
   /// Peers that have been brought up to date, and from which roster.
   std::set<std::pair<AgentId, std::uint64_t>> informed_;
 

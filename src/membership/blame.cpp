@@ -90,14 +90,21 @@ Assessment assess(std::span<const Report> reports, const Electorate& electorate,
   std::optional<EpochByConveyor> possible;
   EpochByConveyor done;
   RankSet lost = electorate.ranks_of(named);
+  RankSet dismissed;
+  AgentSet accused;
   for (const Report& report : reports) {
     lost.merge(report.exited | report.expelled);
+    dismissed.merge(report.dismissed - report.expelled);
+    accused.merge(report.unreachable | report.given_up);
     raise_to(done, report.done);
     if (report.cause && (!cause || *report.cause < *cause)) cause = report.cause;
     if (!report.is_final()) continue;
     if (!possible) possible = report.possible;
     lower_to(*possible, report.possible);
   }
+  // Those that have had their outcome and gone home are no loss, unless they were cut off.
+  const RankSet missed = lost - (dismissed - electorate.ranks_of(accused));
+  if (!missed.empty() || cause.value().reason != Reason::lost) lost = missed;
   // One that leaves lets go of its links too, and only that is cause for alarm.
   if (!lost.empty() && cause.value().reason > Reason::lost) cause = leaving_cause();
   return {{{cause.value(), lost}, std::move(named), std::move(done)}, possible.value()};

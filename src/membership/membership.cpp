@@ -79,6 +79,7 @@ void Membership::merge(int from, const Report& report, Time now) {
   if (report.is_final() && reported_.insert(from)) reported_at_ = now;
   if (report.has_left) left_.insert(from);
   if (!alarm_) alarm_ = report.cause;
+  gone_.merge(report.gone);
   accused_.merge(report.unreachable);
   known = report;
   heard_at_[from] = now;
@@ -89,7 +90,8 @@ bool Membership::is_well_formed(const Report& report) const {
   const auto are_agents = [&](const auto&... sets) {
     return (sets.fits(electorate_.size()) && ...);
   };
-  return report.exited.fits(roster_.size()) && report.expelled.fits(roster_.size()) &&
+  return report.exited.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
+         report.expelled.fits(roster_.size()) &&
          are_agents(report.gone, report.given_up, report.unreachable, report.vouched) &&
          (!report.minoritys_ruling || is_well_formed(*report.minoritys_ruling));
 }
@@ -149,7 +151,7 @@ void Membership::step(const Wishes& wishes, Time now) {
   deadline_ = never;
   if (own_.cause) {
     alarmed_at_ = std::min(alarmed_at_, now);
-    update_doubts();
+    update_doubts(now);
   }
   publish(now);
   if (!own_.cause) return;
@@ -159,19 +161,24 @@ void Membership::step(const Wishes& wishes, Time now) {
   publish(now);
 }
 
-void Membership::update_doubts() {
-  own_.has_doubts = false;
+void Membership::update_doubts(Time now) {
+  // Some packet is always being lost in a large job, so an answer since the news is enough.
+  const Time news_at =
+      std::max({evidence_at_, alarmed_at_, judging_.proposed_at(), regrouping_.proposed_at()});
+  const AgentSet doubted_before = std::exchange(doubted_, {});
   own_.vouched = {};
   for (int agent = 0; agent < electorate_.size(); ++agent) {
     const PeerStatus& status = status_of(agent);
-    if (status.is_gone || timed_out_.contains(agent)) continue;
-    // Some packet is always being lost in a large job, so an answer since the news is enough.
-    const bool is_in_doubt =
-        status.is_late && status.answered_at < std::max(evidence_at_, alarmed_at_);
-    own_.has_doubts |=
-        is_in_doubt && !(judging_.decision() && judging_.decision()->named.contains(agent));
-    if (!is_in_doubt && agent != self_ && accused_.contains(agent)) own_.vouched.insert(agent);
+    if (status.is_gone || left_.contains(agent) || timed_out_.contains(agent)) continue;
+    if (status.is_late && status.answered_at < news_at) {
+      doubted_.insert(agent);
+      continue;
+    }
+    if (doubted_before.contains(agent)) mended_at_ = now;
+    if (agent != self_ && accused_.contains(agent)) own_.vouched.insert(agent);
   }
+  if (judging_.decision()) doubted_ = doubted_ - judging_.decision()->named;
+  own_.has_doubts = !doubted_.empty();
   if (!own_.has_doubts) own_.unreachable = timed_out_;
 }
 
@@ -187,7 +194,8 @@ void Membership::publish(Time now) {
 }
 
 bool Membership::has_settled(Time now) {
-  if (!has_come(std::max(evidence_at_, alarmed_at_) + settling_time, now)) return false;
+  const Time still_at = std::max(evidence_at_, alarmed_at_) + settling_time;
+  if (!has_come(std::max(still_at, mended_at_ + time_to_report), now)) return false;
   if (!reports_[self_].cause || own_.has_doubts ||
       own_.unreachable != reports_[self_].unreachable) {
     return false;
@@ -197,6 +205,9 @@ bool Membership::has_settled(Time now) {
     assessment_ = assess(reports_, electorate_, name_agents(reports_, electorate_, self_, named));
     staying_ = electorate_.everyone() - assessment_->ruling.named;
   }
+  // A farewell that is on its way may yet make a quorum.
+  if (!electorate_.is_quorum(staying(), left_) && !(own_.gone | timed_out_).includes(gone_))
+    return false;
   // The list must be whole, so every agent that stays has to answer or time out. One with doubts
   // will know within the timeout, unless it has been paused.
   return std::ranges::all_of((staying() - timed_out_).ranks(), [&](int agent) {
@@ -208,11 +219,12 @@ bool Membership::has_settled(Time now) {
 void Membership::seek_ruling(Time now) {
   std::optional<Ruling> ruling;
   bool is_in_doubt = false;
+  bool is_unexplained = false;
   if (!judging_.decision() && has_settled(now)) {
     const Verdict& verdict = assessment_->ruling.verdict;
     // A paused agent may be the only one to know that an epoch was done, or why a link broke.
-    const bool needs_all = exceeds(assessment_->possible, assessment_->ruling.done) ||
-                           (verdict.lost.empty() && verdict.cause.reason == Reason::broken_link);
+    const bool needs_all = exceeds(assessment_->possible, assessment_->ruling.done);
+    is_unexplained = verdict.lost.empty() && verdict.cause.reason == Reason::broken_link;
     if (reported_.includes(staying() - timed_out_) ||
         (!needs_all && has_come(reported_at_ + time_to_report, now))) {
       ruling = assessment_->ruling;
@@ -220,19 +232,22 @@ void Membership::seek_ruling(Time now) {
     is_in_doubt = exceeds(assessment_->possible, own_.done) && staying().contains(self_);
   }
   ruling_ready_at_ = ruling ? std::min(ruling_ready_at_, now) : never;
-  pursue(judging_, ruling, ruling_ready_at_, /*allow_minority=*/false, now);
+  // If a cut heals just now, its smaller side must not get the larger to vote itself out.
+  const bool has_quorum = electorate_.is_quorum(staying(), left_);
+  pursue(judging_, has_quorum ? ruling : std::nullopt, ruling_ready_at_,
+         is_unexplained ? Voters::all : Voters::quorum, now);
 
   if (judging_.decision()) return take_ruling(*judging_.decision(), now);
   if (told_) return;
   // Without a quorum, an outcome may be given only if this agent can't be part of one anyway, or if
   // no decision could differ on it.
   own_.minoritys_ruling = ruling_of_this_minority();
-  if (!own_.minoritys_ruling && ruling && !electorate_.is_quorum(staying(), left_))
-    own_.minoritys_ruling = ruling;
+  if (!own_.minoritys_ruling && !has_quorum) own_.minoritys_ruling = ruling;
   told_ = own_.minoritys_ruling;
   const Duration patience =
       electorate_.is_quorum(reported_ - timed_out_, left_) ? time_to_decide : time_for_stragglers;
-  if (!told_ && ruling && !is_in_doubt && has_come(ruling_ready_at_ + patience, now))
+  if (!told_ && ruling && !is_in_doubt && !is_unexplained &&
+      has_come(ruling_ready_at_ + patience, now))
     told_ = ruling;
   if (told_) lost_.merge(told_->verdict.lost);
 }
@@ -293,12 +308,13 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
     succession.reset();
   }
   succession_ready_at_ = succession ? std::min(succession_ready_at_, now) : never;
-  pursue(regrouping_, succession, succession_ready_at_, minority_ && wishes.allow_minority, now);
+  pursue(regrouping_, succession, succession_ready_at_,
+         minority_ && wishes.allow_minority ? Voters::quorum_or_all : Voters::quorum, now);
 }
 
 Succession Membership::draw_succession(const Wishes& wishes) const {
   Succession succession = wishes.outsiders;
-  succession.lost = lost_ | assessment_->ruling.verdict.lost;
+  succession.lost = lost_ | own_.exited | assessment_->ruling.verdict.lost;
   for (const int agent : staying().ranks()) {
     const std::vector<Member>& applicants = reports_[agent].applicants;
     succession.applicants.insert(succession.applicants.end(), applicants.begin(), applicants.end());
@@ -308,8 +324,9 @@ Succession Membership::draw_succession(const Wishes& wishes) const {
 
 template <typename Value>
 void Membership::pursue(Paxos<Value>& paxos, const std::optional<Value>& value, Time ready_at,
-                        bool allow_minority, Time now) {
-  if (value) {
+                        Voters needed, Time now) {
+  // A ballot that can't succeed would only make the next one wait longer.
+  if (value && (needed == Voters::quorum_or_all || electorate_.is_quorum(reported_, left_))) {
     // Those that have reported take turns, the lowest first, and the named last.
     const std::vector<int> order = (reported_ - assessment_->ruling.named).ranks();
     const auto place = static_cast<int>(std::ranges::find(order, self_) - order.begin());
@@ -319,13 +336,15 @@ void Membership::pursue(Paxos<Value>& paxos, const std::optional<Value>& value, 
     }
   }
   const auto is_quorum = [&](const AgentSet& voters, const AgentSet& left) {
-    return electorate_.is_quorum(voters, left) || (allow_minority && voters.includes(staying()));
+    return electorate_.is_quorum(voters, left) ||
+           (needed == Voters::quorum_or_all && voters.includes(staying()));
   };
   if (!paxos.proposal()) return;
   // A report may be from before a cut, so the first phase must have reached all that stay.
-  const bool is_fresh = std::ranges::all_of(
-      (staying() - timed_out_ - paxos.voters()).ranks(),
-      [&](int agent) { return status_of(agent).answered_at >= paxos.proposed_at(); });
+  const bool is_fresh =
+      std::ranges::all_of((staying() - timed_out_ - paxos.voters()).ranks(), [&](int agent) {
+        return needed != Voters::all && status_of(agent).answered_at >= paxos.proposed_at();
+      });
   while (paxos.advance(is_fresh ? value : std::nullopt, is_quorum, now)) {
     if (paxos.decision()) return broadcast(*paxos.decision(), now);
     broadcast(*paxos.proposal(), now);

@@ -73,6 +73,9 @@ class Membership {
   const std::optional<Succession>& succession() const { return regrouping_.decision(); }
 
  private:
+  /// Whose votes a ballot needs.
+  enum class Voters { quorum, quorum_or_all, all };
+
   void merge(int from, const Report& report, Time now);
   bool is_well_formed(const Report& report) const;
   bool is_well_formed(const Ruling& ruling) const;
@@ -82,12 +85,12 @@ class Membership {
   template <typename Value>
   void hear_about(Paxos<Value>& paxos, int from, const PeerMessage::Body& message, Time now);
   template <typename Value>
-  void pursue(Paxos<Value>& paxos, const std::optional<Value>& value, Time ready_at,
-              bool allow_minority, Time now);
+  void pursue(Paxos<Value>& paxos, const std::optional<Value>& value, Time ready_at, Voters voters,
+              Time now);
   void broadcast(PeerMessage::Body message, Time now);
   void publish(Time now);
 
-  void update_doubts();
+  void update_doubts(Time now);
   /// Whether the reports can be judged. If so, assessment_ is up to date.
   bool has_settled(Time now);
   void seek_ruling(Time now);
@@ -109,11 +112,13 @@ class Membership {
   Report own_;
   /// Those that have timed out, which are reported together once there are no doubts.
   AgentSet timed_out_;
+  AgentSet doubted_;
 
   // What follows from the reports.
   std::optional<Cause> alarm_;
   AgentSet reported_;
   AgentSet left_;
+  AgentSet gone_;
   AgentSet accused_;
   RankSet lost_;
   std::optional<Assessment> assessment_;
@@ -123,6 +128,8 @@ class Membership {
   /// When the last loss or complaint became known, and the last agent reported for the first time.
   Time evidence_at_{};
   Time reported_at_{};
+  /// When a silent agent last answered again. What it had to say may take a moment longer.
+  Time mended_at_{};
   Time published_at_{};
   /// Since when this agent has had a ruling to propose, and a succession.
   Time ruling_ready_at_ = never;

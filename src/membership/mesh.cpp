@@ -11,8 +11,8 @@ constexpr int probes_per_timeout = 10;
 constexpr Duration round_trip = 250ms;
 /// Nothing wakes the agent when an acknowledgement comes.
 constexpr Duration look_interval = 50ms;
-/// A step that is this late follows a pause, and the peers get as long again.
-constexpr Duration own_pause = 1s;
+/// A step that is this late follows a pause.
+constexpr Duration own_pause = 500ms;
 
 /// So that the looks at many peers share one wake-up.
 Time rounded_up(Time time, Duration grid) {
@@ -43,7 +43,8 @@ void Mesh::set_timeout(Duration timeout) {
 const PeerStatus& Mesh::add(const AgentAddress& agent, Time now) {
   const auto [entry, is_new] = peers_.try_emplace(agent.id);
   if (is_new) {
-    entry->second = {.address = agent, .status = {.answered_at = now}, .callable_at = now};
+    entry->second = {
+        .address = agent, .status = {.answered_at = now}, .callable_at = now, .silent_since = now};
     deadline_ = std::min(deadline_, now);
   }
   return entry->second.status;
@@ -56,13 +57,18 @@ std::vector<AgentId> Mesh::peers() const {
 }
 
 std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
-  if (deadline_ != never && now >= deadline_ + own_pause) awake_since_ = now;
+  const Duration pause = now - std::min(now, deadline_);
   accept(now);
   deadline_ = never;
   std::vector<Event> events;
   for (auto& [id, peer] : peers_) {
     read(peer, events, now);
     if (peer.status.is_gone) continue;
+    if (pause >= own_pause) {
+      // Nobody called again meanwhile, and the kernel may not know when it last had an answer.
+      peer.callable_at = std::min(now, peer.callable_at + pause);
+      if (!peer.incoming || !peer.incoming->last_answer(now)) peer.silent_since += pause;
+    }
     keep_calling(peer, events, now);
     if (now >= peer.next_look) look(peer, ping, now);
     peer.status.is_connected = peer.incoming && peer.outgoing;
@@ -97,6 +103,7 @@ void Mesh::read(Peer& peer, std::vector<Event>& events, Time now) {
   while (const auto bytes = peer.incoming->receive()) {
     auto message = wire::decode<PeerMessage>(*bytes);
     if (!message) continue;
+    peer.heard_at = now;
     is_gone |= std::holds_alternative<Farewell>(message->body);
     events.push_back({peer.address.id, std::move(message)});
   }
@@ -123,6 +130,7 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     peer.status.answered_at = std::max(peer.status.answered_at, peer.called_at);
     peer.unacknowledged_since = never;
     peer.has_missed_messages = true;
+    peer.next_look = now;
     write(peer, wire::encode(self_), now);
   }
   if (peer.has_missed_messages && peer.outgoing && peer.outgoing->is_flushed()) {
@@ -137,6 +145,10 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     const auto answer = peer.call->state() == greeting ? peer.call->last_answer(now) : std::nullopt;
     if (!answer || now >= *answer + patience) peer.call.reset();
   }
+  if (peer.call && peer.call->state() == connecting &&
+      peer.seen_at() >= peer.called_at + round_trip) {
+    peer.call.reset();
+  }
   if (!peer.call && needs_call(peer, now) && now >= peer.called_at + round_trip) {
     peer.called_at = now;
     peer.call = network_.dial(peer.address);
@@ -145,7 +157,8 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
 }
 
 bool Mesh::needs_call(const Peer& peer, Time now) const {
-  return !peer.outgoing || now - keepalive_ >= peer.unacknowledged_since;
+  return !peer.outgoing ||
+         std::max(now - keepalive_, peer.seen_at() - 2 * round_trip) >= peer.unacknowledged_since;
 }
 
 void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
@@ -169,8 +182,8 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   }
   status.is_told = peer.outgoing && peer.unacknowledged_since == never && !peer.has_missed_messages;
   status.is_late = !peer.outgoing || now - round_trip >= peer.unacknowledged_since;
-  status.is_unreachable = now >= std::min(status.answered_at, peer.callable_at) + timeout_ &&
-                          now >= awake_since_ + own_pause;
+  peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
+  status.is_unreachable = now >= std::min(peer.silent_since, peer.callable_at) + timeout_;
   peer.next_look = status.is_told
                        ? rounded_up(overdue_at, grace)
                        : rounded_up(now + 1ns, status.is_unreachable ? grace : look_interval);

@@ -70,11 +70,16 @@ class Mesh {
     Time called_at{};
     /// When there was last a working way to write to it, or a call that its kernel had taken.
     Time callable_at{};
+    /// The last answer, or later by the time for which this agent was paused and could not tell.
+    Time silent_since{};
     /// The first and the last write that are not known to be acknowledged.
     Time unacknowledged_since = never;
     Time written_at{};
+    Time heard_at{};
     bool has_missed_messages = false;
     Time next_look{};
+
+    Time seen_at() const { return std::max(heard_at, status.answered_at); }
   };
 
   void accept(Time now);
@@ -82,7 +87,8 @@ class Mesh {
   void keep_calling(Peer& peer, std::vector<Event>& events, Time now);
   void look(Peer& peer, const wire::Bytes& ping, Time now);
   void write(Peer& peer, const wire::Bytes& message, Time now);
-  /// After a cut, TCP may wait as long again before it retries. A new connection is quicker.
+  /// After a cut, TCP may wait as long again before it retries. A new connection is quicker, and is
+  /// made as soon as there is a sign that the cut is over.
   bool needs_call(const Peer& peer, Time now) const;
 
   Network& network_;
@@ -90,9 +96,7 @@ class Mesh {
   Duration timeout_{};
   std::chrono::seconds keepalive_{};
   std::map<AgentId, Peer> peers_;
-  Time deadline_{};
-  /// Since this agent's own last pause, in which it could not call again.
-  Time awake_since_{};
+  Time deadline_ = never;
 };
 
 }  // namespace relay

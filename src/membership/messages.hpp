@@ -45,6 +45,8 @@ struct Report {
 
   /// Its own processes that have crashed or left.
   RankSet exited;
+  /// Of those, the ones that left in good order once they had a ruling.
+  RankSet dismissed;
   /// Processes anywhere that have passed the pause limit.
   RankSet expelled;
   /// Agents that it saw exit.
@@ -72,9 +74,9 @@ struct Report {
   bool operator==(const Report&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.version, self.cause, self.done, self.possible, self.done_by_leavers,
-                    self.exited, self.expelled, self.gone, self.given_up, self.unreachable,
-                    self.vouched, self.has_doubts, self.minoritys_ruling, self.is_ready,
-                    self.awaits_replacements, self.applicants, self.has_left);
+                    self.exited, self.dismissed, self.expelled, self.gone, self.given_up,
+                    self.unreachable, self.vouched, self.has_doubts, self.minoritys_ruling,
+                    self.is_ready, self.awaits_replacements, self.applicants, self.has_left);
   }
 };
 

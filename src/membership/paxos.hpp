@@ -67,7 +67,7 @@ class Paxos {
 
   /// Those that have agreed to the proposal, and when it was made.
   const AgentSet& voters() const { return voters_; }
-  Time proposed_at() const { return last_ballot_at_; }
+  Time proposed_at() const { return proposal_ ? last_ballot_at_ : Time{}; }
 
   /// Answer with vote().
   void hear(const Proposal<Value>& proposal, Time now) {
