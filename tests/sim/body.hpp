@@ -85,7 +85,8 @@ struct Body {
   /// When it ended or, if that was earlier, was refused a place in the job.
   Time gone_at = never;
   bool has_crashed = false;
-  Time link_reset_at = never;
+  /// When a connection of one of its conveyors was reset.
+  std::vector<Time> link_resets;
   // Faults that wait for their chance.
   bool must_leave = false;
   bool must_abort = false;

@@ -8,7 +8,10 @@ namespace {
 constexpr Duration news_of_a_crash = 1s;
 /// The others give a paused agent time to report, and to lead.
 constexpr Duration news_despite_a_paused_agent = 3s;
+/// If most are paused, the others first wait for them to vote.
+constexpr Duration news_without_a_majority = 5s;
 constexpr Duration news_of_a_cut = timeout + 2s;
+constexpr Duration keepalive_round = 2500ms;
 /// How far past its time a long wait may go unlogged, and a pause unpunished.
 constexpr Duration pause_review = 3s;
 
@@ -44,12 +47,20 @@ class DelayChecker {
       Time start = std::max({outcome.begun_at, record.body->application.resumed_at(time),
                              record.body->agent.thread.resumed_at(time), last_loss(record, time)});
       Duration allowed = news_of_a_crash;
+      std::optional<Witnesses> witnesses;
       for (const AgentRecord& agent : cohort_.agents) {
         for (const Interval& pause : agent.body->thread.pauses()) {
           if (!pause.overlaps({cohort_.founded_at, time})) continue;
           allowed = news_despite_a_paused_agent;
-          start = std::max(start, may_wait_for(agent, record) ? pause.end : pause.start);
+          if (!witnesses) witnesses = witnesses_of(record);
+          start =
+              std::max(start, may_wait_for(pause, *witnesses, record) ? pause.end : pause.start);
         }
+      }
+      if (witnesses) {
+        if (!witnesses->are_a_quorum) allowed = news_without_a_majority;
+        // What a paused agent has no room for, its kernel does not acknowledge.
+        if (stage_.scenario.has_tiny_sockets()) allowed += keepalive_round;
       }
       Time due = start + allowed;
       for (const Cut& cut : stage_.paths.cuts()) {
@@ -57,11 +68,13 @@ class DelayChecker {
         const Time onset = std::max(cut.start, cohort_.founded_at);
         due = std::max(due, onset + news_of_a_cut + allowed - news_of_a_crash);
         // Trouble in the middle of a cut may be found only by another that times out.
-        const bool is_simple = stage_.paths.cuts().size() == 1 && start <= onset && cut.end == never;
+        const bool is_simple =
+            stage_.paths.cuts().size() == 1 && start <= onset && cut.end == never;
         if (!is_simple) due = std::max(due, std::max(start, onset) + news_of_a_cut + allowed);
       }
       if (time <= due) continue;
-      return stage_.report("P4", "rank {} got the news {:.3f} s late", rank, to_seconds(time - due));
+      return stage_.report("P4", "rank {} got the news {:.3f} s late", rank,
+                           to_seconds(time - due));
     }
   }
 
@@ -92,33 +105,67 @@ class DelayChecker {
                : dawn;
   }
 
-  /// A paused agent may hold back what it alone could know: that an epoch was done, which takes the
-  /// votes of all that are running, or that a link broke because of an exit.
-  bool may_wait_for(const AgentRecord& paused, const MemberRecord& told) const {
-    if (told.verdict && told.verdict->lost.empty()) return true;
+  /// The agents that were running and within reach while a process waited for its news.
+  struct Witnesses {
+    bool are_a_quorum = false;
+    Time first_alarm = never;
+    /// All had voted for an epoch that none had done.
+    bool are_in_doubt = false;
+  };
+
+  Witnesses witnesses_of(const MemberRecord& told) const {
     const Interval wait{cohort_.founded_at, told.told_at};
+    Witnesses witnesses;
     std::optional<EpochByConveyor> possible;
     EpochByConveyor done;
     AgentSet running;
     AgentSet left;
-    Time first_witness = never;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       const AgentRecord& record = cohort_.agents[agent];
-      if (record.body->thread.was_paused_in(wait) && agent != told.agent) continue;
-      if (record.body->had_died_by(wait.end) ||
-          !troubles_.outages_between(agent, told.agent).empty()) continue;
+      if ((record.body->thread.was_paused_in(wait) && agent != told.agent) ||
+          record.body->had_died_by(wait.end) ||
+          !troubles_.outages_between(agent, told.agent).empty())
+        continue;
       (record.body->left_at <= wait.end ? left : running).insert(agent);
       if (record.halted_at > wait.end) continue;
-      first_witness = std::min(first_witness, record.halted_at);
+      witnesses.first_alarm = std::min(witnesses.first_alarm, record.halted_at);
       if (!possible) possible = record.reading.possible;
       lower_to(*possible, record.reading.possible);
       raise_to(done, record.reading.done);
     }
-    // The trouble may have been on the paused node, and known only there.
-    if (!paused.body->thread.was_paused_in({first_witness, wait.end})) return true;
+    witnesses.are_a_quorum = troubles_.is_quorum(running, left);
     // Without a majority, an agent can't tell its own processes more than it knows itself.
-    if (!troubles_.is_quorum(running, left)) done = cohort_.agents[told.agent].reading.done;
-    return possible && raise_to(done, *possible);
+    if (!witnesses.are_a_quorum) done = cohort_.agents[told.agent].reading.done;
+    witnesses.are_in_doubt = possible && raise_to(done, *possible);
+    return witnesses;
+  }
+
+  /// A paused agent may hold back what it alone could know: that an epoch was done, or that there
+  /// was an exit on its node. Only an exit would explain a link that broke.
+  bool may_wait_for(const Interval& pause, const Witnesses& witnesses,
+                    const MemberRecord& told) const {
+    if (witnesses.are_in_doubt || pause.end <= witnesses.first_alarm) return true;
+    // The list may have only what came to light when the pause was over.
+    const auto was_known_before = [&](Rank rank) {
+      const Body& body = cohort_.body_of(rank);
+      if (body.agent.had_died_by(pause.end)) return true;
+      if (body.ended_at > pause.end) return !body.agent.thread.was_paused_in(pause);
+      return !body.agent.thread.was_paused_in({body.ended_at, body.ended_at + news_of_a_crash});
+    };
+    return !told.verdict || std::ranges::none_of(told.verdict->lost.ranks(), was_known_before);
+  }
+
+  /// The one that wakes may take over the watch, and starts its clock afresh.
+  Time last_waking(Time time) const {
+    Time last{};
+    for (const MemberRecord& record : cohort_.records) {
+      for (const Thread* const thread : {&record.body->application, &record.body->agent.thread}) {
+        for (const Interval& pause : thread->pauses()) {
+          if (pause.end < time) last = std::max(last, pause.end);
+        }
+      }
+    }
+    return last;
   }
 
   /// P5: a long wait is logged, and the pause limit ends it.
@@ -127,11 +174,14 @@ class DelayChecker {
     const Body& body = cohort_.body_of(sleeper);
     Duration longest{};
     for (const MemberRecord& record : cohort_.records) {
-      if (!record.body->application.pauses().empty() || !record.body->agent.thread.pauses().empty()) continue;
+      if (!record.body->application.pauses().empty() || !record.body->agent.thread.pauses().empty())
+        continue;
       for (const auto& [epoch, outcome] : record.outcomes) {
         for (const Interval& pause : body.application.pauses()) {
-          const Time end = std::min({outcome.ended_at, pause.end, body.ended_at, troubles_.first_alarm()});
-          longest = std::max(longest, end - std::max(outcome.begun_at, pause.start));
+          const Time end =
+              std::min({outcome.ended_at, pause.end, body.ended_at, troubles_.first_alarm()});
+          longest =
+              std::max(longest, end - std::max({outcome.begun_at, pause.start, last_waking(end)}));
         }
       }
     }
@@ -139,7 +189,8 @@ class DelayChecker {
       stage_.report("P5", "nobody logged a wait of {} s for rank {}", longest / 1s, sleeper);
     }
     if (stage_.scenario.pause_limit && longest > *stage_.scenario.pause_limit + pause_review) {
-      stage_.report("P5", "rank {} was waited for {} s, past the pause limit", sleeper, longest / 1s);
+      stage_.report("P5", "rank {} was waited for {} s, past the pause limit", sleeper,
+                    longest / 1s);
     }
   }
 

@@ -16,8 +16,8 @@ class FakeLedgerMemory final : public LedgerMemory {
   /// A real application calls between its naps, where a simulated one sleeps until it is woken.
   Header& header() override {
     const bool is_paused = !application_.is_running() && !application_.pauses().empty();
-    header_.attendance.last_call.store(is_paused ? application_.pauses().back().start : stage_.now(),
-                                       std::memory_order_relaxed);
+    header_.attendance.last_call.store(
+        is_paused ? application_.pauses().back().start : stage_.now(), std::memory_order_relaxed);
     return header_;
   }
 

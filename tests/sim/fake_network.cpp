@@ -27,8 +27,8 @@ class FakeNetwork::FakeConnection final : public Connection {
     const Socket::State below = socket_->poll();
     if (below == Socket::State::connecting) return std::nullopt;
     if (below != Socket::State::established) {
-      const bool is_orderly = below == Socket::State::finished ||
-                              network_.stage_.scenario.plant == Plant::forged_close;
+      const bool is_orderly =
+          below == Socket::State::finished || network_.stage_.scenario.plant == Plant::forged_close;
       if (state_ < State::finished) {
         state_ = is_orderly && state_ == State::open ? State::finished : State::failed;
       }
@@ -116,7 +116,8 @@ bool FakeNetwork::greet(Caller& caller, std::vector<Call>& calls) {
   bool is_a_wrong_number = false;
   if (auto message = socket.read()) {
     if (std::exchange(caller.is_welcome, true)) {
-      calls.push_back({std::make_unique<FakeConnection>(*this, caller.socket), std::move(*message)});
+      calls.push_back(
+          {std::make_unique<FakeConnection>(*this, caller.socket), std::move(*message)});
       return true;
     }
     is_a_wrong_number = wire::decode<AgentId>(*message) != id_of(self_);

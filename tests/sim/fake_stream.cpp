@@ -33,7 +33,7 @@ std::size_t FakeStream::write(std::span<const std::span<std::byte>> parts) {
   if (!self_.is_alive()) return 0;
   const Time departure = self_.application.runs_at();
   if (std::exchange(self_.must_reset_a_link, false)) {
-    self_.link_reset_at = stage_.now();
+    self_.link_resets.push_back(stage_.now());
     fault_ = LinkFault::reset;
     end(LinkFault::reset, departure);
     // The poller would report it.
@@ -112,7 +112,7 @@ void FakeStream::transmit(std::vector<std::byte> bytes, Time departure) {
   if (out_.last_arrival != never) {
     const Duration delay = random.one_in(16) ? longest_acknowledgement_delay : Duration{};
     acknowledged_at = stage_.paths.arrival(peer_.host, self_.host,
-                                             out_.last_arrival + random.skewed_up_to(delay));
+                                           out_.last_arrival + random.skewed_up_to(delay));
   }
   acknowledgements_.push_back({acknowledged_at, bytes.size(), random.one_in(16)});
   unacknowledged_bytes_ += bytes.size();

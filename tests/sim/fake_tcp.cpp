@@ -134,9 +134,16 @@ void Socket::transmit() {
   if (failed_at_ != never) return;
   bool has_arrived = false;
   const Fate fate = exchange(now, /*is_call=*/false, has_arrived);
-  if (has_arrived) deliver();
+  // Data for a socket that nobody can read any more ends it.
+  const bool is_unwanted = has_arrived && peer_->is_closing_ && !unsent_.empty();
+  if (is_unwanted) {
+    peer_->reset();
+  } else if (has_arrived) {
+    deliver();
+  }
   acknowledged_at_ = never;
-  if (fate == Fate::rejected) return fail_at(now + stage_.paths.draw_transit());
+  if (fate == Fate::rejected || (is_unwanted && fate == Fate::passes))
+    return fail_at(now + stage_.paths.draw_transit());
   if (fate == Fate::dropped) return retry(first_retransmission, &Socket::transmit);
   if (!is_retrying_) retries_ = 0;
   acknowledged_at_ = std::max(now, peer_->data_at_) + stage_.paths.draw_transit() +

@@ -46,7 +46,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   ~Socket() { detach(); }
 
   void connect(Listeners& listeners, std::uint16_t port);
-  /// It ends only once all that has arrived is read. Asks for the owner to be woken at the next news.
+  /// It ends only once all that has arrived is read. Asks for the owner to be woken at the next
+  /// news.
   State poll();
   std::optional<wire::Bytes> read();
   void write(wire::Bytes message);

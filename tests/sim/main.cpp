@@ -1,5 +1,6 @@
 // relay-sim: runs many seeds on several threads, and says how to replay any that breaks a promise.
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -45,7 +46,10 @@ struct Probe {
 
   Fault at(Rank rank, int step) const {
     const bool is_pause = kind == Fault::Kind::freeze || kind == Fault::Kind::stop_agent;
-    return {.kind = kind, .moment = moment, .count = step, .victim = rank,
+    return {.kind = kind,
+            .moment = moment,
+            .count = step,
+            .victim = rank,
             .length = is_pause ? std::optional{3 * timeout} : std::nullopt};
   }
 };
@@ -76,9 +80,9 @@ class Sweep {
         "{} runs, {} broke a promise. {} above 256 processes, {} of 4,096 or more. {} events, {} "
         "faults, {} epochs done ({} in a race with a loss), {} failed, {} regroups ({} with "
         "newcomers), {} refused\n",
-        total_.runs, broken_runs_, total_.large_runs, total_.full_runs, total_.events, total_.faults,
-        total_.epochs_done, total_.races, total_.epochs_failed, total_.regroups, total_.admissions,
-        total_.refusals);
+        total_.runs, broken_runs_, total_.large_runs, total_.full_runs, total_.events,
+        total_.faults, total_.epochs_done, total_.races, total_.epochs_failed, total_.regroups,
+        total_.admissions, total_.refusals);
     return broken_runs_ == 0;
   }
 
@@ -96,7 +100,8 @@ class Sweep {
     }
   }
 
-  Result run_one(std::uint64_t seed, const std::optional<Fault>& extra_fault, const std::string& its_flag) {
+  Result run_one(std::uint64_t seed, const std::optional<Fault>& extra_fault,
+                 const std::string& its_flag) {
     Scenario scenario =
         settings_.story ? settings_.story(seed) : draw_scenario(seed, settings_.scale);
     if (!settings_.story && settings_.scale < Scale::ambush) add_agents(scenario);
@@ -114,7 +119,8 @@ class Sweep {
     const std::scoped_lock lock{mutex_};
     total_.add(result.coverage);
     if (result.violations.empty() || ++broken_runs_ > most_runs_shown) return result;
-    fmt::print("Replay with --trace --seed {}{} and the same options: {}\n", seed, its_flag, describe(scenario));
+    fmt::print("Replay with --trace --seed {}{} and the same options: {}\n", seed, its_flag,
+               describe(scenario));
     const std::size_t shown = std::min(most_violations_shown, result.violations.size());
     for (const Violation& violation : std::span{result.violations}.first(shown)) {
       fmt::print("  {}: {}\n", violation.promise, violation.detail);
@@ -155,7 +161,8 @@ void add_options(CLI::App& app, Settings& settings) {
     const auto choose = [&](const std::pair<Rank, int>& send) {
       settings.extra_fault = probe.at(send.first, send.second);
     };
-    app.add_option_function<std::pair<Rank, int>>(probe.flag, choose, "RANK STEP: replay one run of --exhaustive");
+    app.add_option_function<std::pair<Rank, int>>(probe.flag, choose,
+                                                  "RANK STEP: replay one run of --exhaustive");
   }
   add_choice(app, "--scale", settings.scale,
              "The size and kind of the jobs: see README.md. Default: any",
@@ -177,7 +184,17 @@ void add_options(CLI::App& app, Settings& settings) {
               {"repeated-item", Plant::repeated_item},
               {"reordered-item", Plant::reordered_item},
               {"early-done", Plant::early_done},
-              {"wrong-list", Plant::wrong_list}, {"short-list", Plant::short_list}, {"split-list", Plant::split_list}, {"split-outcome", Plant::split_outcome}, {"late-news", Plant::late_news}, {"no-news", Plant::no_news}, {"unlogged-wait", Plant::unlogged_wait}, {"sleeping-kernel", Plant::sleeping_kernel}, {"forged-close", Plant::forged_close}, {"minority-goes-on", Plant::minority_goes_on}, {"false-refusal", Plant::false_refusal}});
+              {"wrong-list", Plant::wrong_list},
+              {"short-list", Plant::short_list},
+              {"split-list", Plant::split_list},
+              {"split-outcome", Plant::split_outcome},
+              {"late-news", Plant::late_news},
+              {"no-news", Plant::no_news},
+              {"unlogged-wait", Plant::unlogged_wait},
+              {"sleeping-kernel", Plant::sleeping_kernel},
+              {"forged-close", Plant::forged_close},
+              {"minority-goes-on", Plant::minority_goes_on},
+              {"false-refusal", Plant::false_refusal}});
 }
 
 }  // namespace
@@ -185,6 +202,9 @@ void add_options(CLI::App& app, Settings& settings) {
 
 int main(int argc, char** argv) {
   CLI::App app{"Runs Relay's protocols on a virtual clock, with faults, and checks each promise."};
+  // Giving memory back after each run, only to ask for it again, would take as long as the runs.
+  mallopt(M_TRIM_THRESHOLD, 1 << 30);
+  mallopt(M_TOP_PAD, 64 << 20);
   relay::sim::Settings settings;
   relay::sim::add_options(app, settings);
   try {

@@ -67,10 +67,11 @@ class OutcomeChecker {
     const auto is_within_a_host = [&](const auto& link) {
       return cohort_.records[std::get<0>(link)].agent == cohort_.records[std::get<1>(link)].agent;
     };
+    const auto is_recent = [&](Time reset) { return cohort_.founded_at <= reset && reset <= time; };
     return std::ranges::any_of(cohort_.unmade_links, is_within_a_host) ||
            std::ranges::any_of(cohort_.records, [&](const MemberRecord& record) {
              const Body& body = *record.body;
-             return (body.link_reset_at >= cohort_.founded_at && body.link_reset_at <= time) ||
+             return std::ranges::any_of(body.link_resets, is_recent) ||
                     (record.quit_at <= time && body.ended_at > troubles_.first_alarm());
            });
   }
@@ -80,7 +81,8 @@ class OutcomeChecker {
     for (const Rank rank : told.named().ranks()) {
       const MemberRecord& named = cohort_.records[rank];
       if (!troubles_.may_name(rank, told.time())) {
-        return stage_.report("Accuracy", "rank {} names rank {}, which is healthy", told.rank, rank);
+        return stage_.report("Accuracy", "rank {} names rank {}, which is healthy", told.rank,
+                             rank);
       }
       if (named.agent == told.record.agent && !told.named().contains(told.rank) &&
           named.body->gone_at > told.time() &&
@@ -98,7 +100,8 @@ class OutcomeChecker {
 
   bool has_left_after_the_same_epoch(const MemberRecord& named, const Told& told) const {
     const Body& body = *named.body;
-    if (body.has_crashed || body.ended_at > told.time() ||
+    // One that is excluded may learn only who is in the next generation.
+    if (body.has_crashed || body.ended_at > told.time() || told.named().contains(told.rank) ||
         troubles_.has_passed_pause_limit(body.application, told.time())) {
       return false;
     }
@@ -119,7 +122,8 @@ class OutcomeChecker {
                                !body.agent.thread.was_paused_in({body.ended_at, told.time()});
       const bool is_orphaned = body.agent.had_died_by(alarm) && body.gone_at > body.agent.ended_at;
       if (has_crashed || is_orphaned) {
-        return stage_.report("P4", "rank {} does not name rank {}, which was lost", told.rank, rank);
+        return stage_.report("P4", "rank {} does not name rank {}, which was lost", told.rank,
+                             rank);
       }
     }
   }
@@ -138,8 +142,10 @@ class OutcomeChecker {
       const int side = cut->side_of_host[body.host];
       if (!told.named().contains(rank)) {
         if (!is_partition || side == own_side || body.gone_at <= told.time() ||
-            cut->start > troubles_.first_alarm()) continue;
-        return stage_.report("P4", "rank {} does not name rank {}, across the cut", told.rank, rank);
+            cut->start > troubles_.first_alarm())
+          continue;
+        return stage_.report("P4", "rank {} does not name rank {}, across the cut", told.rank,
+                             rank);
       }
       if (body.gone_at <= told.time() || body.agent.had_died_by(told.time())) continue;
       if (side != named_side.value_or(side)) {
@@ -169,7 +175,8 @@ class OutcomeChecker {
     for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
       const MemberRecord& record = cohort_.records[rank];
       const auto found = record.outcomes.find(epoch);
-      if (found == record.outcomes.end() || (record.verdict && has_lost_agent({rank, record}))) continue;
+      if (found == record.outcomes.end() || (record.verdict && has_lost_agent({rank, record})))
+        continue;
       (found->second.status == Status::done ? done : failed).emplace(record.agent, rank);
     }
     if (done.empty()) return;
@@ -177,7 +184,8 @@ class OutcomeChecker {
       const Told told{rank, cohort_.records[rank]};
       if (!stays(told) || !has_majority(told, /*must_run=*/false)) continue;
       for (const auto& [other_agent, other] : done) {
-        if (told.named().contains(other) && troubles_.may_name_agent(other_agent, told.time())) continue;
+        if (told.named().contains(other) && troubles_.may_name_agent(other_agent, told.time()))
+          continue;
         return report_split(other, rank, epoch);
       }
     }
@@ -220,9 +228,7 @@ class OutcomeChecker {
     AgentSet left;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       const AgentBody& body = *cohort_.agents[agent].body;
-      const auto is_in_the_way = [&](const Interval& outage) {
-        return outage.start <= wait.end;
-      };
+      const auto is_in_the_way = [&](const Interval& outage) { return outage.start <= wait.end; };
       if (body.had_died_by(wait.end) || (must_run && body.thread.was_paused_in(wait)) ||
           troubles_.has_passed_pause_limit(body.thread, wait.end) ||
           std::ranges::any_of(troubles_.outages_between(agent, told.record.agent), is_in_the_way)) {

@@ -150,8 +150,8 @@ void Process::enter(Cohort& cohort) {
   generation_->post.record().entered_at = stage_.now();
   phase_ = Phase::connecting;
   body_.application.wake();
-  stage_.trace("process {} of agent {} enters generation {:x} as rank {}", body_.id,
-               body_.agent.id, cohort.roster.id, generation_->post.rank);
+  stage_.trace("process {} of agent {} enters generation {:x} as rank {}", body_.id, body_.agent.id,
+               cohort.roster.id, generation_->post.rank);
   stage_.on_moment(cohort.roster.generation == 0 ? Moment::start : Moment::new_generation,
                    body_.id);
 }

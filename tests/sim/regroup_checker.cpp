@@ -33,7 +33,8 @@ class RegroupChecker {
  private:
   /// Ranks are dense and mapped from the old ones, and the job does not outgrow its launch.
   void check_seats(const Roster& roster) {
-    if (roster.size() > roster.launch_size) stage_.report("regroup", "the job has outgrown its launch");
+    if (roster.size() > roster.launch_size)
+      stage_.report("regroup", "the job has outgrown its launch");
     std::map<std::uint64_t, Rank> old_ranks;
     for (const Member& member : cohort_.roster.members) {
       old_ranks.emplace(member.incarnation, old_ranks.size());
@@ -44,11 +45,13 @@ class RegroupChecker {
         stage_.report("regroup", "rank {} repeats a launch rank or is out of order", rank);
       }
       const auto old = old_ranks.find(member.incarnation);
-      if (roster.previous_ranks[rank] != (old == old_ranks.end() ? Roster::newcomer : old->second)) {
+      if (roster.previous_ranks[rank] !=
+          (old == old_ranks.end() ? Roster::newcomer : old->second)) {
         stage_.report("regroup", "rank {} is mapped from the wrong old rank", rank);
       }
       if (old == old_ranks.end() && process_of(member.incarnation) < roster.launch_size) {
-        stage_.report("regroup", "process {} came back without a restart", process_of(member.incarnation));
+        stage_.report("regroup", "process {} came back without a restart",
+                      process_of(member.incarnation));
       }
     }
   }
@@ -79,14 +82,17 @@ class RegroupChecker {
   /// No seat stays empty while a spare or a replacement could have had it.
   void check_applicants(const Cohort& next) {
     if (next.roster.size() == next.roster.launch_size || !stage_.paths.cuts().empty()) return;
-    const auto was_paused = [](const auto& agent) { return !agent->body().thread.pauses().empty(); };
+    const auto was_paused = [](const auto& agent) {
+      return !agent->body().thread.pauses().empty();
+    };
     if (std::ranges::any_of(population_.agents, was_paused)) return;
     for (const auto& process : population_.processes) {
       const Body& body = process->body();
-      const bool is_waiting = body.id >= next.roster.launch_size && body.gone_at > next.founded_at &&
+      const bool is_waiting = body.id >= next.roster.launch_size &&
+                              body.gone_at > next.founded_at &&
                               body.started_at + time_to_apply < next.founded_at &&
-                              body.agent.ended_at > next.founded_at && !stage_.scenario.pause_limit &&
-                              cohort_.unmade_links.empty();
+                              body.agent.ended_at > next.founded_at &&
+                              !stage_.scenario.pause_limit && cohort_.unmade_links.empty();
       if (!is_waiting || std::ranges::count(next.roster.members, process->member().launch_rank,
                                             &Member::launch_rank) > 0) {
         continue;
@@ -103,7 +109,8 @@ class RegroupChecker {
   /// Each vote takes an agent that lived to see a request, and could then reach one that goes on.
   void check_quorum(const Cohort& next) {
     const Time first_request =
-        std::ranges::min(cohort_.records, {}, &MemberRecord::asked_to_regroup_at).asked_to_regroup_at;
+        std::ranges::min(cohort_.records, {}, &MemberRecord::asked_to_regroup_at)
+            .asked_to_regroup_at;
     AgentSet voters;
     AgentSet left;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
@@ -143,11 +150,13 @@ class RegroupChecker {
       }
       if (out.contains(record.agent)) continue;
       if (!stage_.scenario.allows_minority && !is_quorum_without(out, time)) continue;
-      return stage_.report("Quorum", "process {} was refused, but not in a minority", record.body->id);
+      return stage_.report("Quorum", "process {} was refused, but not in a minority",
+                           record.body->id);
     }
   }
 
-  /// However one cut heals, it does not end a job of which a majority could always reach each other.
+  /// However one cut heals, it does not end a job of which a majority could always reach each
+  /// other.
   void check_job_goes_on() {
     const std::span<const Cut> cuts = stage_.paths.cuts();
     if (cuts.size() != 1 || !successors_.empty() || stage_.scenario.pause_limit ||
@@ -157,8 +166,9 @@ class RegroupChecker {
     for (const int side : {1, -1}) {
       AgentSet refused;
       for (const MemberRecord& record : cohort_.records) {
-        const bool is_there = cuts.front().side_of_host[record.body->host] != -side;
-        if (is_there && record.refused_at != never && !record.body->agent.was_killed) refused.insert(record.agent);
+        const bool is_there = cuts.front().side_of_host[record.body->host] == side;
+        if (is_there && record.refused_at != never && !record.body->agent.was_killed)
+          refused.insert(record.agent);
       }
       if (!troubles_.is_quorum(refused, {})) continue;
       return stage_.report("Quorum", "nobody went on, although a majority was never parted");

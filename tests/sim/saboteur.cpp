@@ -93,7 +93,8 @@ void Saboteur::strike_process(const Fault& fault, Process& victim) {
     case Kind::stop_launcher:
     case Kind::freeze_machine:
       body.control.pause_until(stage_.now() + *fault.length);
-      if (scenario_.agents_sleep_too && std::ranges::none_of(victim.agent().processes(), is_awake)) {
+      if (scenario_.agents_sleep_too &&
+          std::ranges::none_of(victim.agent().processes(), is_awake)) {
         stop(victim.agent(), stage_.now() + *fault.length);
       }
       [[fallthrough]];
@@ -172,7 +173,8 @@ Fault Saboteur::draw_cut(Fault fault, int host) {
   if (fault.kind == Kind::packet_loss) {
     fault.manner = loses_packets;
   } else if (scenario_.has_firewalls) {
-    fault.manner = random.pick({silent, silent, silent, refuses, refuses, resets, resets, refuses_calls});
+    fault.manner =
+        random.pick({silent, silent, silent, refuses, refuses, resets, resets, refuses_calls});
   }
   fault.is_one_way = fault.manner == silent && random.one_in(4);
   return fault;

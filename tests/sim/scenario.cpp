@@ -258,11 +258,15 @@ void add_taken_ports(Scenario& scenario) {
 }
 
 std::string describe(const Fault& fault) {
-  constexpr std::array kinds{"crash", "crash_node", "freeze",     "freeze_node",
-                             "stall", "partition",  "dead_link",  "reset_link",
-                             "leave", "ambush",     "power_loss", "moved_address", "kill_agent", "kill_launcher", "end_launcher", "stop_agent", "stop_launcher", "freeze_machine", "packet_loss", "unmade_link", "abort"};
-  constexpr std::array moments{"start", "step",   "vote",    "done",
-                               "alarm", "failed", "regroup", "new_generation", "message", "ballot", "agent_end"};
+  constexpr std::array kinds{"crash",         "crash_node",     "freeze",       "freeze_node",
+                             "stall",         "partition",      "dead_link",    "reset_link",
+                             "leave",         "ambush",         "power_loss",   "moved_address",
+                             "kill_agent",    "kill_launcher",  "end_launcher", "stop_agent",
+                             "stop_launcher", "freeze_machine", "packet_loss",  "unmade_link",
+                             "abort"};
+  constexpr std::array moments{"start",   "step",   "vote",     "done",
+                               "alarm",   "failed", "regroup",  "new_generation",
+                               "message", "ballot", "agent_end"};
   std::string text =
       fmt::format("{} {:.6f} s after {} {}", kinds[static_cast<int>(fault.kind)],
                   to_seconds(fault.delay), moments[static_cast<int>(fault.moment)], fault.count);
@@ -274,15 +278,17 @@ std::string describe(const Fault& fault) {
 
 std::string describe(const Scenario& scenario) {
   constexpr std::array workloads{"scatter", "cascade", "request_reply", "one_stalled", "stay_open"};
-  std::string text = fmt::format(
-      "{} processes on {} hosts, {} hops, {} epochs of {}, {}% regroup, {} spares", scenario.size(),
-      scenario.host_count, scenario.hops, scenario.epochs,
-      scenario.is_light ? "nothing" : workloads[static_cast<int>(scenario.workload)], scenario.regrouping_percent, scenario.spares);
+  std::string text =
+      fmt::format("{} processes on {} hosts, {} hops, {} epochs of {}, {}% regroup, {} spares",
+                  scenario.size(), scenario.host_count, scenario.hops, scenario.epochs,
+                  scenario.is_light ? "nothing" : workloads[static_cast<int>(scenario.workload)],
+                  scenario.regrouping_percent, scenario.spares);
   if (scenario.nodes_per_host > 1) text += ", emulated nodes";
   if (scenario.restarts_the_crashed) text += ", restarts";
   if (scenario.launchers_return) text += ", launchers return";
   if (scenario.allows_minority) text += ", allow_minority";
-  if (scenario.pause_limit) text += fmt::format(", a pause limit of {} s", *scenario.pause_limit / 1s);
+  if (scenario.pause_limit)
+    text += fmt::format(", a pause limit of {} s", *scenario.pause_limit / 1s);
   for (const Fault& fault : scenario.faults) text += "; " + describe(fault);
   return text;
 }

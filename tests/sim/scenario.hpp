@@ -104,8 +104,21 @@ enum class Plant {
   false_refusal,
 };
 
-/// `any` is mostly `mixed`, a tenth of the time `large`, and now and then `full`. From `ambush` on, the faults are fixed.
-enum class Scale { any, small, mixed, flood, large, wide, full, ambush, big_split, huge, huge_split };
+/// `any` is mostly `mixed`, a tenth of the time `large`, and now and then `full`. From `ambush` on,
+/// the faults are fixed.
+enum class Scale {
+  any,
+  small,
+  mixed,
+  flood,
+  large,
+  wide,
+  full,
+  ambush,
+  big_split,
+  huge,
+  huge_split
+};
 
 struct Scenario {
   std::uint64_t seed = 0;
@@ -170,6 +183,7 @@ struct Scenario {
   std::uint64_t node_of(int host, Rank launch_rank) const {
     return host * nodes_per_host + launch_rank % nodes_per_host;
   }
+  bool has_tiny_sockets() const { return messages_per_socket < 100; }
   Duration replacement_wait() const {
     return launchers_return ? 3s : restarts_the_crashed ? 1s : 0s;
   }

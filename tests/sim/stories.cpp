@@ -277,7 +277,8 @@ Scenario cut_off_with_no_watch_left(std::uint64_t seed) {
   return retimed(3470987877, seed);
 }
 
-/// A host dies unseen and is back within the timeout, and a stranger that never speaks has its port.
+/// A host dies unseen and is back within the timeout, and a stranger that never speaks has its
+/// port.
 Scenario silent_stranger(std::uint64_t seed) {
   Random random{seed + 1};
   Scenario scenario = job_on({0, 0, 1, 1, 2, 2}, seed);
@@ -291,8 +292,10 @@ Scenario silent_stranger(std::uint64_t seed) {
   // Or a brief firewall has reset its connections by the time that it is killed.
   std::vector<int> sides(scenario.host_count, -1);
   sides[scenario.host_of_rank[victim]] = 1;
-  scenario.faults = {after_first_epoch(Kind::stall, 0, 2s), cut_between(sides, Cut::Manner::resets),
-                     {.kind = Kind::kill_launcher, .moment = Moment::done, .delay = 1500ms, .victim = victim}};
+  scenario.faults = {
+      after_first_epoch(Kind::stall, 0, 2s),
+      cut_between(sides, Cut::Manner::resets),
+      {.kind = Kind::kill_launcher, .moment = Moment::done, .delay = 1500ms, .victim = victim}};
   scenario.faults[1].length = 1600ms;
   return scenario;
 }

@@ -24,8 +24,11 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), co
   }
   const auto blame = [&](int agent, int other, Time time) {
     // Against the dead, there is no call to name the living.
-    if (cohort.agents[agent].body->ended_at < time || cohort.agents[other].body->ended_at < time) return;
-    for (const int end : {agent, other}) nameable_from_[end] = std::min(nameable_from_[end], time);
+    for (const auto& [end, other_end] : {std::pair{agent, other}, std::pair{other, agent}}) {
+      const bool has_ended = cohort.agents[end].body->ended_at < time;
+      if (cohort.agents[other_end].body->ended_at < time && !has_ended) continue;
+      nameable_from_[end] = std::min(nameable_from_[end], time);
+    }
   };
   for (int agent = 0; agent < std::ssize(cohort.agents) && !stage.paths.cuts().empty(); ++agent) {
     for (int other = 0; other < agent; ++other) {

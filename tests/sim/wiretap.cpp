@@ -83,7 +83,8 @@ void Wiretap::examine(const PeerMessage& message) {
   Stage& stage = population_.stage;
   is_of_a_ballot_ = is_any_of<Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
                               Vote<Succession>, Succession>(message.body);
-  is_news_ = is_of_a_ballot_ || is_any_of<Report, Farewell, JoinRequest, PackedRoster>(message.body);
+  is_news_ =
+      is_of_a_ballot_ || is_any_of<Report, Farewell, JoinRequest, PackedRoster>(message.body);
   if (stage.is_traced && is_news_) {
     stage.trace("agent {} in {:x} sends {}", sender_.id, message.roster_id,
                 std::visit([](const auto& body) { return text_of(body); }, message.body));

@@ -123,7 +123,8 @@ void World::succeed(Agent& agent) {
   });
 
   const auto has_crashed = [](Process* process) { return process->body().has_crashed; };
-  const bool has_failed = agent.body().was_killed || std::ranges::any_of(agent.processes(), has_crashed);
+  const bool has_failed =
+      agent.body().was_killed || std::ranges::any_of(agent.processes(), has_crashed);
   if (!has_failed || !(scenario_.launchers_return || is_port_taken)) return;
   const std::uint16_t port = first_port + (is_port_taken && !is_by_a_stranger ? 0 : 1);
   stage_.timeline.at(stage_.now() + random.up_to(2s),
@@ -142,7 +143,8 @@ void World::bring_back(const Agent& predecessor, int host, std::uint16_t port) {
     retry_at = std::min(retry_at, opening);
   }
   if (offers.empty()) {
-    return stage_.timeline.at(retry_at, [=, this, &predecessor] { bring_back(predecessor, host, port); });
+    return stage_.timeline.at(retry_at,
+                              [=, this, &predecessor] { bring_back(predecessor, host, port); });
   }
   Agent& agent = population_.add_agent(host, port);
   stage_.trace("agent {} starts on host {}", agent.body().id, host);
@@ -160,7 +162,8 @@ void World::check_for_hangs() {
                                                                           : "P7";
   for (const auto& process : population_.processes) {
     if (!process->body().is_alive()) continue;
-    return stage_.report(promise, "process {} hangs, {}", process->body().id, process->occupation());
+    return stage_.report(promise, "process {} hangs, {}", process->body().id,
+                         process->occupation());
   }
   for (const auto& agent : population_.agents) {
     if (!agent->body().is_alive()) continue;
