@@ -335,11 +335,12 @@ Presence AgentCore::presence(Time now) const {
 
 void AgentCore::watch_for_pauses(Time now) {
   if (now < pauses_->deadline()) return;
-  const std::optional<std::string> line = pauses_->review(presence(now), now);
   const Report& report = membership_->own_report();
-  if (!report.expelled.empty() || !(report.given_up.empty() || report.cause)) {
+  const auto count_given_up = [&] { return report.expelled.count() + report.given_up.count(); };
+  const int before = count_given_up();
+  const std::optional<std::string> line = pauses_->review(presence(now), now);
+  if (count_given_up() > before)
     raise_alarm({Reason::lost, "was paused for longer than the pause limit"});
-  }
   if (!line) return;
   const auto waiting = std::ranges::find_if(processes_, [&](const auto& entry) {
     return entry.second.is_member() && entry.second.absence(now) < PauseMonitor::lapse;

@@ -48,6 +48,8 @@ void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
       return;
     }
     merge(from, farewell->report, now);
+    if (farewell->is_out) return;
+    left_.insert(from);
     judging_.hear_last(from, farewell->on_ruling, now);
     regrouping_.hear_last(from, farewell->on_succession, now);
   }
@@ -77,7 +79,6 @@ void Membership::merge(int from, const Report& report, Time now) {
   const bool is_evidence = lost_.merge(ranks | electorate_.ranks_of(report.gone | report.given_up));
   if (is_evidence || report.unreachable != known.unreachable) evidence_at_ = now;
   if (report.is_final() && reported_.insert(from)) reported_at_ = now;
-  if (report.has_left) left_.insert(from);
   if (!alarm_) alarm_ = report.cause;
   accused_.merge(report.unreachable);
   known = report;
@@ -136,7 +137,7 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
       cause = {Reason::lost, "did not answer the network for the timeout"};
     }
     // Those that left are reported too, since their farewells may not have reached everyone.
-    const bool has_left = left_.contains(agent);
+    const bool has_left = reports_[agent].has_left;
     if (status.is_gone && (!has_left || own_.cause) && own_.gone.insert(agent) && !has_left) {
       cause = crash_cause();
     }
@@ -275,11 +276,10 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
   if (succession && !own_.is_ready) {
     // Replacements can be expected for those that exited, but not for those that were cut off.
     const auto is_complete = [&] {
-      RankSet replaceable;
+      RankSet expelled = electorate_.ranks_of(accused_ - staying());
       for (const Report& report : reports_)
-        replaceable.merge(report.exited | electorate_.ranks_of(report.gone));
-      return roster_.after(*succession).size() >=
-             roster_.size() - (succession->lost - replaceable).count();
+        expelled.merge(report.expelled | electorate_.ranks_of(report.given_up));
+      return roster_.after(*succession).size() >= roster_.size() - expelled.count();
     };
     own_.is_ready =
         !wishes.replacements_due || has_come(*wishes.replacements_due, now) || is_complete();
@@ -336,6 +336,8 @@ Farewell Membership::farewell() const {
   Farewell farewell{own_, judging_.vote(), regrouping_.vote()};
   ++farewell.report.version;
   farewell.report.has_left = true;
+  farewell.is_out = !staying_.contains(self_) || minority_ || own_.minoritys_ruling ||
+                    (told_ && told_->named.contains(self_));
   return farewell;
 }
 

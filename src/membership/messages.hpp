@@ -83,9 +83,11 @@ struct Farewell {
   Report report;
   Vote<Ruling> on_ruling;
   Vote<Succession> on_succession;
+  /// It goes because it was named, or had no quorum. That must not give another side one.
+  bool is_out = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.report, self.on_ruling, self.on_succession);
+    return std::tie(self.report, self.on_ruling, self.on_succession, self.is_out);
   }
 };
 
