@@ -160,6 +160,7 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
       bring_up_to_date(from, message.roster_id, now);
     }
   } else if (agent && succession != nullptr && succession->fits(roster_->size())) {
+    if (membership_) membership_->hear(*agent, body, now);
     succeed(*succession, now);
   } else if (agent && membership_) {
     if (std::holds_alternative<PresenceQuery>(body)) send(from, presence(now), now);
@@ -214,10 +215,10 @@ void AgentCore::introduce(AgentId outsider, Time now) {
 
 void AgentCore::repeat_to(AgentId peer, Time now) {
   if (!roster_) return;
-  if (farewell_) return send(peer, *farewell_, now);
   // One of the two may be behind, and must hear so afresh.
   std::erase_if(informed_, [&](const auto& entry) { return entry.first == peer; });
   asked_.erase(peer);
+  if (farewell_) return say_farewell(peer, now);
   send(peer, Pong{}, now);
   if (join_requests_.contains(peer)) introduce(peer, now);
 
@@ -384,8 +385,9 @@ Succession AgentCore::outsiders() const {
   Succession admitted;
   if (join_requests_.empty()) return admitted;
   std::vector<AgentId> others;
-  for (const int agent : membership_->staying().ranks())
-    others.push_back(electorate_->id_of(agent));
+  for (const int agent : membership_->staying().ranks()) {
+    if (!is_absent(membership_->status_of(agent))) others.push_back(electorate_->id_of(agent));
+  }
   for (const auto& [id, request] : join_requests_) {
     const auto is_connected = [&, &connected = request.connected](AgentId other) {
       return std::ranges::binary_search(connected, other);
@@ -474,15 +476,19 @@ void AgentCore::leave(Time now) {
   for (const auto& [incarnation, process] : processes_) note_exit(incarnation);
   if (membership_ && !membership_->own_report().cause) read_ledgers();
   farewell_ = membership_ ? membership_->farewell() : Farewell{};
-  const wire::Bytes bytes = encode(*farewell_);
-  for (const AgentId peer : mesh_.peers()) mesh_.send(peer, bytes, now);
+  for (const AgentId peer : mesh_.peers()) say_farewell(peer, now);
 }
 
-/// A peer that has read the farewell hangs up.
+void AgentCore::say_farewell(AgentId peer, Time now) {
+  // To one that is behind, the going of an agent that is no longer needed would be a lost vote.
+  if (succession_ && !membership_) bring_up_to_date(peer, roster_->previous_id, now);
+  send(peer, *farewell_, now);
+}
+
 bool AgentCore::has_left() const {
   return farewell_ && std::ranges::all_of(mesh_.peers(), [&](AgentId peer) {
            const PeerStatus& status = mesh_.status_of(peer);
-           return status.is_told || !status.is_connected || status.is_unreachable;
+           return status.is_told || is_absent(status);
          });
 }
 

@@ -91,6 +91,7 @@ class AgentCore {
   void note_departure(AgentId peer, Time now);
   void introduce(AgentId outsider, Time now);
   void repeat_to(AgentId peer, Time now);
+  void say_farewell(AgentId peer, Time now);
   void send(AgentId peer, PeerMessage::Body message, Time now);
   wire::Bytes encode(PeerMessage::Body message) const;
 

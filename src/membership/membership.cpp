@@ -8,9 +8,8 @@ namespace {
 
 /// After this, agents that answer but have not reported are taken to be paused.
 constexpr Duration time_to_report = 600ms;
-/// How long to wait for a decision, if those that have reported are a quorum, and if they are not.
-constexpr Duration time_to_decide = 3s;
-constexpr Duration time_for_stragglers = 200ms;
+/// How long to wait for a decision, if those that have reported are a quorum.
+constexpr Duration time_to_decide = 1500ms;
 /// A report goes to everyone, so changes are gathered for this long.
 constexpr Duration report_interval = 50ms;
 
@@ -37,6 +36,7 @@ Membership::Membership(const Roster& roster, const Electorate& electorate, Mesh&
 }
 
 void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
+  awake_.insert(from);
   if (const auto* const report = std::get_if<Report>(&message)) {
     if (is_well_formed(*report) && !report->has_left) merge(from, *report, now);
   } else if (const auto* const farewell = std::get_if<Farewell>(&message)) {
@@ -64,11 +64,17 @@ void Membership::hear_about(Paxos<Value>& paxos, int from, const PeerMessage::Bo
     if (paxos.decision()) return send(from, *paxos.decision(), now);
     if (proposal->value && !is_well_formed(*proposal->value)) return;
     paxos.hear(*proposal, now);
+    // The leader must have all that this agent knows by the time that it has its vote.
+    published_at_ = {};
+    publish(now);
     send(from, paxos.vote(), now);
   } else if (const auto* const vote = std::get_if<Vote<Value>>(&message)) {
     if (!vote->value || is_well_formed(*vote->value)) paxos.hear(from, *vote, now);
   } else if (const auto* const decision = std::get_if<Value>(&message)) {
-    if (is_well_formed(*decision)) paxos.learn(*decision);
+    if (!is_well_formed(*decision)) return;
+    // The last leader may have died while it told the others, and they now wait for this one.
+    if (paxos.proposal()) broadcast(*decision, now);
+    paxos.learn(*decision);
   }
 }
 
@@ -77,11 +83,11 @@ void Membership::merge(int from, const Report& report, Time now) {
   if (report.version <= known.version) return;
   const RankSet ranks = report.exited | report.expelled;
   const bool is_evidence = lost_.merge(ranks | electorate_.ranks_of(report.gone | report.given_up));
-  if (is_evidence || report.unreachable != known.unreachable) evidence_at_ = now;
+  if (gone_.merge(report.gone) || is_evidence || report.unreachable != known.unreachable)
+    evidence_at_ = now;
   if (report.is_final() && reported_.insert(from)) reported_at_ = now;
   if (!alarm_) alarm_ = report.cause;
-  gone_.merge(report.gone);
-  accused_.merge(report.unreachable);
+  if (accused_.merge(report.unreachable)) accused_at_ = now;
   known = report;
   heard_at_[from] = now;
   assessment_.reset();
@@ -164,22 +170,26 @@ void Membership::step(const Wishes& wishes, Time now) {
 
 void Membership::update_doubts(Time now) {
   // Some packet is always being lost in a large job, so an answer since the news is enough.
-  const Time news_at =
-      std::max({evidence_at_, alarmed_at_, judging_.proposed_at(), regrouping_.proposed_at()});
+  const Time news_at = std::max(
+      {evidence_at_, alarmed_at_, pinged_at_, judging_.proposed_at(), regrouping_.proposed_at()});
   const AgentSet doubted_before = std::exchange(doubted_, {});
   own_.vouched = {};
+  own_.has_doubts = false;
   for (int agent = 0; agent < electorate_.size(); ++agent) {
     const PeerStatus& status = status_of(agent);
-    if (status.is_gone || left_.contains(agent) || timed_out_.contains(agent)) continue;
+    if (status.is_gone || reports_[agent].has_left || timed_out_.contains(agent)) continue;
     if (status.is_late && status.answered_at < news_at) {
       doubted_.insert(agent);
       continue;
     }
     if (doubted_before.contains(agent)) mended_at_ = now;
-    if (agent != self_ && accused_.contains(agent)) own_.vouched.insert(agent);
+    if (agent == self_ || !accused_.contains(agent)) continue;
+    // To say so is to send something, which brings an answer.
+    own_.has_doubts |= status.answered_at < accused_at_;
+    if (status.answered_at >= accused_at_) own_.vouched.insert(agent);
   }
   if (judging_.decision()) doubted_ = doubted_ - judging_.decision()->named;
-  own_.has_doubts = !doubted_.empty();
+  own_.has_doubts |= !doubted_.empty();
   if (!own_.has_doubts) own_.unreachable = timed_out_;
 }
 
@@ -224,8 +234,9 @@ void Membership::seek_ruling(Time now) {
   if (!judging_.decision() && has_settled(now)) {
     const Verdict& verdict = assessment_->ruling.verdict;
     // A paused agent may be the only one to know that an epoch was done, or why a link broke.
-    const bool needs_all = exceeds(assessment_->possible, assessment_->ruling.done);
     is_unexplained = verdict.lost.empty() && verdict.cause.reason == Reason::broken_link;
+    const bool needs_all =
+        is_unexplained || exceeds(assessment_->possible, assessment_->ruling.done);
     if (reported_.includes(staying() - timed_out_) ||
         (!needs_all && has_come(reported_at_ + time_to_report, now))) {
       ruling = assessment_->ruling;
@@ -240,17 +251,30 @@ void Membership::seek_ruling(Time now) {
 
   if (judging_.decision()) return take_ruling(*judging_.decision(), now);
   if (told_) return;
+  // What it has voted for may have been decided, and others told so.
+  if (ruling && judging_.vote().value) ruling = judging_.vote().value;
   // Without a quorum, an outcome may be given only if this agent can't be part of one anyway, or if
   // no decision could differ on it.
   own_.minoritys_ruling = ruling_of_this_minority();
   if (!own_.minoritys_ruling && !has_quorum) own_.minoritys_ruling = ruling;
   told_ = own_.minoritys_ruling;
-  const Duration patience =
-      electorate_.is_quorum(reported_ - timed_out_, left_) ? time_to_decide : time_for_stragglers;
-  if (!told_ && ruling && !is_in_doubt && !is_unexplained &&
-      has_come(ruling_ready_at_ + patience, now))
-    told_ = ruling;
+  if (!told_ && ruling && !is_in_doubt && !is_unexplained && are_most_paused(now)) told_ = ruling;
   if (told_) lost_.merge(told_->verdict.lost);
+}
+
+/// Those whose kernels take a ping, and that say nothing.
+bool Membership::are_most_paused(Time now) {
+  const bool may_decide = electorate_.is_quorum(reported_ - timed_out_, left_);
+  const bool is_quorum_awake = electorate_.is_quorum(awake_ - timed_out_, left_);
+  if (pinged_at_ >= ruling_ready_at_ && !is_quorum_awake)
+    return has_come(pinged_at_ + time_to_report, now);
+  if (has_come(std::max(ruling_ready_at_, pinged_at_) + (may_decide ? time_to_decide : 0s), now)) {
+    pinged_at_ = now;
+    awake_ = {};
+    awake_.insert(self_);
+    broadcast(Ping{}, now);
+  }
+  return false;
 }
 
 /// A minority shares its first ruling. Those that have it soon leave, and must not be named for

@@ -94,6 +94,7 @@ class Membership {
   /// Whether the reports can be judged. If so, assessment_ is up to date.
   bool has_settled(Time now);
   void seek_ruling(Time now);
+  bool are_most_paused(Time now);
   std::optional<Ruling> ruling_of_this_minority() const;
   void take_ruling(const Ruling& ruling, Time now);
   void seek_succession(const Wishes& wishes, Time now);
@@ -128,6 +129,7 @@ class Membership {
   /// When the last loss or complaint became known, and the last agent reported for the first time.
   Time evidence_at_{};
   Time reported_at_{};
+  Time accused_at_{};
   /// When a silent agent last answered again. What it had to say may take a moment longer.
   Time mended_at_{};
   Time published_at_{};
@@ -135,6 +137,9 @@ class Membership {
   Time ruling_ready_at_ = never;
   Time succession_ready_at_ = never;
   Time deadline_ = never;
+  /// Those that have spoken since this agent last asked them all to.
+  AgentSet awake_;
+  Time pinged_at_{};
 
   Paxos<Ruling> judging_;
   Paxos<Succession> regrouping_;

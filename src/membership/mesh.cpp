@@ -50,6 +50,11 @@ const PeerStatus& Mesh::add(const AgentAddress& agent, Time now) {
   return entry->second.status;
 }
 
+void Mesh::forget(AgentId id) {
+  const Peer& peer = peers_.at(id);
+  if (!peer.status.is_gone || !peer.incoming) peers_.erase(id);
+}
+
 std::vector<AgentId> Mesh::peers() const {
   std::vector<AgentId> ids;
   for (const auto& [id, peer] : peers_) ids.push_back(id);
@@ -79,7 +84,7 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
 
 void Mesh::send(AgentId id, const wire::Bytes& message, Time now) {
   const auto found = peers_.find(id);
-  if (found == peers_.end() || !found->second.outgoing) return;
+  if (found == peers_.end() || !found->second.outgoing || found->second.status.is_gone) return;
   Peer& peer = found->second;
   // Nothing piles up in front of a paused peer.
   peer.has_missed_messages |= !peer.outgoing->is_flushed();
@@ -90,7 +95,7 @@ void Mesh::accept(Time now) {
   for (Network::Call& call : network_.accept(now)) {
     const auto caller = wire::decode<AgentAddress>(call.first_message);
     if (!caller || caller->id == self_.id) continue;
-    if (add(*caller, now).is_gone) continue;
+    add(*caller, now);
     Peer& peer = peers_.at(caller->id);
     peer.incoming = std::move(call.connection);
     peer.incoming->keep_alive(keepalive_);
@@ -107,10 +112,12 @@ void Mesh::read(Peer& peer, std::vector<Event>& events, Time now) {
     is_gone |= std::holds_alternative<Farewell>(message->body);
     events.push_back({peer.address.id, std::move(message)});
   }
-  if (is_gone || peer.incoming->state() == Connection::State::finished) {
-    peer = {.address = peer.address, .status = {.is_gone = true}};
-  } else if (is_closed(*peer.incoming)) {
+  // It is left to the peer to hang up, or it might never see its farewell acknowledged.
+  if (is_gone || peer.incoming->state() == Connection::State::finished)
+    peer.status = {.is_gone = true};
+  if (is_closed(*peer.incoming)) {
     peer.incoming.reset();
+    if (peer.status.is_gone) peer = {.address = peer.address, .status = peer.status};
     peer.next_look = now;
   }
 }
@@ -170,9 +177,8 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   if (const auto answer = peer.incoming ? peer.incoming->last_answer(now) : std::nullopt) {
     status.answered_at = std::max(status.answered_at, *answer);
   }
-  if (!needs_call(peer, now) || (peer.call && peer.call->state() == Connection::State::greeting)) {
-    peer.callable_at = now;
-  }
+  const bool is_ringing = peer.call && peer.call->state() == Connection::State::greeting;
+  if (!needs_call(peer, now) || is_ringing) peer.callable_at = now;
 
   // The kernel's timers are coarse. Keepalive is tried only once, but TCP retries a ping.
   const Duration grace = Duration{keepalive_} / 4;
@@ -181,7 +187,9 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
     write(peer, ping, now);
   }
   status.is_told = peer.outgoing && peer.unacknowledged_since == never && !peer.has_missed_messages;
-  status.is_late = !peer.outgoing || now - round_trip >= peer.unacknowledged_since;
+  // A paused peer may have no room for more, and is not late while its kernel answers.
+  status.is_late = (!peer.outgoing || now - round_trip >= peer.unacknowledged_since) &&
+                   (!is_ringing || now >= overdue_at);
   peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
   status.is_unreachable = now >= std::min(peer.silent_since, peer.callable_at) + timeout_;
   peer.next_look = status.is_told

@@ -48,7 +48,8 @@ class Mesh {
   /// Connects with that agent from now on, as it does with any that calls. The status lasts until
   /// the peer is forgotten.
   const PeerStatus& add(const AgentAddress& agent, Time now);
-  void forget(AgentId peer) { peers_.erase(peer); }
+  /// Not while it is still leaving.
+  void forget(AgentId peer);
   std::vector<AgentId> peers() const;
   const PeerStatus& status_of(AgentId peer) const { return peers_.at(peer).status; }
   const AgentAddress& address_of(AgentId peer) const { return peers_.at(peer).address; }
