@@ -64,7 +64,7 @@ class DelayChecker {
       }
       Time due = start + allowed;
       for (const Cut& cut : stage_.paths.cuts()) {
-        if (cut.start > time || cut.end < troubles_.first_alarm() - news_of_a_cut) continue;
+        if (cut.start > time || cut.end < cohort_.founded_at - timeout) continue;
         const Time onset = std::max(cut.start, cohort_.founded_at);
         due = std::max(due, onset + news_of_a_cut + allowed - news_of_a_crash);
         // Trouble in the middle of a cut may be found only by another that times out.

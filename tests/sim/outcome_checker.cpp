@@ -113,7 +113,7 @@ class OutcomeChecker {
   /// P4: no list is drawn before the first alarm, so whoever was lost by then is on it. A paused
   /// agent may hold back news of exits on its own node.
   void check_all_named(const Told& told) {
-    if (has_lost_agent(told)) return;
+    if (has_lost_agent(told) || (told.named().contains(told.rank) && !stays(told))) return;
     const Time alarm = troubles_.first_alarm();
     for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
       const Body& body = cohort_.body_of(rank);

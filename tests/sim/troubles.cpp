@@ -30,16 +30,13 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), co
       nameable_from_[end] = std::min(nameable_from_[end], time);
     }
   };
-  for (int agent = 0; agent < std::ssize(cohort.agents) && !stage.paths.cuts().empty(); ++agent) {
+  if (stage.paths.cuts().empty() && cohort.unmade_links.empty()) return;
+  for (int agent = 0; agent < std::ssize(cohort.agents); ++agent) {
     for (int other = 0; other < agent; ++other) {
       for (const Interval& outage : outages_between(agent, other)) {
         blame(agent, other, outage.start + harmless_cut);
       }
     }
-  }
-  for (const auto& [rank, peer, time] : cohort.unmade_links) {
-    const int agent = cohort.records[rank].agent;
-    if (agent != cohort.records[peer].agent) blame(agent, cohort.records[peer].agent, time);
   }
 }
 
@@ -73,6 +70,11 @@ std::vector<Interval> Troubles::outages_between(int agent, int other) const {
   std::erase_if(outages, [&](const Interval& outage) {
     return outage.end <= outage.start + harmless_cut || outage.end < cohort_.founded_at - timeout;
   });
+  for (const auto& [rank, peer, time] : cohort_.unmade_links) {
+    const auto ends = std::minmax(cohort_.records[rank].agent, cohort_.records[peer].agent);
+    if (agent != other && ends == std::minmax(agent, other))
+      outages.push_back({time - timeout, never});
+  }
   return outages;
 }
 

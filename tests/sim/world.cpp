@@ -13,6 +13,7 @@ namespace {
 
 /// Once the last fault is over, the job must finish within this.
 constexpr Duration time_to_finish = 20 * timeout;
+constexpr Duration time_to_leave = 1s;
 constexpr std::uint16_t first_port = 1;
 
 class World {
@@ -168,6 +169,15 @@ void World::check_for_hangs() {
   for (const auto& agent : population_.agents) {
     if (!agent->body().is_alive()) continue;
     return stage_.report("No hang", "agent {} outlives its job", agent->body().id);
+  }
+  const auto is_plain = [](const auto& agent) {
+    return agent->body().thread.pauses().empty() && agent->body().id == agent->body().host;
+  };
+  if (!stage_.paths.cuts().empty() || !std::ranges::all_of(population_.agents, is_plain)) return;
+  for (const auto& agent : population_.agents) {
+    const AgentBody& body = agent->body();
+    if (body.left_at == never || body.ended_at <= body.left_at + time_to_leave) continue;
+    return stage_.report("No hang", "agent {} is slow to leave, with nothing in its way", body.id);
   }
 }
 
