@@ -480,8 +480,8 @@ void AgentCore::leave(Time now) {
 }
 
 void AgentCore::say_farewell(AgentId peer, Time now) {
-  // To one that is behind, the going of an agent that is no longer needed would be a lost vote.
-  if (succession_ && !membership_) bring_up_to_date(peer, roster_->previous_id, now);
+  // One that is behind would take it for a lost vote.
+  if (succession_) bring_up_to_date(peer, roster_->previous_id, now);
   send(peer, *farewell_, now);
 }
 

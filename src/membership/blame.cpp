@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <tuple>
 
 namespace relay {
 namespace {
@@ -10,13 +11,20 @@ namespace {
 /// For each agent that has a dead link, the other ends.
 using DeadLinks = std::map<int, AgentSet>;
 
-/// The less, the better a quorum can spare them. The lowest agent breaks a tie.
-std::pair<int, int> cost_of(const AgentSet& agents, const Electorate& electorate) {
-  return {electorate.votes_of(agents), agents.empty() ? 0 : -agents.ranks().front()};
-}
+/// The less, the better a quorum can spare them. One that has not complained is paused or on its
+/// way out, so it goes first. The lowest agent breaks a tie.
+struct Cost {
+  std::tuple<int, int, int> operator()(const AgentSet& agents) const {
+    return {electorate.votes_of(agents), (agents - uncomplaining).count(),
+            agents.empty() ? 0 : -agents.ranks().front()};
+  }
+
+  const Electorate& electorate;
+  AgentSet uncomplaining;
+};
 
 /// The smaller side of each group of linked agents. Nothing, if a group does not fall into two.
-std::optional<AgentSet> smaller_sides(const DeadLinks& links, const Electorate& electorate) {
+std::optional<AgentSet> smaller_sides(const DeadLinks& links, const Cost& cost_of) {
   AgentSet blamed;
   AgentSet seen;
   for (const auto& [first, its_ends] : links) {
@@ -33,7 +41,7 @@ std::optional<AgentSet> smaller_sides(const DeadLinks& links, const Electorate& 
         if (seen.insert(end)) to_visit.push_back(end);
       }
     }
-    blamed.merge(sides[cost_of(sides[1], electorate) < cost_of(sides[0], electorate)]);
+    blamed.merge(sides[cost_of(sides[1]) < cost_of(sides[0])]);
   }
   return blamed;
 }
@@ -51,16 +59,16 @@ AgentSet worst_agents(const DeadLinks& links) {
   }
 }
 
-AgentSet cover(const DeadLinks& links, const Electorate& electorate) {
+AgentSet cover(const DeadLinks& links, const Cost& cost_of) {
   const AgentSet worst = worst_agents(links);
-  const std::optional<AgentSet> smaller = smaller_sides(links, electorate);
-  return smaller && cost_of(*smaller, electorate) <= cost_of(worst, electorate) ? *smaller : worst;
+  const std::optional<AgentSet> smaller = smaller_sides(links, cost_of);
+  return smaller && cost_of(*smaller) <= cost_of(worst) ? *smaller : worst;
 }
 
 }  // namespace
 
 AgentSet name_agents(std::span<const Report> reports, const Electorate& electorate, int self,
-                     AgentSet named) {
+                     AgentSet named, const AgentSet& left) {
   AgentSet accused;
   AgentSet vouched;
   vouched.insert(self);
@@ -76,13 +84,17 @@ AgentSet name_agents(std::span<const Report> reports, const Electorate& electora
   named.merge(accused - vouched);
 
   DeadLinks links;
+  Cost cost{electorate};
   for (const int agent : (electorate.everyone() - named).ranks()) {
+    if (reports[agent].unreachable.empty()) cost.uncomplaining.insert(agent);
     for (const int end : (reports[agent].unreachable - named).ranks()) {
       links[agent].insert(end);
       links[end].insert(agent);
     }
   }
-  return named | cover(links, electorate);
+  const AgentSet preferred = named | cover(links, cost);
+  if (electorate.is_quorum(electorate.everyone() - preferred, left)) return preferred;
+  return named | cover(links, {electorate});
 }
 
 Assessment assess(std::span<const Report> reports, const Electorate& electorate, AgentSet named) {

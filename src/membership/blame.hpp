@@ -13,9 +13,10 @@ namespace relay {
 ///
 /// 1. agents that have gone, or that passed the pause limit;
 /// 2. agents that are unreachable for this side, and that nobody on it vouches for;
-/// 3. one end of each dead link that is left, and as few nodes as it can find.
+/// 3. one end of each dead link that is left, and as few nodes as it can find. Those that have
+///    `left` do not count for the quorum that it tries to keep.
 AgentSet name_agents(std::span<const Report> reports, const Electorate& electorate, int self,
-                     AgentSet named);
+                     AgentSet named, const AgentSet& left = {});
 
 struct Assessment {
   Ruling ruling;

@@ -8,6 +8,8 @@ namespace {
 
 /// After this, agents that answer but have not reported are taken to be paused.
 constexpr Duration time_to_report = 600ms;
+/// Enough for TCP's second try, and less than the next leader waits.
+constexpr Duration time_to_vote = 450ms;
 /// How long to wait for a decision, if those that have reported are a quorum.
 constexpr Duration time_to_decide = 1500ms;
 /// A report goes to everyone, so changes are gathered for this long.
@@ -99,8 +101,7 @@ bool Membership::is_well_formed(const Report& report) const {
   };
   return report.exited.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
          report.expelled.fits(roster_.size()) &&
-         are_agents(report.gone, report.given_up, report.unreachable, report.vouched) &&
-         (!report.minoritys_ruling || is_well_formed(*report.minoritys_ruling));
+         are_agents(report.gone, report.given_up, report.unreachable, report.vouched);
 }
 
 bool Membership::is_well_formed(const Ruling& ruling) const {
@@ -178,7 +179,7 @@ void Membership::update_doubts(Time now) {
   for (int agent = 0; agent < electorate_.size(); ++agent) {
     const PeerStatus& status = status_of(agent);
     if (status.is_gone || reports_[agent].has_left || timed_out_.contains(agent)) continue;
-    if (status.is_late && status.answered_at < news_at) {
+    if (status.is_late && (status.answered_at < news_at || !status.is_callable)) {
       doubted_.insert(agent);
       continue;
     }
@@ -213,7 +214,8 @@ bool Membership::has_settled(Time now) {
   }
   if (!assessment_) {
     const AgentSet named = judging_.decision() ? judging_.decision()->named : AgentSet{};
-    assessment_ = assess(reports_, electorate_, name_agents(reports_, electorate_, self_, named));
+    assessment_ =
+        assess(reports_, electorate_, name_agents(reports_, electorate_, self_, named, left_));
     staying_ = electorate_.everyone() - assessment_->ruling.named;
   }
   // A farewell that is on its way may yet make a quorum.
@@ -250,16 +252,13 @@ void Membership::seek_ruling(Time now) {
          is_unexplained ? Voters::all : Voters::quorum, now);
 
   if (judging_.decision()) return take_ruling(*judging_.decision(), now);
-  if (told_) return;
-  // What it has voted for may have been decided, and others told so.
-  if (ruling && judging_.vote().value) ruling = judging_.vote().value;
   // Without a quorum, an outcome may be given only if this agent can't be part of one anyway, or if
   // no decision could differ on it.
-  own_.minoritys_ruling = ruling_of_this_minority();
-  if (!own_.minoritys_ruling && !has_quorum) own_.minoritys_ruling = ruling;
-  told_ = own_.minoritys_ruling;
-  if (!told_ && ruling && !is_in_doubt && !is_unexplained && are_most_paused(now)) told_ = ruling;
-  if (told_) lost_.merge(told_->verdict.lost);
+  if (told_ || !ruling || (has_quorum && (is_in_doubt || is_unexplained || !are_most_paused(now))))
+    return;
+  // What it has voted for may have been decided, and others told so.
+  told_ = judging_.vote().value.value_or(*ruling);
+  lost_.merge(told_->verdict.lost);
 }
 
 /// Those whose kernels take a ping, and that say nothing.
@@ -275,19 +274,6 @@ bool Membership::are_most_paused(Time now) {
     broadcast(Ping{}, now);
   }
   return false;
-}
-
-/// A minority shares its first ruling. Those that have it soon leave, and must not be named for
-/// that.
-std::optional<Ruling> Membership::ruling_of_this_minority() const {
-  for (const Report& report : reports_) {
-    const std::optional<Ruling>& ruling = report.minoritys_ruling;
-    if (ruling && !ruling->named.contains(self_) && own_.vouched - ruling->named == own_.vouched &&
-        ruling->named.includes(timed_out_) && !exceeds(own_.done, ruling->done)) {
-      return ruling;
-    }
-  }
-  return std::nullopt;
 }
 
 void Membership::take_ruling(const Ruling& ruling, Time now) {
@@ -333,7 +319,9 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
   }
   succession_ready_at_ = succession ? std::min(succession_ready_at_, now) : never;
   pursue(regrouping_, succession, succession_ready_at_,
-         minority_ && wishes.allow_minority ? Voters::quorum_or_all : Voters::quorum, now);
+         minority_ && wishes.allow_minority && wishes.replacements_due ? Voters::quorum_or_all
+                                                                       : Voters::quorum,
+         now);
 }
 
 Succession Membership::draw_succession(const Wishes& wishes) const {
@@ -350,11 +338,12 @@ template <typename Value>
 void Membership::pursue(Paxos<Value>& paxos, const std::optional<Value>& value, Time ready_at,
                         Voters needed, Time now) {
   // A ballot that can't succeed would only make the next one wait longer.
-  if (value && (needed == Voters::quorum_or_all || electorate_.is_quorum(reported_, left_))) {
-    // Those that have reported take turns, the lowest first, and the named last.
+  if (value && staying().contains(self_) &&
+      (needed == Voters::quorum_or_all || electorate_.is_quorum(reported_, left_))) {
+    // Those that have reported take turns, the lowest first.
     const std::vector<int> order = (reported_ - assessment_->ruling.named).ranks();
     const auto place = static_cast<int>(std::ranges::find(order, self_) - order.begin());
-    if (has_come(paxos.turn(ready_at, place), now)) {
+    if (has_come(paxos.turn(ready_at, place, staying()), now)) {
       paxos.start(now);
       broadcast(*paxos.proposal(), now);
     }
@@ -364,10 +353,12 @@ void Membership::pursue(Paxos<Value>& paxos, const std::optional<Value>& value, 
            (needed == Voters::quorum_or_all && voters.includes(staying()));
   };
   if (!paxos.proposal()) return;
-  // A report may be from before a cut, so the first phase must have reached all that stay.
+  // A report may be from before a cut, so the first phase must have reached all that stay. One that
+  // has reported, and does not vote, is either paused or about to be heard.
   const bool is_fresh =
       std::ranges::all_of((staying() - timed_out_ - paxos.voters()).ranks(), [&](int agent) {
-        return needed != Voters::all && status_of(agent).answered_at >= paxos.proposed_at();
+        return needed != Voters::all && status_of(agent).answered_at >= paxos.proposed_at() &&
+               (!reported_.contains(agent) || has_come(paxos.proposed_at() + time_to_vote, now));
       });
   while (paxos.advance(is_fresh ? value : std::nullopt, is_quorum, now)) {
     if (paxos.decision()) return broadcast(*paxos.decision(), now);
@@ -379,7 +370,7 @@ Farewell Membership::farewell() const {
   Farewell farewell{own_, judging_.vote(), regrouping_.vote()};
   ++farewell.report.version;
   farewell.report.has_left = true;
-  farewell.is_out = !staying_.contains(self_) || minority_ || own_.minoritys_ruling ||
+  farewell.is_out = !staying_.contains(self_) || !electorate_.is_quorum(staying_, left_) ||
                     (told_ && told_->named.contains(self_));
   return farewell;
 }

@@ -95,7 +95,6 @@ class Membership {
   bool has_settled(Time now);
   void seek_ruling(Time now);
   bool are_most_paused(Time now);
-  std::optional<Ruling> ruling_of_this_minority() const;
   void take_ruling(const Ruling& ruling, Time now);
   void seek_succession(const Wishes& wishes, Time now);
   Succession draw_succession(const Wishes& wishes) const;

@@ -69,6 +69,8 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
   for (auto& [id, peer] : peers_) {
     read(peer, events, now);
     if (peer.status.is_gone) continue;
+    // It may have been stopped just before the write.
+    if (peer.unacknowledged_since < now) peer.unacknowledged_since += pause;
     if (pause >= own_pause) {
       // Nobody called again meanwhile, and the kernel may not know when it last had an answer.
       peer.callable_at = std::min(now, peer.callable_at + pause);
@@ -86,8 +88,8 @@ void Mesh::send(AgentId id, const wire::Bytes& message, Time now) {
   const auto found = peers_.find(id);
   if (found == peers_.end() || !found->second.outgoing || found->second.status.is_gone) return;
   Peer& peer = found->second;
-  // Nothing piles up in front of a paused peer.
-  peer.has_missed_messages |= !peer.outgoing->is_flushed();
+  // No more than one step's messages pile up in front of a paused peer.
+  peer.has_missed_messages |= peer.is_full;
   if (!peer.has_missed_messages) write(peer, message, now);
 }
 
@@ -140,7 +142,8 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     peer.next_look = now;
     write(peer, wire::encode(self_), now);
   }
-  if (peer.has_missed_messages && peer.outgoing && peer.outgoing->is_flushed()) {
+  peer.is_full = !peer.outgoing || !peer.outgoing->is_flushed();
+  if (peer.has_missed_messages && !peer.is_full) {
     peer.has_missed_messages = false;
     events.push_back({peer.address.id});
   }
@@ -178,7 +181,8 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
     status.answered_at = std::max(status.answered_at, *answer);
   }
   const bool is_ringing = peer.call && peer.call->state() == Connection::State::greeting;
-  if (!needs_call(peer, now) || is_ringing) peer.callable_at = now;
+  status.is_callable = !needs_call(peer, now) || is_ringing;
+  if (status.is_callable) peer.callable_at = now;
 
   // The kernel's timers are coarse. Keepalive is tried only once, but TCP retries a ping.
   const Duration grace = Duration{keepalive_} / 4;

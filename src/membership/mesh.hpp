@@ -23,6 +23,8 @@ struct PeerStatus {
   Time answered_at{};
   /// Both connections are up.
   bool is_connected = false;
+  /// There is a working way to write to it, or a call that its kernel has taken.
+  bool is_callable = true;
   /// An answer is overdue, or there is no connection to write to.
   bool is_late = false;
   bool is_unreachable = false;
@@ -69,7 +71,6 @@ class Mesh {
     /// Takes the place of `outgoing` once it is open.
     std::unique_ptr<Connection> call;
     Time called_at{};
-    /// When there was last a working way to write to it, or a call that its kernel had taken.
     Time callable_at{};
     /// The last answer, or later by the time for which this agent was paused and could not tell.
     Time silent_since{};
@@ -77,6 +78,7 @@ class Mesh {
     Time unacknowledged_since = never;
     Time written_at{};
     Time heard_at{};
+    bool is_full = false;
     bool has_missed_messages = false;
     Time next_look{};
 

@@ -59,8 +59,6 @@ struct Report {
   AgentSet vouched;
   /// Some agent has been silent for a while, so `unreachable` may be about to grow.
   bool has_doubts = false;
-  /// What it has told its processes, if its side has no quorum.
-  std::optional<Ruling> minoritys_ruling;
 
   /// All its processes that are still there wait in regroup().
   bool is_ready = false;
@@ -75,8 +73,8 @@ struct Report {
   static auto fields(auto& self) {
     return std::tie(self.version, self.cause, self.done, self.possible, self.done_by_leavers,
                     self.exited, self.dismissed, self.expelled, self.gone, self.given_up,
-                    self.unreachable, self.vouched, self.has_doubts, self.minoritys_ruling,
-                    self.is_ready, self.awaits_replacements, self.applicants, self.has_left);
+                    self.unreachable, self.vouched, self.has_doubts, self.is_ready,
+                    self.awaits_replacements, self.applicants, self.has_left);
   }
 };
 

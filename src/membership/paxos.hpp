@@ -97,10 +97,11 @@ class Paxos {
 
   /// When this agent should start a ballot, if it has had a value since `ready_at` and so many
   /// others come before it. They all wait longer after each round, so that one gets through.
-  Time turn(Time ready_at, int place) const {
+  Time turn(Time ready_at, int place, const AgentSet& staying) const {
     if (proposal_ || decision_) return never;
-    const int steps = std::bit_width(static_cast<unsigned>(place)) + (highest_.round > 0 ? 2 : 0);
-    const int doublings = static_cast<int>(std::clamp(highest_.round, 1U, 4U)) - 1;
+    const bool has_leader = highest_.round > 0 && staying.contains(highest_.proposer);
+    const int steps = std::bit_width(static_cast<unsigned>(place)) + (has_leader ? 5 : 0);
+    const int doublings = has_leader ? static_cast<int>(std::min(highest_.round, 3U)) - 1 : 0;
     return std::max(ready_at, last_ballot_at_) + steps * (100ms * (1 << doublings));
   }
 
