@@ -186,7 +186,7 @@ void Socket::catch_up_on_probes() {
     const Time time = next_probe_at_;
     schedule_probe(time);
     // Retransmissions take their place while anything is unacknowledged.
-    if (!unsent_.empty() || acknowledged_at_ > time) continue;
+    if (!unsent_.empty() || acknowledged_at_ > time || finished_at_ != never) continue;
     bool has_arrived = false;
     const Fate fate = exchange(time, /*is_call=*/false, has_arrived);
     if (fate == Fate::passes) answer_at_ = time;
@@ -201,6 +201,9 @@ void Socket::schedule_probe(Time after) {
 }
 
 void Socket::fail_at(Time time) {
+  if (failed_at_ == never && established_at_ != never && owner_ != nullptr) {
+    stage_.trace("host {} has a connection with host {} reset", host_, peer_host_);
+  }
   failed_at_ = std::min(failed_at_, time);
   next_probe_at_ = never;
   wake_by(time);

@@ -51,8 +51,13 @@ std::vector<Interval> Troubles::outages_between(int agent, int other) const {
   const AgentBody& two = *cohort_.agents[other].body;
   std::vector<Interval> outages;
   for (const Cut& cut : stage_.paths.cuts()) {
-    if (!cut.stops_connections() || !cut.separates(one.host, two.host)) continue;
+    if (!cut.separates(one.host, two.host)) continue;
     Interval outage{cut.start, cut.end_between(one.host, two.host)};
+    // A connection to a paused agent that has no room is silent, and only a call could replace it.
+    const bool may_be_jammed =
+        cut.manner == Cut::Manner::refuses_calls && stage_.scenario.has_tiny_sockets() &&
+        (one.thread.was_paused_in(outage) || two.thread.was_paused_in(outage));
+    if (!cut.stops_connections() && !may_be_jammed) continue;
     if (cut.manner == Cut::Manner::resets) outage.end = mended_at(outage.end, one, two);
     // The packets just before it, and just after, may be among those that are lost.
     if (stage_.paths.is_lossy(one.host, two.host, outage.start)) outage.start -= keepalive_gap;
