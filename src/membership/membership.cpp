@@ -174,7 +174,7 @@ void Membership::update_doubts(Time now) {
   const Time news_at = std::max(
       {evidence_at_, alarmed_at_, pinged_at_, judging_.proposed_at(), regrouping_.proposed_at()});
   const AgentSet doubted_before = std::exchange(doubted_, {});
-  own_.vouched = {};
+  const AgentSet vouched_before = std::exchange(own_.vouched, {});
   own_.has_doubts = false;
   for (int agent = 0; agent < electorate_.size(); ++agent) {
     const PeerStatus& status = status_of(agent);
@@ -185,9 +185,12 @@ void Membership::update_doubts(Time now) {
     }
     if (doubted_before.contains(agent)) mended_at_ = now;
     if (agent == self_ || !accused_.contains(agent)) continue;
-    // To say so is to send something, which brings an answer.
-    own_.has_doubts |= status.answered_at < accused_at_;
-    if (status.answered_at >= accused_at_) own_.vouched.insert(agent);
+    if (status.answered_at >= accused_at_ || vouched_before.contains(agent)) {
+      own_.vouched.insert(agent);
+    } else {
+      // To say so is to send something, which brings an answer.
+      own_.has_doubts = true;
+    }
   }
   if (judging_.decision()) doubted_ = doubted_ - judging_.decision()->named;
   own_.has_doubts |= !doubted_.empty();
@@ -222,9 +225,9 @@ bool Membership::has_settled(Time now) {
   if (!electorate_.is_quorum(staying(), left_) && !(own_.gone | timed_out_).includes(gone_))
     return false;
   // The list must be whole, so every agent that stays has to answer or time out. One with doubts
-  // will know within the timeout, unless it has been paused.
-  return std::ranges::all_of((staying() - timed_out_).ranks(), [&](int agent) {
-    return status_of(agent).answered_at >= alarmed_at_ &&
+  // will know within the timeout, unless it has been paused, and may yet clear itself or another.
+  return std::ranges::all_of((electorate_.everyone() - timed_out_ - gone_).ranks(), [&](int agent) {
+    return (status_of(agent).answered_at >= alarmed_at_ || !staying().contains(agent)) &&
            (!reports_[agent].has_doubts || has_come(heard_at_[agent] + mesh_.timeout(), now));
   });
 }
