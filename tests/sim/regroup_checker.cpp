@@ -159,16 +159,16 @@ class RegroupChecker {
   /// other.
   void check_job_goes_on() {
     const std::span<const Cut> cuts = stage_.paths.cuts();
-    if (cuts.size() != 1 || !successors_.empty() || stage_.scenario.pause_limit ||
-        !cohort_.unmade_links.empty()) {
+    const auto was_killed = [](const AgentRecord& agent) { return agent.body->was_killed; };
+    if (cuts.size() != 1 || std::ranges::any_of(cohort_.agents, was_killed) ||
+        !successors_.empty() || stage_.scenario.pause_limit || !cohort_.unmade_links.empty()) {
       return;
     }
     for (const int side : {1, -1}) {
       AgentSet refused;
       for (const MemberRecord& record : cohort_.records) {
         const bool is_there = cuts.front().side_of_host[record.body->host] == side;
-        if (is_there && record.refused_at != never && !record.body->agent.was_killed)
-          refused.insert(record.agent);
+        if (is_there && record.refused_at != never) refused.insert(record.agent);
       }
       if (!troubles_.is_quorum(refused, {})) continue;
       return stage_.report("Quorum", "nobody went on, although a majority was never parted");
