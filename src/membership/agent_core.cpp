@@ -259,6 +259,9 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
     connect_to({{electorate_->id_of(agent)}}, now);
   std::erase_if(join_requests_,
                 [&](const auto& entry) { return electorate_->number_of(entry.first).has_value(); });
+  for (const AgentId peer : mesh_.peers()) {
+    if (mesh_.status_of(peer).is_gone && !electorate_->number_of(peer)) mesh_.forget(peer);
+  }
   own_request_ = {};
   informed_.clear();
   asked_.clear();
@@ -432,7 +435,8 @@ void AgentCore::tell_processes() {
 void AgentCore::look_after_applicants(Time now) {
   for (const AgentId peer : mesh_.peers()) {
     if (!is_absent(mesh_.status_of(peer)) || electorate_->number_of(peer)) continue;
-    mesh_.forget(peer);
+    // One that has gone may have been admitted already.
+    if (!mesh_.status_of(peer).is_gone) mesh_.forget(peer);
     join_requests_.erase(peer);
   }
   JoinRequest request{applicants()};

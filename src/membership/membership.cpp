@@ -39,6 +39,7 @@ Membership::Membership(const Roster& roster, const Electorate& electorate, Mesh&
 
 void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
   awake_.insert(from);
+  heard_at_[from] = now;
   if (const auto* const report = std::get_if<Report>(&message)) {
     if (is_well_formed(*report) && !report->has_left) merge(from, *report, now);
   } else if (const auto* const farewell = std::get_if<Farewell>(&message)) {
@@ -91,7 +92,6 @@ void Membership::merge(int from, const Report& report, Time now) {
   if (!alarm_) alarm_ = report.cause;
   if (accused_.merge(report.unreachable)) accused_at_ = now;
   known = report;
-  heard_at_[from] = now;
   assessment_.reset();
 }
 
@@ -194,7 +194,12 @@ void Membership::update_doubts(Time now) {
   }
   if (judging_.decision()) doubted_ = doubted_ - judging_.decision()->named;
   own_.has_doubts |= !doubted_.empty();
-  if (!own_.has_doubts) own_.unreachable = timed_out_;
+  if (!own_.has_doubts) {
+    own_.unreachable = timed_out_;
+  } else if (has_come(std::max(reminded_at_, published_at_) + reminder_interval(), now)) {
+    reminded_at_ = now;
+    broadcast(Pong{}, now);
+  }
 }
 
 void Membership::publish(Time now) {
@@ -228,7 +233,8 @@ bool Membership::has_settled(Time now) {
   // will know within the timeout, unless it has been paused, and may yet clear itself or another.
   return std::ranges::all_of((electorate_.everyone() - timed_out_ - gone_).ranks(), [&](int agent) {
     return (status_of(agent).answered_at >= alarmed_at_ || !staying().contains(agent)) &&
-           (!reports_[agent].has_doubts || has_come(heard_at_[agent] + mesh_.timeout(), now));
+           (!reports_[agent].has_doubts ||
+            has_come(heard_at_[agent] + 3 * reminder_interval(), now));
   });
 }
 
@@ -270,7 +276,9 @@ bool Membership::are_most_paused(Time now) {
   const bool is_quorum_awake = electorate_.is_quorum(awake_ - timed_out_, left_);
   if (pinged_at_ >= ruling_ready_at_ && !is_quorum_awake)
     return has_come(pinged_at_ + time_to_report, now);
-  if (has_come(std::max(ruling_ready_at_, pinged_at_) + (may_decide ? time_to_decide : 0s), now)) {
+  if (has_come(
+          std::max({evidence_at_, reported_at_, pinged_at_}) + (may_decide ? time_to_decide : 0s),
+          now)) {
     pinged_at_ = now;
     awake_ = {};
     awake_.insert(self_);
@@ -286,10 +294,17 @@ void Membership::take_ruling(const Ruling& ruling, Time now) {
   // Their links to the proposer may be the dead ones.
   for (const int agent : ruling.named.ranks()) send(agent, ruling, now);
   if (!told_) told_ = ruling;
-  const bool is_contradicted = exceeds(told_->done, ruling.done) ||
-                               exceeds(ruling.done, told_->done) ||
-                               !(told_->named - ruling.named - own_.gone).empty();
-  if (is_contradicted && !ruling.named.contains(self_)) own_.given_up.insert(self_);
+  if (ruling.named.contains(self_)) return;
+  // Those that its processes were told are lost can't go on with them. This agent goes instead, if
+  // it is one end of a dead link itself.
+  const AgentSet spared = told_->named - ruling.named - own_.gone;
+  const bool is_an_end = accused_.contains(self_) || !timed_out_.empty();
+  if (exceeds(told_->done, ruling.done) || exceeds(ruling.done, told_->done) ||
+      (is_an_end && !spared.empty())) {
+    own_.given_up.insert(self_);
+  } else {
+    own_.given_up.merge(spared);
+  }
 }
 
 void Membership::seek_succession(const Wishes& wishes, Time now) {

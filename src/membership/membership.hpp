@@ -91,6 +91,8 @@ class Membership {
   void publish(Time now);
 
   void update_doubts(Time now);
+  /// The others wait for an agent with doubts only while it shows that it is running.
+  Duration reminder_interval() const { return mesh_.timeout() / 8; }
   /// Whether the reports can be judged. If so, assessment_ is up to date.
   bool has_settled(Time now);
   void seek_ruling(Time now);
@@ -132,6 +134,7 @@ class Membership {
   /// When a silent agent last answered again. What it had to say may take a moment longer.
   Time mended_at_{};
   Time published_at_{};
+  Time reminded_at_{};
   /// Since when this agent has had a ruling to propose, and a succession.
   Time ruling_ready_at_ = never;
   Time succession_ready_at_ = never;

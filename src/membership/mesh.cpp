@@ -137,6 +137,7 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     peer.outgoing = std::move(peer.call);
     peer.outgoing->keep_alive(0s);
     peer.status.answered_at = std::max(peer.status.answered_at, peer.called_at);
+    peer.silent_since = now;
     peer.unacknowledged_since = never;
     peer.has_missed_messages = true;
     peer.next_look = now;
@@ -180,7 +181,9 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   if (const auto answer = peer.incoming ? peer.incoming->last_answer(now) : std::nullopt) {
     status.answered_at = std::max(status.answered_at, *answer);
   }
-  const bool is_ringing = peer.call && peer.call->state() == Connection::State::greeting;
+  // Once the connection has broken, what rings may be a stranger.
+  const bool is_ringing =
+      peer.outgoing && peer.call && peer.call->state() == Connection::State::greeting;
   status.is_callable = !needs_call(peer, now) || is_ringing;
   if (status.is_callable) peer.callable_at = now;
 
