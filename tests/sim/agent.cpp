@@ -69,7 +69,6 @@ void Agent::leave() {
 void Agent::kill(bool has_lost_power) {
   if (!body_.is_alive()) return;
   body_.was_killed = true;
-  body_.has_lost_power = has_lost_power;
   if (has_lost_power) return end(FakeNetwork::Parting::vanish, {});
   end(FakeNetwork::Parting::close, stage_.random.skewed_up_to(stage_.scenario.longest_exit));
 }

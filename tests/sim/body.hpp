@@ -68,10 +68,6 @@ struct AgentBody {
   /// When it began its farewells.
   Time left_at = never;
   bool was_killed = false;
-  /// Its kernel went with it, and closed nothing.
-  bool has_lost_power = false;
-  /// At its port, after its end.
-  bool has_stranger = false;
 };
 
 struct Body {

@@ -72,26 +72,10 @@ class DelayChecker {
             stage_.paths.cuts().size() == 1 && start <= onset && cut.end == never;
         if (!is_simple) due = std::max(due, std::max(start, onset) + news_of_a_cut + allowed);
       }
-      due = std::max(due, last_close() + news_of_a_cut);
       if (time <= due) continue;
       return stage_.report("P4", "rank {} got the news {:.3f} s late", rank,
                            to_seconds(time - due));
     }
-  }
-
-  /// An agent that ends in a cut leaves sockets that answer until their closes get through, and
-  /// those back off. With a stranger at its port too, it is just like one that is paused.
-  Time last_close() const {
-    Time last{};
-    for (const Cut& cut : stage_.paths.cuts()) {
-      const auto has_ended_in_it = [&](const AgentRecord& agent) {
-        return cut.start <= agent.body->ended_at && agent.body->ended_at < cut.end &&
-               agent.body->has_stranger && !agent.body->has_lost_power;
-      };
-      if (cut.end == never || std::ranges::none_of(cohort_.agents, has_ended_in_it)) continue;
-      last = std::max(last, cut.end + (cut.end - cut.start));
-    }
-    return last;
   }
 
   /// A crash is due from when it happened, and any other trouble from when it was first noticed.

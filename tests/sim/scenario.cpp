@@ -150,7 +150,7 @@ Scenario ambush_scenario(std::uint64_t seed, Random& random) {
 
 Scenario scenario_of_any_scale(std::uint64_t seed) {
   Random random{seed ^ scramble(1)};
-  if (random.one_in(400)) return draw_scenario(seed, Scale::full);
+  if (random.one_in(500)) return draw_scenario(seed, Scale::full);
   if (!random.one_in(10)) return draw_scenario(seed, Scale::mixed);
   Scenario scenario = draw_scenario(seed, Scale::large);
   scenario.is_light = !random.one_in(20);

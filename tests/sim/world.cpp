@@ -118,7 +118,6 @@ void World::succeed(Agent& agent) {
   if (agent.body().id != host) return;
   const bool is_port_taken = scenario_.has_taken_ports && !random.one_in(4);
   const bool is_by_a_stranger = is_port_taken && random.one_in(scenario_.usurpers_per_stranger);
-  agent.body().has_stranger = is_by_a_stranger;
   const Duration longest_vacancy = random.pick<Duration>({10ms, timeout});
   stage_.timeline.at(stage_.now() + random.skewed_up_to(longest_vacancy), [=, this] {
     if (is_by_a_stranger) population_.listeners[{host, first_port}];
