@@ -4,7 +4,6 @@
 
 #include "bootstrap/invitation.hpp"
 #include "bootstrap/listening.hpp"
-#include "os/environment.hpp"
 
 namespace relay {
 namespace {
@@ -35,7 +34,7 @@ Agent::Agent(os::Poller& poller, Config config, Time now)
     : poller_(poller),
       is_side_process_(config.local_listener.has_value()),
       socket_name_(is_side_process_ ? agents_socket_for(config.rendezvous.secret)
-                                    : concat("relay-agent-", std::hex, random_number())),
+                                    : concat("relay-agent-", std::hex, id_)),
       server_(open_server(poller, config)),
       client_(poller, config.rendezvous, now) {
   if (!is_side_process_) return;
@@ -48,9 +47,7 @@ Agent::~Agent() {
 }
 
 void Agent::step(Time now) {
-  for (Caller& caller : reception_ ? reception_->step(now) : std::vector<Caller>{}) {
-    greet(std::move(caller));
-  }
+  if (reception_) take_calls(now);
   for (Guest& guest : guests_) listen_to(guest, now);
   follow_start_up(now);
   for (int serial = 0; serial < std::ssize(guests_); ++serial) answer(serial);
@@ -120,7 +117,9 @@ void Agent::join_the_mesh(Time now) {
 }
 
 Ticket Agent::expect(Rank launch_rank, std::uint64_t node_key, bool is_applicant) {
-  guests_.push_back({{.launch_rank = launch_rank, .node_key = node_key}, is_applicant});
+  guests_.push_back({.member = {.launch_rank = launch_rank, .node_key = node_key},
+                     .is_applicant = is_applicant,
+                     .told = Told::ticket});
   return ticket_for(static_cast<int>(guests_.size()) - 1);
 }
 
@@ -167,12 +166,24 @@ void Agent::leave(bool ended_well, Time now) {
   watch_ ? watch_->say_ended_well() : client_.send(EndedWell{});
 }
 
+void Agent::take_calls(Time now) {
+  try {
+    for (Caller& caller : reception_->step(now)) greet(std::move(caller));
+  } catch (const os::Exhausted&) {
+    // There is no room for a replacement's ledger. It will call again, and the job can do without.
+    if (roster() == nullptr) throw;
+  }
+}
+
 void Agent::greet(Caller caller) {
   const auto message = wire::decode<ToAgent>(caller.introduction);
   const auto* const arrival = message ? std::get_if<Arrival>(&*message) : nullptr;
   const auto* const enrolment = message ? std::get_if<Enrolment>(&*message) : nullptr;
   std::optional<std::string> objection =
-      concat("the agent on ", os::host_name(), " could make no sense of an enrolment");
+      arrival != nullptr
+          ? concat("the job on ", os::host_name(), " already has a rank ", arrival->rank,
+                   ". Two jobs may have the same RELAY_JOB_NAME")
+          : concat("the agent on ", os::host_name(), " could make no sense of an enrolment");
   if (is_side_process_ && arrival != nullptr && !placement()) {
     guests_.push_back({.member = {.launch_rank = arrival->rank, .node_key = id_},
                        .cores_key = arrival->cores_key,
@@ -225,15 +236,17 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
 
 void Agent::answer(int serial) {
   Guest& guest = guests_[serial];
-  if (!guest.channel || guest.answers == 3) return;
-  const auto give = [&](int number, const FromAgent& message) {
-    if (guest.answers < number) tell(*guest.channel, message);
-    guest.answers = std::max(guest.answers, number);
+  if (!guest.channel || guest.told == Told::outcome) return;
+  const auto give = [&](Told told, const FromAgent& message) {
+    tell(*guest.channel, message);
+    guest.told = told;
   };
-  if (failure()) return give(3, *failure());
-  if (is_side_process_ && client_.has_reached_server()) give(1, Reached{});
-  if (is_side_process_ && core_ && guest.answers < 2) give(2, ticket_for(serial));
-  if (roster() != nullptr && guest.ledger) give(3, Enrolled{guest.member});
+  if (failure()) return give(Told::outcome, *failure());
+  if (guest.told == Told::nothing && client_.has_reached_server()) give(Told::reached, Reached{});
+  if (guest.told == Told::reached && core_) give(Told::ticket, ticket_for(serial));
+  if (roster() == nullptr || !guest.ledger) return;
+  const std::optional<int> generation = roster()->generation;
+  give(Told::outcome, Enrolled{guest.member, guest.is_applicant ? generation : std::nullopt});
 }
 
 void Agent::listen_to(Guest& guest, Time now) {

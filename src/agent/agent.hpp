@@ -59,20 +59,23 @@ class Agent {
   bool is_flushed() const { return !server_ || server_->is_flushed(); }
 
  private:
+  /// How far a process has got in start-up. The outcome is Enrolled or StartFailure.
+  enum class Told { nothing, reached, ticket, outcome };
+
   struct Guest {
     /// Its incarnation is 0 until it enrols.
     Member member;
     bool is_applicant = false;
+    Told told = Told::nothing;
     std::uint64_t cores_key = 0;
     std::unique_ptr<Channel> channel;
     std::optional<SharedLedger> ledger;
-    /// The last of Reached, Ticket, and Enrolled or StartFailure that it has been sent, from 1.
-    int answers = 0;
     bool has_gone = false;
   };
 
   void join_the_mesh(Time now);
   void follow_start_up(Time now);
+  void take_calls(Time now);
   void greet(Caller caller);
   /// Returns why not, if it can't be.
   std::optional<std::string> enrol(Guest& guest, const bootstrap::Enrolment& enrolment,

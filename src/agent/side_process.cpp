@@ -16,6 +16,7 @@ namespace {
 
 /// The poller reports no acknowledgements.
 constexpr Duration finishing_poll = 5ms;
+constexpr Duration starter_poll = 100ms;
 constexpr Duration patience_for_last_words = 2s;
 
 /// It must hold nothing of the program's that a launcher might wait for, nor share a bound core.
@@ -48,7 +49,7 @@ Agent::Config config_for(const bootstrap::Invitation& invitation, std::optional<
   return config;
 }
 
-void serve(Agent::Config config) {
+void serve(Agent::Config config, pid_t starter) {
   os::Poller poller;
   Agent agent{poller, std::move(config), Clock::now()};
   const auto wait_and_step = [&](Time limit) {
@@ -64,8 +65,11 @@ void serve(Agent::Config config) {
       agent.step(now);
     }
   };
-  while (agent.has_processes() || !(agent.has_had_processes() || agent.failure()))
-    wait_and_step(never);
+  // The job may be killed before any process has called. After that, their channels tell.
+  while (!agent.has_had_processes() && !agent.failure() && ::kill(starter, 0) == 0) {
+    wait_and_step(Clock::now() + starter_poll);
+  }
+  while (agent.has_processes()) wait_and_step(never);
   // It does not stay for its vote, since a launcher may kill it now. Leaving lowers the quorum.
   agent.leave(/*ended_well=*/false, Clock::now());
   const Time limit = Clock::now() + patience_for_last_words;
@@ -80,11 +84,12 @@ int run_side_process() {
   const auto invitation =
       bootstrap::Invitation::parse(os::text_from_environment(invitation_variable).value_or(""));
   if (!invitation) throw MisuseError("an agent is started by Job::join(), and not by hand");
+  const pid_t starter = ::getppid();
   // As an orphan it leaves the program no zombie, and sends it no signals.
   if (const pid_t child = ::fork(); child != 0) return child > 0 ? 0 : 1;
   const std::optional<int> job_size = os::count_from_environment(job_size_variable);
   detach(job_size.has_value());
-  serve(config_for(*invitation, job_size));
+  serve(config_for(*invitation, job_size), starter);
   return 0;
 }
 

@@ -148,8 +148,10 @@ using Reached = Signal<14>;
 /// The job has formed. A roster follows at once, or for an applicant once it is admitted.
 struct Enrolled {
   Member member;
+  /// For an applicant: the job's generation, as far as its agent knows.
+  std::optional<int> applies_to;
 
-  static auto fields(auto& self) { return std::tie(self.member); }
+  static auto fields(auto& self) { return std::tie(self.member, self.applies_to); }
 };
 
 using ToAgent = std::variant<Arrival, Enrolment, FromProcess>;

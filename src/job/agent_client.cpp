@@ -122,9 +122,9 @@ void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOpt
   ticket_ = *ticket;
 }
 
-Member AgentClient::enrol(std::uint64_t incarnation, const std::string& ip, std::uint16_t port,
-                          const Timeouts& timeouts, const SharedLedger& ledger) {
-  if (ticket_.agent.empty()) return {incarnation, 0, random_number(), os::host_name(), ip, port};
+Enrolled AgentClient::enrol(std::uint64_t incarnation, const std::string& ip, std::uint16_t port,
+                            const Timeouts& timeouts, const SharedLedger& ledger) {
+  if (ticket_.agent.empty()) return {{incarnation, 0, random_number(), os::host_name(), ip, port}};
 
   Enrolment enrolment{ticket_.serial, incarnation, ip, port, in_milliseconds(timeouts.timeout)};
   if (timeouts.pause_limit) enrolment.pause_limit_ms = in_milliseconds(*timeouts.pause_limit);
@@ -136,7 +136,7 @@ Member AgentClient::enrol(std::uint64_t incarnation, const std::string& ip, std:
     channel_->send(wire::encode(ToAgent{enrolment}), {ledger.descriptor()});
     const Time deadline =
         is_side_process_ ? Clock::now() + invited_timeout() + patience_with_the_agent : never;
-    if (const auto enrolled = await<Enrolled>(deadline)) return enrolled->member;
+    if (const auto enrolled = await<Enrolled>(deadline)) return *enrolled;
 
     if (is_side_process_) throw_about_agent("has gone, or is paused");
     if (channel_->state() == Channel::State::refused)

@@ -38,10 +38,9 @@ class AgentClient {
   /// How many processes share this one's cores, on whichever emulated nodes.
   int core_sharers() const { return ticket_.core_sharers; }
 
-  /// Waits until the job has formed, and returns this process's entry. Throws StartupError if it
-  /// does not form.
-  Member enrol(std::uint64_t incarnation, const std::string& ip, std::uint16_t port,
-               const Timeouts& timeouts, const SharedLedger& ledger);
+  /// Waits until the job has formed. Throws StartupError if it does not.
+  bootstrap::Enrolled enrol(std::uint64_t incarnation, const std::string& ip, std::uint16_t port,
+                            const Timeouts& timeouts, const SharedLedger& ledger);
   AgentConnection release();
 
  private:

@@ -83,7 +83,7 @@ void run(const std::string& path, std::vector<std::string> words,
                                   pointers_to(words).data(), pointers_to(variables).data());
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw Error(concat("could not run it: ", std::strerror(error)));
+  if (error != 0) throw Error(concat("could not run ", path, ": ", std::strerror(error)));
   // The program may reap its children itself, and then there is nothing to learn.
   int status = 0;
   while (::waitpid(child, &status, 0) < 0 && errno == EINTR) continue;

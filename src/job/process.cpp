@@ -4,6 +4,7 @@
 
 #include "bootstrap/listening.hpp"
 #include "os/environment.hpp"
+#include "os/log.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -22,6 +23,10 @@ Process::~Process() {
 }
 
 std::shared_ptr<Generation> Process::join() {
+  return await_admission(enrol());
+}
+
+bootstrap::Enrolled Process::enrol() {
   const std::uint64_t incarnation = random_number();
   std::vector<os::Socket> listeners;
   const os::Address suggested = os::Address::resolve(agent_.suggested_ip(), 0);
@@ -31,11 +36,21 @@ std::shared_ptr<Generation> Process::join() {
   const os::Address address = listeners.front().own_address();
   const std::string ip = address.is_wildcard() ? agent_.suggested_ip() : address.ip();
 
-  const Member self = agent_.enrol(incarnation, ip, address.port(), timeouts_, *ledger_memory_);
+  bootstrap::Enrolled enrolled =
+      agent_.enrol(incarnation, ip, address.port(), timeouts_, *ledger_memory_);
   control_ = std::make_unique<ControlThread>(
       agent_.secret(), timeouts_,
-      ControlPlane::Parts{self, std::move(listeners), agent_.release(), ledger_memory_, doorbell_,
-                          observer_});
+      ControlPlane::Parts{enrolled.member, std::move(listeners), agent_.release(), ledger_memory_,
+                          doorbell_, observer_});
+  return enrolled;
+}
+
+std::shared_ptr<Generation> Process::await_admission(const bootstrap::Enrolled& enrolled) {
+  const Member& self = enrolled.member;
+  if (enrolled.applies_to) {
+    os::log(os::LogLevel::info, "launch rank ", self.launch_rank,
+            " waits for a regroup to admit it. The job is in generation ", *enrolled.applies_to);
+  }
   std::shared_ptr<Generation> generation;
   control_->run([&](ControlPlane& plane, Time) {
     generation = plane.generation();

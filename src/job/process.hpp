@@ -19,6 +19,9 @@ class Process {
 
   /// Waits until this process is a member of a job. Call once.
   std::shared_ptr<Generation> join();
+  /// The two halves of join(). The second takes time only in a spare or a replacement.
+  bootstrap::Enrolled enrol();
+  std::shared_ptr<Generation> await_admission(const bootstrap::Enrolled& enrolled);
   std::shared_ptr<Generation> regroup(Generation& generation, const RegroupOptions& options);
   void leave();
 
@@ -32,6 +35,7 @@ class Process {
   /// The application has been told that this generation failed.
   void note_failure(const Generation& generation);
 
+  const AgentClient& agent() const { return agent_; }
   int core_sharers() const { return agent_.core_sharers(); }
   Waiter& waiter() { return waiter_; }
   insight::Logbook& logbook() { return observer_.logbook(); }

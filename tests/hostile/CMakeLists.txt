@@ -12,9 +12,10 @@ function(add_hostile_tests labels file)
 endfunction()
 
 add_hostile_tests("cluster;sanitize" strangers
-  DuringEpochs WhileConveyorsAreMade DuringRegroups Crash.test_undisturbed Crash.test_under_siege)
+  DuringEpochs WhileConveyorsAreMade DuringRegroups Forging
+  Crash.test_undisturbed Crash.test_under_siege)
 add_hostile_tests("cluster;sanitize" listening Listening)
-add_hostile_tests("cluster;sanitize" relaying Relaying)
+add_hostile_tests("cluster;sanitize" relaying DeadRank DeadAgent)
 add_hostile_tests("cluster;sanitize" lingering Lingering)
 
 # A sanitizer needs descriptors and files of its own.
@@ -23,4 +24,4 @@ add_hostile_tests(cluster shortage
   Descriptors.test_first_rank Descriptors.test_middle_rank Descriptors.test_last_rank
   Descriptors.test_every_rank Descriptors.test_launcher Descriptors.test_during_regroups
   Descriptors.test_a_stranger_when_there_are_none Descriptors.test_a_loss_when_there_are_none
-  SharedMemory)
+  Descriptors.test_a_replacement_when_the_launcher_has_too_few SharedMemory)

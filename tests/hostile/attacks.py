@@ -130,14 +130,29 @@ def key_of_run(secret, run):
                 struct.pack("<Q", run))
 
 
+def read(connection, count):
+    """Fewer only if the connection ends."""
+    heard = b""
+    with contextlib.suppress(ConnectionError):
+        while len(heard) < count and (part := connection.recv(count - len(heard))):
+            heard += part
+    return heard
+
+
+def shake_hands(caller, key, purpose, callee_id):
+    """Returns the transcript, what was sent, and the verdict."""
+    request = os.urandom(16) + struct.pack("<QQ", purpose, callee_id)
+    transcript = read(caller, CHALLENGE_BYTES) + request
+    answer = (request + sign(key, b"D", transcript))[:ANSWER_BYTES]
+    caller.sendall(answer)
+    return transcript, answer, read(caller, len(REFUSAL))
+
+
 def call_with_key(address, key, purpose, callee_id):
     """A genuine call. Returns what was sent, and whether it got in."""
-    request = os.urandom(16) + struct.pack("<QQ", purpose, callee_id)
-    with call(address) as caller, caller.makefile("rb") as heard:
-        transcript = heard.read(CHALLENGE_BYTES) + request
-        answer = (request + sign(key, b"D", transcript))[:ANSWER_BYTES]
-        caller.sendall(answer)
-        return answer, heard.read(len(REFUSAL)) == sign(key, b"A", transcript)
+    with call(address) as caller:
+        transcript, answer, verdict = shake_hands(caller, key, purpose, callee_id)
+        return answer, verdict == sign(key, b"A", transcript)
 
 
 def carry(near, far):

@@ -1,44 +1,70 @@
-"""Forges control messages of protocol RELAY008, which had only a seeded XXH3 to protect them."""
+"""Writes control messages as src/link/wire.hpp and message_mac.cpp do, with any key."""
 
 import ctypes
+import ctypes.util
 import struct
 
-HEADER_BYTES = 24
-WORD = 2**64
+import attacks
+
+# Of Purpose in src/link/callee.hpp.
+FOR_LINK = 0
+FOR_MESH = 2
+FOR_ENROLMENT = 3
+
+HEADER_BYTES = 36
 
 _xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
 _xxh3.argtypes = ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64
 _xxh3.restype = ctypes.c_uint64
-
-# The farewell's gossip is calm, and has a million epochs done.
-ACCEPTED = bytes([1])
-_MILLION_DONE = bytes([1, 0xC0, 0x84, 0x3D])
-FAREWELL = (bytes([7]) + _MILLION_DONE + bytes([1]) + bytes(15) + _MILLION_DONE
-            + bytes([0, 0, 1, 0, 0]))
+_sodium = ctypes.CDLL(ctypes.util.find_library("sodium"))
 
 
-def checksum(message, seed):
-    return _xxh3(message, len(message), seed % WORD)
+def callees_named(name):
+    """Those that the owner of a local socket answers to. Any user can list these names."""
+    own_id = int(name.rpartition("-")[2], 16)
+    if not name.startswith("\0relay-agent-"):
+        return [(FOR_LINK, own_id)]
+    return [(FOR_MESH, own_id), (FOR_ENROLMENT, _xxh3(name[1:].encode(), len(name) - 1, 0))]
 
 
-def unmix(value):
-    """Undoes the last steps of XXH3 on up to three bytes."""
-    value ^= value >> 32
-    value = value * pow(0x165667B19E3779F9, -1, WORD) % WORD
-    value ^= (value >> 29) ^ (value >> 58)
-    value = value * pow(0xC2B2AE3D27D4EB4F, -1, WORD) % WORD
-    return value ^ (value >> 33)
+def encode(*fields):
+    encoded = b""
+    for field in fields:
+        if isinstance(field, str):
+            encoded += encode(len(field)) + field.encode()
+            continue
+        while field >= 0x80:
+            encoded += bytes([field & 0x7F | 0x80])
+            field >>= 7
+        encoded += bytes([field])
+    return encoded
 
 
-def seed_of(frame):
-    """Of a frame with a payload of one byte. XXH3 mixes that byte with its seed plus a constant."""
-    byte = frame[HEADER_BYTES]
-    spread = byte << 24 | byte << 16 | 1 << 8 | byte
-    constant = unmix(checksum(bytes([byte]), 0)) ^ spread
-    return (unmix(struct.unpack_from("<Q", frame)[0]) ^ spread) - constant
+# A process's answer to a call for a link.
+ACCEPTED = encode(1)
+# From a process with a serial that no launcher has given out.
+ENROLMENT = encode(1, 1000, 1, "127.0.0.1", 1, 1000, False)
 
 
-def frames(messages, seed):
-    for number, message in enumerate(messages):
-        header = struct.pack("<QIII", checksum(message, seed + number), len(message), 0, 0)
-        yield header + struct.pack("<I", checksum(header, seed + number) % 2**32) + message
+def introduction(agent_id):
+    """Opens a connection between agents. If an orderly close follows, that agent has exited."""
+    return encode(agent_id, "127.0.0.1", 1)
+
+
+def _tag(key, part, number, message):
+    tag = ctypes.create_string_buffer(16)
+    _sodium.crypto_aead_chacha20poly1305_ietf_encrypt(
+        tag, None, None, ctypes.c_uint64(0), message, ctypes.c_uint64(len(message)), None,
+        struct.pack("<IQ", part, number), key)
+    return tag.raw
+
+
+def seal(message, key, number=0):
+    length = struct.pack("<I", len(message))
+    return length + _tag(key, 0, number, length) + _tag(key, 1, number, message) + message
+
+
+def keys_in_sight(transcript, verdict):
+    """What someone who has seen a whole handshake, and lacks the secret, might try."""
+    seen = [bytes(32), verdict, transcript[:32], transcript[-32:]]
+    return seen + [attacks.sign(key, use, transcript) for key in seen for use in (b"d", b"a")]

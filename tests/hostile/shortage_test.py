@@ -3,6 +3,7 @@ Nothing hangs, aborts or crashes."""
 
 import itertools
 import os
+import resource
 import signal
 import unittest
 
@@ -115,6 +116,21 @@ class Descriptors(Shortage):
         self.stop_file.touch()
         job.finish()
         self.assertEqual(job.story().count("died of signal"), 1, job.story())
+
+    def test_a_replacement_when_the_launcher_has_too_few(self):
+        """It has room for the replacement's call, and none for the memory that comes with it."""
+        job = self.start([*launcher(RANKS, NODES), "--restart", *limited("-Sn", 1000),
+                          *self.victim("epochs")], RELAY_REPLACEMENT_WAIT_S="2")
+        dead, agent = job.pids(RANKS)[1], job.launchers[0].pid
+        numbers = set(map(int, os.listdir(f"/proc/{agent}/fd")))
+        _, most = resource.prlimit(agent, resource.RLIMIT_NOFILE)
+        first_free = min(set(range(len(numbers) + 1)) - numbers)
+        resource.prlimit(agent, resource.RLIMIT_NOFILE, (first_free, most))
+        os.kill(dead, signal.SIGKILL)
+        job.wait_for("failed", RANKS - 1)
+        job.wait_for("verified", RANKS - 1, since=len(job.events))
+        self.stop_file.touch()
+        self.assertEqual(job.finish(), [0], job.story())
 
 
 class SharedMemory(Shortage):

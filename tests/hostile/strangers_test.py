@@ -1,9 +1,12 @@
 """Strangers at every listening socket of a job leave it unharmed, whatever it is doing."""
 
 import concurrent.futures
+import contextlib
 import os
 import resource
 import signal
+import socket
+import time
 import unittest
 from pathlib import Path
 
@@ -16,9 +19,6 @@ RANKS = 4
 # The positions in RELAY_TICKET of the launcher's socket, and of the number of the run.
 TICKET_SOCKET = 2
 TICKET_RUN = 4
-# Of Purpose in src/link/callee.hpp.
-FOR_CONTROL = 0
-FOR_ENROLMENT = 8
 
 
 class Siege(VictimTest):
@@ -31,8 +31,8 @@ class Siege(VictimTest):
               for node in (0, 1)), RELAY_SECRET=SECRET)
         self.pids = self.job.pids(RANKS)
         owners = [*self.pids.values(), *(launcher.pid for launcher in self.job.launchers)]
-        # Two for each process, one for each launcher's own processes, and the meeting point.
-        self.listeners = listeners_of(owners, 2 * RANKS + 3)
+        # Two for each process, two for each launcher's agent, and the meeting point.
+        self.listeners = listeners_of(owners, 2 * RANKS + 5)
 
     def everywhere(self, attack):
         with concurrent.futures.ThreadPoolExecutor(len(self.listeners)) as pool:
@@ -50,17 +50,17 @@ class Siege(VictimTest):
 
     def callees(self):
         """The job's launchers and processes, whose local sockets have their names."""
-        for name in (address[1:] for address in self.listeners if attacks.is_local(address)):
-            if name.startswith("relay-agent-"):
-                yield FOR_ENROLMENT, forgery.checksum(name.encode(), 0)
-            else:
-                yield FOR_CONTROL, int(name.removeprefix("relay-"), 16)
+        for name in filter(attacks.is_local, self.listeners):
+            yield from forgery.callees_named(name)
+
+    def key(self):
+        genuine = self.genuine_environment()
+        run = int(genuine["RELAY_TICKET"].split()[TICKET_RUN])
+        return attacks.key_of_run(genuine["RELAY_TICKET_SECRET"], run)
 
     def call_for_its_owner(self, address):
         """Calls for everyone in turn, with the run's key. Returns the one call that gets in."""
-        genuine = self.genuine_environment()
-        run = int(genuine["RELAY_TICKET"].split()[TICKET_RUN])
-        key = attacks.key_of_run(genuine["RELAY_TICKET_SECRET"], run)
+        key = self.key()
         calls = [attacks.call_with_key(address, key, *callee) for callee in self.callees()]
         self.assertEqual(sum(got_in for _, got_in in calls), 1, address)
         return next(recording for recording, got_in in calls if got_in)
@@ -149,6 +149,64 @@ class DuringRegroups(DuringEpochs):
     mode = "regroups"
 
 
+class Forging(Siege):
+    """A genuine caller has just proved itself to an agent, and a stranger speaks in its place."""
+
+    def setUp(self):
+        super().setUp()
+        self.start_job("epochs")
+        first, second = (listeners_of([launcher.pid], count)
+                         for launcher, count in zip(self.job.launchers, (3, 2)))
+        [self.local_socket] = filter(attacks.is_local, first)
+        [self.port] = set(first) - {self.local_socket, self.meeting_point}
+        self.for_mesh, self.for_enrolment = forgery.callees_named(self.local_socket)
+        (_, self.other_agent), _ = forgery.callees_named(next(filter(attacks.is_local, second)))
+
+    def say(self, address, callee, forge):
+        """Sends what `forge` makes of the handshake, closes in good order, and returns the reply."""
+        with attacks.call(address) as caller:
+            transcript, _, verdict = attacks.shake_hands(caller, self.key(), *callee)
+            self.assertEqual(verdict, attacks.sign(self.key(), b"A", transcript))
+            caller.sendall(forge(transcript, verdict))
+            with contextlib.suppress(OSError):
+                caller.shutdown(socket.SHUT_WR)
+            return attacks.read(caller, 4096)
+
+    def genuine(self, message, use=b"d", number=0):
+        return lambda transcript, _: forgery.seal(
+            message, attacks.sign(self.key(), use, transcript), number)
+
+    def forgeries(self, message):
+        def altered(*handshake):
+            sealed = self.genuine(message[:-1] + bytes([message[-1] ^ 2]))(*handshake)
+            return sealed[:forgery.HEADER_BYTES] + message
+
+        def with_a_key_in_sight(index):
+            return lambda *seen: forgery.seal(message, forgery.keys_in_sight(*seen)[index])
+
+        return [altered, lambda *_: message, self.genuine(message, use=b"a"),
+                self.genuine(message, number=1),
+                lambda _, verdict: self.genuine(message)(b"another connection", verdict),
+                *map(with_a_key_in_sight, range(len(forgery.keys_in_sight(bytes(56), bytes(32)))))]
+
+    def test_an_agents_exit_can_be_told_only_with_the_connections_key(self):
+        message = forgery.introduction(self.other_agent)
+        for forge in self.forgeries(message):
+            self.assertEqual(self.say(self.port, self.for_mesh, forge), b"")
+        time.sleep(1)  # Longer than the news of an exit takes.
+        self.assert_makes_progress()
+        self.assertEqual(self.job.details("failed"), {})
+        self.say(self.port, self.for_mesh, self.genuine(message))
+        self.job.wait_for("failed", 1)
+
+    def test_an_enrolment_is_heard_only_with_the_connections_key(self):
+        for forge in self.forgeries(forgery.ENROLMENT):
+            self.assertEqual(self.say(self.local_socket, self.for_enrolment, forge), b"")
+        reply = self.say(self.local_socket, self.for_enrolment, self.genuine(forgery.ENROLMENT))
+        self.assertIn(b"no sense of an enrolment", reply)
+        self.assert_unharmed()
+
+
 class FewDescriptors(Siege):
     def survive_a_crowd(self, mode):
         self.start_job(mode, prefix=limited("-n", 128))
@@ -170,7 +228,7 @@ class FewDescriptors(Siege):
             _, most = resource.prlimit(launcher.pid, resource.RLIMIT_NOFILE)
             resource.prlimit(launcher.pid, resource.RLIMIT_NOFILE, (0, most))
         self.hold(attacks.start_handshakes)
-        self.job.wait_until(lambda: self.job.story().count("ulimit -n") == 3)
+        self.job.wait_until(lambda: self.job.story().count("ulimit -n") == 5)
         self.assert_unharmed()
 
 

@@ -1,12 +1,14 @@
 // hostile-victim runs verified epochs until a file appears, for tests to disturb.
 //
-//   hostile-victim epochs|conveyors|regroups|hoard STOP_FILE
+//   hostile-victim epochs|conveyors|regroups|hoard|stop STOP_FILE
 //
 // `conveyors` makes a new conveyor for each epoch, and `regroups` a new generation too. `hoard` is
-// `epochs`, but rank 0 takes every free descriptor after the first. After a loss, the survivors
-// regroup. Each process prints lines of "LAUNCH_RANK EVENT DETAIL".
+// `epochs`, but rank 0 takes every free descriptor after the first. `stop` is `epochs`, but each
+// process stops itself before it makes its conveyor. After a loss, the survivors regroup. Each
+// process prints lines of "LAUNCH_RANK EVENT DETAIL".
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdint>
 #include <cstdlib>
 #include <filesystem>
@@ -87,6 +89,7 @@ bool report_failure(const relay::Job& job) {
 int run(const std::string& mode, const std::filesystem::path& stop_file) {
   relay::Job job = relay::Job::join();
   say("joined", std::to_string(::getpid()));
+  if (mode == "stop") std::raise(SIGSTOP);
   std::optional<relay::Conveyor<Item>> conveyor;
   for (int epoch = 0;; ++epoch) {
     if (!conveyor) conveyor.emplace(job);
@@ -109,7 +112,7 @@ int run(const std::string& mode, const std::filesystem::path& stop_file) {
 
 int main(int argc, char** argv) {
   if (argc != 3) {
-    std::cerr << "usage: hostile-victim epochs|conveyors|regroups|hoard STOP_FILE\n";
+    std::cerr << "usage: hostile-victim epochs|conveyors|regroups|hoard|stop STOP_FILE\n";
     return EXIT_FAILURE;
   }
   try {

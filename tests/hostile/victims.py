@@ -142,7 +142,7 @@ class VictimTest(unittest.TestCase):
         self.assertEqual(len(job.details("finished")), ranks, job.story())
 
 
-def as_node(node_rank, port):
-    """One of two launchers, with two processes each."""
-    return [program("relay"), "run", "-n", "2", "--nodes", "2", "--node-rank", str(node_rank),
-            "--rendezvous", f"127.0.0.1:{port}"]
+def as_node(node_rank, port, nodes=2, processes=2):
+    """One of several launchers."""
+    return [program("relay"), "run", "-n", str(processes), "--nodes", str(nodes),
+            "--node-rank", str(node_rank), "--rendezvous", f"127.0.0.1:{port}"]

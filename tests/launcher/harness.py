@@ -16,6 +16,7 @@ RELAY = program("relay")
 PUPPET = program("launcher-puppet")
 # A start-up timeout that a test would not live to see.
 ENDLESS = ["--startup-timeout", "10000"]
+MOST_REGROUPS = 5
 
 
 class Launcher:
@@ -109,13 +110,30 @@ class LauncherTest(unittest.TestCase):
         for puppet in puppets:
             with open(self.folder / str(puppet["pid"]), "a") as orders:
                 orders.write(line + "\n")
-        if not line.startswith("exit"):
+        if not line.startswith(("exit", "regroup")):
             launcher.events("obeyed", len(puppets))
 
-    def regroup(self, launcher, puppets, generation, elsewhere=()):
-        members = sorted([*puppets, *elsewhere], key=lambda member: member["rank"])
-        incarnations = " ".join(str(member["incarnation"]) for member in members)
-        self.order(launcher, puppets, f"regroup {generation} {incarnations}")
+    def regroup(self, nodes, newcomers=(), wait_s=PATIENCE_S, allow_minority=False):
+        """`nodes` has each launcher's puppets. Returns the generation that has just those.
+
+        A regroup waits only for replacements of those that it loses. So one that comes just after
+        other newcomers have started may miss them, and is then repeated."""
+        nodes = {launcher: list(puppets) for launcher, puppets in nodes.items()}
+        expected = sorted(sum(nodes.values(), []), key=lambda puppet: puppet["rank"])
+        members = [puppet for puppet in expected if puppet not in newcomers]
+        wait_s = wait_s if newcomers else 0
+        for _ in range(MOST_REGROUPS):
+            self.order(None, members, f"regroup {wait_s} {int(allow_minority)}")
+            teller = next(launcher for launcher in nodes if members[0] in nodes[launcher])
+            [first] = teller.events("regrouped", 1)
+            members = [puppet for puppet in expected if puppet["incarnation"] in first["members"]]
+            for launcher, puppets in nodes.items():
+                count = sum(puppet in members for puppet in puppets) - (launcher is teller)
+                for event in launcher.events("regrouped", count):
+                    self.assertEqual(event["members"], first["members"])
+            if first["members"] == values(expected, "incarnation"):
+                return first["generation"]
+        self.fail(f"the job has {first['members']}, and not {expected}")
 
     def kill(self, puppets):
         for puppet in puppets:

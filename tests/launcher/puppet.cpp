@@ -1,17 +1,19 @@
 // A process for the launcher's tests. It enrols, prints what it was told as a line of JSON, and
 // then exits, or with a folder as its argument obeys the lines added to FOLDER/PID:
 //
-//   regroup GENERATION INCARNATION...    fail GENERATION    intend 0|1    exit CODE
+//   regroup WAIT_S ALLOW_MINORITY    await-failure    fail GENERATION    leave    exit CODE
+//
+// Unlike a real program, it can exit while it waits to be admitted, and stays if it is refused.
 #include <unistd.h>
 
-#include <algorithm>
 #include <fstream>
-#include <iterator>
+#include <future>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <sstream>
 #include <thread>
 
-#include "job/launcher_link.hpp"
+#include "job/process.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"
 
@@ -25,36 +27,77 @@ void print(nlohmann::json event) {
   [[maybe_unused]] const auto ignored = ::write(STDOUT_FILENO, line.data(), line.size());
 }
 
-nlohmann::json describe(const LauncherLink& link, const Admission& admission) {
-  const Roster& roster = admission.roster;
-  return {{"event", "joined"},
-          {"incarnation", link.self().incarnation},
-          {"launch_rank", link.self().launch_rank},
-          {"node_key", link.self().node_key},
-          {"must_apply", admission.must_apply},
-          {"roster_rank", roster.rank_of(link.self().incarnation)},
-          {"roster_id", roster.id},
-          {"generation", roster.generation},
-          {"size", roster.size()},
-          {"ip", link.suggested_ip()},
-          {"crowded", link.crowding() > 1},
-          {"signature", link.secret().fingerprint()}};
+nlohmann::json describe(const Generation& generation) {
+  std::vector<std::uint64_t> incarnations;
+  for (const Member& member : generation.roster.members) incarnations.push_back(member.incarnation);
+  return {{"event", "regrouped"},
+          {"generation", generation.roster.generation},
+          {"members", incarnations}};
 }
 
-/// Members that the first roster does not know are taken to be on nodes of their own.
-Roster read_roster(std::istream& words, const Roster& first, const Member& self) {
-  Roster roster{.id = random_number(), .launch_size = first.launch_size};
-  words >> roster.generation;
-  for (std::uint64_t incarnation = 0; words >> incarnation;) {
-    const Rank rank = first.rank_of(incarnation);
-    Member member = rank == Roster::newcomer ? Member{incarnation} : first.members[rank];
-    roster.members.push_back(incarnation == self.incarnation ? self : member);
-    roster.previous_ranks.push_back(rank);
+class Puppet {
+ public:
+  Puppet() {
+    const bootstrap::Enrolled enrolled = process_.enrol();
+    nlohmann::json event{{"event", "joined"},
+                         {"incarnation", enrolled.member.incarnation},
+                         {"launch_rank", enrolled.member.launch_rank},
+                         {"node_key", enrolled.member.node_key},
+                         {"must_apply", enrolled.applies_to.has_value()},
+                         {"generation", enrolled.applies_to.value_or(0)},
+                         {"ip", enrolled.member.ip},
+                         {"crowded", process_.agent().crowding() > 1},
+                         {"signature", process_.agent().secret().fingerprint()}};
+    if (!enrolled.applies_to) {
+      const Generation& first = enter(process_.await_admission(enrolled));
+      event["roster_rank"] = first.self;
+      event["roster_id"] = first.roster.id;
+      event["size"] = first.roster.size();
+    }
+    print(event);
+    if (enrolled.applies_to) begin([this, enrolled] { return process_.await_admission(enrolled); });
   }
-  return roster;
-}
 
-int obey(const std::string& path, LauncherLink& link, const Roster& first) {
+  void obey(const std::string& verb, int number, bool flag) {
+    if (waiting_.valid()) waiting_.get();
+    if (verb == "regroup") {
+      const RegroupOptions options{.replacement_wait = number * 1s, .allow_minority = flag};
+      return begin([this, options] { return process_.regroup(latest(), options); });
+    }
+    while (verb == "await-failure" && !latest().ledger.verdict()) std::this_thread::sleep_for(10ms);
+    if (verb == "fail") process_.note_failure(*generations_.at(number));
+    if (verb == "leave") process_.leave();
+    print({{"event", "obeyed"}});
+  }
+
+  int exit_with(int code) {
+    if (waiting_.valid() && waiting_.wait_for(1s) != std::future_status::ready) ::_exit(code);
+    return code;
+  }
+
+ private:
+  Generation& latest() { return *generations_.rbegin()->second; }
+  Generation& enter(const std::shared_ptr<Generation>& generation) {
+    return *(generations_[generation->roster.generation] = generation);
+  }
+
+  template <typename Wait>
+  void begin(Wait for_generation) {
+    waiting_ = std::async(std::launch::async, [this, for_generation] {
+      try {
+        print(describe(enter(for_generation())));
+      } catch (const Error& error) {
+        print({{"event", "refused"}, {"message", error.what()}});
+      }
+    });
+  }
+
+  Process process_{JobOptions{}};
+  std::map<int, std::shared_ptr<Generation>> generations_;
+  std::future<void> waiting_;
+};
+
+int follow(const std::string& path, Puppet& puppet) {
   std::ifstream orders{path};
   while (true) {
     std::string line;
@@ -63,16 +106,12 @@ int obey(const std::string& path, LauncherLink& link, const Roster& first) {
       std::this_thread::sleep_for(10ms);
       continue;
     }
-    std::istringstream words{line};
     std::string verb;
     int number = 0;
-    words >> verb;
-    if (verb == "regroup") link.report_regroup(read_roster(words, first, link.self()));
-    words >> number;
-    if (verb == "fail") link.report_failure(number);
-    if (verb == "intend") link.report_intent(number != 0);
+    bool flag = false;
+    std::istringstream{line} >> verb >> number >> flag;
     if (verb == "exit") return number;
-    print({{"event", "obeyed"}});
+    puppet.obey(verb, number, flag);
   }
 }
 
@@ -84,10 +123,8 @@ int main(int argc, char** argv) {
   const std::string orders = argc > 1 ? concat(argv[1], '/', ::getpid()) : "";
   if (!orders.empty()) std::ofstream{orders}.flush();
   try {
-    LauncherLink link;
-    const Admission admission = link.enrol(random_number(), link.suggested_ip(), 1);
-    print(describe(link, admission));
-    return orders.empty() ? 0 : obey(orders, link, admission.roster);
+    Puppet puppet;
+    return puppet.exit_with(orders.empty() ? 0 : follow(orders, puppet));
   } catch (const StartupError& error) {
     print({{"event", "refused"}, {"message", error.what()}, {"missing", error.missing()}});
     return 1;

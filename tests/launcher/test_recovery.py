@@ -6,7 +6,7 @@ import time
 import unittest
 
 from harness import ENDLESS, PUPPET, LauncherTest, unless_rank, values
-from programs import is_alive, wait_until
+from programs import is_alive, state_of, wait_until
 
 KILLED = 128 + signal.SIGKILL
 
@@ -51,7 +51,8 @@ class ExitCode(RecoveryTest):
         launcher, (dead, expelled, *survivors) = self.start_job(4)
         self.kill([dead])
         self.order(launcher, [expelled, *survivors], "fail 0")
-        self.regroup(launcher, survivors, 1)
+        self.order(launcher, [expelled], "leave")
+        self.regroup({launcher: survivors})
         self.order(launcher, survivors, "fail 0")
         self.order(launcher, [expelled], "exit 3")
         self.assert_ends(launcher, survivors, 0)
@@ -59,14 +60,19 @@ class ExitCode(RecoveryTest):
     def test_a_failure_of_the_new_generation_is_not(self):
         launcher, (dead, *survivors) = self.start_job(3)
         self.kill([dead])
-        self.regroup(launcher, survivors, 1)
+        self.regroup({launcher: survivors})
         self.order(launcher, survivors, "fail 1")
         self.assert_ends(launcher, survivors, 1)
 
     def test_a_member_of_the_new_generation_that_died_before_saying_so_is_not(self):
         launcher, (survivor, dead) = self.start_job(2)
+        self.order(launcher, [dead], "regroup 0 0")
+        self.order(launcher, [survivor], "await-failure")
+        os.kill(dead["pid"], signal.SIGSTOP)
+        wait_until(lambda: state_of(dead["pid"]) == "T", "it has stopped")
+        self.order(launcher, [survivor], "regroup 0 0")
+        self.assertIn(dead["incarnation"], launcher.events("regrouped", 1)[0]["members"])
         self.kill([dead])
-        self.regroup(launcher, [survivor], 1, elsewhere=[dead])
         self.assert_ends(launcher, [survivor], KILLED)
 
 
@@ -82,14 +88,14 @@ class Replacements(RecoveryTest):
             self.assertTrue(replacement["must_apply"])
             self.assertEqual(replacement["generation"], generation)
             members[generation] = replacement
-            self.regroup(launcher, members, generation + 1)
+            self.assertEqual(self.regroup({launcher: members}, [replacement]), generation + 1)
         self.assert_ends(launcher, members, 0)
 
     def test_an_admitted_replacement_answers_for_itself(self):
         launcher, (survivor, dead) = self.start_job(2, "--restart")
         self.kill([dead])
         [replacement] = launcher.events("joined", 1)
-        self.regroup(launcher, [survivor, replacement], 1)
+        self.regroup({launcher: [survivor, replacement]}, [replacement])
         self.order(launcher, [replacement], "exit 7")
         self.assert_ends(launcher, [survivor], 7)
         self.assertEqual(launcher.errors.count("restarting"), 1)
@@ -118,8 +124,7 @@ class Replacements(RecoveryTest):
         self.kill(dead)
         replacements = launchers[2].events("joined", 2)
         time.sleep(6)  # Longer than applicants get when the job is plainly over.
-        self.regroup(launchers[1], survivors, 1, elsewhere=replacements)
-        self.regroup(launchers[2], replacements, 1, elsewhere=survivors)
+        self.regroup({launchers[1]: survivors, launchers[2]: replacements}, replacements, wait_s=0)
         self.assert_ends(launchers[1], survivors, 0)
         self.assert_ends(launchers[2], replacements, 0)
 
@@ -137,8 +142,9 @@ class Spares(RecoveryTest):
         joined = [launchers[0].events("joined", 3), launchers[1].events("joined", 4)]
         self.assertEqual([values(each, "rank") for each in joined], [[0, 1, 4], [2, 3, 5, 6]])
         for launcher, puppets in zip(launchers, joined):
+            self.assertEqual(values(puppets[:2], "size"), [4, 4])
             for puppet in puppets:
-                self.assertEqual((puppet["size"], puppet["must_apply"]), (4, puppet["rank"] >= 4))
+                self.assertEqual(puppet["must_apply"], puppet["rank"] >= 4)
             self.order(launcher, puppets[:2], "exit 0")
         for launcher in launchers:
             self.assertEqual((launcher.finish(), launcher.errors), (0, ""))
@@ -148,9 +154,10 @@ class Spares(RecoveryTest):
         self.assertEqual(self.start("-n", 2, "--spares", 1, "sh", "-c", script, PUPPET).finish(), 0)
 
     def test_an_admitted_spare_outlives_the_first_members(self):
-        launcher = self.start("-n", 1, "--spares", 1, *self.obedient_puppet)
-        member, spare = launcher.events("joined", 2)
-        self.regroup(launcher, [member, spare], 1)
+        launcher = self.start("-n", 2, "--spares", 1, *self.obedient_puppet)
+        member, dead, spare = launcher.events("joined", 3)
+        self.kill([dead])
+        self.regroup({launcher: [member, spare]}, [spare])
         self.order(launcher, [member], "exit 0")
         time.sleep(4)  # Longer than a spare that was not admitted gets.
         self.assert_ends(launcher, [spare], 0)
@@ -195,7 +202,7 @@ class RestartedLaunchers(RecoveryTest):
     def restart_second(self):
         self.second.process.kill()
         self.second.finish()
-        self.regroup(self.first, self.survivors, 1)
+        self.regroup({self.first: self.survivors})
         return self.start_pair_on(1, 2)
 
     def test_its_children_apply_to_the_latest_roster_with_their_old_ranks(self):
@@ -205,7 +212,7 @@ class RestartedLaunchers(RecoveryTest):
         self.assertEqual(values(applicants, "must_apply"), [True, True])
         self.assertEqual(values(applicants, "generation"), [1, 1])
         self.assertEqual(applicants[0]["signature"], self.survivors[0]["signature"])
-        self.regroup(restarted, applicants, 2, elsewhere=self.survivors)
+        self.regroup({self.first: self.survivors, restarted: applicants}, applicants)
         self.assert_ends(restarted, applicants, 0)
 
     def test_it_does_not_claim_success_if_none_was_admitted(self):

@@ -33,10 +33,10 @@ class ThreePairs(LauncherTest):
         for node in nodes:
             self.order(self.launchers[node], self.puppets[node], line)
 
-    def regroup_nodes(self, nodes, generation):
-        for node in nodes:
-            others = [puppet for other in nodes if other != node for puppet in self.puppets[other]]
-            self.regroup(self.launchers[node], self.puppets[node], generation, elsewhere=others)
+    def regroup_nodes(self, nodes, new=(), **terms):
+        newcomers = [puppet for node in new for puppet in self.puppets[node]]
+        return self.regroup({self.launchers[node]: self.puppets[node] for node in nodes},
+                            newcomers, **terms)
 
     def assert_applies(self, launcher, node, generation):
         applicants = launcher.events("joined", 2)
@@ -54,11 +54,11 @@ class NodeZero(ThreePairs):
 
     def test_it_rejoins_and_then_others_rejoin_through_it(self):
         self.kill_launcher(0)
-        self.regroup_nodes([1, 2], 1)
+        self.regroup_nodes([1, 2])
         self.assert_applies(self.launch(0), 0, generation=1)
-        self.regroup_nodes([0, 1, 2], 2)
+        latest = self.regroup_nodes([0, 1, 2], new=[0])
         self.kill_launcher(2)
-        self.assert_applies(self.launch(2), 2, generation=2)
+        self.assert_applies(self.launch(2), 2, generation=latest)
 
     def test_a_launcher_that_came_back_first_rejoins_too_and_can_tell_of_the_job_in_turn(self):
         self.kill_launcher(0)
@@ -66,7 +66,7 @@ class NodeZero(ThreePairs):
         early = self.launch(1)
         self.assert_applies(self.launch(0), 0, generation=0)
         self.assert_applies(early, 1, generation=0)
-        self.regroup_nodes([0, 1, 2], 1)
+        self.regroup_nodes([0, 1, 2], new=[0, 1], allow_minority=True)
         self.kill_launcher(0)
         self.kill_launcher(2)
         self.assert_applies(self.launch(0), 0, generation=1)
@@ -75,7 +75,7 @@ class NodeZero(ThreePairs):
         self.tell([1, 2], "fail 0")
         self.kill_launcher(0)
         restarted = self.launch(0)
-        self.tell([1], "intend 1")
+        self.tell([1], "regroup 0 0")
         self.assert_applies(restarted, 0, generation=0)
 
     def test_it_is_refused_with_another_count_and_can_try_again(self):
@@ -150,7 +150,7 @@ class TheNextJob(ThreePairs):
         self.assert_a_new_job_forms()
 
     def test_is_not_drawn_into_one_that_its_processes_have_left(self):
-        self.tell([1, 2], "intend 0")
+        self.tell([1, 2], "leave")
         self.kill_launcher(0)
         self.assert_a_new_job_forms()
 

@@ -7,7 +7,7 @@ import shutil
 import sys
 import unittest
 
-from programs import SOURCE
+from programs import SOURCE, skip_case
 from user import User
 
 
@@ -25,6 +25,13 @@ class Pip(unittest.TestCase):
         output = user.run("relay", "run", "-n", "4", "--emulate-nodes", "2", "python", example,
                           PATH=str(venv / "bin"))
         self.assertEqual(output, "4 processes counted 1600000 samples\n")
+
+        # Here the agent comes out of the package's own library.
+        for mpirun in (["mpirun.openmpi", "--oversubscribe"], ["mpiexec.mpich"]):
+            with self.subTest(mpirun[0]):
+                if not shutil.which(mpirun[0]):
+                    skip_case(self, f"there is no {mpirun[0]}")
+                self.assertEqual(user.run(*mpirun, "-n", "4", venv / "bin/python", example), output)
 
         versions = user.run(venv / "bin/python", "-c", "import importlib.metadata as m, relay; "
                             "print(relay.__version__, m.version('relay-conveyor'))").split()

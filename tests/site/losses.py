@@ -124,6 +124,12 @@ class AgentFaults:
         self.check_went_on(run, [], agents)
         self.assertEqual(run.code, 0, run.output)
 
+    def test_no_agent_outlives_a_job_that_is_cancelled(self):
+        run = self.start(*self.forgiving_launcher, *ENDLESS)
+        self.wait_for_traffic()
+        run.close()
+        wait_until(lambda: not any(map(agents_on, HOSTS)), "no agent outlives the job")
+
     def test_the_death_of_all_processes_on_most_hosts_costs_no_vote(self):
         run = self.start(*self.forgiving_launcher, *RECOVERING)
         self.kill_ranks(ALL_BUT_THE_LAST_NODE)

@@ -10,7 +10,8 @@ from pathlib import Path
 
 from losses import ENDLESS, LossTest
 from mpi import OVER_TCP, TEAMS, teams_in
-from site_harness import BENCH, BRIEFLY, SiteTest, main, on_host, wait_until, with_last_rank_held
+from site_harness import (BENCH, BIN, BRIEFLY, SiteTest, main, on_host, wait_until,
+                          with_last_rank_held)
 from slurm import SRUN, AsSlurmUser, start_slurm
 
 HELD = with_last_rank_held("SLURM_PROCID")
@@ -30,6 +31,12 @@ class Starting(AsSlurmUser, SiteTest):
     def test_slurms_own_mpi_plugins_make_no_difference(self):
         for plugin in ("pmi2", "pmix"):
             self.check_verified(self.start(*SRUN, f"--mpi={plugin}", *BRIEFLY), (6, 3))
+
+    def test_the_agent_can_be_a_file(self):
+        self.check_verified(self.start(*SRUN, *BRIEFLY, RELAY_AGENT=str(BIN / "relay")), (6, 3))
+        run = self.start(*SRUN, BENCH, RELAY_AGENT="/nowhere/relay").finish()
+        self.assertRegex(run.output, "lack of an agent on node1: could not run /nowhere/relay")
+        self.assertNotEqual(run.code, 0)
 
     def test_two_steps_of_one_job_start_at_once(self):
         step = f"srun --overlap {shlex.join(HELD)} {BRIEFLY_IN_SHELL}"
