@@ -12,7 +12,7 @@ function(add_hostile_tests labels file)
 endfunction()
 
 add_hostile_tests("cluster;sanitize" strangers
-  DuringEpochs WhileConveyorsAreMade DuringRegroups Forging
+  DuringEpochs WhileConveyorsAreMade DuringRegroups Forging SideProcess
   Crash.test_undisturbed Crash.test_under_siege)
 add_hostile_tests("cluster;sanitize" listening Listening)
 add_hostile_tests("cluster;sanitize" relaying DeadRank DeadAgent)

@@ -12,8 +12,8 @@ from pathlib import Path
 
 import attacks
 import forgery
-from programs import reserve_port
-from victims import SECRET, VictimTest, as_node, limited, listeners_of
+from programs import is_alive, reserve_port, wait_until
+from victims import SECRET, VictimTest, agents_with, as_node, limited, listeners_of
 
 RANKS = 4
 # The positions in RELAY_TICKET of the launcher's socket, and of the number of the run.
@@ -205,6 +205,36 @@ class Forging(Siege):
         reply = self.say(self.local_socket, self.for_enrolment, self.genuine(forgery.ENROLMENT))
         self.assertIn(b"no sense of an enrolment", reply)
         self.assert_unharmed()
+
+
+class SideProcess(Siege):
+    """The agent that a process starts under another launcher, before and after the job forms."""
+
+    def test_every_attack(self):
+        def as_rank(rank):
+            held = f'until [ {rank} = 0 -o -e "$0" ]; do sleep 0.05; done; exec "$@"'
+            return ["env", f"SLURM_PROCID={rank}", f"RELAY_RANK={rank}", "sh", "-c", held,
+                    str(folder / "go"), *self.victim("conveyors")]
+
+        def attack(listener_count):
+            self.listeners = listeners_of([agent], listener_count)
+            self.everywhere(attacks.scan)
+            self.everywhere(attacks.send_garbage)
+            self.hold(attacks.start_handshakes)
+            self.hold(attacks.crowd)
+
+        folder = self.stop_file.parent
+        self.job = self.start(*map(as_rank, range(RANKS)), SLURM_STEP_NUM_TASKS=str(RANKS),
+                              RELAY_JOB_NAME="siege", RELAY_JOIN_DIR=str(folder))
+        self.job.wait_until(lambda: [path for path in folder.glob("invitation-*") if not path.suffix])
+        [agent] = agents_with(f"RELAY_JOIN_DIR={folder}")
+        attack(2)
+        (folder / "go").touch()
+        self.assert_makes_progress()
+        # The rendezvous has closed.
+        attack(1)
+        self.assert_unharmed()
+        wait_until(lambda: not is_alive(agent), "the agent has ended")
 
 
 class FewDescriptors(Siege):

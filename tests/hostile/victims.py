@@ -48,6 +48,17 @@ def listeners_of(pids, count):
     return sorted(found, key=str)
 
 
+def agents_with(setting):
+    """The side processes that have it in their environment."""
+    agents = []
+    for folder in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if ((folder / "comm").read_text() == "relay-agent\n"
+                    and setting.encode() in (folder / "environ").read_bytes().split(b"\0")):
+                agents.append(int(folder.name))
+    return agents
+
+
 def wait_for_state(pid, states):
     """Until every thread is in one of those states, or has gone."""
     deadline = time.monotonic() + PATIENCE_S
