@@ -83,13 +83,14 @@ void serve(Agent::Config config, pid_t starter) {
 int run_side_process() {
   const auto invitation =
       bootstrap::Invitation::parse(os::text_from_environment(invitation_variable).value_or(""));
-  if (!invitation) throw MisuseError("an agent is started by Job::join(), and not by hand");
-  const pid_t starter = ::getppid();
+  const std::optional<int> starter = os::count_from_environment(starter_variable);
+  if (!invitation || !starter)
+    throw MisuseError("an agent is started by Job::join(), and not by hand");
   // As an orphan it leaves the program no zombie, and sends it no signals.
   if (const pid_t child = ::fork(); child != 0) return child > 0 ? 0 : 1;
   const std::optional<int> job_size = os::count_from_environment(job_size_variable);
   detach(job_size.has_value());
-  serve(config_for(*invitation, job_size), starter);
+  serve(config_for(*invitation, job_size), *starter);
   return 0;
 }
 

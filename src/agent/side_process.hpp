@@ -10,6 +10,8 @@ inline constexpr int local_listener_number = 3;
 inline constexpr int program_number = 4;
 inline constexpr int rendezvous_listener_number = 5;
 inline constexpr const char* invitation_variable = "RELAY_AGENT_INVITATION";
+/// The id of the process that starts it, which may be dead before the agent can ask for its parent.
+inline constexpr const char* starter_variable = "RELAY_AGENT_STARTER";
 /// Only on rank 0's host.
 inline constexpr const char* job_size_variable = "RELAY_AGENT_JOB_SIZE";
 

@@ -35,7 +35,8 @@ os::Descriptor program_in_memory() {
 std::vector<std::string> environment_for(const bootstrap::Invitation& invitation,
                                          const JobOptions& options,
                                          const HostedRendezvous* rendezvous) {
-  std::vector<std::string> variables{concat(invitation_variable, '=', invitation.to_text())};
+  std::vector<std::string> variables{concat(invitation_variable, '=', invitation.to_text()),
+                                     concat(starter_variable, '=', ::getpid())};
   if (rendezvous != nullptr)
     variables.push_back(concat(job_size_variable, '=', rendezvous->job_size));
   if (options.listen_address || options.interface) {

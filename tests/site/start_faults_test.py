@@ -10,7 +10,7 @@ from losses import SIZE, agents_on, kill
 from programs import wait_until
 from site_harness import BRIEFLY, HOSTS, SiteTest, main, on_host
 
-SEEDS = range(int(os.environ.get("SEEDS", 40)))
+SEEDS = int(os.environ.get("SEEDS", 40))
 STARTUP_TIMEOUT_S = 1
 # From the end of the last process, which is far less than any timeout of an agent that is alone.
 AGENTS_END_S = 5
@@ -23,8 +23,8 @@ class StartFaults(SiteTest):
                            RELAY_JOB_NAME=f"job-{seed % 2}", RELAY_TIMEOUT_S="2",
                            RELAY_STARTUP_TIMEOUT_S=str(startup_timeout_s)) for rank in range(SIZE)]
 
-    def strike(self, choose_victims, startup_timeout_s):
-        for seed in SEEDS:
+    def strike(self, choose_victims, startup_timeout_s, seeds=SEEDS):
+        for seed in range(seeds):
             with self.subTest(seed=seed):
                 draw = random.Random(seed)
                 runs = self.launch(seed, startup_timeout_s)
@@ -43,7 +43,7 @@ class StartFaults(SiteTest):
         self.strike(lambda draw, _: agents_on(draw.choice(HOSTS)), STARTUP_TIMEOUT_S)
 
     def test_every_process(self):
-        self.strike(lambda _, pids: pids, startup_timeout_s=10000)
+        self.strike(lambda _, pids: pids, startup_timeout_s=10000, seeds=10 * SEEDS)
 
 
 main()
