@@ -87,6 +87,7 @@ void Agent::follow_start_up(Time now) {
   auto outcome = client_.take_outcome();
   if (!outcome) return;
   core_->start(std::move(outcome->roster), now);
+  if (is_leaving_) core_->leave(now);
   // A stranger's call must not end a running job.
   reception_->tolerate_shortage();
   if (is_side_process_) return;
@@ -160,6 +161,7 @@ bool Agent::has_processes() const {
 }
 
 void Agent::leave(bool ended_well, Time now) {
+  is_leaving_ = true;
   if (roster() != nullptr) core_->leave(now);
   if (!ended_well) return;
   if (server_) server_->say_ended_well();

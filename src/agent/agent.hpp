@@ -101,6 +101,8 @@ class Agent {
   /// Yet to be sent to the rendezvous.
   std::optional<bootstrap::Enrolments> enrolments_;
   bool has_said_connected_ = false;
+  /// The roster may come after that, and is then owed a farewell.
+  bool is_leaving_ = false;
   Time next_retry_ = never;
 
   /// Once placed.
