@@ -35,7 +35,8 @@ os::Descriptor program_in_memory() {
 std::vector<std::string> environment_for(const bootstrap::Invitation& invitation,
                                          const JobOptions& options,
                                          const HostedRendezvous* rendezvous) {
-  std::vector<std::string> variables{concat(invitation_variable, '=', invitation.to_text())};
+  std::vector<std::string> variables{concat(invitation_variable, '=', invitation.to_text()),
+                                     concat(starter_variable, '=', ::getpid())};
   if (rendezvous != nullptr)
     variables.push_back(concat(job_size_variable, '=', rendezvous->job_size));
   if (options.listen_address || options.interface) {
@@ -83,7 +84,7 @@ void run(const std::string& path, std::vector<std::string> words,
                                   pointers_to(words).data(), pointers_to(variables).data());
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw Error(concat("could not run it: ", std::strerror(error)));
+  if (error != 0) throw Error(concat("could not run ", path, ": ", std::strerror(error)));
   // The program may reap its children itself, and then there is nothing to learn.
   int status = 0;
   while (::waitpid(child, &status, 0) < 0 && errno == EINTR) continue;
