@@ -1,7 +1,9 @@
 // What the tests on real sockets share.
 #pragma once
 
+#include <linux/filter.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 
 #include <cerrno>
 
@@ -39,6 +41,19 @@ inline os::Socket connect_to(const os::Address& address) {
   os::Socket socket = os::Socket::open(address);
   while (socket.connect(address) == os::Connecting::in_progress) continue;
   return socket;
+}
+
+inline constexpr std::uint32_t no_port = 0;
+
+/// Has the kernel drop whatever comes for the TCP socket from any other port.
+inline void hear_only(int socket, std::uint32_t port) {
+  sock_filter steps[] = {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 0),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, port, 0, 1),
+                         BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)};
+  const sock_fprog filter{std::size(steps), steps};
+  if (::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) != 0) {
+    os::throw_system_error("attach a filter");
+  }
 }
 
 /// Lowers one of this process's soft limits for a while.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "../shared_links.hpp"
+#include "bootstrap/shared_ledger.hpp"
 #include "conveyor/engine.hpp"
 #include "conveyor/plan.hpp"
 
@@ -48,7 +49,8 @@ class Streaming : public testing::Test {
     return engine_->next_arrivals();
   }
 
-  Ledger ledger_;
+  SharedLedger ledger_memory_;
+  Ledger ledger_{ledger_memory_};
   detail::PushState push_;
   detail::PullState pull_;
   std::optional<Engine> engine_;

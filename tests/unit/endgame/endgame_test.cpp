@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "bootstrap/shared_ledger.hpp"
+
 namespace relay {
 namespace {
 
@@ -25,7 +27,8 @@ struct InAnEpoch : testing::Test {
     return endgame.answer(own, now += 1s).to_children.value().kind;
   }
 
-  Ledger ledger;
+  SharedLedger memory;
+  Ledger ledger{memory};
   Endgame endgame{ledger, ledger.add_conveyor(), IsRoot, IsRoot ? 1 : 0};
   Time now = Time{} + 1h;
 };
@@ -91,7 +94,7 @@ TEST_F(EndgameLeaf, IgnoresDoneFromAnotherEpoch) {
 
 TEST_F(EndgameLeaf, NeitherVotesNorAcceptsDoneOnceHalted) {
   endgame.hear_parent(message(Kind::count_and_vote));
-  ledger.halt();
+  memory.header().is_halted = true;
   EXPECT_FALSE(endgame.answer({}, now).to_parent);
   endgame.hear_parent(message(Kind::done));
   EXPECT_FALSE(endgame.is_done());
@@ -100,9 +103,9 @@ TEST_F(EndgameLeaf, NeitherVotesNorAcceptsDoneOnceHalted) {
 TEST_F(EndgameLeaf, ANewWaveWithdrawsTheVote) {
   endgame.hear_parent(message(Kind::count_and_vote));
   endgame.answer({}, now);
-  EXPECT_EQ(ledger.possible(), EpochByConveyor{epoch});
+  EXPECT_EQ(memory.read().possible, EpochByConveyor{epoch});
   endgame.hear_parent(message(Kind::count));
-  EXPECT_EQ(ledger.possible(), EpochByConveyor{0});
+  EXPECT_EQ(memory.read().possible, EpochByConveyor{});
 }
 
 }  // namespace

@@ -1,9 +1,10 @@
-// A control plane that runs out of descriptors, or is given nonsense. Nothing may escape step(),
-// since the control thread could only abort.
+// A control plane that runs out of descriptors, loses its agent, or is given nonsense. Nothing may
+// escape step(), since the control thread could only abort.
 #include "job/control_plane.hpp"
 
 #include <gmock/gmock.h>
 
+#include "../membership/jobs.hpp"
 #include "../sockets.hpp"
 
 namespace relay {
@@ -11,99 +12,90 @@ namespace {
 
 constexpr Duration timeout = 5s;
 
-/// Rank 0 of two on one node. Rank 1 listens, and says only what a test makes it say.
+/// Rank 0 of two on one node. Its agent and rank 1 say only what a test makes them say.
 class ControlPlaneTest : public testing::Test {
  protected:
   static Member member(Rank rank) { return {.incarnation = random_number(), .launch_rank = rank}; }
 
-  static os::Socket listener_of(const Member& owner) {
-    return os::Socket::listen(local_address_of(owner.incarnation)).value();
-  }
-
-  std::vector<os::Socket> own_listeners() const {
+  ControlPlane::Parts parts() {
     std::vector<os::Socket> listeners;
-    listeners.push_back(listener_of(roster.members[0]));
-    return listeners;
+    listeners.push_back(os::Socket::listen(address).value());
+    Reception reception{poller, test::listen_locally(), switchboard.secret, {test::somebody}};
+    auto channel = Channel::dial(poller, reception.address(), switchboard.secret, test::somebody);
+    channel->send(wire::encode(0));
+    EXPECT_TRUE(test::eventually(poller, [&] {
+      channel->receive();
+      for (Caller& caller : reception.step(Clock::now())) agent = std::move(caller.channel);
+      return agent != nullptr;
+    }));
+    channel->leave_poller();
+    return {roster.members[0],
+            std::move(listeners),
+            {std::move(channel), /*is_side_process=*/true},
+            memory,
+            doorbell,
+            observer};
   }
 
-  /// Local sockets deliver at once, so a few rounds bring any exchange to rest.
-  void run(Channel* caller = nullptr) {
+  /// Local sockets deliver at once, so a few rounds bring any exchange to rest. Returns the last
+  /// thing that the caller was told.
+  std::optional<Message> run(Channel* caller = nullptr) {
+    std::optional<Message> answer;
     for (int round = 0; round < 10; ++round, now += 100ms) {
-      switchboard.poller.wait(0s);
+      poller.wait(0s);
       plane.step(now);
       shortage = std::exchange(switchboard.shortage, std::nullopt);
-      if (caller != nullptr) caller->receive();
+      if (auto message = caller ? caller->receive_as<Message>() : std::nullopt) answer = message;
+      while (const auto said = agent ? agent->receive_as<bootstrap::ToAgent>() : std::nullopt) {
+        told_to_agent.push_back(std::get<FromProcess>(*said));
+      }
     }
+    return answer;
   }
 
-  std::unique_ptr<Channel> call_for(Purpose purpose) {
-    return Channel::dial(switchboard.poller, address, switchboard.secret,
-                         {purpose, roster.members[0].incarnation});
+  void hear(const ToProcess& message) {
+    agent->send(wire::encode(bootstrap::FromAgent{message}));
+    run();
   }
 
-  void move_neighbour_to_another_node() {
-    neighbour = test::listen_on_loopback();
-    roster.members[1].node_key = 1;
-    roster.members[1].ip = "127.0.0.1";
-    roster.members[1].port = neighbour.own_address().port();
+  std::unique_ptr<Channel> call(Purpose purpose, std::uint64_t roster_id) {
+    const std::uint64_t callee = roster.members[0].incarnation;
+    auto caller = Channel::dial(poller, address, switchboard.secret, {purpose, callee});
+    tell(*caller, Hello{roster.members[1].incarnation, callee, roster_id});
+    return caller;
   }
 
-  void expect_abort_for_lack_of_descriptors() {
-    const Gossip& gossip = plane.mesh().membership().gossip();
-    EXPECT_EQ(gossip.cause.reason, Reason::aborted);
-    EXPECT_THAT(gossip.cause.detail, testing::ContainsRegex("rank 0 .*ulimit -n"));
-  }
+  void order_link() { plane.link_broker().order(0, 0, {{.id = {0, 1}}}, now); }
 
   Roster roster = Roster::first(1, {member(0), member(1)});
   const os::Address address = local_address_of(roster.members[0].incarnation);
-  os::Socket neighbour = listener_of(roster.members[1]);
   Switchboard switchboard{Secret{"sesame"}, {.timeout = timeout}};
+  os::Poller& poller = switchboard.poller;
   Doorbell doorbell;
-  Attendance attendance;
-  ControlPlane plane{switchboard, roster.members[0], own_listeners(), doorbell, attendance, [] {}};
+  std::shared_ptr<SharedLedger> memory = std::make_shared<SharedLedger>();
+  Observer observer{memory->header().attendance};
+  std::unique_ptr<Channel> agent;
+  std::vector<FromProcess> told_to_agent;
+  ControlPlane plane{switchboard, parts(), [] {}};
   Time now = Clock::now();
   /// What the last step left for an errand to be thrown.
   std::optional<std::string> shortage;
 };
 
 TEST_F(ControlPlaneTest, HavingNoDescriptorToCallANeighbourFailsTheJob) {
-  plane.enter(roster, now);
+  hear(PackedRoster{roster});
+  order_link();
   {
     const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
     run();
   }
-  expect_abort_for_lack_of_descriptors();
-}
-
-TEST_F(ControlPlaneTest, AShortageThatLastsEndsInAVerdictWithoutTheOthers) {
-  plane.enter(roster, now);
-  {
-    const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
-    for (const Time end = now + 2 * timeout; now < end;) run();
-  }
-  ASSERT_TRUE(plane.generation()->ledger.verdict());
-  EXPECT_EQ(plane.generation()->ledger.verdict()->lost.ranks(), std::vector{0});
-}
-
-TEST_F(ControlPlaneTest, DescriptorsWithNoRoomOnAControlConnectionFailTheJob) {
-  plane.enter(roster, now);
-  const auto caller = call_for(Purpose::control);
-  tell(*caller, Hello{.from = roster.members[1].incarnation,
-                      .to = roster.members[0].incarnation,
-                      .roster_id = roster.id});
-  run(caller.get());
-  tell(*caller, Ping{}, doorbell.descriptors());
-  {
-    const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
-    run(caller.get());
-  }
-  expect_abort_for_lack_of_descriptors();
-  EXPECT_TRUE(caller->is_closed());
+  const Cause cause = std::get<Cause>(told_to_agent.at(0));
+  EXPECT_EQ(cause.reason, Reason::aborted);
+  EXPECT_THAT(cause.detail, testing::ContainsRegex("rank 0 .*ulimit -n"));
 }
 
 TEST_F(ControlPlaneTest, ACallerThatThereIsNoRoomForWaitsAndHarmsNoEpoch) {
-  plane.enter(roster, now);
-  run();
+  hear(PackedRoster{roster});
   const os::Socket stranger = test::connect_to(address);
   {
     const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
@@ -113,87 +105,63 @@ TEST_F(ControlPlaneTest, ACallerThatThereIsNoRoomForWaitsAndHarmsNoEpoch) {
   EXPECT_TRUE(shortage);
 }
 
-TEST_F(ControlPlaneTest, AMemberWithNoUsableAddressIsLost) {
+TEST_F(ControlPlaneTest, AMemberWithNoUsableAddressIsReportedOnceAfterTheTimeout) {
   roster.members[1].node_key = 1;
   roster.members[1].ip = "375.0.2.1";
-  plane.enter(roster, now);
-  for (const Time end = now + 2 * timeout; now < end;) run();
-  ASSERT_TRUE(plane.generation()->ledger.verdict());
-  EXPECT_EQ(plane.generation()->ledger.verdict()->lost.ranks(), std::vector{1});
-}
-
-TEST_F(ControlPlaneTest, APeerThatDiesBeforeItAnswersIsLostWithoutItsHostBeingAccused) {
-  move_neighbour_to_another_node();
-  plane.enter(roster, now);
-  run();
-  neighbour = {};
-  for (const Time end = now + 2 * timeout; now < end;) run();
-  EXPECT_TRUE(plane.mesh().membership().is_lost(1));
-  EXPECT_TRUE(plane.mesh().membership().gossip().view.complaints.empty());
-}
-
-TEST_F(ControlPlaneTest, ALongPauseIsForgottenOnceAGenerationEnteredSinceHasAnEpochDone) {
-  Switchboard limited{Secret{"sesame"}, {.timeout = timeout, .pause_limit = 2s}};
-  ControlPlane sleeper{limited, roster.members[0], {}, doorbell, attendance, [] {}};
-  sleeper.step(now);
-  sleeper.step(now += 1min);
-  sleeper.enter(roster, now);
-  sleeper.step(now);
-  const Witness& witness = sleeper.mesh().membership().witness();
-  EXPECT_TRUE(witness.may_be_lost(now));
-  sleeper.generation()->ledger.learn_done({1});
-  sleeper.step(now);
-  EXPECT_FALSE(witness.may_be_lost(now));
-}
-
-TEST_F(ControlPlaneTest, DoesNotLeaveWithAFailureThatANeighbourHasHadNoChanceToHear) {
-  plane.enter(roster, now);
-  plane.generation()->ledger.raise_alarm({Reason::aborted, "gave up"});
-  run();
-  EXPECT_FALSE(plane.may_leave(now));
-  neighbour = {};
-  run();
-  EXPECT_TRUE(plane.may_leave(now));
-}
-
-TEST_F(ControlPlaneTest, ACallerThatIsLostIsToldSoAndNotAccepted) {
-  plane.enter(roster, now);
-  plane.mesh().membership().give_up_on(1, "was paused", now);
-  run();
-  const auto caller = call_for(Purpose::control);
-  tell(*caller, Hello{.from = roster.members[1].incarnation,
-                      .to = roster.members[0].incarnation,
-                      .roster_id = roster.id});
-  std::optional<Message> answer;
-  for (int round = 0; round < 10 && !answer; ++round) {
-    run();
-    answer = caller->receive_as<Message>();
-  }
-  EXPECT_TRUE(std::holds_alternative<Gossip>(answer.value()));
+  hear(PackedRoster{roster});
+  order_link();
+  for (const Time end = now + timeout; now < end;) run();
+  EXPECT_TRUE(told_to_agent.empty());
+  for (const Time end = now + timeout; now < end;) run();
+  ASSERT_EQ(told_to_agent.size(), 1U);
+  EXPECT_EQ(std::get<DeadLink>(told_to_agent[0]).peer, 1);
 }
 
 TEST_F(ControlPlaneTest, AConnectionServesOnlyThePurposeThatItWasMadeFor) {
-  plane.enter(roster, now);
+  hear(PackedRoster{roster});
   for (const Purpose purpose :
-       {Purpose::control, Purpose::watch, Purpose::status, Purpose::enrolment}) {
-    const auto caller = call_for(purpose);
-    tell(*caller, Hello{.purpose = Purpose::control,
-                        .from = roster.members[1].incarnation,
-                        .to = roster.members[0].incarnation,
-                        .roster_id = roster.id});
+       {Purpose::link, Purpose::status, Purpose::mesh, Purpose::enrolment}) {
+    const auto caller = call(purpose, roster.id);
     run(caller.get());
-    EXPECT_EQ(caller->is_closed(), purpose != Purpose::control);
+    EXPECT_EQ(caller->is_closed(), purpose != Purpose::link);
   }
 }
 
-TEST_F(ControlPlaneTest, WaitsUpToTheTimeoutForAnotherNodeToBeToldThatAnEpochIsDone) {
-  move_neighbour_to_another_node();
-  plane.enter(roster, now);
+TEST_F(ControlPlaneTest, ACallerOfAnotherGenerationIsNotAccepted) {
+  hear(PackedRoster{roster});
+  EXPECT_TRUE(std::holds_alternative<Later>(run(call(Purpose::link, roster.id + 1).get()).value()));
+}
+
+TEST_F(ControlPlaneTest, IgnoresARosterWithoutItselfAndARulingOnStrangers) {
+  hear(PackedRoster{roster.after({test::set_of({0})})});
+  EXPECT_FALSE(plane.generation());
+  hear(PackedRoster{roster});
+  hear(Ruling{{crash_cause(), test::set_of({2})}});
+  EXPECT_FALSE(plane.generation()->ledger.verdict());
+}
+
+TEST_F(ControlPlaneTest, LosesItsWholeNodeWithItsAgent) {
+  hear(PackedRoster{roster});
+  agent.reset();
   run();
-  EXPECT_TRUE(plane.may_leave(now));
-  plane.generation()->ledger.learn_done({1});
-  EXPECT_FALSE(plane.may_leave(now));
-  EXPECT_TRUE(plane.may_leave(now + timeout));
+  const Verdict verdict = plane.generation()->ledger.verdict().value();
+  EXPECT_EQ(verdict.cause.reason, Reason::excluded);
+  EXPECT_EQ(verdict.lost, test::set_of({0, 1}));
+  EXPECT_TRUE(plane.refusal());
+}
+
+TEST_F(ControlPlaneTest, TellsOfAFailureBeforeItLeavesAndGivesItsAgentTimeToPassThatOn) {
+  hear(PackedRoster{roster});
+  plane.generation()->ledger.raise_alarm({Reason::aborted, "gave up"});
+  plane.leave(now);
+  run();
+  EXPECT_EQ(std::get<Cause>(told_to_agent.at(0)).detail, "gave up");
+  EXPECT_TRUE(std::holds_alternative<Leave>(told_to_agent.at(1)));
+  EXPECT_FALSE(plane.has_left(now));
+  EXPECT_TRUE(plane.has_left(now + switchboard.timeouts.for_one_connection()));
+  agent.reset();
+  run();
+  EXPECT_TRUE(plane.has_left(now));
 }
 
 }  // namespace

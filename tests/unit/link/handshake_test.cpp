@@ -9,7 +9,7 @@ namespace {
 
 using enum Handshake::State;
 
-constexpr Callee callee{Purpose::watch, 7};
+constexpr Callee callee{Purpose::mesh, 7};
 
 os::Address address(const char* ip = "10.0.0.1", std::uint16_t port = 7000) {
   return os::Address::parse(ip, port).value();

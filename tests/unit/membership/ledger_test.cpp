@@ -2,40 +2,52 @@
 
 #include <gtest/gtest.h>
 
+#include "bootstrap/shared_ledger.hpp"
+
 namespace relay {
 namespace {
 
 struct LedgerTest : testing::Test {
-  Ledger ledger;
+  SharedLedger memory;
+  Ledger ledger{memory};
   ConveyorId conveyor = ledger.add_conveyor();
 };
 
 TEST_F(LedgerTest, TakesNoVoteAndNoDoneOnceHalted) {
-  ledger.halt();
+  memory.header().is_halted = true;
   EXPECT_FALSE(ledger.vote(conveyor, 1));
   EXPECT_FALSE(ledger.finish(conveyor, 1));
-  EXPECT_EQ(ledger.possible(), EpochByConveyor{0});
+  EXPECT_EQ(memory.read().possible, EpochByConveyor{});
 }
 
 TEST_F(LedgerTest, AnEpochIsPossibleOnlyWhileItsVoteStands) {
   ASSERT_TRUE(ledger.vote(conveyor, 1));
-  EXPECT_EQ(ledger.possible(), EpochByConveyor{1});
+  EXPECT_EQ(memory.read().possible, EpochByConveyor{1});
   ledger.withdraw_vote(conveyor);
-  EXPECT_EQ(ledger.possible(), EpochByConveyor{0});
+  EXPECT_EQ(memory.read().possible, EpochByConveyor{});
 }
 
-TEST_F(LedgerTest, AVerdictLeavesAnEpochInDoubtOpen) {
-  ledger.halt();
-  ledger.rule({}, {1});
+TEST_F(LedgerTest, AnEpochStaysOpenUntilTheFirstRulingSettlesIt) {
+  ledger.raise_alarm({});
   EXPECT_EQ(ledger.status(conveyor, 1), Status::working);
-  EXPECT_EQ(ledger.status(conveyor, 2), Status::failed);
-  ledger.learn_done({1});
+  ledger.rule({}, {1});
+  ledger.rule({}, {2});
+  ledger.note_leavers({2}, {2});
   EXPECT_EQ(ledger.status(conveyor, 1), Status::done);
+  EXPECT_EQ(ledger.status(conveyor, 2), Status::failed);
+}
+
+TEST_F(LedgerTest, WritesNothingIntoTheNextGeneration) {
+  ledger.rule({}, {});
+  memory.reset();
+  EXPECT_FALSE(ledger.vote(conveyor, 1));
+  EXPECT_FALSE(ledger.finish(conveyor, 1));
+  EXPECT_EQ(memory.read().possible, EpochByConveyor{});
 }
 
 TEST_F(LedgerTest, ALeaverFinishesItsOwnEpochAndDoomsTheNext) {
   ledger.await(conveyor, 1);
-  ledger.note_leaver({1});
+  ledger.note_leavers({1}, {1});
   EXPECT_EQ(ledger.status(conveyor, 1), Status::done);
   EXPECT_FALSE(ledger.is_halted());
   ledger.await(conveyor, 2);

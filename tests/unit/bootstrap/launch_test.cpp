@@ -1,12 +1,12 @@
 // What a process learns from the variables of Slurm and of MPI's launchers.
-#include "muster/launch.hpp"
+#include "bootstrap/launch.hpp"
 
 #include <gtest/gtest.h>
 
 #include "../os/scoped_variable.hpp"
 #include "relay/base/error.hpp"
 
-namespace relay::muster {
+namespace relay::bootstrap {
 namespace {
 
 struct InASlurmStep : testing::Test {
@@ -51,4 +51,4 @@ TEST(Launch, AJobThatCannotBeToldFromOthersNeedsAName) {
 }
 
 }  // namespace
-}  // namespace relay::muster
+}  // namespace relay::bootstrap

@@ -1,11 +1,11 @@
 // An invitation that is still being written is never taken for a whole one.
-#include "muster/invitation.hpp"
+#include "bootstrap/invitation.hpp"
 
 #include <gtest/gtest.h>
 
 #include "link/handshake.hpp"
 
-namespace relay::muster {
+namespace relay::bootstrap {
 namespace {
 
 TEST(Invitation, IsRefusedIfCutShort) {
@@ -18,4 +18,4 @@ TEST(Invitation, IsRefusedIfCutShort) {
 }
 
 }  // namespace
-}  // namespace relay::muster
+}  // namespace relay::bootstrap

@@ -1,11 +1,11 @@
 // Which address a process listens on.
-#include "rendezvous/listening.hpp"
+#include "bootstrap/listening.hpp"
 
 #include <gtest/gtest.h>
 
 #include "../os/scoped_variable.hpp"
 
-namespace relay::rendezvous {
+namespace relay::bootstrap {
 namespace {
 
 TEST(Interface, OneGivenInCodeWinsOverAnAddressInTheEnvironment) {
@@ -15,4 +15,4 @@ TEST(Interface, OneGivenInCodeWinsOverAnAddressInTheEnvironment) {
 }
 
 }  // namespace
-}  // namespace relay::rendezvous
+}  // namespace relay::bootstrap

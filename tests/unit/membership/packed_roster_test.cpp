@@ -1,13 +1,12 @@
 // A packed roster reads back, is small, and cannot be made to swell.
-#include "rendezvous/packed_roster.hpp"
+#include "membership/packed_roster.hpp"
 
 #include <gtest/gtest.h>
 
 #include "link/wire.hpp"
-#include "membership/view.hpp"
 #include "os/text.hpp"
 
-namespace relay::rendezvous {
+namespace relay {
 namespace {
 
 Roster roster_of_nodes(int nodes, int width) {
@@ -15,15 +14,16 @@ Roster roster_of_nodes(int nodes, int width) {
   for (Rank rank = 0; rank < nodes * width; ++rank) {
     const int node = rank / width;
     members.push_back({~std::uint64_t(rank), rank, ~std::uint64_t(node), concat("node", node),
-                       concat("10.0.", node / 250, '.', node % 250), 40000});
+                       concat("10.0.", node / 250, '.', node % 250), 40000, ~AgentId(node)});
   }
   return Roster::first(7, std::move(members));
 }
 
 TEST(PackedRoster, ComesBackAsItWasWithVeteransAndANewcomerElsewhere) {
-  View view{.applicants = {{99, 5, 1, "spare", "10.1.1.1", 9}}};
-  view.lost.insert(5);
-  const Roster roster = successor_of(roster_of_nodes(3, 4), view);
+  Succession succession{.applicants = {{99, 5, 1, "spare", "10.1.1.1", 9, 8}},
+                        .agents = {{8, "10.1.1.1", 10}}};
+  succession.lost.insert(5);
+  const Roster roster = roster_of_nodes(3, 4).after(succession);
   const auto received = wire::decode<PackedRoster>(wire::encode(PackedRoster{roster}));
   EXPECT_EQ(wire::encode(received.value().unpack().value()), wire::encode(roster));
 }
@@ -41,4 +41,4 @@ TEST(PackedRoster, RefusesANameThatWouldSwellWithEverySeat) {
 }
 
 }  // namespace
-}  // namespace relay::rendezvous
+}  // namespace relay

@@ -1,0 +1,113 @@
+// A call to a peer that never begins the handshake, over a path that may drop its packets.
+#include "job/dialer.hpp"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "../sockets.hpp"
+
+namespace relay {
+namespace {
+
+using test::no_port;
+
+void hear_only(const os::Socket& socket, std::uint32_t port) {
+  test::hear_only(socket.descriptor().number(), port);
+}
+
+/// The ports from which calls to the listener are waiting for an answer.
+std::set<std::uint32_t> unanswered_callers_of(const os::Socket& listener) {
+  const auto port_of = [](const std::string& address) {
+    return std::stoul(address.substr(address.find(':') + 1), nullptr, 16);
+  };
+  constexpr const char* syn_sent = "02";
+  std::set<std::uint32_t> ports;
+  std::ifstream table{"/proc/net/tcp"};
+  for (std::string row; std::getline(table, row);) {
+    std::string number, from, to, state;
+    std::istringstream{row} >> number >> from >> to >> state;
+    if (state == syn_sent && port_of(to) == listener.own_address().port()) {
+      ports.insert(port_of(from));
+    }
+  }
+  return ports;
+}
+
+struct StalledCall {
+  explicit StalledCall(const Timeouts& timeouts) : switchboard(Secret{"sesame"}, timeouts) {}
+
+  /// Returns whether one more connection reaches the peer. The dialer's time stands still
+  /// meanwhile.
+  [[nodiscard]] bool connect() {
+    const std::size_t count_before = connections.size();
+    return test::eventually(switchboard.poller, [&] {
+      dialer.step(now);
+      if (auto connection = listener.accept()) connections.push_back(std::move(*connection));
+      return connections.size() > count_before && dialer.is_answered();
+    });
+  }
+
+  bool is_connected_after(Duration span) {
+    dialer.step(now += span);
+    return dialer.is_answered();
+  }
+
+  /// Returns the ports that were seen to call meanwhile.
+  std::set<std::uint32_t> go_unanswered_for(Duration span) {
+    std::set<std::uint32_t> ports;
+    for (Duration waited{}; waited < span; waited += 50ms) {
+      EXPECT_FALSE(is_connected_after(50ms));
+      if (waited % 250ms == 0s) ports.merge(unanswered_callers_of(listener));
+    }
+    return ports;
+  }
+
+  os::Socket listener = test::listen_on_loopback();
+  std::vector<os::Socket> connections;
+  Switchboard switchboard;
+  Dialer dialer{switchboard, listener.own_address(), {}, {}};
+  Time now = Time{} + 1h;
+};
+
+TEST(Dialer, WaitsForEverForAPausedPeerAndDoesNotFillItsQueue) {
+  StalledCall call{{.timeout = 30s, .pause_limit = 4s}};
+  ASSERT_TRUE(call.connect());
+  EXPECT_TRUE(call.is_connected_after(24h));
+  EXPECT_FALSE(call.listener.accept());
+}
+
+TEST(Dialer, AnAnswerCountsThoughFreshAttemptsHaveBeenMadeSince) {
+  StalledCall call{{.timeout = 30s}};
+  hear_only(call.listener, no_port);
+  call.dialer.step(call.now);
+  std::set<std::uint32_t> first;
+  // The kernel's table can skip a row while other programs change it.
+  while (first.empty()) first = unanswered_callers_of(call.listener);
+
+  EXPECT_GE(call.go_unanswered_for(11s).size(), 4U);
+  EXPECT_LE(unanswered_callers_of(call.listener).size(), 2U);
+  hear_only(call.listener, *first.begin());
+  EXPECT_TRUE(call.connect());
+}
+
+TEST(Dialer, TriesManyRoutesBeforeALinkIsGivenUp) {
+  const Timeouts timeouts{.timeout = 10s};
+  StalledCall call{timeouts};
+  hear_only(call.listener, no_port);
+  EXPECT_GE(call.go_unanswered_for(timeouts.for_one_connection()).size(), 15U);
+}
+
+TEST(Dialer, AHandshakeThatHasGoneDeafIsDialledAfresh) {
+  StalledCall call{{.timeout = 100ms}};
+  ASSERT_TRUE(call.connect());
+  hear_only(call.connections.front(), no_port);
+  ASSERT_TRUE(
+      test::eventually(call.switchboard.poller, [&] { return !call.is_connected_after(1ms); }));
+  EXPECT_TRUE(call.connect());
+}
+
+}  // namespace
+}  // namespace relay

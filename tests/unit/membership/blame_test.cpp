@@ -1,0 +1,126 @@
+// Which agents are named after a cut, a split or a dead link, and how the epochs ended.
+#include "membership/blame.hpp"
+
+#include <gmock/gmock.h>
+
+#include "jobs.hpp"
+
+namespace relay::test {
+namespace {
+
+using testing::ElementsAre;
+using Links = std::vector<std::pair<int, int>>;
+
+struct Reports {
+  explicit Reports(int size) : electorate(spread_roster(size)), by_agent(size) {}
+
+  std::vector<int> named_by(int self) const {
+    return name_agents(by_agent, electorate, self, {}).ranks();
+  }
+
+  Electorate electorate;
+  std::vector<Report> by_agent;
+};
+
+/// The first of each pair complains of the second, and every agent answers everyone else.
+std::vector<int> named_for(const Links& dead_links, int size, int self = 0) {
+  Reports reports{size};
+  for (const auto& [from, to] : dead_links) reports.by_agent[from].unreachable.insert(to);
+  for (int agent = 0; agent < size; ++agent) {
+    Report& report = reports.by_agent[agent];
+    report.vouched = reports.electorate.everyone() - report.unreachable - set_of({agent});
+  }
+  return reports.named_by(self);
+}
+
+TEST(Blame, EachSideOfACutNamesTheOther) {
+  Reports larger{5};
+  larger.by_agent[0].unreachable = set_of({3, 4});
+  EXPECT_THAT(larger.named_by(1), ElementsAre(3, 4));
+  Reports smaller{5};
+  smaller.by_agent[4].unreachable = set_of({0, 1, 2});
+  EXPECT_THAT(smaller.named_by(4), ElementsAre(0, 1, 2));
+}
+
+TEST(Blame, ADeadLinkCostsOneEndAndEveryoneNamesTheSame) {
+  for (int self = 0; self < 4; ++self) {
+    EXPECT_THAT(named_for({{1, 2}}, 4, self), ElementsAre(2));
+    EXPECT_THAT(named_for({{1, 2}, {2, 1}}, 4, self), ElementsAre(2));
+  }
+}
+
+TEST(Blame, ANodeThatAccusesSeveralHealthyOnesIsLostItself) {
+  EXPECT_THAT(named_for({{0, 1}, {0, 2}}, 4), ElementsAre(0));
+}
+
+TEST(Blame, AComplaintFromOneThatHasGoneCountsForNothing) {
+  Reports reports{4};
+  reports.by_agent[1].unreachable = set_of({2});
+  reports.by_agent[3].gone = set_of({1});
+  EXPECT_THAT(reports.named_by(0), ElementsAre(1));
+}
+
+TEST(Blame, FallsOnTheSmallerSideOfASplitEvenIfTheLargerHasTheWorstNode) {
+  EXPECT_THAT(named_for({{0, 4}, {0, 5}, {0, 6}, {1, 4}, {2, 5}, {3, 6}}, 7), ElementsAre(4, 5, 6));
+}
+
+TEST(Blame, SparesTheHalfWithTheLowestRank) {
+  EXPECT_THAT(named_for({{0, 1}, {0, 2}, {3, 1}, {3, 2}}, 4), ElementsAre(1, 2));
+}
+
+TEST(Blame, DoesNotTakeTwoBadNodesForASplit) {
+  EXPECT_THAT(named_for({{0, 1}, {0, 2}, {0, 3}, {1, 4}, {1, 5}}, 6), ElementsAre(0, 1));
+}
+
+TEST(Blame, SeesASplitThatOnlyOneSideHasReported) {
+  // Nodes 0 to 11 are one side, and 12 to 19 the other.
+  Links links;
+  for (int accuser = 12; accuser < 20; ++accuser) {
+    for (int accused = 0; accused < 12; ++accused) links.emplace_back(accuser, accused);
+  }
+  EXPECT_THAT(named_for(links, 20), ElementsAre(12, 13, 14, 15, 16, 17, 18, 19));
+}
+
+TEST(Blame, LeavesNoDeadLinkInATriangle) {
+  EXPECT_THAT(named_for({{0, 1}, {0, 2}, {1, 2}}, 4), ElementsAre(1, 2));
+}
+
+TEST(Blame, CoversAnyDeadLinksAmongFiveWithAtMostOneMoreThanTheFewest) {
+  constexpr int size = 5;
+  // A sixth agent is healthy, and vouches for all.
+  for (unsigned pattern = 0; pattern < 1 << (size * (size - 1) / 2); ++pattern) {
+    Links links;
+    for (int from = 0, bit = 0; from < size; ++from) {
+      for (int to = 0; to < from; ++to, ++bit) {
+        if ((pattern >> bit & 1) != 0) links.emplace_back(from, to);
+      }
+    }
+    const auto covers = [&](unsigned agents) {
+      return std::ranges::all_of(links, [&](auto link) {
+        return ((agents >> link.first | agents >> link.second) & 1) != 0;
+      });
+    };
+    int fewest = size;
+    for (unsigned agents = 0; agents < 1 << size; ++agents) {
+      if (covers(agents)) fewest = std::min(fewest, std::popcount(agents));
+    }
+    unsigned named = 0;
+    for (const int agent : named_for(links, size + 1, size)) named |= 1U << agent;
+    ASSERT_TRUE(covers(named)) << pattern;
+    ASSERT_LE(std::popcount(named), fewest + 1) << pattern;
+  }
+}
+
+TEST(Assessment, AnEpochIsDoneIfAnyKnowsSoAndPossibleOnlyIfAllThatHaltedHadVoted) {
+  Reports reports{3};
+  reports.by_agent[0] = {.cause = crash_cause(), .done = {1, 1, 0}, .possible = {2, 1, 1}};
+  reports.by_agent[1] = {.cause = crash_cause(), .done = {1, 0, 0}, .possible = {2, 1, 0}};
+  const Assessment assessment = assess(reports.by_agent, reports.electorate, set_of({2}));
+  EXPECT_THAT(assessment.ruling.done, ElementsAre(1, 1, 0));
+  EXPECT_THAT(assessment.possible, ElementsAre(2, 1, 0));
+  EXPECT_EQ(verdict_for(0, assessment.ruling).cause.reason, Reason::lost);
+  EXPECT_EQ(verdict_for(2, assessment.ruling).cause.reason, Reason::excluded);
+}
+
+}  // namespace
+}  // namespace relay::test

@@ -1,0 +1,80 @@
+// Whom a long wait is put down to, and when the pause limit strikes.
+#include "membership/pause_monitor.hpp"
+
+#include <gmock/gmock.h>
+
+#include "jobs.hpp"
+
+namespace relay::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+struct NoNetwork : Network {
+  std::unique_ptr<Connection> dial(const AgentAddress&) override { return nullptr; }
+  std::vector<Call> accept(Time) override { return {}; }
+};
+
+/// An agent whose process waits. Agent 1 never answers, and agent 2 does at once.
+struct Waiting {
+  explicit Waiting(std::optional<Duration> pause_limit) {
+    for (const AgentId peer : {2, 3}) mesh.add({peer}, now);
+    membership.emplace(roster, electorate, mesh);
+    monitor.emplace(roster, *membership, Timeouts{4s, pause_limit});
+  }
+
+  void wait_for(Duration span, const Presence& of_agent_2 = {.is_any_waiting = true}) {
+    for (const Time end = now + span; now < end; now = monitor->deadline()) {
+      last_line = monitor->review({.is_any_waiting = true}, now).value_or(last_line);
+      monitor->hear(2, of_agent_2, now);
+    }
+  }
+
+  std::vector<Rank> past_limit() {
+    return (membership->own_report().given_up | membership->own_report().expelled).ranks();
+  }
+
+  Time now = Time{} + 1h;
+  const Roster roster = spread_roster(3);
+  const Electorate electorate{roster};
+  NoNetwork network;
+  Mesh mesh{network, {1}, 4s};
+  std::optional<Membership> membership;
+  std::optional<PauseMonitor> monitor;
+  std::string last_line;
+};
+
+const Presence long_away{.absences = {{2, 600'000}}};
+
+TEST(PauseMonitor, ALongWaitNamesThePausedAndNotThoseStuckBehindThem) {
+  Waiting waiting{std::nullopt};
+  waiting.wait_for(5min);
+  EXPECT_THAT(waiting.last_line, HasSubstr("waiting for rank 1 ("));
+  EXPECT_THAT(waiting.past_limit(), ElementsAre());
+}
+
+TEST(PauseMonitor, NamesAProcessWhoseAgentAnswersWhileItIsAway) {
+  Waiting waiting{std::nullopt};
+  waiting.wait_for(1min, long_away);
+  EXPECT_THAT(waiting.last_line, HasSubstr(name_ranks(waiting.roster, {1, 2})));
+}
+
+TEST(PauseMonitor, ThePauseLimitStrikesAfterItsTimeAndNotBefore) {
+  Waiting waiting{20s};
+  waiting.wait_for(19s, long_away);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre());
+  waiting.wait_for(4s, long_away);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre(1, 2));
+}
+
+TEST(PauseMonitor, BlamesNobodyForItsOwnPause) {
+  Waiting waiting{20s};
+  waiting.wait_for(1s);
+  waiting.now += 1h;
+  waiting.wait_for(1s);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre());
+}
+
+}  // namespace
+}  // namespace relay::test
