@@ -1,6 +1,6 @@
-// Callers that hold the secret say anything to a real ControlPlane, and so does a neighbour that it
-// has called, as a member or as an applicant. A step must never throw: on the control thread, that
-// would end the process.
+// A real ControlPlane hears anything from its agent, from callers that hold the secret, and from a
+// neighbour that it has called. A step must never throw: on the control thread, that would end the
+// process.
 #include <array>
 
 #include "control_samples.hpp"
@@ -17,7 +17,8 @@ enum Action {
   wait,
   regroup,
   order_link,
-  start_as_applicant,
+  agent_says,
+  agent_goes,
   action_count
 };
 
@@ -26,39 +27,27 @@ constexpr int caller_count = 3;
 /// The control plane dials whatever a roster names. This runs before libFuzzer starts its threads.
 [[maybe_unused]] const bool has_left_the_network = (leave_the_network(), true);
 
-/// That of a call which may begin with these bytes.
-Purpose purpose_of(const wire::Bytes& introduction) {
-  const auto message = wire::decode<Message>(introduction);
-  const Hello* const hello = message ? std::get_if<Hello>(&*message) : nullptr;
-  return hello != nullptr ? hello->purpose : Purpose::control;
-}
-
 class Surroundings {
  public:
-  explicit Surroundings(bool is_applicant) {
-    if (is_applicant) {
-      plane_.apply_to(Roster::first(1, {roster_.members[1]}));
-    } else {
-      plane_.enter(roster_, now_);
-    }
-    run();
-  }
-
   void take(Step& step) {
     const int action = step.choose(action_count);
     std::unique_ptr<Channel>& caller = callers_[step.choose(caller_count)];
     const std::vector descriptors =
         step.choose(2) == 1 ? doorbell_.descriptors() : std::vector<int>{};
     if (action == call_and_say) {
-      caller = Channel::dial(poller(), local_address_of(1), secret_, {purpose_of(step.bytes), 1});
+      const Purpose purpose = step.choose(2) == 1 ? Purpose::status : Purpose::link;
+      caller = Channel::dial(poller(), local_address_of(1), secret_, {purpose, 1});
     }
     if (action <= call_and_say && caller) caller->send(step.bytes, descriptors);
     if (action == answer && called_) called_->send(step.bytes, descriptors);
+    if (action == agent_says && agent_) agent_->send(step.bytes, descriptors);
+    if (action == agent_goes) agent_.reset();
     if (action == wait) now_ += 700ms;
     const auto& generation = plane_.generation();
-    if (action == regroup && generation) plane_.mesh().membership().ask_to_regroup({}, now_);
+    if (action == regroup && generation) plane_.ask_to_regroup({});
     if (action == order_link && generation && generation->roster.members == roster_.members) {
       const auto pool = std::make_shared<os::Descriptor>(memory_holding(wire::Bytes(4096)));
+      generation->ledger.await(generation->ledger.add_conveyor(), 1);
       plane_.link_broker().order(0, 0, {{.id = {0, 1}, .pool = pool}}, now_);
     }
     run();
@@ -67,19 +56,35 @@ class Surroundings {
   void leave() {
     plane_.leave(now_);
     plane_.step(now_ + 1h);
-    require(!switchboard_.is_hanging_up(), "nobody can keep a process from leaving");
+    require(plane_.has_left(now_ + 1h), "nobody can keep a process from leaving");
   }
 
  private:
-  static std::vector<os::Socket> own_listeners() {
+  ControlPlane::Parts parts() {
     std::vector<os::Socket> listeners;
     listeners.push_back(os::Socket::listen(local_address_of(1)).value());
-    return listeners;
+    const Callee callee{Purpose::enrolment};
+    Reception reception{poller(), listen_locally(), secret_, {callee}};
+    auto channel = Channel::dial(poller(), reception.address(), secret_, callee);
+    channel->send(wire::encode(0));
+    while (!agent_) {
+      poller().wait(0s);
+      channel->receive();
+      for (Caller& caller : reception.step(now_)) agent_ = std::move(caller.channel);
+    }
+    channel->leave_poller();
+    return {roster_.members.front(),
+            std::move(listeners),
+            {std::move(channel), /*is_side_process=*/true},
+            memory_,
+            doorbell_,
+            observer_};
   }
 
   static void check_answers_on(Channel* channel) {
     while (const auto answer = channel != nullptr ? channel->receive() : std::nullopt) {
-      require(wire::decode<Message>(*answer).has_value(), "it says only what can be understood");
+      const bool is_reply = channel->callee().purpose == Purpose::status;
+      require(is_reply || wire::decode<Message>(*answer), "it says only what can be understood");
     }
   }
 
@@ -90,11 +95,15 @@ class Surroundings {
       poller().wait(0s);
       plane_.step(now_);
       for (Caller& call : neighbour_.step(now_)) called_ = std::move(call.channel);
+      while (const auto said = agent_ ? agent_->receive() : std::nullopt) {
+        require(wire::decode<bootstrap::ToAgent>(*said).has_value(), "so it does to its agent");
+      }
       check_answers_on(called_.get());
       for (const auto& caller : callers_) check_answers_on(caller.get());
     }
     if (!plane_.generation()) return;
     const Generation& generation = *plane_.generation();
+    require_usable(generation.roster);
     require(generation.own_entry().incarnation == 1, "a process stays itself");
     if (const auto verdict = generation.ledger.verdict()) explain(*verdict, generation.roster);
   }
@@ -104,41 +113,39 @@ class Surroundings {
   Time now_ = Clock::now();
   Switchboard switchboard_{secret_, {.timeout = 2s}};
   Doorbell doorbell_;
-  Attendance attendance_;
-  ControlPlane plane_{
-      switchboard_, roster_.members.front(), own_listeners(), doorbell_, attendance_, [] {}};
+  std::shared_ptr<SharedLedger> memory_ = std::make_shared<SharedLedger>();
+  Observer observer_{memory_->header().attendance};
+  std::unique_ptr<Channel> agent_;
+  ControlPlane plane_{switchboard_, parts(), [] {}};
   Reception neighbour_{poller(), os::Socket::listen(local_address_of(2)).value(), secret_,
                        callees_of_process(2)};
   std::unique_ptr<Channel> called_;
   std::array<std::unique_ptr<Channel>, caller_count> callers_;
 };
 
-Step hello(Purpose purpose) {
-  Hello hello{.purpose = purpose, .from = 2, .to = 1, .roster_id = 1};
-  if (purpose == Purpose::link) hello.link = LinkRequest{};
-  if (purpose == Purpose::apply) hello.applicant = sample_member(job_size, node_width);
-  return step_of(call_and_say, Message{hello});
+Step news(const ToProcess& message) {
+  return step_of(agent_says, bootstrap::FromAgent{message});
 }
 
 }  // namespace
 
 std::vector<Script> seeds() {
-  const Step accepted = step_of(answer, Message{Accepted{}});
+  const Roster roster = sample_roster(job_size, node_width);
+  const Step enter = news(PackedRoster{roster});
+  const Step hello = step_of(call_and_say, Message{Hello{.from = 2, .to = 1, .roster_id = 1}});
   std::vector<Script> scripts{
-      {hello(Purpose::link), {order_link}, accepted},
-      {hello(Purpose::watch), {wait}, {wait}, {wait}, {wait}},
-      {hello(Purpose::inquiry), {wait}},
-      {hello(Purpose::apply), accepted, step_of(answer, Message{gossip_of_a_crash()}), {regroup}}};
-  for (const Message& message : sample_messages()) {
-    scripts.push_back({hello(Purpose::control), {regroup}, step_of(say, message), {wait}});
-    scripts.push_back({accepted, step_of(answer, message), {wait}});
-    scripts.push_back({{start_as_applicant}, accepted, step_of(answer, message), {wait}});
+      {hello, enter, hello, {order_link}, step_of(answer, Message{Accepted{}}), {agent_goes}},
+      {enter, {order_link}, step_of(answer, Message{Later{}}), {wait}, {wait}}};
+  for (const ToProcess& message :
+       std::vector<ToProcess>{PackedRoster{roster.after(sample_succession())}, Leavers{{1}, {0}},
+                              sample_ruling(), Refusal{"no"}, Warning{"slow"}}) {
+    scripts.push_back({enter, {order_link}, news(message), {regroup}, news(message), {wait}});
   }
   return scripts;
 }
 
 void play(Script script) {
-  Surroundings surroundings{script.front().action == start_as_applicant};
+  Surroundings surroundings;
   for (Step& step : script) surroundings.take(step);
   surroundings.leave();
 }

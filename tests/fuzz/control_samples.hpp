@@ -2,39 +2,30 @@
 #pragma once
 
 #include "harness.hpp"
-#include "job/messages.hpp"
+#include "membership/messages.hpp"
 
 namespace relay::fuzz {
 
-/// The process under test is rank 0.
-inline constexpr int job_size = 4;
+/// The process under test is rank 0, and the agent under test is its agent.
+inline constexpr int job_size = 6;
 inline constexpr int node_width = 2;
 
-/// The last rank has crashed, and all the others are ready to regroup.
-inline Gossip gossip_of_a_crash() {
-  Gossip gossip{.cause = {Reason::lost, "crashed"}, .done = {1}, .possible = {1}};
-  gossip.view.exited.insert(job_size - 1);
-  gossip.view.lost = gossip.view.exited;
-  for (Rank rank = 0; rank < job_size - 1; ++rank) gossip.roll_call.answered.insert(rank);
-  gossip.roll_call.present = gossip.roll_call.ready = gossip.roll_call.answered;
-  gossip.verdict = {gossip.cause, gossip.view.lost};
-  return gossip;
+/// The last rank has crashed.
+inline Ruling sample_ruling() {
+  Ruling ruling{.verdict = {crash_cause()}, .done = {1}};
+  ruling.verdict.lost.insert(job_size - 1);
+  return ruling;
 }
 
-inline std::vector<Message> sample_messages() {
-  const Gossip crash = gossip_of_a_crash();
-  Gossip replacement = crash;
-  replacement.view.add(sample_member(job_size, node_width));
-  Gossip dead_link{.cause = {Reason::lost, "was silent"}};
-  dead_link.view.add(Complaint{0, 1});
-  const Roster next = successor_of(sample_roster(job_size, node_width), crash.view);
-  return {crash,         replacement,
-          dead_link,     Farewell{{1}, crash},
-          Farewell{{1}}, Elsewhere{next},
-          Ping{},        Pong{5},
-          Receipt{},     Accepted{},
-          Later{},       Knock{},
-          Here{},        Succession{crash.view.lost}};
+/// A spare on a node of its own takes its place.
+inline Succession sample_succession() {
+  const Member spare = sample_member(job_size, node_width);
+  return {sample_ruling().verdict.lost, {spare}, {sample_address(spare.agent)}};
+}
+
+inline std::vector<FromProcess> samples_from_a_process() {
+  return {Cause{Reason::aborted, "gave up"}, DeadLink{1}, DeadLink{2}, FailureSeen{},
+          RegroupRequest{500, true},         Leave{}};
 }
 
 }  // namespace relay::fuzz

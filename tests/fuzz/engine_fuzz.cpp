@@ -8,6 +8,7 @@
 
 #include "../unit/frames.hpp"
 #include "../unit/shared_links.hpp"
+#include "bootstrap/shared_ledger.hpp"
 #include "conveyor/engine.hpp"
 #include "conveyor/plan.hpp"
 #include "link/tcp_stream.hpp"
@@ -259,7 +260,8 @@ class Receiver {
 
   std::size_t item_bytes_;
   os::Poller poller_;
-  Ledger ledger_;
+  SharedLedger ledger_memory_;
+  Ledger ledger_{ledger_memory_};
   std::vector<Sender> senders_;
   detail::PushState push_;
   detail::PullState pull_;

@@ -4,10 +4,10 @@
 #include <cstdlib>
 #include <sstream>
 
+#include "bootstrap/shared_ledger.hpp"
 #include "harness.hpp"
 #include "insight_samples.hpp"
 #include "job/observer.hpp"
-#include "job/vigil.hpp"
 
 namespace relay::fuzz {
 
@@ -27,7 +27,8 @@ void play(Script script) {
   const Roster roster = sample_roster(4, 2);
   const Attendance attendance;
   Observer observer{attendance};
-  observer.open(Secret{"secret"}, std::make_shared<Generation>(roster, 0, [] {}));
+  observer.open(Secret{"secret"},
+                std::make_shared<Generation>(roster, 0, std::make_shared<SharedLedger>(), [] {}));
 
   Summary summary{roster};
   for (const Step& step : script) {

@@ -36,7 +36,7 @@ void play(Script script) {
   static const Secret secret{secret_text};
   script.resize(3);
   Handshake acceptor = Handshake::of_acceptor(secret, callees_of_process(1), {});
-  Handshake dialler = Handshake::of_dialler(secret, {Purpose::watch, 1}, {});
+  Handshake dialler = Handshake::of_dialler(secret, {Purpose::link, 1}, {});
 
   bool is_untouched = carry(acceptor, dialler, script[0]);
   is_untouched &= carry(dialler, acceptor, script[1]);

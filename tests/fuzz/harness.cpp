@@ -64,13 +64,22 @@ Member sample_member(Rank rank, int node_width) {
           .node_key = static_cast<std::uint64_t>(rank / node_width),
           .host = "host",
           .ip = "192.0.2.1",
-          .port = 9};
+          .port = 9,
+          .agent = static_cast<AgentId>(rank / node_width + 1)};
+}
+
+AgentAddress sample_address(AgentId agent) {
+  return {agent, "192.0.2.1", 9};
 }
 
 Roster sample_roster(int size, int node_width) {
   std::vector<Member> members;
-  for (Rank rank = 0; rank < size; ++rank) members.push_back(sample_member(rank, node_width));
-  return Roster::first(1, std::move(members));
+  std::vector<AgentAddress> agents;
+  for (Rank rank = 0; rank < size; ++rank) {
+    members.push_back(sample_member(rank, node_width));
+    if (rank % node_width == 0) agents.push_back(sample_address(members.back().agent));
+  }
+  return Roster::first(1, std::move(members), std::move(agents));
 }
 
 void require_usable(const Roster& roster) {

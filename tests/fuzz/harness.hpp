@@ -44,8 +44,9 @@ void require(bool holds, const char* property);
 /// local name is free. Where the system forbids that, the fuzzer says so and is skipped.
 void leave_the_network();
 
-/// Rank r has incarnation r + 1. Consecutive ranks share a node.
+/// Rank r has incarnation r + 1. Consecutive ranks share a node, and node n has agent n + 1.
 Member sample_member(Rank rank, int node_width);
+AgentAddress sample_address(AgentId agent);
 Roster sample_roster(int size, int node_width);
 
 /// Uses a roster as the library does once it has accepted it.
