@@ -418,6 +418,7 @@ void AgentCore::look_after_applicants(Time now) {
     if (!is_absent(mesh_.status_of(peer)) || electorate_->number_of(peer)) continue;
     mesh_.forget(peer);
     join_requests_.erase(peer);
+    std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });
   }
   JoinRequest request{applicants()};
   if (!request.applicants.empty() && !has_members_left()) {
