@@ -3,6 +3,7 @@
 
 #include <initializer_list>
 
+#include "membership/network.hpp"
 #include "membership/rank_set.hpp"
 #include "membership/roster.hpp"
 
@@ -23,5 +24,11 @@ inline Roster spread_roster(int size) {
   }
   return Roster::first(1, members);
 }
+
+/// For a mesh whose messages go nowhere.
+struct NoNetwork : Network {
+  std::unique_ptr<Connection> dial(const AgentAddress&) override { return nullptr; }
+  std::vector<Call> accept(Time) override { return {}; }
+};
 
 }  // namespace relay::test

@@ -11,11 +11,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-struct NoNetwork : Network {
-  std::unique_ptr<Connection> dial(const AgentAddress&) override { return nullptr; }
-  std::vector<Call> accept(Time) override { return {}; }
-};
-
 /// An agent whose process waits. Agent 1 never answers, and agent 2 does at once.
 struct Waiting {
   explicit Waiting(std::optional<Duration> pause_limit) {
