@@ -1,114 +1,97 @@
-/* One epoch of three processes: the endgame's waves (src/endgame), the ledger, and the gossip that
- * settles a failure (src/membership). Any process may crash at any step, and one alarm may be
- * raised with nobody lost. A pause needs no modelling, since Spin tries every order of steps.
+/* One epoch on three nodes, each with a process and its agent: the endgame's waves (src/endgame),
+ * the halting of the ledgers, the agents' reports and the ballots on a ruling (src/membership).
  *
- * The assertions are P3, P4 and P6. That every survivor gets an outcome is checked as the absence
- * of invalid end states.
+ * Any node may crash at any step, or leave in good order once it has an outcome. There may also be
+ * one alarm with nobody dead: an abort, a dead link or a node that is cut off. A pause needs no
+ * modelling, since Spin tries every order of steps.
  *
- * -DNO_FAULTS leaves out the crash and the alarm, and spends the states on more items instead.
- * -DCHAIN makes the tree 0-1-2 instead of 0 with two children. Each -DBUG_... plants a bug. */
+ * The assertions are P3, P4 and P6, and that there is one decision. That every survivor gets an
+ * outcome is checked as the absence of invalid end states.
+ *
+ * CMakeLists.txt says how the states are spent: on PUSHES, FAULTS or BALLOTS. -DCHAIN makes the
+ * tree 0-1-2 instead of 0 with two children. Each -DBUG_... plants a bug. */
 
 #define N 3
-#define EVERYONE 7
-#define BIT(rank) (1 << (rank))
 #ifdef CHAIN
 #define CHILDREN(rank) (BIT(rank + 1) & EVERYONE)
+#define PARENT (_pid - 1)
 #else
 #define CHILDREN(rank) (rank == 0 -> 6 : 0)
+#define PARENT 0
 #endif
 
-#ifdef NO_FAULTS
-#define PUSHES 3
-#define HAS_FAULTS false
-#else
-#define PUSHES 1
-#define HAS_FAULTS true
-#endif
+mtype = { none, count, count_and_vote, announcement, voting, finishing, working, done, failed };
 
-mtype = { none, count, count_and_vote, announcement, working, done, failed };
-
-typedef Process {
-  bool is_open = true;
-  byte pushed, delivered, on_their_way_here;
+typedef Node {
+  bit is_open = true;
+  unsigned pushed : 2; unsigned delivered : 2; unsigned on_their_way_here : 2;
 
   /* The endgame. Sets of ranks are bit masks. */
-  mtype wave = count;
-  mtype to_tell = none;
-  byte untold, heard, sum_pushed, sum_delivered;
+  unsigned untold : 3; unsigned heard : 3; unsigned sum_pushed : 2; unsigned sum_delivered : 2;
+  /* The ledger. The process writes a row and then reads the flag. The agent does the reverse. */
+  bit is_halted, row_voted, row_done;
+  /* The agent. */
+  bit has_told_of_leaver, has_given_up;
+  unsigned told : 5;
 
-  /* The ledger. Once it is halted, `is_possible` and `is_done` are also the gossip's. */
-  bool is_halted, is_possible, is_done;
-
-  /* Membership. */
-  byte exited, lost, answered;
-  bool has_verdict;
-  byte verdict;
-
-  mtype outcome = working
+  mtype wave = count, to_tell = none, half_done = none, outcome = working
 }
 
-Process process[N];
+Node node[N];
 chan from_parent[N] = [2] of { mtype };
 chan to_parent[N] = [1] of { byte, byte };
 byte previous_pushed = 255, previous_delivered;
 
+/* The agents whose reports are final, and what those say. */
+byte reported, report_done, report_possible;
+/* Nothing passes between these two sets of agents. */
+byte side_a, side_b;
+
 /* What only the model knows. */
-byte pushes_left = PUSHES, undelivered, crashed, crashed_before_any_alarm;
+byte pushes_left = PUSHES, faults_left = FAULTS, undelivered, crashed, crashed_before_any_alarm;
 bool has_alarm_been_raised;
+bool P3_holds = true, P4_holds = true, P6_holds = true;
 
-#define self process[_pid]
-#define is_alive (!(crashed & BIT(_pid)))
-#define is_running (is_alive && !self.is_halted && !self.is_done && self.untold == 0)
+#define self node[_pid]
+#define gone (crashed | left)
+#define is_present (!HAS(gone, _pid))
+#define timed_out (HAS(side_a, _pid) -> side_b : (HAS(side_b, _pid) -> side_a : 0))
+#define can_hear(agents) ((agents) & ~timed_out)
 
-inline start_wave(kind) {
-  self.is_possible = false;
-  self.wave = kind;
-  self.heard = 0;
-  self.sum_pushed = 0;
-  self.sum_delivered = 0;
-  self.to_tell = kind;
-  self.untold = CHILDREN(_pid)
-}
+/* A ruling is the agents that it names, and these bits. */
+#define IS_DONE 8
+#define IS_RULING 16
 
-inline finish() {
-  self.is_done = true;
-  self.wave = none;
-  self.to_tell = announcement;
-  self.untold = CHILDREN(_pid)
-}
-
-inline judge_wave() {
-#ifdef BUG_ONE_WAVE
-#define is_final (self.sum_pushed == self.sum_delivered)
+/* An agent names those that have gone, and one end of a dead link if a third vouches for both. */
+#ifdef BUG_SILENCE_IS_LOSS
+#define named (gone | (EVERYONE & ~reported))
 #else
-#define is_final (self.wave == count_and_vote && self.sum_pushed == previous_pushed && \
-                  self.sum_delivered == previous_delivered)
+#define is_vouched_for (EVERYONE & ~(side_a | side_b | gone))
+#define named (gone | (is_vouched_for -> (side_a & gone -> 0 : side_b) : timed_out))
 #endif
-  if
-  :: is_final -> finish()
-  :: else ->
-     previous_pushed = self.sum_pushed;
-     previous_delivered = self.sum_delivered;
-     if
-     :: previous_pushed == previous_delivered -> start_wave(count_and_vote)
-     :: else -> start_wave(count)
-     fi
-  fi
-}
+#define staying (EVERYONE & ~named)
+#define has_majority is_quorum(staying, can_hear(left))
 
-inline answer_wave() {
-  self.is_possible = (self.wave == count_and_vote);
-  self.sum_pushed = self.sum_pushed + self.pushed;
-  self.sum_delivered = self.sum_delivered + self.delivered;
-  if
-  :: _pid == 0 -> judge_wave()
-  :: else ->
-     to_parent[_pid] ! self.sum_pushed, self.sum_delivered;
-     self.wave = none;
-     self.sum_pushed = 0;
-     self.sum_delivered = 0
-  fi
-}
+/* It has heard all the reports that can reach it, or only those that do not say `done`. */
+#define REPORTS(choice) (can_hear(reported) & ~(choice -> report_done & ~BIT(_pid) : 0))
+#define ruling_from(reports) (IS_RULING | named | ((reports) & report_done -> IS_DONE : 0))
+#define is_possible(reports) (((reports) & ~report_possible) == 0)
+#if defined(BUG_NO_WAIT_IN_DOUBT)
+#define awaited 0
+#elif defined(BUG_NO_WAIT_ACROSS_A_DEAD_LINK)
+#define awaited can_hear(staying)
+#else
+#define awaited staying
+#endif
+#define may_judge(reports, needed) (HAS(reported, _pid) && \
+    (!is_possible(reports) || ((reports) & report_done) || (needed & ~(reports)) == 0))
+#define may_propose(reports) (may_judge(reports, awaited) && has_majority)
+#define has_value may_propose(REPORTS(0))
+
+#include "ballots.pml"
+
+#define is_running (is_present && self.half_done == none && !self.is_halted && \
+                    self.outcome == working && self.untold == 0)
 
 /* It will never be read again, and would only multiply the states. */
 inline forget_endgame() {
@@ -122,95 +105,223 @@ inline forget_endgame() {
   previous_delivered = (_pid == 0 -> 0 : previous_delivered)
 }
 
-inline halt() {
-  forget_endgame();
-  has_alarm_been_raised = true;
-  self.is_halted = true;
-  self.answered = self.answered | BIT(_pid)
+inline tell_children(kind) {
+  self.untold = CHILDREN(_pid);
+  self.to_tell = (self.untold -> kind : none)
 }
 
-/* A roll call starts afresh whenever the view grows. */
-inline grow_view(more_exited, more_lost) {
+inline start_wave(kind) {
+  self.row_voted = false;
+  self.wave = kind;
+  self.heard = 0;
+  self.sum_pushed = 0;
+  self.sum_delivered = 0;
+  tell_children(kind)
+}
+
+/* All that stay have taken the one decision, so each must have the outcome that it gives. One that
+ * gives up its place is excused only if it was an end of a dead link. */
+inline check_agreement() {
+  P6_holds = !HAS(know_decision, _pid) || HAS(decision, _pid) || (self.has_given_up && timed_out) ||
+             (self.outcome == done) == ((decision & IS_DONE) != 0);
+  assert(P6_holds)
+}
+
+inline return_done() {
+  P3_holds = undelivered == 0 && !node[0].is_open && !node[1].is_open && !node[2].is_open;
+  assert(P3_holds);
+  self.outcome = done;
+  forget_endgame()
+}
+
+inline accept_done() {
+  return_done();
+  tell_children(announcement)
+}
+
+/* The two halves of Ledger::vote() and Ledger::finish(). */
+inline begin_writing(what) {
+  self.half_done = what;
+#ifndef BUG_FLAG_BEFORE_ROW
+  write_row()
+#endif
+}
+
+inline write_row() {
+  self.row_voted = true;
+  self.row_done = self.half_done == finishing
+}
+
+inline end_writing() {
+#ifdef BUG_FLAG_BEFORE_ROW
+  write_row();
+#define is_refused false
+#else
+#define is_refused self.is_halted
+#endif
   if
-  :: (more_exited & ~self.exited) || (more_lost & ~self.lost) ->
-     self.exited = self.exited | more_exited;
-     self.lost = self.lost | more_lost;
-     self.answered = BIT(_pid)
+  :: is_refused -> self.half_done = none
+  :: !is_refused && self.half_done == voting -> self.half_done = none; answer_wave()
+  :: else -> self.half_done = none; accept_done()
+  fi
+}
+
+inline judge_wave() {
+#ifdef BUG_ONE_WAVE
+#define is_final (self.sum_pushed == self.sum_delivered)
+#else
+#define is_final (self.wave == count_and_vote && self.sum_pushed == previous_pushed && \
+                  self.sum_delivered == previous_delivered)
+#endif
+  if
+  :: is_final -> begin_writing(finishing)
+  :: else ->
+     previous_pushed = self.sum_pushed;
+     previous_delivered = self.sum_delivered;
+     if
+     :: previous_pushed == previous_delivered -> start_wave(count_and_vote)
+     :: else -> start_wave(count)
+     fi
+  fi
+}
+
+inline answer_wave() {
+  self.sum_pushed = self.sum_pushed + self.pushed;
+  self.sum_delivered = self.sum_delivered + self.delivered;
+  if
+  :: _pid == 0 -> judge_wave()
+  :: else ->
+     if
+     :: !node[PARENT].is_halted -> to_parent[_pid] ! self.sum_pushed, self.sum_delivered
+     :: else
+     fi;
+     self.wave = none;
+     self.sum_pushed = 0;
+     self.sum_delivered = 0
+  fi
+}
+
+/* Nothing that is sent to it will be read. */
+inline stop_listening() {
+  self.is_halted = true;
+  self.on_their_way_here = 0;
+  do
+  :: nempty(from_parent[_pid]) -> from_parent[_pid] ? _
+  :: HAS(CHILDREN(_pid), 1) && nempty(to_parent[1]) -> to_parent[1] ? _, _
+  :: HAS(CHILDREN(_pid), 2) && nempty(to_parent[2]) -> to_parent[2] ? _, _
+  :: true -> break
+  od
+}
+
+inline halt() {
+  stop_listening();
+#ifndef BUG_FLAG_BEFORE_ROW
+  forget_endgame()
+#endif
+}
+
+#ifdef BUG_LEAVERS_DONE_FORGOTTEN
+#define knows_done self.row_done
+#else
+#define knows_done (self.row_done || self.has_told_of_leaver)
+#endif
+
+inline report() {
+  reported = reported | BIT(_pid);
+  report_done = report_done | (knows_done -> BIT(_pid) : 0);
+  report_possible = report_possible | (knows_done || self.row_voted -> BIT(_pid) : 0);
+  self.row_voted = false;
+  self.row_done = false;
+  self.has_told_of_leaver = false
+}
+
+inline tell_process() {
+  if
+  :: self.outcome == working && (self.told & IS_DONE) -> return_done()
+  :: self.outcome == working && !(self.told & IS_DONE) ->
+     P4_holds = (self.told & EVERYONE & ~(gone | side_a | side_b)) == 0 &&
+                (crashed_before_any_alarm & ~self.told) == 0;
+     assert(P4_holds);
+     self.outcome = failed
   :: else
   fi
 }
 
-#define shares_view(other) (other.exited == self.exited && other.lost == self.lost)
+/* An agent may give its own ruling if it can't be part of a quorum, or if no decision could differ
+ * on the outcome. It then takes no other's word that an agent has left, and so has the farewell. */
+#define OWN_SIGHT (REPORTS(1) | can_hear(left))
+#define may_rule_alone(reports) (is_undecided && self.told == 0 && \
+    may_judge(reports, can_hear(staying)) && \
+    (!has_majority || !HAS(staying, _pid) || !is_possible(reports) || \
+     HAS(report_done, _pid)))
 
-/* What a crashed process said last may still arrive, until it is named lost. */
-#define has_news(rank, other) (other.is_halted && !(self.lost & BIT(rank)) && \
-    (!self.is_halted || (other.is_done && !self.is_done) || \
-     (!other.is_possible && self.is_possible) || (other.has_verdict && !self.has_verdict) || \
-     (other.exited & ~self.exited) || (other.lost & ~self.lost) || \
-     (shares_view(other) && (other.answered & ~self.answered))))
-
-inline hear_gossip(other) {
-  halt();
-  self.is_done = self.is_done || other.is_done;
-  self.is_possible = self.is_possible && other.is_possible;
-  self.verdict = (self.has_verdict -> self.verdict : other.verdict);
-  self.has_verdict = self.has_verdict || other.has_verdict;
-  grow_view(other.exited, other.lost);
-  self.answered = self.answered | (shares_view(other) -> other.answered : 0)
-}
-
-/* A live process is present on the word of its kernel, whether or not it has answered. */
-#define is_roll_call_complete ((crashed & ~(self.exited | self.answered)) == 0)
-#ifdef BUG_SILENCE_IS_LOSS
-#define named (self.exited | (EVERYONE & ~self.answered))
+#ifdef BUG_CONTRADICTED_AGENT_STAYS
+#define is_contradicted false
 #else
-#define named self.exited
-#endif
-#ifdef BUG_NO_WAIT_IN_DOUBT
-#define have_all_answered true
-#else
-#define have_all_answered ((self.answered | self.lost) == EVERYONE)
+#define is_contradicted \
+    (((self.told ^ decision) & IS_DONE) || (self.told & ~decision & EVERYONE & ~gone))
 #endif
 
-#define is_nobody_open (!process[0].is_open && !process[1].is_open && !process[2].is_open)
-#define survivor_has(rank, result) (!(crashed & BIT(rank)) && process[rank].outcome == result)
-#define some_survivor_has(result) \
-    (survivor_has(0, result) || survivor_has(1, result) || survivor_has(2, result))
-
-inline return_done() {
-  P3_holds = undelivered == 0 && is_nobody_open;
-  assert(P3_holds);
-  P6_holds = !some_survivor_has(failed);
-  assert(P6_holds);
-  self.outcome = done
+inline take_decision() {
+  if
+  :: self.told == 0 -> self.told = decision; tell_process()
+  :: else -> self.has_given_up = is_contradicted && !HAS(decision, _pid)
+  fi;
+  check_agreement();
+  self.told = IS_RULING
 }
 
-inline return_failed() {
-  P4_holds = (self.verdict & ~crashed) == 0 && (crashed_before_any_alarm & ~self.verdict) == 0;
-  assert(P4_holds);
-  P6_holds = !some_survivor_has(done);
-  assert(P6_holds);
-  self.outcome = failed
+inline vanish() {
+  resign();
+  forget_endgame();
+  self.untold = 0;
+  self.to_tell = none;
+  self.half_done = none;
+  self.row_voted = false;
+  self.row_done = false;
+  stop_listening();
+  self.told = 0;
+  faults_left--
 }
 
-bool P3_holds = true, P4_holds = true, P6_holds = true;
+inline raise_alarm(one_side, other_side) {
+  faults_left--;
+  has_alarm_been_raised = true;
+  side_a = one_side;
+  side_b = other_side
+}
+
+#define may_raise_alarm (faults_left > 0 && !has_alarm_been_raised && is_present)
 
 #define steps_towards(rank) \
   :: d_step { is_running && self.is_open && pushes_left > 0 && rank != _pid -> \
-       pushes_left--; self.pushed++; undelivered++; process[rank].on_their_way_here++ } \
-  :: d_step { is_alive && (self.untold & BIT(rank)) -> \
-       from_parent[rank] ! self.to_tell; self.untold = self.untold & ~BIT(rank) } \
-  :: d_step { is_running && (CHILDREN(_pid) & BIT(rank)) && nempty(to_parent[rank]) -> \
+       pushes_left--; self.pushed++; undelivered++; \
+       node[rank].on_their_way_here = node[rank].on_their_way_here + !node[rank].is_halted } \
+  :: d_step { HAS(self.untold, rank) -> \
+       if :: !node[rank].is_halted -> from_parent[rank] ! self.to_tell :: else fi; \
+       self.untold = self.untold & ~BIT(rank); \
+       self.to_tell = (self.untold -> self.to_tell : none) } \
+  :: d_step { is_running && HAS(CHILDREN(_pid), rank) && nempty(to_parent[rank]) -> \
        to_parent[rank] ? child_pushed, child_delivered; \
        self.heard = self.heard | BIT(rank); \
        self.sum_pushed = self.sum_pushed + child_pushed; \
-       self.sum_delivered = self.sum_delivered + child_delivered; \
-       child_pushed = 0; child_delivered = 0 } \
-  :: d_step { is_alive && rank != _pid && has_news(rank, process[rank]) -> \
-       hear_gossip(process[rank]) }
+       self.sum_delivered = self.sum_delivered + child_delivered } \
+  :: d_step { may_raise_alarm && rank != _pid -> raise_alarm(BIT(_pid), BIT(rank)) }
+
+#define steps_with_farewells(set) \
+  :: d_step { may_ask_to_accept(set) && may_propose(REPORTS(0)) -> \
+       farewells = set; own_value = ruling_from(REPORTS(0)); ask_to_accept() } \
+  :: d_step { may_ask_to_accept(set) && may_propose(REPORTS(1)) -> \
+       farewells = set; own_value = ruling_from(REPORTS(1)); ask_to_accept() } \
+  :: d_step { may_decide(set) -> decide(); take_decision() }
+
+hidden byte child_pushed, child_delivered;
+
+#define is_at_rest (is_running && !self.is_open && self.heard == CHILDREN(_pid))
+#define has_outcome(rank) (HAS(gone, rank) || node[rank].outcome != working)
+#define could_win (is_quorum(can_hear(EVERYONE & ~gone), can_hear(left)))
 
 active [N] proctype relay() {
-  byte child_pushed, child_delivered;
   do
   steps_towards(0)
   steps_towards(1)
@@ -220,37 +331,63 @@ active [N] proctype relay() {
   :: d_step { is_running && self.is_open -> self.is_open = false }
   :: d_step { is_running && self.on_their_way_here > 0 ->
        self.on_their_way_here--; self.delivered++; undelivered--; self.is_open = true }
-  :: d_step { is_alive && self.outcome == working && self.is_done -> return_done() }
-  :: d_step { is_alive && self.outcome == working && !self.is_done && self.has_verdict &&
-              !self.is_possible -> return_failed() }
 
   /* The endgame. */
   :: d_step { is_running && from_parent[_pid] ? [count] ->
        from_parent[_pid] ? _; start_wave(count) }
   :: d_step { is_running && from_parent[_pid] ? [count_and_vote] ->
        from_parent[_pid] ? _; start_wave(count_and_vote) }
-  :: d_step { is_running && from_parent[_pid] ? [announcement] -> from_parent[_pid] ? _; finish() }
-  :: d_step { is_running && !self.is_open && self.wave != none && self.heard == CHILDREN(_pid) ->
-       answer_wave() }
+  :: d_step { is_running && from_parent[_pid] ? [announcement] ->
+       from_parent[_pid] ? _; begin_writing(finishing) }
+  :: d_step { is_at_rest && self.wave == count -> answer_wave() }
+  :: d_step { is_at_rest && self.wave == count_and_vote -> begin_writing(voting) }
+  :: d_step { self.half_done != none -> end_writing(); check_agreement() }
 
-  /* Membership. */
-  :: d_step { is_alive && (crashed & ~self.exited) -> halt(); grow_view(crashed, 0) }
-  :: d_step { is_alive && self.is_halted && is_roll_call_complete &&
-              (!self.has_verdict || self.exited != self.lost) ->
-       self.verdict = (self.has_verdict -> self.verdict : named);
-       self.has_verdict = true;
-       grow_view(0, self.exited) }
-  :: d_step { is_alive && self.has_verdict && self.is_possible && !self.is_done &&
-              have_all_answered -> self.is_possible = false }
+  /* The agent. */
+  :: d_step { is_running && can_hear(left & report_done) ->
+       self.has_told_of_leaver = true; accept_done() }
+#ifdef BUG_ROWS_BEFORE_FLAG
+  :: d_step { is_present && has_alarm_been_raised && !HAS(reported, _pid) -> report() }
+  :: d_step { HAS(reported, _pid) && !self.is_halted -> halt() }
+#else
+  /* One step will do: a row that is written between the two might as well have come before both. */
+  :: d_step { has_alarm_been_raised && !self.is_halted -> halt(); report() }
+#endif
+  :: d_step { may_rule_alone(REPORTS(0)) -> self.told = ruling_from(REPORTS(0)); tell_process() }
+  :: d_step { may_rule_alone(OWN_SIGHT) -> self.told = ruling_from(OWN_SIGHT); tell_process() }
+
+  /* The ballots. */
+  steps_of_ballot(1)
+  steps_of_ballot(2)
+#if BALLOTS > 1
+  steps_of_ballot(3)
+#endif
+  steps_with_farewells(FAREWELLS(0))
+  steps_with_farewells(FAREWELLS(1))
+  steps_with_farewells(FAREWELLS(2))
+  steps_with_farewells(FAREWELLS(3))
+  :: d_step { is_undecided && HAS(reported, _pid) && can_hear(know_decision & ~gone) ->
+       learn(); take_decision() }
 
   /* Faults. */
-  :: d_step { HAS_FAULTS && crashed == 0 ->
-       forget_endgame();
-       self.untold = 0;
+  :: d_step { faults_left > 0 && is_present && crashed == 0 ->
+       vanish();
        crashed = BIT(_pid);
-       crashed_before_any_alarm = (has_alarm_been_raised -> 0 : crashed) }
-  :: d_step { HAS_FAULTS && is_alive && !has_alarm_been_raised -> halt() }
+       crashed_before_any_alarm = (has_alarm_been_raised -> 0 : crashed);
+       has_alarm_been_raised = true }
+  :: d_step { faults_left > 0 && is_present && self.outcome != working ->
+       if
+       :: !HAS(reported, _pid) -> report()
+       :: else
+       fi;
+       vanish();
+       left = left | BIT(_pid) }
+  :: d_step { may_raise_alarm -> raise_alarm(0, 0) }
+  :: d_step { may_raise_alarm -> raise_alarm(BIT(_pid), EVERYONE - BIT(_pid)) }
+  :: d_step { faults_left > 0 -> faults_left = 0 }
 
-  :: timeout && (!is_alive || self.outcome != working) -> break
+  :: atomic { timeout && may_start_last_ballot && could_win && self.outcome == working ->
+       d_step { start_ballot(BALLOTS + 1) } }
+  :: timeout && has_outcome(0) && has_outcome(1) && has_outcome(2) -> break
   od
 }
