@@ -438,6 +438,7 @@ void AgentCore::look_after_applicants(Time now) {
     // One that has gone may have been admitted already.
     if (!mesh_.status_of(peer).is_gone) mesh_.forget(peer);
     join_requests_.erase(peer);
+    std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });
   }
   JoinRequest request{applicants()};
   if (!request.applicants.empty() && !has_members_left()) {
