@@ -260,7 +260,10 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
   std::erase_if(join_requests_,
                 [&](const auto& entry) { return electorate_->number_of(entry.first).has_value(); });
   for (const AgentId peer : mesh_.peers()) {
-    if (mesh_.status_of(peer).is_gone && !electorate_->number_of(peer)) mesh_.forget(peer);
+    if (!mesh_.status_of(peer).is_gone || electorate_->number_of(peer)) continue;
+    mesh_.forget(peer);
+    join_requests_.erase(peer);
+    std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });
   }
   own_request_ = {};
   informed_.clear();

@@ -242,25 +242,23 @@ void Membership::seek_ruling(Time now) {
   std::optional<Ruling> ruling;
   bool is_in_doubt = false;
   bool is_unexplained = false;
-  bool is_binding = false;
   if (!judging_.decision() && has_settled(now)) {
     const Verdict& verdict = assessment_->ruling.verdict;
-    // A paused agent may be the only one to know that an epoch was done, or why a link broke.
-    is_unexplained = verdict.lost.empty() && verdict.cause.reason == Reason::broken_link;
+    // A paused agent may be the only one to know that an epoch was done, or what the trouble is.
+    is_unexplained = verdict.lost.empty() && (verdict.cause.reason == Reason::broken_link ||
+                                              verdict.cause.reason == Reason::lost);
     const bool needs_all =
         is_unexplained || exceeds(assessment_->possible, assessment_->ruling.done);
     if (reported_.includes(staying() - timed_out_) ||
         (!needs_all && has_come(reported_at_ + time_to_report, now))) {
       ruling = assessment_->ruling;
     }
-    // The end of a dead link that is to go may rule for itself, but not for the end that stays.
-    is_binding = !needs_all || reported_.includes(staying());
     is_in_doubt = exceeds(assessment_->possible, own_.done) && staying().contains(self_);
   }
   ruling_ready_at_ = ruling ? std::min(ruling_ready_at_, now) : never;
   // If a cut heals just now, its smaller side must not get the larger to vote itself out.
   const bool has_quorum = electorate_.is_quorum(staying(), left_);
-  pursue(judging_, has_quorum && is_binding ? ruling : std::nullopt, ruling_ready_at_,
+  pursue(judging_, has_quorum ? ruling : std::nullopt, ruling_ready_at_,
          is_unexplained ? Voters::all : Voters::quorum, now);
 
   if (judging_.decision()) return take_ruling(*judging_.decision(), now);
@@ -299,11 +297,11 @@ void Membership::take_ruling(const Ruling& ruling, Time now) {
   if (!told_) told_ = ruling;
   if (ruling.named.contains(self_)) return;
   // Those that its processes were told are lost can't go on with them. This agent goes instead, if
-  // it is one end of a dead link itself.
+  // they were the most.
   const AgentSet spared = told_->named - ruling.named - own_.gone;
-  const bool is_an_end = accused_.contains(self_) || !timed_out_.empty();
+  const bool was_a_minority = !electorate_.is_quorum(electorate_.everyone() - told_->named, left_);
   if (exceeds(told_->done, ruling.done) || exceeds(ruling.done, told_->done) ||
-      (is_an_end && !spared.empty())) {
+      (was_a_minority && !spared.empty())) {
     own_.given_up.insert(self_);
   } else {
     own_.given_up.merge(spared);
@@ -319,6 +317,9 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
     const bool may_go_on = minority_ ? wishes.allow_minority : judging_.decision().has_value();
     if (wishes.is_ready && may_go_on) succession = draw_succession(wishes);
   }
+  // If no process stays, nobody is left to lead, and to tell those here that they are out.
+  if (succession && !is_well_formed(*succession) && !staying().contains(self_))
+    own_.given_up.insert(self_);
   if (succession && !own_.is_ready) {
     // Replacements can be expected for those that exited, but not for those that were cut off.
     const auto is_complete = [&] {
@@ -356,11 +357,12 @@ Succession Membership::draw_succession(const Wishes& wishes) const {
 }
 
 template <typename Value>
-void Membership::pursue(Paxos<Value>& paxos, const std::optional<Value>& value, Time ready_at,
+void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time ready_at,
                         Voters needed, Time now) {
+  // The end of a dead link that is to go can't have heard all that the other end has to say.
+  if (!staying().contains(self_)) value.reset();
   // A ballot that can't succeed would only make the next one wait longer.
-  if (value && staying().contains(self_) &&
-      (needed == Voters::quorum_or_all || electorate_.is_quorum(reported_, left_))) {
+  if (value && (needed == Voters::quorum_or_all || electorate_.is_quorum(reported_, left_))) {
     // Those that have reported take turns, the lowest first.
     const std::vector<int> order = (reported_ - assessment_->ruling.named).ranks();
     const auto place = static_cast<int>(std::ranges::find(order, self_) - order.begin());

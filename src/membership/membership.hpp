@@ -85,7 +85,7 @@ class Membership {
   template <typename Value>
   void hear_about(Paxos<Value>& paxos, int from, const PeerMessage::Body& message, Time now);
   template <typename Value>
-  void pursue(Paxos<Value>& paxos, const std::optional<Value>& value, Time ready_at, Voters voters,
+  void pursue(Paxos<Value>& paxos, std::optional<Value> value, Time ready_at, Voters voters,
               Time now);
   void broadcast(PeerMessage::Body message, Time now);
   void publish(Time now);

@@ -70,7 +70,7 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
     read(peer, events, now);
     if (peer.status.is_gone) continue;
     // It may have been stopped just before the write.
-    if (peer.unacknowledged_since < now) peer.unacknowledged_since += pause;
+    if (peer.unacknowledged_since <= now - pause) peer.unacknowledged_since += pause;
     if (pause >= own_pause) {
       // Nobody called again meanwhile, and the kernel may not know when it last had an answer.
       peer.callable_at = std::min(now, peer.callable_at + pause);
@@ -156,8 +156,8 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     const auto answer = peer.call->state() == greeting ? peer.call->last_answer(now) : std::nullopt;
     if (!answer || now >= *answer + patience) peer.call.reset();
   }
-  if (peer.call && peer.call->state() == connecting &&
-      peer.seen_at() >= peer.called_at + round_trip) {
+  if (peer.call && peer.call->state() == connecting && peer.seen_at() > peer.called_at &&
+      now >= peer.called_at + round_trip) {
     peer.call.reset();
   }
   if (!peer.call && needs_call(peer, now) && now >= peer.called_at + round_trip) {
@@ -209,8 +209,9 @@ void Mesh::write(Peer& peer, const wire::Bytes& message, Time now) {
   peer.status.is_told = false;
   peer.written_at = now;
   peer.unacknowledged_since = std::min(peer.unacknowledged_since, now);
-  peer.next_look = std::min(peer.next_look, rounded_up(now + 1ns, look_interval));
-  deadline_ = std::min(deadline_, peer.next_look);
+  const Time look_at = rounded_up(now + 1ns, look_interval);
+  peer.next_look = std::min(peer.next_look, look_at);
+  deadline_ = std::min(deadline_, look_at);
 }
 
 }  // namespace relay
