@@ -11,6 +11,8 @@ constexpr Duration news_despite_a_paused_agent = 3s;
 /// If most are paused, the others first wait for them to vote.
 constexpr Duration news_without_a_majority = 5s;
 constexpr Duration news_of_a_cut = timeout + 2s;
+/// Each of the half dozen rounds of messages may wait for two retransmissions.
+constexpr Duration news_under_loss = 6 * 600ms;
 constexpr Duration keepalive_round = 2500ms;
 /// How far past its time a long wait may go unlogged, and a pause unpunished.
 constexpr Duration pause_review = 3s;
@@ -64,7 +66,7 @@ class DelayChecker {
       }
       Time due = start + allowed;
       for (const Cut& cut : stage_.paths.cuts()) {
-        if (cut.start > time || cut.end < cohort_.founded_at - timeout) continue;
+        if (cut.start > time || noticed_until(cut) < cohort_.founded_at - timeout) continue;
         const Time onset = std::max(cut.start, cohort_.founded_at);
         due = std::max(due, onset + news_of_a_cut + allowed - news_of_a_crash);
         // Trouble in the middle of a cut may be found only by another that times out.
@@ -72,10 +74,21 @@ class DelayChecker {
             stage_.paths.cuts().size() == 1 && start <= onset && cut.end == never;
         if (!is_simple) due = std::max(due, std::max(start, onset) + news_of_a_cut + allowed);
       }
+      if (stage_.paths.was_lossy_by(time)) due += news_under_loss;
       if (time <= due) continue;
       return stage_.report("P4", "rank {} got the news {:.3f} s late", rank,
                            to_seconds(time - due));
     }
+  }
+
+  /// What a cut did to a paused agent's connections comes to light when that wakes.
+  Time noticed_until(const Cut& cut) const {
+    Time end = cut.end;
+    for (const AgentRecord& agent : cohort_.agents) {
+      if (cut.end != never)
+        end = std::max(end, agent.body->thread.resumed_at(cut.end + news_of_a_crash));
+    }
+    return end;
   }
 
   /// A crash is due from when it happened, and any other trouble from when it was first noticed.

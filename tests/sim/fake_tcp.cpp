@@ -64,7 +64,8 @@ std::optional<wire::Bytes> Socket::read() {
   wire::Bytes message = std::move(inbox_.front().bytes);
   inbox_.erase(inbox_.begin());
   // The window has opened.
-  if (peer_ != nullptr && !peer_->unsent_.empty() && !peer_->is_retrying_) peer_->transmit();
+  if (peer_ != nullptr && !peer_->unsent_.empty() && (!peer_->is_retrying_ || peer_->is_closing_))
+    peer_->transmit();
   return message;
 }
 

@@ -234,7 +234,9 @@ class OutcomeChecker {
           std::ranges::any_of(troubles_.outages_between(agent, told.record.agent), is_in_the_way)) {
         continue;
       }
-      (body.left_at <= wait.end ? left : voters).insert(agent);
+      const bool is_named = troubles_.may_name_agent(agent, wait.end) &&
+                            told.named().includes(cohort_.agents[agent].ranks);
+      if (!is_named) (body.left_at <= wait.end ? left : voters).insert(agent);
     }
     return troubles_.is_quorum(voters, left);
   }

@@ -94,6 +94,12 @@ class Paths {
     });
   }
 
+  bool was_lossy_by(Time time) const {
+    return std::ranges::any_of(cuts_, [&](const Cut& cut) {
+      return cut.manner == Cut::Manner::loses_packets && cut.start <= time;
+    });
+  }
+
   // For the conveyors' links, whose bytes a cut only holds back.
 
   /// The first time, from `time` on, at which the path is open. It may be `never`.
