@@ -141,6 +141,10 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
   const PeerMessage::Body& body = message.body;
   if (std::holds_alternative<Ping>(body)) send(from, Pong{}, now);
   if (farewell_) return;
+  if (is_from_a_rival(from, message)) {
+    membership_->own_report().given_up.insert(electorate_->number_of(from).value());
+    return raise_alarm({Reason::lost, "joined another side of the job"});
+  }
   if (!roster_ || message.generation > roster_->generation)
     return hear_too_early(from, message, now);
 
@@ -156,7 +160,7 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
   }
   const auto* const succession = std::get_if<Succession>(&body);
   if (message.roster_id != roster_->id) {
-    if (succession == nullptr && message.generation < roster_->generation) {
+    if (succession == nullptr && !std::holds_alternative<PackedRoster>(body)) {
       bring_up_to_date(from, message.roster_id, now);
     }
   } else if (agent && succession != nullptr && succession->fits(roster_->size())) {
@@ -168,6 +172,18 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
       pauses_->hear(*agent, *theirs, now);
     membership_->hear(*agent, body, now);
   }
+}
+
+/// With allow_minority, two sides may both admit a newcomer. It joins one, and is lost to the
+/// other.
+bool AgentCore::is_from_a_rival(AgentId from, const PeerMessage& message) const {
+  if (!membership_ || !std::holds_alternative<PackedRoster>(message.body) ||
+      message.roster_id == roster_->id || message.generation < roster_->generation)
+    return false;
+  const std::optional<int> agent = electorate_->number_of(from);
+  const auto is_new = [&](Rank rank) { return roster_->previous_ranks[rank] == Roster::newcomer; };
+  return agent && roster_->generation > 0 &&
+         std::ranges::all_of(electorate_->ranks_of(*agent).ranks(), is_new);
 }
 
 void AgentCore::hear_too_early(AgentId from, const PeerMessage& message, Time now) {
@@ -488,8 +504,10 @@ void AgentCore::leave(Time now) {
 }
 
 void AgentCore::say_farewell(AgentId peer, Time now) {
-  // One that is behind would take it for a lost vote.
-  if (succession_) bring_up_to_date(peer, roster_->previous_id, now);
+  if (mesh_.status_of(peer).is_gone) return;
+  // One that is behind would take it for a lost vote. One that is no member may be far behind.
+  if (succession_)
+    bring_up_to_date(peer, electorate_->number_of(peer) ? roster_->previous_id : roster_->id, now);
   send(peer, *farewell_, now);
 }
 

@@ -86,6 +86,7 @@ class AgentCore {
   using RanksByIncarnation = std::unordered_map<std::uint64_t, Rank>;
 
   void hear(AgentId from, const PeerMessage& message, Time now);
+  bool is_from_a_rival(AgentId from, const PeerMessage& message) const;
   void hear_too_early(AgentId from, const PeerMessage& message, Time now);
   void bring_up_to_date(AgentId peer, std::uint64_t its_roster, Time now);
   void note_departure(AgentId peer, Time now);

@@ -264,8 +264,8 @@ void Membership::seek_ruling(Time now) {
   if (judging_.decision()) return take_ruling(*judging_.decision(), now);
   // Without a quorum, an outcome may be given only if this agent can't be part of one anyway, or if
   // no decision could differ on it.
-  if (told_ || !ruling || (has_quorum && (is_in_doubt || is_unexplained || !are_most_paused(now))))
-    return;
+  if (told_ || !ruling || (has_quorum && (is_in_doubt || is_unexplained))) return;
+  if ((has_quorum || !reported_.includes(staying())) && !are_most_paused(now)) return;
   // What it has voted for may have been decided, and others told so.
   told_ = judging_.vote().value.value_or(*ruling);
   lost_.merge(told_->verdict.lost);
@@ -273,8 +273,10 @@ void Membership::seek_ruling(Time now) {
 
 /// Those whose kernels take a ping, and that say nothing.
 bool Membership::are_most_paused(Time now) {
-  const bool may_decide = electorate_.is_quorum(reported_ - timed_out_, left_);
-  const bool is_quorum_awake = electorate_.is_quorum(awake_ - timed_out_, left_);
+  const bool may_decide =
+      electorate_.is_quorum(reported_ - timed_out_ - assessment_->ruling.named, left_);
+  const bool is_quorum_awake =
+      electorate_.is_quorum(awake_ - timed_out_ - assessment_->ruling.named, left_);
   if (pinged_at_ >= ruling_ready_at_ && !is_quorum_awake)
     return has_come(pinged_at_ + time_to_report, now);
   if (has_come(
@@ -315,6 +317,11 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
   if (has_settled(now)) {
     if (!electorate_.is_quorum(staying(), left_)) minority_ = electorate_.votes_of(staying());
     const bool may_go_on = minority_ ? wishes.allow_minority : judging_.decision().has_value();
+    if (minority_ && wishes.is_ready && may_go_on) {
+      // Each may have given a ruling of its own, and only those whose rulings agree can go on.
+      own_.given_up.merge(told_->named - assessment_->ruling.named);
+      if (exceeds(told_->done, own_.done)) raise_to(own_.done, told_->done);
+    }
     if (wishes.is_ready && may_go_on) succession = draw_succession(wishes);
   }
   // If no process stays, nobody is left to lead, and to tell those here that they are out.
@@ -348,8 +355,14 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
 
 Succession Membership::draw_succession(const Wishes& wishes) const {
   Succession succession = wishes.outsiders;
-  succession.lost = lost_ | own_.exited | assessment_->ruling.verdict.lost;
+  succession.lost =
+      lost_ | own_.exited | electorate_.ranks_of(own_.given_up) | assessment_->ruling.verdict.lost;
+  const auto done_by = [&](int agent) { return agent == self_ ? own_.done : reports_[agent].done; };
+  EpochByConveyor done;
+  for (const int agent : minority_ ? staying().ranks() : std::vector<int>{})
+    raise_to(done, done_by(agent));
   for (const int agent : staying().ranks()) {
+    if (exceeds(done, done_by(agent))) succession.lost.merge(electorate_.ranks_of(agent));
     const std::vector<Member>& applicants = reports_[agent].applicants;
     succession.applicants.insert(succession.applicants.end(), applicants.begin(), applicants.end());
   }
@@ -377,12 +390,13 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
   };
   if (!paxos.proposal()) return;
   // A report may be from before a cut, so the first phase must have reached all that stay. One that
-  // has reported, and does not vote, is either paused or about to be heard.
-  const bool is_fresh =
-      std::ranges::all_of((staying() - timed_out_ - paxos.voters()).ranks(), [&](int agent) {
-        return needed != Voters::all && status_of(agent).answered_at >= paxos.proposed_at() &&
-               (!reported_.contains(agent) || has_come(paxos.proposed_at() + time_to_vote, now));
-      });
+  // then does not vote is either paused or about to be heard.
+  const std::vector<int> absent = (staying() - timed_out_ - paxos.voters()).ranks();
+  const bool has_reached_all = std::ranges::all_of(
+      absent, [&](int agent) { return status_of(agent).answered_at >= paxos.proposed_at(); });
+  reached_at_ = has_reached_all ? std::min(reached_at_, now) : never;
+  const bool is_fresh = absent.empty() || (needed != Voters::all && has_reached_all &&
+                                           has_come(reached_at_ + time_to_vote, now));
   while (paxos.advance(is_fresh ? value : std::nullopt, is_quorum, now)) {
     if (paxos.decision()) return broadcast(*paxos.decision(), now);
     broadcast(*paxos.proposal(), now);

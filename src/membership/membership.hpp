@@ -138,6 +138,8 @@ class Membership {
   /// Since when this agent has had a ruling to propose, and a succession.
   Time ruling_ready_at_ = never;
   Time succession_ready_at_ = never;
+  /// When the kernels of all that stay had this agent's proposal.
+  Time reached_at_ = never;
   Time deadline_ = never;
   /// Those that have spoken since this agent last asked them all to.
   AgentSet awake_;
