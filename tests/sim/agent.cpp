@@ -63,7 +63,7 @@ void Agent::note_exit(Process& process) {
 }
 
 void Agent::leave() {
-  post([this] { must_leave_ = true; });
+  post([this] { body_.must_leave = true; });
 }
 
 void Agent::kill(bool has_lost_power) {
@@ -100,7 +100,8 @@ void Agent::step() {
   pass_on(std::move(notices));
   if (on_connected_ && core_->is_connected()) std::exchange(on_connected_, {})();
 
-  if (body_.left_at == never && (must_leave_ || (processes_left_ == 0 && !core_->is_needed()))) {
+  if (body_.left_at == never &&
+      (body_.must_leave || (processes_left_ == 0 && !core_->is_needed()))) {
     stage_.trace("agent {} says farewell", body_.id);
     body_.left_at = now;
     core_->leave(now);
@@ -156,7 +157,7 @@ void Agent::restart(const Process& process) {
   stage_.timeline.at(stage_.now() + stage_.random.up_to(1s), [this, &process] {
     post([this, &process] {
       --processes_left_;
-      if (!must_leave_) population_.add_process(*this, process.member().launch_rank, true);
+      if (!body_.must_leave) population_.add_process(*this, process.member().launch_rank, true);
     });
   });
 }

@@ -61,7 +61,6 @@ class Agent {
   std::vector<Process*> processes_;
   /// Counting those that it is about to restart.
   int processes_left_ = 0;
-  bool must_leave_ = false;
   Cohort* cohort_ = nullptr;
   /// Its own in that cohort, unless it is an outsider.
   AgentRecord* record_ = nullptr;

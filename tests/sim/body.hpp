@@ -68,6 +68,7 @@ struct AgentBody {
   /// When it began its farewells.
   Time left_at = never;
   bool was_killed = false;
+  bool must_leave = false;
 };
 
 struct Body {

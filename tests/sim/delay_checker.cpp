@@ -108,7 +108,8 @@ class DelayChecker {
       }
     }
     for (const AgentRecord& agent : cohort_.agents) {
-      if (agent.body->was_killed || !stage_.paths.cuts().empty()) note(agent.body->ended_at);
+      if (agent.body->was_killed || agent.body->must_leave || !stage_.paths.cuts().empty())
+        note(agent.body->ended_at);
       if (troubles_.has_passed_pause_limit(agent.body->thread, time)) note(troubles_.first_alarm());
     }
     for (const auto& link : cohort_.unmade_links) note(std::get<2>(link));

@@ -21,6 +21,14 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), co
     first_alarm_ = std::min(first_alarm_, agent.halted_at);
     const Time death = agent.body->was_killed ? agent.body->ended_at : never;
     nameable_from_.push_back(std::min(death, passes_limit_at(agent.body->thread)));
+    // Two sides may both admit a newcomer, and it is no part of the one that it does not join.
+    const auto is_new = [&](Rank rank) {
+      return cohort.roster.previous_ranks[rank] == Roster::newcomer;
+    };
+    if (stage.scenario.allows_minority && cohort.roster.generation > 0 &&
+        agent.entered_at == never && std::ranges::all_of(agent.ranks.ranks(), is_new)) {
+      nameable_from_.back() = cohort.founded_at;
+    }
   }
   const auto blame = [&](int agent, int other, Time time) {
     // Against the dead, there is no call to name the living.
@@ -118,9 +126,12 @@ bool Troubles::is_quorum(const AgentSet& voters, const AgentSet& left) const {
 
 Time Troubles::passes_limit_at(const Thread& thread) const {
   const std::optional<Duration> limit = stage_.scenario.pause_limit;
+  Interval whole{};
   for (const Interval& pause : thread.pauses()) {
-    if (!limit || pause.end < cohort_.founded_at) continue;
-    if (pause.end - pause.start >= *limit - pause_blur) return pause.start + *limit - pause_blur;
+    // It may have had no turn in between.
+    whole = {pause.start <= whole.end + pause_blur ? whole.start : pause.start, pause.end};
+    if (!limit || whole.end < cohort_.founded_at) continue;
+    if (whole.end - whole.start >= *limit - pause_blur) return whole.start + *limit - pause_blur;
   }
   return never;
 }
