@@ -7,8 +7,6 @@ namespace {
 
 /// The kernel gives up after 127 probes, which must not come before the timeout.
 constexpr int probes_per_timeout = 10;
-/// How long an acknowledgement or a call may take before the peer counts as late.
-constexpr Duration round_trip = 250ms;
 /// Nothing wakes the agent when an acknowledgement comes.
 constexpr Duration look_interval = 50ms;
 /// A step that is this late follows a pause.
@@ -34,6 +32,8 @@ void Mesh::set_timeout(Duration timeout) {
   // Keepalive counts in whole seconds, and a short timeout must leave time for a second try.
   timeout_ = std::max(timeout, std::clamp<Duration>(timeout + 1s, 2s, 3s));
   keepalive_ = std::chrono::ceil<std::chrono::seconds>(timeout_ / probes_per_timeout);
+  // Lateness brings more reports and calls, which must not feed the congestion that caused it.
+  round_trip_ = std::max<Duration>(timeout_ / 20, 250ms);
   for (auto& [id, peer] : peers_) {
     if (peer.incoming) peer.incoming->keep_alive(keepalive_);
     peer.next_look = {};
@@ -151,16 +151,16 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
 
   // The kernel's own retries grow too far apart. A call that a paused peer's kernel has taken is
   // kept for as long as that kernel answers, or they would fill its queue.
-  const Duration patience = 2 * keepalive_ + 2 * round_trip;
+  const Duration patience = 2 * keepalive_ + 2 * round_trip_;
   if (peer.call && now >= peer.next_look && now >= peer.called_at + patience) {
     const auto answer = peer.call->state() == greeting ? peer.call->last_answer(now) : std::nullopt;
     if (!answer || now >= *answer + patience) peer.call.reset();
   }
   if (peer.call && peer.call->state() == connecting &&
-      peer.seen_at() >= peer.called_at + round_trip) {
+      peer.seen_at() >= peer.called_at + round_trip_) {
     peer.call.reset();
   }
-  if (!peer.call && needs_call(peer, now) && now >= peer.called_at + round_trip) {
+  if (!peer.call && needs_call(peer, now) && now >= peer.called_at + round_trip_) {
     peer.called_at = now;
     peer.call = network_.dial(peer.address);
     if (peer.call) peer.call->keep_alive(keepalive_);
@@ -169,7 +169,7 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
 
 bool Mesh::needs_call(const Peer& peer, Time now) const {
   return !peer.outgoing ||
-         std::max(now - keepalive_, peer.seen_at() - 2 * round_trip) >= peer.unacknowledged_since;
+         std::max(now - keepalive_, peer.seen_at() - 2 * round_trip_) >= peer.unacknowledged_since;
 }
 
 void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
@@ -195,7 +195,7 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   }
   status.is_told = peer.outgoing && peer.unacknowledged_since == never && !peer.has_missed_messages;
   // A paused peer may have no room for more, and is not late while its kernel answers.
-  status.is_late = (!peer.outgoing || now - round_trip >= peer.unacknowledged_since) &&
+  status.is_late = (!peer.outgoing || now - round_trip_ >= peer.unacknowledged_since) &&
                    (!is_ringing || now >= overdue_at);
   peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
   status.is_unreachable = now >= std::min(peer.silent_since, peer.callable_at) + timeout_;

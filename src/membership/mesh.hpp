@@ -98,6 +98,8 @@ class Mesh {
   AgentAddress self_;
   Duration timeout_{};
   std::chrono::seconds keepalive_{};
+  /// How long an acknowledgement or a call may take before the peer counts as late.
+  Duration round_trip_{};
   std::map<AgentId, Peer> peers_;
   Time deadline_ = never;
 };

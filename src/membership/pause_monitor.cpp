@@ -61,8 +61,12 @@ bool PauseMonitor::judge(int agent, Time now) {
   }
   const Time silent_since = std::max(peer.asked_at, waiting_since_);
   for (const Rank rank : ranks.ranks()) note_absence(rank, now - silent_since);
-  if (limit_ && now >= std::max(silent_since, peer.late_at) + *limit_) {
+  const Time due = limit_ ? std::max(silent_since, peer.late_at) + *limit_ : never;
+  // Only a kernel that still answers shows that this is a pause, and not a cut.
+  if (membership_.status_of(agent).answered_at >= due) {
     membership_.own_report().given_up.insert(agent);
+  } else if (now >= due) {
+    membership_.send(agent, Ping{}, now);
   }
   return false;
 }
