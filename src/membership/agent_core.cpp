@@ -49,6 +49,8 @@ void AgentCore::enrol(const Member& member, bool is_applicant, const Timeouts& t
 
 void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time now) {
   Process& process = processes_.at(incarnation);
+  if (std::holds_alternative<RegroupRequest>(message) && !process.is_member())
+    return refuse(process, excluded);
   if (!process.is_present) return;
   if (const auto* const cause = std::get_if<Cause>(&message)) {
     if (process.rank && !process.request) raise_alarm(*cause);
@@ -56,7 +58,6 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
     if (process.rank && link->peer >= 0 && link->peer < roster_->size())
       report_dead_link(*process.rank, link->peer, now);
   } else if (const auto* const request = std::get_if<RegroupRequest>(&message)) {
-    if (!process.rank) return refuse(process, excluded);
     process.request = *request;
     process.asked_at = now;
     process.standing.is_carrying_on = true;

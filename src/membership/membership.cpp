@@ -242,6 +242,7 @@ void Membership::seek_ruling(Time now) {
   std::optional<Ruling> ruling;
   bool is_in_doubt = false;
   bool is_unexplained = false;
+  bool is_binding = false;
   if (!judging_.decision() && has_settled(now)) {
     const Verdict& verdict = assessment_->ruling.verdict;
     // A paused agent may be the only one to know that an epoch was done, or what the trouble is.
@@ -253,12 +254,14 @@ void Membership::seek_ruling(Time now) {
         (!needs_all && has_come(reported_at_ + time_to_report, now))) {
       ruling = assessment_->ruling;
     }
+    // The end of a dead link that is to go may rule for itself, but not for the end that stays.
+    is_binding = !needs_all || reported_.includes(staying());
     is_in_doubt = exceeds(assessment_->possible, own_.done) && staying().contains(self_);
   }
   ruling_ready_at_ = ruling ? std::min(ruling_ready_at_, now) : never;
   // If a cut heals just now, its smaller side must not get the larger to vote itself out.
   const bool has_quorum = electorate_.is_quorum(staying(), left_);
-  pursue(judging_, has_quorum ? ruling : std::nullopt, ruling_ready_at_,
+  pursue(judging_, has_quorum && is_binding ? ruling : std::nullopt, ruling_ready_at_,
          is_unexplained ? Voters::all : Voters::quorum, now);
 
   if (judging_.decision()) return take_ruling(*judging_.decision(), now);
@@ -271,14 +274,21 @@ void Membership::seek_ruling(Time now) {
   lost_.merge(told_->verdict.lost);
 }
 
+bool Membership::have_answered(const AgentSet& agents, Time since) const {
+  return std::ranges::all_of(agents.ranks(),
+                             [&](int agent) { return status_of(agent).answered_at >= since; });
+}
+
 /// Those whose kernels take a ping, and that say nothing.
 bool Membership::are_most_paused(Time now) {
   const bool may_decide =
       electorate_.is_quorum(reported_ - timed_out_ - assessment_->ruling.named, left_);
   const bool is_quorum_awake =
       electorate_.is_quorum(awake_ - timed_out_ - assessment_->ruling.named, left_);
-  if (pinged_at_ >= ruling_ready_at_ && !is_quorum_awake)
-    return has_come(pinged_at_ + time_to_report, now);
+  if (pinged_at_ >= ruling_ready_at_ && !is_quorum_awake) {
+    if (!have_answered(staying() - timed_out_ - awake_, pinged_at_)) quiet_since_ = now;
+    return has_come(std::max(pinged_at_, quiet_since_) + time_to_report, now);
+  }
   if (has_come(
           std::max({evidence_at_, reported_at_, pinged_at_}) + (may_decide ? time_to_decide : 0s),
           now)) {
@@ -314,6 +324,9 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
   std::optional<Succession> succession;
   minority_.reset();
   if (!wishes.is_ready) own_.is_ready = false;
+  // It does not wait for those of its own that another has given up, and the leader may not know.
+  const RankSet present = electorate_.ranks_of(self_) - own_.exited;
+  own_.expelled.merge(present - (present - lost_));
   if (has_settled(now)) {
     if (!electorate_.is_quorum(staying(), left_)) minority_ = electorate_.votes_of(staying());
     const bool may_go_on = minority_ ? wishes.allow_minority : judging_.decision().has_value();
@@ -372,8 +385,10 @@ Succession Membership::draw_succession(const Wishes& wishes) const {
 template <typename Value>
 void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time ready_at,
                         Voters needed, Time now) {
-  // The end of a dead link that is to go can't have heard all that the other end has to say.
-  if (!staying().contains(self_)) value.reset();
+  // The end of a dead link that is to go can't have heard all that the other end has to say. It
+  // leads only if nobody else does, since each may think that it is the one.
+  if (value && !staying().contains(self_) && !has_come(ready_at + mesh_.timeout(), now))
+    value.reset();
   // A ballot that can't succeed would only make the next one wait longer.
   if (value && (needed == Voters::quorum_or_all || electorate_.is_quorum(reported_, left_))) {
     // Those that have reported take turns, the lowest first.
@@ -391,9 +406,8 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
   if (!paxos.proposal()) return;
   // A report may be from before a cut, so the first phase must have reached all that stay. One that
   // then does not vote is either paused or about to be heard.
-  const std::vector<int> absent = (staying() - timed_out_ - paxos.voters()).ranks();
-  const bool has_reached_all = std::ranges::all_of(
-      absent, [&](int agent) { return status_of(agent).answered_at >= paxos.proposed_at(); });
+  const AgentSet absent = staying() - timed_out_ - paxos.voters();
+  const bool has_reached_all = have_answered(absent, paxos.proposed_at());
   reached_at_ = has_reached_all ? std::min(reached_at_, now) : never;
   const bool is_fresh = absent.empty() || (needed != Voters::all && has_reached_all &&
                                            has_come(reached_at_ + time_to_vote, now));

@@ -96,6 +96,8 @@ class Membership {
   /// Whether the reports can be judged. If so, assessment_ is up to date.
   bool has_settled(Time now);
   void seek_ruling(Time now);
+  /// Their kernels, at least.
+  bool have_answered(const AgentSet& agents, Time since) const;
   bool are_most_paused(Time now);
   void take_ruling(const Ruling& ruling, Time now);
   void seek_succession(const Wishes& wishes, Time now);
@@ -144,6 +146,7 @@ class Membership {
   /// Those that have spoken since this agent last asked them all to.
   AgentSet awake_;
   Time pinged_at_{};
+  Time quiet_since_{};
 
   Paxos<Ruling> judging_;
   Paxos<Succession> regrouping_;

@@ -158,8 +158,9 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     const auto answer = peer.call->state() == greeting ? peer.call->last_answer(now) : std::nullopt;
     if (!answer || now >= *answer + patience) peer.call.reset();
   }
-  if (peer.call && peer.call->state() == connecting && peer.seen_at() > peer.called_at &&
-      now >= peer.called_at + round_trip_) {
+  // A peer that was seen lately should be within reach any moment now.
+  if (peer.call && peer.call->state() == connecting &&
+      peer.seen_at() + 2 * round_trip_ > peer.called_at && now >= peer.called_at + round_trip_) {
     peer.call.reset();
   }
   if (!peer.call && needs_call(peer, now) && now >= peer.called_at + round_trip_) {
