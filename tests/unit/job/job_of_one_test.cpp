@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "../os/scoped_variable.hpp"
+#include "os/clock.hpp"
 #include "relay/relay.hpp"
 
 namespace relay {
@@ -10,7 +11,8 @@ namespace {
 Status run_epoch(Conveyor<int>& conveyor) {
   conveyor.begin();
   Status status = Status::working;
-  while (status == Status::working) status = conveyor.advance(true);
+  const Time limit = Clock::now() + 30s;
+  while (status == Status::working && Clock::now() < limit) status = conveyor.advance(true);
   return status;
 }
 
@@ -42,7 +44,7 @@ TEST_F(JobOfOne, ARegroupEndsTheGenerationBefore) {
   ASSERT_EQ(job.failure().value().reason, Reason::regrouping);
   EXPECT_EQ(run_epoch(conveyor), Status::failed);
   EXPECT_FALSE(next.failure());
-  EXPECT_THROW(job.regroup(), MisuseError);
+  EXPECT_THROW(static_cast<void>(job.regroup()), MisuseError);
 }
 
 }  // namespace
