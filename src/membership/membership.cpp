@@ -8,9 +8,10 @@ namespace {
 
 /// After this, agents that answer but have not reported are taken to be paused.
 constexpr Duration time_to_report = 600ms;
-/// How long to wait for a decision, if those that have reported are a quorum, and if they are not.
-constexpr Duration time_to_decide = 3s;
-constexpr Duration time_for_stragglers = 200ms;
+/// Enough for TCP's second try, and less than the next leader waits.
+constexpr Duration time_to_vote = 450ms;
+/// How long to wait for a decision, if those that have reported are a quorum.
+constexpr Duration time_to_decide = 1500ms;
 /// A report goes to everyone, so changes are gathered for this long.
 constexpr Duration report_interval = 50ms;
 
@@ -37,6 +38,7 @@ Membership::Membership(const Roster& roster, const Electorate& electorate, Mesh&
 }
 
 void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
+  awake_.insert(from);
   if (const auto* const report = std::get_if<Report>(&message)) {
     if (is_well_formed(*report) && !report->has_left) merge(from, *report, now);
   } else if (const auto* const farewell = std::get_if<Farewell>(&message)) {
@@ -64,11 +66,17 @@ void Membership::hear_about(Paxos<Value>& paxos, int from, const PeerMessage::Bo
     if (paxos.decision()) return send(from, *paxos.decision(), now);
     if (proposal->value && !is_well_formed(*proposal->value)) return;
     paxos.hear(*proposal, now);
+    // The leader must have all that this agent knows by the time that it has its vote.
+    published_at_ = {};
+    publish(now);
     send(from, paxos.vote(), now);
   } else if (const auto* const vote = std::get_if<Vote<Value>>(&message)) {
     if (!vote->value || is_well_formed(*vote->value)) paxos.hear(from, *vote, now);
   } else if (const auto* const decision = std::get_if<Value>(&message)) {
-    if (is_well_formed(*decision)) paxos.learn(*decision);
+    if (!is_well_formed(*decision)) return;
+    // The last leader may have died while it told the others, and they now wait for this one.
+    if (paxos.proposal()) broadcast(*decision, now);
+    paxos.learn(*decision);
   }
 }
 
@@ -77,11 +85,11 @@ void Membership::merge(int from, const Report& report, Time now) {
   if (report.version <= known.version) return;
   const RankSet ranks = report.exited | report.expelled;
   const bool is_evidence = lost_.merge(ranks | electorate_.ranks_of(report.gone | report.given_up));
-  if (is_evidence || report.unreachable != known.unreachable) evidence_at_ = now;
+  if (gone_.merge(report.gone) || is_evidence || report.unreachable != known.unreachable)
+    evidence_at_ = now;
   if (report.is_final() && reported_.insert(from)) reported_at_ = now;
   if (!alarm_) alarm_ = report.cause;
-  gone_.merge(report.gone);
-  accused_.merge(report.unreachable);
+  if (accused_.merge(report.unreachable)) accused_at_ = now;
   known = report;
   heard_at_[from] = now;
   assessment_.reset();
@@ -93,8 +101,7 @@ bool Membership::is_well_formed(const Report& report) const {
   };
   return report.exited.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
          report.expelled.fits(roster_.size()) &&
-         are_agents(report.gone, report.given_up, report.unreachable, report.vouched) &&
-         (!report.minoritys_ruling || is_well_formed(*report.minoritys_ruling));
+         are_agents(report.gone, report.given_up, report.unreachable, report.vouched);
 }
 
 bool Membership::is_well_formed(const Ruling& ruling) const {
@@ -164,22 +171,29 @@ void Membership::step(const Wishes& wishes, Time now) {
 
 void Membership::update_doubts(Time now) {
   // Some packet is always being lost in a large job, so an answer since the news is enough.
-  const Time news_at =
-      std::max({evidence_at_, alarmed_at_, judging_.proposed_at(), regrouping_.proposed_at()});
+  const Time news_at = std::max(
+      {evidence_at_, alarmed_at_, pinged_at_, judging_.proposed_at(), regrouping_.proposed_at()});
   const AgentSet doubted_before = std::exchange(doubted_, {});
-  own_.vouched = {};
+  const AgentSet vouched_before = std::exchange(own_.vouched, {});
+  own_.has_doubts = false;
   for (int agent = 0; agent < electorate_.size(); ++agent) {
     const PeerStatus& status = status_of(agent);
-    if (status.is_gone || left_.contains(agent) || timed_out_.contains(agent)) continue;
-    if (status.is_late && status.answered_at < news_at) {
+    if (status.is_gone || reports_[agent].has_left || timed_out_.contains(agent)) continue;
+    if (status.is_late && (status.answered_at < news_at || !status.is_callable)) {
       doubted_.insert(agent);
       continue;
     }
     if (doubted_before.contains(agent)) mended_at_ = now;
-    if (agent != self_ && accused_.contains(agent)) own_.vouched.insert(agent);
+    if (agent == self_ || !accused_.contains(agent)) continue;
+    if (status.answered_at >= accused_at_ || vouched_before.contains(agent)) {
+      own_.vouched.insert(agent);
+    } else {
+      // To say so is to send something, which brings an answer.
+      own_.has_doubts = true;
+    }
   }
   if (judging_.decision()) doubted_ = doubted_ - judging_.decision()->named;
-  own_.has_doubts = !doubted_.empty();
+  own_.has_doubts |= !doubted_.empty();
   if (!own_.has_doubts) own_.unreachable = timed_out_;
 }
 
@@ -203,16 +217,17 @@ bool Membership::has_settled(Time now) {
   }
   if (!assessment_) {
     const AgentSet named = judging_.decision() ? judging_.decision()->named : AgentSet{};
-    assessment_ = assess(reports_, electorate_, name_agents(reports_, electorate_, self_, named));
+    assessment_ =
+        assess(reports_, electorate_, name_agents(reports_, electorate_, self_, named, left_));
     staying_ = electorate_.everyone() - assessment_->ruling.named;
   }
   // A farewell that is on its way may yet make a quorum.
   if (!electorate_.is_quorum(staying(), left_) && !(own_.gone | timed_out_).includes(gone_))
     return false;
   // The list must be whole, so every agent that stays has to answer or time out. One with doubts
-  // will know within the timeout, unless it has been paused.
-  return std::ranges::all_of((staying() - timed_out_).ranks(), [&](int agent) {
-    return status_of(agent).answered_at >= alarmed_at_ &&
+  // will know within the timeout, unless it has been paused, and may yet clear itself or another.
+  return std::ranges::all_of((electorate_.everyone() - timed_out_ - gone_).ranks(), [&](int agent) {
+    return (status_of(agent).answered_at >= alarmed_at_ || !staying().contains(agent)) &&
            (!reports_[agent].has_doubts || has_come(heard_at_[agent] + mesh_.timeout(), now));
   });
 }
@@ -225,8 +240,9 @@ void Membership::seek_ruling(Time now) {
   if (!judging_.decision() && has_settled(now)) {
     const Verdict& verdict = assessment_->ruling.verdict;
     // A paused agent may be the only one to know that an epoch was done, or why a link broke.
-    const bool needs_all = exceeds(assessment_->possible, assessment_->ruling.done);
     is_unexplained = verdict.lost.empty() && verdict.cause.reason == Reason::broken_link;
+    const bool needs_all =
+        is_unexplained || exceeds(assessment_->possible, assessment_->ruling.done);
     if (reported_.includes(staying() - timed_out_) ||
         (!needs_all && has_come(reported_at_ + time_to_report, now))) {
       ruling = assessment_->ruling;
@@ -242,31 +258,28 @@ void Membership::seek_ruling(Time now) {
          is_unexplained ? Voters::all : Voters::quorum, now);
 
   if (judging_.decision()) return take_ruling(*judging_.decision(), now);
-  if (told_) return;
   // Without a quorum, an outcome may be given only if this agent can't be part of one anyway, or if
   // no decision could differ on it.
-  own_.minoritys_ruling = ruling_of_this_minority();
-  if (!own_.minoritys_ruling && !has_quorum) own_.minoritys_ruling = ruling;
-  told_ = own_.minoritys_ruling;
-  const Duration patience =
-      electorate_.is_quorum(reported_ - timed_out_, left_) ? time_to_decide : time_for_stragglers;
-  if (!told_ && ruling && !is_in_doubt && !is_unexplained &&
-      has_come(ruling_ready_at_ + patience, now))
-    told_ = ruling;
-  if (told_) lost_.merge(told_->verdict.lost);
+  if (told_ || !ruling || (has_quorum && (is_in_doubt || is_unexplained || !are_most_paused(now))))
+    return;
+  // What it has voted for may have been decided, and others told so.
+  told_ = judging_.vote().value.value_or(*ruling);
+  lost_.merge(told_->verdict.lost);
 }
 
-/// A minority shares its first ruling. Those that have it soon leave, and must not be named for
-/// that.
-std::optional<Ruling> Membership::ruling_of_this_minority() const {
-  for (const Report& report : reports_) {
-    const std::optional<Ruling>& ruling = report.minoritys_ruling;
-    if (ruling && !ruling->named.contains(self_) && own_.vouched - ruling->named == own_.vouched &&
-        ruling->named.includes(timed_out_) && !exceeds(own_.done, ruling->done)) {
-      return ruling;
-    }
+/// Those whose kernels take a ping, and that say nothing.
+bool Membership::are_most_paused(Time now) {
+  const bool may_decide = electorate_.is_quorum(reported_ - timed_out_, left_);
+  const bool is_quorum_awake = electorate_.is_quorum(awake_ - timed_out_, left_);
+  if (pinged_at_ >= ruling_ready_at_ && !is_quorum_awake)
+    return has_come(pinged_at_ + time_to_report, now);
+  if (has_come(std::max(ruling_ready_at_, pinged_at_) + (may_decide ? time_to_decide : 0s), now)) {
+    pinged_at_ = now;
+    awake_ = {};
+    awake_.insert(self_);
+    broadcast(Ping{}, now);
   }
-  return std::nullopt;
+  return false;
 }
 
 void Membership::take_ruling(const Ruling& ruling, Time now) {
@@ -312,7 +325,9 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
   }
   succession_ready_at_ = succession ? std::min(succession_ready_at_, now) : never;
   pursue(regrouping_, succession, succession_ready_at_,
-         minority_ && wishes.allow_minority ? Voters::quorum_or_all : Voters::quorum, now);
+         minority_ && wishes.allow_minority && wishes.replacements_due ? Voters::quorum_or_all
+                                                                       : Voters::quorum,
+         now);
 }
 
 Succession Membership::draw_succession(const Wishes& wishes) const {
@@ -329,11 +344,12 @@ template <typename Value>
 void Membership::pursue(Paxos<Value>& paxos, const std::optional<Value>& value, Time ready_at,
                         Voters needed, Time now) {
   // A ballot that can't succeed would only make the next one wait longer.
-  if (value && (needed == Voters::quorum_or_all || electorate_.is_quorum(reported_, left_))) {
-    // Those that have reported take turns, the lowest first, and the named last.
+  if (value && staying().contains(self_) &&
+      (needed == Voters::quorum_or_all || electorate_.is_quorum(reported_, left_))) {
+    // Those that have reported take turns, the lowest first.
     const std::vector<int> order = (reported_ - assessment_->ruling.named).ranks();
     const auto place = static_cast<int>(std::ranges::find(order, self_) - order.begin());
-    if (has_come(paxos.turn(ready_at, place), now)) {
+    if (has_come(paxos.turn(ready_at, place, staying()), now)) {
       paxos.start(now);
       broadcast(*paxos.proposal(), now);
     }
@@ -343,10 +359,12 @@ void Membership::pursue(Paxos<Value>& paxos, const std::optional<Value>& value, 
            (needed == Voters::quorum_or_all && voters.includes(staying()));
   };
   if (!paxos.proposal()) return;
-  // A report may be from before a cut, so the first phase must have reached all that stay.
+  // A report may be from before a cut, so the first phase must have reached all that stay. One that
+  // has reported, and does not vote, is either paused or about to be heard.
   const bool is_fresh =
       std::ranges::all_of((staying() - timed_out_ - paxos.voters()).ranks(), [&](int agent) {
-        return needed != Voters::all && status_of(agent).answered_at >= paxos.proposed_at();
+        return needed != Voters::all && status_of(agent).answered_at >= paxos.proposed_at() &&
+               (!reported_.contains(agent) || has_come(paxos.proposed_at() + time_to_vote, now));
       });
   while (paxos.advance(is_fresh ? value : std::nullopt, is_quorum, now)) {
     if (paxos.decision()) return broadcast(*paxos.decision(), now);
@@ -358,7 +376,7 @@ Farewell Membership::farewell() const {
   Farewell farewell{own_, judging_.vote(), regrouping_.vote()};
   ++farewell.report.version;
   farewell.report.has_left = true;
-  farewell.is_out = !staying_.contains(self_) || minority_ || own_.minoritys_ruling ||
+  farewell.is_out = !staying_.contains(self_) || !electorate_.is_quorum(staying_, left_) ||
                     (told_ && told_->named.contains(self_));
   return farewell;
 }

@@ -23,6 +23,8 @@ struct PeerStatus {
   Time answered_at{};
   /// Both connections are up.
   bool is_connected = false;
+  /// There is a working way to write to it, or a call that its kernel has taken.
+  bool is_callable = true;
   /// An answer is overdue, or there is no connection to write to.
   bool is_late = false;
   bool is_unreachable = false;
@@ -48,7 +50,8 @@ class Mesh {
   /// Connects with that agent from now on, as it does with any that calls. The status lasts until
   /// the peer is forgotten.
   const PeerStatus& add(const AgentAddress& agent, Time now);
-  void forget(AgentId peer) { peers_.erase(peer); }
+  /// Not while it is still leaving.
+  void forget(AgentId peer);
   std::vector<AgentId> peers() const;
   const PeerStatus& status_of(AgentId peer) const { return peers_.at(peer).status; }
   const AgentAddress& address_of(AgentId peer) const { return peers_.at(peer).address; }
@@ -68,7 +71,6 @@ class Mesh {
     /// Takes the place of `outgoing` once it is open.
     std::unique_ptr<Connection> call;
     Time called_at{};
-    /// When there was last a working way to write to it, or a call that its kernel had taken.
     Time callable_at{};
     /// The last answer, or later by the time for which this agent was paused and could not tell.
     Time silent_since{};
@@ -76,6 +78,7 @@ class Mesh {
     Time unacknowledged_since = never;
     Time written_at{};
     Time heard_at{};
+    bool is_full = false;
     bool has_missed_messages = false;
     Time next_look{};
 

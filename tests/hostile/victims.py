@@ -48,6 +48,17 @@ def listeners_of(pids, count):
     return sorted(found, key=str)
 
 
+def agents_with(setting):
+    """The side processes that have it in their environment."""
+    agents = []
+    for folder in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if ((folder / "comm").read_text() == "relay-agent\n"
+                    and setting.encode() in (folder / "environ").read_bytes().split(b"\0")):
+                agents.append(int(folder.name))
+    return agents
+
+
 def wait_for_state(pid, states):
     """Until every thread is in one of those states, or has gone."""
     deadline = time.monotonic() + PATIENCE_S
@@ -142,7 +153,7 @@ class VictimTest(unittest.TestCase):
         self.assertEqual(len(job.details("finished")), ranks, job.story())
 
 
-def as_node(node_rank, port):
-    """One of two launchers, with two processes each."""
-    return [program("relay"), "run", "-n", "2", "--nodes", "2", "--node-rank", str(node_rank),
-            "--rendezvous", f"127.0.0.1:{port}"]
+def as_node(node_rank, port, nodes=2, processes=2):
+    """One of several launchers."""
+    return [program("relay"), "run", "-n", str(processes), "--nodes", str(nodes),
+            "--node-rank", str(node_rank), "--rendezvous", f"127.0.0.1:{port}"]
