@@ -228,7 +228,7 @@ std::vector<PeerMessage::Body> samples_from_a_peer() {
                      .done = {1},
                      .possible = {2},
                      .exited = ruling.verdict.lost};
-  Report dead_link{.version = 1, .cause = Cause{}, .minoritys_ruling = ruling};
+  Report dead_link{.version = 1, .cause = Cause{}};
   dead_link.unreachable.insert(2);
   const Report leaver{.version = 2,
                       .done_by_leavers = EpochByConveyor{1},

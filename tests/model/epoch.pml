@@ -255,6 +255,12 @@ inline tell_process() {
     (!has_majority || !HAS(staying, _pid) || !is_possible(reports) || \
      HAS(report_done, _pid)))
 
+/* What it has voted for may have been decided, and so comes before its own ruling. */
+inline rule_alone() {
+  self.told = (acceptor[_pid].value -> acceptor[_pid].value : self.told);
+  tell_process()
+}
+
 #ifdef BUG_CONTRADICTED_AGENT_STAYS
 #define is_contradicted false
 #else
@@ -353,8 +359,8 @@ active [N] proctype relay() {
   /* One step will do: a row that is written between the two might as well have come before both. */
   :: d_step { has_alarm_been_raised && !self.is_halted -> halt(); report() }
 #endif
-  :: d_step { may_rule_alone(REPORTS(0)) -> self.told = ruling_from(REPORTS(0)); tell_process() }
-  :: d_step { may_rule_alone(OWN_SIGHT) -> self.told = ruling_from(OWN_SIGHT); tell_process() }
+  :: d_step { may_rule_alone(REPORTS(0)) -> self.told = ruling_from(REPORTS(0)); rule_alone() }
+  :: d_step { may_rule_alone(OWN_SIGHT) -> self.told = ruling_from(OWN_SIGHT); rule_alone() }
 
   /* The ballots. */
   steps_of_ballot(1)

@@ -112,13 +112,14 @@ TEST(Paxos, WhatALeaverHadPromisedStillShutsOutAnEarlierBallot) {
 
 TEST(Paxos, LaterPlacesAndLaterRoundsWaitLonger) {
   Paxos<int> paxos{1};
-  EXPECT_EQ(paxos.turn(now, 0), now);
-  EXPECT_GT(paxos.turn(now, 1), now);
+  const AgentSet staying = set_of({0, 1});
+  EXPECT_EQ(paxos.turn(now, 0, staying), now);
+  EXPECT_GT(paxos.turn(now, 1, staying), now);
   paxos.hear(Proposal<int>{{1, 0}}, now);
-  const Time after_one_round = paxos.turn(now, 0);
+  const Time after_one_round = paxos.turn(now, 0, staying);
   EXPECT_GT(after_one_round, now);
   paxos.hear(Proposal<int>{{2, 0}}, now);
-  EXPECT_GT(paxos.turn(now, 0), after_one_round);
+  EXPECT_GT(paxos.turn(now, 0, staying), after_one_round);
 }
 
 /// Anything that was ever said may arrive anywhere, at any time and any number of times.
