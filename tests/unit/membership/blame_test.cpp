@@ -65,7 +65,7 @@ TEST(Blame, FallsOnTheSmallerSideOfASplitEvenIfTheLargerHasTheWorstNode) {
 }
 
 TEST(Blame, SparesTheHalfWithTheLowestRank) {
-  EXPECT_THAT(named_for({{0, 1}, {0, 2}, {3, 1}, {3, 2}}, 4), ElementsAre(1, 2));
+  EXPECT_THAT(named_for({{0, 1}, {0, 2}, {3, 1}, {3, 2}}, 4, /*self=*/1), ElementsAre(1, 2));
 }
 
 TEST(Blame, DoesNotTakeTwoBadNodesForASplit) {
