@@ -11,7 +11,7 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-/// An agent whose process waits. Agent 1 never answers, and agent 2 does at once.
+/// An agent whose process waits. Of agent 1 only the kernel answers, and agent 2 does at once.
 struct Waiting {
   explicit Waiting(std::optional<Duration> pause_limit) {
     for (const AgentId peer : {2, 3}) mesh.add({peer}, now);
@@ -21,6 +21,7 @@ struct Waiting {
 
   void wait_for(Duration span, const Presence& of_agent_2 = {.is_any_waiting = true}) {
     for (const Time end = now + span; now < end; now = monitor->deadline()) {
+      const_cast<PeerStatus&>(membership->status_of(1)).answered_at = now;
       last_line = monitor->review({.is_any_waiting = true}, now).value_or(last_line);
       monitor->hear(2, of_agent_2, now);
     }
