@@ -30,7 +30,7 @@ Mesh::Mesh(Network& network, AgentAddress self, Duration timeout)
 
 void Mesh::set_timeout(Duration timeout) {
   // Keepalive counts in whole seconds, and a short timeout must leave time for a second try.
-  timeout_ = std::max(timeout, std::clamp<Duration>(timeout + 1s, 2s, 3s));
+  timeout_ = std::max<Duration>(timeout, 2s);
   keepalive_ = std::chrono::ceil<std::chrono::seconds>(timeout_ / probes_per_timeout);
   // Lateness brings more reports and calls, which must not feed the congestion that caused it.
   round_trip_ = std::max<Duration>(timeout_ / 20, 250ms);
@@ -70,7 +70,7 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
     read(peer, events, now);
     if (peer.status.is_gone) continue;
     // It may have been stopped just before the write.
-    if (peer.unacknowledged_since < now) peer.unacknowledged_since += pause;
+    if (peer.unacknowledged_since <= now - pause) peer.unacknowledged_since += pause;
     if (pause >= own_pause) {
       // Nobody called again meanwhile, and the kernel may not know when it last had an answer.
       peer.callable_at = std::min(now, peer.callable_at + pause);
@@ -81,6 +81,8 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
     peer.status.is_connected = peer.incoming && peer.outgoing;
     deadline_ = std::min(deadline_, peer.next_look);
   }
+  // What was missed goes before any answer to what has come.
+  std::ranges::stable_partition(events, [](const Event& event) { return !event.message; });
   return events;
 }
 
@@ -156,8 +158,8 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     const auto answer = peer.call->state() == greeting ? peer.call->last_answer(now) : std::nullopt;
     if (!answer || now >= *answer + patience) peer.call.reset();
   }
-  if (peer.call && peer.call->state() == connecting &&
-      peer.seen_at() >= peer.called_at + round_trip_) {
+  if (peer.call && peer.call->state() == connecting && peer.seen_at() > peer.called_at &&
+      now >= peer.called_at + round_trip_) {
     peer.call.reset();
   }
   if (!peer.call && needs_call(peer, now) && now >= peer.called_at + round_trip_) {
@@ -209,8 +211,9 @@ void Mesh::write(Peer& peer, const wire::Bytes& message, Time now) {
   peer.status.is_told = false;
   peer.written_at = now;
   peer.unacknowledged_since = std::min(peer.unacknowledged_since, now);
-  peer.next_look = std::min(peer.next_look, rounded_up(now + 1ns, look_interval));
-  deadline_ = std::min(deadline_, peer.next_look);
+  const Time look_at = rounded_up(now + 1ns, look_interval);
+  peer.next_look = std::min(peer.next_look, look_at);
+  deadline_ = std::min(deadline_, look_at);
 }
 
 }  // namespace relay
