@@ -165,7 +165,7 @@ Simulator seed 36718 broke P4 at 018cb8e. A firewall that refuses went up just a
 later. The lone survivor behind it named a healthy rank that had refused it. At eaae5f3 the same faults give
 the right list, and seeds 1 to 40,000 pass with and without `--batches`.
 
-## A review of the changes in [19](19-what-fresh-seeds-found.md)
+## A review of the changes in [the first control plane](80-one-agent-a-node.md)
 
 By someone who wrote none of them. The two that were too wide are narrowed; a check of that is at the end.
 
@@ -184,8 +184,8 @@ within a long jam. [Its README](../tests/independent/README.md) lists what it st
 
 ### Limits that fall short of the contract
 
-As of f482e7c. [The guarantees](../docs/guarantees.md#limits) mark those of P4 and P5, and their other limits are
-within the contract. None touches P1 to P3, and since [tethers](23-tethers.md) none lets two sides go on.
+As of f482e7c. [The guarantees](../docs/guarantees.md#limits-on-failures) mark those of P4 and P5, and their other limits are
+within the contract. None touches P1 to P3, and since [tethers](80-one-agent-a-node.md) none lets two sides go on.
 
 | Limit | Falls short of |
 |---|---|
@@ -254,7 +254,7 @@ Reading the new code found two defects. Both are fixed, with a unit test each.
   links stood for 100 ms more. The pause now follows the time waited, and the worst of 120 was 6 ms.
 - A process could close a lost guest's watch in good order, by exiting or by giving up on its last words. A
   guest that had named it too ignores those words, and could count the close toward its quorum. Only the
-  close was reproduced, not a split. That watch now ends in a reset, like a [tether](23-tethers.md).
+  close was reproduced, not a split. That watch now ends in a reset, like a [tether](80-one-agent-a-node.md).
 
 Under a hard `ulimit -n` of 1,024, 256 processes with two mailboxes held at most 468 descriptors each.
 
@@ -294,7 +294,7 @@ of which the old checker gets 7 wrong.
 
 Both checkers were run on 140 kept rehearsals. Seeds 22 and 53 lost their findings, and no other finding went. One
 rehearsal that had passed now fails: after a one-way cut its majority accepted `excluded`, and nobody went on. It ran
-before [that was fixed](42-three-rare-seeds.md). Three soaks on real machines keep their exit codes.
+before [that was fixed](80-one-agent-a-node.md). Three soaks on real machines keep their exit codes.
 
 The guarantees now admit that a side without a quorum may break up as a split heals, and name healthy processes
 of its own. That falls short of P4, and the checker still objects to it.
@@ -413,4 +413,4 @@ changed nothing in that record. A job that had done work and was split on purpos
 
 By someone who wrote none of them. Nothing was eased: tests were only added, the fake lookout follows the real one, and each new
 seed fails without its fix. No test aims at the real `Lookout::keep_one_watch`. The first two are right, from reading.
-**5c1c5a5 mends only part:** a side whose watches all stay within it [still hangs in a regroup](25-taken-ports.md), in 1 of 54,000 runs of a story written to find that.
+**5c1c5a5 mends only part:** a side whose watches all stay within it [still hangs in a regroup](80-one-agent-a-node.md), in 1 of 54,000 runs of a story written to find that.

@@ -36,7 +36,7 @@ shortage. The callee speaks first, so the call that loses has told it nothing.
 
 Every line keeps the old call. Only links get the faster pace: the other connections have stand-ins, and after
 a split there are many of them, which call in vain until the timeout. These trials had a timeout of 10 s. The pace has
-since become a tenth of the timeout, which keeps the number of tries and [spares a crowded network](44-a-storm-of-probes.md).
+since become a tenth of the timeout, which keeps the number of tries and [spares a crowded network](80-one-agent-a-node.md).
 
 Each job above makes four links, so some still fail when most routes are dead. They fail with
 `broken_link` and an empty list, which is the truth, and the message now says how often the link was tried.

@@ -21,7 +21,7 @@ Merging now keeps the three lowest accusers of each node, among those that are n
 same in any order, so views still become equal. 60,000 mixed seeds broke no promise. The two
 large splits still had not ended after 20 minutes, so that size has no verdict.
 
-**This was not enough** ([41-gossip-at-scale.md](41-gossip-at-scale.md) has the rest). We split 4,096 real processes, emulated as 256 nodes
+**This was not enough** ([the first control plane](80-one-agent-a-node.md) has the rest). We split 4,096 real processes, emulated as 256 nodes
 on one 32-core machine that was also compiling, with a timeout of 20 s. Both sides drew the right
 list, and half were told within 5 s of the timeout. But the last was told 73 s after it, and the
 regroup had not finished when the run was ended, 150 s after the cut. The control threads took over
@@ -116,11 +116,11 @@ all still to do.
 
 On one machine, 1,000 processes, emulated as 1,000 nodes, verified a phase
 of a million updates each, with two crossings and 62 neighbours. The simulator keeps every promise through a
-crash and a split of 16,384 ([41-gossip-at-scale.md](41-gossip-at-scale.md)). For 1,000 x 16, `relay plan`
+crash and a split of 16,384 ([the first control plane](80-one-agent-a-node.md)). For 1,000 x 16, `relay plan`
 gives 78 neighbours and frames of 13 KiB, a quarter of those at 256 x 16, so expect a lower rate wherever
 packets cost CPU.
 
 One machine has too few process ids for 16,000 real processes. So we emulated 1,024 nodes of 16 on 64 machines of
-four cores, which could be had at the second asking. **That broke at once**, in [a storm of probes](44-a-storm-of-probes.md),
+four cores, which could be had at the second asking. **That broke at once**, in [a storm of probes](80-one-agent-a-node.md),
 and passed once that was mended. Those runs say nothing of the rate on 1,000 machines, nor of a network on which the first
 packet to a quiet peer takes seconds.

@@ -21,7 +21,7 @@ A local user without the secret could forge `done`. It took three flaws together
 | Option | Why not |
 |---|---|
 | The address that was dialled | A rendezvous may be behind a forwarded port, and a port may have gone to a new process. |
-| The callee, mixed into the key | A newcomer at a dead rank's port could not tell the job's calls from a stranger's. It must say nothing to a stranger, and [its word](25-taken-ports.md) is what gets the rank named at once. |
+| The callee, mixed into the key | A newcomer at a dead rank's port could not tell the job's calls from a stranger's. It must say nothing to a stranger, and [its word](80-one-agent-a-node.md) is what gets the rank named at once. |
 | **The callee and the purpose, sent in the open and signed** | |
 
 A process is called by its incarnation, a launcher by its socket's name, and a steward by its node. The

@@ -1,4 +1,4 @@
-# Finding each other without `relay run`: one invitation, then a muster
+# Finding each other without `relay run`: one invitation
 
 ## The problem
 
@@ -30,17 +30,9 @@ old file leads nowhere, and a reader goes on reading until some rank 0 has answe
 
 ## Who serves a node
 
-`NodeAgent` and `MeetingPoint` are told the number of nodes, give out ranks in blocks, and outlive
-start-up to serve replacements. Here ranks are given, may be dealt round robin, and nobody knows the
-nodes of a sub-communicator. Each difference would have been a second mode in both classes, so
-`src/muster/` has a smaller pair. It shares the channels, the reception and the shared roster.
-
-A node's steward is whoever first binds a local socket named after the secret. That needs no local
+At first a second pair of classes did that, inside `Job::join()`: the *muster*. Since [each node has an agent](80-one-agent-a-node.md), there
+is one mechanism. The agent is started by whoever first binds a local socket named after the secret. That needs no local
 rank, and it defines a node as exactly those processes that can reach each other's local sockets.
-Both roles end inside `Job::join()`, so nothing is left whose death could matter.
-
-There are two rounds, because a process must listen before it can say where, and rank 0's host learns
-its own public address only from the calls of the others.
 
 ## Numbers
 
