@@ -8,7 +8,10 @@ namespace {
 class SocketConnection final : public Connection {
  public:
   SocketConnection(std::unique_ptr<Channel> channel, const bool& is_dying)
-      : channel_(std::move(channel)), is_dying_(is_dying) {}
+      : channel_(std::move(channel)), is_dying_(is_dying) {
+    // A short timeout leaves no time for TCP to back off.
+    channel_->socket().retry_steadily();
+  }
 
   ~SocketConnection() override {
     channel_->leave_poller();

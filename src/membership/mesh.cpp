@@ -30,7 +30,7 @@ Mesh::Mesh(Network& network, AgentAddress self, Duration timeout)
 
 void Mesh::set_timeout(Duration timeout) {
   // Keepalive counts in whole seconds, and a short timeout must leave time for a second try.
-  timeout_ = std::max(timeout, std::clamp<Duration>(timeout + 1s, 2s, 3s));
+  timeout_ = std::max<Duration>(timeout, 2s);
   keepalive_ = std::chrono::ceil<std::chrono::seconds>(timeout_ / probes_per_timeout);
   // Lateness brings more reports and calls, which must not feed the congestion that caused it.
   round_trip_ = std::max<Duration>(timeout_ / 20, 250ms);
