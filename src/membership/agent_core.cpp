@@ -197,7 +197,7 @@ void AgentCore::hear_too_early(AgentId from, const PeerMessage& message, Time no
   }
   if (std::holds_alternative<Pong>(message.body) || std::holds_alternative<Ping>(message.body)) {
     // The peer answers this with what was missed.
-    if (roster_ && asked_.insert(from).second) send(from, Pong{}, now);
+    if (roster_) send(from, Pong{}, now);
     return;
   }
   early_.push_back({from, message});
@@ -232,9 +232,8 @@ void AgentCore::introduce(AgentId outsider, Time now) {
 
 void AgentCore::repeat_to(AgentId peer, Time now) {
   if (!roster_) return;
-  // One of the two may be behind, and must hear so afresh.
+  // If it is behind, it must hear so afresh.
   std::erase_if(informed_, [&](const auto& entry) { return entry.first == peer; });
-  asked_.erase(peer);
   if (farewell_) return say_farewell(peer, now);
   send(peer, Pong{}, now);
   if (join_requests_.contains(peer)) introduce(peer, now);
@@ -284,7 +283,6 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
   }
   own_request_ = {};
   informed_.clear();
-  asked_.clear();
 
   if (electorate_->number_of(mesh_.self().id)) {
     membership_.emplace(*roster_, *electorate_, mesh_);

@@ -134,9 +134,8 @@ class AgentCore {
   std::optional<Leavers> leavers_;
   bool has_told_ruling_ = false;
 
-  /// Messages of a later generation, and the peers that have been asked what led to it.
+  /// Messages of a later generation.
   std::vector<Mesh::Event> early_;
-  std::set<AgentId> asked_;
   /// Peers that have left, and may yet turn up in the next roster.
   std::set<AgentId> departed_;
   /// Peers that have been brought up to date, and from which roster.

@@ -106,7 +106,7 @@ Assessment assess(std::span<const Report> reports, const Electorate& electorate,
   AgentSet accused;
   for (const Report& report : reports) {
     lost.merge(report.exited | report.expelled);
-    dismissed.merge(report.dismissed - report.expelled);
+    if (named.includes(report.unreachable)) dismissed.merge(report.dismissed - report.expelled);
     accused.merge(report.unreachable | report.given_up);
     raise_to(done, report.done);
     if (report.cause && (!cause || *report.cause < *cause)) cause = report.cause;
@@ -115,8 +115,7 @@ Assessment assess(std::span<const Report> reports, const Electorate& electorate,
     lower_to(*possible, report.possible);
   }
   // Those that have had their outcome and gone home are no loss, unless they were cut off.
-  const RankSet missed = lost - (dismissed - electorate.ranks_of(accused));
-  if (!missed.empty() || cause.value().reason != Reason::lost) lost = missed;
+  lost = lost - (dismissed - electorate.ranks_of(accused));
   // One that leaves lets go of its links too, and only that is cause for alarm.
   if (!lost.empty() && cause.value().reason > Reason::lost) cause = leaving_cause();
   return {{{cause.value(), lost}, std::move(named), std::move(done)}, possible.value()};

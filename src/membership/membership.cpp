@@ -149,6 +149,9 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
     const bool has_left = reports_[agent].has_left;
     if (status.is_gone && (!has_left || own_.cause) && own_.gone.insert(agent) && !has_left) {
       cause = crash_cause();
+      // It may have died while it told the others.
+      if (judging_.decision() && judging_.vote().promised.proposer == agent)
+        broadcast(*judging_.decision(), now);
     }
   }
   if (cause || own_.cause) return cause;
@@ -216,10 +219,11 @@ void Membership::publish(Time now) {
 bool Membership::has_settled(Time now) {
   const Time still_at = std::max(evidence_at_, alarmed_at_) + settling_time;
   if (!has_come(std::max(still_at, mended_at_ + time_to_report), now)) return false;
-  if (!reports_[self_].cause || own_.has_doubts ||
-      own_.unreachable != reports_[self_].unreachable) {
+  // It judges by what it has sent, as the others do.
+  const Report& sent = reports_[self_];
+  if (!sent.cause || own_.has_doubts || own_.unreachable != sent.unreachable ||
+      own_.vouched != sent.vouched)
     return false;
-  }
   if (!assessment_) {
     const AgentSet named = judging_.decision() ? judging_.decision()->named : AgentSet{};
     assessment_ =
@@ -285,7 +289,7 @@ bool Membership::are_most_paused(Time now) {
       electorate_.is_quorum(reported_ - timed_out_ - assessment_->ruling.named, left_);
   const bool is_quorum_awake =
       electorate_.is_quorum(awake_ - timed_out_ - assessment_->ruling.named, left_);
-  if (pinged_at_ >= ruling_ready_at_ && !is_quorum_awake) {
+  if (pinged_at_ > std::max(evidence_at_, reported_at_) && !is_quorum_awake) {
     if (!have_answered(staying() - timed_out_ - awake_, pinged_at_)) quiet_since_ = now;
     return has_come(std::max(pinged_at_, quiet_since_) + time_to_report, now);
   }

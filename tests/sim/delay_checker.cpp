@@ -162,7 +162,7 @@ class DelayChecker {
     // The list may have only what came to light when the pause was over.
     const auto was_known_before = [&](Rank rank) {
       const Body& body = cohort_.body_of(rank);
-      if (body.agent.had_died_by(pause.end)) return true;
+      if (body.agent.had_died_by(std::min(pause.end, told.told_at))) return true;
       if (body.ended_at > pause.end) return !body.agent.thread.was_paused_in(pause);
       return !body.agent.thread.was_paused_in({body.ended_at, body.ended_at + news_of_a_crash});
     };
