@@ -96,7 +96,7 @@ void ControlPlane::report_trouble() {
         {Reason::aborted, concat(name_ranks(generation_->roster, {generation_->self}), ' ',
                                  *switchboard_.shortage)});
   }
-  while (const auto peer = link_broker_->take_dead_link()) tell_agent(DeadLink{*peer});
+  for (const Rank peer : link_broker_->take_dead_links()) tell_agent(DeadLink{peer});
   const std::optional<Cause> cause = ledger.take_cause();
   if (!cause || ledger.verdict()) return;
   if (!parts_.agent.channel) ledger.rule({*cause}, {});

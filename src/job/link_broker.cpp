@@ -9,7 +9,9 @@
 namespace relay {
 namespace {
 
-constexpr Duration look_interval = 250ms;
+constexpr Duration look_interval = 100ms;
+/// A longer gap between two looks was this process's own pause, in which it tried nothing.
+constexpr Duration longest_gap = 500ms;
 constexpr Duration time_for_a_last_attempt = 1s;
 
 /// Within a node, each end sends its doorbell's two descriptors, and its pool.
@@ -75,7 +77,15 @@ void LinkBroker::welcome(Rank rank, const Hello& request, std::unique_ptr<Channe
 }
 
 void LinkBroker::step(Time now) {
-  if (generation_.ledger.is_halted()) {
+  // The first dead link halts the job. All that are nearly as old must be known too, or the wrong
+  // ends might be blamed.
+  const bool is_halted = generation_.ledger.is_halted();
+  const Duration limit = switchboard_.timeouts.timeout + (is_halted ? 0s : time_for_a_last_attempt);
+  for (auto& [id, call] : calls_) {
+    if (call.unanswered >= limit && !std::exchange(call.is_reported, true))
+      dead_links_.push_back(id.peer);
+  }
+  if (is_halted) {
     calls_.clear();
     visits_.clear();
     finished_.clear();
@@ -85,14 +95,6 @@ void LinkBroker::step(Time now) {
   sweep(visits_, [&](auto& entry) {
     return continue_visit(entry.first.first, entry.first.second, entry.second, now);
   });
-}
-
-std::optional<Rank> LinkBroker::take_dead_link() {
-  for (auto& [id, call] : calls_) {
-    const bool is_dead = call.unanswered >= switchboard_.timeouts.timeout + time_for_a_last_attempt;
-    if (is_dead && !std::exchange(call.is_reported, true)) return id.peer;
-  }
-  return std::nullopt;
 }
 
 bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
@@ -107,10 +109,11 @@ bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
     return true;
   }
 
-  // A longer gap between two looks was this process's own pause, in which it tried nothing.
-  const Duration waited = std::min(now - std::exchange(call.last_look, now), 2 * look_interval);
+  const Duration waited = std::min(now - std::exchange(call.last_look, now), longest_gap);
   call.unanswered = call.dialer.is_answered() ? 0s : call.unanswered + waited;
-  switchboard_.wake_by(now + look_interval);
+  switchboard_.wake_by(now + (call.unanswered + longest_gap < switchboard_.timeouts.timeout
+                                  ? longest_gap / 2
+                                  : look_interval));
   return false;
 }
 

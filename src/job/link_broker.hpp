@@ -39,8 +39,8 @@ class LinkBroker {
 
   void welcome(Rank rank, const Hello& request, std::unique_ptr<Channel> channel);
   void step(Time now);
-  /// A peer that could not be called for the timeout. Each is given once.
-  std::optional<Rank> take_dead_link();
+  /// Peers that could not be called for the timeout. Each is given once.
+  std::vector<Rank> take_dead_links() { return std::exchange(dead_links_, {}); }
 
  private:
   struct Call {
@@ -75,6 +75,7 @@ class LinkBroker {
   std::map<LinkId, Call> calls_;
   std::map<std::pair<ConveyorId, LinkId>, Visit> visits_;
   std::map<LinkId, LinkParts> finished_;
+  std::vector<Rank> dead_links_;
 };
 
 }  // namespace relay

@@ -56,7 +56,7 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
     if (process.rank && !process.request) raise_alarm(*cause);
   } else if (const auto* const link = std::get_if<DeadLink>(&message)) {
     if (process.rank && link->peer >= 0 && link->peer < roster_->size())
-      report_dead_link(*process.rank, link->peer, now);
+      report_dead_link(*process.rank, link->peer);
   } else if (const auto* const request = std::get_if<RegroupRequest>(&message)) {
     process.request = *request;
     process.asked_at = now;
@@ -93,13 +93,10 @@ void AgentCore::report_exit(const Process& process) {
   lower_to(*report.done_by_leavers, done);
 }
 
-void AgentCore::report_dead_link(Rank rank, Rank peer, Time now) {
-  const int agent = electorate_->number_of(roster_->members[peer].agent).value();
-  const bool is_here = agent == membership_->self();
-  if (!is_here) membership_->complain_of(agent, now);
-  raise_alarm({is_here ? Reason::broken_link : Reason::lost,
-               concat("rank ", rank, " could not connect to ", name_ranks(*roster_, {peer}),
-                      " for the timeout")});
+void AgentCore::report_dead_link(Rank rank, Rank peer) {
+  membership_->note_dead_link(peer);
+  raise_alarm({Reason::broken_link, concat("rank ", rank, " could not connect to ",
+                                           name_ranks(*roster_, {peer}), " for the timeout")});
 }
 
 bool AgentCore::is_carrying_on() const {

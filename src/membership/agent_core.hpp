@@ -104,7 +104,7 @@ class AgentCore {
   void raise_alarm(const Cause& cause);
   void read_ledgers();
   void report_exit(const Process& process);
-  void report_dead_link(Rank rank, Rank peer, Time now);
+  void report_dead_link(Rank rank, Rank peer);
   Presence presence(Time now) const;
   void watch_for_pauses(Time now);
   Membership::Wishes wishes() const;

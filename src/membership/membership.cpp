@@ -151,6 +151,13 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
       cause = crash_cause();
     }
   }
+  // The process may just be dead, and only its agent can tell.
+  for (const Rank rank : (uncallable_ - lost_).ranks()) {
+    const int agent = electorate_.number_of(roster_.members[rank].agent).value();
+    if (agent != self_ && reported_.contains(agent) && complain_of(agent, now)) {
+      cause = {Reason::lost, "could not be called for the timeout"};
+    }
+  }
   if (cause || own_.cause) return cause;
   return judging_.decision() ? judging_.decision()->verdict.cause : alarm_;
 }

@@ -38,6 +38,8 @@ class Membership {
   /// A connection with that agent or its processes has had no answer for the timeout. Returns
   /// whether that is news.
   bool complain_of(int agent, Time now);
+  /// A process here could not call that rank for the timeout.
+  void note_dead_link(Rank peer) { uncallable_.insert(peer); }
   /// Why the ledgers must be halted and the report given a cause, if they must. Call before step().
   std::optional<Cause> look_for_trouble(Time now);
 
@@ -117,6 +119,7 @@ class Membership {
   /// Those that have timed out, which are reported together once there are no doubts.
   AgentSet timed_out_;
   AgentSet doubted_;
+  RankSet uncallable_;
 
   // What follows from the reports.
   std::optional<Cause> alarm_;

@@ -193,7 +193,9 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   // The kernel's timers are coarse. Keepalive is tried only once, but TCP retries a ping.
   const Duration grace = Duration{keepalive_} / 4;
   const Time overdue_at = status.answered_at + keepalive_ + grace;
-  if (now >= overdue_at && peer.outgoing && peer.unacknowledged_since == never) {
+  // A short timeout can't wait for keepalive, and still leave time for a lossy network's tries.
+  const Time ping_at = std::min(overdue_at, status.answered_at + timeout_ / 4);
+  if (now >= ping_at && peer.outgoing && peer.unacknowledged_since == never) {
     write(peer, ping, now);
   }
   status.is_told = peer.outgoing && peer.unacknowledged_since == never && !peer.has_missed_messages;
@@ -201,9 +203,11 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   status.is_late = (!peer.outgoing || now - round_trip_ >= peer.unacknowledged_since) &&
                    (!is_ringing || now >= overdue_at);
   peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
-  status.is_unreachable = now >= std::min(peer.silent_since, peer.callable_at) + timeout_;
+  // However old the last answer that this agent saw, a ping must have failed too.
+  status.is_unreachable =
+      (status.is_late && now >= peer.silent_since + timeout_) || now >= peer.callable_at + timeout_;
   peer.next_look = status.is_told
-                       ? rounded_up(overdue_at, grace)
+                       ? rounded_up(ping_at, std::min(grace, timeout_ / 16))
                        : rounded_up(now + 1ns, status.is_unreachable ? grace : look_interval);
 }
 
