@@ -121,6 +121,9 @@ void add_run(CLI::App& app, int& status) {
       ->excludes(names);
   command.add_flag("--agents", settings->strikes_agents, "Most of the random faults strike agents")
       ->excludes(names);
+  command.add_option("--shape", settings->shape, "The random jobs' nodes, and processes on each")
+      ->check(CLI::PositiveNumber)
+      ->excludes(names);
   command.add_option("--parallel", settings->parallel, "Runs at once (one for every two cores)");
   command.add_option("--timeout", settings->timeout, "Relay's timeout in seconds (mostly 2)")
       ->check(CLI::Range(2.0, 30.0));

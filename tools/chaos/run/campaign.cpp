@@ -182,7 +182,7 @@ int run_campaign(const CampaignSettings& settings) {
   if (obstacle) std::erase_if(scenarios, needs_network);
   for (int run = 0; is_random && run < settings.runs; ++run) {
     scenarios.push_back(random_scenario(settings.first_seed + run, !obstacle, settings.keeps_state,
-                                        settings.strikes_agents));
+                                        settings.strikes_agents, settings.shape));
   }
   for (Scenario& scenario : scenarios) {
     scenario.setup.timeout = settings.timeout.value_or(scenario.setup.timeout);

@@ -18,6 +18,8 @@ struct CampaignSettings {
   std::uint64_t first_seed = 1;
   bool keeps_state = false;
   bool strikes_agents = false;
+  /// Of the random jobs: nodes, and processes on each. Zeros leave it to the seed.
+  std::pair<int, int> shape;
   /// Zero for one in every two cores.
   int parallel = 0;
   /// In place of the few seconds that scenarios choose.

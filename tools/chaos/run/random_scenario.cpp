@@ -417,9 +417,15 @@ class Round {
 }  // namespace
 
 Scenario random_scenario(std::uint64_t seed, bool may_use_network, bool keeps_state,
-                         bool strikes_agents) {
+                         bool strikes_agents, std::pair<int, int> shape) {
   Dice dice{seed};
   Setup setup = draw_setup(dice, may_use_network);
+  if (const auto [nodes, processes] = shape; nodes > 0) {
+    setup.nodes.assign(nodes, processes);
+    // The drawn ones suit small jobs: a crowded core can pause a process for seconds.
+    setup.hops.reset();
+    setup.pause_limit.reset();
+  }
   if (keeps_state) draw_state(dice, setup);
   return {fmt::format("seed-{}", seed), std::move(setup),
           [dice, strikes_agents](Trial& trial) mutable {

@@ -39,6 +39,6 @@ std::vector<Scenario> state_scenarios();
 
 /// The seed fixes the job and the faults. Where exactly they strike still varies from run to run.
 Scenario random_scenario(std::uint64_t seed, bool may_use_network, bool keeps_state,
-                         bool strikes_agents);
+                         bool strikes_agents, std::pair<int, int> shape = {});
 
 }  // namespace chaos
