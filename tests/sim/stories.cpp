@@ -55,7 +55,7 @@ Scenario dead_link_beside_sleepers(std::uint64_t seed) {
   return scenario;
 }
 
-/// The same on more hosts than a process has neighbours, and the sleepers wake at different times.
+/// The same on more hosts, and the sleepers wake at different times.
 Scenario dead_link_beside_late_sleepers(std::uint64_t seed) {
   Scenario scenario = job_on({0, 0, 1, 2, 3, 4, 5, 6, 7, 7}, seed);
   scenario.faults = {cut_between({1, 0, 0, 0, 0, 0, 0, -1}, Cut::Manner::silent)};
@@ -90,8 +90,8 @@ Scenario dead_link_beside_random_sleepers(std::uint64_t seed) {
   return scenario;
 }
 
-/// Host 0 is all newcomers, and they do not count yet because rank 3 sleeps as it enters. So the
-/// list for the link between hosts 0 and 1 leaves no quorum, and host 2 can reach both ends.
+/// Host 0 is all newcomers, and rank 3 sleeps as it enters. The link between hosts 0 and 1 dies,
+/// and host 2 can reach both ends.
 Scenario dead_link_beside_newcomers(std::uint64_t seed) {
   Scenario scenario = job_on({0, 1, 0, 1, 2, 2}, seed);
   scenario.restarts_the_crashed = true;
@@ -183,7 +183,6 @@ Scenario split_heals_at_the_timeout(std::uint64_t seed) {
   return random_split(seed, random, cut_for_about_the_timeout(random));
 }
 
-/// Each side has more hosts than there are accusers kept.
 Scenario wide_split_heals_at_the_timeout(std::uint64_t seed) {
   Random random{seed + 1};
   return random_split(seed, random, cut_for_about_the_timeout(random), 20, 48);
@@ -198,7 +197,8 @@ Scenario one_way_split(std::uint64_t seed) {
   return random_split(seed, random, cut);
 }
 
-/// Rank 1 dies while a short-lived firewall has reset every watch on it, and its node-mate sleeps.
+/// Rank 1 dies while a short-lived firewall has reset its host's connections, and its node-mate
+/// sleeps.
 Scenario crash_hidden_beside_a_sleeper(std::uint64_t seed) {
   Scenario scenario = job_on({0, 1, 1}, seed);
   Fault firewall = cut_between({1, -1}, Cut::Manner::resets);
@@ -209,8 +209,7 @@ Scenario crash_hidden_beside_a_sleeper(std::uint64_t seed) {
   return scenario;
 }
 
-/// A host restarts within the timeout, and others take most of its ports. If it is the widest, some
-/// of its ranks had no watch on them.
+/// A host restarts within the timeout, and mostly another takes its agent's port.
 Scenario restarted_host_with_taken_ports(std::uint64_t seed) {
   Random random{seed + 1};
   std::vector<int> host_of_rank;
@@ -227,7 +226,7 @@ Scenario restarted_host_with_taken_ports(std::uint64_t seed) {
   return scenario;
 }
 
-/// Rank 7 dies before it has any watch, and only the ends of a dead link are awake to be refused.
+/// Rank 7 dies at the start, and only the ends of a dead link are awake.
 Scenario crash_hidden_beside_a_dead_link(std::uint64_t seed) {
   Scenario scenario = job_on({0, 0, 1, 2, 3, 3, 4, 5, 5}, seed);
   scenario.hops = 3;
@@ -239,7 +238,7 @@ Scenario crash_hidden_beside_a_dead_link(std::uint64_t seed) {
   return scenario;
 }
 
-/// Rank 4 is alone on its host, and its one successor has crashed. It leaves during a short cut.
+/// Rank 4 is alone on its host, and rank 0 has crashed. It leaves during a short cut.
 Scenario leaver_without_successors(std::uint64_t seed) {
   Scenario scenario = job_on({0, 0, 0, 0, 1}, seed);
   scenario.regrouping_percent = 0;
@@ -260,8 +259,8 @@ Scenario retimed(std::uint64_t original, std::uint64_t seed) {
   return scenario;
 }
 
-/// A host dies at a new generation's first `done`, and newcomers answer at its ports before the
-/// tethers have closed. After one more crash, the survivors need those exits to count.
+/// A host dies at a new generation's first `done`, and another answers at its port before its
+/// connections have closed. Then there is one more crash.
 Scenario ports_taken_before_the_closes(std::uint64_t seed) {
   Scenario scenario = retimed(2853301259, seed);
   Random random{seed + 1};
@@ -272,7 +271,7 @@ Scenario ports_taken_before_the_closes(std::uint64_t seed) {
   return scenario;
 }
 
-/// A process is cut off in a regroup, when all that it watched are gone.
+/// A process is cut off in a regroup, when many have gone.
 Scenario cut_off_with_no_watch_left(std::uint64_t seed) {
   return retimed(3470987877, seed);
 }
