@@ -16,7 +16,9 @@ RELAY = program("relay")
 PUPPET = program("launcher-puppet")
 # A start-up timeout that a test would not live to see.
 ENDLESS = ["--startup-timeout", "10000"]
-MOST_REGROUPS = 5
+# A regroup waits only for replacements of those that it loses. Other newcomers get this long to
+# apply, as in the simulator.
+TIME_TO_APPLY_S = 1
 
 
 class Launcher:
@@ -113,27 +115,16 @@ class LauncherTest(unittest.TestCase):
         if not line.startswith(("exit", "regroup")):
             launcher.events("obeyed", len(puppets))
 
-    def regroup(self, nodes, newcomers=(), wait_s=PATIENCE_S, allow_minority=False):
-        """`nodes` has each launcher's puppets. Returns the generation that has just those.
-
-        A regroup waits only for replacements of those that it loses. So one that comes just after
-        other newcomers have started may miss them, and is then repeated."""
-        nodes = {launcher: list(puppets) for launcher, puppets in nodes.items()}
-        expected = sorted(sum(nodes.values(), []), key=lambda puppet: puppet["rank"])
+    def regroup(self, nodes, generation, newcomers=(), wait_s=PATIENCE_S, allow_minority=False):
+        """`nodes` has each launcher's puppets. One regroup must make a generation of just those."""
+        expected = sorted((puppet for puppets in nodes.values() for puppet in puppets),
+                          key=lambda puppet: puppet["rank"])
         members = [puppet for puppet in expected if puppet not in newcomers]
-        wait_s = wait_s if newcomers else 0
-        for _ in range(MOST_REGROUPS):
-            self.order(None, members, f"regroup {wait_s} {int(allow_minority)}")
-            teller = next(launcher for launcher in nodes if members[0] in nodes[launcher])
-            [first] = teller.events("regrouped", 1)
-            members = [puppet for puppet in expected if puppet["incarnation"] in first["members"]]
-            for launcher, puppets in nodes.items():
-                count = sum(puppet in members for puppet in puppets) - (launcher is teller)
-                for event in launcher.events("regrouped", count):
-                    self.assertEqual(event["members"], first["members"])
-            if first["members"] == values(expected, "incarnation"):
-                return first["generation"]
-        self.fail(f"the job has {first['members']}, and not {expected}")
+        self.order(None, members, f"regroup {wait_s if newcomers else 0} {int(allow_minority)}")
+        for launcher, puppets in nodes.items():
+            for event in launcher.events("regrouped", len(puppets)):
+                self.assertEqual((event["generation"], event["members"]),
+                                 (generation, values(expected, "incarnation")))
 
     def kill(self, puppets):
         for puppet in puppets:

@@ -5,7 +5,7 @@ import signal
 import time
 import unittest
 
-from harness import ENDLESS, PUPPET, LauncherTest, unless_rank, values
+from harness import ENDLESS, PUPPET, TIME_TO_APPLY_S, LauncherTest, unless_rank, values
 from programs import is_alive, state_of, wait_until
 
 KILLED = 128 + signal.SIGKILL
@@ -52,7 +52,7 @@ class ExitCode(RecoveryTest):
         self.kill([dead])
         self.order(launcher, [expelled, *survivors], "fail 0")
         self.order(launcher, [expelled], "leave")
-        self.regroup({launcher: survivors})
+        self.regroup({launcher: survivors}, 1)
         self.order(launcher, survivors, "fail 0")
         self.order(launcher, [expelled], "exit 3")
         self.assert_ends(launcher, survivors, 0)
@@ -60,7 +60,7 @@ class ExitCode(RecoveryTest):
     def test_a_failure_of_the_new_generation_is_not(self):
         launcher, (dead, *survivors) = self.start_job(3)
         self.kill([dead])
-        self.regroup({launcher: survivors})
+        self.regroup({launcher: survivors}, 1)
         self.order(launcher, survivors, "fail 1")
         self.assert_ends(launcher, survivors, 1)
 
@@ -88,14 +88,14 @@ class Replacements(RecoveryTest):
             self.assertTrue(replacement["must_apply"])
             self.assertEqual(replacement["generation"], generation)
             members[generation] = replacement
-            self.assertEqual(self.regroup({launcher: members}, [replacement]), generation + 1)
+            self.regroup({launcher: members}, generation + 1, [replacement])
         self.assert_ends(launcher, members, 0)
 
     def test_an_admitted_replacement_answers_for_itself(self):
         launcher, (survivor, dead) = self.start_job(2, "--restart")
         self.kill([dead])
         [replacement] = launcher.events("joined", 1)
-        self.regroup({launcher: [survivor, replacement]}, [replacement])
+        self.regroup({launcher: [survivor, replacement]}, 1, [replacement])
         self.order(launcher, [replacement], "exit 7")
         self.assert_ends(launcher, [survivor], 7)
         self.assertEqual(launcher.errors.count("restarting"), 1)
@@ -124,7 +124,8 @@ class Replacements(RecoveryTest):
         self.kill(dead)
         replacements = launchers[2].events("joined", 2)
         time.sleep(6)  # Longer than applicants get when the job is plainly over.
-        self.regroup({launchers[1]: survivors, launchers[2]: replacements}, replacements, wait_s=0)
+        self.regroup({launchers[1]: survivors, launchers[2]: replacements}, 1, replacements,
+                     wait_s=0)
         self.assert_ends(launchers[1], survivors, 0)
         self.assert_ends(launchers[2], replacements, 0)
 
@@ -157,7 +158,7 @@ class Spares(RecoveryTest):
         launcher = self.start("-n", 2, "--spares", 1, *self.obedient_puppet)
         member, dead, spare = launcher.events("joined", 3)
         self.kill([dead])
-        self.regroup({launcher: [member, spare]}, [spare])
+        self.regroup({launcher: [member, spare]}, 1, [spare])
         self.order(launcher, [member], "exit 0")
         time.sleep(4)  # Longer than a spare that was not admitted gets.
         self.assert_ends(launcher, [spare], 0)
@@ -202,7 +203,7 @@ class RestartedLaunchers(RecoveryTest):
     def restart_second(self):
         self.second.process.kill()
         self.second.finish()
-        self.regroup({self.first: self.survivors})
+        self.regroup({self.first: self.survivors}, 1)
         return self.start_pair_on(1, 2)
 
     def test_its_children_apply_to_the_latest_roster_with_their_old_ranks(self):
@@ -212,7 +213,8 @@ class RestartedLaunchers(RecoveryTest):
         self.assertEqual(values(applicants, "must_apply"), [True, True])
         self.assertEqual(values(applicants, "generation"), [1, 1])
         self.assertEqual(applicants[0]["signature"], self.survivors[0]["signature"])
-        self.regroup({self.first: self.survivors, restarted: applicants}, applicants)
+        time.sleep(TIME_TO_APPLY_S)
+        self.regroup({self.first: self.survivors, restarted: applicants}, 2, applicants)
         self.assert_ends(restarted, applicants, 0)
 
     def test_it_does_not_claim_success_if_none_was_admitted(self):

@@ -6,7 +6,7 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import ENDLESS, LauncherTest, values
+from harness import ENDLESS, TIME_TO_APPLY_S, LauncherTest, values
 from programs import program, wait_until
 
 sys.path.append(str(Path(__file__).resolve().parent / "../independent/soak"))
@@ -33,10 +33,10 @@ class ThreePairs(LauncherTest):
         for node in nodes:
             self.order(self.launchers[node], self.puppets[node], line)
 
-    def regroup_nodes(self, nodes, new=(), **terms):
+    def regroup_nodes(self, nodes, generation, new=(), **terms):
         newcomers = [puppet for node in new for puppet in self.puppets[node]]
-        return self.regroup({self.launchers[node]: self.puppets[node] for node in nodes},
-                            newcomers, **terms)
+        self.regroup({self.launchers[node]: self.puppets[node] for node in nodes}, generation,
+                     newcomers, **terms)
 
     def assert_applies(self, launcher, node, generation):
         applicants = launcher.events("joined", 2)
@@ -54,11 +54,12 @@ class NodeZero(ThreePairs):
 
     def test_it_rejoins_and_then_others_rejoin_through_it(self):
         self.kill_launcher(0)
-        self.regroup_nodes([1, 2])
+        self.regroup_nodes([1, 2], 1)
         self.assert_applies(self.launch(0), 0, generation=1)
-        latest = self.regroup_nodes([0, 1, 2], new=[0])
+        time.sleep(TIME_TO_APPLY_S)
+        self.regroup_nodes([0, 1, 2], 2, new=[0])
         self.kill_launcher(2)
-        self.assert_applies(self.launch(2), 2, generation=latest)
+        self.assert_applies(self.launch(2), 2, generation=2)
 
     def test_a_launcher_that_came_back_first_rejoins_too_and_can_tell_of_the_job_in_turn(self):
         self.kill_launcher(0)
@@ -66,7 +67,7 @@ class NodeZero(ThreePairs):
         early = self.launch(1)
         self.assert_applies(self.launch(0), 0, generation=0)
         self.assert_applies(early, 1, generation=0)
-        self.regroup_nodes([0, 1, 2], new=[0, 1], allow_minority=True)
+        self.regroup_nodes([0, 1, 2], 1, new=[0, 1], allow_minority=True)
         self.kill_launcher(0)
         self.kill_launcher(2)
         self.assert_applies(self.launch(0), 0, generation=1)

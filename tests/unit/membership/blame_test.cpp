@@ -65,7 +65,9 @@ TEST(Blame, FallsOnTheSmallerSideOfASplitEvenIfTheLargerHasTheWorstNode) {
 }
 
 TEST(Blame, SparesTheHalfWithTheLowestRank) {
-  EXPECT_THAT(named_for({{0, 1}, {0, 2}, {3, 1}, {3, 2}}, 4, /*self=*/1), ElementsAre(1, 2));
+  for (int self = 0; self < 4; ++self) {
+    EXPECT_THAT(named_for({{0, 1}, {0, 2}, {3, 1}, {3, 2}}, 4, self), ElementsAre(1, 2));
+  }
 }
 
 TEST(Blame, DoesNotTakeTwoBadNodesForASplit) {
@@ -79,6 +81,17 @@ TEST(Blame, SeesASplitThatOnlyOneSideHasReported) {
     for (int accused = 0; accused < 12; ++accused) links.emplace_back(accuser, accused);
   }
   EXPECT_THAT(named_for(links, 20), ElementsAre(12, 13, 14, 15, 16, 17, 18, 19));
+}
+
+TEST(Blame, SeesASplitThatBothSidesHaveReported) {
+  // As above. The judge is the first of the larger side, or a node that the split has spared.
+  Links links;
+  for (int few = 12; few < 20; ++few) {
+    for (int many = 0; many < 12; ++many) links.insert(links.end(), {{few, many}, {many, few}});
+  }
+  for (const int self : {0, 20}) {
+    EXPECT_THAT(named_for(links, 21, self), ElementsAre(12, 13, 14, 15, 16, 17, 18, 19));
+  }
 }
 
 TEST(Blame, LeavesNoDeadLinkInATriangle) {

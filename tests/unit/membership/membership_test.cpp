@@ -8,9 +8,14 @@
 namespace relay::test {
 namespace {
 
+struct Conduct {
+  bool starts_a_ballot;
+  bool tells_its_processes;
+};
+
 /// The last of three agents, and the easiest to spare, since the others have two nodes each. Agent
 /// 1 has reported, and agent 0 is paused.
-bool starts_a_ballot(const EpochByConveyor& possible, bool has_dead_link) {
+Conduct conduct_for(const EpochByConveyor& possible, bool has_dead_link) {
   Roster roster = spread_roster(5);
   roster.members[3].agent = 1;
   roster.members[4].agent = 2;
@@ -22,23 +27,28 @@ bool starts_a_ballot(const EpochByConveyor& possible, bool has_dead_link) {
   for (const AgentId peer : {1, 2}) mesh.add({peer}, now + 1h);
   Membership membership{roster, electorate, mesh};
 
-  Report report{.cause = Cause{}, .possible = possible};
+  // A loss that names nobody would be a reason of its own to wait for the paused agent.
+  Report report{.cause = Cause{Reason::aborted}, .possible = possible};
   membership.own_report() = report;
   report.version = 1;
   report.vouched = set_of({0, 2});
   membership.hear(1, report, now);
   if (has_dead_link) membership.complain_of(0, now);
   for (const Time end = now + 1min; now < end; now += 50ms) membership.step({}, now);
-  return membership.farewell().on_ruling.promised.round > 0;
+  return {membership.farewell().on_ruling.promised.round > 0, membership.ruling().has_value()};
 }
 
 TEST(Membership, WaitsForAPausedAgentOnlyIfThatMayKnowAnEpochToBeDone) {
-  EXPECT_TRUE(starts_a_ballot({}, /*has_dead_link=*/false));
-  EXPECT_FALSE(starts_a_ballot({1}, /*has_dead_link=*/false));
+  EXPECT_TRUE(conduct_for({}, /*has_dead_link=*/false).starts_a_ballot);
+  EXPECT_FALSE(conduct_for({1}, /*has_dead_link=*/false).starts_a_ballot);
 }
 
 TEST(Membership, TheEndOfADeadLinkThatIsToGoDoesNotRuleWithoutTheEndThatStays) {
-  EXPECT_FALSE(starts_a_ballot({1}, /*has_dead_link=*/true));
+  for (const EpochByConveyor& possible : {EpochByConveyor{}, EpochByConveyor{1}}) {
+    const Conduct conduct = conduct_for(possible, /*has_dead_link=*/true);
+    EXPECT_FALSE(conduct.starts_a_ballot);
+    EXPECT_TRUE(conduct.tells_its_processes);
+  }
 }
 
 }  // namespace

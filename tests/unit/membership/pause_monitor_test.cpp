@@ -21,7 +21,7 @@ struct Waiting {
 
   void wait_for(Duration span, const Presence& of_agent_2 = {.is_any_waiting = true}) {
     for (const Time end = now + span; now < end; now = monitor->deadline()) {
-      const_cast<PeerStatus&>(membership->status_of(1)).answered_at = now;
+      if (!is_cut_off) const_cast<PeerStatus&>(membership->status_of(1)).answered_at = now;
       last_line = monitor->review({.is_any_waiting = true}, now).value_or(last_line);
       monitor->hear(2, of_agent_2, now);
     }
@@ -31,6 +31,8 @@ struct Waiting {
     return (membership->own_report().given_up | membership->own_report().expelled).ranks();
   }
 
+  /// Then not even the kernel of agent 1 answers.
+  bool is_cut_off = false;
   Time now = Time{} + 1h;
   const Roster roster = spread_roster(3);
   const Electorate electorate{roster};
@@ -62,6 +64,13 @@ TEST(PauseMonitor, ThePauseLimitStrikesAfterItsTimeAndNotBefore) {
   EXPECT_THAT(waiting.past_limit(), ElementsAre());
   waiting.wait_for(4s, long_away);
   EXPECT_THAT(waiting.past_limit(), ElementsAre(1, 2));
+}
+
+TEST(PauseMonitor, ThePauseLimitLeavesACutToTheTimeout) {
+  Waiting waiting{20s};
+  waiting.is_cut_off = true;
+  waiting.wait_for(1min);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre());
 }
 
 TEST(PauseMonitor, BlamesNobodyForItsOwnPause) {
