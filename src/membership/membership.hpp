@@ -38,6 +38,8 @@ class Membership {
   /// A connection with that agent or its processes has had no answer for the timeout. Returns
   /// whether that is news.
   bool complain_of(int agent, Time now);
+  /// A process here could not call that rank for the timeout.
+  void note_dead_link(Rank peer) { uncallable_.insert(peer); }
   /// Why the ledgers must be halted and the report given a cause, if they must. Call before step().
   std::optional<Cause> look_for_trouble(Time now);
 
@@ -96,6 +98,8 @@ class Membership {
   /// Whether the reports can be judged. If so, assessment_ is up to date.
   bool has_settled(Time now);
   void seek_ruling(Time now);
+  /// Their kernels, at least.
+  bool have_answered(const AgentSet& agents, Time since) const;
   bool are_most_paused(Time now);
   void take_ruling(const Ruling& ruling, Time now);
   void seek_succession(const Wishes& wishes, Time now);
@@ -115,6 +119,7 @@ class Membership {
   /// Those that have timed out, which are reported together once there are no doubts.
   AgentSet timed_out_;
   AgentSet doubted_;
+  RankSet uncallable_;
 
   // What follows from the reports.
   std::optional<Cause> alarm_;
@@ -144,6 +149,7 @@ class Membership {
   /// Those that have spoken since this agent last asked them all to.
   AgentSet awake_;
   Time pinged_at_{};
+  Time quiet_since_{};
 
   Paxos<Ruling> judging_;
   Paxos<Succession> regrouping_;
