@@ -82,7 +82,8 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
     deadline_ = std::min(deadline_, peer.next_look);
   }
   // What was missed goes before any answer to what has come.
-  std::ranges::stable_partition(events, [](const Event& event) { return !event.message; });
+  std::stable_partition(events.begin(), events.end(),
+                        [](const Event& event) { return !event.message; });
   return events;
 }
 
