@@ -161,7 +161,8 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
     if (succession == nullptr && !std::holds_alternative<PackedRoster>(body)) {
       bring_up_to_date(from, message.roster_id, now);
     }
-  } else if (agent && succession != nullptr && succession->fits(roster_->size())) {
+  } else if ((agent || !membership_) && succession != nullptr &&
+             succession->fits(roster_->size())) {
     if (membership_) membership_->hear(*agent, body, now);
     succeed(*succession, now);
   } else if (agent && membership_) {

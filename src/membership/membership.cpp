@@ -253,7 +253,6 @@ void Membership::seek_ruling(Time now) {
   std::optional<Ruling> ruling;
   bool is_in_doubt = false;
   bool is_unexplained = false;
-  bool is_binding = false;
   if (!judging_.decision() && has_settled(now)) {
     const Verdict& verdict = assessment_->ruling.verdict;
     // A paused agent may be the only one to know that an epoch was done, or what the trouble is.
@@ -265,14 +264,12 @@ void Membership::seek_ruling(Time now) {
         (!needs_all && has_come(reported_at_ + time_to_report, now))) {
       ruling = assessment_->ruling;
     }
-    // The end of a dead link that is to go may rule for itself, but not for the end that stays.
-    is_binding = !needs_all || reported_.includes(staying());
     is_in_doubt = exceeds(assessment_->possible, own_.done) && staying().contains(self_);
   }
   ruling_ready_at_ = ruling ? std::min(ruling_ready_at_, now) : never;
   // If a cut heals just now, its smaller side must not get the larger to vote itself out.
   const bool has_quorum = electorate_.is_quorum(staying(), left_);
-  pursue(judging_, has_quorum && is_binding ? ruling : std::nullopt, ruling_ready_at_,
+  pursue(judging_, has_quorum ? ruling : std::nullopt, ruling_ready_at_,
          is_unexplained ? Voters::all : Voters::quorum, now);
 
   if (judging_.decision()) return take_ruling(*judging_.decision(), now);
@@ -398,8 +395,10 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
                         Voters needed, Time now) {
   // The end of a dead link that is to go can't have heard all that the other end has to say. It
   // leads only if nobody else does, since each may think that it is the one.
-  if (value && !staying().contains(self_) && !has_come(ready_at + mesh_.timeout(), now))
+  if (value && !staying().contains(self_) &&
+      !(reported_.includes(staying()) && has_come(ready_at + mesh_.timeout(), now))) {
     value.reset();
+  }
   // A ballot that can't succeed would only make the next one wait longer.
   if (value && (needed == Voters::quorum_or_all || electorate_.is_quorum(reported_, left_))) {
     // Those that have reported take turns, the lowest first.

@@ -186,9 +186,9 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
     status.answered_at = std::max(status.answered_at, *answer);
   }
   // Once the connection has broken, what rings may be a stranger.
-  const bool is_ringing =
+  status.is_jammed =
       peer.outgoing && peer.call && peer.call->state() == Connection::State::greeting;
-  status.is_callable = !needs_call(peer, now) || is_ringing;
+  status.is_callable = !needs_call(peer, now) || status.is_jammed;
   if (status.is_callable) peer.callable_at = now;
 
   // The kernel's timers are coarse. Keepalive is tried only once, but TCP retries a ping.
@@ -202,7 +202,7 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   status.is_told = peer.outgoing && peer.unacknowledged_since == never && !peer.has_missed_messages;
   // A paused peer may have no room for more, and is not late while its kernel answers.
   status.is_late = (!peer.outgoing || now - round_trip_ >= peer.unacknowledged_since) &&
-                   (!is_ringing || now >= overdue_at);
+                   (!status.is_jammed || now >= overdue_at);
   peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
   // However old the last answer that this agent saw, a ping must have failed too.
   status.is_unreachable =

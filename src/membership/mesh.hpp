@@ -23,7 +23,9 @@ struct PeerStatus {
   Time answered_at{};
   /// Both connections are up.
   bool is_connected = false;
-  /// There is a way to write to it. If that is jammed, its kernel has taken another call.
+  /// It takes nothing on the connection that stands, but its kernel has taken another call.
+  bool is_jammed = false;
+  /// There is a working way to write to it, or it is jammed.
   bool is_callable = true;
   /// An answer is overdue, or there is no connection to write to.
   bool is_late = false;

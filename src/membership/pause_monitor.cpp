@@ -1,6 +1,7 @@
 #include "membership/pause_monitor.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "os/text.hpp"
 
@@ -46,7 +47,10 @@ std::optional<std::string> PauseMonitor::review(const Presence& own, Time now) {
 
 bool PauseMonitor::judge(int agent, Time now) {
   Peer& peer = peers_[agent];
-  if (membership_.status_of(agent).is_late) peer.late_at = now;
+  const PeerStatus& status = membership_.status_of(agent);
+  // If it turns out to have had no room for more, the network was not to blame.
+  if (std::exchange(peer.was_late, status.is_late) && !status.is_late && !status.is_jammed)
+    peer.late_at = now;
   const RankSet& ranks = membership_.electorate().ranks_of(agent);
   if (peer.asked_at == never) {
     if (now > peer.answered_at + 2 * interval_) return true;
@@ -61,9 +65,10 @@ bool PauseMonitor::judge(int agent, Time now) {
   }
   const Time silent_since = std::max(peer.asked_at, waiting_since_);
   for (const Rank rank : ranks.ranks()) note_absence(rank, now - silent_since);
-  const Time due = limit_ ? std::max(silent_since, peer.late_at) + *limit_ : never;
+  const Time due =
+      limit_ && !status.is_late ? std::max(silent_since, peer.late_at) + *limit_ : never;
   // Only a kernel that still answers shows that this is a pause, and not a cut.
-  if (membership_.status_of(agent).answered_at >= due) {
+  if (status.answered_at >= due) {
     membership_.own_report().given_up.insert(agent);
   } else if (now >= due) {
     membership_.send(agent, Ping{}, now);

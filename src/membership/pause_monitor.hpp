@@ -33,6 +33,7 @@ class PauseMonitor {
     Time answered_at{};
     /// Until then, the network may have been why it did not answer.
     Time late_at{};
+    bool was_late = false;
     Presence presence;
   };
 
