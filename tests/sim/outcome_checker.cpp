@@ -111,7 +111,7 @@ class OutcomeChecker {
   }
 
   /// P4: no list is drawn before the first alarm, so whoever was lost by then is on it. A paused
-  /// agent may hold back news of exits on its own node.
+  /// agent may hold back news of exits on its own node, unless it woke before that alarm.
   void check_all_named(const Told& told) {
     if (has_lost_agent(told) || (told.named().contains(told.rank) && !stays(told))) return;
     const Time alarm = troubles_.first_alarm();
@@ -119,7 +119,7 @@ class OutcomeChecker {
       const Body& body = cohort_.body_of(rank);
       if (told.named().contains(rank)) continue;
       const bool has_crashed = body.has_crashed && body.ended_at < alarm &&
-                               !body.agent.thread.was_paused_in({body.ended_at, told.time()});
+                               !body.agent.thread.was_paused_in({alarm, told.time()});
       const bool is_orphaned = body.agent.had_died_by(alarm) && body.gone_at > body.agent.ended_at;
       if (has_crashed || is_orphaned) {
         return stage_.report("P4", "rank {} does not name rank {}, which was lost", told.rank,
