@@ -49,7 +49,7 @@ One finding of that design stands. Paused and lost processes are both silent, bu
 Two trials came first (922b63a), either of which could have sent us to the fallback.
 
 **An agent beside the processes** outlived its starter in 48 of 48 runs under Slurm, Open MPI and MPICH. All three wait for it if it keeps
-their streams. Slurm may kill it when the node's last task ends, so there it leaves at once instead of staying to vote. No search finds
+their streams. Slurm may kill it when the node's last task ends, so under Slurm it leaves at once instead of staying to vote. No search finds
 its file for a static library, a wheel and a moved prefix alike, so the library carries it as data (0.75 MB) and runs it from memory.
 
 **The bare mesh** had no false loss on 64 one-core machines under the main job, where the longest silence was 3.6 s.
@@ -90,6 +90,7 @@ The simulator runs the real core over fake sockets. These were found by it, by `
 - Nodes that left because they had been named lowered the quorum for the rest (766b197), and those that left after their ruling were named by slower ones (b0f2ed4).
 - The end of a dead link that was to go could rule `failed` without hearing the end that had `done` (8c9a2d8). It now proposes nothing.
 - As a cut healed, its smaller side could get the larger to vote itself out (02519ef).
+- A link that could not be made blamed the node of a process that had merely died. And the first such link halted the job before the others were known, so the minority could win (84e657a).
 - We lengthened the shortest timeouts by a second, to allow for TCP's back-off. A test that cuts for just the timeout refused that, so connections retry steadily instead.
 
 **The consensus was the easy part.** Nearly all the mends were to the question of when the reports may be judged, which still rests on timers.
@@ -97,4 +98,24 @@ Those decide only how good a list is, and how soon it comes. Agreement does not 
 
 ## What it cost and gained
 
-RESULTS
+| | Before (4b6c096) | Now | Target |
+|---|---|---|---|
+| Known hangs | 2 | 0 | 0 |
+| Limits on failures in the documents | 1,860 words | about 300 | 300 |
+| Regimes by the job's size | 3 | 1 | 1 |
+| Lines in job, agent, membership and start-up | 9,200 | 7,900 | 6,500: **missed** |
+| All told of a crash; of a cut, beyond the timeout | 0.3 s; up to 2 s | medians of 0.32 s; 0.25 s | no worse |
+| Million updates a second at 256 x 16, emulated, in turn | 351, 360, 375 | 378, 403, 389 | no slower |
+| ... at 16 x 16; 64 launchers x 16; 1 x 32 (billions) | 567, 555, 599; 473, 487, 478; 2.59, 2.55, 2.68 | 556, 597, 596; 475, 503, 495; 2.67, 2.73, 2.74 | |
+| 256 launchers x 16 on 64 machines: start-up; told of a kill; working again after | | 1.2 s; 0.4 s; 0.8 s | |
+| 1,024 launchers x 16 on 64 machines: start-up | 11 to 18 s | 17 s; 28 s | 5 s: **missed** |
+| ... told of a kill under load; working again after | 2.6 s; 28 s | **28 s, 15 s**; 10 s, 18 s | no worse; 5 s: **missed** |
+
+**At 1,024 agents on 64 machines the news is far slower than before.** Each round of reports is a million messages, 16,000 a machine, through
+tunnels that the job has already filled. We guessed that lateness was feeding on itself, as late peers bring more reports and calls, and scaled it with
+the timeout (a936265). The second run, on other machines, took 15 s. These are single runs, and the second did not end within its limit of 100 s.
+With 1,000 agents on one kernel the news takes 5 s. Reports that go only to a leader, as first planned, are the design to try next. At 256 agents there is no need.
+
+**The simulator is not yet clean.** Of 828,125 fresh seeds at 814d662, a tenth of them above 256 processes, 93 broke a rule. None broke P1, P2, P3 or P6,
+or made two generations. In 79 the pause limit struck late, which is mended (f90db2a). The other 14 had late news, two lists or a needless refusal, mostly beside a paused
+agent or a split that healed at the timeout. `relay-sim --seed 3100470708`, and 3100769360, 3100372834, 3100368143, 3100345158 and 3100077029, showed one of each kind.

@@ -160,6 +160,10 @@ bool Agent::has_processes() const {
   return std::ranges::any_of(guests_, [](const Guest& guest) { return !guest.has_gone; });
 }
 
+void Agent::release_processes() {
+  for (Guest& guest : guests_) guest.channel.reset();
+}
+
 void Agent::leave(bool ended_well, Time now) {
   is_leaving_ = true;
   if (roster() != nullptr) core_->leave(now);

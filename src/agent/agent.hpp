@@ -52,6 +52,8 @@ class Agent {
   bool has_processes() const;
   /// See AgentCore.
   bool is_needed() const { return roster() != nullptr && core_->is_needed(); }
+  /// Lets a leaver go that would wait for the farewell.
+  void release_processes();
   /// Keep stepping until has_left(). If the job `ended_well`, no launcher may return to it here.
   void leave(bool ended_well, Time now);
   bool has_left() const { return roster() == nullptr || core_->has_left(); }

@@ -70,7 +70,11 @@ void serve(Agent::Config config, pid_t starter) {
     wait_and_step(Clock::now() + starter_poll);
   }
   while (agent.has_processes()) wait_and_step(never);
-  // It does not stay for its vote, since a launcher may kill it now. Leaving lowers the quorum.
+  // The survivors may need its vote. But Slurm may kill it now, and to leave is better than that.
+  if (agent.is_needed() && !os::text_from_environment("SLURM_JOB_ID")) {
+    agent.release_processes();
+    while (agent.is_needed()) wait_and_step(never);
+  }
   agent.leave(/*ended_well=*/false, Clock::now());
   const Time limit = Clock::now() + patience_for_last_words;
   do {
