@@ -178,7 +178,9 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // Nothing may follow the end of a burst to show that a packet was lost.
   socket.retry_steadily();
   // An end that only waits would never find out that the other end has been reset.
-  socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout));
+  // The two ends must not probe in step: Linux drops a probe that an acknowledgement has overtaken.
+  const std::chrono::seconds offset{id.peer < generation_.self ? 1 : 0};
+  socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout) + offset);
   // A parent in the tree may close with `done` still on its way. No other end has anything left to
   // say, and its reset frees the ports at once, which an orderly close would hold for a minute.
   if (id.hop != LinkId::tree || id.peer == parent_) socket.reset_on_close();
