@@ -9,7 +9,10 @@
 namespace relay {
 namespace {
 
-constexpr Duration look_interval = 250ms;
+constexpr Duration look_interval = 100ms;
+/// A longer gap between two looks was this process's own pause, in which it tried nothing.
+constexpr Duration longest_gap = 500ms;
+constexpr Duration time_for_a_last_attempt = 1s;
 
 /// Within a node, each end sends its doorbell's two descriptors, and its pool.
 LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
@@ -21,9 +24,8 @@ LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
 
 }  // namespace
 
-LinkBroker::LinkBroker(Switchboard& switchboard, Generation& generation, Lookout& lookout,
-                       const Doorbell& doorbell)
-    : switchboard_(switchboard), generation_(generation), lookout_(lookout), doorbell_(doorbell) {}
+LinkBroker::LinkBroker(Switchboard& switchboard, Generation& generation, const Doorbell& doorbell)
+    : switchboard_(switchboard), generation_(generation), doorbell_(doorbell) {}
 
 void LinkBroker::order(ConveyorId conveyor, std::uint64_t plan, const std::vector<LinkOrder>& links,
                        Time now) {
@@ -34,12 +36,15 @@ void LinkBroker::order(ConveyorId conveyor, std::uint64_t plan, const std::vecto
     const Rank peer = link.id.peer;
     if (peer < generation_.self) continue;
 
-    Hello hello = hello_to(peer, Purpose::link, generation_);
-    hello.link = {conveyor, link.id.hop, plan};
-    const os::Address address = address_of(peer, generation_);
-    calls_.emplace(
-        link.id, Call{{switchboard_, address, hello, {.descriptors = descriptors_for(link)}}, now});
-    lookout_.watch(peer, now);
+    const Member& member = generation_.roster.members[peer];
+    const Hello hello{generation_.own_entry().incarnation,
+                      member.incarnation,
+                      generation_.roster.id,
+                      conveyor,
+                      link.id.hop,
+                      plan};
+    const os::Address address = address_of(member, generation_.own_entry());
+    calls_.emplace(link.id, Call{{switchboard_, address, hello, descriptors_for(link)}, now});
   }
   switchboard_.wake_by(now);
 }
@@ -59,7 +64,7 @@ std::optional<std::map<LinkId, LinkParts>> LinkBroker::collect() {
   return std::exchange(finished_, {});
 }
 
-void LinkBroker::welcome(Rank rank, const LinkRequest& request, std::unique_ptr<Channel> channel) {
+void LinkBroker::welcome(Rank rank, const Hello& request, std::unique_ptr<Channel> channel) {
   Visit visit{.plan = request.plan};
   if (channel->socket().is_local()) {
     visit.parts = parts_from(channel->take_descriptors());
@@ -72,7 +77,15 @@ void LinkBroker::welcome(Rank rank, const LinkRequest& request, std::unique_ptr<
 }
 
 void LinkBroker::step(Time now) {
-  if (generation_.ledger.is_halted()) {
+  // The first dead link halts the job. All that are nearly as old must be known too, or the wrong
+  // ends might be blamed.
+  const bool is_halted = generation_.ledger.is_halted();
+  const Duration limit = switchboard_.timeouts.timeout + (is_halted ? 0s : time_for_a_last_attempt);
+  for (auto& [id, call] : calls_) {
+    if (call.unanswered >= limit && !std::exchange(call.is_reported, true))
+      dead_links_.push_back(id.peer);
+  }
+  if (is_halted) {
     calls_.clear();
     visits_.clear();
     finished_.clear();
@@ -85,9 +98,7 @@ void LinkBroker::step(Time now) {
 }
 
 bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
-  while (const auto message = call.line.receive(now)) {
-    if (!std::holds_alternative<Accepted>(*message)) continue;
-    std::unique_ptr<Channel> channel = call.line.release();
+  if (std::unique_ptr<Channel> channel = call.dialer.step(now)) {
     LinkParts& parts = finished_[id];
     if (channel->socket().is_local()) {
       parts = parts_from(channel->take_descriptors());
@@ -98,18 +109,11 @@ bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
     return true;
   }
 
-  // A host that is lost is the lookout's business. This is for one connection that can't be made.
-  // A longer gap between two looks was this process's own pause, in which it tried nothing.
-  const Duration waited = std::min(now - std::exchange(call.last_look, now), 2 * look_interval);
-  call.unanswered = call.line.last_answer(now) ? 0s : call.unanswered + waited;
-  if (call.unanswered >= switchboard_.timeouts.for_one_connection()) {
-    generation_.ledger.raise_alarm(
-        {Reason::broken_link,
-         concat("rank ", generation_.self, " could not connect to ",
-                name_ranks(generation_.roster, {id.peer}), " in ", call.line.attempts(),
-                " attempts, although its host answers otherwise")});
-  }
-  switchboard_.wake_by(now + look_interval);
+  const Duration waited = std::min(now - std::exchange(call.last_look, now), longest_gap);
+  call.unanswered = call.dialer.is_answered() ? 0s : call.unanswered + waited;
+  switchboard_.wake_by(now + (call.unanswered + longest_gap < switchboard_.timeouts.timeout
+                                  ? longest_gap / 2
+                                  : look_interval));
   return false;
 }
 

@@ -16,6 +16,9 @@ RELAY = program("relay")
 PUPPET = program("launcher-puppet")
 # A start-up timeout that a test would not live to see.
 ENDLESS = ["--startup-timeout", "10000"]
+# A regroup waits only for replacements of those that it loses. Other newcomers get this long to
+# apply, as in the simulator.
+TIME_TO_APPLY_S = 1
 
 
 class Launcher:
@@ -109,13 +112,19 @@ class LauncherTest(unittest.TestCase):
         for puppet in puppets:
             with open(self.folder / str(puppet["pid"]), "a") as orders:
                 orders.write(line + "\n")
-        if not line.startswith("exit"):
+        if not line.startswith(("exit", "regroup")):
             launcher.events("obeyed", len(puppets))
 
-    def regroup(self, launcher, puppets, generation, elsewhere=()):
-        members = sorted([*puppets, *elsewhere], key=lambda member: member["rank"])
-        incarnations = " ".join(str(member["incarnation"]) for member in members)
-        self.order(launcher, puppets, f"regroup {generation} {incarnations}")
+    def regroup(self, nodes, generation, newcomers=(), wait_s=PATIENCE_S, allow_minority=False):
+        """`nodes` has each launcher's puppets. One regroup must make a generation of just those."""
+        expected = sorted((puppet for puppets in nodes.values() for puppet in puppets),
+                          key=lambda puppet: puppet["rank"])
+        members = [puppet for puppet in expected if puppet not in newcomers]
+        self.order(None, members, f"regroup {wait_s if newcomers else 0} {int(allow_minority)}")
+        for launcher, puppets in nodes.items():
+            for event in launcher.events("regrouped", len(puppets)):
+                self.assertEqual((event["generation"], event["members"]),
+                                 (generation, values(expected, "incarnation")))
 
     def kill(self, puppets):
         for puppet in puppets:

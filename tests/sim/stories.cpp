@@ -55,7 +55,7 @@ Scenario dead_link_beside_sleepers(std::uint64_t seed) {
   return scenario;
 }
 
-/// The same on more hosts than a process has neighbours, and the sleepers wake at different times.
+/// The same on more hosts, and the sleepers wake at different times.
 Scenario dead_link_beside_late_sleepers(std::uint64_t seed) {
   Scenario scenario = job_on({0, 0, 1, 2, 3, 4, 5, 6, 7, 7}, seed);
   scenario.faults = {cut_between({1, 0, 0, 0, 0, 0, 0, -1}, Cut::Manner::silent)};
@@ -90,8 +90,8 @@ Scenario dead_link_beside_random_sleepers(std::uint64_t seed) {
   return scenario;
 }
 
-/// Host 0 is all newcomers, and they do not count yet because rank 3 sleeps as it enters. So the
-/// list for the link between hosts 0 and 1 leaves no quorum, and host 2 can reach both ends.
+/// Host 0 is all newcomers, and rank 3 sleeps as it enters. The link between hosts 0 and 1 dies,
+/// and host 2 can reach both ends.
 Scenario dead_link_beside_newcomers(std::uint64_t seed) {
   Scenario scenario = job_on({0, 1, 0, 1, 2, 2}, seed);
   scenario.restarts_the_crashed = true;
@@ -138,7 +138,7 @@ Scenario one_way_cut_beside_a_sleeper(std::uint64_t seed) {
 }
 
 /// A random job splits at random, and a process may sleep or a host die meanwhile. In half of the
-/// runs it stands idle first, so that each host's silence dates from a keepalive of its own.
+/// runs it stands idle first, so that each silence dates from a keepalive of its own.
 Scenario random_split(std::uint64_t seed, Random& random, Fault cut, int fewest_hosts = 3,
                       int most_hosts = 12) {
   const int hosts = random.between(fewest_hosts, most_hosts);
@@ -157,10 +157,9 @@ Scenario random_split(std::uint64_t seed, Random& random, Fault cut, int fewest_
   if (random.one_in(2)) {
     cut.delay = 1s;
     scenario.faults.push_back(after_first_epoch(Kind::stall, 0, cut.delay + 100ms));
-    for (int host = 0; host < hosts; ++host) scenario.keepalive_leads.push_back(random.up_to(1s));
   }
   scenario.faults.push_back(cut);
-  for (const Kind kind : {Kind::freeze, Kind::freeze, Kind::crash_node}) {
+  for (const Kind kind : {Kind::freeze, Kind::freeze, Kind::crash_node, Kind::kill_launcher}) {
     if (!random.one_in(4)) continue;
     Fault fault = after_first_epoch(kind, random.below(scenario.size()));
     fault.delay = cut.delay + random.up_to(timeout);
@@ -184,7 +183,6 @@ Scenario split_heals_at_the_timeout(std::uint64_t seed) {
   return random_split(seed, random, cut_for_about_the_timeout(random));
 }
 
-/// Each side has more hosts than there are accusers kept.
 Scenario wide_split_heals_at_the_timeout(std::uint64_t seed) {
   Random random{seed + 1};
   return random_split(seed, random, cut_for_about_the_timeout(random), 20, 48);
@@ -199,7 +197,8 @@ Scenario one_way_split(std::uint64_t seed) {
   return random_split(seed, random, cut);
 }
 
-/// Rank 1 dies while a short-lived firewall has reset every watch on it, and its node-mate sleeps.
+/// Rank 1 dies while a short-lived firewall has reset its host's connections, and its node-mate
+/// sleeps.
 Scenario crash_hidden_beside_a_sleeper(std::uint64_t seed) {
   Scenario scenario = job_on({0, 1, 1}, seed);
   Fault firewall = cut_between({1, -1}, Cut::Manner::resets);
@@ -210,8 +209,7 @@ Scenario crash_hidden_beside_a_sleeper(std::uint64_t seed) {
   return scenario;
 }
 
-/// A host restarts within the timeout, and others take most of its ports. If it is the widest, some
-/// of its ranks had no watch on them.
+/// A host restarts within the timeout, and mostly another takes its agent's port.
 Scenario restarted_host_with_taken_ports(std::uint64_t seed) {
   Random random{seed + 1};
   std::vector<int> host_of_rank;
@@ -228,7 +226,7 @@ Scenario restarted_host_with_taken_ports(std::uint64_t seed) {
   return scenario;
 }
 
-/// Rank 7 dies before it has any watch, and only the ends of a dead link are awake to be refused.
+/// Rank 7 dies at the start, and only the ends of a dead link are awake.
 Scenario crash_hidden_beside_a_dead_link(std::uint64_t seed) {
   Scenario scenario = job_on({0, 0, 1, 2, 3, 3, 4, 5, 5}, seed);
   scenario.hops = 3;
@@ -240,7 +238,7 @@ Scenario crash_hidden_beside_a_dead_link(std::uint64_t seed) {
   return scenario;
 }
 
-/// Rank 4 is alone on its host, and its one successor has crashed. It leaves during a short cut.
+/// Rank 4 is alone on its host, and rank 0 has crashed. It leaves during a short cut.
 Scenario leaver_without_successors(std::uint64_t seed) {
   Scenario scenario = job_on({0, 0, 0, 0, 1}, seed);
   scenario.regrouping_percent = 0;
@@ -261,8 +259,8 @@ Scenario retimed(std::uint64_t original, std::uint64_t seed) {
   return scenario;
 }
 
-/// A host dies at a new generation's first `done`, and newcomers answer at its ports before the
-/// tethers have closed. After one more crash, the survivors need those exits to count.
+/// A host dies at a new generation's first `done`, and another answers at its port before its
+/// connections have closed. Then there is one more crash.
 Scenario ports_taken_before_the_closes(std::uint64_t seed) {
   Scenario scenario = retimed(2853301259, seed);
   Random random{seed + 1};
@@ -273,15 +271,92 @@ Scenario ports_taken_before_the_closes(std::uint64_t seed) {
   return scenario;
 }
 
-/// A process is cut off in a regroup, when all that it watched are gone.
+/// A process is cut off in a regroup, when many have gone.
 Scenario cut_off_with_no_watch_left(std::uint64_t seed) {
   return retimed(3470987877, seed);
+}
+
+/// A host dies unseen and is back within the timeout, and a stranger that never speaks has its
+/// port.
+Scenario silent_stranger(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_on({0, 0, 1, 1, 2, 2}, seed);
+  scenario.has_taken_ports = true;
+  scenario.usurpers_per_stranger = 1;
+  const Rank victim = random.below(scenario.size());
+  if (random.one_in(2)) {
+    scenario.faults = {after_first_epoch(Kind::power_loss, victim, random.up_to(1s))};
+    return scenario;
+  }
+  // Or a brief firewall has reset its connections by the time that it is killed.
+  std::vector<int> sides(scenario.host_count, -1);
+  sides[scenario.host_of_rank[victim]] = 1;
+  scenario.faults = {
+      after_first_epoch(Kind::stall, 0, 2s),
+      cut_between(sides, Cut::Manner::resets),
+      {.kind = Kind::kill_launcher, .moment = Moment::done, .delay = 1500ms, .victim = victim}};
+  scenario.faults[1].length = 1600ms;
+  return scenario;
+}
+
+/// So many have crashed that the rest have no links to each other, and then a cut parts them.
+Scenario cut_in_regroup_after_many_crashes(std::uint64_t seed) {
+  Random random{seed + 1};
+  if (random.one_in(2)) return retimed(2767294618, seed);
+  std::vector<int> host_of_rank;
+  for (int host = random.between(4, 12); host > 0; --host) {
+    host_of_rank.insert(host_of_rank.end(), 4, host - 1);
+  }
+  Scenario scenario = job_on(std::move(host_of_rank), seed);
+  scenario.hops = 3;
+  for (Rank rank = 0; rank < scenario.size(); ++rank) {
+    if (!random.one_in(6)) scenario.faults.push_back(after_first_epoch(Kind::crash, rank));
+  }
+  scenario.faults.push_back({.kind = Kind::partition,
+                             .moment = Moment::regroup,
+                             .count = random.between(1, 3),
+                             .delay = random.skewed_up_to(200ms)});
+  return scenario;
+}
+
+/// A crash as an epoch ends, and so two ballots among a few agents, some of which may leave. Under
+/// --exhaustive each agent is killed, and stopped, before each of its messages.
+Scenario ballots(std::uint64_t seed) {
+  Random random{seed + 1};
+  std::vector<int> host_of_rank{0};
+  for (int host = random.between(2, 5); host > 0; --host) host_of_rank.push_back(host - 1);
+  Scenario scenario = job_on(std::move(host_of_rank), seed);
+  scenario.is_light = true;
+  scenario.epochs = 2;
+  scenario.regrouping_percent = random.pick({50, 100});
+  scenario.faults = {{.moment = random.pick({Moment::vote, Moment::done}),
+                      .count = random.between(1, scenario.size())}};
+  return scenario;
+}
+
+/// Three more faults strike agents in the middle of those ballots.
+Scenario troubled_ballots(std::uint64_t seed) {
+  Scenario scenario = ballots(seed);
+  Random random{seed + 2};
+  for (int number = 0; number < 3; ++number) {
+    Fault fault{.kind = random.pick({Kind::kill_agent, Kind::end_launcher, Kind::stop_agent,
+                                     Kind::stop_launcher, Kind::partition, Kind::dead_link}),
+                .moment = Moment::ballot,
+                .count = random.between(1, 10 * scenario.host_count),
+                .length = random.up_to(random.pick<Duration>({1s, 2 * timeout}))};
+    scenario.faults.push_back(fault);
+  }
+  return scenario;
 }
 
 }  // namespace
 
 const std::map<std::string, Story>& stories() {
   static const std::map<std::string, Story> by_name{
+      {"ballots", ballots},
+      {"troubled-ballots", troubled_ballots},
+      {"silent-stranger", silent_stranger},
+      {"cut-in-regroup-after-many-crashes", cut_in_regroup_after_many_crashes},
       {"dead-link-after-exits", dead_link_after_exits},
       {"dead-link-beside-sleepers", dead_link_beside_sleepers},
       {"dead-link-beside-late-sleepers", dead_link_beside_late_sleepers},

@@ -1,0 +1,160 @@
+// What is said at start-up, under any launcher. Each agent has one channel to the rendezvous, and
+// each process has one to its agent.
+//
+//   process            agent                    rendezvous
+//                      Announcement      ->
+//   Arrival *    ->    Arrival           ->
+//   Ticket *     <-                      <-     Placement, once all are there
+//                      AgentAddress      ->
+//                                        <-     Directory, once all agents listen
+//                      Connected         ->     once it has connections with them all
+//   Enrolment    ->    Enrolments        ->
+//   Enrolled     <-                      <-     JobDescriptor, once every process has enrolled
+//
+// * `relay run` needs neither: it announces how many processes it has, and starts them with their
+// tickets. A StartFailure may take the place of any answer. A `relay run` that has lost the
+// rendezvous while its job runs calls again:
+//
+//                      Announcement      ->     with a RunningJob
+//                                        <-     DescriptorWanted, unless it knows as much
+//                      JobDescriptor     ->
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "bootstrap/rank_layout.hpp"
+#include "bootstrap/ticket.hpp"
+#include "membership/messages.hpp"
+#include "os/text.hpp"
+
+namespace relay::bootstrap {
+
+/// What a launcher says of the job that its processes are still in.
+struct RunningJob {
+  std::uint64_t run_id = 0;
+  int generation = 0;
+
+  static auto fields(auto& self) { return std::tie(self.run_id, self.generation); }
+};
+
+/// Under another launcher only the host counts, and the ranks come as arrivals.
+struct Announcement {
+  int node_rank = 0;
+  int node_count = 1;
+  int process_count = 1;
+  int spare_count = 0;
+  std::string host;
+  /// Equal for launchers whose processes compete for the same cores.
+  std::uint64_t cores_key = 0;
+  /// Nothing from a launcher that has just started.
+  std::optional<RunningJob> job;
+
+  static auto fields(auto& self) {
+    return std::tie(self.node_rank, self.node_count, self.process_count, self.spare_count,
+                    self.host, self.cores_key, self.job);
+  }
+};
+
+/// A process that another launcher has started, and the place that it was given.
+struct Arrival {
+  Rank rank = 0;
+  int job_size = 1;
+  std::uint64_t cores_key = 0;
+
+  static auto fields(auto& self) { return std::tie(self.rank, self.job_size, self.cores_key); }
+};
+
+struct Directory {
+  std::vector<AgentAddress> agents;
+
+  static auto fields(auto& self) { return std::tie(self.agents); }
+};
+
+/// Those since the last such message. It is empty if only a spare has begun to wait.
+struct Enrolments {
+  std::vector<Member> members;
+
+  static auto fields(auto& self) { return std::tie(self.members); }
+};
+
+/// A process ended before the job formed.
+struct Absence {
+  Rank launch_rank = 0;
+  /// Such as "exited with code 3".
+  std::string how;
+
+  static auto fields(auto& self) { return std::tie(self.launch_rank, self.how); }
+};
+
+/// All that a rendezvous needs to give restarted launchers their places back.
+struct JobDescriptor {
+  RankLayout layout;
+  PackedRoster roster;
+
+  static auto fields(auto& self) { return std::tie(self.layout, self.roster); }
+};
+
+using Connected = Signal<10>;
+/// The sender's start-up timeout has passed.
+using GivingUp = Signal<11>;
+using DescriptorWanted = Signal<12>;
+/// The job ended well on the sender's node, so the next launcher in its place is of another job.
+using EndedWell = Signal<13>;
+
+struct StartFailure {
+  std::string message;
+  /// Launch ranks, ascending. There may be none before the placement.
+  std::vector<Rank> missing;
+
+  static auto fields(auto& self) { return std::tie(self.message, self.missing); }
+};
+
+/// The whole sentence, for people.
+inline std::string explain(const StartFailure& failure) {
+  const std::string names =
+      failure.missing.empty() ? "" : concat(", for lack of ", list_named("rank", failure.missing));
+  return concat("the job did not start", names, ": ", failure.message);
+}
+
+using ToServer = std::variant<Announcement, Arrival, AgentAddress, Connected, Enrolments, Absence,
+                              GivingUp, EndedWell, JobDescriptor>;
+using FromServer =
+    std::variant<Placement, Directory, JobDescriptor, StartFailure, DescriptorWanted, EndedWell>;
+
+/// Comes with the descriptor of the process's SharedLedger.
+struct Enrolment {
+  /// From the process's ticket.
+  int serial = 0;
+  std::uint64_t incarnation = 0;
+  std::string ip;
+  std::uint16_t port = 0;
+  std::uint32_t timeout_ms = 0;
+  std::optional<std::uint32_t> pause_limit_ms;
+
+  static auto fields(auto& self) {
+    return std::tie(self.serial, self.incarnation, self.ip, self.port, self.timeout_ms,
+                    self.pause_limit_ms);
+  }
+};
+
+/// The agent has reached the rendezvous, so the invitation is not that of an earlier job.
+using Reached = Signal<14>;
+
+/// The job has formed. A roster follows at once, or for an applicant once it is admitted.
+struct Enrolled {
+  Member member;
+  /// For an applicant: the job's generation, as far as its agent knows.
+  std::optional<int> applies_to;
+
+  static auto fields(auto& self) { return std::tie(self.member, self.applies_to); }
+};
+
+using ToAgent = std::variant<Arrival, Enrolment, FromProcess>;
+using FromAgent = std::variant<Reached, Ticket, Enrolled, StartFailure, ToProcess>;
+
+}  // namespace relay::bootstrap

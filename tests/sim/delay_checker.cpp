@@ -1,0 +1,222 @@
+#include "delay_checker.hpp"
+
+#include <algorithm>
+
+namespace relay::sim {
+namespace {
+
+constexpr Duration news_of_a_crash = 1s;
+/// The others give a paused agent time to report, and to lead.
+constexpr Duration news_despite_a_paused_agent = 3s;
+/// If most are paused, the others first wait for them to vote.
+constexpr Duration news_without_a_majority = 5s;
+constexpr Duration news_of_a_cut = timeout + 2s;
+/// Each of the half dozen rounds of messages may wait for two retransmissions.
+constexpr Duration news_under_loss = 6 * 600ms;
+constexpr Duration keepalive_round = 2500ms;
+/// How far past its time a long wait may go unlogged, and a pause unpunished.
+constexpr Duration pause_review = 3s;
+
+class DelayChecker {
+ public:
+  DelayChecker(Stage& stage, const Cohort& cohort, const Troubles& troubles)
+      : stage_(stage), cohort_(cohort), troubles_(troubles) {}
+
+  void check() {
+    std::vector<bool> is_checked(cohort_.agents.size());
+    for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
+      const MemberRecord& record = cohort_.records[rank];
+      if (!record.body->application.pauses().empty()) continue;
+      const bool is_first = record.verdict && !is_checked[record.agent];
+      if (is_first || cohort_.roster.size() <= 256) check_news(rank);
+      if (is_first) is_checked[record.agent] = true;
+    }
+    for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
+      const Thread& application = cohort_.body_of(rank).application;
+      if (application.pauses().empty()) continue;
+      check_news(rank);
+      check_long_wait(rank);
+    }
+  }
+
+ private:
+  /// Each new trouble starts the clock again, for as long as that kind of trouble may take.
+  void check_news(Rank rank) {
+    const MemberRecord& record = cohort_.records[rank];
+    for (const auto& [epoch, outcome] : record.outcomes) {
+      const Time time = outcome.ended_at;
+      if (time < record.told_at) continue;
+      Time start = std::max({outcome.begun_at, record.body->application.resumed_at(time),
+                             record.body->agent.thread.resumed_at(time), last_loss(record, time)});
+      Duration allowed = news_of_a_crash;
+      std::optional<Witnesses> witnesses;
+      for (const AgentRecord& agent : cohort_.agents) {
+        for (const Interval& pause : agent.body->thread.pauses()) {
+          if (!pause.overlaps({cohort_.founded_at, time})) continue;
+          allowed = news_despite_a_paused_agent;
+          if (!witnesses) witnesses = witnesses_of(record);
+          start =
+              std::max(start, may_wait_for(pause, *witnesses, record) ? pause.end : pause.start);
+        }
+      }
+      if (witnesses) {
+        if (!witnesses->are_a_quorum) allowed = news_without_a_majority;
+        // What a paused agent has no room for, its kernel does not acknowledge.
+        if (stage_.scenario.has_tiny_sockets()) allowed += keepalive_round;
+      }
+      Time due = start + allowed;
+      for (const Cut& cut : stage_.paths.cuts()) {
+        if (cut.start > time || noticed_until(cut) < cohort_.founded_at - timeout) continue;
+        const Time onset = std::max(cut.start, cohort_.founded_at);
+        due = std::max(due, onset + news_of_a_cut + allowed - news_of_a_crash);
+        // Trouble in the middle of a cut may be found only by another that times out.
+        const bool is_simple =
+            stage_.paths.cuts().size() == 1 && start <= onset && cut.end == never;
+        if (!is_simple) due = std::max(due, std::max(start, onset) + news_of_a_cut + allowed);
+      }
+      if (stage_.paths.was_lossy_by(time)) due += news_under_loss;
+      if (time <= due) continue;
+      return stage_.report("P4", "rank {} got the news {:.3f} s late", rank,
+                           to_seconds(time - due));
+    }
+  }
+
+  /// What a cut did to a paused agent's connections comes to light when that wakes.
+  Time noticed_until(const Cut& cut) const {
+    Time end = cut.end;
+    for (const AgentRecord& agent : cohort_.agents) {
+      if (cut.end != never)
+        end = std::max(end, agent.body->thread.resumed_at(cut.end + news_of_a_crash));
+    }
+    return end;
+  }
+
+  /// A crash is due from when it happened, and any other trouble from when it was first noticed.
+  Time last_loss(const MemberRecord& told, Time time) const {
+    std::optional<Time> last;
+    const auto note = [&](Time loss) {
+      if (loss <= time) last = std::max(last.value_or(loss), loss);
+    };
+    for (const MemberRecord& record : cohort_.records) {
+      const Body& body = *record.body;
+      if (body.has_crashed || body.agent.was_killed || record.verdict) {
+        note(std::max(body.ended_at, body.agent.thread.resumed_at(body.ended_at)));
+      }
+      if (record.quit_at != never || troubles_.has_passed_pause_limit(body.application, time)) {
+        note(troubles_.first_alarm());
+        note(body.ended_at);
+      }
+    }
+    for (const AgentRecord& agent : cohort_.agents) {
+      if (agent.body->was_killed || agent.body->must_leave || !stage_.paths.cuts().empty())
+        note(agent.body->ended_at);
+      if (troubles_.has_passed_pause_limit(agent.body->thread, time)) note(troubles_.first_alarm());
+    }
+    for (const auto& link : cohort_.unmade_links) note(std::get<2>(link));
+    if (last) return *last;
+    return stage_.paths.cuts().empty() || told.verdict.value_or(Verdict{}).lost.empty()
+               ? troubles_.first_alarm()
+               : dawn;
+  }
+
+  /// The agents that were running and within reach while a process waited for its news.
+  struct Witnesses {
+    bool are_a_quorum = false;
+    Time first_alarm = never;
+    /// All had voted for an epoch that none had done.
+    bool are_in_doubt = false;
+  };
+
+  Witnesses witnesses_of(const MemberRecord& told) const {
+    const Interval wait{cohort_.founded_at, told.told_at};
+    Witnesses witnesses;
+    std::optional<EpochByConveyor> possible;
+    EpochByConveyor done;
+    AgentSet running;
+    AgentSet left;
+    for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
+      const AgentRecord& record = cohort_.agents[agent];
+      if ((record.body->thread.was_paused_in(wait) && agent != told.agent) ||
+          record.body->had_died_by(wait.end) ||
+          !troubles_.outages_between(agent, told.agent).empty())
+        continue;
+      (record.body->left_at <= wait.end ? left : running).insert(agent);
+      if (record.halted_at > wait.end) continue;
+      witnesses.first_alarm = std::min(witnesses.first_alarm, record.halted_at);
+      if (!possible) possible = record.reading.possible;
+      lower_to(*possible, record.reading.possible);
+      raise_to(done, record.reading.done);
+    }
+    witnesses.are_a_quorum = troubles_.is_quorum(running, left);
+    // Without a majority, an agent can't tell its own processes more than it knows itself.
+    if (!witnesses.are_a_quorum) done = cohort_.agents[told.agent].reading.done;
+    witnesses.are_in_doubt = possible && raise_to(done, *possible);
+    return witnesses;
+  }
+
+  /// A paused agent may hold back what it alone could know: that an epoch was done, or that there
+  /// was an exit on its node. Only an exit would explain a link that broke.
+  bool may_wait_for(const Interval& pause, const Witnesses& witnesses,
+                    const MemberRecord& told) const {
+    if (witnesses.are_in_doubt || pause.end <= witnesses.first_alarm) return true;
+    // The list may have only what came to light when the pause was over.
+    const auto was_known_before = [&](Rank rank) {
+      const Body& body = cohort_.body_of(rank);
+      if (body.agent.had_died_by(std::min(pause.end, told.told_at))) return true;
+      if (body.ended_at > pause.end) return !body.agent.thread.was_paused_in(pause);
+      return !body.agent.thread.was_paused_in({body.ended_at, body.ended_at + news_of_a_crash});
+    };
+    return !told.verdict || std::ranges::none_of(told.verdict->lost.ranks(), was_known_before);
+  }
+
+  /// The one that wakes may take over the watch, and starts its clock afresh.
+  Time last_waking(Time time) const {
+    Time last{};
+    for (const MemberRecord& record : cohort_.records) {
+      for (const Thread* const thread : {&record.body->application, &record.body->agent.thread}) {
+        for (const Interval& pause : thread->pauses()) {
+          if (pause.end < time) last = std::max(last, pause.end);
+        }
+      }
+    }
+    return last;
+  }
+
+  /// P5: a long wait is logged, and the pause limit ends it.
+  void check_long_wait(Rank sleeper) {
+    if (!stage_.paths.cuts().empty() || troubles_.first_alarm() < cohort_.founded_at) return;
+    const Body& body = cohort_.body_of(sleeper);
+    Duration longest{};
+    for (const MemberRecord& record : cohort_.records) {
+      if (!record.body->application.pauses().empty() || !record.body->agent.thread.pauses().empty())
+        continue;
+      for (const auto& [epoch, outcome] : record.outcomes) {
+        for (const Interval& pause : body.application.pauses()) {
+          const Time end =
+              std::min({outcome.ended_at, pause.end, body.ended_at, troubles_.first_alarm()});
+          longest =
+              std::max(longest, end - std::max({outcome.begun_at, pause.start, last_waking(end)}));
+        }
+      }
+    }
+    if (longest > timeout + pause_review && !cohort_.was_wait_logged) {
+      stage_.report("P5", "nobody logged a wait of {} s for rank {}", longest / 1s, sleeper);
+    }
+    if (stage_.scenario.pause_limit && longest > *stage_.scenario.pause_limit + pause_review) {
+      stage_.report("P5", "rank {} was waited for {} s, past the pause limit", sleeper,
+                    longest / 1s);
+    }
+  }
+
+  Stage& stage_;
+  const Cohort& cohort_;
+  const Troubles& troubles_;
+};
+
+}  // namespace
+
+void check_delays(Stage& stage, const Cohort& cohort, const Troubles& troubles) {
+  DelayChecker{stage, cohort, troubles}.check();
+}
+
+}  // namespace relay::sim
