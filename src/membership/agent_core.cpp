@@ -273,12 +273,6 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
     connect_to({{electorate_->id_of(agent)}}, now);
   std::erase_if(join_requests_,
                 [&](const auto& entry) { return electorate_->number_of(entry.first).has_value(); });
-  for (const AgentId peer : mesh_.peers()) {
-    if (!mesh_.status_of(peer).is_gone || electorate_->number_of(peer)) continue;
-    mesh_.forget(peer);
-    join_requests_.erase(peer);
-    std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });
-  }
   own_request_ = {};
   informed_.clear();
 
@@ -449,10 +443,11 @@ void AgentCore::tell_processes() {
 }
 
 void AgentCore::look_after_applicants(Time now) {
+  const bool is_roster_new = std::exchange(tidied_roster_, roster_->id) != roster_->id;
   for (const AgentId peer : mesh_.peers()) {
     if (!is_absent(mesh_.status_of(peer)) || electorate_->number_of(peer)) continue;
-    // One that has gone may have been admitted already.
-    if (!mesh_.status_of(peer).is_gone) mesh_.forget(peer);
+    // One that has gone may yet be in the next roster.
+    if (!mesh_.status_of(peer).is_gone || is_roster_new) mesh_.forget(peer);
     join_requests_.erase(peer);
     std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });
   }

@@ -144,6 +144,7 @@ class AgentCore {
   /// What outsiders ask of this agent, and what it has asked as one.
   std::map<AgentId, JoinRequest> join_requests_;
   JoinRequest own_request_;
+  std::uint64_t tidied_roster_ = 0;
   Time request_due_ = never;
   /// Once it leaves.
   std::optional<Farewell> farewell_;

@@ -67,10 +67,7 @@ void Membership::hear_about(Paxos<Value>& paxos, int from, const PeerMessage::Bo
     if (paxos.decision()) return send(from, *paxos.decision(), now);
     if (proposal->value && !is_well_formed(*proposal->value)) return;
     paxos.hear(*proposal, now);
-    // The leader must have all that this agent knows by the time that it has its vote.
-    published_at_ = {};
-    publish(now);
-    send(from, paxos.vote(), now);
+    votes_.emplace_back(from, paxos.vote());
   } else if (const auto* const vote = std::get_if<Vote<Value>>(&message)) {
     if (!vote->value || is_well_formed(*vote->value)) paxos.hear(from, *vote, now);
   } else if (const auto* const decision = std::get_if<Value>(&message)) {
@@ -171,7 +168,10 @@ void Membership::step(const Wishes& wishes, Time now) {
     alarmed_at_ = std::min(alarmed_at_, now);
     update_doubts(now);
   }
+  // A leader must have all that this agent knows by the time that it has its vote.
+  if (!votes_.empty()) published_at_ = {};
   publish(now);
+  for (auto& [leader, vote] : std::exchange(votes_, {})) send(leader, std::move(vote), now);
   if (!own_.cause) return;
   seek_ruling(now);
   if (!told_) return;

@@ -153,6 +153,8 @@ class Membership {
 
   Paxos<Ruling> judging_;
   Paxos<Succession> regrouping_;
+  /// To send at the next step, and to whom.
+  std::vector<std::pair<int, PeerMessage::Body>> votes_;
   std::optional<Ruling> told_;
   bool has_taken_decision_ = false;
   std::optional<int> minority_;

@@ -155,10 +155,14 @@ class DelayChecker {
   }
 
   /// A paused agent may hold back what it alone could know: that an epoch was done, or that there
-  /// was an exit on its node. Only an exit would explain a link that broke.
+  /// was an exit or an unmade link on its node. Only an exit would explain a link that broke.
   bool may_wait_for(const Interval& pause, const Witnesses& witnesses,
                     const MemberRecord& told) const {
     if (witnesses.are_in_doubt || pause.end <= witnesses.first_alarm) return true;
+    const auto was_found_by_a_sleeper = [&](const auto& link) {
+      return cohort_.body_of(std::get<0>(link)).agent.thread.was_paused_in(pause);
+    };
+    if (std::ranges::any_of(cohort_.unmade_links, was_found_by_a_sleeper)) return true;
     // The list may have only what came to light when the pause was over.
     const auto was_known_before = [&](Rank rank) {
       const Body& body = cohort_.body_of(rank);
