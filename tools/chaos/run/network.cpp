@@ -8,6 +8,7 @@
 
 #include <cstdlib>
 #include <fstream>
+#include <sstream>
 #include <stdexcept>
 
 #include "run/processes.hpp"
@@ -72,6 +73,20 @@ void set_ipv4(const std::string& setting, int value) {
   }
 }
 
+/// In the namespace that the caller is in. The file has a line of names, then one of numbers.
+long tcp_counter(const std::string& wanted) {
+  std::ifstream file{"/proc/thread-self/net/snmp"};
+  for (std::string names, numbers; std::getline(file, names) && std::getline(file, numbers);) {
+    if (!names.starts_with("Tcp:")) continue;
+    std::istringstream name_words{names};
+    std::istringstream number_words{numbers};
+    for (std::string name, number; name_words >> name && number_words >> number;) {
+      if (name == wanted) return std::stol(number);
+    }
+  }
+  throw std::runtime_error("could not read TCP's " + wanted + " in a namespace of the job");
+}
+
 std::string router_address_for(int node) {
   return fmt::format("10.{}.{}.1", node / 256, node % 256);
 }
@@ -130,6 +145,16 @@ void Network::stop_loss_probes() {
     set_ipv4("tcp_early_retrans", 0);
   }
   join_namespace(router_);
+}
+
+long Network::connections_reset() {
+  long count = 0;
+  for (const Descriptor& node : namespaces_) {
+    join_namespace(node);
+    count += tcp_counter("EstabResets");
+  }
+  join_namespace(router_);
+  return count;
 }
 
 void Network::drop(const Nodes& senders, const Nodes& receivers, bool both_ways) {

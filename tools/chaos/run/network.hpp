@@ -27,6 +27,8 @@ class Network {
   void refuse_without_limit();
   /// A loss probe repeats a packet that has arrived, and the kernel drops the copy, damaged or not.
   void stop_loss_probes();
+  /// How many established connections the nodes' kernels have seen reset, in all.
+  long connections_reset();
 
   // Each of these takes effect at one instant, and lasts until heal().
 
@@ -34,7 +36,7 @@ class Network {
   /// As a firewall does: with forged resets, or else by saying that the port is closed.
   void reject(const Nodes& some, const Nodes& others, bool with_resets);
   void drop_at_random(int percent);
-  /// Answers the next full packet with a forged reset.
+  /// Answers the next full packet with a forged reset, which its kernel may ignore.
   void reset_one_connection();
   /// Overwrites four bytes of the next full packet, where TCP's checksum does not see it.
   void damage_one_packet();

@@ -240,7 +240,7 @@ std::vector<Scenario> network_scenarios() {
       {"cut-heals-after-verdict", loaded, heal_after_timeout},
       {"flapping-briefly", patient, flap_briefly},
       {"flapping-around-timeout", loaded, flap_around_timeout},
-      {"reset-connection", loaded, break_connection(&Trial::reset_one_connection)},
+      {"reset-connection", loaded, break_connection(&Trial::reset_one_connection_for_certain)},
       {"damaged-frame", loaded, damage_frame},
       {"packet-loss", {.needs_network = true}, lose_packets},
   };

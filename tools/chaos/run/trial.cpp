@@ -125,6 +125,24 @@ void Trial::reset_one_connection() {
   inflict({.kind = Kind::breakage}, [&] { cluster_.network().reset_one_connection(); });
 }
 
+void Trial::reset_one_connection_for_certain() {
+  // A reset that is overtaken by an acknowledgement is out of sequence, and breaks nothing.
+  constexpr Seconds between_resets = 1;
+  Network& network = cluster_.network();
+  const long before = network.connections_reset();
+  reset_one_connection();
+  Seconds forged_at = now();
+  await("a forged reset to end a connection", [&] {
+    if (network.connections_reset() > before) return true;
+    if (now() > forged_at + between_resets) {
+      network.heal();  // Or else two would be waiting for a packet, if the first has met none yet.
+      if (network.connections_reset() == before) network.reset_one_connection();
+      forged_at = now();
+    }
+    return false;
+  });
+}
+
 void Trial::damage_one_packet() {
   inflict({.kind = Kind::breakage}, [&] { cluster_.network().damage_one_packet(); });
 }

@@ -50,6 +50,8 @@ class Trial {
   /// A cut made by a firewall that answers. See Network::reject().
   void reject(const Nodes& some, const Nodes& others, bool with_resets);
   void reset_one_connection();
+  /// Forges one reset after another, until a kernel has believed one.
+  void reset_one_connection_for_certain();
   void damage_one_packet();
   /// Ends every fault of the network.
   void heal();
