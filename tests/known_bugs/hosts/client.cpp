@@ -1,0 +1,51 @@
+// Runs epochs until one fails, and prints each outcome with its time. SIGUSR1 is a crash.
+//   ITEMS     how many each process pushes in an epoch; 3,000 by default
+//   REGROUPS  if set, it regroups after a failure and goes on
+//   AWAITS    a file that must exist before it makes its conveyor
+#include <unistd.h>
+
+#include <chrono>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <relay/relay.hpp>
+
+namespace {
+
+double now() {
+  return std::chrono::duration<double>{std::chrono::system_clock::now().time_since_epoch()}.count();
+}
+
+void run_until_failure(relay::Job& job) {
+  const long items = std::getenv("ITEMS") ? std::atol(std::getenv("ITEMS")) : 3000;
+  relay::Conveyor<long> conveyor{job};
+  for (; !conveyor.failure(); ::usleep(50'000)) {
+    conveyor.begin();
+    for (long next = 0; conveyor.advance(next == items) == relay::Status::working;) {
+      while (next < items && conveyor.push(next % job.size(), next * 0x9e3779b97f4a7c15ul)) ++next;
+      while (conveyor.pull()) {
+      }
+    }
+    if (!conveyor.failure()) std::printf("done %.1f on %d\n", now(), job.size());
+  }
+  const auto failure = *conveyor.failure();
+  std::printf("failed %.1f %s %zu named: %s\n", now(), to_string(failure.reason).data(),
+              failure.lost.size(), failure.message.c_str());
+}
+
+}  // namespace
+
+int main() try {
+  ::setlinebuf(stdout);
+  std::signal(SIGUSR1, [](int) { ::_exit(1); });
+  auto job = relay::Job::join();
+  if (const char* const file = std::getenv("AWAITS")) {
+    std::puts("done joining");
+    while (::access(file, F_OK) != 0) ::usleep(50'000);
+  }
+  for (run_until_failure(job); std::getenv("REGROUPS"); run_until_failure(job)) job = job.regroup();
+  return 1;
+} catch (const relay::RegroupRefused& error) {
+  std::printf("refused %s\n", error.what());
+  return 1;
+}
