@@ -57,7 +57,7 @@ void CongestionWindow::note_moved(int blocks) {
   if (is_congested_) {
     const double windows = moved_bytes / bytes_;
     step_bytes_ *= std::exp2(windows / windows_to_double_the_step);
-    bytes_ += windows * step_bytes_;
+    bytes_ = std::min(bytes_ + windows * step_bytes_, most_bytes_);
     is_congested_ = bytes_ < clear_again_bytes_;
   } else {
     excess_loss_bytes_ = std::max(excess_loss_bytes_ - tolerated_loss * moved_bytes, 0.0);

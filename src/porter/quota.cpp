@@ -13,8 +13,8 @@ constexpr Duration shortest_stall = 5ms;
 
 void Quota::start_count(Time now, int window, int part) {
   now_ = now;
-  window_ = window;
-  part_ = part;
+  window_ = std::max(window, 1);
+  part_ = std::clamp(part, 1, window_);
   next_stall_ = never;
   borrowed_ = borrowed_by_stalled_ = in_flight_ = 0;
 }

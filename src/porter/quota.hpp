@@ -43,7 +43,8 @@ class Quota {
   Quota(const GatewaySizes& sizes, Duration patience) : sizes_(sizes), patience_(patience) {}
 
   // To be asked anything, it must first be shown all claims as they now stand.
-  /// No link gets more than `part` blocks at a time.
+  /// No link gets more than `part` blocks at a time. Both are taken to be at least one block, and
+  /// the part at most the window: only blocks that move can open a window again.
   void start_count(Time now, int window, int part);
   void count(Claim& claim);
   /// When the next of them will have stalled.

@@ -52,6 +52,17 @@ TEST(CongestionWindow, StaysSmallButOpenForAsLongAsLossesGoOn) {
   EXPECT_GE(window.blocks(), window.part());
 }
 
+TEST(CongestionWindow, OpensNoFurtherThanMemoryWhenAHugeBlockEndsACongestion) {
+  for (std::size_t mebibytes = 16; mebibytes <= 512; mebibytes += 4) {
+    const GatewaySizes huge{.links = 16, .block_bytes = mebibytes << 20};
+    CongestionWindow window{huge, {.gateways = 32, .packet_bytes = 1448}};
+    window.note_lost(1);
+    window.note_moved(1);
+    ASSERT_LE(window.blocks(), 2 * huge.total_credit()) << mebibytes;
+    ASSERT_LE(window.part(), window.blocks()) << mebibytes;
+  }
+}
+
 TEST(CongestionWindow, IsClearAgainOnceLossesHaveLongStopped) {
   CongestionWindow window{sizes, large_packets};
   lose_steadily(window, 10, 10);

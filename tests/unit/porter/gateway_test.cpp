@@ -268,6 +268,35 @@ TEST(Gateway, FallsSilentWhenThereIsNothingToSend) {
   EXPECT_EQ(frames(), before);
 }
 
+// Congestion leaves a window of one such block, of which no fraction can be sent.
+TEST(Gateway, GoesOnSendingLargeBlocksAfterLosses) {
+  constexpr std::size_t block_bytes = 128 << 10;
+  constexpr std::uint64_t items = 30 * block_bytes / rig_item_bytes;
+  Gateway::Settings settings = roomy(1);
+  settings.sizes.block_bytes = block_bytes;
+  settings.path.gateways = 16;
+  Rig rig;
+  const auto flow = rig.connect(rig.add_node(settings), rig.add_node(settings));
+  for (int loss = 0; loss < 5; ++loss) {
+    flow.near.out.lost_bytes += 4 * block_bytes;
+    flow.near.to_push += items;
+    ASSERT_TRUE(rig.run_until([&] { return flow.far.pulled == flow.near.to_push; }, 10s)) << loss;
+    rig.run_for(patience);
+  }
+}
+
+TEST(Quota, AdmitsABlockWithNothingInFlightWhateverTheWindowAndItsParts) {
+  for (const int window : {0, 1, 2}) {
+    for (const int part : {0, 1, 2, 8}) {
+      Quota quota{roomy(1).sizes, patience};
+      Claim claim;
+      quota.start_count(Time{1h}, window, part);
+      quota.count(claim);
+      EXPECT_GT(quota.admit(claim, 8).blocks, 0) << "window " << window << ", part " << part;
+    }
+  }
+}
+
 /// Nodes of any sizes, all linked to all, to which anything may happen.
 class Mesh : public Rig {
  public:
