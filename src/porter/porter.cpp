@@ -1,6 +1,7 @@
 #include "porter/porter.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "link/footprint.hpp"
 #include "porter/sorting.hpp"
@@ -34,8 +35,11 @@ Porter::Porter(HopRoutes routes, LinkSet links, int crowding)
       windows_(links_.size()),
       outgoing_(links_.size()),
       loads_(links_.size()),
+      forwarding_order_(links_.size()),
+      moved_links_(links_.size()),
       more_until_(links_.size()),
       widening_buffer_(routes_.senders.empty() ? 0 : widening_buffer_bytes) {
+  std::iota(forwarding_order_.begin(), forwarding_order_.end(), std::size_t{0});
   for (const auto& link : links_) {
     stages_.push_back(link->outlasts_the_cache() ? std::make_unique<Stage>() : nullptr);
   }
@@ -188,12 +192,16 @@ void Porter::forward_to(Porter& next) {
   if (!has_left_some_ && !is_time_to_read()) return;
   is_reading_ = false;
   has_left_some_ = false;
-  std::size_t link = reading_link_;
-  for (std::size_t visited = 0; visited < links_.size(); ++visited) {
-    const bool has_moved = forward_link(link, next);
-    link = link_after(link);
-    if (has_moved) reading_link_ = link;
+  std::size_t unmoved = 0;
+  std::size_t moved = 0;
+  for (const std::size_t link : forwarding_order_) {
+    if (forward_link(link, next)) {
+      moved_links_[moved++] = link;
+    } else {
+      forwarding_order_[unmoved++] = link;
+    }
   }
+  std::copy_n(moved_links_.data(), moved, forwarding_order_.data() + unmoved);
 }
 
 bool Porter::next_arrivals(detail::PullState& pull) {

@@ -160,7 +160,12 @@ class Porter {
   Time tails_due_ = never;
   std::uint64_t sent_items_ = 0;
 
-  /// The link whose turn it is to be read. Taking turns keeps any sender from starving.
+  /// A link that has moved goes to the back. So one that waits for room on the next hop comes
+  /// before all that have had some since.
+  std::vector<std::size_t> forwarding_order_;
+  /// For forward_to() alone, which must not allocate.
+  std::vector<std::size_t> moved_links_;
+  /// The link whose turn it is to be pulled from. Taking turns keeps any sender from starving.
   std::size_t reading_link_ = 0;
   /// It has more of what was last peeked, and is to be pulled from again.
   bool keeps_its_turn_ = false;

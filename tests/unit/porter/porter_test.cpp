@@ -12,6 +12,22 @@ namespace {
 
 constexpr Time start = Time{} + 1h;
 
+/// Three links that lead back to the porter itself. The first two forward onto link 0, and the
+/// last onto link 1.
+Porter make_funnel() {
+  const BufferSizes sizes{.ring_bytes = 64, .block_bytes = 16};
+  LinkSet set{.pool = test::make_pool({0, 1, 2}, sizes)};
+  for (const Rank rank : {0, 1, 2}) {
+    set.links.push_back(test::make_loop({rank, set.pool}, {.block_bytes = sizes.block_bytes}));
+  }
+  Porter porter{{.peers = {0, 1, 2}, .turns = {{{.link = 0}}, {{.link = 0}}, {{.link = 1}}}},
+                std::move(set),
+                /*crowding=*/1};
+  porter.set_time(start);
+  porter.begin(1, sizeof(int));
+  return porter;
+}
+
 /// Two links that both lead back to the porter itself. Link 0 forwards onto link 1, and back.
 Porter make_porter(int crowding = 1, std::size_t ring_bytes = 64) {
   const BufferSizes sizes{.ring_bytes = ring_bytes, .block_bytes = 16};
@@ -302,6 +318,24 @@ TEST(Porter, ForwardsInOrderAndLosesNothingWhileTheNextHopIsFull) {
     ASSERT_EQ(item, expected);
   }
   EXPECT_EQ(first.passed_on(), second.taken());
+}
+
+TEST(Porter, AnItemGetsItsTurnAtAFullLinkBesideAStreamToItAndATrickleElsewhere) {
+  Porter first = make_funnel();
+  Porter second = make_porter();
+  const auto take_turn = [&] {
+    fill(first, 0);
+    ASSERT_TRUE(push(first, 2, 0));
+    first.flush(/*is_more_coming=*/false);
+    first.forward_to(second);
+    second.flush(/*is_more_coming=*/false);
+    // There is less room for the next turn than the stream could fill.
+    for (const auto& link : second.links()) link->release(link->peek().size());
+  };
+  for (int turn = 0; turn < 10; ++turn) take_turn();
+  ASSERT_TRUE(push(first, 1, 7));
+  for (int turn = 0; turn < 3; ++turn) take_turn();
+  EXPECT_TRUE(first.links()[1]->peek().empty());
 }
 
 }  // namespace
