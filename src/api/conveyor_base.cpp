@@ -12,6 +12,12 @@ Station& usable(const std::unique_ptr<Station>& station) {
   return *station;
 }
 
+/// A forked child's copy is left as it is. Its links lie in memory that the parent still uses, and
+/// its locks may be held by a thread that the child lacks.
+void abandon_if_inherited(std::unique_ptr<Station>& station) {
+  if (station && station->is_inherited()) static_cast<void>(station.release());
+}
+
 }  // namespace
 
 ConveyorBase::ConveyorBase(const Job& job, std::size_t max_item_bytes,
@@ -28,13 +34,16 @@ ConveyorBase::ConveyorBase(ConveyorBase&& other) noexcept : job_(other.job_) {
 ConveyorBase& ConveyorBase::operator=(ConveyorBase&& other) noexcept {
   push_ = std::exchange(other.push_, {});
   pull_ = std::exchange(other.pull_, {});
+  abandon_if_inherited(station_);
   station_ = std::move(other.station_);
   job_ = other.job_;
   if (station_) station_->engine().attach(push_, pull_);
   return *this;
 }
 
-ConveyorBase::~ConveyorBase() = default;
+ConveyorBase::~ConveyorBase() {
+  abandon_if_inherited(station_);
+}
 
 Status ConveyorBase::advance(bool no_more_pushes) {
   return usable(station_).advance(no_more_pushes);

@@ -95,6 +95,7 @@ void Job::abort(const std::string& message, Reason reason) {
     throw MisuseError(
         concat("abort: give aborted, misuse or overflow as the reason, not ", to_string(reason)));
   }
+  if (process_->is_inherited()) return;
   generation_->ledger.raise_alarm({reason, message});
   process_->note_failure(*generation_);
 }

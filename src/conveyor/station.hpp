@@ -20,6 +20,7 @@ class Station final : private Waiter::Client {
   ~Station();
 
   Engine& engine() { return *engine_; }
+  bool is_inherited() const { return process_->is_inherited(); }
 
   void begin(std::size_t item_bytes, Ending ending);
   Status advance(bool no_more_pushes);

@@ -17,9 +17,12 @@ Process::Process(const JobOptions& options, const std::optional<Group>& group)
       waiter_(doorbell_, ledger_memory_->header().attendance, agent_.crowding()) {}
 
 Process::~Process() {
-  // A forked child has a copy of this object, but no control thread and no part in the job.
-  if (::getpid() != process_id_) static_cast<void>(control_.release());
+  if (is_inherited()) static_cast<void>(control_.release());
   leave();
+}
+
+bool Process::is_inherited() const {
+  return ::getpid() != process_id_;
 }
 
 std::shared_ptr<Generation> Process::join() {
@@ -93,7 +96,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
 }
 
 void Process::leave() {
-  if (!control_) return;
+  if (!control_ || is_inherited()) return;
   observer_.close();
   control_.reset();
 }

@@ -24,6 +24,8 @@ class Process {
   std::shared_ptr<Generation> await_admission(const bootstrap::Enrolled& enrolled);
   std::shared_ptr<Generation> regroup(Generation& generation, const RegroupOptions& options);
   void leave();
+  /// Whether this is a forked child's copy, which has no control thread and no part in the job.
+  bool is_inherited() const;
 
   /// Waits until a new conveyor's links are connected. Nothing if the generation fails first.
   std::optional<std::map<LinkId, LinkParts>> connect_links(Generation& generation,

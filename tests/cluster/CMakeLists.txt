@@ -71,6 +71,10 @@ add_scenarios(light SHAPES 2:2:1 SCENARIOS
 add_scenarios(light SHAPES 3:1:1 3:3:1 5:2:1 SCENARIOS
   Progress.FlushedItemsArriveWhileTheirSenderStaysAway)
 
+add_scenarios(light SHAPES 4:2:2 SCENARIOS
+  Lifetime.AForkedChildMayDestroyItsCopies
+  Lifetime.AForkedChildNeitherLeavesNorAbortsTheJob)
+
 add_drivers(light disagreement Disagreement)
 
 add_scenarios(light SHAPES 6:3:2 SCENARIOS

@@ -1,5 +1,8 @@
-// A conveyor that has been destroyed leaves nothing behind that later ones would run short of.
+// A conveyor that has been destroyed leaves nothing behind that later ones would run short of, and
+// a forked child's copy of one takes nothing with it.
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
@@ -80,6 +83,47 @@ TEST(Lifetime, DestroyedConveyorHoldsNoPort) {
     EXPECT_FALSE(connections.contains(ends) && socket.state == time_wait) << ends;
   }
   wait_for_all(job);
+}
+
+/// As a child does that returns from main().
+void run_in_a_child(auto destroy) {
+  const pid_t child = ::fork();
+  if (child == 0) {
+    constexpr unsigned patience_s = 60;
+    ::alarm(patience_s);
+    destroy();
+    ::_exit(0);
+  }
+  int status = -1;
+  ASSERT_EQ(::waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+}
+
+TEST(Lifetime, AForkedChildMayDestroyItsCopies) {
+  std::optional<relay::Job> job = relay::Job::join();
+  std::optional<AuditedConveyor> conveyor{std::in_place, *job};
+  Targets targets{*job};
+  const auto destroy = [&] {
+    conveyor.reset();
+    job.reset();
+  };
+  for (int epoch = 0; epoch < 2; ++epoch) {
+    run_in_a_child(destroy);
+    conveyor->begin();
+    run_in_a_child(destroy);
+    conveyor->finish_epoch(targets, 1000);
+  }
+}
+
+// A guard may do the first on its way out, and a combiner that holds updates does the second.
+TEST(Lifetime, AForkedChildNeitherLeavesNorAbortsTheJob) {
+  relay::Job job = relay::Job::join();
+  AuditedConveyor conveyor{job};
+  Targets targets{job};
+  run_in_a_child([&] { job.leave(); });
+  run_in_a_child([&] { job.abort("the child gives up"); });
+  conveyor.begin();
+  conveyor.finish_epoch(targets, 1000);
 }
 
 }  // namespace
