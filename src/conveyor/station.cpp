@@ -12,7 +12,6 @@ namespace {
 constexpr std::chrono::microseconds default_max_nap = 250ms;
 /// A longer one might overflow the clock.
 constexpr std::chrono::microseconds longest_max_nap = 24h;
-constexpr Duration examination_interval = 1s;
 
 }  // namespace
 
@@ -75,7 +74,7 @@ Status Station::advance(bool no_more_pushes) {
     if (now >= next_examination_) {
       for (Link* const link : engine_->links())
         link->examine(process_->timeouts().for_one_connection());
-      next_examination_ = now + examination_interval;
+      next_examination_ = now + DeafnessWatch::look_interval;
     }
   }
 

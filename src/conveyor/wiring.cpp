@@ -183,12 +183,19 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout) + offset);
   // A parent in the tree may close with `done` still on its way. No other end has anything left to
   // say, and its reset frees the ports at once, which an orderly close would hold for a minute.
-  if (id.hop != LinkId::tree || id.peer == parent_) socket.reset_on_close();
+  const bool outlives_its_close = id.hop == LinkId::tree && id.peer != parent_;
+  if (!outlives_its_close) socket.reset_on_close();
+  // Relay decides when silence has lasted too long. But nobody is left to end a connection that has
+  // been closed, so that one gets a limit. It carries too little to fill a paused peer's buffer.
+  const Duration patience = std::min<Duration>(process_.timeouts().for_one_connection(), 100h);
+  socket.retry_for(outlives_its_close ? 1h + 5 * patience : Duration::max());
+
+  const DeafnessWatch watch{process_.late_at(generation_.roster.members[id.peer].agent)};
 
   // The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
   const FrameSequences sequences = connection->frame_sequences();
   if (plan_.fabric() != Fabric::tcp && id.hop != LinkId::tree) {
-    return gateway.add_link(make_fabric_stream(std::move(connection)), sequences);
+    return gateway.add_link(make_fabric_stream(std::move(connection), watch), sequences);
   }
   // Credit must not wait behind a long queue of this end's items. A short one has to be refilled
   // often, which on a shared core would cost a wake-up each time.
@@ -198,12 +205,13 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;
   socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
-  return gateway.add_link(
-      std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller()),
-      sequences);
+  return gateway.add_link(std::make_unique<TcpStream>(std::move(*connection).dismantle(),
+                                                      process_.waiter().poller(), watch),
+                          sequences);
 }
 
-std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> connection) {
+std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> connection,
+                                                   DeafnessWatch watch) {
   if (!adapter_) {
     adapter_ = open_adapter(process_.waiter().poller(),
                             {.fabric = plan_.fabric(),
@@ -211,7 +219,7 @@ std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> conn
                              .timeout = process_.timeouts().timeout,
                              .own_address = connection->socket().own_address()});
   }
-  return adapter_->make_stream(std::move(connection));
+  return adapter_->make_stream(std::move(connection), watch);
 }
 
 const BufferSizes& Wiring::buffers_of(int hop) const {

@@ -35,7 +35,8 @@ class Wiring {
   Gateway::Settings gateway_settings(int hop, std::span<const Rank> remote_peers) const;
   std::unique_ptr<Link> make_shared_link(LinkId id);
   std::unique_ptr<Link> make_network_link(LinkId id, Gateway& gateway, std::size_t credit_bytes);
-  std::unique_ptr<Stream> make_fabric_stream(std::unique_ptr<Channel> connection);
+  std::unique_ptr<Stream> make_fabric_stream(std::unique_ptr<Channel> connection,
+                                             DeafnessWatch watch);
   const BufferSizes& buffers_of(int hop) const;
 
   Process& process_;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "link/channel.hpp"
+#include "link/deafness_watch.hpp"
 #include "link/stream.hpp"
 #include "relay/base/options.hpp"
 
@@ -27,7 +28,8 @@ class Adapter {
   virtual ~Adapter() = default;
 
   /// Over `connection`, the two ends tell each other where they are on the fabric.
-  virtual std::unique_ptr<Stream> make_stream(std::unique_ptr<Channel> connection) = 0;
+  virtual std::unique_ptr<Stream> make_stream(std::unique_ptr<Channel> connection,
+                                              DeafnessWatch watch) = 0;
   /// Never blocks. Returns whether anything happened.
   virtual bool poll() = 0;
   /// Has the next event wake the poller. Returns false if one has come since the last poll().

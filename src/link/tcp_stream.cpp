@@ -6,9 +6,10 @@ namespace relay {
 
 using Result = os::Transfer::Result;
 
-TcpStream::TcpStream(os::Socket socket, os::Poller& poller)
+TcpStream::TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch)
     : socket_(std::move(socket)),
-      readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing) {
+      readiness_(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing),
+      watch_(watch) {
   readiness_.readable = true;
   readiness_.writable = true;
 }
@@ -39,7 +40,8 @@ std::size_t TcpStream::read(std::span<const std::span<std::byte>> parts) {
 
 /// A silent host is the watch connections' business. This is for one connection that fails alone.
 void TcpStream::examine(Duration patience) {
-  if (socket_.peer_signs().is_deaf(patience)) fault_ = LinkFault::reset;
+  const os::PeerSigns signs = socket_.peer_signs();
+  if (watch_.look(signs, patience, Clock::now())) fault_ = LinkFault::reset;
 }
 
 }  // namespace relay

@@ -1,6 +1,7 @@
 // A stream on a TCP connection of its own.
 #pragma once
 
+#include "link/deafness_watch.hpp"
 #include "link/stream.hpp"
 #include "os/poller.hpp"
 #include "os/socket.hpp"
@@ -9,7 +10,7 @@ namespace relay {
 
 class TcpStream final : public Stream {
  public:
-  TcpStream(os::Socket socket, os::Poller& poller);
+  TcpStream(os::Socket socket, os::Poller& poller, DeafnessWatch watch = {});
 
   std::size_t write(std::span<const std::span<std::byte>> parts) override;
   bool is_readable() const override { return readiness_.readable; }
@@ -22,6 +23,7 @@ class TcpStream final : public Stream {
  private:
   os::Socket socket_;
   os::Readiness readiness_;
+  DeafnessWatch watch_;
 };
 
 }  // namespace relay

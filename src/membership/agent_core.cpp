@@ -115,6 +115,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
   }
   if (!roster_ || farewell_) return std::exchange(notices_, {});
 
+  publish_lateness(now);
   while (membership_) {
     if (const auto cause = membership_->look_for_trouble(now)) raise_alarm(*cause);
     watch_for_pauses(now);
@@ -374,6 +375,16 @@ void AgentCore::watch_for_pauses(Time now) {
     return entry.second.is_member() && entry.second.absence(now) < PauseMonitor::lapse;
   });
   if (waiting != processes_.end()) notices_.push_back({{waiting->first}, Warning{*line}});
+}
+
+void AgentCore::publish_lateness(Time now) {
+  for (const AgentId peer : mesh_.peers()) {
+    const PeerStatus& status = mesh_.status_of(peer);
+    if (!status.is_late || is_absent(status)) continue;
+    for (auto& [incarnation, process] : processes_) {
+      if (process.is_member()) process.ledger->header().lateness.of(peer) = now;
+    }
+  }
 }
 
 Membership::Wishes AgentCore::wishes() const {

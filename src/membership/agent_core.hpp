@@ -107,6 +107,7 @@ class AgentCore {
   void report_dead_link(Rank rank, Rank peer);
   Presence presence(Time now) const;
   void watch_for_pauses(Time now);
+  void publish_lateness(Time now);
   Membership::Wishes wishes() const;
   Succession outsiders() const;
   std::vector<Member> applicants() const;

@@ -7,6 +7,7 @@
 // as it halts one stays true: `done` is a floor, and `possible` is a ceiling, for the whole job.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -37,6 +38,14 @@ struct Attendance {
   std::atomic<Time> last_call{};
 };
 
+/// When the agent last found another's host late, so that a process does not blame a cut on one of
+/// its connections. Hosts may share an entry, which only makes it more patient.
+struct Lateness {
+  std::atomic<Time>& of(std::uint64_t agent) { return times[agent % times.size()]; }
+
+  std::array<std::atomic<Time>, 128> times{};
+};
+
 /// What a process shares with its agent, through all generations. There is no lock, which a stopped
 /// process would keep. Each side writes before it reads, and all of it is sequentially consistent:
 /// the process writes a row and then reads the flag; the agent sets the flag and then reads rows.
@@ -45,6 +54,7 @@ class LedgerMemory {
   struct Header {
     std::atomic<bool> is_halted = false;
     Attendance attendance;
+    Lateness lateness;
   };
   struct Row {
     std::atomic<Epoch> voted = 0;

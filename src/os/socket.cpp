@@ -219,6 +219,12 @@ void Socket::stop_keeping_alive() {
   if (!is_local_) set_option(SOL_SOCKET, SO_KEEPALIVE, 0);
 }
 
+void Socket::retry_for(Duration time) {
+  // The kernel compares milliseconds in 31 bits.
+  constexpr Duration longest = 20 * 24h;
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(std::min(time, longest) / 1ms));
+}
+
 void Socket::reset_on_close() {
   const linger at_once{.l_onoff = 1, .l_linger = 0};
   ::setsockopt(descriptor_.number(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
@@ -240,7 +246,9 @@ PeerSigns Socket::peer_signs() const {
   const auto slowing_retries = std::min(info.tcpi_retransmits, info.tcpi_backoff);
   return {.silence = std::chrono::milliseconds{info.tcpi_last_ack_recv},
           .unanswered = std::max(slowing_retries, info.tcpi_probes),
-          .since_data = std::chrono::milliseconds{info.tcpi_last_data_recv}};
+          .since_data = std::chrono::milliseconds{info.tcpi_last_data_recv},
+          .is_waiting = info.tcpi_unacked > 0 || info.tcpi_probes > 0,
+          .tries = info.tcpi_retransmits + info.tcpi_probes};
 }
 
 /// Linux counts needless retransmissions only in packets, so they are taken to be of average size.

@@ -42,6 +42,10 @@ struct PeerSigns {
   int unanswered = 0;
   /// Since it last sent data, which counts as an acknowledgement too.
   Duration since_data{};
+  /// A packet or a probe has yet to be answered.
+  bool is_waiting = false;
+  /// Changes with each retransmission and probe.
+  int tries = 0;
 
   /// Retries can be minutes apart, so on a lossy network the time alone proves nothing.
   bool is_deaf(Duration patience) const {
@@ -90,6 +94,9 @@ class Socket {
   /// Has the kernel probe the peer whenever the connection is idle for this long.
   void keep_alive(std::chrono::seconds interval);
   void stop_keeping_alive();
+  /// Has the kernel retry for this long, but at most 20 days, whatever net.ipv4.tcp_retries2 says.
+  /// It then also ends a connection whose peer has had no room for so long.
+  void retry_for(Duration time);
   /// Makes closing reset the connection, which leaves no state behind on either host.
   void reset_on_close();
   /// Sends the acknowledgement that the kernel may be holding back for a reply to carry.

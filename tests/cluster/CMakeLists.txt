@@ -110,6 +110,8 @@ add_drivers(heavy jam CutInAJam CutAsAJamForms CutAsAJamFormsWithDefaultBuffers 
   PauseWithGrants PauseWithGrantsInSmallBuffers PauseWithALargeGrant
   PauseWithALargeGrantInSmallPackets)
 
+add_drivers(light cuts ImpatientKernel RepeatedCuts DeafLink)
+
 add_drivers(light bench
   Shapes.test_no_launcher Shapes.test_one_node Shapes.test_primes Shapes.test_one_process_a_node
   Shapes.test_unequal_nodes Workloads RequestAndReply ClosedEarly Packing Output)

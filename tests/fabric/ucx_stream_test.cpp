@@ -84,10 +84,10 @@ class UcxStream : public testing::Test {
     }));
     dialler->leave_poller();
     acceptor->leave_poller();
-    std::unique_ptr<Stream> arriving = far.adapter->make_stream(std::move(acceptor));
+    std::unique_ptr<Stream> arriving = far.adapter->make_stream(std::move(acceptor), {});
     auto* const stream = dynamic_cast<ucx::UcxStream*>(arriving.get());
-    return {link_on(near.adapter->make_stream(std::move(dialler))), link_on(std::move(arriving)),
-            stream};
+    return {link_on(near.adapter->make_stream(std::move(dialler), {})),
+            link_on(std::move(arriving)), stream};
   }
 
   [[nodiscard]] bool poll_until(const std::function<bool()>& step) {

@@ -13,8 +13,9 @@ constexpr Duration least_patience = 12s;
 
 }  // namespace
 
-Escort::Escort(std::unique_ptr<Channel> connection, os::Poller& poller, const Introduction& own)
-    : connection_(std::move(connection)) {
+Escort::Escort(std::unique_ptr<Channel> connection, DeafnessWatch watch, os::Poller& poller,
+               const Introduction& own)
+    : connection_(std::move(connection)), watch_(watch) {
   connection_->move_to(poller);
   connection_->socket().limit_buffers(escort_socket_bytes);
   connection_->send(wire::encode(own));
@@ -41,7 +42,8 @@ std::optional<Introduction> Escort::listen() {
 }
 
 void Escort::examine(const MessageCounts& own, Duration patience) {
-  if (connection_->socket().peer_signs().is_deaf(patience)) fault_ = LinkFault::reset;
+  const os::PeerSigns signs = connection_->socket().peer_signs();
+  if (watch_.look(signs, patience, Clock::now())) fault_ = LinkFault::reset;
   look_for_stall(own, patience);
   // Both ends fall silent once each knows that all has arrived.
   const bool has_news = own.received != received_at_last_look_;
@@ -54,7 +56,7 @@ void Escort::examine(const MessageCounts& own, Duration patience) {
 /// Only seconds in which both ends are known to have polled UCX count, so no pause of either does.
 void Escort::look_for_stall(const MessageCounts& own, Duration patience) {
   const bool is_peer_running = std::exchange(has_fresh_counts_, false);
-  if (own.received != received_at_last_look_) {
+  if (own.received != received_at_last_look_ || watch_.was_host_late()) {
     vain_looks_ = 0;
   } else if (is_peer_running && peers_counts_.sent > own.received) {
     ++vain_looks_;

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "link/channel.hpp"
+#include "link/deafness_watch.hpp"
 #include "link/link.hpp"
 
 namespace relay::ucx {
@@ -31,7 +32,8 @@ struct MessageCounts {
 
 class Escort {
  public:
-  Escort(std::unique_ptr<Channel> connection, os::Poller& poller, const Introduction& own);
+  Escort(std::unique_ptr<Channel> connection, DeafnessWatch watch, os::Poller& poller,
+         const Introduction& own);
 
   /// Reads what has come. Returns the peer's introduction, once.
   std::optional<Introduction> listen();
@@ -44,6 +46,7 @@ class Escort {
   void look_for_stall(const MessageCounts& own, Duration patience);
 
   std::unique_ptr<Channel> connection_;
+  DeafnessWatch watch_;
   LinkFault fault_ = LinkFault::none;
   bool is_introduced_ = false;
 

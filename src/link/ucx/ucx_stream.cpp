@@ -16,11 +16,11 @@ std::uint64_t checksum_of(const Envelope& envelope) {
 
 }  // namespace
 
-UcxStream::UcxStream(Worker& worker, std::unique_ptr<Channel> connection, os::Poller& poller,
-                     const BufferSizes& sizes)
+UcxStream::UcxStream(Worker& worker, std::unique_ptr<Channel> connection, DeafnessWatch watch,
+                     os::Poller& poller, const BufferSizes& sizes)
     : worker_(worker),
       token_(random_number()),
-      escort_(std::move(connection), poller, {worker.address(), token_}),
+      escort_(std::move(connection), watch, poller, {worker.address(), token_}),
       inbox_(ucx_window_bytes(sizes)),
       window_bytes_(ucx_window_bytes(sizes)) {
   worker_.add(token_, *this);

@@ -13,8 +13,8 @@ namespace relay::ucx {
 
 class UcxStream final : public Stream {
  public:
-  UcxStream(Worker& worker, std::unique_ptr<Channel> connection, os::Poller& poller,
-            const BufferSizes& sizes);
+  UcxStream(Worker& worker, std::unique_ptr<Channel> connection, DeafnessWatch watch,
+            os::Poller& poller, const BufferSizes& sizes);
   ~UcxStream() override;
 
   std::size_t write(std::span<const std::span<std::byte>> parts) override;

@@ -39,8 +39,10 @@ Worker::~Worker() {
   static_cast<void>(context_.release());
 }
 
-std::unique_ptr<Stream> Worker::make_stream(std::unique_ptr<Channel> connection) {
-  return std::make_unique<UcxStream>(*this, std::move(connection), poller_, settings_.buffers);
+std::unique_ptr<Stream> Worker::make_stream(std::unique_ptr<Channel> connection,
+                                            DeafnessWatch watch) {
+  return std::make_unique<UcxStream>(*this, std::move(connection), watch, poller_,
+                                     settings_.buffers);
 }
 
 bool Worker::poll() {

@@ -19,7 +19,8 @@ class Worker final : public Adapter {
   Worker(os::Poller& poller, const Settings& settings);
   ~Worker() override;
 
-  std::unique_ptr<Stream> make_stream(std::unique_ptr<Channel> connection) override;
+  std::unique_ptr<Stream> make_stream(std::unique_ptr<Channel> connection,
+                                      DeafnessWatch watch) override;
   bool poll() override;
   bool arm() override;
 

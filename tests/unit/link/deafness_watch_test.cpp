@@ -1,0 +1,97 @@
+// When one connection counts as deaf, on a virtual clock and at the default timeout.
+#include "link/deafness_watch.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace relay {
+namespace {
+
+constexpr Duration patience = 62s;
+
+/// A connection that is looked at once a second, and that backs off as Linux does.
+struct Watched : testing::Test {
+  /// It gets no answer.
+  void send() {
+    signs.is_waiting = true;
+    retry_interval = 400ms;
+    next_retry = now + retry_interval;
+  }
+
+  void acknowledge() {
+    signs = {};
+    next_retry = never;
+  }
+
+  /// Returns whether it was found deaf in that time, and stops there if so.
+  bool is_deaf_within(Duration time, bool is_host_late = false) {
+    for (const Time end = now + time; now < end;) {
+      now += 1s;
+      signs.silence += 1s;
+      for (; next_retry <= now; next_retry += retry_interval) {
+        signs.unanswered = ++signs.tries;
+        retry_interval = std::min<Duration>(2 * retry_interval, 120s);
+      }
+      if (is_host_late) late_at = now;
+      if (watch.look(signs, patience, now)) return true;
+    }
+    return false;
+  }
+
+  bool is_deaf_in_a_cut_of(Duration time) { return is_deaf_within(time, /*is_host_late=*/true); }
+
+  Time now{1h};
+  os::PeerSigns signs;
+  Time next_retry = never;
+  Duration retry_interval{};
+  std::atomic<Time> late_at{};
+  DeafnessWatch watch{late_at};
+};
+
+TEST_F(Watched, IsDeafAfterThePatienceWhileItsHostAnswers) {
+  send();
+  EXPECT_FALSE(is_deaf_within(patience - 1s));
+  EXPECT_TRUE(is_deaf_within(1s));
+}
+
+TEST_F(Watched, TimeInWhichItAskedNothingDoesNotCount) {
+  EXPECT_FALSE(is_deaf_within(37s));
+  send();
+  EXPECT_FALSE(is_deaf_within(patience - 1s));
+  EXPECT_TRUE(is_deaf_within(1s));
+}
+
+TEST_F(Watched, AnAnswerEndsTheWait) {
+  send();
+  EXPECT_FALSE(is_deaf_in_a_cut_of(20s));
+  acknowledge();
+  EXPECT_FALSE(is_deaf_within(10min));
+  send();
+  EXPECT_FALSE(is_deaf_within(patience - 1s));
+  EXPECT_TRUE(is_deaf_within(1s));
+}
+
+TEST_F(Watched, CutsThatEachCoverARetryDoNotAddUp) {
+  send();
+  EXPECT_FALSE(is_deaf_in_a_cut_of(16s));
+  for (int cut = 0; cut < 20; ++cut) {
+    ASSERT_FALSE(is_deaf_within(next_retry - now - 5s)) << cut;
+    ASSERT_FALSE(is_deaf_in_a_cut_of(10s)) << cut;
+  }
+}
+
+TEST_F(Watched, OneThatACutLeftDeafIsFound) {
+  send();
+  EXPECT_FALSE(is_deaf_in_a_cut_of(20s));
+  EXPECT_FALSE(is_deaf_within(patience - 1s));
+  EXPECT_TRUE(is_deaf_within(30s));
+}
+
+TEST_F(Watched, AHostThatIsAlwaysLateDoesNotHideItForEver) {
+  send();
+  EXPECT_TRUE(is_deaf_in_a_cut_of(1h));
+}
+
+}  // namespace
+}  // namespace relay
