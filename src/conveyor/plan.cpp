@@ -72,9 +72,13 @@ MemoryUse Plan::memory_use_of(Rank rank) const {
   return memory_use(demand_of(rank), buffers(), bound_bytes());
 }
 
-GatewaySizes Plan::gateway_of(Rank rank, int links) const {
-  const std::size_t share_bytes = memory_use_of(rank).tcp_link_bytes / demand_of(rank).tcp_links;
-  return GatewaySizes::within(links * share_bytes, links, buffers().frame_bytes);
+GatewaySizes Plan::gateway_of(Rank rank, int links, std::size_t packet_bytes) const {
+  return GatewaySizes::within(gateway_bytes_of(rank, links), links, buffers().frame_bytes,
+                              packet_bytes);
+}
+
+std::size_t Plan::gateway_bytes_of(Rank rank, int links) const {
+  return links * (memory_use_of(rank).tcp_link_bytes / demand_of(rank).tcp_links);
 }
 
 Demand Plan::demand_of(Rank rank) const {

@@ -38,7 +38,10 @@ class Plan {
   std::size_t memory_bytes_of(Rank rank) const;
   MemoryUse memory_use_of(Rank rank) const;
   /// For a hop on which that process has so many links to other nodes.
-  GatewaySizes gateway_of(Rank rank, int links) const;
+  GatewaySizes gateway_of(Rank rank, int links,
+                          std::size_t packet_bytes = GatewaySizes::usual_packet_bytes) const;
+  /// What the bound sets aside for that gateway.
+  std::size_t gateway_bytes_of(Rank rank, int links) const;
   Demand demand_of(Rank rank) const;
 
   const Grid& grid() const { return *choice_.grid; }

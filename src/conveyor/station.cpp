@@ -48,6 +48,7 @@ void Station::connect(const ConveyorOptions& options) {
                     std::bind_front(&Wiring::make_links, &wiring), process_->waiter().crowding());
     probe_->attach(*engine_);
     has_sockets_ = wiring.has_sockets();
+    own_statistics_.memory_bound_bytes += wiring.unplanned_bytes();
   } catch (const std::exception& error) {
     generation.ledger.raise_alarm(
         {Reason::aborted,

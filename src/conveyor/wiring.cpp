@@ -113,6 +113,11 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
     // Fibonacci hashing, which spreads any even sequence of ranks.
     const std::uint32_t fraction = static_cast<std::uint32_t>(generation_.self) * 0x9e3779b9U;
     settings.first_link = std::uint64_t{fraction} * remote_peers.size() >> 32;
+    if (hop != LinkId::tree) {
+      const std::size_t planned_bytes =
+          plan_.gateway_bytes_of(generation_.self, settings.sizes.links);
+      unplanned_bytes_ += std::max(settings.sizes.footprint(), planned_bytes) - planned_bytes;
+    }
     set.gateway = std::make_unique<Gateway>(settings);
     credit_bytes = settings.sizes.link_credit() * settings.sizes.block_bytes;
   }
@@ -138,7 +143,8 @@ Gateway::Settings Wiring::gateway_settings(int hop, std::span<const Rank> remote
     return {.sizes = GatewaySizes::for_notes(links, tree_link_buffers.frame_bytes),
             .counts_acknowledgements = false};
   }
-  const GatewaySizes sizes = plan_.gateway_of(generation_.self, links);
+  const GatewaySizes sizes =
+      plan_.gateway_of(generation_.self, links, smallest_packet_bytes(hop, remote_peers));
   const Shape& shape = generation_.shape;
   const os::Socket& socket = parts_->at({hop, remote_peers.front()}).connection->socket();
   return {
@@ -147,6 +153,17 @@ Gateway::Settings Wiring::gateway_settings(int hop, std::span<const Rank> remote
                .packet_bytes = socket.largest_packet_bytes()},
       .may_pack = plan_.may_pack(),
       .patience = Patience{process_.waiter().crowding()}.longest()};
+}
+
+std::size_t Wiring::smallest_packet_bytes(int hop, std::span<const Rank> remote_peers) const {
+  std::size_t bytes = GatewaySizes::usual_packet_bytes;
+  // On another fabric it is not credit that bounds the kernel's buffers.
+  if (plan_.fabric() != Fabric::tcp) return bytes;
+  for (const Rank peer : remote_peers) {
+    const std::size_t full_bytes = parts_->at({hop, peer}).connection->socket().full_packet_bytes();
+    if (full_bytes > 0) bytes = std::min(bytes, full_bytes);
+  }
+  return bytes;
 }
 
 std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {

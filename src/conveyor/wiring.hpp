@@ -24,6 +24,8 @@ class Wiring {
   /// Once for each hop, and for the tree. If the generation has failed, the links carry nothing.
   LinkSet make_links(int hop, std::span<const Rank> peers);
   bool has_sockets() const { return has_sockets_; }
+  /// Beyond the plan's bound, if packets are so small that not even a block for each link fits it.
+  std::size_t unplanned_bytes() const { return unplanned_bytes_; }
 
  private:
   /// This process's own, if any peer is on this node.
@@ -33,6 +35,7 @@ class Wiring {
   bool has_own_core() const;
   bool is_remote(Rank peer) const;
   Gateway::Settings gateway_settings(int hop, std::span<const Rank> remote_peers) const;
+  std::size_t smallest_packet_bytes(int hop, std::span<const Rank> remote_peers) const;
   std::unique_ptr<Link> make_shared_link(LinkId id);
   std::unique_ptr<Link> make_network_link(LinkId id, Gateway& gateway, std::size_t credit_bytes);
   std::unique_ptr<Stream> make_fabric_stream(std::unique_ptr<Channel> connection,
@@ -52,6 +55,7 @@ class Wiring {
   std::map<int, std::shared_ptr<SharedPool>> pools_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   bool has_sockets_ = false;
+  std::size_t unplanned_bytes_ = 0;
 };
 
 }  // namespace relay

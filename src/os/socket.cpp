@@ -259,6 +259,13 @@ std::size_t Socket::largest_packet_bytes() const {
   return info.tcpi_advmss;
 }
 
+std::size_t Socket::full_packet_bytes() const {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  ::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return std::min(info.tcpi_advmss, info.tcpi_snd_mss);
+}
+
 std::uint64_t Socket::lost_bytes() const {
   tcp_info info{};
   socklen_t length = sizeof info;

@@ -108,6 +108,8 @@ class Socket {
   std::uint64_t lost_bytes() const;
   /// The payload of the largest packet that its route allows.
   std::size_t largest_packet_bytes() const;
+  /// The same, unless the peer or the path is known to allow less.
+  std::size_t full_packet_bytes() const;
   std::size_t unacknowledged_bytes() const;
   /// Whether a TCP peer's kernel has acknowledged all that was sent.
   bool is_acknowledged() const;

@@ -32,10 +32,13 @@ constexpr std::size_t short_write_bytes = 48 << 10;
 
 }  // namespace
 
-GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t block_bytes) {
-  GatewaySizes sizes{.links = links, .block_bytes = block_bytes, .pool = links};
+GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t block_bytes,
+                                  std::size_t packet_bytes) {
+  GatewaySizes sizes{
+      .links = links, .block_bytes = block_bytes, .pool = links, .packet_bytes = packet_bytes};
   const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
-  const GatewaySizes one_block{.block_bytes = block_bytes, .pool = 1, .floating = 1};
+  const GatewaySizes one_block{
+      .block_bytes = block_bytes, .pool = 1, .floating = 1, .packet_bytes = packet_bytes};
   const Split split =
       links <= few_links && bytes / links >= ample_link_bytes ? with_few_links : with_many_links;
 
@@ -71,10 +74,12 @@ std::size_t GatewaySizes::inbox_bytes() const {
 }
 
 /// Packets of 1,500 bytes take half as much again when they are received one by one, and a quarter
-/// more while they wait to be acknowledged.
+/// more while they wait to be acknowledged. A smaller packet may take as much as one of those.
 std::size_t GatewaySizes::kernel_bytes() const {
   constexpr std::size_t packet_overhead_bytes = 1024;
-  const std::size_t block_in_kernel = block_bytes * 11 / 4 + packet_overhead_bytes;
+  const std::size_t padded_bytes = block_bytes * usual_packet_bytes /
+                                   std::clamp<std::size_t>(packet_bytes, 1, usual_packet_bytes);
+  const std::size_t block_in_kernel = padded_bytes * 11 / 4 + packet_overhead_bytes;
   return total_credit() * block_in_kernel + links * link_kernel_bytes;
 }
 

@@ -7,6 +7,9 @@
 namespace relay {
 
 struct GatewaySizes {
+  /// What an Ethernet packet of 1,500 bytes carries. Larger ones are not counted on to cost less.
+  static constexpr std::size_t usual_packet_bytes = 1448;
+
   int links = 0;
   /// The most that a block holds. Both ends of a link must agree on it.
   std::size_t block_bytes = 0;
@@ -23,9 +26,12 @@ struct GatewaySizes {
   int floating = 0;
   /// The most that goes to a stream at a time. Credit for the other direction waits behind it.
   int write = std::numeric_limits<int>::max();
+  /// What a full packet carries, on the link that has the smallest.
+  std::size_t packet_bytes = usual_packet_bytes;
 
   /// The largest that fit, or the smallest if none do.
-  static GatewaySizes within(std::size_t bytes, int links, std::size_t block_bytes);
+  static GatewaySizes within(std::size_t bytes, int links, std::size_t block_bytes,
+                             std::size_t packet_bytes = usual_packet_bytes);
   /// For a process with a core of its own, which needs no waking. Short bursts cost it little, and
   /// several are then under way at a time, which keeps a slow network busy.
   GatewaySizes in_short_bursts() const;

@@ -1,0 +1,52 @@
+"""A conveyor stays within its bound (P9) where the kernel spends far more on a packet than it holds."""
+
+import os
+import signal
+import time
+import unittest
+
+import hot_target
+from jam_test import enter_own_network, paused, shell
+from memory_test import Watched, queued_bytes_by_inode
+
+PROCESSES = 4
+LIMIT_BYTES = 8 << 20
+ROUNDS = 6
+
+
+class SmallPackets(unittest.TestCase):
+    def test_the_bound_holds_with_all_credit_in_the_sockets(self):
+        shell("ip link set lo up mtu 128 gso_max_segs 1")
+        with hot_target.started(PROCESSES, PROCESSES, {"RELAY_PACKING": "off"}) as load:
+            watched = [Watched(pid) for pid in load.hear("pid")]
+            load.order("start")
+            bounds = load.hear("bound")
+            for _ in range(ROUNDS):
+                time.sleep(0.3)
+                self.sample_with_grants_unread(watched)
+            result = load.finish()
+        self.assertEqual(result.returncode, 0, result.stderr)
+        for rank, (process, bound) in enumerate(zip(watched, bounds)):
+            print(f"rank {rank} used {process.peak_bytes / bound:.0%} of its bound")
+            self.assertLessEqual(process.peak_bytes, bound, f"rank {rank}")
+            self.assertLessEqual(bound, LIMIT_BYTES, f"rank {rank}")
+        self.assertTrue(any(process.peak_socket_bytes for process in watched),
+                        "the measurement missed the sockets")
+
+    def sample_with_grants_unread(self, watched):
+        """One process grants all that it will, and is paused before the others send it."""
+        for target in watched:
+            with paused([other.pid for other in watched if other is not target]):
+                time.sleep(0.1)
+                os.kill(target.pid, signal.SIGSTOP)
+            time.sleep(0.1)
+            queued = queued_bytes_by_inode()
+            for process in watched:
+                process.sample(queued)
+            os.kill(target.pid, signal.SIGCONT)
+
+
+if __name__ == "__main__":
+    if "HAS_OWN_NETWORK" not in os.environ:
+        enter_own_network()
+    unittest.main()
