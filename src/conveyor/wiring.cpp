@@ -194,6 +194,9 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   socket.avoid_pacing();
   // Nothing may follow the end of a burst to show that a packet was lost.
   socket.retry_steadily();
+  // After several cuts a link would stand still for minutes. The kernel's own limits on probes of a
+  // full peer shrink with this one, so it is no shorter.
+  socket.limit_back_off(std::max<Duration>(process_.timeouts().timeout, 30s));
   // An end that only waits would never find out that the other end has been reset.
   // The two ends must not probe in step: Linux drops a probe that an acknowledgement has overtaken.
   const std::chrono::seconds offset{id.peer < generation_.self ? 1 : 0};

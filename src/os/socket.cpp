@@ -18,6 +18,8 @@ constexpr std::size_t max_descriptors = 4;
 constexpr std::size_t largest_buffer_bytes = 1 << 30;
 /// SO_PASSRIGHTS, which older headers lack.
 constexpr int takes_descriptors = 83;
+/// TCP_RTO_MAX_MS, likewise.
+constexpr int longest_retry_ms = 44;
 
 struct alignas(cmsghdr) DescriptorSpace {
   std::array<std::byte, CMSG_SPACE(max_descriptors * sizeof(int))> bytes{};
@@ -223,6 +225,11 @@ void Socket::retry_for(Duration time) {
   // The kernel compares milliseconds in 31 bits.
   constexpr Duration longest = 20 * 24h;
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(std::min(time, longest) / 1ms));
+}
+
+void Socket::limit_back_off(Duration interval) {
+  constexpr Duration longest = 120s;
+  set_option(IPPROTO_TCP, longest_retry_ms, static_cast<int>(std::min(interval, longest) / 1ms));
 }
 
 void Socket::reset_on_close() {

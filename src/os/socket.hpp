@@ -97,6 +97,8 @@ class Socket {
   /// Has the kernel retry for this long, but at most 20 days, whatever net.ipv4.tcp_retries2 says.
   /// It then also ends a connection whose peer has had no room for so long.
   void retry_for(Duration time);
+  /// Keeps the kernel's retries at most this far apart instead of two minutes, from Linux 6.15.
+  void limit_back_off(Duration interval);
   /// Makes closing reset the connection, which leaves no state behind on either host.
   void reset_on_close();
   /// Sends the acknowledgement that the kernel may be holding back for a reply to carry.

@@ -78,6 +78,29 @@ TEST(Socket, AWidenedBufferTakesThatMuchWhileNobodyReads) {
   }));
 }
 
+TEST(Socket, BacksOffNoFurtherThanItsLimit) {
+  constexpr int longest_retry_ms = 44;
+  Socket listener = test::listen_on_loopback();
+  Socket sender = test::connect_to(listener.own_address());
+  const int number = sender.descriptor().number();
+  tcp_info facts{};
+  socklen_t size = sizeof(int);
+  if (::getsockopt(number, IPPROTO_TCP, longest_retry_ms, &facts, &size) != 0) {
+    GTEST_SKIP() << "this needs Linux 6.15";
+  }
+  sender.reset_on_close();
+  sender.limit_back_off(1s);
+  test::hear_only(number, test::no_port);
+  sender.send(std::array{std::byte{}});
+
+  Poller poller;
+  ASSERT_TRUE(test::eventually(poller, [&] { return sender.peer_signs().tries >= 4; }));
+  EXPECT_TRUE(sender.peer_signs().is_waiting);
+  size = sizeof facts;
+  ASSERT_EQ(::getsockopt(number, IPPROTO_TCP, TCP_INFO, &facts, &size), 0);
+  EXPECT_LE(std::chrono::microseconds{facts.tcpi_rto}, 1100ms);
+}
+
 // See Socket::open.
 TEST(Socket, WindowsAreCountedInStepsSmallerThanAnyFrame) {
   Socket listener = test::listen_on_loopback();
