@@ -113,6 +113,11 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
     // Fibonacci hashing, which spreads any even sequence of ranks.
     const std::uint32_t fraction = static_cast<std::uint32_t>(generation_.self) * 0x9e3779b9U;
     settings.first_link = std::uint64_t{fraction} * remote_peers.size() >> 32;
+    if (hop != LinkId::tree) {
+      const std::size_t planned_bytes =
+          plan_.gateway_bytes_of(generation_.self, settings.sizes.links);
+      unplanned_bytes_ += std::max(settings.sizes.footprint(), planned_bytes) - planned_bytes;
+    }
     set.gateway = std::make_unique<Gateway>(settings);
     credit_bytes = settings.sizes.link_credit() * settings.sizes.block_bytes;
   }
@@ -138,7 +143,8 @@ Gateway::Settings Wiring::gateway_settings(int hop, std::span<const Rank> remote
     return {.sizes = GatewaySizes::for_notes(links, tree_link_buffers.frame_bytes),
             .counts_acknowledgements = false};
   }
-  const GatewaySizes sizes = plan_.gateway_of(generation_.self, links);
+  const GatewaySizes sizes =
+      plan_.gateway_of(generation_.self, links, smallest_packet_bytes(hop, remote_peers));
   const Shape& shape = generation_.shape;
   const os::Socket& socket = parts_->at({hop, remote_peers.front()}).connection->socket();
   return {
@@ -147,6 +153,17 @@ Gateway::Settings Wiring::gateway_settings(int hop, std::span<const Rank> remote
                .packet_bytes = socket.largest_packet_bytes()},
       .may_pack = plan_.may_pack(),
       .patience = Patience{process_.waiter().crowding()}.longest()};
+}
+
+std::size_t Wiring::smallest_packet_bytes(int hop, std::span<const Rank> remote_peers) const {
+  std::size_t bytes = GatewaySizes::usual_packet_bytes;
+  // On another fabric it is not credit that bounds the kernel's buffers.
+  if (plan_.fabric() != Fabric::tcp) return bytes;
+  for (const Rank peer : remote_peers) {
+    const std::size_t full_bytes = parts_->at({hop, peer}).connection->socket().full_packet_bytes();
+    if (full_bytes > 0) bytes = std::min(bytes, full_bytes);
+  }
+  return bytes;
 }
 
 std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
@@ -177,18 +194,28 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   socket.avoid_pacing();
   // Nothing may follow the end of a burst to show that a packet was lost.
   socket.retry_steadily();
+  // After several cuts a link would stand still for minutes. The kernel's own limits on probes of a
+  // full peer shrink with this one, so it is no shorter.
+  socket.limit_back_off(std::max<Duration>(process_.timeouts().timeout, 30s));
   // An end that only waits would never find out that the other end has been reset.
   // The two ends must not probe in step: Linux drops a probe that an acknowledgement has overtaken.
   const std::chrono::seconds offset{id.peer < generation_.self ? 1 : 0};
   socket.keep_alive(std::chrono::ceil<std::chrono::seconds>(process_.timeouts().timeout) + offset);
   // A parent in the tree may close with `done` still on its way. No other end has anything left to
   // say, and its reset frees the ports at once, which an orderly close would hold for a minute.
-  if (id.hop != LinkId::tree || id.peer == parent_) socket.reset_on_close();
+  const bool outlives_its_close = id.hop == LinkId::tree && id.peer != parent_;
+  if (!outlives_its_close) socket.reset_on_close();
+  // Relay decides when silence has lasted too long. But nobody is left to end a connection that has
+  // been closed, so that one gets a limit. It carries too little to fill a paused peer's buffer.
+  const Duration patience = std::min<Duration>(process_.timeouts().for_one_connection(), 100h);
+  socket.retry_for(outlives_its_close ? 1h + 5 * patience : Duration::max());
+
+  const DeafnessWatch watch{process_.late_at(generation_.roster.members[id.peer].agent)};
 
   // The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
   const FrameSequences sequences = connection->frame_sequences();
   if (plan_.fabric() != Fabric::tcp && id.hop != LinkId::tree) {
-    return gateway.add_link(make_fabric_stream(std::move(connection)), sequences);
+    return gateway.add_link(make_fabric_stream(std::move(connection), watch), sequences);
   }
   // Credit must not wait behind a long queue of this end's items. A short one has to be refilled
   // often, which on a shared core would cost a wake-up each time.
@@ -198,12 +225,13 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;
   socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
-  return gateway.add_link(
-      std::make_unique<TcpStream>(std::move(*connection).dismantle(), process_.waiter().poller()),
-      sequences);
+  return gateway.add_link(std::make_unique<TcpStream>(std::move(*connection).dismantle(),
+                                                      process_.waiter().poller(), watch),
+                          sequences);
 }
 
-std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> connection) {
+std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> connection,
+                                                   DeafnessWatch watch) {
   if (!adapter_) {
     adapter_ = open_adapter(process_.waiter().poller(),
                             {.fabric = plan_.fabric(),
@@ -211,7 +239,7 @@ std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> conn
                              .timeout = process_.timeouts().timeout,
                              .own_address = connection->socket().own_address()});
   }
-  return adapter_->make_stream(std::move(connection));
+  return adapter_->make_stream(std::move(connection), watch);
 }
 
 const BufferSizes& Wiring::buffers_of(int hop) const {

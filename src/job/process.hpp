@@ -24,6 +24,8 @@ class Process {
   std::shared_ptr<Generation> await_admission(const bootstrap::Enrolled& enrolled);
   std::shared_ptr<Generation> regroup(Generation& generation, const RegroupOptions& options);
   void leave();
+  /// Whether this is a forked child's copy, which has no control thread and no part in the job.
+  bool is_inherited() const;
 
   /// Waits until a new conveyor's links are connected. Nothing if the generation fails first.
   std::optional<std::map<LinkId, LinkParts>> connect_links(Generation& generation,
@@ -39,6 +41,10 @@ class Process {
   int core_sharers() const { return agent_.core_sharers(); }
   Waiter& waiter() { return waiter_; }
   insight::Logbook& logbook() { return observer_.logbook(); }
+  /// When this node's agent last found that one's host late.
+  const std::atomic<Time>& late_at(AgentId agent) const {
+    return ledger_memory_->header().lateness.of(agent);
+  }
   const Timeouts& timeouts() const { return timeouts_; }
 
  private:

@@ -18,6 +18,8 @@ constexpr std::size_t max_descriptors = 4;
 constexpr std::size_t largest_buffer_bytes = 1 << 30;
 /// SO_PASSRIGHTS, which older headers lack.
 constexpr int takes_descriptors = 83;
+/// TCP_RTO_MAX_MS, likewise.
+constexpr int longest_retry_ms = 44;
 
 struct alignas(cmsghdr) DescriptorSpace {
   std::array<std::byte, CMSG_SPACE(max_descriptors * sizeof(int))> bytes{};
@@ -219,6 +221,17 @@ void Socket::stop_keeping_alive() {
   if (!is_local_) set_option(SOL_SOCKET, SO_KEEPALIVE, 0);
 }
 
+void Socket::retry_for(Duration time) {
+  // The kernel compares milliseconds in 31 bits.
+  constexpr Duration longest = 20 * 24h;
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(std::min(time, longest) / 1ms));
+}
+
+void Socket::limit_back_off(Duration interval) {
+  constexpr Duration longest = 120s;
+  set_option(IPPROTO_TCP, longest_retry_ms, static_cast<int>(std::min(interval, longest) / 1ms));
+}
+
 void Socket::reset_on_close() {
   const linger at_once{.l_onoff = 1, .l_linger = 0};
   ::setsockopt(descriptor_.number(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
@@ -240,7 +253,9 @@ PeerSigns Socket::peer_signs() const {
   const auto slowing_retries = std::min(info.tcpi_retransmits, info.tcpi_backoff);
   return {.silence = std::chrono::milliseconds{info.tcpi_last_ack_recv},
           .unanswered = std::max(slowing_retries, info.tcpi_probes),
-          .since_data = std::chrono::milliseconds{info.tcpi_last_data_recv}};
+          .since_data = std::chrono::milliseconds{info.tcpi_last_data_recv},
+          .is_waiting = info.tcpi_unacked > 0 || info.tcpi_probes > 0,
+          .tries = info.tcpi_retransmits + info.tcpi_probes};
 }
 
 /// Linux counts needless retransmissions only in packets, so they are taken to be of average size.
@@ -249,6 +264,13 @@ std::size_t Socket::largest_packet_bytes() const {
   socklen_t length = sizeof info;
   ::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length);
   return info.tcpi_advmss;
+}
+
+std::size_t Socket::full_packet_bytes() const {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  ::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return std::min(info.tcpi_advmss, info.tcpi_snd_mss);
 }
 
 std::uint64_t Socket::lost_bytes() const {

@@ -42,6 +42,10 @@ struct PeerSigns {
   int unanswered = 0;
   /// Since it last sent data, which counts as an acknowledgement too.
   Duration since_data{};
+  /// A packet or a probe has yet to be answered.
+  bool is_waiting = false;
+  /// Changes with each retransmission and probe.
+  int tries = 0;
 
   /// Retries can be minutes apart, so on a lossy network the time alone proves nothing.
   bool is_deaf(Duration patience) const {
@@ -90,6 +94,11 @@ class Socket {
   /// Has the kernel probe the peer whenever the connection is idle for this long.
   void keep_alive(std::chrono::seconds interval);
   void stop_keeping_alive();
+  /// Has the kernel retry for this long, but at most 20 days, whatever net.ipv4.tcp_retries2 says.
+  /// It then also ends a connection whose peer has had no room for so long.
+  void retry_for(Duration time);
+  /// Keeps the kernel's retries at most this far apart instead of two minutes, from Linux 6.15.
+  void limit_back_off(Duration interval);
   /// Makes closing reset the connection, which leaves no state behind on either host.
   void reset_on_close();
   /// Sends the acknowledgement that the kernel may be holding back for a reply to carry.
@@ -101,6 +110,8 @@ class Socket {
   std::uint64_t lost_bytes() const;
   /// The payload of the largest packet that its route allows.
   std::size_t largest_packet_bytes() const;
+  /// The same, unless the peer or the path is known to allow less.
+  std::size_t full_packet_bytes() const;
   std::size_t unacknowledged_bytes() const;
   /// Whether a TCP peer's kernel has acknowledged all that was sent.
   bool is_acknowledged() const;

@@ -71,6 +71,10 @@ add_scenarios(light SHAPES 2:2:1 SCENARIOS
 add_scenarios(light SHAPES 3:1:1 3:3:1 5:2:1 SCENARIOS
   Progress.FlushedItemsArriveWhileTheirSenderStaysAway)
 
+add_scenarios(light SHAPES 4:2:2 SCENARIOS
+  Lifetime.AForkedChildMayDestroyItsCopies
+  Lifetime.AForkedChildNeitherLeavesNorAbortsTheJob)
+
 add_drivers(light disagreement Disagreement)
 
 add_scenarios(light SHAPES 6:3:2 SCENARIOS
@@ -101,10 +105,14 @@ add_drivers(heavy memory
   Memory.test_one_node Memory.test_three_hops Memory.test_sockets_only Memory.test_tight_bound
   Unpacked.test_three_hops Unpacked.test_sockets_only Unpacked.test_tight_bound)
 
+add_drivers(heavy small_packets SmallPackets)
+
 add_drivers(heavy jam CutInAJam CutAsAJamForms CutAsAJamFormsWithDefaultBuffers LongJam
   LongJamWithDefaultBuffers PauseInAJam PauseInAJamOnEthernet PauseInAJamWithDefaultBuffers
   PauseWithGrants PauseWithGrantsInSmallBuffers PauseWithALargeGrant
   PauseWithALargeGrantInSmallPackets)
+
+add_drivers(light cuts ImpatientKernel RepeatedCuts DeafLink)
 
 add_drivers(light bench
   Shapes.test_no_launcher Shapes.test_one_node Shapes.test_primes Shapes.test_one_process_a_node
