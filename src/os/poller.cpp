@@ -13,6 +13,8 @@
 namespace relay::os {
 namespace {
 
+constexpr int events_at_once = 256;
+
 /// epoll_pwait2 came with Linux 5.11, and some sandboxes forbid it.
 int wait_finely(int epoll, std::span<epoll_event> events, Duration limit) {
 #ifdef SYS_epoll_pwait2
@@ -39,8 +41,19 @@ Poller::Poller() : epoll_(Descriptor::checked(::epoll_create1(EPOLL_CLOEXEC), "c
 }
 
 bool Poller::wait(Duration limit) {
+  const int first_count = take_events(limit);
+  // The kernel puts a descriptor that becomes ready again behind the others. So this many events
+  // include all that were ready at first, and a stranger who keeps making more can't hold us here.
+  int left = watched_count_.load(std::memory_order_relaxed) - first_count;
+  for (int count = first_count; count == events_at_once && left > 0; left -= count) {
+    count = take_events(0s);
+  }
+  return first_count > 0;
+}
+
+int Poller::take_events(Duration limit) {
   limit = std::clamp<Duration>(limit, 0s, 1h);
-  std::array<epoll_event, 256> events;
+  std::array<epoll_event, events_at_once> events;
   int count = -1;
   if (has_fine_timeouts_) {
     count = wait_finely(epoll_.number(), events, limit);
@@ -56,8 +69,7 @@ bool Poller::wait(Duration limit) {
     readiness.readable |= ended || (event.events & EPOLLIN) != 0;
     readiness.writable |= ended || (event.events & EPOLLOUT) != 0;
   }
-  if (count == static_cast<int>(events.size())) wait(0s);
-  return count > 0;
+  return std::max(count, 0);
 }
 
 bool Poller::wait_until(Time deadline) {
@@ -72,10 +84,12 @@ Readiness::Readiness(Poller& poller, const Descriptor& descriptor, Interest inte
   if (::epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_ADD, watched_, &event) != 0) {
     throw_system_error("watch a descriptor");
   }
+  poller_.watched_count_.fetch_add(1, std::memory_order_relaxed);
 }
 
 Readiness::~Readiness() {
   ::epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_DEL, watched_, nullptr);
+  poller_.watched_count_.fetch_sub(1, std::memory_order_relaxed);
 }
 
 Bell::Bell()

@@ -3,6 +3,8 @@
 // that of a stalled conveyor, keeps nobody awake.
 #pragma once
 
+#include <atomic>
+
 #include "os/clock.hpp"
 #include "os/descriptor.hpp"
 
@@ -21,7 +23,11 @@ class Poller {
  private:
   friend class Readiness;
 
+  /// One batch. Returns how many it had.
+  int take_events(Duration limit);
+
   Descriptor epoll_;
+  std::atomic<int> watched_count_ = 0;
   bool has_fine_timeouts_ = true;
 };
 
