@@ -174,7 +174,6 @@ bool Channel::fill(std::size_t bytes) {
 }
 
 os::Transfer Channel::read_into(std::span<std::byte> room) {
-  // A kernel that can't refuse a stranger's descriptors is left to discard them.
   if (state_ != State::open) return socket_.receive(room);
   try {
     return socket_.receive(room, descriptors_);

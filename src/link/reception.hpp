@@ -19,6 +19,7 @@ struct Caller {
 class Reception {
  public:
   Reception(os::Poller& poller, os::Socket listener, const Secret& secret, Callees answers_to);
+  ~Reception() { listener_.stop_listening(); }
 
   /// Call after every wait on the poller. A genuine caller may be dropped before it is introduced,
   /// if it is slow or among many strangers, and should call again.

@@ -105,9 +105,12 @@ Descriptor Descriptor::checked(int number, const char* action) {
 }
 
 void Descriptor::close() {
-  if (number_ < 0) return;
+  if (number_ >= 0) ::close(release());
+}
+
+int Descriptor::release() {
   Withheld::instance().remove(number_);
-  ::close(std::exchange(number_, -1));
+  return std::exchange(number_, -1);
 }
 
 void Descriptor::withhold_from_children() const {

@@ -37,6 +37,8 @@ class Descriptor {
   int number() const { return number_; }
   explicit operator bool() const { return number_ >= 0; }
   void close();
+  /// Returns the number, which is then the caller's to close.
+  int release();
 
   /// Peers learn of a crash when this process's sockets close. A forked child that kept one open
   /// would hide the crash, so the child loses every descriptor marked with this.

@@ -11,6 +11,8 @@
 #include <cstring>
 #include <string_view>
 
+#include "os/disposal.hpp"
+
 namespace relay::os {
 namespace {
 
@@ -50,6 +52,40 @@ Socket::Socket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {
   if (!is_local_) set_option(IPPROTO_TCP, TCP_NODELAY, 1);
 }
 
+Socket& Socket::operator=(Socket&& other) noexcept {
+  if (this != &other) {
+    close();
+    descriptor_ = std::move(other.descriptor_);
+    is_local_ = other.is_local_;
+    exposure_ = other.exposure_;
+  }
+  return *this;
+}
+
+void Socket::close() noexcept {
+  if (descriptor_ && may_hold_strangers_descriptors()) dispose_of(std::move(descriptor_));
+  descriptor_.close();
+}
+
+bool Socket::may_hold_strangers_descriptors() {
+  if (exposure_ != Exposure::as_connection) return exposure_ == Exposure::as_listener;
+  // Descriptors come only with bytes, and after this no more can.
+  ::shutdown(descriptor_.number(), SHUT_RD);
+  int unread_bytes = 0;
+  ::ioctl(descriptor_.number(), SIOCINQ, &unread_bytes);
+  return unread_bytes > 0;
+}
+
+bool Socket::refuse_descriptors() {
+  const int no = 0;
+  if (::setsockopt(descriptor_.number(), SOL_SOCKET, takes_descriptors, &no, sizeof no) == 0) {
+    return true;
+  }
+  // Otherwise a read would discard an urgent byte, and its descriptors, without a sign.
+  set_option(SOL_SOCKET, SO_OOBINLINE, 1);
+  return false;
+}
+
 Socket Socket::open(const Address& kind) {
   const int number = ::socket(kind.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   Socket socket{Descriptor::checked(number, "open a socket")};
@@ -59,7 +95,7 @@ Socket Socket::open(const Address& kind) {
   constexpr int widest_window_bytes = 65535 * 16;
   if (!kind.is_local()) socket.set_option(IPPROTO_TCP, TCP_WINDOW_CLAMP, widest_window_bytes);
   // A listener hands this on to each connection, even before it is accepted.
-  if (kind.is_local()) socket.set_option(SOL_SOCKET, takes_descriptors, 0);
+  if (kind.is_local() && !socket.refuse_descriptors()) socket.exposure_ = Exposure::as_connection;
   return socket;
 }
 
@@ -67,6 +103,8 @@ std::optional<Socket> Socket::listen(const Address& address) {
   // A paused process accepts nothing, and its kernel must still answer everyone who calls.
   constexpr int backlog = 65535;
   Socket socket = open(address);
+  // It may be handed to another process, so closing it here must not shut it down.
+  socket.exposure_ = Exposure::none;
   if (!address.is_local()) socket.set_option(SOL_SOCKET, SO_REUSEADDR, 1);
   const int number = socket.descriptor_.number();
   if (::bind(number, address.data(), address.length()) == 0 && ::listen(number, backlog) == 0) {
@@ -97,13 +135,26 @@ std::optional<Socket> Socket::accept() {
   while (true) {
     const int number =
         ::accept4(descriptor_.number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-    if (number >= 0) return Socket{Descriptor{number}};
+    if (number >= 0) {
+      Socket socket{Descriptor{number}};
+      if (is_local_ && !socket.refuse_descriptors()) socket.exposure_ = Exposure::as_connection;
+      return socket;
+    }
     if (errno == EAGAIN) return std::nullopt;
     const bool is_the_callers_fault = errno == ECONNABORTED || errno == EPROTO || errno == EPERM ||
                                       errno == EHOSTUNREACH || errno == ENETUNREACH ||
                                       errno == ENETDOWN || errno == EHOSTDOWN;
     if (!is_the_callers_fault) throw_system_error("accept a connection");
   }
+}
+
+void Socket::stop_listening() {
+  if (!is_local_ || refuse_descriptors()) return;
+  // A caller who still waits may have sent descriptors. Polling can't tell of one after shutdown().
+  if (::shutdown(descriptor_.number(), SHUT_RD) != 0) return;
+  Descriptor first{::accept4(descriptor_.number(), nullptr, nullptr, SOCK_CLOEXEC)};
+  if (first || (errno != EAGAIN && errno != EINVAL)) exposure_ = Exposure::as_listener;
+  if (first) dispose_of(std::move(first));
 }
 
 Transfer Socket::send(std::span<const std::byte> bytes, std::span<const int> descriptors) {
@@ -126,7 +177,18 @@ Transfer Socket::send(std::span<const std::byte> bytes, std::span<const int> des
 }
 
 Transfer Socket::receive(std::span<std::byte> room) {
+  if (exposure_ == Exposure::as_connection) return receive_unless_descriptors(room);
   return transfer_of(::recv(descriptor_.number(), room.data(), room.size(), 0));
+}
+
+/// A peek leaves them in the socket.
+Transfer Socket::receive_unless_descriptors(std::span<std::byte> room) {
+  iovec part{room.data(), room.size()};
+  msghdr message{.msg_iov = &part, .msg_iovlen = 1};
+  const Transfer peeked = transfer_of(::recvmsg(descriptor_.number(), &message, MSG_PEEK));
+  if (peeked.result != Transfer::Result::moved) return peeked;
+  if ((message.msg_flags & MSG_CTRUNC) != 0) return {Transfer::Result::broken};
+  return transfer_of(::recv(descriptor_.number(), room.data(), peeked.bytes, 0));
 }
 
 Transfer Socket::receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors) {
@@ -170,6 +232,7 @@ Transfer Socket::receive_parts(std::span<const std::span<std::byte>> parts) {
 
 void Socket::allow_descriptors() {
   if (is_local_) set_option(SOL_SOCKET, takes_descriptors, 1);
+  exposure_ = Exposure::none;
 }
 
 void Socket::limit_buffers(std::size_t bytes) {

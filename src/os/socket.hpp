@@ -54,6 +54,9 @@ class Socket {
  public:
   Socket() = default;
   explicit Socket(Descriptor descriptor);
+  Socket(Socket&&) noexcept = default;
+  Socket& operator=(Socket&& other) noexcept;
+  ~Socket() { close(); }
 
   /// Not yet connected, for an address of this kind.
   static Socket open(const Address& kind);
@@ -64,6 +67,8 @@ class Socket {
   Connecting connect(const Address& address);
   /// Nothing if nobody is waiting. Throws Exhausted without descriptors.
   std::optional<Socket> accept();
+  /// For a listener that is about to be closed. It stops in any process that shares it, too.
+  void stop_listening();
 
   /// Descriptors travel only over local sockets, with the first byte.
   Transfer send(std::span<const std::byte> bytes, std::span<const int> descriptors = {});
@@ -72,8 +77,8 @@ class Socket {
   /// Gather and scatter. Each may stop short of the last parts, if there are very many.
   Transfer send_parts(std::span<const std::span<std::byte>> parts);
   Transfer receive_parts(std::span<const std::span<std::byte>> parts);
-  /// Until this is called, a peer's attempt to send any fails, from Linux 6.16. Even to discard a
-  /// stranger's is not safe: closing a socket that lingers blocks for as long as its maker likes.
+  /// Until this is called, a peer's attempt to send any fails, or before Linux 6.16 breaks the
+  /// connection. Even to discard a stranger's is not safe: see os/disposal.hpp.
   void allow_descriptors();
 
   /// Fixes each of the kernel's two buffers at this size, as `ss -m` shows it.
@@ -110,10 +115,19 @@ class Socket {
   const Descriptor& descriptor() const { return descriptor_; }
 
  private:
+  /// Whether the kernel has let a stranger send descriptors.
+  enum class Exposure { none, as_connection, as_listener };
+
+  /// Returns false if the kernel can't.
+  bool refuse_descriptors();
+  Transfer receive_unless_descriptors(std::span<std::byte> room);
+  bool may_hold_strangers_descriptors();
+  void close() noexcept;
   void set_option(int level, int name, int value);
 
   Descriptor descriptor_;
   bool is_local_ = false;
+  Exposure exposure_ = Exposure::none;
 };
 
 }  // namespace relay::os

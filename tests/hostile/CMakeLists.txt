@@ -2,6 +2,7 @@
 
 add_executable(hostile-victim victim.cpp)
 target_link_libraries(hostile-victim PRIVATE Relay::relay)
+add_executable(hostile-old-kernel old_kernel.cpp)
 
 # Runs each of the named classes or methods of a Python file as a test of its own.
 function(add_hostile_tests labels file)
@@ -16,7 +17,7 @@ add_hostile_tests("cluster;sanitize" strangers
   Crash.test_undisturbed Crash.test_under_siege)
 add_hostile_tests("cluster;sanitize" listening Listening)
 add_hostile_tests("cluster;sanitize" relaying DeadRank DeadAgent)
-add_hostile_tests("cluster;sanitize" lingering Lingering)
+add_hostile_tests("cluster;sanitize" lingering Lingering OnAnOldKernel WithoutUnshare)
 
 # A sanitizer needs descriptors and files of its own.
 add_hostile_tests(cluster strangers FewDescriptors)

@@ -1,6 +1,7 @@
 """What a stranger can do to a listening socket. Each attack checks that it was not let in."""
 
 import contextlib
+import errno
 import hashlib
 import os
 import random
@@ -16,8 +17,6 @@ from programs import PATIENCE_S, clean_environment
 CHALLENGE_BYTES = 24
 ANSWER_BYTES = 48
 REFUSAL = bytes(32)
-
-SO_PASSRIGHTS = 83
 
 
 def is_local(address):
@@ -61,14 +60,7 @@ def send_garbage(address):
             send_and_be_dropped(address, bytes(ANSWER_BYTES), [null.fileno()] * 200)
 
 
-def can_refuse_descriptors():
-    """From Linux 6.16."""
-    with socket.socket(socket.AF_UNIX) as probe, contextlib.suppress(OSError):
-        return probe.getsockopt(socket.SOL_SOCKET, SO_PASSRIGHTS) == 1
-    return False
-
-
-def pass_a_lingering_socket(connection):
+def pass_a_lingering_socket(connection, flags=0):
     """Whoever discards it waits for as long as the returned listener stays open.
 
     The connection's other end must be paused, so that it is left with the last reference."""
@@ -80,8 +72,11 @@ def pass_a_lingering_socket(connection):
                 lingering.send(bytes(1 << 16))
         lingering.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 3600))
         try:
-            socket.send_fds(connection, [b"h"], [lingering.fileno()])
-        except PermissionError:
+            rights = (socket.SOL_SOCKET, socket.SCM_RIGHTS, struct.pack("i", lingering.fileno()))
+            connection.sendmsg([b"h"], [rights], flags)
+        except OSError as refusal:
+            # Not every kernel has urgent bytes on local sockets.
+            assert refusal.errno in (errno.EPERM, errno.EOPNOTSUPP), refusal
             lingering.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     return deaf
 
