@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration shortest_back_off = 2ms;
 constexpr Duration longest_back_off = 500ms;
+/// Strangers take the places in a queue as they come free, so a rare caller would never get one.
+constexpr Duration longest_back_off_in_a_crowd = 8ms;
 constexpr std::chrono::seconds late_handshakes_keepalive = 1s;
 
 }  // namespace
@@ -79,6 +81,9 @@ bool Dialer::has_handshake_died(Time now) {
 }
 
 void Dialer::drop(Time now) {
+  // There is no other way for a local socket to be out of reach.
+  was_queue_full_ =
+      address_.is_local() && channel_ && channel_->state() == Channel::State::unreachable;
   if (!is_connecting()) {
     if (channel_) channel_->socket().reset_on_close();
     patient_attempt_.reset();
@@ -88,7 +93,8 @@ void Dialer::drop(Time now) {
   }
   channel_.reset();
   next_dial_ = now + back_off_;
-  back_off_ = std::clamp(2 * back_off_, shortest_back_off, longest_back_off);
+  back_off_ = std::clamp(2 * back_off_, shortest_back_off,
+                         was_queue_full_ ? longest_back_off_in_a_crowd : longest_back_off);
 }
 
 }  // namespace relay

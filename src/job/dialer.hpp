@@ -17,8 +17,9 @@ class Dialer {
 
   /// Call at every step, until it returns the connection.
   std::unique_ptr<Channel> step(Time now);
-  /// Whether the peer's kernel has taken the current attempt. A paused peer leaves it at that.
-  bool is_answered() const { return channel_ && !is_connecting(); }
+  /// Whether the peer's kernel has taken the current attempt, or has said that its queue is full.
+  /// A paused peer leaves it at that.
+  bool is_answered() const { return channel_ ? !is_connecting() : was_queue_full_; }
 
  private:
   bool is_connecting() const { return channel_ && channel_->state() == Channel::State::connecting; }
@@ -43,6 +44,7 @@ class Dialer {
   /// Of a handshake that is late.
   Time next_examination_ = never;
   Duration back_off_{};
+  bool was_queue_full_ = false;
 };
 
 }  // namespace relay

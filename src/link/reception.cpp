@@ -11,8 +11,13 @@ namespace relay {
 namespace {
 
 constexpr Duration patience = 30s;
-/// When the room is full, the oldest caller makes way once it has had this long.
+/// A full room may be the job's own rush, which gets this long to clear. After that, callers make
+/// way as fast as others come: the kernel's queue would fill, and a full one looks like a dead
+/// link.
 constexpr Duration patience_in_a_crowd = 250ms;
+/// So a crowd that comes and goes can't keep the door shut for long.
+constexpr Duration memory_of_a_crowd = 10s;
+constexpr std::size_t most_admissions_in_a_step = 256;
 
 /// A quarter of the descriptors, so that strangers never crowd out the job's own connections.
 std::size_t room_for_strangers() {
@@ -33,21 +38,27 @@ Reception::Reception(os::Poller& poller, os::Socket listener, const Secret& secr
 std::vector<Caller> Reception::step(Time now) {
   std::vector<Caller> callers;
   sweep(strangers_, [&](Stranger& stranger) {
-    if (auto introduction = stranger.channel->receive()) {
-      callers.push_back({std::move(stranger.channel), std::move(*introduction)});
-      return true;
-    }
-    if (stranger.channel->was_misdirected()) {
-      os::log(os::LogLevel::info, "turned away a call that was meant for somebody else");
-    } else if (stranger.channel->state() == Channel::State::denied) {
-      os::log(os::LogLevel::info, "turned away a caller without the job's secret");
-    }
-    return stranger.channel->is_closed() || now >= stranger.arrival + patience;
+    const bool has_gone = hear(stranger, callers, now);
+    if (has_gone) forget_source(stranger);
+    return has_gone;
   });
   next_admission_ = {};
   // Admitting may throw, and must not take these callers with it. The deadline is then at once.
   if (callers.empty()) admit(now);
   return callers;
+}
+
+bool Reception::hear(Stranger& stranger, std::vector<Caller>& callers, Time now) {
+  if (auto introduction = stranger.channel->receive()) {
+    callers.push_back({std::move(stranger.channel), std::move(*introduction)});
+    return true;
+  }
+  if (stranger.channel->was_misdirected()) {
+    os::log(os::LogLevel::info, "turned away a call that was meant for somebody else");
+  } else if (stranger.channel->state() == Channel::State::denied) {
+    os::log(os::LogLevel::info, "turned away a caller without the job's secret");
+  }
+  return stranger.channel->is_closed() || now >= stranger.arrival + patience;
 }
 
 Time Reception::deadline() const {
@@ -57,12 +68,10 @@ Time Reception::deadline() const {
 
 void Reception::admit(Time now) {
   std::size_t room = max_strangers_;
-  while (readiness_.readable) {
-    if (strangers_.size() >= room) {
-      next_admission_ = strangers_.front().arrival + patience_in_a_crowd;
-      if (now < next_admission_) return;
-      strangers_.pop_front();
-    }
+  // Few enough that a caller is heard before it must make way, and that the owner gets its turn.
+  const std::size_t most = std::min(max_strangers_ / 2, most_admissions_in_a_step);
+  for (std::size_t count = 0; count < most && readiness_.readable; ++count) {
+    if (strangers_.size() >= room && !make_way(now)) return;
     std::optional<os::Socket> socket;
     try {
       socket = listener_.accept();
@@ -74,8 +83,38 @@ void Reception::admit(Time now) {
     }
     readiness_.readable = socket.has_value();
     if (!socket) return;
-    strangers_.push_back({Channel::accept(poller_, std::move(*socket), secret_, answers_to_), now});
+    auto channel = Channel::accept(poller_, std::move(*socket), secret_, answers_to_);
+    const auto source = sources_.try_emplace(channel->socket().peer_source()).first;
+    strangers_.push_back({std::move(channel), now, source});
+    ++source->second;
   }
+}
+
+bool Reception::make_way(Time now) {
+  if (now >= std::exchange(crowd_seen_, now) + memory_of_a_crowd) crowd_began_ = now;
+  const Time end_of_rush = crowd_began_ + patience_in_a_crowd;
+  // The oldest from a source with at least its share, so that one source displaces only its own.
+  const std::size_t share = strangers_.size() / sources_.size();
+  const auto is_unproven = [](const Stranger& stranger) {
+    return stranger.channel->state() != Channel::State::open;
+  };
+  auto leaver = std::ranges::find_if(strangers_, [&](const Stranger& stranger) {
+    return stranger.source->second >= share && is_unproven(stranger);
+  });
+  if (leaver == strangers_.end()) leaver = std::ranges::find_if(strangers_, is_unproven);
+  if (now < end_of_rush || leaver == strangers_.end()) {
+    next_admission_ = now < end_of_rush ? end_of_rush : now + patience_in_a_crowd;
+    return false;
+  }
+  // One that came in this very step has had no chance to speak.
+  if (leaver->arrival == now) return false;
+  forget_source(*leaver);
+  strangers_.erase(leaver);
+  return true;
+}
+
+void Reception::forget_source(const Stranger& stranger) {
+  if (--stranger.source->second == 0) sources_.erase(stranger.source);
 }
 
 void Reception::wait_for_room(const os::Exhausted& shortage, Time now) {

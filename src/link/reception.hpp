@@ -3,7 +3,9 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "link/channel.hpp"
@@ -33,12 +35,21 @@ class Reception {
   os::Address address() const { return listener_.own_address(); }
 
  private:
+  /// How many of the strangers have come from each user or host.
+  using Sources = std::map<std::string, std::size_t>;
+
   struct Stranger {
     std::unique_ptr<Channel> channel;
     Time arrival;
+    Sources::iterator source;
   };
 
+  /// Returns whether it is a stranger no longer, one way or the other.
+  bool hear(Stranger& stranger, std::vector<Caller>& callers, Time now);
   void admit(Time now);
+  /// Returns false if the next caller must wait until next_admission_.
+  bool make_way(Time now);
+  void forget_source(const Stranger& stranger);
   void wait_for_room(const os::Exhausted& shortage, Time now);
 
   os::Poller& poller_;
@@ -49,7 +60,11 @@ class Reception {
   std::size_t max_strangers_;
   /// Oldest first.
   std::list<Stranger> strangers_;
+  Sources sources_;
   Time next_admission_{};
+  /// When the room was first and last found full, in the latest crowd.
+  Time crowd_began_{};
+  Time crowd_seen_{};
   bool tolerates_shortage_ = false;
   bool has_warned_ = false;
 };

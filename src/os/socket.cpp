@@ -340,6 +340,19 @@ Address Socket::own_address() const {
   return {reinterpret_cast<const sockaddr*>(&storage), length};
 }
 
+std::string Socket::peer_source() const {
+  if (is_local_) {
+    ucred peer{};
+    socklen_t length = sizeof peer;
+    ::getsockopt(descriptor_.number(), SOL_SOCKET, SO_PEERCRED, &peer, &length);
+    return std::to_string(peer.uid);
+  }
+  sockaddr_storage storage{};
+  socklen_t length = sizeof storage;
+  ::getpeername(descriptor_.number(), reinterpret_cast<sockaddr*>(&storage), &length);
+  return Address{reinterpret_cast<const sockaddr*>(&storage), length}.ip();
+}
+
 /// These fail only on a kernel that lacks the option, or on a connection that has already broken,
 /// which its next use will show.
 void Socket::set_option(int level, int name, int value) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "os/address.hpp"
@@ -112,6 +113,8 @@ class Socket {
 
   bool is_local() const { return is_local_; }
   Address own_address() const;
+  /// Equal for all connections from one IP address or, if they are local, from one user.
+  std::string peer_source() const;
   const Descriptor& descriptor() const { return descriptor_; }
 
  private:

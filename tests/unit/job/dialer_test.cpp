@@ -79,6 +79,22 @@ TEST(Dialer, WaitsForEverForAPausedPeerAndDoesNotFillItsQueue) {
   EXPECT_FALSE(call.listener.accept());
 }
 
+TEST(Dialer, ANeighbourWhoseQueueIsFullHasAnswered) {
+  os::Socket listener = test::listen_locally();
+  ASSERT_EQ(::listen(listener.descriptor().number(), 0), 0);
+  const os::Socket stranger = test::connect_to(listener.own_address());
+  Switchboard switchboard{Secret{"sesame"}, {.timeout = 30s}};
+  Dialer dialer{switchboard, listener.own_address(), {}, {}};
+  Time now = Time{} + 1h;
+  for (int look = 0; look < 20; ++look) {
+    dialer.step(now += 100ms);
+    EXPECT_TRUE(dialer.is_answered());
+  }
+  listener = {};
+  dialer.step(now += 1s);
+  EXPECT_FALSE(dialer.is_answered());
+}
+
 TEST(Dialer, AnAnswerCountsThoughFreshAttemptsHaveBeenMadeSince) {
   StalledCall call{{.timeout = 30s}};
   hear_only(call.listener, no_port);

@@ -13,8 +13,7 @@ namespace {
 class ReceptionTest : public testing::Test {
  protected:
   /// It takes its room, for 16 strangers, from the descriptor limit.
-  Reception open_small_reception() {
-    os::Socket listener = test::listen_locally();
+  Reception open_small_reception(os::Socket listener = test::listen_locally()) {
     const test::LoweredLimit limit{RLIMIT_NOFILE, 64};
     return {poller, std::move(listener), secret, {test::somebody}};
   }
@@ -74,6 +73,47 @@ TEST_F(ReceptionTest, ASilentCrowdHoldsFewDescriptorsAndKeepsNobodyOut) {
   while (crowd.size() < 100) crowd.push_back(test::connect_to(reception.address()));
   EXPECT_TRUE(is_let_in(secret));
   EXPECT_GE(std::ranges::count_if(crowd, is_dropped), 100 - 16);
+}
+
+TEST_F(ReceptionTest, ACrowdThatStaysIsTakenAsFastAsItComes) {
+  std::vector<os::Socket> crowd;
+  for (int wave = 0; wave < 5; ++wave, now += 300ms) {
+    for (int call = 0; call < 100; ++call) crowd.push_back(test::connect_to(reception.address()));
+    for (int round = 0; round < 30; ++round, now += 1us) step();
+    if (wave == 0) continue;
+    EXPECT_GE(std::ranges::count_if(crowd, is_dropped), std::ssize(crowd) - 16);
+    crowd.erase(crowd.begin(), crowd.end() - 16);
+  }
+}
+
+TEST_F(ReceptionTest, ACallerThatHasProvedItselfMakesWayForNobody) {
+  const auto channel = Channel::dial(poller, reception.address(), secret, test::somebody);
+  for (int round = 0; round < 5; ++round, step()) channel->receive();
+  ASSERT_EQ(channel->state(), Channel::State::open);
+  std::vector<os::Socket> crowd;
+  while (crowd.size() < 100) crowd.push_back(test::connect_to(reception.address()));
+  for (int round = 0; round < 20; ++round, now += 300ms) step();
+  channel->send(wire::encode(42));
+  EXPECT_EQ(step().size(), 1);
+}
+
+TEST_F(ReceptionTest, ACrowdFromOneAddressDisplacesOnlyItsOwn) {
+  Reception on_tcp = open_small_reception(test::listen_on_loopback());
+  const auto call_from = [&](const char* ip) {
+    const os::Address own = *os::Address::parse(ip, 0);
+    os::Socket socket = os::Socket::open(own);
+    EXPECT_EQ(::bind(socket.descriptor().number(), own.data(), own.length()), 0);
+    while (socket.connect(on_tcp.address()) == os::Connecting::in_progress) continue;
+    return socket;
+  };
+  os::Socket slow = call_from("127.0.0.2");
+  std::vector<os::Socket> crowd;
+  while (crowd.size() < 50) crowd.push_back(call_from("127.0.0.3"));
+  ASSERT_TRUE(test::eventually(poller, [&] {
+    on_tcp.step(now += 10ms);
+    return std::ranges::count_if(crowd, is_dropped) >= 50 - 16;
+  }));
+  EXPECT_FALSE(is_dropped(slow));
 }
 
 TEST_F(ReceptionTest, AShortageThatHasPassedLeavesTheRoomAsLargeAsBefore) {
