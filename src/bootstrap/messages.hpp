@@ -12,8 +12,8 @@
 //   Enrolled     <-                      <-     JobDescriptor, once every process has enrolled
 //
 // * `relay run` needs neither: it announces how many processes it has, and starts them with their
-// tickets. A StartFailure may take the place of any answer. A `relay run` that has lost the
-// rendezvous while its job runs calls again:
+// tickets. A StartFailure may take the place of any answer, and OtherJob that of the first. A
+// `relay run` that has lost the rendezvous while its job runs calls again:
 //
 //                      Announcement      ->     with a RunningJob
 //                                        <-     DescriptorWanted, unless it knows as much
@@ -27,6 +27,7 @@
 #include <variant>
 #include <vector>
 
+#include "bootstrap/job_identity.hpp"
 #include "bootstrap/rank_layout.hpp"
 #include "bootstrap/ticket.hpp"
 #include "membership/messages.hpp"
@@ -53,10 +54,16 @@ struct Announcement {
   std::uint64_t cores_key = 0;
   /// Nothing from a launcher that has just started.
   std::optional<RunningJob> job;
+  JobIdentity identity;
+  /// The rendezvous as the user wrote it, and the address that this led to. A stranger may have
+  /// passed the call on from there.
+  std::string rendezvous;
+  std::string dialled;
 
   static auto fields(auto& self) {
     return std::tie(self.node_rank, self.node_count, self.process_count, self.spare_count,
-                    self.host, self.cores_key, self.job);
+                    self.host, self.cores_key, self.job, self.identity, self.rendezvous,
+                    self.dialled);
   }
 };
 
@@ -106,6 +113,18 @@ using DescriptorWanted = Signal<12>;
 /// The job ended well on the sender's node, so the next launcher in its place is of another job.
 using EndedWell = Signal<13>;
 
+/// The launcher's own job may yet come to this address.
+struct OtherJob {
+  /// See JobIdentity.
+  std::string difference;
+
+  static auto fields(auto& self) { return std::tie(self.difference); }
+};
+
+/// For whoever meant it to be one job.
+inline constexpr const char* advice_to_name_the_job =
+    "If they are meant to be one job, give every launcher the same RELAY_JOB_NAME";
+
 struct StartFailure {
   std::string message;
   /// Launch ranks, ascending. There may be none before the placement.
@@ -123,8 +142,8 @@ inline std::string explain(const StartFailure& failure) {
 
 using ToServer = std::variant<Announcement, Arrival, AgentAddress, Connected, Enrolments, Absence,
                               GivingUp, EndedWell, JobDescriptor>;
-using FromServer =
-    std::variant<Placement, Directory, JobDescriptor, StartFailure, DescriptorWanted, EndedWell>;
+using FromServer = std::variant<Placement, Directory, JobDescriptor, StartFailure, DescriptorWanted,
+                                EndedWell, OtherJob>;
 
 /// Comes with the descriptor of the process's SharedLedger.
 struct Enrolment {

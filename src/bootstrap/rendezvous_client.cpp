@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "os/log.hpp"
 #include "os/text.hpp"
 
 namespace relay::bootstrap {
@@ -91,6 +92,9 @@ void RendezvousClient::send(const ToServer& message) {
 void RendezvousClient::dial(Time now) {
   try {
     server_address_ = config_.address.resolve();
+    // The kernel takes a call to the wildcard for one to loopback.
+    config_.node.dialled =
+        RendezvousAddress::of_listener(server_address_).resolve().to_plain_string();
     channel_ = call_server(poller_, server_address_, Secret{config_.secret});
   } catch (const Error& error) {
     last_obstacle_ = error.what();
@@ -134,8 +138,20 @@ bool RendezvousClient::handle(FromServer message) {
     fail(std::move(*failure));
     return true;
   }
+  if (const auto* const other = std::get_if<OtherJob>(&message)) {
+    note_other_job(*other);
+    return !placement_;
+  }
   auto* const descriptor = std::get_if<JobDescriptor>(&message);
   return descriptor != nullptr && accept_descriptor(std::move(*descriptor));
+}
+
+void RendezvousClient::note_other_job(const OtherJob& other) {
+  const std::string news = concat("node rank 0 at ", config_.address.to_string(), " has ",
+                                  other.difference.substr(0, max_text_bytes));
+  if (std::exchange(other_job_, news) == news) return;
+  os::log(os::LogLevel::warn, news, ", so node rank ", config_.node.node_rank,
+          " waits for its own job. ", advice_to_name_the_job);
 }
 
 bool RendezvousClient::accept_descriptor(JobDescriptor descriptor) {
@@ -172,6 +188,10 @@ void RendezvousClient::watch_the_clock(Time now) {
                config_.address.to_string(), " (", last_obstacle_,
                "). If rank 0 is in Job::join(), set RELAY_INTERFACE to a network that all hosts "
                "share. If it is only slow, raise RELAY_STARTUP_TIMEOUT_S"));
+  }
+  if (!other_job_.empty() && !placement_) {
+    return blame_node_zero(concat("timed out with this job's node rank 0 missing: ", other_job_,
+                                  ". ", advice_to_name_the_job));
   }
   blame_node_zero(concat("timed out with node rank 0 missing (",
                          channel_ && has_given_up_ ? "no answer" : last_obstacle_, " at ",

@@ -68,6 +68,7 @@ class RendezvousClient {
   bool handle(FromServer message);
   bool accept_placement(const Placement& placement);
   bool accept_descriptor(JobDescriptor descriptor);
+  void note_other_job(const OtherJob& other);
   void watch_the_clock(Time now);
   void blame_node_zero(const std::string& explanation);
 
@@ -78,6 +79,8 @@ class RendezvousClient {
   Time next_call_;
   Duration call_interval_;
   std::string last_obstacle_ = "no answer";
+  /// What was last found there instead of this job.
+  std::string other_job_;
 
   Time timeout_ = never;
   bool was_reached_ = false;

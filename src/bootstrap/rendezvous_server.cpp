@@ -21,7 +21,8 @@ RankLayout::Share share_of(const Announcement& node) {
 
 bool is_well_formed(const Announcement& node) {
   return node.node_rank >= 0 && node.node_rank < node.node_count &&
-         share_of(node).is_well_formed() && node.host.size() <= max_text_bytes;
+         share_of(node).is_well_formed() && node.host.size() <= max_text_bytes &&
+         node.dialled.size() <= max_text_bytes;
 }
 
 bool contains(const std::vector<Rank>& ranks, Rank rank) {
@@ -34,6 +35,8 @@ RendezvousServer::RendezvousServer(os::Poller& poller, os::Socket listener, cons
                                    Expecting expecting)
     : reception_(poller, std::move(listener), secret, {Callee{Purpose::rendezvous}}),
       takes_arrivals_(expecting.job_size > 0),
+      identity_(std::move(expecting.identity)),
+      rendezvous_(std::move(expecting.rendezvous)),
       seats_(expecting.node_count),
       members_(expecting.job_size),
       is_awaited_(takes_arrivals_) {}
@@ -84,9 +87,33 @@ void RendezvousServer::greet(Caller caller, Time now) {
   const Announcement* const node = message ? std::get_if<Announcement>(&*message) : nullptr;
   if (node == nullptr || !is_well_formed(*node)) return;
   caller.channel->socket().keep_alive(probe_interval);
-  if (!takes_arrivals_) return claims_.push_back({std::move(caller.channel), *node, now});
-  if (phase_ == Phase::announcing)
+  if (!takes_arrivals_) {
+    Claim claim{std::move(caller.channel), *node, now};
+    if (is_for_this_job(claim)) claims_.push_back(std::move(claim));
+  } else if (phase_ == Phase::announcing) {
     serve(seats_.emplace_back(Seat{std::move(caller.channel), *node}));
+  }
+}
+
+bool RendezvousServer::is_for_this_job(const Claim& claim) {
+  const Announcement& node = claim.node;
+  if (const auto difference = identity_.difference_from(node.identity)) {
+    // A survivor needs no reason.
+    if (node.job) return false;
+    other_jobs_call_ = concat(". A launcher on ", node.host, " called with ", *difference, ". ",
+                              advice_to_name_the_job);
+    claim.channel->send(wire::encode(FromServer{OtherJob{*difference}}));
+    return false;
+  }
+  // Jobs without names may differ in nothing but their addresses. One name may lead to several
+  // addresses, and several names to one, so either may agree.
+  const std::string reached = claim.channel->socket().own_address().to_plain_string();
+  if (identity_.is_named() || node.rendezvous == rendezvous_ || node.dialled == reached)
+    return true;
+  turn_away(claim, concat("its call to ", node.dialled, " was passed on to ", reached,
+                          ", which may be another job's rendezvous. If you forward that port "
+                          "yourself, give every launcher the same RELAY_JOB_NAME"));
+  return false;
 }
 
 bool RendezvousServer::settle(Claim& claim, Time now) {
@@ -365,7 +392,8 @@ StartFailure RendezvousServer::describe_timeout() const {
         concat("timed out with ",
                list_named("node rank", nodes_that([](const Seat& seat) { return !seat.channel; })),
                " missing. Check that a launcher runs there, with the same --rendezvous and secret, "
-               "or raise --startup-timeout")};
+               "or raise --startup-timeout",
+               other_jobs_call_)};
   }
   const auto lacks_a_rank = [&](const Seat& seat) {
     return std::ranges::any_of(seat.ranks,

@@ -23,6 +23,9 @@ class RendezvousServer {
   struct Expecting {
     int node_count = 0;
     int job_size = 0;
+    /// Under `relay run`, as in node rank 0's own announcement.
+    JobIdentity identity;
+    std::string rendezvous;
   };
 
   RendezvousServer(os::Poller& poller, os::Socket listener, const Secret& secret,
@@ -62,6 +65,8 @@ class RendezvousServer {
   };
 
   void greet(Caller caller, Time now);
+  /// Turns it away if not. Under another launcher there is no need: each job has a new secret.
+  bool is_for_this_job(const Claim& claim);
   /// Returns false while it is not known whether the seat's holder is alive.
   bool settle(Claim& claim, Time now);
   std::optional<std::string> objection_to(const Announcement& node) const;
@@ -90,6 +95,10 @@ class RendezvousServer {
   Reception reception_;
   /// Whether agents bring the ranks that another launcher has given.
   bool takes_arrivals_;
+  JobIdentity identity_;
+  std::string rendezvous_;
+  /// Of the latest launcher of another job, for the error if this one's never come.
+  std::string other_jobs_call_;
   std::vector<Seat> seats_;
   Directory directory_;
   std::list<Claim> claims_;

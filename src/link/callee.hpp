@@ -15,7 +15,7 @@ enum class Purpose : std::uint8_t {
   // Of a call to an agent.
   mesh,        ///< From another agent. Its id is its AgentId.
   enrolment,   ///< From one of its processes. Its id is made of its local socket's name.
-  rendezvous,  ///< A job has only one, so it needs no id.
+  rendezvous,  ///< It has no id: the caller's announcement says which job it is for.
 };
 
 struct Callee {

@@ -12,7 +12,7 @@ namespace {
 using enum Secret::Use;
 
 /// The digits are the version of everything on the wire.
-constexpr std::string_view protocol_name = "RELAY010";
+constexpr std::string_view protocol_name = "RELAY011";
 constexpr std::size_t diallers_proof_bytes = Secret::shortest_signature_bytes;
 
 template <typename Message>
@@ -28,13 +28,10 @@ Message from_front_of(std::span<const std::byte> bytes) {
   return message;
 }
 
-/// The same at both ends, although a listener on `::` sees its IPv4 addresses in another form.
+/// The same at both ends.
 std::string text_of(const os::Address& address) {
   if (address.is_local()) return {reinterpret_cast<const char*>(address.data()), address.length()};
-  constexpr std::string_view mapped = "::ffff:";
-  std::string ip = address.ip();
-  if (ip.starts_with(mapped)) ip.erase(0, mapped.size());
-  return ip + ' ' + std::to_string(address.port());
+  return address.to_plain_string();
 }
 
 }  // namespace

@@ -119,6 +119,13 @@ std::string Address::to_string() const {
   return family() == AF_INET6 ? concat('[', ip(), "]:", port()) : concat(ip(), ':', port());
 }
 
+std::string Address::to_plain_string() const {
+  constexpr std::string_view mapped = "::ffff:";
+  const std::string text = ip();
+  const auto plain = text.starts_with(mapped) ? parse(text.substr(mapped.size()), port()) : *this;
+  return plain.value_or(*this).to_string();
+}
+
 std::string host_name() {
   std::array<char, 256> name{};
   ::gethostname(name.data(), name.size() - 1);

@@ -66,7 +66,8 @@ class Host:
                    "--timeout", options.timeout, *shlex.split(options.launcher_flags),
                    *client, "--record", self.path, "--seed", options.seed,
                    "--per-host", options.per_host, "--until", self.until]
-        environment = {"RELAY_SECRET": f"the secret of soak {options.seed}", **os.environ}
+        environment = {"RELAY_SECRET": f"the secret of soak {options.seed}",
+                       "RELAY_JOB_NAME": f"soak {options.seed}", **os.environ}
         self.note(0, "launched")
         with open(self.path.with_suffix(".log"), "a") as log:
             self.launcher = subprocess.Popen(list(map(str, command)), env=environment,

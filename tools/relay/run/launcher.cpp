@@ -53,6 +53,8 @@ Agent::Config Launcher::agent_config() const {
                                       .startup_timeout = [this](int job_size) {
                                         return startup_timeout(job_size);
                                       }}};
+  config.rendezvous.node.identity = bootstrap::JobIdentity::of(options_.command);
+  config.rendezvous.node.rendezvous = options_.address.to_string();
   if (options_.node_rank == 0) config.rendezvous_listener = options_.address.listen();
   return config;
 }

@@ -1,0 +1,36 @@
+#include "bootstrap/job_identity.hpp"
+
+#include "link/secret.hpp"
+#include "os/environment.hpp"
+
+namespace relay::bootstrap {
+namespace {
+
+std::string fingerprint_of(const std::vector<std::string>& words) {
+  std::string text;
+  for (const std::string& word : words) text += word + '\0';
+  return Secret{text}.fingerprint();
+}
+
+}  // namespace
+
+JobIdentity JobIdentity::of(const std::vector<std::string>& program_and_arguments) {
+  if (const auto name = os::text_from_environment("RELAY_JOB_NAME")) {
+    return {.name = fingerprint_of({*name})};
+  }
+  // Not Slurm's step, since a launcher that is started again is in a new one.
+  std::vector<std::string> id;
+  for (const char* const variable : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "LSB_JOBINDEX"}) {
+    id.push_back(os::text_from_environment(variable).value_or(""));
+  }
+  return {.schedulers_id = fingerprint_of(id), .command = fingerprint_of(program_and_arguments)};
+}
+
+std::optional<std::string> JobIdentity::difference_from(const JobIdentity& other) const {
+  if (name != other.name) return "another RELAY_JOB_NAME";
+  if (schedulers_id != other.schedulers_id) return "another SLURM_JOB_ID, PBS_JOBID or LSB_JOBID";
+  if (command != other.command) return "another program or other arguments";
+  return std::nullopt;
+}
+
+}  // namespace relay::bootstrap

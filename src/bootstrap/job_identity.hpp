@@ -1,0 +1,28 @@
+// What tells one job of `relay run` from another that has the same secret and rendezvous.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+namespace relay::bootstrap {
+
+/// The same in all launchers of a job, and in one that is started again. The parts are
+/// fingerprints: of a name, or else of the other two.
+struct JobIdentity {
+  std::string name;
+  std::string schedulers_id;
+  std::string command;
+
+  static auto fields(auto& self) { return std::tie(self.name, self.schedulers_id, self.command); }
+
+  /// From RELAY_JOB_NAME if that is set, and otherwise from the scheduler's variables and these.
+  static JobIdentity of(const std::vector<std::string>& program_and_arguments);
+
+  bool is_named() const { return !name.empty(); }
+  /// Such as "another RELAY_JOB_NAME". Nothing if they are of one job.
+  std::optional<std::string> difference_from(const JobIdentity& other) const;
+};
+
+}  // namespace relay::bootstrap
