@@ -32,6 +32,20 @@ bool is_private(const os::Descriptor& file) {
          status.st_uid == ::geteuid() && (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
 }
 
+/// Whoever may remove or rename the invitations can keep jobs from starting. A group that may is
+/// taken to be of the user's own choosing.
+void check_folder(const fs::path& folder) {
+  struct stat status {};
+  if (::stat(folder.c_str(), &status) != 0) return;
+  const bool is_anothers = status.st_uid != ::geteuid() && status.st_uid != 0;
+  const bool is_open = (status.st_mode & S_IWOTH) != 0 && (status.st_mode & S_ISVTX) == 0;
+  if (!is_anothers && !is_open) return;
+  throw StartupError(
+      concat("the job did not start: on ", os::host_name(), ", ", folder.string(),
+             is_anothers ? " belongs to another user" : " can be changed by any user", ". ", advice,
+             ", made with `mkdir -m 700`"));
+}
+
 void write_privately(const fs::path& path, const std::string& text) {
   const std::string action = concat("write ", path.string());
   constexpr int flags = O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC;
@@ -55,14 +69,18 @@ std::string read_if_private(const fs::path& path) {
       ::openat(folder.number(), path.filename().c_str(), flags), action.c_str());
   if (!is_private(file)) throw Error(concat(path.string(), " is not private to this user"));
   std::string text(Invitation::max_bytes, '\0');
-  if (::read(file.number(), text.data(), text.size()) < 0) os::throw_system_error(action);
+  const ssize_t length = ::read(file.number(), text.data(), text.size());
+  if (length < 0) os::throw_system_error(action);
+  text.resize(length);
   return text;
 }
 
 class FileCourier : public Courier {
  public:
   explicit FileCourier(const std::string& job_name)
-      : path_(shared_folder() / concat("invitation-", Secret{job_name}.fingerprint())) {}
+      : path_(shared_folder() / concat("invitation-", Secret{job_name}.fingerprint())) {
+    check_folder(path_.parent_path());
+  }
 
   ~FileCourier() override {
     if (has_posted_) ::unlink(path_.c_str());
@@ -75,11 +93,15 @@ class FileCourier : public Courier {
       if (::mkdir(path_.parent_path().c_str(), S_IRWXU) != 0 && errno != EEXIST) {
         os::throw_system_error(concat("make the folder ", path_.parent_path().string()));
       }
-      write_privately(draft, invitation->to_text());
+      // Somebody else may have made it since the first look.
+      check_folder(path_.parent_path());
+      write_privately(draft, text_of(*invitation));
       if (::rename(draft.c_str(), path_.c_str()) != 0) {
         os::throw_system_error(concat("write ", path_.string()));
       }
       has_posted_ = true;
+    } catch (const StartupError&) {
+      throw;
     } catch (const Error& error) {
       ::unlink(draft.c_str());
       throw StartupError(concat("the job did not start: rank 0 on ", os::host_name(),
@@ -89,8 +111,10 @@ class FileCourier : public Courier {
 
   Invitation fetch() override {
     try {
-      if (const auto invitation = Invitation::parse(read_if_private(path_))) return *invitation;
-      throw Error(concat(path_.string(), " is not from this version of Relay"));
+      const std::string text = read_if_private(path_);
+      const auto invitation = Invitation::parse(text);
+      if (invitation && text == text_of(*invitation)) return *invitation;
+      throw Error(concat(path_.string(), " is from another job, or another version of Relay"));
     } catch (const Error& error) {
       throw Error(concat(error.what(), ". Either rank 0 is not in Job::join(), or it sees another ",
                          "folder. ", advice));
@@ -98,6 +122,11 @@ class FileCourier : public Courier {
   }
 
  private:
+  /// The file's name stands for the job's. It is inside too, where no renaming can change it.
+  std::string text_of(const Invitation& invitation) const {
+    return concat(invitation.to_text(), path_.filename().string(), '\n');
+  }
+
   fs::path path_;
   bool has_posted_ = false;
 };

@@ -1,9 +1,15 @@
-// An invitation that is still being written is never taken for a whole one.
+// An invitation is never believed if it is still being written, or is another job's.
 #include "bootstrap/invitation.hpp"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
+#include <filesystem>
+
+#include "../os/scoped_variable.hpp"
 #include "link/handshake.hpp"
+#include "os/text.hpp"
+#include "relay/base/error.hpp"
 
 namespace relay::bootstrap {
 namespace {
@@ -15,6 +21,48 @@ TEST(Invitation, IsRefusedIfCutShort) {
   for (std::size_t length = 0; length < text.size(); ++length) {
     EXPECT_EQ(Invitation::parse(text.substr(0, length)), std::nullopt);
   }
+}
+
+namespace fs = std::filesystem;
+
+class InvitationFile : public testing::Test {
+ protected:
+  InvitationFile() {
+    fs::create_directory(folder);
+    fs::permissions(folder, fs::perms::owner_all);
+  }
+  ~InvitationFile() override { fs::remove_all(folder); }
+
+  const fs::path folder = fs::temp_directory_path() / concat("relay-join-", random_number());
+  const ScopedVariable variable{"RELAY_JOIN_DIR", folder.c_str()};
+  const Invitation invitation{"alpha", 7000, random_secret()};
+};
+
+TEST_F(InvitationFile, IsNotBelievedUnderAnotherJobsName) {
+  const auto first = by_file("first");
+  const auto second = by_file("second");
+  first->post(invitation);
+  second->post(Invitation{"beta", 7000, random_secret()});
+  EXPECT_EQ(by_file("first")->fetch(), invitation);
+  const std::vector<fs::path> files{fs::directory_iterator{folder}, fs::directory_iterator{}};
+  ASSERT_EQ(files.size(), 2);
+  fs::rename(files[0], folder / "aside");
+  fs::rename(files[1], files[0]);
+  fs::rename(folder / "aside", files[1]);
+  EXPECT_THROW(by_file("first")->fetch(), Error);
+  EXPECT_THROW(by_file("second")->fetch(), Error);
+}
+
+TEST_F(InvitationFile, IsNotPutWhereAnyoneCanRenameIt) {
+  fs::permissions(folder, fs::perms::all);
+  EXPECT_THROW(by_file("job")->post(invitation), StartupError);
+  fs::permissions(folder, fs::perms::all | fs::perms::sticky_bit);
+  EXPECT_NO_THROW(by_file("job")->post(invitation));
+}
+
+TEST_F(InvitationFile, IsNotPutInAnotherUsersFolder) {
+  if (::chown(folder.c_str(), ::geteuid() + 1, -1) != 0) GTEST_SKIP() << "it needs root";
+  EXPECT_THROW(by_file("job")->post(invitation), StartupError);
 }
 
 }  // namespace
