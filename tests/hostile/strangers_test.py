@@ -86,7 +86,7 @@ class Siege(VictimTest):
     def call_from_other_jobs(self, address):
         self.assertFalse(self.call_as_process(address)[1])
         self.assertFalse(self.call_as_process(address, is_of_this_run=True, secret="barley")[1])
-        self.assertFalse(self.call_as_launcher(address, "barley")[1])
+        self.assertFalse(self.call_as_launcher(address, "open, o barley")[1])
         # The meeting point hears out a launcher with the secret, and tells it its place is taken.
         self.assertEqual(self.call_as_launcher(address, SECRET)[1], address == self.meeting_point)
 

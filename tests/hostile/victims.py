@@ -12,7 +12,7 @@ from pathlib import Path
 
 from programs import PATIENCE_S, clean_environment, program, socket_inodes, temporary_folder
 
-SECRET = "sesame"
+SECRET = "open, o sesame"
 
 Event = collections.namedtuple("Event", "rank kind detail")
 

@@ -14,6 +14,7 @@ from programs import (PATIENCE_S, clean_environment, is_alive, program, reserve_
 
 RELAY = program("relay")
 PUPPET = program("launcher-puppet")
+SECRET = "open, o sesame"
 # A start-up timeout that a test would not live to see.
 ENDLESS = ["--startup-timeout", "10000"]
 # A regroup waits only for replacements of those that it loses. Other newcomers get this long to
@@ -105,7 +106,7 @@ class LauncherTest(unittest.TestCase):
 
     def start_node(self, node_rank, nodes, *arguments, host="127.0.0.1", prefix=(), **environment):
         place = ["--nodes", nodes, "--node-rank", node_rank, "--rendezvous", f"{host}:{self.port}"]
-        environment.setdefault("RELAY_SECRET", "sesame")
+        environment.setdefault("RELAY_SECRET", SECRET)
         return self.start(*place, *arguments, prefix=prefix, **environment)
 
     def order(self, launcher, puppets, line):

@@ -8,7 +8,7 @@ import socket
 import time
 import unittest
 
-from harness import ENDLESS, PUPPET, LauncherTest, unless_rank, values
+from harness import ENDLESS, PUPPET, SECRET, LauncherTest, unless_rank, values
 from programs import wait_until
 
 
@@ -38,7 +38,8 @@ class Meeting(LauncherTest):
 
     def test_emulated_nodes_a_host_name_and_a_secret_file_combine(self):
         secret = self.folder / "secret"
-        secret.write_text("sesame\n")
+        secret.touch(0o600)
+        secret.write_text(SECRET + "\n")
         common = ["-n", 2, "--emulate-nodes", 2, PUPPET]
         first = self.start_node(0, 2, *common, host="localhost")
         second = self.start_node(1, 2, "--secret-file", secret, *common, RELAY_SECRET="")
@@ -71,7 +72,7 @@ class Meeting(LauncherTest):
             stranger.sendall(random.Random(size).randbytes(size))
 
         for mistaken, named in [
-            (self.start_node(1, 3, *common, RELAY_SECRET="barley"), "different secret"),
+            (self.start_node(1, 3, *common, RELAY_SECRET="open, o barley"), "different secret"),
             (self.start_node(1, 4, *common), "--nodes 4"),
             (self.start_node(0, 3, *common), "only one launcher has node rank 0"),
         ]:
@@ -102,6 +103,24 @@ class FailingToMeet(LauncherTest):
         patient = self.start_node(0, 5, "-n", 1, *ENDLESS, PUPPET)
         impatient = self.start_node(2, 5, "-n", 1, "--startup-timeout", 5, PUPPET)
         self.assert_all_fail([patient, impatient], "node ranks 1, 3-4 missing")
+
+    def test_a_secret_that_is_short_or_open_to_others_is_refused(self):
+        def assert_refused(text, *flags, **environment):
+            launcher = self.start_node(1, 2, "-n", 1, "--startup-timeout", 1, *flags, PUPPET,
+                                       **environment)
+            self.assertEqual(launcher.finish(), 1)
+            self.assertRegex(launcher.errors, text + ".*umask 077; openssl rand")
+
+        assert_refused("needs a secret", RELAY_SECRET="")
+        assert_refused("short enough to guess", RELAY_SECRET="a" * 11)
+        secret = self.folder / "secret"
+        secret.write_text(SECRET)
+        for mode in (0o604, 0o640, 0o602):
+            secret.chmod(mode)
+            assert_refused("open to other users", "--secret-file", secret)
+        secret.chmod(0o600)
+        secret.write_text("a" + "\n" * 20)
+        assert_refused("short enough to guess", "--secret-file", secret)
 
     def test_a_missing_node_0_is_named(self):
         launcher = self.start_node(1, 2, "-n", 1, PUPPET, RELAY_STARTUP_TIMEOUT_S="0.5")

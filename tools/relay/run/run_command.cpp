@@ -1,11 +1,13 @@
 #include "run/run_command.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
 #include <cstdlib>
-#include <fstream>
-#include <iterator>
 #include <memory>
 
 #include "os/environment.hpp"
@@ -16,6 +18,10 @@ namespace relay::tool {
 namespace {
 
 using bootstrap::max_processes;
+
+constexpr std::size_t shortest_secret_bytes = 12;
+constexpr const char* how_to_make_a_secret =
+    "make a good one with `(umask 077; openssl rand -hex 24 > job.secret)`";
 
 constexpr const char* examples = R"(Examples:
   relay run -n 32 PROGRAM ARGS                      a job on this host
@@ -95,18 +101,42 @@ void add_environment_flags(CLI::App& command) {
   add("--stats", "FILE", "RELAY_STATS", "write statistics at the end, for `relay report`");
 }
 
-std::string read_secret(const Flags& flags) {
-  std::string secret = os::text_from_environment("RELAY_SECRET").value_or("");
-  if (!flags.secret_file.empty()) {
-    std::ifstream file{flags.secret_file};
-    if (!file) os::throw_system_error(concat("read the secret in ", flags.secret_file));
-    secret.assign(std::istreambuf_iterator<char>{file}, {});
+std::string read_private_file(const std::string& path) {
+  const std::string action = concat("read the secret in ", path);
+  const auto file =
+      os::Descriptor::checked(::open(path.c_str(), O_RDONLY | O_CLOEXEC), action.c_str());
+  struct stat status {};
+  if (::fstat(file.number(), &status) != 0) os::throw_system_error(action);
+  // A terminal keeps nothing for others to read.
+  const bool is_kept = S_ISREG(status.st_mode) || S_ISFIFO(status.st_mode);
+  if (is_kept && (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    throw MisuseError(concat("the secret in ", path,
+                             " is open to other users. Remove the file, and ",
+                             how_to_make_a_secret));
   }
+  std::string text;
+  std::array<char, 4096> part{};
+  while (const ssize_t length = ::read(file.number(), part.data(), part.size())) {
+    if (length < 0 && errno != EINTR) os::throw_system_error(action);
+    text.append(part.data(), std::max<ssize_t>(length, 0));
+  }
+  return text;
+}
+
+std::string read_secret(const Flags& flags) {
+  std::string secret = flags.secret_file.empty()
+                           ? os::text_from_environment("RELAY_SECRET").value_or("")
+                           : read_private_file(flags.secret_file);
   secret.erase(secret.find_last_not_of("\r\n") + 1);
   if (secret.empty()) {
-    throw MisuseError(
+    throw MisuseError(concat(
         "a job across hosts needs a secret. Give every launcher the same one, in RELAY_SECRET or "
-        "--secret-file; `openssl rand -hex 24` makes a good one");
+        "--secret-file, and ",
+        how_to_make_a_secret));
+  }
+  if (secret.size() < shortest_secret_bytes) {
+    throw MisuseError(concat("the secret is short enough to guess. It needs at least ",
+                             shortest_secret_bytes, " characters, so ", how_to_make_a_secret));
   }
   // Processes get it in their environment, which can't hold every byte that a file can.
   std::string text;
