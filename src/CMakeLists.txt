@@ -59,6 +59,11 @@ if(RELAY_WITH_UCX)
   target_link_libraries(relay PRIVATE ${CMAKE_DL_LIBS})
   set_source_files_properties(link/ucx/library.cpp PROPERTIES
                               COMPILE_DEFINITIONS RELAY_UCX_LIBRARY="${UCX_LIBRARY}")
+  # Only they may have UCX's TCP transport, which lets strangers write to a process's memory.
+  if(RELAY_BUILD_TESTS)
+    set_source_files_properties(link/ucx/context.cpp PROPERTIES
+                                COMPILE_DEFINITIONS RELAY_BUILD_TESTS)
+  endif()
 endif()
 
 # For `relay`, the C library and the tests, which reach below the public headers.

@@ -31,6 +31,12 @@ target_link_libraries(ucx-tests PRIVATE relay_internals GTest::gtest_main)
 gtest_discover_tests(ucx-tests TEST_PREFIX fabric. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS unit TIMEOUT 300)
 
+add_executable(ucx-users-tests users_build_test.cpp ${PROJECT_SOURCE_DIR}/src/link/ucx/context.cpp)
+target_include_directories(ucx-users-tests SYSTEM PRIVATE ${UCX_INCLUDE_DIR})
+target_link_libraries(ucx-users-tests PRIVATE relay_internals GTest::gtest_main)
+gtest_discover_tests(ucx-users-tests TEST_PREFIX fabric. DISCOVERY_MODE PRE_TEST
+                     PROPERTIES LABELS unit TIMEOUT 300)
+
 add_fabric_drivers(4 ucx_test.py FromOutside Errors)
 add_fabric_drivers(8 ../cluster/memory_test.py Memory.test_three_hops Memory.test_sockets_only)
 # Packed, that scenario's items would take so little room that UCX's buffers would never fill.

@@ -48,7 +48,7 @@ struct BufferSizes {
 enum class Fabric {
   tcp,
   ucx,      ///< InfiniBand or RoCE, in a build with RELAY_WITH_UCX.
-  ucx_tcp,  ///< UCX's own TCP transport, for testing. Its port is open to anyone.
+  ucx_tcp,  ///< UCX's own TCP transport. It is unsafe, so only builds with the tests have it.
 };
 
 /// All but max_nap and packing must be the same in every process.

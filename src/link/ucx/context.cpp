@@ -12,6 +12,12 @@
 namespace relay::ucx {
 namespace {
 
+#ifdef RELAY_BUILD_TESTS
+constexpr bool has_tcp_transport = true;
+#else
+constexpr bool has_tcp_transport = false;
+#endif
+
 /// Starts from the UCX_ variables of the environment.
 class Configuration {
  public:
@@ -92,6 +98,12 @@ void configure_tcp(Configuration& configuration, const Adapter::Settings& settin
 }  // namespace
 
 Context make_context(const Adapter::Settings& settings) {
+  if (settings.fabric != Fabric::ucx && !has_tcp_transport) {
+    throw MisuseError(
+        "can't use UCX's TCP transport: whoever reached its port could take this process over, so "
+        "only a build for Relay's own tests has it. Set the option fabric (RELAY_FABRIC) to tcp or "
+        "ucx");
+  }
   Configuration configuration;
   configure_messages(configuration);
   if (settings.fabric == Fabric::ucx) {
