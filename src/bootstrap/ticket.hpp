@@ -19,6 +19,7 @@ struct Ticket {
   std::string agent;
   /// Tells this process from every other of that agent, its own replacement included.
   int serial = 0;
+  /// No message has it: a process that has called its agent knows it already.
   std::string secret;
   std::uint64_t run_id = 0;
   std::string suggested_ip;
@@ -28,8 +29,8 @@ struct Ticket {
   int pinned_cores = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.launch_rank, self.job_size, self.agent, self.serial, self.secret,
-                    self.run_id, self.suggested_ip, self.core_sharers);
+    return std::tie(self.launch_rank, self.job_size, self.agent, self.serial, self.run_id,
+                    self.suggested_ip, self.core_sharers);
   }
 
   /// Nothing without a launcher. Throws MisuseError if a part is missing or makes no sense.
