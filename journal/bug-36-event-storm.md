@@ -1,0 +1,14 @@
+# Bug 36: a stranger overflowed the launcher's stack
+
+**How it showed.** A local user kept 256 or more silent callers ready at once. The launcher died of SIGSEGV, and the job
+with it.
+
+**Cause.** `Poller::wait` called itself whenever a batch of events was full.
+
+**Fix.** It loops, and for no more events than there are descriptors. That still includes all that were ready at the
+start, which a step relies on, because epoll queues a descriptor that is ready again behind the others. A loop without
+that bound would have turned the crash into a freeze. `Reception::admit` had such a loop: see bug 45.
+
+**Test.** `Poller.AWaitEndsAlthoughEventsKeepComing`.
+
+**Cost.** None.

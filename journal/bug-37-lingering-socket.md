@@ -1,0 +1,23 @@
+# Bug 37: a stranger's lingering socket froze an agent
+
+**How it showed.** Before Linux 6.16, a local user passed an agent a socket with `SO_LINGER` and unsent bytes. The agent
+blocked in the read that discarded it, and no crash was told.
+
+**Cause.** Whoever drops the last reference to such a socket waits. Reading it away does that, and so does closing the
+connection or the listener in which it lies.
+
+**Fix.** Where the kernel can't refuse descriptors, a local connection is peeked at before each read until the handshake
+is over, and is broken if there are any. One that has unread bytes, or a listener with waiting callers, is closed by
+`os::dispose_of`: a new thread takes a copy of the descriptor table, and exits with the last reference. Linux lets
+nothing linger in a thread that is exiting.
+
+**Not chosen.** Sockets in a private folder. They would be left behind by SIGKILL, be removed by cleaners, and cut off
+ranks that have their own `/tmp` or run as another user, all of which work with abstract names.
+
+**What is left.** Where both `unshare` and `close_range` are refused, the thread closes the socket itself. The job runs
+on, but each such socket holds a thread. The old kernels were emulated with seccomp, not run.
+
+**Test.** `hostile.OnAnOldKernel` and `hostile.WithoutUnshare`.
+
+**Cost.** On old kernels, a few system calls for each local connection, and a thread for a moment for each that is
+dropped with unread bytes in its handshake.

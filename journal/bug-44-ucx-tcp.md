@@ -1,0 +1,13 @@
+# Bug 44: a stranger could write to any address through `ucx-tcp`
+
+**How it showed.** With `RELAY_FABRIC=ucx-tcp`, 41 bytes to UCX's port crashed the process. UCX's sockets also leaked
+into children.
+
+**Cause.** UCX's TCP transport authenticates nobody, and has a request that writes to memory.
+
+**Fix.** It was only ever for testing the UCX link without RDMA, so only a build with `RELAY_BUILD_TESTS` has it. In any
+other, making a conveyor throws before UCX is started, whether the choice came from the environment or from code.
+
+**Test.** `fabric.UsersBuild.RefusesTheTransportThatIsOpenToStrangers`.
+
+**Cost.** Users lose that transport. It was slower than Relay's own TCP.

@@ -1,0 +1,21 @@
+# Bug 45: a silent crowd failed a job
+
+**How it showed.** 7,000 silent calls to one process, locally or over TCP, failed the job or had a healthy node named.
+
+**Cause.** A full reception took no calls for 250 ms at a time. The kernel's queue filled, and the job's own calls then
+went unanswered for the whole timeout, which is a dead link.
+
+**Fix.**
+- A reception waits 250 ms once, in case it is the job's own rush. From then on callers make way as fast as others
+  come, a bounded number in a step.
+- The one to go is the oldest from an address or user that has at least its share of the room, and never one that has
+  passed the handshake.
+- A local call that finds the queue full has been answered: it is never a dead link, and is repeated soon.
+
+**What is left.** A flood delays new conveyors. One over TCP that keeps the kernel's queue full for a whole timeout,
+however fast it is emptied, still looks like a cut.
+
+**Test.** `ReceptionTest.ACrowdThatStaysIsTakenAsFastAsItComes`, `ReceptionTest.ACrowdFromOneAddressDisplacesOnlyItsOwn`,
+`ReceptionTest.ACallerThatHasProvedItselfMakesWayForNobody` and `Dialer.ANeighbourWhoseQueueIsFullHasAnswered`.
+
+**Cost.** Under a flood, the thread that takes calls can use a whole core.
