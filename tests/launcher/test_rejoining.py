@@ -105,9 +105,12 @@ class NodeZero(ThreePairs):
 
 
 class RealProgram(LauncherTest):
+    # The launchers of one job have the same command.
+    until = time.time() + 10000
+
     def launch(self, node):
         client = [program("soak-client"), "--record", self.folder / "record",
-                  "--per-host", 1, "--until", time.time() + 10000, "--seed", 1]
+                  "--per-host", 1, "--until", self.until, "--seed", 1]
         return self.start_node(node, 3, "-n", 1, "--restart", *ENDLESS, *client,
                                RELAY_REPLACEMENT_WAIT_S="10000")
 
