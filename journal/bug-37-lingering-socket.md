@@ -17,7 +17,7 @@ ranks that have their own `/tmp` or run as another user, all of which work with 
 **What is left.** Where both `unshare` and `close_range` are refused, the thread closes the socket itself. The job runs
 on, but each such socket holds a thread. The old kernels were emulated with seccomp, not run.
 
-**Test.** `hostile.OnAnOldKernel` and `hostile.WithoutUnshare`.
+**Test.** `hostile.OnAnOldKernel`, `hostile.WithoutUnshare` and `hostile.LeftInAListener`.
 
 **Cost.** On old kernels, a few system calls for each local connection, and a thread for a moment for each that is
 dropped with unread bytes in its handshake.

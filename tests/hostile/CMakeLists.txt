@@ -21,6 +21,7 @@ add_hostile_tests("cluster;sanitize" lingering Lingering OnAnOldKernel WithoutUn
 
 # A sanitizer needs descriptors and files of its own.
 add_hostile_tests(cluster strangers FewDescriptors)
+add_hostile_tests(cluster lingering LeftInAListener)
 add_hostile_tests(cluster shortage
   Descriptors.test_first_rank Descriptors.test_middle_rank Descriptors.test_last_rank
   Descriptors.test_every_rank Descriptors.test_launcher Descriptors.test_during_regroups

@@ -14,7 +14,7 @@ from victims import VictimTest, listeners_of, wait_for_state
 RANKS = 3
 
 
-class Lingering(VictimTest):
+class LingeringTest(VictimTest):
     def start_job(self, mode):
         return self.start([*self.kernel(), *launcher(RANKS), *self.victim(mode)])
 
@@ -40,6 +40,8 @@ class Lingering(VictimTest):
         self.assert_ends_well(job, RANKS)
         self.assertEqual(job.details("failed"), {})
 
+
+class Lingering(LingeringTest):
     def test_a_process_is_not_held_up(self):
         job = self.start_job("conveyors")
         self.attack(job.pids(RANKS)[1], 2)
@@ -50,6 +52,21 @@ class Lingering(VictimTest):
         job.pids(RANKS)
         self.attack(job.launchers[0].pid, 2)
         self.assert_unharmed(job)
+
+
+class OnAnOldKernel(Lingering):
+    def kernel(self):
+        return [program("hostile-old-kernel")]
+
+
+class WithoutUnshare(Lingering):
+    def kernel(self):
+        return [program("hostile-old-kernel"), "--no-unshare"]
+
+
+class LeftInAListener(LingeringTest):
+    def kernel(self):
+        return [program("hostile-old-kernel")]
 
     def test_a_launcher_ends_although_such_callers_are_still_waiting(self):
         job = self.start_job("epochs")
@@ -64,16 +81,6 @@ class Lingering(VictimTest):
             self.addCleanup(caller.close)
             self.addCleanup(attacks.pass_a_lingering_socket(caller).close)
         self.assert_unharmed(job)
-
-
-class OnAnOldKernel(Lingering):
-    def kernel(self):
-        return [program("hostile-old-kernel")]
-
-
-class WithoutUnshare(Lingering):
-    def kernel(self):
-        return [program("hostile-old-kernel"), "--no-unshare"]
 
 
 if __name__ == "__main__":
