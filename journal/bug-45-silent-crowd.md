@@ -10,9 +10,10 @@ went unanswered for the whole timeout, which is a dead link.
   come, a bounded number in a step.
 - The one to go is the oldest from an address or user that has at least its share of the room, and never one that has
   passed the handshake.
-- A local call that finds the queue full has been answered: it is never a dead link, and is repeated soon.
+- A local call that finds the queue full has been answered: it is never a dead link, and is repeated soon, in bursts.
 
-**What is left.** A flood delays new conveyors. One over TCP that keeps the kernel's queue full for a whole timeout,
+**What is left.** A flood delays new conveyors: on three cores, each took 0.2 s beside one local caller that never
+rested, and 3 s beside two. A flood over TCP that keeps the kernel's queue full for a whole timeout,
 however fast it is emptied, still looks like a cut.
 
 **Test.** `ReceptionTest.ACrowdThatStaysIsTakenAsFastAsItComes`, `ReceptionTest.ACrowdFromOneAddressDisplacesOnlyItsOwn`,

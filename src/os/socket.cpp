@@ -115,8 +115,14 @@ std::optional<Socket> Socket::listen(const Address& address) {
 }
 
 Connecting Socket::connect(const Address& address) {
-  if (::connect(descriptor_.number(), address.data(), address.length()) == 0) {
-    return Connecting::connected;
+  // A local queue that is full has no line to wait in. A place goes to whoever asks as it comes
+  // free, and strangers may be asking without a break.
+  constexpr int most_tries = 200;
+  for (int tries = 0; tries < most_tries; ++tries) {
+    if (::connect(descriptor_.number(), address.data(), address.length()) == 0) {
+      return Connecting::connected;
+    }
+    if (errno != EAGAIN || !is_local_) break;
   }
   switch (errno) {
     case EISCONN:
