@@ -89,11 +89,13 @@ class Job:
         return list(map(str, command))
 
     def launch(self, port):
+        # Each machine has its own paths in the command.
+        environment = os.environ | {"RELAY_JOB_NAME": self.directory.name} | self.step.environment
         with open(self.log, "a") as log:
             for node in self.nodes_on(self.site.index):
                 self.started_at = time.time()
                 self.launchers.append(subprocess.Popen(
-                    self.command(node, port), env=os.environ | self.step.environment,
+                    self.command(node, port), env=environment,
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True))
         self.gauges = Gauges([launcher.pid for launcher in self.launchers],
                              self.step.settings["memory"])

@@ -32,18 +32,14 @@ bool is_private(const os::Descriptor& file) {
          status.st_uid == ::geteuid() && (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
 }
 
-/// Whoever may remove or rename the invitations can keep jobs from starting. A group that may is
-/// taken to be of the user's own choosing.
+/// Whoever may remove the invitations can keep jobs from starting. The mode of a user's own folder
+/// is that user's choice, but a stranger may have been first to make one of that name.
 void check_folder(const fs::path& folder) {
   struct stat status {};
   if (::stat(folder.c_str(), &status) != 0) return;
-  const bool is_anothers = status.st_uid != ::geteuid() && status.st_uid != 0;
-  const bool is_open = (status.st_mode & S_IWOTH) != 0 && (status.st_mode & S_ISVTX) == 0;
-  if (!is_anothers && !is_open) return;
-  throw StartupError(
-      concat("the job did not start: on ", os::host_name(), ", ", folder.string(),
-             is_anothers ? " belongs to another user" : " can be changed by any user", ". ", advice,
-             ", made with `mkdir -m 700`"));
+  if (status.st_uid == ::geteuid() || status.st_uid == 0) return;
+  throw StartupError(concat("the job did not start: on ", os::host_name(), ", ", folder.string(),
+                            " belongs to another user. ", advice));
 }
 
 void write_privately(const fs::path& path, const std::string& text) {

@@ -53,13 +53,6 @@ TEST_F(InvitationFile, IsNotBelievedUnderAnotherJobsName) {
   EXPECT_THROW(by_file("second")->fetch(), Error);
 }
 
-TEST_F(InvitationFile, IsNotPutWhereAnyoneCanRenameIt) {
-  fs::permissions(folder, fs::perms::all);
-  EXPECT_THROW(by_file("job")->post(invitation), StartupError);
-  fs::permissions(folder, fs::perms::all | fs::perms::sticky_bit);
-  EXPECT_NO_THROW(by_file("job")->post(invitation));
-}
-
 TEST_F(InvitationFile, IsNotPutInAnotherUsersFolder) {
   if (::chown(folder.c_str(), ::geteuid() + 1, -1) != 0) GTEST_SKIP() << "it needs root";
   EXPECT_THROW(by_file("job")->post(invitation), StartupError);

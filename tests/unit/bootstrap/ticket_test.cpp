@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
+#include <string>
 
 #include "bootstrap/messages.hpp"
 #include "link/secret.hpp"
@@ -15,7 +15,8 @@ namespace {
 TEST(Ticket, TravelsWithoutTheSecret) {
   const Ticket ticket{.secret = random_secret()};
   const wire::Bytes message = wire::encode(FromAgent{ticket});
-  EXPECT_TRUE(std::ranges::search(message, std::as_bytes(std::span{ticket.secret})).empty());
+  const std::string text{reinterpret_cast<const char*>(message.data()), message.size()};
+  EXPECT_EQ(text.find(ticket.secret), std::string::npos);
 }
 
 }  // namespace
