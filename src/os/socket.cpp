@@ -69,8 +69,8 @@ void Socket::close() noexcept {
 
 bool Socket::may_hold_strangers_descriptors() {
   if (exposure_ != Exposure::as_connection) return exposure_ == Exposure::as_listener;
-  // Descriptors come only with bytes, and after this no more can.
-  ::shutdown(descriptor_.number(), SHUT_RD);
+  // Descriptors come only with bytes, and after this no more can. The peer sees the end at once.
+  ::shutdown(descriptor_.number(), SHUT_RDWR);
   int unread_bytes = 0;
   ::ioctl(descriptor_.number(), SIOCINQ, &unread_bytes);
   return unread_bytes > 0;
