@@ -1,5 +1,10 @@
 #include "insight/stats_file.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <fstream>
 #include <iomanip>
@@ -141,8 +146,36 @@ bool tells_more(const fs::path& path, const Edition& edition, const Summary& sum
          std::pair{stage, reported} > std::pair{edition.stage(), summary.reported()};
 }
 
+/// As /dev/stdout does. That may be a log, which holds more than statistics.
+bool leads_to_standard_stream(const fs::path& path) {
+  std::error_code unreachable;
+  return fs::equivalent(path, "/proc/self/fd/1", unreachable) ||
+         fs::equivalent(path, "/proc/self/fd/2", unreachable);
+}
+
+/// Nobody else may open the draft before it has the rights of the file that it is to replace.
+os::Descriptor create_draft(const fs::path& draft, bool replaces_a_file) {
+  os::Descriptor file{::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                             replaces_a_file ? 0600 : 0666)};
+  if (!file) os::throw_system_error(concat("write ", draft));
+  return file;
+}
+
+void inherit_access(const os::Descriptor& draft, const fs::path& path) {
+  struct stat older {};
+  if (::lstat(path.c_str(), &older) != 0 || !S_ISREG(older.st_mode)) return;
+  mode_t mode = older.st_mode & ACCESSPERMS;
+  const bool has_group = ::fchown(draft.number(), older.st_uid, older.st_gid) == 0 ||
+                         ::fchown(draft.number(), static_cast<uid_t>(-1), older.st_gid) == 0;
+  // With an access list, the group's bits are the most that the list grants to anyone.
+  const bool has_list = ::lgetxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
+  if (!has_group || has_list) mode &= ~S_IRWXG | (mode & S_IRWXO) << 3;
+  // If this is refused, the file stays private.
+  ::fchmod(draft.number(), mode);
+}
+
 void write_file(const fs::path& path, const Edition& edition, const Summary& summary) {
-  std::ofstream file{path};
+  std::ofstream file{path, leads_to_standard_stream(path) ? std::ios::app : std::ios::out};
   if (file) write_stats(file, edition, summary);
   if (file) file.close();
   if (!file) os::throw_system_error(concat("write ", path));
@@ -160,8 +193,10 @@ void save_stats(const fs::path& path, const Edition& edition, const Summary& sum
   if (fs::exists(status) && !fs::is_regular_file(status)) return write_file(path, edition, summary);
 
   const fs::path draft = concat(path.string(), '.', std::hex, random_number());
+  const os::Descriptor file = create_draft(draft, fs::exists(status));
   try {
     write_file(draft, edition, summary);
+    inherit_access(file, path);
     if (!tells_more(path, edition, summary)) fs::rename(draft, path);
   } catch (const std::exception&) {
     fs::remove(draft);

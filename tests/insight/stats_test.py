@@ -7,7 +7,7 @@ import unittest
 from xml.etree import ElementTree
 
 from harness import values
-from programs import is_alive, program, wait_until
+from programs import clean_environment, is_alive, program, run, wait_until
 from subjects import SUBJECT, SubjectTest, relay
 
 ITEM_BYTES = 256
@@ -139,6 +139,21 @@ class Statistics(SubjectTest):
         self.tell("close")
         self.assertEqual(job.finish(), 0)
         self.assertIn("No such file or directory", job.errors)
+
+    def test_it_keeps_the_mode_of_the_file_that_it_replaces(self):
+        for mode in (0o600, 0o660):
+            self.path.touch()
+            self.path.chmod(mode)
+            self.finish(self.start_job(2, 1, "--stats", self.path))
+            self.assertEqual(self.path.stat().st_mode & 0o777, mode)
+            self.rescind("close")
+
+    def test_it_is_added_to_a_file_that_takes_the_standard_output(self):
+        self.tell("close")
+        self.path.write_text("earlier\n")
+        with self.path.open("a") as log:
+            run([SUBJECT, self.folder], stdout=log, env=clean_environment(RELAY_STATS="/dev/stdout"))
+        self.assertRegex(self.path.read_text(), r'(?s)^earlier\n.*"processes"')
 
     def test_the_log_says_more_when_asked(self):
         self.tell("close")
