@@ -4,5 +4,6 @@ find_library(ZLIB_ARCHIVE NAMES libz.a z REQUIRED)
 
 file(GLOB_RECURSE kmer_sources CONFIGURE_DEPENDS *.cpp)
 add_executable(relay-kmer ${kmer_sources})
-target_include_directories(relay-kmer PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${ZLIB_INCLUDE_DIR})
+target_include_directories(relay-kmer PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${ZLIB_INCLUDE_DIR}
+                                              ${XXHASH_INCLUDE_DIR})
 target_link_libraries(relay-kmer PRIVATE relay_program ${ZLIB_ARCHIVE})

@@ -18,13 +18,9 @@ struct Shelves {
   /// Enough to spread evenly over the largest job.
   static constexpr std::uint64_t count = 1 << 17;
 
-  Shelves(Team& team, relay::Checkpoints& checkpoints)
-      : updates(team.job()), state(checkpoints, updates, recipe) {
-    require_done(state.restore());
-  }
-
-  void require_done(relay::Status status) const {
-    if (status == relay::Status::failed) throw JobFailed{updates.job().failure().value()};
+  Shelves(Team& team, relay::Checkpoints& checkpoints) : updates(team.job()) {
+    team.abort_on_error([&] { state.emplace(checkpoints, updates, recipe); });
+    team.run_state_call([&] { return state->restore(); });
   }
 
   std::span<Shelf> for_unitigs() {
@@ -35,7 +31,7 @@ struct Shelves {
   relay::Updates updates;
   relay::Lists<char> lists{updates, count};
   std::uint64_t recipe = 0;
-  relay::State state;
+  std::optional<relay::State> state;
 };
 
 void put_number(Shelf& shelf, std::uint64_t number) {
@@ -66,14 +62,17 @@ std::string_view take_text(std::span<const char>& rest) {
 
 std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, std::uint64_t recipe, int k) {
   Shelves shelves{team, checkpoints_};
-  if (shelves.state.phase() == 0) return std::nullopt;
+  if (shelves.state->phase() == 0) return std::nullopt;
   if (shelves.recipe != recipe) {
     throw std::runtime_error(
         "the checkpoint is of other reads, or another -k or --min-count. Use another directory");
   }
   BuiltGraph graph{Segments{k}, {}, {}};
   for (std::span<const char> rest : shelves.for_unitigs()) {
-    while (!rest.empty()) graph.unitigs.add({take_text(rest), take_number(rest)});
+    while (!rest.empty()) {
+      graph.unitigs.add({take_text(rest), take_number(rest)});
+      team.tick();
+    }
   }
   if (team.is_lead()) {
     std::span<const char> rest = shelves.for_the_lead();
@@ -91,6 +90,7 @@ void GraphCheckpoint::save(Team& team, std::uint64_t recipe, const BuiltGraph& g
   shelves.recipe = recipe;
   const std::span<Shelf> own = shelves.for_unitigs();
   for (std::size_t index = 0; index < graph.unitigs.size(); ++index) {
+    team.tick();
     put_text(own[index % own.size()], graph.unitigs[index].bases);
     put_number(own[index % own.size()], graph.unitigs[index].occurrences);
   }
@@ -101,7 +101,7 @@ void GraphCheckpoint::save(Team& team, std::uint64_t recipe, const BuiltGraph& g
       put_number(shelves.for_the_lead(), kmers);
     }
   }
-  shelves.require_done(shelves.state.commit());
+  team.run_state_call([&] { return shelves.state->commit(); });
 }
 
 }  // namespace kmer

@@ -2,7 +2,7 @@
 //
 // recovery.hpp makes attempts until one succeeds, and pipeline.hpp is one attempt. The folders,
 // each of which uses only those after it: output/, graph/, count/, input/, team/, dna/, system/.
-// Of the files beside this one, they use only settings.hpp.
+// Of the files beside this one, they use only settings.hpp, and settings.cpp uses output/.
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstdlib>
 #include <stdexcept>
 
 #include "count/counting.hpp"
@@ -30,6 +31,13 @@ void require_same_settings(Team& team, const Settings& settings) {
   }
 }
 
+/// The pulse takes a conveyor, so only a job that needs it has one. Hosts may differ in their
+/// limits.
+void start_pulse_if_limited(Team& team) {
+  const bool has_limit = std::getenv("RELAY_PAUSE_LIMIT_S") != nullptr;
+  if (add_up(team, has_limit ? 1 : 0).total > 0) team.start_pulse();
+}
+
 template <KmerWord Word>
 class Pipeline {
  public:
@@ -38,7 +46,7 @@ class Pipeline {
         settings_(settings),
         kept_(kept),
         filing_(std::get<Filing<Word>>(kept.filings)),
-        reads_(team, settings.reads, settings.k),
+        reads_(team, settings, kept.inputs),
         outputs_(team, settings) {}
 
   Summary run() && {
@@ -137,8 +145,7 @@ class Pipeline {
   void write_unitigs(const Segments& unitigs) {
     team_.move_to(Step::writing);
     const NumberedGraph graph = number_unitigs(team_, unitigs);
-    outputs_.result()->write_in_rank_order(
-        format_graph(graph, settings_.graph_format, team_.is_lead()));
+    outputs_.result()->write_in_rank_order(format_graph(team_, graph, settings_.graph_format));
     outputs_.result()->finish();
   }
 
@@ -215,6 +222,7 @@ class Pipeline {
 Summary run_pipeline(Team& team, const Settings& settings, Carryover& kept) {
   std::apply([&](auto&... filing) { (filing.follow_regroup(team.job()), ...); }, kept.filings);
   require_same_settings(team, settings);
+  start_pulse_if_limited(team);
   if (settings.k <= max_narrow_k) return Pipeline<Narrow>{team, settings, kept}.run();
   return Pipeline<Wide>{team, settings, kept}.run();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <tuple>
+#include <vector>
 
 #include "count/filing.hpp"
 #include "graph_checkpoint.hpp"
@@ -14,6 +15,7 @@ namespace kmer {
 /// What one attempt leaves for the next.
 struct Carryover {
   GraphCheckpoint graph;
+  std::vector<InputFile> inputs;
   /// One of them is used, as k decides.
   std::tuple<Filing<Narrow>, Filing<Wide>> filings;
   /// For --updates --resume.

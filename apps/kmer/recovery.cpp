@@ -33,8 +33,8 @@ class Recovery {
   relay::Status attempt() {
     std::optional<Team> team;
     try {
-      abort_job_on_error(job_, [&] {
-        team.emplace(job_, memory_, fatal_step_, settings_.is_quiet);
+      errors_.run(job_, [&] {
+        team.emplace(job_, memory_, errors_, fatal_step_, settings_.is_quiet);
         Summary summary = run_pipeline(*team, settings_, kept_);
         add_job(summary);
         if (team->is_lead() && !settings_.is_quiet) summary.print();
@@ -57,6 +57,7 @@ class Recovery {
   const Settings& settings_;
   Carryover kept_{.graph = GraphCheckpoint{settings_.checkpoint_directory}};
   MemoryGuard memory_;
+  ErrorGuard errors_;
   std::optional<Step> fatal_step_;
   Clock::time_point began_ = Clock::now();
 };

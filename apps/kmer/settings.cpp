@@ -6,11 +6,12 @@
 #include <algorithm>
 #include <filesystem>
 #include <limits>
-#include <regex>
 
 #include "command_line.hpp"
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
+#include "output/destination.hpp"
+#include "output/part_names.hpp"
 
 namespace kmer {
 namespace {
@@ -40,6 +41,11 @@ Drill parse_drill(const std::string& text) {
   return {std::stoi(rank), static_cast<Step>(name - step_names.begin())};
 }
 
+/// An unset variable in a script must not pass for "no such output".
+std::string refuse_empty(const std::string& path) {
+  return path.empty() ? "the name is empty" : "";
+}
+
 void add_common_flags(CLI::App& command, Settings& settings, int least_k) {
   command.add_option("READS", settings.reads, "FASTA or FASTQ files, plain or gzipped")
       ->required()
@@ -49,13 +55,16 @@ void add_common_flags(CLI::App& command, Settings& settings, int least_k) {
   command
       .add_option("--histo", settings.histogram_path,
                   "Write the spectrum as `jellyfish histo` does")
+      ->check(refuse_empty)
       ->type_name("FILE");
   command
       .add_option("--histo-max", settings.histogram_max, "Higher counts share one last bin (10000)")
       ->check(whole_number(1, 1'000'000'000'000'000'000))
       ->needs("--histo")
       ->option_text("N");
-  command.add_option("--plot", settings.plot_path, "Draw the spectrum")->type_name("FILE.svg");
+  command.add_option("--plot", settings.plot_path, "Draw the spectrum")
+      ->check(refuse_empty)
+      ->type_name("FILE.svg");
 }
 
 void add_running_flags(CLI::App& command, Settings& settings) {
@@ -93,6 +102,7 @@ void add_count_command(CLI::App& app, Settings& settings) {
   CLI::App& command = *app.add_subcommand("count", "Count canonical k-mers exactly");
   add_common_flags(command, settings, /*least_k=*/1);
   command.add_option("--dump", settings.result_path, "Write the lines of `jellyfish dump -c`")
+      ->check(refuse_empty)
       ->type_name("FILE");
   add_min_count(command, settings, "Leave rarer k-mers out of the dump (1)");
   CLI::Option* const updates =
@@ -125,6 +135,7 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
   command
       .add_option("--checkpoint", settings.checkpoint_directory,
                   "Save the graph here before cleaning, or go on from the one that is here")
+      ->check(refuse_empty)
       ->type_name("DIR");
   add_running_flags(command, settings);
   command.callback([&settings, min_count] {
@@ -134,33 +145,56 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
   });
 }
 
-fs::path identity_of(const std::string& path) {
-  std::error_code unreadable;
-  const fs::path resolved = fs::weakly_canonical(fs::current_path() / path, unreadable);
-  return unreadable ? fs::path{path} : resolved;
-}
+/// Files are compared, and not paths, since one folder may be mounted in two places.
+struct Place {
+  explicit Place(const std::string& given) : path(given), file(FileVersion::at(given)) {
+    fs::path destination = given;
+    try {
+      destination = destination_of(given);
+    } catch (const std::runtime_error&) {
+      // Whoever opens it says so. Not every process does.
+    }
+    name = destination.filename();
+    folder = FileVersion::at(destination.parent_path());
+  }
 
-/// Of any generation and rank, since those are not yet known.
-void refuse_overwriting_by_parts(const std::string& path, const std::vector<fs::path>& taken) {
-  const std::string stem = identity_of(path + ".").string();
-  const std::regex ending{R"(manifest|g\d+\.part\d+)"};
-  for (const fs::path& other : taken) {
-    const std::string file = other.string();
-    if (file.starts_with(stem) && std::regex_match(file.substr(stem.size()), ending)) {
-      throw CLI::ValidationError(fmt::format("--parts would overwrite {}. Rename it", file));
+  bool shares_folder_with(const Place& other) const {
+    return folder && other.folder && folder->is_same_file(*other.folder);
+  }
+
+  bool is_same_as(const Place& other) const {
+    if (file && other.file) return file->is_same_file(*other.file);
+    return name == other.name && shares_folder_with(other);
+  }
+
+  std::string path;
+  std::optional<FileVersion> file;
+  std::optional<FileVersion> folder;
+  std::string name;
+};
+
+/// Of any edition and rank, since the parts of an older result are removed.
+void refuse_overwriting_by_parts(const std::string& path, const std::vector<Place>& taken) {
+  const Place manifest{manifest_name(path)};
+  const Place beside{path + ".part"};
+  const std::string file = fs::path{path}.filename();
+  for (const Place& other : taken) {
+    const bool is_part = other.shares_folder_with(beside) && tag_of(file, other.name);
+    if (is_part || other.is_same_as(manifest)) {
+      throw CLI::ValidationError(fmt::format("--parts would overwrite {}. Rename it", other.path));
     }
   }
 }
 
 void refuse_overwriting(const Settings& settings) {
-  std::vector<fs::path> taken;
-  for (const std::string& path : settings.reads) taken.push_back(identity_of(path));
+  std::vector<Place> taken(settings.reads.begin(), settings.reads.end());
   for (const auto& path : {settings.histogram_path, settings.plot_path, settings.result_path}) {
     if (path.empty()) continue;
-    if (std::ranges::count(taken, identity_of(path)) > 0) {
+    const Place output{path};
+    if (std::ranges::any_of(taken, [&](const Place& other) { return other.is_same_as(output); })) {
       throw CLI::ValidationError(path + " would overwrite an input or another output");
     }
-    taken.push_back(identity_of(path));
+    taken.push_back(output);
   }
   if (settings.writes_parts && !settings.result_path.empty()) {
     refuse_overwriting_by_parts(settings.result_path, taken);

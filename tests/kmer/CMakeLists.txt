@@ -1,11 +1,15 @@
 # relay-kmer on real processes, against Jellyfish, bcalm and a serial reference. All have the label
 # `kmer`; those that are light enough for a build with sanitizers also have `sanitize`.
 
+add_library(kmer-faults MODULE faults.cpp)
+target_compile_features(kmer-faults PRIVATE cxx_std_20)
+
 # Runs each of the named classes of a Python file as a test of its own.
 function(add_kmer_tests labels file)
   foreach(case IN LISTS ARGN)
     add_python_test(kmer.${file}.${case} ${file}_test.py ARGS ${case}
-                    LABELS ${labels} TIMEOUT 600 PROCESSORS 4)
+                    LABELS ${labels} TIMEOUT 600 PROCESSORS 4
+                    ENVIRONMENT KMER_FAULTS_LIBRARY=$<TARGET_FILE:kmer-faults>)
   endforeach()
 endfunction()
 
@@ -14,6 +18,8 @@ add_kmer_tests(kmer count AgainstJellyfish EveryK)
 add_kmer_tests("kmer;sanitize" unitigs Shapes CleaningRules)
 add_kmer_tests(kmer unitigs AgainstBcalm AgainstReference Distribution)
 add_kmer_tests("kmer;sanitize" errors BadInput BadArguments Replacing)
-add_kmer_tests(kmer errors Exhaustion)
-add_kmer_tests(kmer output Parts Presentation SeparateDisks)
+add_kmer_tests(kmer errors Exhaustion Mounts)
+add_kmer_tests(kmer output Parts Access Presentation SeparateDisks)
 add_kmer_tests(kmer recovery Drills Checkpoints Resuming Outside)
+add_kmer_tests(kmer faults Publishing ChangingInput ErrorsBehindLosses PauseLimit
+               AllocationsInCount AllocationsInUpdates AllocationsInUnitigs)

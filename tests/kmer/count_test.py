@@ -11,7 +11,7 @@ import zlib
 
 import reference
 from harness import KmerTest
-from reads import REAL_READS, fasta, fastq, random_bases
+from reads import REAL_READS, bgzf, bgzf_block, fasta, fastq, random_bases
 
 
 class AgainstJellyfish(KmerTest):
@@ -130,6 +130,17 @@ class Formats(CountTest):
         pieces = [text[:5001], b"", text[5001:], b""]
         self.check(reads, [b"".join(map(gzip.compress, pieces))])
 
+    def test_whole_bgzf_alone_and_beside_other_members(self):
+        reads = self.reads(500, 200)
+        text = fastq(reads).encode()
+        whole, ordinary = bgzf(text) + bgzf_block(b""), gzip.compress(text)
+        self.check(reads * 6, [whole, whole + whole, ordinary + whole + ordinary])
+
+    def test_zeros_after_the_last_gzip_member(self):
+        reads = self.reads(100, 200)
+        for zeros in (1, 200_000):
+            self.check(reads, [gzip.compress(fasta(reads).encode()) + bytes(zeros)])
+
     def test_empty_files_have_no_kmers(self):
         self.check([], ["", gzip.compress(b"")], "--histo", "histo", "--plot", "plot.svg")
         self.assertEqual(self.read("histo"), "")
@@ -140,6 +151,22 @@ class Sharing(CountTest):
         reads = self.reads(300, 90)
         for quality in ("@", "+", "@ACGT"):
             self.check(reads, [fastq(reads, quality=quality)], shape=(11, 1))
+
+    def check_wrapped(self, quality_lines, short_reads):
+        """One read has those lines of qualities, and others of 40 bases follow it."""
+        reads = [random_bases(self.rng, 60 * len(quality_lines))]
+        reads += [random_bases(self.rng, 40) for _ in range(short_reads)]
+        text = fastq(reads[:1], 60, quality="".join(quality_lines))
+        text += "".join(f"@{'n' * 8}\n{read}\n+\n{'I' * 40}\n" for read in reads[1:])
+        for processes in range(2, 9):
+            self.check(reads, [text], shape=(processes, 1))
+
+    def test_wrapped_qualities_that_look_like_a_record_without_an_end(self):
+        self.check_wrapped(["@" + "I" * 59, *["I" * 60] * 8, "+" + "I" * 59], short_reads=4)
+
+    def test_wrapped_qualities_that_look_like_a_record_which_swallows_real_ones(self):
+        self.check_wrapped([*["I" * 60] * 3, "@" + "I" * 59, *["I" * 60] * 3, "+" + "I" * 59],
+                           short_reads=8)
 
     def test_shares_shorter_than_a_kmer(self):
         reads = [random_bases(self.rng, 100), random_bases(self.rng, 70)]

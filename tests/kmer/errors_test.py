@@ -11,7 +11,7 @@ import unittest
 
 from harness import KMER, KmerTest
 from programs import launcher, skip_case
-from reads import REAL_READS, fasta, fastq, random_bases
+from reads import REAL_READS, bgzf, fasta, fastq, random_bases
 
 
 class ErrorTest(KmerTest):
@@ -20,6 +20,13 @@ class ErrorTest(KmerTest):
         result = self.attempt([*launcher(*shape), KMER, *arguments], **options)
         self.assert_one_error(result, pattern)
         self.assertEqual(self.files(), before)
+
+    def with_own_mounts(self, script, *arguments):
+        """Runs a script in a mount namespace of its own, with the job's command as "$@"."""
+        if self.attempt(["unshare", "-rm", "true"]).returncode != 0:
+            skip_case(self, "mount namespaces are not allowed here")
+        return self.attempt(["unshare", "-rm", "sh", "-c", script, "sh", *launcher(4, 2), KMER,
+                             *arguments])
 
 
 class BadInput(ErrorTest):
@@ -71,6 +78,18 @@ class BadInput(ErrorTest):
         self.refuses_content(packed[:-8] + b"1234" + packed[-4:], "bad, record .*damaged")
         self.refuses_content(packed[:2_000_000] + bytes(99) + packed[2_000_099:], "bad, record")
 
+    def test_bgzf_without_its_end_block(self):
+        text = "".join(self.lines).encode()
+        self.refuses_content(bgzf(text), r"bad, record \d+: .*end block.*truncated")
+        self.refuses_content(bgzf(text) + bytes(99), "end block")
+        self.refuses_content(gzip.compress(text) + bgzf(text), "end block")
+        self.refuses_content(bgzf(text) + gzip.compress(text), "end block")
+        self.refuses_content(bgzf(text) * 30, "end block")
+
+    def test_zeros_between_gzip_members(self):
+        packed = gzip.compress("".join(self.lines).encode())
+        self.refuses_content(packed + bytes(99) + packed, "damaged")
+
     def test_other_formats(self):
         self.refuses_content("ACGT\n", "bad, record 1: .*Give FASTA or FASTQ")
 
@@ -111,8 +130,26 @@ class BadArguments(ErrorTest):
         self.write("in.fa", ">a\nA\n")
         self.refuses("would overwrite", "count", "in.fa", "--dump", "./in.fa")
 
+    def test_an_empty_name(self):
+        for flag in ("--dump", "--histo", "--plot"):
+            self.refuses("the name is empty", "count", REAL_READS, flag, "")
+        self.refuses("the name is empty", "unitigs", REAL_READS, "-o", "u.fa", "--checkpoint", "")
+
+    def test_a_name_that_is_too_long_fails_before_anything_is_published(self):
+        self.refuses("too long", "count", REAL_READS, "--dump", "d", "--histo", "h" * 256)
+        self.refuses("too long", "count", REAL_READS, "--dump", "d" * 250, "--parts")
+
+    def test_a_stream_is_no_output_even_if_it_goes_to_a_file(self):
+        self.write("in.fa", fasta(["A" * 40]))
+        (self.directory / "link").symlink_to("/dev/fd/1")
+        for name in ("/dev/stdout", "/proc/self/fd/1", "link"):
+            with open(self.directory / self.write("log", "earlier\n"), "a") as log:
+                result = self.attempt([KMER, "count", "-n", 1, "in.fa", "--histo", name], stdout=log)
+            self.assertEqual(self.read("log"), "earlier\n")
+            self.assert_one_error(result, f"{name} is not a regular file")
+
     def test_parts_and_their_manifest_overwrite_nothing(self):
-        for name in ("q.manifest", "./q.g0.part00001"):
+        for name in ("q.manifest", "./q.g0.part00001", "q.0123456789ab.g0.part00001"):
             self.refuses("would overwrite", "count", REAL_READS, "--dump", "q", "--parts",
                          "--histo", name)
             self.write(name, ">a\nA\n")
@@ -151,9 +188,26 @@ class Replacing(ErrorTest):
         self.keeps("link", "count", "--histo", "link", "a_R2.fq")
 
     def test_reads_survive_parts_and_their_manifest(self):
-        for name in ("p.g0.part00003", "q.manifest"):
+        self.write("q.manifest", fastq(self.reads))
+        self.keeps("q.manifest", "count", "--dump", "q", "--parts", "a_R2.fq")
+        # No part takes a name that is in use, and no older part goes if it holds reads by now.
+        self.kmer("count", "--dump", "p", "--parts", "a_R2.fq", shape=(5, 2))
+        names = ["p.g0.part00003", *(path.name for path in self.directory.glob("p.*.part00003"))]
+        for name in names:
             self.write(name, fastq(self.reads))
-            self.keeps(name, "count", "--dump", name[0], "--parts", "a_R2.fq")
+        self.kmer("count", "--dump", "p", "--parts", "a_R2.fq", shape=(5, 2))
+        self.assertEqual([self.read(name) for name in names], [fastq(self.reads)] * 2)
+
+    def test_another_users_link_in_a_folder_that_is_open_to_all_is_not_followed(self):
+        self.write("mine", "precious")
+        self.directory.chmod(0o1777)
+        (self.directory / "link").symlink_to("mine")
+        try:
+            os.lchown(self.directory / "link", 1234, 1234)
+        except OSError:
+            skip_case(self, "files can't be given away here")
+        self.refuses("another user's link", "count", "--histo", "link", "a_R2.fq")
+        self.assertEqual(self.read("mine"), "precious")
 
     def test_a_run_replaces_its_own_earlier_outputs(self):
         for words in ("count --histo h --plot p --dump d", "unitigs -o u.gfa", "unitigs -o u.fa",
@@ -170,14 +224,21 @@ class Replacing(ErrorTest):
         self.refuses("would overwrite", "count", "--force", "--histo", "a_R2.fq", "a_R2.fq")
 
 
-class Exhaustion(ErrorTest):
-    def with_own_mounts(self, script, *arguments):
-        """Runs a script in a mount namespace of its own, with the job's command as "$@"."""
-        if self.attempt(["unshare", "-rm", "true"]).returncode != 0:
-            skip_case(self, "mount namespaces are not allowed here")
-        return self.attempt(["unshare", "-rm", "sh", "-c", script, "sh", *launcher(4, 2), KMER,
-                             *arguments])
+class Mounts(ErrorTest):
+    def test_a_folder_that_is_mounted_twice_hides_no_clash(self):
+        for folder in ("in", "out"):
+            (self.directory / folder).mkdir()
+        reads = fasta(["ACGT" * 20])
+        for name, flags in (("in/a", ("--dump", "out/a")),
+                            ("in/b", ("--dump", "in/new", "--histo", "out/new")),
+                            ("in/c.manifest", ("--dump", "out/c", "--parts"))):
+            result = self.with_own_mounts('mount --bind in out && exec "$@"', "count", "--force",
+                                          self.write(name, reads), *flags)
+            self.assertEqual(self.read(name), reads)
+            self.assert_one_error(result, "would overwrite")
 
+
+class Exhaustion(ErrorTest):
     def on_a_small_disk(self, *arguments):
         """Prints what is on the disk afterwards."""
         (self.directory / "disk").mkdir(exist_ok=True)
@@ -213,6 +274,17 @@ class Exhaustion(ErrorTest):
     def test_max_memory(self):
         self.refuses("too little memory.*12.0 MiB of --max-memory", "unitigs", "--min-count", 1,
                      REAL_READS, "-o", "out.fa", "--max-memory", "12M", shape=(2, 1))
+
+    def test_max_memory_holds_during_a_commit(self):
+        """The counters fit the limit, and their commit would take as much again."""
+        letters = bytes(b"ACGT"[byte % 4] for byte in range(256))
+        self.write("big.fa", b">r\n" + random.Random(1).randbytes(15_000_000).translate(letters))
+        with self.started([*launcher(2), KMER, "count", "big.fa", "--updates", "--resume",
+                           "--max-memory", "300M"]) as job:
+            errors = job.stderr.read()
+            usage = os.wait4(job.pid, 0)[2]
+        self.assertIn("too little memory", errors)
+        self.assertLess(usage.ru_maxrss // 1024, 450)
 
     def test_a_refused_allocation(self):
         def limit_data():

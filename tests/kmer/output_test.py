@@ -9,8 +9,8 @@ import unittest
 from xml.etree import ElementTree
 
 from harness import KMER, KmerTest
-from programs import finish, launcher
-from reads import REAL_READS
+from programs import finish, launcher, skip_case
+from reads import REAL_READS, fasta
 
 
 class Parts(KmerTest):
@@ -26,14 +26,77 @@ class Parts(KmerTest):
         self.kmer("count", "-k", 9, REAL_READS, "--dump", "dump", "--parts", shape=(4, 1))
         self.assert_same_lines(self.read_parts("dump"), self.read("whole"))
 
-    def test_listed_parts_stay_even_if_the_job_then_fails(self):
-        self.kmer("count", "-k", 9, REAL_READS, "--dump", "whole")
-        # The lead dies after writing the manifest, and the survivor can't create its next part.
-        (self.directory / "dump.g1.part00000").mkdir()
-        result = self.attempt([*launcher(2), KMER, "count", "-k", 9, REAL_READS, "--dump", "dump",
-                               "--parts", "--kill", "0@publishing"])
-        self.assertIn("dump.g1.part00000 is not a regular file", result.stderr)
-        self.assert_same_lines(self.read_parts("dump"), self.read("whole"))
+    def test_a_second_run_removes_the_parts_that_it_has_replaced_and_no_others(self):
+        self.write("in.fa", fasta(["ACGT" * 20]))
+        self.write("dump.g7.part00000", "no manifest lists this")
+        self.kmer("count", "in.fa", "--dump", "dump", "--parts", shape=(5, 1))
+        self.kmer("count", "in.fa", "--dump", "dump", "--parts", shape=(2, 1))
+        listed = {part["file"] for part in json.loads(self.read("dump.manifest"))["parts"]}
+        self.assertEqual(self.files(), listed | {"in.fa", "dump.g7.part00000", "dump.manifest"})
+
+    def test_links_to_an_older_result_elsewhere_are_replaced_and_leave_it_whole(self):
+        self.write("in.fa", fasta(["ACGT" * 20]))
+        older = self.directory / "older"
+        older.mkdir()
+        self.kmer("count", "in.fa", "--dump", "older/dump", "--parts")
+        before = {path: path.read_bytes() for path in older.iterdir()}
+        for path in before:
+            (self.directory / path.name).symlink_to(path)
+        self.kmer("count", "-k", 1, "in.fa", "--dump", "dump", "--parts")
+        self.assert_same_lines(self.read_parts("dump"), "A 40\nC 40\n")
+        self.assertEqual({path: path.read_bytes() for path in older.iterdir()}, before)
+
+    def test_a_manifest_cannot_have_other_files_removed(self):
+        self.write("in.fa", fasta(["ACGT" * 20]))
+        self.write("notes", "mine")
+        self.write("dump.g0.part00000", fasta(["ACGT"]))
+        for name in ("notes", "dump.g0.part00000"):
+            self.write("dump.manifest", json.dumps({"parts": [{"file": name}]}))
+            self.kmer("count", "in.fa", "--dump", "dump", "--parts")
+            self.assertIn(name, self.files())
+
+
+class Access(KmerTest):
+    def setUp(self):
+        super().setUp()
+        self.write("in.fa", fasta(["ACGT" * 20]))
+        self.addCleanup(os.umask, os.umask(0o022))
+
+    def modes(self):
+        return {path.stat().st_mode & 0o777 for path in self.directory.glob("out*")}
+
+    def test_a_result_keeps_the_mode_of_the_one_that_it_replaces(self):
+        for flags in ((), ("--parts",)):
+            count = ("count", "in.fa", "--histo", "out.histo", "--dump", "out", *flags)
+            self.kmer(*count, shape=(2, 1))
+            self.assertEqual(self.modes(), {0o644})
+            for mode in (0o600, 0o664):
+                for path in self.directory.glob("out*"):
+                    path.chmod(mode)
+                self.kmer(*count, shape=(4, 1))
+                self.assertEqual(self.modes(), {mode})
+            for path in self.directory.glob("out*"):
+                path.unlink()
+
+    def test_it_keeps_the_owner_and_the_group(self):
+        try:
+            os.chown(self.directory / self.write("out", ""), 1234, 2345)
+        except OSError:
+            skip_case(self, "files can't be given away here")
+        self.kmer("count", "in.fa", "--dump", "out")
+        status = (self.directory / "out").stat()
+        self.assertEqual((status.st_uid, status.st_gid), (1234, 2345))
+
+    def test_a_name_may_be_as_long_as_the_file_system_allows(self):
+        self.kmer("count", "in.fa", "--dump", "out", "--histo", "h" * 255)
+        self.assertEqual(self.files(), {"in.fa", "out", "h" * 255})
+
+    def test_a_link_stays_whether_or_not_its_file_exists(self):
+        (self.directory / "link").symlink_to("out")
+        for _ in range(2):
+            self.kmer("count", "in.fa", "--histo", "link")
+            self.assertTrue((self.directory / "link").is_symlink())
+            self.assertEqual(self.read("out"), "24 1\n26 1\n")
 
 
 class SeparateDisks(KmerTest):
@@ -64,6 +127,13 @@ class SeparateDisks(KmerTest):
     def test_a_partial_copy_is_noticed(self):
         os.truncate(self.directory / "node2/reads.gz", 1_000_000)
         self.assert_one_error(self.attempt(self.command), "reads.gz is not the same file")
+
+    def test_a_copy_that_differs_only_in_the_middle_is_noticed(self):
+        for node in range(3):
+            middle = "N" if node == 1 else "A"
+            self.write(f"node{node}/reads.gz", fasta(["C" * 1_500_000 + middle + "C" * 10_000]))
+        self.assert_one_error(self.attempt(self.command),
+                              "reads.gz is not the same file for rank 0 .* rank 2")
 
 
 class Presentation(KmerTest):

@@ -1,5 +1,8 @@
 """Reads for the tests: real ones, random ones, and the formats that they come in."""
 
+import struct
+import zlib
+
 # 100,000 Illumina reads of honey bee viruses, from Debian's gasic-examples.
 REAL_READS = "/usr/share/doc/gasic/examples/reads/SRR059298_subset.fastq.gz"
 
@@ -13,6 +16,19 @@ def fastq(reads, width=None, quality="I"):
     return "".join(
         f"@read {n}\n{wrap(read, width)}\n+\n{wrap((quality * len(read))[:len(read)], width)}\n"
         for n, read in enumerate(reads))
+
+
+def bgzf_block(text):
+    """An empty one is the end block."""
+    packer = zlib.compressobj(1, zlib.DEFLATED, -15)
+    body = packer.compress(text) + packer.flush()
+    head = b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0" + struct.pack("<H", len(body) + 25)
+    return head + body + struct.pack("<II", zlib.crc32(text), len(text))
+
+
+def bgzf(text):
+    """Without the end block."""
+    return b"".join(bgzf_block(text[at:at + 65280]) for at in range(0, len(text), 65280))
 
 
 def wrap(text, width):

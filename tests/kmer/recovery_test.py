@@ -91,6 +91,15 @@ class Checkpoints(RecoveryTest):
         self.assertIn("without counting the reads again", self.kmer(*saving, shape=(5, 2)).stderr)
         self.assert_same(self.take_output(), self.expected)
 
+    def test_reads_that_differ_only_in_the_middle_are_other_reads(self):
+        flags = ["-o", "out.gfa", "--min-count", 1, "--checkpoint", temporary_folder(self)]
+        for name, middle in (("genome.fa", "A"), ("copy.fa", "A"), ("masked.fa", "N")):
+            self.write(name, fasta(["N" * 10_000 + middle * 100 + "N" * 10_000]))
+        self.kmer("unitigs", "genome.fa", *flags)
+        self.assertIn("without counting", self.kmer("unitigs", "copy.fa", *flags).stderr)
+        self.assert_one_error(self.attempt([*launcher(2), KMER, "unitigs", "masked.fa", *flags]),
+                              "other reads")
+
 
 class Resuming(KmerTest):
     """The reads make three different rounds on four processes, so a drill strikes inside one."""

@@ -67,8 +67,9 @@ class BucketStore {
   };
 
   T* take_chunk() {
-    const std::size_t index = chunks_taken_++ % chunks_per_slab;
+    const std::size_t index = chunks_taken_ % chunks_per_slab;
     if (index == 0) slabs_.emplace_back(chunks_per_slab * chunk_items * sizeof(T));
+    ++chunks_taken_;
     return slabs_.back().as<T>() + index * chunk_items;
   }
 

@@ -45,12 +45,14 @@ ReadTotals file_round(Team& team, Reads& reads, Filing<Word>& filing, int round)
                                                    filing.plain_rounds() * team.size(), send_block)
                                 : reads.scan_gzipped(send_block);
   epoch.finish();
+  if (round == filing.plain_rounds()) reads.verify_gzipped();
   filing.end_round();
   return totals;
 }
 
 template <KmerWord Word>
-void count_bucket(const Buckets<Word>& buckets, int bucket, int k, CountTable<Word>& table) {
+void count_bucket(Team& team, const Buckets<Word>& buckets, int bucket, int k,
+                  CountTable<Word>& table) {
   constexpr int batch_size = 1024;
   std::array<Word, batch_size + SuperKmer<Word>::max_kmers> batch;
   Word* end = batch.data();
@@ -60,6 +62,7 @@ void count_bucket(const Buckets<Word>& buckets, int bucket, int k, CountTable<Wo
       if (end - batch.data() >= batch_size) {
         table.add({batch.data(), end});
         end = batch.data();
+        team.tick();
       }
     }
   });
@@ -83,7 +86,7 @@ Intake count_super_kmers(Team& team, Reads& reads, Filing<Word>& filing,
   std::vector<CountedKmer<Word>> counts;
   const int bucket_count = filing.partition().buckets_per_rank();
   for (int bucket = 0; bucket < bucket_count; ++bucket) {
-    count_bucket(buckets, bucket, reads.k(), table);
+    count_bucket(team, buckets, bucket, reads.k(), table);
     table.take_all(counts);
     take(counts);
     team.report(bucket + 1, bucket_count);

@@ -1,6 +1,7 @@
 // Counting as Relay's main job: one update for each k-mer, "add one to that counter".
 #include <array>
 #include <bit>
+#include <optional>
 #include <stdexcept>
 #include <utility>
 #include <vector>
@@ -62,11 +63,12 @@ Intake count_in_one_go(Team& team, Reads& reads, relay::Updates& updates,
     updates.progress();
   };
   Intake intake;
-  abort_job_on_error(team.job(), [&] {
+  team.abort_on_error([&] {
     intake.add_own(reads.scan_plain(team.rank(), team.size(), add_block));
     intake.add_own(reads.scan_gzipped(add_block));
     require_done(updates.finish(), team);
   });
+  reads.verify_gzipped();
   return intake;
 }
 
@@ -79,8 +81,9 @@ Intake count_resumably(Team& team, Reads& reads, relay::Checkpoints& checkpoints
   // After a loss, the restore brings back the first attempt's.
   int slices = reads.count_rounds(least_slice_bytes) * team.size();
   std::uint64_t fingerprint = reads.fingerprint();
-  relay::State state{checkpoints, updates, slices, fingerprint};
-  require_done(state.restore(), team);
+  std::optional<relay::State> state;
+  team.abort_on_error([&] { state.emplace(checkpoints, updates, slices, fingerprint); });
+  team.run_state_call([&] { return state->restore(); });
   if (fingerprint != reads.fingerprint()) {
     throw std::runtime_error("the reads changed during the run");
   }
@@ -93,7 +96,7 @@ Intake count_resumably(Team& team, Reads& reads, relay::Checkpoints& checkpoints
       updates.progress();
     };
     try {
-      abort_job_on_error(team.job(), [&] {
+      team.abort_on_error([&] {
         const ReadTotals totals = reads.scan_plain(static_cast<int>(slice), slices, add_block);
         const bool is_new_reader = totals.bases > 0 && !std::exchange(has_read, true);
         intake.add(0, {.totals = totals, .readers = is_new_reader ? 1U : 0U});
@@ -102,7 +105,9 @@ Intake count_resumably(Team& team, Reads& reads, relay::Checkpoints& checkpoints
       // The State notices too, and must get its turn to save what has arrived.
     }
   };
-  if (state.phase() == 0) require_done(state.run_resumable(counters, slices, make), team);
+  if (state->phase() == 0) {
+    team.run_state_call([&] { return state->run_resumable(counters, slices, make); });
+  }
 
   Intake own{.resumed_items = resumed_items};
   for (const Intake& all : intake.local().values()) own += all;

@@ -40,6 +40,7 @@ class Chains {
     std::vector<Place> places;
     places.reserve(reaches_.size());
     for (const auto& reaches : reaches_) {
+      team_.tick();
       const bool is_flipped = reaches[back].far < reaches[front].far;
       const Reach& to_head = reaches[is_flipped ? back : front];
       places.push_back({to_head.far, to_head.steps, is_flipped});
@@ -50,6 +51,7 @@ class Chains {
 
  private:
   void start(std::size_t index, const Partners& partners) {
+    team_.tick();
     const Port own_front{team_.rank(), index, front};
     for (const int end : {front, back}) {
       const std::optional<Port> partner = partners[end];
@@ -71,6 +73,7 @@ class Chains {
     // Taken beforehand, since arrivals change the reaches.
     extensions_.clear();
     for (const std::size_t index : open_) {
+      team_.tick();
       for (const int end : {front, back}) {
         const Reach& reach = reaches_[index][end];
         if (reach.is_open) extensions_.push_back({reach.far.opposite(), reaches_[index][1 - end]});

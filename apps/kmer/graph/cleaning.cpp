@@ -87,6 +87,7 @@ Cleaning clean(Team& team, Segments& unitigs) {
     std::uint64_t tips = 0;
     std::uint64_t bubbles = 0;
     for (std::size_t index = 0; index < unitigs.size(); ++index) {
+      team.tick();
       if (is_tip(findings[index])) {
         ++tips;
       } else if (findings[index][front].has_stronger_parallel) {

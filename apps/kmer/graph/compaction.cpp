@@ -56,9 +56,9 @@ void respell_cycle(std::string& bases, int k) {
   bases = bases.substr(lowest_start) + bases.substr(overlap, lowest_start);
 }
 
-Segments assemble(const Shipment<Place>& pieces) {
+Segments assemble(Team& team, const Shipment<Place>& pieces) {
   const int k = pieces.segments.k();
-  const std::vector<std::size_t> order = order_by(pieces, [](const Place& place) {
+  const std::vector<std::size_t> order = order_by(team, pieces, [](const Place& place) {
     return std::pair{place.head, place.position};
   });
   Segments unitigs{k};
@@ -69,6 +69,7 @@ Segments assemble(const Shipment<Place>& pieces) {
     std::uint64_t occurrences = 0;
     bases.clear();
     for (; next != order.end() && pieces.labels[*next].head == first.head; ++next) {
+      team.tick();
       piece = pieces.segments[*next].bases;
       if (pieces.labels[*next].is_flipped) flip(piece);
       bases.append(piece, bases.empty() ? 0 : k - 1);
@@ -89,11 +90,11 @@ Segments assemble(const Shipment<Place>& pieces) {
 Segments compact(Team& team, const Segments& segments) {
   const std::vector<Place> places = place_in_chains(team, find_partners(team, segments));
   // Not to the head's own rank: the lower end is the head, so the low ranks would get the most.
-  return assemble(ship<Place>(team, segments, [&](std::size_t index) {
-    const Port head = places[index].head;
-    const Wide name = Wide{head.index()} << 64 | static_cast<Narrow>(head.rank());
-    return Address<Place>{spread(name, team.size()), places[index]};
-  }));
+  return assemble(team, ship<Place>(team, segments, [&](std::size_t index) {
+                    const Port head = places[index].head;
+                    const Wide name = Wide{head.index()} << 64 | static_cast<Narrow>(head.rank());
+                    return Address<Place>{spread(name, team.size()), places[index]};
+                  }));
 }
 
 }  // namespace kmer

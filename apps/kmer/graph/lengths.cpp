@@ -12,7 +12,10 @@ Lengths measure(Team& team, const Segments& unitigs) {
     std::uint64_t unitigs = 0;
   };
   std::map<std::uint64_t, std::uint64_t> own;
-  for (std::size_t index = 0; index < unitigs.size(); ++index) ++own[unitigs[index].bases.size()];
+  for (std::size_t index = 0; index < unitigs.size(); ++index) {
+    ++own[unitigs[index].bases.size()];
+    team.tick();
+  }
 
   std::map<std::uint64_t, std::uint64_t> all;
   auto epoch = begin_epoch<Tally>(

@@ -35,7 +35,7 @@ std::vector<Visit<Details>> visit_junctions(Team& team, const Segments& segments
     }
   }
   epoch.finish();
-  std::ranges::sort(visits, {}, &Visit<Details>::dock);
+  sort_attending(team, visits, &Visit<Details>::dock);
   return visits;
 }
 
@@ -57,6 +57,7 @@ void answer_visits(Team& team, const std::vector<Visit<Details>>& visits, Judge 
     });
     judge(std::span<const Visit<Details>>{first, last}, reply);
     first = last;
+    team.tick();
   }
   epoch.finish();
 }

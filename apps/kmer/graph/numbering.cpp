@@ -21,7 +21,10 @@ Segments sort_across_ranks(Team& team, const Segments& unitigs) {
     return std::pair{spreading_hash(first_kmer), first_kmer};
   };
   Segments sorted{k};
-  for (const std::size_t index : order_by(arrived, key_of)) sorted.add(arrived.segments[index]);
+  for (const std::size_t index : order_by(team, arrived, key_of)) {
+    sorted.add(arrived.segments[index]);
+    team.tick();
+  }
   return sorted;
 }
 
@@ -38,7 +41,7 @@ std::vector<Edge> find_edges(Team& team, const Segments& unitigs, std::uint64_t 
   };
   std::vector<Edge> edges;
   answer_visits<Edge>(team, visits, judge, [&](Port, const Edge& edge) { edges.push_back(edge); });
-  std::ranges::sort(edges);
+  sort_attending(team, edges);
   return edges;
 }
 

@@ -58,7 +58,7 @@ bool inflates_to_text(const File& file, std::uint64_t bit) {
 
 }  // namespace
 
-std::optional<std::uint64_t> guess_block_start(const File& file, std::uint64_t offset) {
+std::optional<std::uint64_t> guess_block_start(Team& team, const File& file, std::uint64_t offset) {
   std::vector<char> bytes(search_bytes);
   bytes.resize(file.read_at(offset, bytes));
   for (std::size_t at = 0; at + sizeof(Wide) <= bytes.size(); ++at) {
@@ -66,7 +66,9 @@ std::optional<std::uint64_t> guess_block_start(const File& file, std::uint64_t o
     std::memcpy(&bits, &bytes[at], sizeof bits);
     for (int skipped = 0; skipped < 8; ++skipped) {
       const std::uint64_t bit = 8 * (offset + at) + skipped;
-      if (may_be_header(bits >> skipped) && inflates_to_text(file, bit)) return bit;
+      if (!may_be_header(bits >> skipped)) continue;
+      team.attend();
+      if (inflates_to_text(file, bit)) return bit;
     }
   }
   return std::nullopt;

@@ -6,11 +6,12 @@
 #include <optional>
 
 #include "system/file.hpp"
+#include "team/team.hpp"
 
 namespace kmer {
 
 /// A bit at or soon after byte `offset`. It is a guess, if a very good one: only inflating up to it
 /// proves it. Finds only blocks with codes of their own, which is nearly all in a file of reads.
-std::optional<std::uint64_t> guess_block_start(const File& file, std::uint64_t offset);
+std::optional<std::uint64_t> guess_block_start(Team& team, const File& file, std::uint64_t offset);
 
 }  // namespace kmer

@@ -57,13 +57,13 @@ bool run_probe(Team& team, const File& file, int probe, Survey& survey) {
 }
 
 std::optional<Survey> survey_range(Team& team, const Range& range) {
-  const File file = File::open_to_read(range.input.path);
-  const auto begin_bit = range.begin == 0 ? 0 : guess_block_start(file, range.begin);
+  const File file = range.input.open();
+  const auto begin_bit = range.begin == 0 ? 0 : guess_block_start(team, file, range.begin);
   if (!begin_bit) return std::nullopt;
   Survey survey{.share = {.input = range.input, .begin = {*begin_bit}}};
   if (range.end == range.input.bytes) return survey;
 
-  const auto end_bit = guess_block_start(file, range.end);
+  const auto end_bit = guess_block_start(team, file, range.end);
   if (!end_bit) return std::nullopt;
   survey.share.end = {*end_bit};
   try {

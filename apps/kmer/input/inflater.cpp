@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <new>
 
 namespace kmer {
@@ -9,6 +10,9 @@ namespace {
 
 constexpr std::size_t buffer_bytes = 64 * 1024;
 constexpr const char* truncated = "the gzip data ends early, so the file is truncated";
+constexpr const char* lacks_end_block =
+    "the BGZF data lacks its end block, so the file is truncated. If you know that it is whole, "
+    "compress it again";
 
 // zlib's ways to ask for data with and without gzip's header and trailer.
 constexpr int with_wrapper = MAX_WBITS + 16;
@@ -33,6 +37,8 @@ Inflater::Inflater(const File& file, const Entry& entry, std::optional<std::uint
   if (is_in_head_) {
     inflateSetDictionary(&stream_, reinterpret_cast<const Bytef*>(entry.window.data()),
                          static_cast<uInt>(entry.window.size()));
+  } else {
+    watch_header();
   }
 }
 
@@ -78,6 +84,7 @@ void Inflater::inflate_some() {
     throw Malformed(fmt::format("the gzip data is damaged ({})",
                                 stream_.msg != nullptr ? stream_.msg : zError(result)));
   }
+  if (needs_end_block_ && header_.done == 1 && !is_bgzf_member()) throw Malformed(lacks_end_block);
   if (is_in_head_ && !has_reached_mark_ && !stops_at_mark_) {
     const auto bytes = static_cast<uInt>(stream_.next_out - text);
     checksums_.head_crc = crc32(checksums_.head_crc, text, bytes);
@@ -93,7 +100,26 @@ void Inflater::inflate_some() {
   }
 }
 
+void Inflater::watch_header() {
+  header_ = {};
+  header_.extra = extra_field_.data();
+  header_.extra_max = static_cast<uInt>(extra_field_.size());
+  inflateGetHeader(&stream_, &header_);
+}
+
+/// The extra field is a row of parts, each with two letters, a length of two bytes, and its data.
+bool Inflater::is_bgzf_member() const {
+  const std::size_t size = std::min<std::size_t>(header_.extra_len, extra_field_.size());
+  for (std::size_t at = 0; at + 4 <= size;) {
+    const std::size_t length = extra_field_[at + 2] + 256 * extra_field_[at + 3];
+    if (extra_field_[at] == 'B' && extra_field_[at + 1] == 'C' && length == 2) return true;
+    at += 4 + length;
+  }
+  return false;
+}
+
 void Inflater::end_member() {
+  needs_end_block_ = is_bgzf_member() && stream_.total_out > 0;
   if (is_in_head_) {
     // The trailer is the checksum and then the length, in four bytes each.
     std::uint64_t trailer = 0;
@@ -101,7 +127,18 @@ void Inflater::end_member() {
     if (!has_reached_mark_) checksums_.stated_crc = static_cast<std::uint32_t>(trailer);
     is_in_head_ = false;
   }
+  skip_padding();
+  if (needs_end_block_ && !refill()) throw Malformed(lacks_end_block);
   inflateReset2(&stream_, with_wrapper);
+  watch_header();
+}
+
+/// Tapes and `dd conv=sync` fill a file up with zeros. Zeros with more after them are a hole.
+void Inflater::skip_padding() {
+  if (!refill() || *stream_.next_in != 0) return;
+  while (refill()) {
+    if (take_byte() != 0) throw Malformed("the gzip data is damaged (zeros between its members)");
+  }
 }
 
 }  // namespace kmer

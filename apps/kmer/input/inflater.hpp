@@ -1,9 +1,10 @@
 // Inflates a gzipped file from its start or from any of its blocks. It takes any number of members
-// in a row, as bgzip and `cat a.gz b.gz` write them.
+// in a row, as bgzip and `cat a.gz b.gz` write them, and zeros after the last.
 #pragma once
 
 #include <zlib.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -51,7 +52,10 @@ class Inflater : public ByteSource {
   bool refill();
   std::uint8_t take_byte();
   void inflate_some();
+  void watch_header();
+  bool is_bgzf_member() const;
   void end_member();
+  void skip_padding();
 
   PlainSource compressed_;
   std::vector<char> buffer_;
@@ -63,6 +67,12 @@ class Inflater : public ByteSource {
   bool is_in_head_;
   bool is_within_member_ = true;
   Checksums checksums_;
+
+  /// Of the current member, unless that is the head.
+  gz_header header_{};
+  std::array<Bytef, 256> extra_field_{};
+  /// The member before was a block of BGZF with text. An empty one marks the end of those.
+  bool needs_end_block_ = false;
 };
 
 }  // namespace kmer

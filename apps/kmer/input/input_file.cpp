@@ -35,9 +35,18 @@ Format format_of(LineReader lines) {
 
 }  // namespace
 
+File InputFile::open() const {
+  File file = File::open_to_read(path);
+  file.pin_to(version);
+  return file;
+}
+
 InputFile examine_input(const std::string& path) {
-  const File file = File::open_to_read(path);
-  InputFile input{.path = path, .bytes = file.size()};
+  File file = File::open_to_read(path);
+  InputFile input{.path = path, .version = file.version()};
+  file.pin_to(input.version);
+  input.bytes = file.size();
+  input.identity = hash_text(input.version.name_for_all_hosts(file.descriptor()));
   const std::string head = sample_at(file, 0);
   const std::string tail = sample_at(file, input.bytes - head.size());
   input.is_gzipped = head.starts_with("\x1f\x8b");

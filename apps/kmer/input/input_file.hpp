@@ -14,8 +14,14 @@ struct InputFile {
   std::uint64_t bytes = 0;
   bool is_gzipped = false;
   Format format = Format::fasta;
-  /// Of the size and the first and last few kilobytes: enough to notice a stale or partial copy.
+  /// Of the size and the first and last few kilobytes: a quick way to notice most bad copies.
   std::uint64_t fingerprint = 0;
+  FileVersion version;
+  /// The same in processes that see one file, and not copies of it.
+  std::uint64_t identity = 0;
+
+  /// This and every read throw if the file is no longer the one that was examined.
+  File open() const;
 };
 
 /// Throws if the file is neither FASTA nor FASTQ. An empty file has no records.

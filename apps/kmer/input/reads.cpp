@@ -4,18 +4,26 @@
 
 #include <algorithm>
 #include <iterator>
-#include <stdexcept>
 
 #include "dna/hash.hpp"
+#include "input/copies.hpp"
 #include "input/gzip_split.hpp"
-#include "system/host.hpp"
 #include "team/collectives.hpp"
 
 namespace kmer {
 
-Reads::Reads(Team& team, const std::vector<std::string>& paths, int k) : team_(team), k_(k) {
-  for (const std::string& path : paths) inputs_.push_back(examine_input(path));
-  require_same_everywhere();
+Reads::Reads(Team& team, const Settings& settings, std::vector<InputFile>& examined)
+    : team_(team), k_(settings.k) {
+  for (std::size_t index = 0; index < settings.reads.size(); ++index) {
+    if (index < examined.size()) {
+      examined[index].open();
+    } else {
+      examined.push_back(examine_input(settings.reads[index]));
+    }
+    team.attend();
+  }
+  inputs_ = examined;
+  digest_ = compare_copies(team, inputs_, /*needs_digest=*/!settings.checkpoint_directory.empty());
   add_gzip_shares();
   own_bytes_ = total_bytes(inputs_, /*is_gzipped=*/false) / team.size();
   for (const Share& share : gzip_shares_) own_bytes_ += share.file_bytes();
@@ -64,39 +72,25 @@ ReadTotals Reads::scan(std::span<const Share> shares, const BlockScanner& scan_b
   return totals;
 }
 
-Intake Reads::conclude(const Intake& own) const {
+void Reads::verify_gzipped() const {
+  const GzipPlan plan{inputs_, team_.size()};
+  if (plan.split_files().empty()) return;
   if (const std::optional<relay::Rank> rank = find_bad_checksum(team_, checksums_)) {
-    report_first_fault(team_, GzipPlan{inputs_, team_.size()}.range_of(*rank)->input);
+    report_first_fault(team_, plan.range_of(*rank)->input);
   }
+  barrier(team_);
+}
+
+Intake Reads::conclude(const Intake& own) const {
   Intake intake;
   for (const Intake& part : gather(team_, own)) intake += part;
   return intake;
 }
 
-/// Each process checks its predecessor's files against its own.
 std::uint64_t Reads::fingerprint() const {
-  std::string text;
+  std::string text = fmt::format("{} ", digest_);
   for (const InputFile& input : inputs_) text += fmt::format("{} ", input.fingerprint);
   return hash_text(text);
-}
-
-void Reads::require_same_everywhere() const {
-  struct Fingerprint {
-    std::uint64_t input = 0;
-    std::uint64_t value = 0;
-  };
-  auto epoch = begin_epoch<Fingerprint>(team_, [&](const Fingerprint& other, relay::Rank from) {
-    const InputFile& own = inputs_.at(other.input);
-    if (own.fingerprint == other.value) return;
-    throw std::runtime_error(fmt::format(
-        "{} is not the same file for rank {} on {} and rank {} on {}. Give every host a whole copy",
-        own.path, from, team_.job().host_of(from), team_.rank(), host_name()));
-  });
-  const relay::Rank successor = (team_.rank() + 1) % team_.size();
-  for (std::size_t index = 0; index < inputs_.size(); ++index) {
-    epoch.send(successor, {index, inputs_[index].fingerprint});
-  }
-  epoch.finish();
 }
 
 void Reads::add_gzip_shares() {

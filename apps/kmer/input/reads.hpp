@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "input/share_reader.hpp"
+#include "settings.hpp"
 #include "team/team.hpp"
 
 namespace kmer {
@@ -34,13 +35,15 @@ class Reads {
  public:
   using BlockScanner = std::function<void(const TextBlock&)>;
 
-  /// Collective. Throws unless all processes see the same files.
-  Reads(Team& team, const std::vector<std::string>& paths, int k);
+  /// Collective. Throws unless all processes see the same files. `examined` lasts through all
+  /// attempts, so that none goes on with other files than the first has read.
+  Reads(Team& team, const Settings& settings, std::vector<InputFile>& examined);
 
   int k() const { return k_; }
   /// A rough guess, and the same in every process.
   std::uint64_t estimate_bases() const;
-  /// Of the files' sizes and ends, and the same in every process.
+  /// The same in every process. It is of the files' sizes and ends, and with --checkpoint, which
+  /// shows it to other jobs, of all their content.
   std::uint64_t fingerprint() const;
 
   bool has_gzipped() const;
@@ -52,18 +55,21 @@ class Reads {
   /// Every k-mer of the others is in one block of one process.
   ReadTotals scan_gzipped(const BlockScanner& scan_block);
 
+  /// Collective, after scan_gzipped() and before anything of it is kept. It returns nowhere if a
+  /// split file was damaged.
+  void verify_gzipped() const;
+
   /// Collective, after the scans. The lead gets the sum of all processes' parts.
-  /// Throws if a split gzipped file was damaged.
   Intake conclude(const Intake& own) const;
 
  private:
-  void require_same_everywhere() const;
   void add_gzip_shares();
   ReadTotals scan(std::span<const Share> shares, const BlockScanner& scan_block);
 
   Team& team_;
   int k_;
   std::vector<InputFile> inputs_;
+  std::uint64_t digest_ = 0;
   std::vector<Share> gzip_shares_;
   /// For the progress of this process.
   std::uint64_t own_bytes_ = 0;

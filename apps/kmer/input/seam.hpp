@@ -1,4 +1,4 @@
-// An entry lies anywhere in the text. The seam after it is the first place where a parser can
+// An entry lies anywhere in the text. The seam after it is a nearby place where a parser can
 // start: any line of FASTA, or a record of FASTQ. Both shares that meet there work it out.
 #pragma once
 

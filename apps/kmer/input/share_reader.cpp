@@ -20,7 +20,7 @@ class ShareReader {
 
   /// Throws Malformed.
   ShareResult run() {
-    const File file = File::open_to_read(share_.input.path);
+    const File file = share_.input.open();
     if (!share_.input.is_gzipped) {
       PlainSource source{file, share_.begin.byte()};
       return {read(file, source)};
@@ -53,8 +53,8 @@ class ShareReader {
       append(letters);
       totals.records = parser_.records();
       totals.bases += letters.size();
+      team_.tick();
     }
-    if (file.size() != share_.input.bytes) throw Malformed("the file changed while being read");
     parser_.finish();
     if (share_.input.format == Format::fasta) append_overhang(lines);
     hand_over();
@@ -115,7 +115,7 @@ ShareResult read_share(Team& team, const Share& share, int k, const BlockHandler
 void report_first_fault(Team& team, const InputFile& input) {
   read_share(team, {input}, /*k=*/1, [&](const TextBlock&, std::uint64_t) { team.attend(); });
   throw std::runtime_error(fmt::format(
-      "{} is sound as a whole, but not in parts. Either the hosts' copies differ, or its qualities "
+      "{} is sound as a whole, but not in parts. Either a host has misread it, or its qualities "
       "are wrapped so that they look like records; then unwrap them",
       input.path));
 }

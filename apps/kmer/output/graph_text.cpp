@@ -50,10 +50,11 @@ void append_gfa(const Record& record, int k, std::string& text) {
 
 }  // namespace
 
-std::string format_graph(const NumberedGraph& graph, GraphFormat format, bool starts_file) {
-  std::string text = format == GraphFormat::gfa && starts_file ? "H\tVN:Z:1.0\n" : "";
+std::string format_graph(Team& team, const NumberedGraph& graph, GraphFormat format) {
+  std::string text = format == GraphFormat::gfa && team.is_lead() ? "H\tVN:Z:1.0\n" : "";
   auto next_edge = graph.edges.begin();
   for (std::size_t index = 0; index < graph.unitigs.size(); ++index) {
+    team.tick();
     Record record{.number = graph.first_number + index, .unitig = graph.unitigs[index]};
     record.mean_count = static_cast<double>(record.unitig.occurrences) /
                         static_cast<double>(graph.unitigs.kmers_in(index));

@@ -8,6 +8,6 @@
 
 namespace kmer {
 
-std::string format_graph(const NumberedGraph& graph, GraphFormat format, bool starts_file);
+std::string format_graph(Team& team, const NumberedGraph& graph, GraphFormat format);
 
 }  // namespace kmer

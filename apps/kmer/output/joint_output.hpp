@@ -26,13 +26,15 @@ class JointOutput {
   virtual void finish() = 0;
   /// Collective, once all processes have finished. At the lead, returns the name to look for.
   virtual std::string publish() = 0;
+  /// Once all know that it is published: removes the files of the result that it has replaced.
+  virtual void remove_replaced() {}
 };
 
 /// The text travels to the lead, which writes it. So the hosts need not share a file system.
 std::unique_ptr<JointOutput> single_file_output(Team& team, const std::string& path,
                                                 Protection protection);
 
-/// Every process writes PATH.gGENERATION.partRANK, and the lead then lists them in PATH.manifest.
+/// Collective. Every process writes a part, and the lead then lists them in PATH.manifest.
 std::unique_ptr<JointOutput> parts_output(Team& team, const std::string& path,
                                           Protection protection);
 

@@ -29,11 +29,13 @@ Outputs::Outputs(Team& team, const Settings& settings) : team_(team), settings_(
 std::vector<std::string> Outputs::publish(const Spectrum& spectrum) {
   if (histogram_) {
     histogram_->append(spectrum.to_histogram(settings_.histogram_max));
-    histogram_->sync();
+    team_.attend_during([&] { histogram_->sync(); });
+    histogram_->require_replaceable();
   }
   if (plot_) {
     plot_->append(plot_spectrum(spectrum, settings_.k, settings_.min_count));
-    plot_->sync();
+    team_.attend_during([&] { plot_->sync(); });
+    plot_->require_replaceable();
   }
   barrier(team_);
 
@@ -42,15 +44,17 @@ std::vector<std::string> Outputs::publish(const Spectrum& spectrum) {
   // Half way, so a drill strikes with some files published and others not.
   team_.report(1, 2);
   if (histogram_) {
-    histogram_->publish();
+    team_.attend_during([&] { histogram_->publish(); });
     names.push_back(settings_.histogram_path);
   }
   if (plot_) {
-    plot_->publish();
+    team_.attend_during([&] { plot_->publish(); });
     names.push_back(settings_.plot_path);
   }
+  team_.stop_pulse();
   // If the lead dies before this, the others must still be there to do it all again.
   barrier(team_);
+  if (result_) result_->remove_replaced();
   return names;
 }
 

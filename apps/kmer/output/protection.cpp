@@ -45,17 +45,21 @@ bool looks_like_unitigs(const std::string& head) {
 
 }  // namespace
 
-void refuse_if_protected(const std::string& path, Protection protection) {
+bool is_protected(const std::string& path, Protection protection) {
   std::error_code unreachable;
   if (protection == Protection::none || !std::filesystem::is_regular_file(path, unreachable))
-    return;
+    return false;
   const std::string head = head_of(path);
-  if (!looks_like_reads(head)) return;
-  if (protection == Protection::reads_but_not_unitigs && looks_like_unitigs(head)) return;
+  if (protection == Protection::reads_but_not_unitigs && looks_like_unitigs(head)) return false;
+  return looks_like_reads(head);
+}
+
+void refuse_if_protected(const std::string& path, const std::string& name, Protection protection) {
+  if (!is_protected(path, protection)) return;
   throw std::runtime_error(
       fmt::format("{} on {} looks like reads, and an output would replace it. Is the output's name "
                   "missing? If not, give --force",
-                  path, host_name()));
+                  name, host_name()));
 }
 
 }  // namespace kmer

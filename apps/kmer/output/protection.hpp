@@ -15,7 +15,11 @@ enum class Protection : std::uint8_t {
   reads_but_not_unitigs,
 };
 
+/// Throws if there is a file that can't be read to find out.
+bool is_protected(const std::string& path, Protection protection);
+
 /// Throws if there is a file at that path that is protected, or that can't be read to find out.
-void refuse_if_protected(const std::string& path, Protection protection);
+/// `name` is for the message.
+void refuse_if_protected(const std::string& path, const std::string& name, Protection protection);
 
 }  // namespace kmer

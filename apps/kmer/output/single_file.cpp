@@ -46,11 +46,11 @@ class SingleFile : public JointOutput {
 
   void finish() override {
     epoch().finish();
-    if (file_) file_->sync();
+    if (file_) team_.attend_during([&] { file_->sync(); });
   }
 
   std::string publish() override {
-    if (file_) file_->publish();
+    if (file_) team_.attend_during([&] { file_->publish(); });
     return path_;
   }
 

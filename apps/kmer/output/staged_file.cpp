@@ -5,33 +5,46 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <random>
 #include <stdexcept>
+
+#include "output/destination.hpp"
 
 namespace kmer {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// Follows links, so that publishing replaces the file and not a link to it.
-fs::path resolve(const std::string& path) {
-  std::error_code unreadable;
-  const fs::file_status status = fs::status(path, unreadable);
-  if (!fs::exists(status)) return fs::absolute(path);
-  if (fs::is_regular_file(status)) return fs::canonical(path);
-  throw std::runtime_error(fmt::format(
-      "{} is not a regular file. Output must go to files, so that it can appear whole", path));
+bool is_link(const fs::path& path) {
+  std::error_code unreachable;
+  return fs::is_symlink(path, unreachable);
 }
 
 fs::path staging_path_for(const fs::path& path) {
-  return path.parent_path() /
-         fmt::format(".{}.{:08x}.unfinished", path.filename().string(), std::random_device{}());
+  // The name may be as long as a name can be.
+  constexpr std::size_t most_kept_bytes = 100;
+  std::string name = path.filename().string();
+  if (name.size() > most_kept_bytes) name = "relay-kmer";
+  return path.parent_path() / fmt::format(".{}.{:08x}.unfinished", name, std::random_device{}());
+}
+
+/// Not every folder may be read, and not every file system can sync one.
+void sync_folder(const fs::path& folder, const std::string& name) {
+  const int descriptor = ::open(folder.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0 && errno == EACCES) return;
+  if (descriptor < 0) throw_file_error("sync the folder of", name);
+  const File file{descriptor, name};
+  while (::fsync(descriptor) != 0) {
+    if (errno == EINVAL || errno == ENOTSUP || errno == ENOSYS) return;
+    if (errno != EINTR) throw_file_error("sync the folder of", name);
+  }
 }
 
 }  // namespace
 
-StagedFile::StagedFile(const std::string& path, Protection protection)
-    : path_(resolve(path)),
+StagedFile::StagedFile(const std::string& path, Protection protection, Link link)
+    : path_(link == Link::replaced && is_link(path) ? fs::absolute(path) : destination_of(path)),
       staging_path_(staging_path_for(path_)),
       protection_(protection),
       file_(open_staging_file(path)) {}
@@ -42,8 +55,9 @@ StagedFile::~StagedFile() {
 
 /// A file without a name vanishes even if its writer is killed. NFS and a few others have none.
 File StagedFile::open_staging_file(const std::string& name) {
-  refuse_if_protected(name, protection_);
-  constexpr mode_t mode = 0666;
+  refuse_if_protected(path_, name, protection_);
+  // It stays private until it can have the mode of the file that it replaces.
+  const mode_t mode = FileVersion::at(path_) && !is_link(path_) ? 0600 : 0666;
   int descriptor = ::open(path_.parent_path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, mode);
   if (descriptor < 0) {
     descriptor = ::open(staging_path_.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC, mode);
@@ -59,11 +73,20 @@ void StagedFile::write_at(std::uint64_t offset, std::string_view bytes) {
 }
 
 void StagedFile::sync() const {
-  if (::fsync(file_.descriptor()) != 0) throw_file_error("write", file_.name());
+  inherit_access(file_, path_);
+  while (::fsync(file_.descriptor()) != 0) {
+    if (errno != EINTR) throw_file_error("write", file_.name());
+  }
+}
+
+void StagedFile::require_replaceable() const {
+  // A rename replaces a link, and not what it leads to.
+  if (!is_link(path_)) destination_of(path_);
+  refuse_if_protected(path_, file_.name(), protection_);
 }
 
 void StagedFile::publish() {
-  refuse_if_protected(file_.name(), protection_);
+  require_replaceable();
   if (!has_staging_name_) {
     const std::string handle = fmt::format("/proc/self/fd/{}", file_.descriptor());
     const int result =
@@ -74,10 +97,8 @@ void StagedFile::publish() {
   if (::rename(staging_path_.c_str(), path_.c_str()) != 0) throw_file_error("create", file_.name());
   has_staging_name_ = false;
 
-  // A manifest must not reach the disk before the names that it lists. Not every file system can
-  // sync a directory, so a refusal is no error.
-  const File directory{::open(path_.parent_path().c_str(), O_RDONLY | O_CLOEXEC), file_.name()};
-  ::fsync(directory.descriptor());
+  // A manifest must not reach the disk before the names that it lists.
+  sync_folder(path_.parent_path(), file_.name());
 }
 
 }  // namespace kmer

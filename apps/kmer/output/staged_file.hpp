@@ -11,10 +11,13 @@
 
 namespace kmer {
 
+/// What becomes of a link that has the file's name.
+enum class Link : std::uint8_t { followed, replaced };
+
 class StagedFile {
  public:
   /// Throws at once if the file could not be published there.
-  StagedFile(const std::string& path, Protection protection);
+  StagedFile(const std::string& path, Protection protection, Link link = Link::followed);
   StagedFile(const StagedFile&) = delete;
   StagedFile& operator=(const StagedFile&) = delete;
   ~StagedFile();
@@ -22,9 +25,13 @@ class StagedFile {
   void write_at(std::uint64_t offset, std::string_view bytes);
   void append(std::string_view bytes) { write_at(size_, bytes); }
   std::uint64_t size() const { return size_; }
+  const File& file() const { return file_; }
 
-  /// Waits until the disk has it all. Some file systems only now notice that they are full.
+  /// Takes on the mode and owner of an older file of that name, and waits until the disk has it
+  /// all. Some file systems only now notice that they are full.
   void sync() const;
+  /// Throws if what has that name by now may not be replaced.
+  void require_replaceable() const;
   /// After sync(). Replaces an older file of that name in one step, unless it is protected.
   void publish();
 

@@ -45,7 +45,9 @@ File File::open_to_read(const std::string& path) {
 }
 
 File::File(File&& other) noexcept
-    : descriptor_(std::exchange(other.descriptor_, -1)), name_(std::move(other.name_)) {}
+    : descriptor_(std::exchange(other.descriptor_, -1)),
+      name_(std::move(other.name_)),
+      pinned_version_(other.pinned_version_) {}
 
 File::~File() {
   if (descriptor_ >= 0) ::close(descriptor_);
@@ -53,6 +55,22 @@ File::~File() {
 
 std::uint64_t File::size() const {
   return status_of(*this).st_size;
+}
+
+FileVersion File::version() const {
+  return FileVersion{status_of(*this)};
+}
+
+void File::pin_to(const FileVersion& version) {
+  pinned_version_ = version;
+  require_pinned_version();
+}
+
+void File::require_pinned_version() const {
+  if (!pinned_version_ || version().is_unchanged_since(*pinned_version_)) return;
+  throw std::runtime_error(
+      fmt::format("{} on {} changed during the run. Start again once nothing writes to it", name_,
+                  host_name()));
 }
 
 std::size_t File::read_at(std::uint64_t offset, std::span<char> room) const {
@@ -64,6 +82,7 @@ std::size_t File::read_at(std::uint64_t offset, std::span<char> room) const {
     if (got < 0 && errno != EINTR) throw_file_error("read", name_);
     if (got > 0) filled += got;
   }
+  require_pinned_version();
   return filled;
 }
 

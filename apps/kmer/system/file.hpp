@@ -2,9 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+
+#include "system/file_version.hpp"
 
 namespace kmer {
 
@@ -25,14 +28,20 @@ class File {
   int descriptor() const { return descriptor_; }
   const std::string& name() const { return name_; }
   std::uint64_t size() const;
+  FileVersion version() const;
+  /// Throws if the file is not that version: now, and after every read.
+  void pin_to(const FileVersion& version);
 
   /// Returns fewer bytes than there is room for only at the end of the file.
   std::size_t read_at(std::uint64_t offset, std::span<char> room) const;
   void write_at(std::uint64_t offset, std::string_view bytes) const;
 
  private:
+  void require_pinned_version() const;
+
   int descriptor_;
   std::string name_;
+  std::optional<FileVersion> pinned_version_;
 };
 
 }  // namespace kmer

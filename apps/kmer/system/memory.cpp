@@ -80,6 +80,11 @@ std::string out_of_memory(const std::string& cause) {
                      host_name(), cause);
 }
 
+std::optional<std::uint64_t> mapped_private_bytes() {
+  const auto data_kib = read_figure("/proc/self/status", "VmData:");
+  return data_kib ? std::optional{*data_kib * kib} : std::nullopt;
+}
+
 MemoryGuard::MemoryGuard(std::optional<std::uint64_t> limit_bytes)
     : limit_bytes_(limit_bytes),
       host_bytes_(read_figure("/proc/meminfo", "MemTotal:").value_or(0) * kib) {

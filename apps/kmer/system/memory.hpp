@@ -15,6 +15,9 @@ std::string describe_bytes(std::uint64_t bytes);
 /// The message for a process that has run out, with `cause` as the middle of the sentence.
 std::string out_of_memory(const std::string& cause);
 
+/// What RLIMIT_DATA counts, touched or not.
+std::optional<std::uint64_t> mapped_private_bytes();
+
 struct GroupLayout;
 
 /// Linux grants memory that it does not have, and then kills a process. The survivors would redo

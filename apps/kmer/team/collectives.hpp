@@ -30,6 +30,12 @@ T scatter(Team& team, const std::vector<T>& values) {
   return own;
 }
 
+/// Returns the lead's value everywhere.
+template <relay::Item T>
+T broadcast(Team& team, const T& value) {
+  return scatter(team, std::vector<T>(team.is_lead() ? team.size() : 0, value));
+}
+
 /// Returns once every process has called it.
 inline void barrier(Team& team) {
   begin_epoch<char>(team, [](char, relay::Rank) {}).finish();

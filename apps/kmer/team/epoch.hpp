@@ -46,7 +46,7 @@ class Epoch {
       std::memcpy(&item, arrival->item.data(), sizeof item);
       receiver_(item, arrival->from);
     }
-    team_.attend();
+    team_.attend_in_epoch();
     return status;
   }
 

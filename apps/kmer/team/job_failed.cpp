@@ -8,12 +8,15 @@
 
 namespace kmer {
 
-void abort_job_on_error(relay::Job job, const std::function<void()>& work) {
+void ErrorGuard::run(relay::Job job, const std::function<void()>& work) {
   try {
+    if (error_) std::rethrow_exception(error_);
     return work();
   } catch (const std::bad_alloc&) {
+    error_ = std::current_exception();
     job.abort(out_of_memory("the system refused an allocation"));
   } catch (const std::exception& error) {
+    error_ = std::current_exception();
     job.abort(error.what());
   }
   // Several processes may abort at once. Waiting tells each which message the job has settled on.

@@ -1,6 +1,7 @@
 // How an attempt ends early: always with JobFailed, whether a process was lost or met an error.
 #pragma once
 
+#include <exception>
 #include <functional>
 
 #include "relay/job.hpp"
@@ -12,10 +13,19 @@ struct JobFailed {
   relay::Failure failure;
 };
 
-/// If `work` throws an error, stops every process with its message and throws JobFailed.
-///
-/// Conveyors and containers must be made outside `work`. Dropping one in the middle of an epoch,
-/// before the abort, would fail the job with a message of its own.
-void abort_job_on_error(relay::Job job, const std::function<void()>& work);
+/// Turns an error of this process into the end of the job. It lasts through all attempts: an abort
+/// counts for nothing if a loss was settled first, and what the process held may be half changed.
+class ErrorGuard {
+ public:
+  /// If `work` throws an error, stops every process with its message and throws JobFailed. Every
+  /// later call does the same with that error, and does not start its work.
+  ///
+  /// Conveyors and containers must be made outside `work`. Dropping one in the middle of an epoch,
+  /// before the abort, would fail the job with a message of its own.
+  void run(relay::Job job, const std::function<void()>& work);
+
+ private:
+  std::exception_ptr error_;
+};
 
 }  // namespace kmer

@@ -1,6 +1,9 @@
 #include "team/team.hpp"
 
 #include <csignal>
+#include <future>
+
+#include "system/memory_brake.hpp"
 
 namespace kmer {
 namespace {
@@ -9,17 +12,19 @@ constexpr std::chrono::milliseconds check_interval{20};
 
 }  // namespace
 
-Team::Team(const relay::Job& job, const MemoryGuard& memory, std::optional<Step> fatal_step,
-           bool is_quiet)
+Team::Team(const relay::Job& job, const MemoryGuard& memory, ErrorGuard& errors,
+           std::optional<Step> fatal_step, bool is_quiet)
     : job_(job),
       rank_(job.rank()),
       size_(job.size()),
       conveyor_(job),
       memory_(memory),
+      errors_(errors),
       fatal_step_(fatal_step),
       progress_(is_lead() && !is_quiet) {}
 
 void Team::move_to(std::optional<Step> next) {
+  if (next == progress_.step()) return;
   die_if_drilled();
   progress_.move_to(next);
   next_check_ = {};
@@ -32,12 +37,53 @@ void Team::report(std::uint64_t done, std::uint64_t total) {
 }
 
 void Team::attend() {
-  const Clock::time_point now = Clock::now();
-  if (now < next_check_) return;
-  next_check_ = now + check_interval;
+  if (!is_check_due()) return;
   if (const auto failure = job_.failure()) throw JobFailed{*failure};
+  if (pulse_ && pulse_->advance(/*no_more_pushes=*/false) == relay::Status::failed) {
+    throw JobFailed{*pulse_->failure()};
+  }
+  check_self();
+}
+
+void Team::attend_in_epoch() {
+  if (is_check_due()) check_self();
+}
+
+void Team::attend_during(const std::function<void()>& call) {
+  if (!pulse_) return call();
+  std::future<void> result = std::async(std::launch::async, call);
+  while (result.wait_for(check_interval) != std::future_status::ready) attend();
+  result.get();
+}
+
+void Team::run_state_call(const std::function<relay::Status()>& call) {
+  relay::Status status = relay::Status::failed;
+  abort_on_error([&] { run_with_memory_brake(memory_, [&] { status = call(); }); });
+  if (status == relay::Status::failed) throw JobFailed{job_.failure().value()};
+}
+
+void Team::start_pulse() {
+  pulse_.emplace(job_);
+  pulse_->begin(1);
+}
+
+void Team::stop_pulse() {
+  if (!pulse_) return;
+  while (pulse_->advance(/*no_more_pushes=*/true) == relay::Status::working) attend_in_epoch();
+  if (const auto failure = pulse_->failure()) throw JobFailed{*failure};
+  pulse_.reset();
+}
+
+bool Team::is_check_due() {
+  const Clock::time_point now = Clock::now();
+  if (now < next_check_) return false;
+  next_check_ = now + check_interval;
+  return true;
+}
+
+void Team::check_self() {
   memory_.check();
-  progress_.show(now);
+  progress_.show(Clock::now());
 }
 
 void Team::die_if_drilled() const {

@@ -2,6 +2,8 @@
 // the job's health, its own memory, and the progress line.
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -18,8 +20,8 @@ inline constexpr relay::Rank lead = 0;
 
 class Team {
  public:
-  Team(const relay::Job& job, const MemoryGuard& memory, std::optional<Step> fatal_step,
-       bool is_quiet);
+  Team(const relay::Job& job, const MemoryGuard& memory, ErrorGuard& errors,
+       std::optional<Step> fatal_step, bool is_quiet);
 
   const relay::Job& job() const { return job_; }
   relay::Rank rank() const { return rank_; }
@@ -35,22 +37,61 @@ class Team {
   void report(std::uint64_t done, std::uint64_t total);
   /// Call it often; it is cheap. Throws if the job has failed or memory is short.
   void attend();
+  /// For every turn of a tight loop. Now and then it does attend().
+  void tick() {
+    if (++ticks_ % ticks_per_look == 0) attend();
+  }
+  /// As attend(), within an epoch, whose conveyor must be the one to tell of a failure: the epoch
+  /// may be done for all though the job has failed since.
+  void attend_in_epoch();
+
+  /// Attends while `call`, which must not use the team, waits for a disk.
+  void attend_during(const std::function<void()>& call);
+
+  /// Both are collective. Between them, attend() shows Relay that this process is at work, which a
+  /// pause limit would otherwise take for a pause. It does so by advancing an empty epoch.
+  void start_pulse();
+  void stop_pulse();
+
+  /// For a call of a relay::State, in which nothing attends. It keeps the call to the limits on
+  /// memory, and throws JobFailed if the call fails.
+  void run_state_call(const std::function<relay::Status()>& call);
+
+  /// See ErrorGuard::run().
+  void abort_on_error(const std::function<void()>& work) { errors_.run(job_, work); }
 
   const std::vector<Progress::Timing>& timings() const { return progress_.timings(); }
 
   const MemoryGuard& memory() const { return memory_; }
 
  private:
+  static constexpr std::uint32_t ticks_per_look = 4096;
+
+  bool is_check_due();
+  void check_self();
   void die_if_drilled() const;
 
   relay::Job job_;
   relay::Rank rank_;
   int size_;
   relay::ByteConveyor conveyor_;
+  std::optional<relay::ByteConveyor> pulse_;
   const MemoryGuard& memory_;
+  ErrorGuard& errors_;
   std::optional<Step> fatal_step_;
   Progress progress_;
   Clock::time_point next_check_;
+  std::uint32_t ticks_ = 0;
 };
+
+/// As std::ranges::sort(), and it attends meanwhile.
+template <typename T, typename KeyOf = std::identity>
+void sort_attending(Team& team, std::vector<T>& items, KeyOf key_of = {}) {
+  const auto is_less = [&team](const auto& one, const auto& other) {
+    team.tick();
+    return one < other;
+  };
+  std::ranges::sort(items, is_less, key_of);
+}
 
 }  // namespace kmer

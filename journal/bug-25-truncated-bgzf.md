@@ -1,0 +1,12 @@
+# Bug 25: Truncated BGZF passed for whole
+
+**How it showed.** Four blocks of ten, as a killed `bgzip` leaves them, gave exit 0.
+
+**Cause.** Every block is a whole gzip member, and nothing looked for the end block.
+
+**Fix.** The inflater reads each member's header. A BGZF block with text must be followed by another BGZF block. A cut
+that another BGZF file was appended to leaves no trace, and can't be noticed.
+
+**Test.** `kmer.errors.BadInput`; `kmer.count.Formats` for whole files.
+
+**Cost.** A whole file from a writer that leaves out the end block is refused, and must be compressed again.

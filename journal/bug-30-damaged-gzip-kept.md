@@ -1,0 +1,12 @@
+# Bug 30: Damage in a split gzipped file was kept across a loss
+
+**How it showed.** One host read a flipped bit and was then lost. The run gave wrong counts with exit 0.
+
+**Cause.** The checksum was compared after counting, and the round was kept before that.
+
+**Fix.** It is compared before the round is kept, and all wait for the result. Copies that differ are now also found
+before any reading (bug 16).
+
+**Test.** `kmer.faults.ChangingInput`.
+
+**Cost.** One more barrier if a file is split.

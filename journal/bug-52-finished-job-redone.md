@@ -1,0 +1,11 @@
+# Bug 52: A slow process did a finished job again
+
+**How it showed.** Rank 0 died after the last epoch. One slow process regrouped alone, and replaced the result.
+
+**Cause.** Within an epoch it asked the job whether it had failed, though the epoch may be done for all even so.
+
+**Fix.** Within an epoch, only the conveyor tells of a failure.
+
+**Test.** `kmer.faults.Publishing`.
+
+**Cost.** None.

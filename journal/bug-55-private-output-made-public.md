@@ -1,0 +1,13 @@
+# Bug 55: A private output became readable by all
+
+**How it showed.** An output or a statistics file of mode 600 had 644 after the next run.
+
+**Cause.** The file that is renamed over it was made with the default mode.
+
+**Fix.** It is made private, and then takes the owner, group and mode of the older file. `relay-kmer` copies the access
+list too, and a part takes after an older part. Where the group or the list is not kept, the group gets no more than
+others had.
+
+**Test.** `kmer.output.Access`, `insight.stats`.
+
+**Cost.** None.

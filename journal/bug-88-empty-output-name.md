@@ -1,0 +1,11 @@
+# Bug 88: `--dump ""` wrote nothing, with exit 0
+
+**How it showed.** So did `--histo`, `--plot` and `--checkpoint`, as when a script's variable is unset.
+
+**Cause.** An empty path stands for an output that is not wanted.
+
+**Fix.** It is a mistake on the command line.
+
+**Test.** `kmer.errors.BadArguments`.
+
+**Cost.** None.

@@ -1,0 +1,11 @@
+# Bug 89: Gzip with zeros after it was refused as damaged
+
+**How it showed.** `gzip` reads such a file, and `relay-kmer` did not.
+
+**Cause.** The zeros were taken for the header of another member.
+
+**Fix.** Zeros up to the end of the file are skipped. Zeros with more after them are still damage.
+
+**Test.** `kmer.count.Formats`, `kmer.errors.BadInput`.
+
+**Cost.** None.

@@ -1,0 +1,213 @@
+// Preloaded into relay-kmer, to make its calls to the system fail or take long at exact moments.
+//
+// KMER_FAULTS lists the faults by the names below. Ranks are launch ranks, and the processes share
+// notes as files in the folder that KMER_NOTES names.
+#include <execinfo.h>
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <csignal>
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <string_view>
+#include <utility>
+
+extern "C" void* __libc_malloc(std::size_t bytes);  // NOLINT(bugprone-reserved-identifier)
+
+namespace {
+
+// All of these are of the thread that reads the input, which is the program's own.
+[[gnu::tls_model("initial-exec")]] thread_local bool has_read = false;
+[[gnu::tls_model("initial-exec")]] thread_local bool is_slow = false;
+[[gnu::tls_model("initial-exec")]] thread_local bool is_in_hook = false;
+
+bool has(const char* text, const char* part) {
+  return text != nullptr && std::strstr(text, part) != nullptr;
+}
+
+bool wants(const char* fault) {
+  return has(std::getenv("KMER_FAULTS"), fault);
+}
+
+int number_in(const char* variable) {
+  const char* const text = std::getenv(variable);
+  return text != nullptr ? std::atoi(text) : -1;
+}
+
+bool is_rank(int rank) {
+  return number_in("RELAY_RANK") == rank;
+}
+
+int fail_with(int error) {
+  errno = error;
+  return -1;
+}
+
+int open_note(const char* name, int flags) {
+  std::array<char, 4096> path{};
+  std::snprintf(path.data(), path.size(), "%s/%s", std::getenv("KMER_NOTES"), name);
+  return ::open(path.data(), flags, 0600);
+}
+
+/// The note holds this process's id. False if it was there already.
+bool leave_note(const char* name) {
+  const int note = open_note(name, O_CREAT | O_EXCL | O_WRONLY);
+  if (note < 0) return false;
+  ::dprintf(note, "%d", ::getpid());
+  ::close(note);
+  return true;
+}
+
+/// Kills rank 2, and leaves the job time to settle on that.
+void let_a_loss_come_first(int wait_ms) {
+  std::array<char, 16> text{};
+  for (int tries = 0; tries < 1000 && text[0] == 0; ++tries) {
+    const int note = open_note("victim", O_RDONLY);
+    if (note < 0 || ::read(note, text.data(), text.size() - 1) <= 0) ::usleep(1000);
+    if (note >= 0) ::close(note);
+  }
+  if (text[0] != 0) ::kill(std::atoi(text.data()), SIGKILL);
+  ::usleep(1000 * wait_ms);
+}
+
+/// Whether no allocation has had these last few callers before.
+bool is_new_site() {
+  static std::array<std::uintptr_t, 1 << 16> seen;
+  static std::size_t count = 0;
+  std::array<void*, 6> frames{};
+  ::backtrace(frames.data(), frames.size());
+  std::uintptr_t site = 0;
+  for (void* const frame : frames)
+    site = site * 1'000'003 + reinterpret_cast<std::uintptr_t>(frame);
+  if (count == seen.size() || std::count(seen.begin(), seen.begin() + count, site) > 0)
+    return false;
+  seen[count++] = site;
+  return true;
+}
+
+/// Rank 1 is refused its first allocation at the site with the number KMER_SITE.
+bool refuses_allocation() {
+  static int sites = 0;
+  if (!has_read || is_in_hook || !wants("refuse-site") || !is_rank(1)) return false;
+  if (sites > number_in("KMER_SITE")) return false;
+  is_in_hook = true;
+  const bool refuses = is_new_site() && sites++ == number_in("KMER_SITE");
+  if (refuses) leave_note("struck");
+  if (refuses && wants("loss-first")) let_a_loss_come_first(50);
+  is_in_hook = false;
+  if (refuses) errno = ENOMEM;
+  return refuses;
+}
+
+void stop_rank_2_at_the_result(const char* path) {
+  if (wants("stop-at-result") && is_rank(2) && has(path, "counts.") && leave_note("stopped")) {
+    std::raise(SIGSTOP);
+  }
+}
+
+}  // namespace
+
+extern "C" {
+
+void* malloc(std::size_t bytes) noexcept {
+  return refuses_allocation() ? nullptr : __libc_malloc(bytes);
+}
+
+void* mmap(void* at, std::size_t bytes, int access, int flags, int file, off_t offset) noexcept {
+  if (refuses_allocation()) return MAP_FAILED;
+  static int slabs = 0;
+  const bool is_slab = has_read && bytes == 8 << 20 && (flags & MAP_ANONYMOUS) != 0;
+  if (is_slab && wants("refuse-slab") && is_rank(1) && ++slabs == 3) {
+    leave_note("struck");
+    let_a_loss_come_first(2000);
+    errno = ENOMEM;
+    return MAP_FAILED;
+  }
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  return reinterpret_cast<void*>(::syscall(SYS_mmap, at, bytes, access, flags, file, offset));
+}
+
+int memfd_create(const char* name, unsigned flags) noexcept {
+  if (refuses_allocation()) return -1;
+  if (has_read && wants("refuse-conveyor") && is_rank(3) && leave_note("struck")) {
+    let_a_loss_come_first(2000);
+    return fail_with(ENOMEM);
+  }
+  return static_cast<int>(::syscall(SYS_memfd_create, name, flags));
+}
+
+ssize_t pread(int file, void* room, std::size_t bytes, off_t offset) {
+  if (!std::exchange(has_read, true) && is_rank(2)) leave_note("victim");
+  // Examining a file reads its start and a little of its end.
+  const bool is_in_share = offset > 0 && bytes > 4096;
+  if (is_in_share && wants("stop-at-read") && leave_note("stopped")) std::raise(SIGSTOP);
+  static int slow_reads = 0;
+  if (is_in_share && wants("slow-read") && is_rank(1) && ++slow_reads <= 40) ::usleep(200'000);
+  const ssize_t got = ::syscall(SYS_pread64, file, room, bytes, offset);
+  const off_t misread = number_in("KMER_OFFSET") - offset;
+  if (wants("misread") && is_rank(2) && misread >= 0 && misread < got) {
+    static_cast<char*>(room)[misread] ^= 1;
+  }
+  return got;
+}
+
+ssize_t pwrite(int file, const void* bytes, std::size_t count, off_t offset) {
+  const std::string_view text{static_cast<const char*>(bytes), count};
+  if (wants("full-at-manifest") && text.starts_with('{')) return fail_with(ENOSPC);
+  return ::syscall(SYS_pwrite64, file, bytes, count, offset);
+}
+
+int fsync(int file) {
+  struct stat status {};
+  const bool is_folder = ::fstat(file, &status) == 0 && S_ISDIR(status.st_mode);
+  if (is_folder && wants("folder-fails")) return fail_with(EIO);
+  if (is_folder && wants("folder-cannot-sync")) return fail_with(EINVAL);
+  if (wants("slow-sync") && is_rank(0) && leave_note("struck")) ::sleep(8);
+  return static_cast<int>(::syscall(SYS_fsync, file));
+}
+
+int remove(const char* path) noexcept {
+  stop_rank_2_at_the_result(path);
+  return ::unlinkat(AT_FDCWD, path, 0);
+}
+
+int rename(const char* from, const char* to) noexcept {
+  stop_rank_2_at_the_result(to);
+  if (wants("refuse-later-parts") && has(to, ".g1.part")) return fail_with(EIO);
+  const int result = ::renameat(AT_FDCWD, from, AT_FDCWD, to);
+  if (wants("slow-after-part") && is_rank(1) && has(to, ".g0.part")) is_slow = true;
+  if (wants("host-dies-after-manifest") && is_rank(0) && has(to, ".manifest")) {
+    ::usleep(200'000);
+    ::kill(::getppid(), SIGKILL);
+    std::raise(SIGKILL);
+  }
+  return result;
+}
+
+int fputs(const char* text, std::FILE* file) {
+  const bool is_written = std::fwrite(text, 1, std::strlen(text), file) == std::strlen(text);
+  if (wants("die-after-summary") && is_rank(0) && has(text, "wrote")) std::raise(SIGKILL);
+  return is_written ? 0 : EOF;
+}
+
+int sched_yield() noexcept {
+  if (is_slow) ::sleep(1);
+  return static_cast<int>(::syscall(SYS_sched_yield));
+}
+
+int epoll_wait(int poller, epoll_event* events, int room, int timeout) {
+  if (is_slow && timeout != 0) ::sleep(1);
+  return ::epoll_pwait(poller, events, room, timeout, nullptr);
+}
+
+}  // extern "C"

@@ -1,0 +1,236 @@
+"""Calls to the system that fail or take long at the worst moment. faults.cpp brings that about."""
+
+import concurrent.futures
+import gzip
+import itertools
+import os
+import pathlib
+import random
+import signal
+import tempfile
+import unittest
+import zlib
+
+import reference
+from harness import KMER, KmerTest
+from programs import (finish, launcher, program, reserve_port, state_of, temporary_folder,
+                      wait_until)
+from reads import fasta, random_bases
+
+FAULTS = os.environ["KMER_FAULTS_LIBRARY"]
+
+
+class FaultTest(KmerTest):
+    def setUp(self):
+        super().setUp()
+        self.notes = temporary_folder(self)
+        self.rng = random.Random(11)
+        self.reads = [random_bases(self.rng, 150) for _ in range(40)]
+        self.write("reads.fa", fasta(self.reads))
+        self.dump = reference.dump(reference.count(self.reads, 31))
+
+    def faulty(self, faults, notes=None, **numbers):
+        """Goes after a launcher, in place of the program."""
+        return ["env", f"LD_PRELOAD={FAULTS}", f"KMER_FAULTS={faults}",
+                f"KMER_NOTES={notes or self.notes}",
+                *(f"KMER_{name.upper()}={number}" for name, number in numbers.items()), KMER]
+
+    def stopped_process(self):
+        note = self.notes / "stopped"
+        wait_until(lambda: note.exists() and note.read_text(), "a process has come to its stop")
+        pid = int(note.read_text())
+        wait_until(lambda: state_of(pid) == "T", "it has stopped")
+        return pid
+
+
+class Publishing(FaultTest):
+    IN_PARTS = ("count", "reads.fa", "--dump", "counts", "--parts")
+
+    def test_a_full_disk_at_the_manifest_leaves_the_older_result(self):
+        self.kmer(*self.IN_PARTS)
+        before = self.files()
+        result = self.attempt([*launcher(3), *self.faulty("full-at-manifest"), *self.IN_PARTS,
+                               "-k", 9])
+        self.assert_one_error(result, "cannot write counts.manifest.*No space")
+        self.assertEqual(self.files(), before)
+        self.assert_same_lines(self.read_parts("counts"), self.dump)
+
+    def test_a_process_that_was_named_lost_wakes_and_harms_no_manifest(self):
+        with self.started([*launcher(6, 3), "--pause-limit", 5, *self.faulty("stop-at-result"),
+                           *self.IN_PARTS]) as job:
+            sleeper = self.stopped_process()
+            wait_until(lambda: "counts.manifest" in self.files(), "the others have published")
+            os.kill(sleeper, signal.SIGCONT)
+            result = finish(job)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assert_same_lines(self.read_parts("counts"), self.dump)
+
+    def test_listed_parts_stay_even_if_the_job_then_fails(self):
+        """The lead dies after writing the manifest, and the survivor can't create its next part."""
+        result = self.attempt([*launcher(2), *self.faulty("refuse-later-parts"), *self.IN_PARTS,
+                               "--kill", "0@publishing"])
+        self.assertRegex(result.stderr, r"cannot create counts.*\.g1\.part00000")
+        self.assert_same_lines(self.read_parts("counts"), self.dump)
+
+    def test_a_listed_part_stays_though_its_owner_never_hears_of_the_manifest(self):
+        meeting = f"127.0.0.1:{reserve_port(self)}"
+
+        def host(rank):
+            return self.started(
+                [program("relay"), "run", "-n", 1, "--no-pin", "--nodes", 2, "--node-rank", rank,
+                 "--rendezvous", meeting, *self.faulty("slow-after-part host-dies-after-manifest"),
+                 *self.IN_PARTS], variables={"RELAY_SECRET": "0123456789abcdef" * 2})
+
+        with host(0) as first, host(1) as second:
+            finish(first)
+            finish(second)
+        self.assert_same_lines(self.read_parts("counts"), self.dump)
+
+    def test_a_slow_process_does_not_do_a_finished_job_again(self):
+        result = self.attempt([*launcher(6), "--no-pin",
+                               *self.faulty("slow-after-part die-after-summary"), *self.IN_PARTS])
+        self.assertIn("6 processes on", result.stderr)
+        # The five survivors may all take the last epoch for failed, but never only some of them.
+        self.assertNotRegex(result.stderr, "(?m)^job .* [1-4] process")
+        self.assert_same_lines(self.read_parts("counts"), self.dump)
+
+    def test_a_folder_that_fails_to_sync_is_an_error_unless_it_never_can(self):
+        count = ("count", "reads.fa", "--histo", "histo")
+        self.assert_one_error(self.attempt([*launcher(2), *self.faulty("folder-fails"), *count]),
+                              "cannot sync the folder of histo.*Input/output error")
+        self.succeed([*launcher(2), *self.faulty("folder-cannot-sync"), *count])
+
+
+class ChangingInput(FaultTest):
+    def count_while(self, change):
+        """The file is given twice, so that it is opened again after the change."""
+        self.write("reads.fa", fasta(["A" * 150] * 5000))
+        self.write("newer.fa", fasta(["C" * 150] * 5000))
+        with self.started([*launcher(1), *self.faulty("stop-at-read"), "count", "reads.fa",
+                           "reads.fa", "--dump", "dump"]) as job:
+            reader = self.stopped_process()
+            change(self.directory / "reads.fa", self.directory / "newer.fa")
+            os.kill(reader, signal.SIGCONT)
+            return finish(job)
+
+    def test_a_file_that_is_written_to_is_an_error_even_if_its_time_is_set_back(self):
+        def overwrite(reads, newer):
+            before = reads.stat()
+            with reads.open("r+b") as file:
+                file.write(newer.read_bytes())
+            os.utime(reads, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+        self.assert_one_error(self.count_while(overwrite), "reads.fa on .* changed during the run")
+        self.assertNotIn("dump", self.files())
+
+    def test_a_file_that_is_replaced_is_not_mixed_in(self):
+        self.assert_one_error(self.count_while(lambda reads, newer: newer.replace(reads)),
+                              "reads.fa on .* changed during the run")
+
+    def test_a_new_link_to_it_does_no_harm(self):
+        result = self.count_while(lambda reads, _: os.link(reads, reads.with_name("link.fa")))
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual(self.read("dump"), f"{'A' * 31} {2 * 5000 * 120}\n")
+
+    def test_damage_that_one_process_has_read_does_not_outlast_its_loss(self):
+        text = fasta([random_bases(self.rng, 6_000_000)], 1000).encode()
+        packer = zlib.compressobj(6, zlib.DEFLATED, 31, 8, zlib.Z_HUFFMAN_ONLY)
+        packed = packer.compress(text) + packer.flush()
+        any_base = bytes.maketrans(b"CGT", b"AAA")
+
+        def changes_only_bases(at):
+            damaged = packed[10:at] + bytes([packed[at] ^ 1]) + packed[at + 1:]
+            inflated = zlib.decompressobj(-15).decompress(damaged)
+            return inflated.translate(any_base) == text.translate(any_base)
+
+        offset = next(filter(changes_only_bases, itertools.count(len(packed) // 2)))
+        result = self.attempt([*launcher(5), *self.faulty("misread", offset=offset), "count", "-k",
+                               9, self.write("reads.gz", packed), "--dump", "dump", "--kill",
+                               "2@counting"])
+        self.assert_one_error(result, "a host has misread it")
+        self.assertNotIn("dump", self.files())
+
+
+class ErrorsBehindLosses(FaultTest):
+    """An abort counts for nothing once the job has settled on a loss."""
+
+    def assert_stops(self, result, pattern):
+        self.assertTrue((self.notes / "struck").exists())
+        self.assertRegex(result.stderr, pattern)
+        self.assertNotEqual(result.returncode, 0)
+        self.assertNotIn("histo", self.files())
+
+    def test_a_refused_slab(self):
+        self.write("reads.fa", fasta(self.reads) * 13_000)
+        self.assert_stops(self.attempt([*launcher(3), *self.faulty("refuse-slab"), "count",
+                                        "reads.fa", "--histo", "histo"]), "too little memory")
+
+    def test_a_refused_conveyor_after_a_regroup(self):
+        self.assert_stops(self.attempt([*launcher(5), *self.faulty("refuse-conveyor"), "count",
+                                        "reads.fa", "--histo", "histo", "--kill", "1@counting"]),
+                          "memory")
+
+
+class EveryAllocation(FaultTest):
+    """Rank 1 is refused one allocation, at each place in the program in turn."""
+
+    def sweep(self, *arguments):
+        """The arguments end with the option for the output."""
+        self.write("reads.fa", fasta(self.reads * 2))
+        self.kmer(*arguments, "right.fa", shape=(4, 1))
+        right = sorted(self.read("right.fa").splitlines())
+
+        def is_struck(faults, site):
+            with tempfile.TemporaryDirectory() as notes:
+                output = pathlib.Path(notes, "out.fa")
+                result = self.attempt([*launcher(4), "--no-pin",
+                                       *self.faulty(faults, notes, site=site), *arguments, output])
+                story = f"{faults} {site}: {result.stderr}"
+                if output.exists():
+                    self.assertTrue(sorted(output.read_text().splitlines()) == right, story)
+                else:
+                    self.assertNotEqual(result.returncode, 0, story)
+                    self.assertRegex(result.stderr, "relay-kmer: .*(memory|bad_alloc)", story)
+                return pathlib.Path(notes, "struck").exists()
+
+        with concurrent.futures.ThreadPoolExecutor(8) as pool:
+            for faults in ("refuse-site", "refuse-site loss-first"):
+                for first in itertools.count(step=16):
+                    sites = range(first, first + 16)
+                    if not any(list(pool.map(is_struck, itertools.repeat(faults), sites))):
+                        break
+                self.assertGreater(first, 16)
+
+
+class AllocationsInCount(EveryAllocation):
+    def test_through_a_regroup(self):
+        self.sweep("count", "reads.fa", "--kill", "3@counting", "--dump")
+
+
+class AllocationsInUpdates(EveryAllocation):
+    def test_resumable(self):
+        self.sweep("count", "reads.fa", "--updates", "--resume", "--dump")
+
+
+class AllocationsInUnitigs(EveryAllocation):
+    def test_with_cleaning(self):
+        self.sweep("unitigs", "reads.fa", "--clean", "-o")
+
+
+class PauseLimit(FaultTest):
+    """A process that is at work is not paused, however long it goes without an epoch."""
+
+    def assert_none_is_named(self, faults, *arguments):
+        result = self.succeed([*launcher(4), "--pause-limit", 5, *self.faulty(faults), *arguments])
+        self.assertNotIn("regroup", result.stderr)
+
+    def test_indexing(self):
+        member = gzip.compress(fasta([random_bases(self.rng, 1_000_000)]).encode(), 1)
+        self.assert_none_is_named("slow-read", "count", "-k", 5, self.write("in.gz", member * 14))
+
+    def test_syncing(self):
+        self.assert_none_is_named("slow-sync", "count", "reads.fa", "--dump", "dump")
+
+
+if __name__ == "__main__":
+    unittest.main()
