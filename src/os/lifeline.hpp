@@ -1,9 +1,12 @@
 // Ends processes when their launcher ends, however it does, with no process left to watch over
 // them.
 //
-// A lifeline is a pipe that nobody writes to. The launcher alone holds its writing end. Each tied
-// process group holds a reading end, and has asked the kernel for SIGKILL instead of SIGIO when the
-// pipe closes. Unlike a parent-death signal, that reaches the children of a wrapper script.
+// A lifeline is a pair of sockets over which the launcher never sends. It alone holds the near end.
+// One process group holds the far end, and has asked the kernel for SIGKILL instead of SIGIO when
+// the near one closes. Unlike a parent-death signal, that reaches the children of a wrapper script.
+//
+// No two ties share a pipe or a socket: before Linux 5.6, closing any open file of a pipe signals
+// all its other readers.
 #pragma once
 
 #include "os/descriptor.hpp"
@@ -14,10 +17,12 @@ class Lifeline {
  public:
   Lifeline();
 
-  /// In a forked child that leads a process group: ties the group, and leaves the reading end to
-  /// be inherited. Does nothing without /proc.
+  /// In a forked child that leads a process group: ties the group, and leaves the far end to be
+  /// inherited.
   void tie_own_group() const;
-  /// Whether any process still holds a reading end.
+  /// In its parent.
+  void let_go_of_far_end() { far_end_.close(); }
+  /// Whether any process still holds the far end.
   bool is_held() const;
 
   /// Ties this process if it has inherited a lifeline but left the tied group, as it does under
@@ -25,7 +30,8 @@ class Lifeline {
   static void tie_if_strayed();
 
  private:
-  Descriptor writing_end_;
+  Descriptor near_end_;
+  Descriptor far_end_;
 };
 
 }  // namespace relay::os

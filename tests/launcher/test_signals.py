@@ -1,12 +1,14 @@
 """Signals, the terminal, and leaving nothing behind."""
 
+import contextlib
 import os
 import pty
 import signal
 import sys
 import unittest
+from pathlib import Path
 
-from harness import RELAY, LauncherTest, values
+from harness import PUPPET, RELAY, LauncherTest, values
 from programs import PATIENCE_S, clean_environment, is_alive, state_of, wait_until
 
 # Prints the number and the sender of every signal that it gets.
@@ -19,6 +21,14 @@ while True:
     info = signal.sigwaitinfo(wanted)
     os.write(1, b"%d %d\\n" % (info.si_signo, info.si_pid))
 """
+
+
+def ties_of(pid):
+    """The pipes and sockets from which a process has asked for a signal."""
+    for info in Path(f"/proc/{pid}/fdinfo").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # It was closed just now.
+            if int(info.read_text().split("flags:")[1].split()[0], 8) & os.O_ASYNC:
+                yield os.readlink(f"/proc/{pid}/fd/{info.name}")
 
 
 class Signals(LauncherTest):
@@ -86,6 +96,18 @@ class NothingLeftBehind(LauncherTest):
     def test_a_member_that_left_its_process_group_dies_with_it(self):
         launcher = self.start("-n", 2, "sh", "-c", 'setsid "$@"; true', "sh", *self.obedient_puppet)
         self.assert_killing_the_launcher_ends(launcher, values(launcher.events("joined", 2), "pid"))
+
+    def test_no_two_ties_share_a_pipe_or_a_socket(self):
+        """Before Linux 5.6, the first to close its end of a shared pipe would kill the other."""
+        for wrapper in ('exec "$@"', 'setsid "$@"; true'):
+            launcher = self.start("-n", 3, "sh", "-c", wrapper, "sh", *self.obedient_puppet)
+            ties = [tie for pid in values(launcher.events("joined", 3), "pid") for tie in ties_of(pid)]
+            self.assertEqual(len(ties), 6 if "setsid" in wrapper else 3)
+            self.assertCountEqual(ties, set(ties))
+
+    def test_a_wrapper_outlives_a_member_that_left_its_process_group(self):
+        launcher = self.start("-n", 2, "sh", "-c", 'setsid "$0" >/dev/null; sleep 0.2; echo on', PUPPET)
+        self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["on", "on"]))
 
     def test_what_a_child_leaves_running_ends_with_the_job(self):
         launcher = self.start("-n", 2, "sh", "-c", "sleep 1000 & echo $!")

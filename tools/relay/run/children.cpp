@@ -17,9 +17,6 @@
 namespace relay::tool {
 namespace {
 
-/// The kernel walks all of a pipe's readers whenever one closes.
-constexpr int children_per_lifeline = 64;
-
 struct Pipe {
   os::Descriptor reading_end;
   os::Descriptor writing_end;
@@ -65,7 +62,7 @@ Children::~Children() {
 }
 
 void Children::spawn(const bootstrap::Ticket& ticket, std::optional<int> core) {
-  if (spawned_count_ % children_per_lifeline == 0) lifelines_.emplace_back();
+  os::Lifeline lifeline;
   // Waiting for every child's exec would start them one by one, and the first speaks for the rest.
   const bool must_wait = spawned_count_++ == 0 || reads_input(ticket);
   Pipe errors = must_wait ? Pipe::open() : Pipe{};
@@ -75,7 +72,9 @@ void Children::spawn(const bootstrap::Ticket& ticket, std::optional<int> core) {
   if (pid < 0) {
     os::throw_system_error(concat("start rank ", ticket.launch_rank, " (see ulimit -u)"));
   }
-  if (pid == 0) become_child(ticket, core, launcher, errors.writing_end);
+  if (pid == 0) become_child(ticket, core, launcher, lifeline, errors.writing_end);
+  lifeline.let_go_of_far_end();
+  groups_.emplace(ticket.serial, Group{pid, std::move(lifeline)});
   serial_of_[pid] = ticket.serial;
   if (!must_wait) {
     // Whichever of the two runs first, the group exists before it is signalled.
@@ -95,6 +94,7 @@ std::optional<Exit> Children::reap() {
     // A shell that became the launcher by exec may have left it children of its own.
     const auto child = serial_of_.extract(pid);
     if (!child) continue;
+    if (!groups_.at(child.mapped()).lifeline.is_held()) groups_.erase(child.mapped());
     const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
     return Exit{child.mapped(), pid, signal, signal != 0 ? 128 + signal : WEXITSTATUS(status)};
   }
@@ -114,15 +114,17 @@ void Children::kill_remains(const Exit& exit) {
 }
 
 bool Children::has_descendants() const {
-  return std::ranges::any_of(lifelines_, &os::Lifeline::is_held);
+  return std::ranges::any_of(groups_,
+                             [](const auto& entry) { return entry.second.lifeline.is_held(); });
 }
 
 void Children::become_child(const bootstrap::Ticket& ticket, std::optional<int> core,
-                            pid_t launcher, const os::Descriptor& error_pipe) {
+                            pid_t launcher, const os::Lifeline& lifeline,
+                            const os::Descriptor& error_pipe) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != launcher) ::_exit(1);
   leave_the_launchers_group(ticket);
-  lifelines_.back().tie_own_group();
+  lifeline.tie_own_group();
   if (!reads_input(ticket)) ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
   if (core) os::pin_to_core(*core);
   ticket.put_in_environment();

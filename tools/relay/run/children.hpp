@@ -6,6 +6,7 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -63,13 +64,20 @@ class Children {
   bool has_descendants() const;
 
  private:
+  struct Group {
+    pid_t leader = 0;
+    os::Lifeline lifeline;
+  };
+
   [[noreturn]] void become_child(const bootstrap::Ticket& ticket, std::optional<int> core,
-                                 pid_t launcher, const os::Descriptor& error_pipe);
+                                 pid_t launcher, const os::Lifeline& lifeline,
+                                 const os::Descriptor& error_pipe);
 
   std::vector<std::string> command_;
   const Signals& signals_;
   std::unordered_map<pid_t, int> serial_of_;
-  std::vector<os::Lifeline> lifelines_;
+  /// By serial. One may outlast its leader.
+  std::map<int, Group> groups_;
   int spawned_count_ = 0;
 };
 
