@@ -145,6 +145,17 @@ Standing Agent::standing(int serial) const {
   return core_->standing(guest.member.incarnation);
 }
 
+Agent::Program Agent::program(int serial) const {
+  const Guest& guest = guests_[serial];
+  if (!guest.ledger) return {.was_turned_away = guest.was_turned_away};
+  const Conduct& conduct = guest.ledger->conduct();
+  return {.has_joined = true,
+          .is_present = guest.channel != nullptr,
+          .process_id = conduct.process_id,
+          .has_unfinished_epoch = conduct.unfinished > 0,
+          .has_chosen_to_end = conduct.has_chosen_to_end};
+}
+
 void Agent::note_exit(int serial, const std::string& how) {
   Guest& guest = guests_[serial];
   guest.has_gone = true;
@@ -200,6 +211,7 @@ void Agent::greet(Caller caller) {
       enrolment->serial < std::ssize(guests_)) {
     Guest& guest = guests_[enrolment->serial];
     objection = enrol(guest, *enrolment, *caller.channel);
+    guest.was_turned_away |= objection.has_value();
     if (!objection) guest.channel = std::move(caller.channel);
   }
   if (objection) tell(*caller.channel, StartFailure{*objection});

@@ -25,6 +25,19 @@ class Agent {
     std::optional<int> job_size;
   };
 
+  /// What is known of the program that a ticket went to, whatever wrapper it runs in.
+  struct Program {
+    bool has_joined = false;
+    /// It called, but could not enrol.
+    bool was_turned_away = false;
+    /// It has joined, and has neither left nor ended.
+    bool is_present = false;
+    /// The rest is as in Conduct.
+    int process_id = 0;
+    bool has_unfinished_epoch = false;
+    bool has_chosen_to_end = false;
+  };
+
   Agent(os::Poller& poller, Config config, Time now);
   ~Agent();
 
@@ -44,6 +57,7 @@ class Agent {
   /// Makes room for a process. Serials count up from 0.
   bootstrap::Ticket expect(Rank launch_rank, std::uint64_t node_key, bool is_applicant);
   Standing standing(int serial) const;
+  Program program(int serial) const;
   /// What it started has ended. `how` is such as "exited with code 3".
   void note_exit(int serial, const std::string& how);
 
@@ -73,6 +87,7 @@ class Agent {
     std::unique_ptr<Channel> channel;
     std::optional<SharedLedger> ledger;
     bool has_gone = false;
+    bool was_turned_away = false;
   };
 
   void join_the_mesh(Time now);

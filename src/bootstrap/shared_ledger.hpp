@@ -14,6 +14,9 @@ class SharedLedger final : public LedgerMemory {
 
   int descriptor() const { return memory_.number(); }
   Header& header() override { return *reinterpret_cast<Header*>(first_page_.bytes().data()); }
+  const Conduct& conduct() const {
+    return reinterpret_cast<const Header*>(first_page_.bytes().data())->conduct;
+  }
   Row& row(ConveyorId conveyor) override;
 
  private:

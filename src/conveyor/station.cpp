@@ -63,6 +63,7 @@ void Station::begin(std::size_t item_bytes, Ending ending) {
                              " bytes, but this conveyor was made for ", "1 to ", max_item_bytes_));
   }
   engine_->begin(item_bytes, ending);
+  if (!std::exchange(is_unfinished_, true)) process_->count_unfinished(*generation_, 1);
   probe_->begin(Clock::now());
 }
 
@@ -82,6 +83,8 @@ Status Station::advance(bool no_more_pushes) {
   const Status status = engine_->advance(no_more_pushes, now);
   if (status != Status::working) {
     probe_->observe({now, status, no_more_pushes});
+    if (status == Status::done && std::exchange(is_unfinished_, false))
+      process_->count_unfinished(*generation_, -1);
     if (status == Status::failed) process_->note_failure(*generation_);
     return status;
   }

@@ -42,6 +42,8 @@ class Station final : private Waiter::Client {
   std::optional<Engine> engine_;
   std::optional<Probe> probe_;
   bool has_sockets_ = false;
+  /// An epoch has begun, and advance() has not returned `done`.
+  bool is_unfinished_ = false;
 
   Time next_examination_{};
   /// Those that the engine does not keep.

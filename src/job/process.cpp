@@ -8,6 +8,20 @@
 #include "os/text.hpp"
 
 namespace relay {
+namespace {
+
+/// Tells a call of exit() from a crash. Only one Process is ever enrolled with `relay run`.
+struct ExitWitness {
+  std::weak_ptr<SharedLedger> memory;
+
+  ~ExitWitness() {
+    const auto ledger = memory.lock();
+    if (ledger && ledger->header().conduct.process_id == ::getpid())
+      ledger->header().conduct.has_chosen_to_end = true;
+  }
+};
+
+}  // namespace
 
 Process::Process(const JobOptions& options, const std::optional<Group>& group)
     : options_(options),
@@ -36,8 +50,10 @@ bootstrap::Enrolled Process::enrol() {
   const os::Address address = listeners.front().own_address();
   const std::string ip = address.is_wildcard() ? agent_.suggested_ip() : address.ip();
 
+  conduct().process_id = process_id_;
   bootstrap::Enrolled enrolled =
       agent_.enrol(incarnation, ip, address.port(), timeouts_, *ledger_memory_);
+  if (agent_.is_launcher()) static const ExitWitness witness{ledger_memory_};
   control_ = std::make_unique<ControlThread>(
       agent_.secret(), timeouts_,
       ControlPlane::Parts{enrolled.member, std::move(listeners), agent_.release(), ledger_memory_,
@@ -57,6 +73,7 @@ std::shared_ptr<Generation> Process::await_admission(const bootstrap::Enrolled& 
     if (generation || !plane.refusal()) return generation != nullptr;
     throw NotAdmitted(concat("rank ", self.launch_rank, " was not admitted: ", *plane.refusal()));
   });
+  latest_generation_ = generation->roster.generation;
   observer_.open(agent_.secret(), generation);
   return generation;
 }
@@ -88,6 +105,8 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
     note_failure(generation);
     throw RegroupRefused(concat("rank ", generation.self, " can't regroup: ", *refusal));
   }
+  latest_generation_ = next->roster.generation;
+  conduct().unfinished = 0;
   observer_.enter(next);
   return next;
 }
@@ -95,6 +114,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
 void Process::leave() {
   if (!control_) return;
   observer_.close();
+  conduct().has_chosen_to_end = true;
   control_.reset();
 }
 
@@ -127,6 +147,10 @@ std::shared_ptr<const Doorbell> Process::doorbell_of(const Member& neighbour, Li
     known = doorbell;
   }
   return doorbell;
+}
+
+void Process::count_unfinished(const Generation& generation, int change) {
+  if (generation.roster.generation == latest_generation_) conduct().unfinished += change;
 }
 
 void Process::note_failure(const Generation& generation) {

@@ -32,6 +32,8 @@ class Process {
   /// One doorbell serves all the links to a neighbour, so these parts may go unused.
   std::shared_ptr<const Doorbell> doorbell_of(const Member& neighbour, LinkParts& parts);
 
+  /// An epoch has begun (1), or the application has been told that it is done (-1).
+  void count_unfinished(const Generation& generation, int change);
   /// The application has been told that this generation failed.
   void note_failure(const Generation& generation);
 
@@ -42,6 +44,8 @@ class Process {
   const Timeouts& timeouts() const { return timeouts_; }
 
  private:
+  Conduct& conduct() { return ledger_memory_->header().conduct; }
+
   JobOptions options_;
   Timeouts timeouts_;
   int process_id_;
@@ -51,6 +55,7 @@ class Process {
   Waiter waiter_;
   Observer observer_{ledger_memory_->header().attendance};
   std::map<std::uint64_t, std::weak_ptr<const Doorbell>> neighbours_doorbells_;
+  int latest_generation_ = -1;
   int last_failure_reported_ = -1;
   /// Null before joining and after leaving.
   std::unique_ptr<ControlThread> control_;

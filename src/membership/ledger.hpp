@@ -37,6 +37,15 @@ struct Attendance {
   std::atomic<Time> last_call{};
 };
 
+/// For `relay run`, which must not call a job finished on the word of a wrapper's exit code.
+struct Conduct {
+  std::atomic<int> process_id = 0;
+  /// Epochs of its latest generation that it began, and has not been told are done.
+  std::atomic<int> unfinished = 0;
+  /// It has left the job, or called exit().
+  std::atomic<bool> has_chosen_to_end = false;
+};
+
 /// What a process shares with its agent, through all generations. There is no lock, which a stopped
 /// process would keep. Each side writes before it reads, and all of it is sequentially consistent:
 /// the process writes a row and then reads the flag; the agent sets the flag and then reads rows.
@@ -45,6 +54,7 @@ class LedgerMemory {
   struct Header {
     std::atomic<bool> is_halted = false;
     Attendance attendance;
+    Conduct conduct;
   };
   struct Row {
     std::atomic<Epoch> voted = 0;

@@ -2,6 +2,8 @@
 
 add_executable(launcher-puppet puppet.cpp)
 target_link_libraries(launcher-puppet PRIVATE relay_program relay_internals)
+add_executable(launcher-one-epoch one_epoch.cpp)
+target_link_libraries(launcher-one-epoch PRIVATE relay_program)
 
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
 foreach(script ${scripts})

@@ -14,6 +14,7 @@ from programs import (PATIENCE_S, clean_environment, is_alive, program, reserve_
 
 RELAY = program("relay")
 PUPPET = program("launcher-puppet")
+ONE_EPOCH = program("launcher-one-epoch")
 # A start-up timeout that a test would not live to see.
 ENDLESS = ["--startup-timeout", "10000"]
 # A regroup waits only for replacements of those that it loses. Other newcomers get this long to

@@ -28,12 +28,13 @@ Launcher::Launcher(RunOptions options)
 int Launcher::run() {
   while (!agent_.placement() && !agent_.failure() && !ending_signal_) wait_and_step(never);
   if (!agent_.failure() && !ending_signal_) start_children();
-  while (!children_.is_empty()) {
+  while (!children_.is_empty() || awaits_an_orphan()) {
     wait_and_step(std::min(dismissal_, report_due_));
     if (children_.is_empty() || Clock::now() >= report_due_) report_exits();
     replace_the_dead();
     dismiss_stragglers(Clock::now());
   }
+  let_descendants_finish();
   const int code = exit_code();
   // The survivors may need this node's vote, unless they have had their time.
   while (agent_.is_needed() && !ending_signal_ && !is_dismissing_) wait_and_step(never);
@@ -178,7 +179,16 @@ bool Launcher::has_running_member() const {
   for (int serial = 0; serial < std::ssize(posts_); ++serial) {
     if (is_running_[serial] && !agent_.standing(serial).is_applicant) return true;
   }
-  return false;
+  return awaits_an_orphan();
+}
+
+/// A member whose wrapper has exited with 0 and left it at work.
+bool Launcher::awaits_an_orphan() const {
+  return !ending_signal_ && !is_dismissing_ &&
+         std::ranges::any_of(exits_, [this](const Exit& exit) {
+           return exit.code == 0 && agent_.program(exit.serial).is_present &&
+                  !agent_.standing(exit.serial).is_applicant;
+         });
 }
 
 void Launcher::dismiss_stragglers(Time now) {
@@ -231,11 +241,16 @@ void Launcher::report_dismissal(const Patience& patience) const {
                             to_seconds(patience.time), " s: ", patience.reason));
 }
 
-/// The other launchers may not have heard the last word yet, and a wrapper's program or a filter
-/// on its output may still be finishing. The poller reports neither.
-void Launcher::leave(bool ended_well) {
+/// A wrapper's program or a filter on its output may still be finishing. The poller reports
+/// neither.
+void Launcher::let_descendants_finish() {
   const Time limit = Clock::now() + time_to_clean_up;
   while (Clock::now() < limit && children_.has_descendants()) wait_and_step(Clock::now() + 5ms);
+}
+
+/// The other launchers may not have heard the last word yet, which the poller does not report.
+void Launcher::leave(bool ended_well) {
+  const Time limit = Clock::now() + time_to_clean_up;
   agent_.leave(ended_well, Clock::now());
   while (Clock::now() < limit ? !agent_.has_left() || !agent_.is_flushed()
                               : !agent_.has_left() && !ending_signal_) {
@@ -251,7 +266,7 @@ int Launcher::exit_code() const {
     if (has_ended_well(exit) || is_forgiven(exit)) continue;
     if (exit.code != 0) return exit.code;
     os::write_log_line(concat("the job failed, although rank ", posts_[exit.serial].launch_rank,
-                              " exited with code 0"));
+                              " exited with code 0: ", shortcoming_of(exit)));
     return 1;
   }
   if (agent_.failure()) return 1;
@@ -262,7 +277,19 @@ int Launcher::exit_code() const {
 }
 
 bool Launcher::has_ended_well(const Exit& exit) const {
-  return exit.code == 0 && !agent_.standing(exit.serial).has_failed;
+  return exit.code == 0 && shortcoming_of(exit) == nullptr;
+}
+
+/// What an exit code of 0 would hide, or null. The code may be that of a wrapper, or of a pipe's
+/// last command.
+const char* Launcher::shortcoming_of(const Exit& exit) const {
+  const Agent::Program program = agent_.program(exit.serial);
+  if (!program.has_joined) return program.was_turned_away ? "its program could not join" : nullptr;
+  if (agent_.standing(exit.serial).has_failed) return "it had been told of a failure";
+  if (program.has_unfinished_epoch) return "its program did not finish an epoch that it began";
+  if (program.process_id != exit.pid && !program.has_chosen_to_end)
+    return "that was a wrapper, and its program neither left the job nor called exit()";
+  return nullptr;
 }
 
 /// The job went on here without it. Those that went on answer for themselves.

@@ -47,14 +47,17 @@ class Launcher {
   void report_exits();
   void replace_the_dead();
   bool has_running_member() const;
+  bool awaits_an_orphan() const;
 
   void dismiss_stragglers(Time now);
   std::optional<Patience> patience_with_stragglers() const;
   void report_dismissal(const Patience& patience) const;
+  void let_descendants_finish();
   void leave(bool ended_well);
 
   int exit_code() const;
   bool has_ended_well(const Exit& exit) const;
+  const char* shortcoming_of(const Exit& exit) const;
   bool is_forgiven(const Exit& exit) const;
 
   RunOptions options_;

@@ -1,0 +1,40 @@
+// A process for the launcher's tests that runs one epoch, prints "done", and ends. Its argument
+// says how it strays from that, and a second one names the only rank that does. After a failure it
+// exits with 3, or with REGROUP set regroups and ends well.
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <relay/relay.hpp>
+#include <string>
+
+int main(int argc, char** argv) {
+  auto job = relay::Job::join();
+  const auto is_told = [&](const std::string& word) {
+    return argc > 1 && argv[1] == word && (argc < 3 || std::stoi(argv[2]) == job.rank());
+  };
+  relay::Conveyor<int> conveyor{job};
+  if (is_told("slow")) {
+    std::puts("joined");
+    std::fflush(stdout);
+    ::sleep(5);
+  }
+  conveyor.begin();
+  if (is_told("crash-within")) std::raise(SIGKILL);
+  if (is_told("return-within")) return 0;
+  if (is_told("quit-within")) std::_Exit(0);
+  if (is_told("abort-within")) return job.abort("bad input"), 1;
+  while (is_told("hang")) ::pause();
+  while (conveyor.advance(true) == relay::Status::working) continue;
+  if (conveyor.failure()) {
+    if (std::getenv("REGROUP") == nullptr) return 3;
+    job = job.regroup({.allow_minority = true});
+  }
+  std::puts("done");
+  std::fflush(stdout);
+  if (is_told("crash-after")) std::raise(SIGKILL);
+  if (is_told("exit-after")) std::exit(0);
+  if (is_told("quit-after")) std::_Exit(0);
+  if (is_told("abort-after")) return job.abort("bad input"), 1;
+}

@@ -1,0 +1,46 @@
+"""An exit code of 0 means that the job finished, and that all its output was written."""
+
+import json
+import signal
+import unittest
+
+from harness import ONE_EPOCH, PUPPET, LauncherTest
+from programs import is_alive, wait_until
+
+PIPED = ["sh", "-c", '"$@" | cat', "sh"]
+
+
+class Unfinished(LauncherTest):
+    def assert_fails(self, why, *command):
+        launcher = self.start("-n", 3, *command)
+        self.assertEqual(launcher.finish(), 1, launcher.errors)
+        self.assertRegex(launcher.errors, why)
+
+    def test_a_pipe_does_not_hide_a_crash_in_an_epoch(self):
+        self.assert_fails("the job failed, although", *PIPED, ONE_EPOCH, "crash-within")
+
+    def test_a_pipe_does_not_hide_a_crash_between_epochs(self):
+        self.assert_fails("the job failed, although", *PIPED, ONE_EPOCH, "crash-after")
+
+    def test_an_epoch_that_all_give_up_is_a_failure(self):
+        for how in ("return-within", "quit-within"):
+            self.assert_fails("the job failed, although", ONE_EPOCH, how)
+
+    def test_so_is_a_program_that_comes_after_its_wrapper_has_gone(self):
+        script = '(while kill -0 $$; do sleep 0.01; done; exec "$0") 2>/dev/null &'
+        self.assert_fails("could not join|before it had joined", "sh", "-c", script, PUPPET)
+
+    def test_a_program_that_ends_by_choice_after_its_work_has_finished(self):
+        for command in ([*PIPED, ONE_EPOCH], [*PIPED, ONE_EPOCH, "exit-after"],
+                        [ONE_EPOCH, "exit-after"], [ONE_EPOCH, "quit-after"]):
+            launcher = self.start("-n", 1, *command)
+            self.assertEqual((launcher.finish(), launcher.errors), (0, ""))
+
+    def test_a_member_that_its_wrapper_left_at_work_is_awaited(self):
+        launcher = self.start("-n", 2, "sh", "-c", 'mkfifo $1/$$; "$0" slow >$1/$$ & exec 3<$1/$$; '
+                              'read joined <&3; cat <&3 &', ONE_EPOCH, self.folder)
+        self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["done", "done"]))
+
+
+if __name__ == "__main__":
+    unittest.main()
