@@ -24,6 +24,13 @@ int parent_of(int process_id) {
   return number.empty() ? 0 : std::stoi(number);
 }
 
+bool has_ended(int process_id) {
+  const std::string state = status_field(process_id, "State:\t");
+  if (state.empty() || state.starts_with('X')) return true;
+  // A process whose first thread alone has ended is shown as a zombie too.
+  return state.starts_with('Z') && status_field(process_id, "Threads:\t") == "1";
+}
+
 std::string program_of(int process_id) {
   return status_field(process_id, "Name:\t");
 }

@@ -8,6 +8,9 @@ namespace relay::os {
 /// Zero if it has no parent here, or has gone.
 int parent_of(int process_id);
 
+/// Also if it is a zombie.
+bool has_ended(int process_id);
+
 /// The first few letters of its program's name. Empty if it has gone.
 std::string program_of(int process_id);
 

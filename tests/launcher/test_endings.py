@@ -42,5 +42,42 @@ class Unfinished(LauncherTest):
         self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["done", "done"]))
 
 
+class Output(LauncherTest):
+    def start_script(self, script, *flags):
+        return self.start("-n", 2, *flags, "bash", "-c", "cd $1; " + script, ONE_EPOCH, self.folder)
+
+    def test_a_slow_filter_is_awaited(self):
+        for filter_ in ("sleep 4; cat", "cat | (sleep 4; cat) | cat"):
+            launcher = self.start_script(f'"$0" > >({filter_} >out.$RELAY_RANK)')
+            self.assertEqual(launcher.finish(), 0, launcher.errors)
+            for rank in range(2):
+                self.assertEqual((self.folder / f"out.{rank}").read_text(), "done\n")
+                (self.folder / f"out.{rank}").unlink()
+
+    def test_a_signal_ends_the_wait_for_a_filter_and_is_no_success(self):
+        launcher = self.start_script('"$0" > >(sleep 1000; cat)')
+        launcher.wait_for_error("Waiting for")
+        launcher.process.terminate()
+        self.assertEqual(launcher.finish(), 128 + signal.SIGTERM)
+        self.assertIn("killing what", launcher.errors)
+
+    def test_a_filter_whose_input_never_ends_is_killed_and_fails_the_job(self):
+        launcher = self.start_script('exec > >(sort); sleep 1000 & "$0"')
+        self.assertEqual(launcher.finish(), 1)
+        self.assertIn("the job is not complete", launcher.errors)
+
+    def test_so_does_a_file_that_is_still_being_written(self):
+        launcher = self.start_script('"$0"; sleep 1000 >out &')
+        self.assertEqual(launcher.finish(), 1)
+        self.assertIn("the job is not complete", launcher.errors)
+
+    def test_it_names_a_filter_that_it_kills_for_a_restart(self):
+        launcher = self.start("-n", 2, "--restart", "bash", "-c", 'exec "$@" > >(cat; sleep 1000)',
+                              "bash", *self.obedient_puppet)
+        self.kill(launcher.events("joined", 2)[1:])
+        launcher.wait_for_error("restarting rank 1")
+        self.assertIn("killing what rank 1", launcher.errors)
+
+
 if __name__ == "__main__":
     unittest.main()

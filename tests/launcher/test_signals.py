@@ -110,10 +110,13 @@ class NothingLeftBehind(LauncherTest):
         self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["on", "on"]))
 
     def test_what_a_child_leaves_running_ends_with_the_job(self):
-        launcher = self.start("-n", 2, "sh", "-c", "sleep 1000 & echo $!")
-        pids = launcher.lines(2)
-        self.assertEqual(launcher.finish(), 0)
-        wait_until(lambda: not any(map(is_alive, pids)), "nothing is left")
+        # Before its rank has joined, what is left may be the program itself.
+        for then, code in (('"$0" >/dev/null', 0), ("true", 1)):
+            launcher = self.start("-n", 2, "sh", "-c", "sleep 1000 & echo $!; " + then, PUPPET)
+            pids = launcher.lines(2)
+            self.assertEqual(launcher.finish(), code)
+            self.assertRegex(launcher.errors, "killing what ranks 0-1 on .* left running: sleep")
+            wait_until(lambda: not any(map(is_alive, pids)), "nothing is left")
 
 
 if __name__ == "__main__":

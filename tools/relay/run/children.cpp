@@ -109,8 +109,19 @@ void Children::signal_all(int signal) const {
   }
 }
 
-void Children::kill_remains(const Exit& exit) {
+std::vector<Leftover> Children::kill_remains(const Exit& exit) {
+  if (::kill(-exit.pid, 0) != 0) return {};
+  std::vector<Leftover> remains = find_leftovers({{exit.pid, exit.serial}});
   ::kill(-exit.pid, SIGKILL);
+  return remains;
+}
+
+std::vector<Leftover> Children::leftovers() const {
+  std::map<pid_t, int> tied;
+  for (const auto& [serial, group] : groups_) {
+    if (group.lifeline.is_held()) tied[group.leader] = serial;
+  }
+  return find_leftovers(tied);
 }
 
 bool Children::has_descendants() const {

@@ -14,6 +14,7 @@
 
 #include "bootstrap/ticket.hpp"
 #include "os/lifeline.hpp"
+#include "run/leftovers.hpp"
 #include "run/signals.hpp"
 
 namespace relay::tool {
@@ -58,10 +59,12 @@ class Children {
   bool is_empty() const { return serial_of_.empty(); }
 
   void signal_all(int signal) const;
-  /// Kills what is left of the group of a child that has just been reaped.
-  static void kill_remains(const Exit& exit);
+  /// Kills what is left of the group of a child that has just been reaped, and returns that.
+  static std::vector<Leftover> kill_remains(const Exit& exit);
   /// Whether anything that the children started is still running.
   bool has_descendants() const;
+  /// Those of them that would die with the launcher.
+  std::vector<Leftover> leftovers() const;
 
  private:
   struct Group {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "os/cores.hpp"
 #include "os/log.hpp"
@@ -15,6 +16,8 @@ constexpr Duration time_to_leave = 3s;
 constexpr Duration time_to_clean_up = 2s;
 /// Processes that stop on one error end within this, and get one line that won't bury the error.
 constexpr Duration time_to_gather_exits = 1s;
+/// Each look goes through all of /proc.
+constexpr Duration leftover_poll = 200ms;
 
 }  // namespace
 
@@ -39,7 +42,10 @@ int Launcher::run() {
   // The survivors may need this node's vote, unless they have had their time.
   while (agent_.is_needed() && !ending_signal_ && !is_dismissing_) wait_and_step(never);
   leave(code == 0);
-  return code;
+  await_filters();
+  const bool is_whole = give_up_on_leftovers();
+  if (code != 0 || is_whole) return code;
+  return ending_signal_ ? 128 + *ending_signal_ : 1;
 }
 
 Agent::Config Launcher::agent_config() const {
@@ -135,7 +141,7 @@ void Launcher::reap_children() {
     if (exit->signal != 0 && !is_job_ending &&
         posts_[exit->serial].restarts < options_.max_restarts) {
       // If it was a wrapper, its program must not run on beside the replacement.
-      Children::kill_remains(*exit);
+      report_killing(Children::kill_remains(*exit));
       to_replace_.push_back(exit->serial);
     }
   }
@@ -256,6 +262,52 @@ void Launcher::leave(bool ended_well) {
                               : !agent_.has_left() && !ending_signal_) {
     wait_and_step(Clock::now() + 5ms);
   }
+}
+
+/// As a shell waits for a pipeline: sort or a compressor may do most of its work only now.
+void Launcher::await_filters() {
+  bool has_said_so = false;
+  // One look may fall between a filter's end and the moment that the next one's input closes.
+  for (int looks_in_vain = 0; looks_in_vain < 2 && !ending_signal_;) {
+    std::vector<Leftover> filters = children_.leftovers();
+    std::erase_if(filters, [](const Leftover& leftover) { return !leftover.is_draining; });
+    if (!filters.empty() && !std::exchange(has_said_so, true)) {
+      os::write_log_line(concat("the ranks on ", os::host_name(), " have ended. Waiting for ",
+                                describe(filters), " to finish with their output"));
+    }
+    looks_in_vain = filters.empty() ? looks_in_vain + 1 : 0;
+    const Time next_look = Clock::now() + leftover_poll;
+    while (Clock::now() < next_look && children_.has_descendants()) wait_and_step(next_look);
+  }
+  // What came after a filter in its script gets the usual time.
+  if (has_said_so) let_descendants_finish();
+}
+
+/// They die as the launcher ends. Returns whether the job is whole without them.
+bool Launcher::give_up_on_leftovers() const {
+  const std::vector<Leftover> leftovers = children_.leftovers();
+  report_killing(leftovers);
+  for (const Leftover& leftover : leftovers) {
+    const bool may_be_the_program = !agent_.program(leftover.serial).has_joined &&
+                                    !agent_.standing(leftover.serial).is_applicant;
+    if (!leftover.may_hold_output && !may_be_the_program) continue;
+    os::write_log_line(
+        concat("the job is not complete: rank ", posts_[leftover.serial].launch_rank, " left ",
+               describe({leftover}), " running ",
+               may_be_the_program ? "before it had joined" : "with a file or a pipe open",
+               ". A script must wait for what it starts, or end it"));
+    return false;
+  }
+  return true;
+}
+
+void Launcher::report_killing(const std::vector<Leftover>& leftovers) const {
+  if (leftovers.empty()) return;
+  std::set<Rank> ranks;
+  for (const Leftover& leftover : leftovers) ranks.insert(posts_[leftover.serial].launch_rank);
+  os::write_log_line(concat("killing what ",
+                            list_named("rank", std::vector(ranks.begin(), ranks.end())), " on ",
+                            os::host_name(), " left running: ", describe(leftovers)));
 }
 
 int Launcher::exit_code() const {

@@ -54,6 +54,9 @@ class Launcher {
   void report_dismissal(const Patience& patience) const;
   void let_descendants_finish();
   void leave(bool ended_well);
+  void await_filters();
+  bool give_up_on_leftovers() const;
+  void report_killing(const std::vector<Leftover>& leftovers) const;
 
   int exit_code() const;
   bool has_ended_well(const Exit& exit) const;
