@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <thread>
 
 #include "insight/card.hpp"
 #include "job/messages.hpp"
@@ -20,6 +21,7 @@ using namespace insight;
 constexpr Duration quiet_before_asking = 1s;
 /// A process gives up on the file after waiting in vain for this many writers.
 constexpr int most_silent_writers = 3;
+constexpr Duration verdict_poll = 5ms;
 
 /// One writer may have the whole job calling at once.
 Duration patience_in(const Roster& roster) {
@@ -127,15 +129,32 @@ Summary& Observer::summary() {
   return *summary_;
 }
 
-void Observer::see_to_statistics() {
-  const auto verdict = current_->ledger.verdict();
+/// The verdict follows the alarm by a moment, and one that aborts may be leaving by then.
+bool Observer::await_verdict() {
+  const Ledger& ledger = current_->ledger;
+  const Time limit = Clock::now() + patience_in(current_->roster);
+  while (ledger.is_halted() && !ledger.verdict() && Clock::now() < limit)
+    std::this_thread::sleep_for(verdict_poll);
+  const bool has_failed = ledger.is_halted();
   look_for_failure();
+  if (has_failed) {
+    // Only the first record of a generation counts.
+    logbook_.record({current_->roster.generation, 0,
+                     "the job failed, and the processes left before they knew why"},
+                    Clock::now());
+  }
+  return has_failed;
+}
+
+void Observer::see_to_statistics() {
+  const bool has_failed = await_verdict();
+  const auto verdict = current_->ledger.verdict();
   const RankSet lost = verdict ? verdict->lost : RankSet{};
   // The others have gone on without it, and theirs is the story of the job.
   if (lost.contains(current_->self)) return;
 
-  const Edition edition{job_name(*secret_), program_invocation_short_name,
-                        current_->roster.generation, verdict.has_value()};
+  Edition edition{job_name(*secret_), program_invocation_short_name, current_->roster.generation,
+                  has_failed};
   if (leave_it_to_a_lower_rank(edition, lost)) return;
   collect_accounts(edition, lost);
 
@@ -144,6 +163,8 @@ void Observer::see_to_statistics() {
   const Summary finished = std::move(summary());
   summary_.reset();
   lock.unlock();
+  // Another process may have failed the job while this one was collecting.
+  edition.has_failed |= finished.incidents().contains(edition.generation);
   save_stats(*stats_path_, edition, finished);
   os::log(os::LogLevel::info, "rank ", current_->self, " on ", current_->own_entry().host,
           " wrote the statistics to ", *stats_path_);

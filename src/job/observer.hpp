@@ -46,6 +46,8 @@ class Observer {
   insight::Summary& summary();
   std::vector<insight::Addressee> yet_to_report(const RankSet& lost);
 
+  /// Returns whether the current generation has failed, with a verdict or without.
+  bool await_verdict();
   void see_to_statistics();
   /// Returns false if it falls to this process to write the file.
   bool leave_it_to_a_lower_rank(const insight::Edition& edition, const RankSet& lost);

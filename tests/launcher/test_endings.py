@@ -79,5 +79,19 @@ class Output(LauncherTest):
         self.assertIn("killing what rank 1", launcher.errors)
 
 
+class Statistics(LauncherTest):
+    def test_a_job_that_was_aborted_or_given_up_has_failed(self):
+        for size, how, why in ((1, "abort-within", "bad input"), (4, "abort-within 0", "bad input"),
+                               (4, "abort-within", "bad input"), (4, "abort-after 0", "bad input"),
+                               (4, "abort-after 3", "bad input"), (4, "return-within", "middle")):
+            with self.subTest(size=size, how=how):
+                path = self.folder / f"{size} {how}.json"
+                launcher = self.start("-n", size, "--stats", path, ONE_EPOCH, *how.split())
+                self.assertNotEqual(launcher.finish(), 0)
+                stats = json.loads(path.read_text())
+                self.assertEqual(stats["outcome"], "failed")
+                self.assertIn(why, json.dumps(stats["failures"]))
+
+
 if __name__ == "__main__":
     unittest.main()
