@@ -156,6 +156,11 @@ Agent::Program Agent::program(int serial) const {
           .has_chosen_to_end = conduct.has_chosen_to_end};
 }
 
+bool Agent::is_hung(int serial, Time now) const {
+  const Guest& guest = guests_[serial];
+  return guest.ledger && core_->is_hung(guest.member.incarnation, now);
+}
+
 void Agent::note_exit(int serial, const std::string& how) {
   Guest& guest = guests_[serial];
   guest.has_gone = true;

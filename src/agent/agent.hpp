@@ -66,6 +66,8 @@ class Agent {
   bool has_processes() const;
   /// See AgentCore.
   bool is_needed() const { return roster() != nullptr && core_->is_needed(); }
+  bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
+  bool is_hung(int serial, Time now) const;
   /// Lets a leaver go that would wait for the farewell.
   void release_processes();
   /// Keep stepping until has_left(). If the job `ended_well`, no launcher may return to it here.

@@ -105,6 +105,13 @@ bool AgentCore::is_carrying_on() const {
   });
 }
 
+bool AgentCore::is_hung(std::uint64_t incarnation, Time now) const {
+  const Process& process = processes_.at(incarnation);
+  if (!process.is_present || process.is_new || !timeouts_.pause_limit) return false;
+  return process.absence(now) >= *timeouts_.pause_limit &&
+         (!process.rank || (membership_->ruling() && membership_->is_excluded(*process.rank)));
+}
+
 std::vector<AgentCore::Notice> AgentCore::step(Time now) {
   for (const Mesh::Event& event : mesh_.step(encode(Ping{}), now)) {
     if (event.message) {

@@ -52,6 +52,10 @@ class AgentCore {
   const Standing& standing(std::uint64_t process) const { return processes_.at(process).standing; }
   /// Whether some process here goes on with the job.
   bool is_carrying_on() const;
+  /// Whether it has been named lost, and has not called Relay for the pause limit.
+  bool is_hung(std::uint64_t process, Time now) const;
+  /// Anywhere that answers.
+  bool has_members_left() const;
 
   /// Call after any of the above, after anything on the network, and at the deadline.
   std::vector<Notice> step(Time now);
@@ -112,8 +116,6 @@ class AgentCore {
   std::vector<Member> applicants() const;
   void tell_processes();
   void look_after_applicants(Time now);
-  /// Anywhere that answers.
-  bool has_members_left() const;
   void refuse(Process& process, std::string why);
   void tell_members(ToProcess message);
 

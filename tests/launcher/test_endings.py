@@ -93,5 +93,18 @@ class Statistics(LauncherTest):
                 self.assertIn(why, json.dumps(stats["failures"]))
 
 
+class HungProcesses(LauncherTest):
+    def test_one_that_was_named_lost_is_ended_with_the_job(self):
+        command = ["--pause-limit", 5, ONE_EPOCH, "hang", 2]
+        regrouping = self.start("-n", 3, *command, REGROUP="1")
+        giving_up = self.start("-n", 3, *command)
+        others, alone = [self.start_node(node, 2, "-n", 2 - node, *command, REGROUP="1")
+                         for node in range(2)]
+        self.assertEqual([each.finish() for each in (regrouping, giving_up, others, alone)],
+                         [0, 3, 0, 128 + signal.SIGTERM])
+        for launcher in (regrouping, giving_up, alone):
+            self.assertRegex(launcher.errors, "sending SIGTERM to rank 2 on .* named lost")
+
+
 if __name__ == "__main__":
     unittest.main()

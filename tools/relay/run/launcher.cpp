@@ -12,6 +12,10 @@ namespace {
 
 /// For a process to see for itself that it has nothing to wait for, and say so.
 constexpr Duration time_to_leave = 3s;
+/// For one that was named lost to wake, and learn of that, once the job has ended.
+constexpr Duration time_to_wake = 10s;
+/// Nothing happens as a process passes the pause limit.
+constexpr Duration hang_poll = 1s;
 /// From SIGTERM to SIGKILL, and for what the children leave running.
 constexpr Duration time_to_clean_up = 2s;
 /// Processes that stop on one error end within this, and get one line that won't bury the error.
@@ -32,7 +36,7 @@ int Launcher::run() {
   while (!agent_.placement() && !agent_.failure() && !ending_signal_) wait_and_step(never);
   if (!agent_.failure() && !ending_signal_) start_children();
   while (!children_.is_empty() || awaits_an_orphan()) {
-    wait_and_step(std::min(dismissal_, report_due_));
+    wait_and_step(std::min({dismissal_, report_due_, Clock::now() + hang_poll}));
     if (children_.is_empty() || Clock::now() >= report_due_) report_exits();
     replace_the_dead();
     dismiss_stragglers(Clock::now());
@@ -183,9 +187,17 @@ void Launcher::replace_the_dead() {
 
 bool Launcher::has_running_member() const {
   for (int serial = 0; serial < std::ssize(posts_); ++serial) {
-    if (is_running_[serial] && !agent_.standing(serial).is_applicant) return true;
+    if (is_running_[serial] && !agent_.standing(serial).is_applicant && !is_hung(serial))
+      return true;
   }
   return awaits_an_orphan();
+}
+
+bool Launcher::has_hung_child() const {
+  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
+    if (is_running_[serial] && is_hung(serial)) return true;
+  }
+  return false;
 }
 
 /// A member whose wrapper has exited with 0 and left it at work.
@@ -193,7 +205,7 @@ bool Launcher::awaits_an_orphan() const {
   return !ending_signal_ && !is_dismissing_ &&
          std::ranges::any_of(exits_, [this](const Exit& exit) {
            return exit.code == 0 && agent_.program(exit.serial).is_present &&
-                  !agent_.standing(exit.serial).is_applicant;
+                  !agent_.standing(exit.serial).is_applicant && !is_hung(exit.serial);
          });
 }
 
@@ -220,6 +232,13 @@ std::optional<Launcher::Patience> Launcher::patience_with_stragglers() const {
   const auto last_member = std::find_if(exits_.rbegin(), exits_.rend(), [this](const Exit& exit) {
     return !agent_.standing(exit.serial).is_applicant;
   });
+  if (has_hung_child()) {
+    // While the job runs elsewhere it may need this node's vote.
+    if (options_.node_count > 1 && agent_.has_members_left()) return std::nullopt;
+    return Patience{.time = time_to_wake,
+                    .reason = "the job has ended, and a process that it named lost still hangs",
+                    .is_routine_for_spares = true};
+  }
   if (last_member == exits_.rend()) return std::nullopt;
   if (options_.node_count == 1 || has_ended_well(*last_member)) {
     return Patience{.time = time_to_leave,

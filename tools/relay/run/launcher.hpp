@@ -47,6 +47,8 @@ class Launcher {
   void report_exits();
   void replace_the_dead();
   bool has_running_member() const;
+  bool is_hung(int serial) const { return agent_.is_hung(serial, Clock::now()); }
+  bool has_hung_child() const;
   bool awaits_an_orphan() const;
 
   void dismiss_stragglers(Time now);
