@@ -51,6 +51,8 @@ void ControlThread::run(const Errand& errand) {
 
 void ControlThread::serve() {
   ::pthread_setname_np(::pthread_self(), "relay-control");
+  // The news must get through even if standard error is full.
+  std::optional<os::BackgroundLog> log{std::in_place};
   while (!plane_.has_left(Clock::now())) {
     switchboard_.wait();
     const Time now = Clock::now();
@@ -62,6 +64,7 @@ void ControlThread::serve() {
       // With nobody to throw it to, there is no way left to keep the promises but to be lost.
       if (errand_ == nullptr) {
         os::log(os::LogLevel::warn, "the control thread failed: ", error.what());
+        log.reset();
         std::abort();
       }
       finish_errand(std::current_exception());

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "agent/agent.hpp"
+#include "os/log.hpp"
 #include "run/children.hpp"
 #include "run/run_options.hpp"
 #include "run/signals.hpp"
@@ -65,6 +66,8 @@ class Launcher {
   const char* shortcoming_of(const Exit& exit) const;
   bool is_forgiven(const Exit& exit) const;
 
+  /// This thread is also the node's agent.
+  os::BackgroundLog log_;
   RunOptions options_;
   std::vector<int> cores_;
   os::Poller poller_;
