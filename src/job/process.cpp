@@ -21,12 +21,18 @@ struct ExitWitness {
   }
 };
 
+/// Runs before any member opens a descriptor.
+int prepare_this_process() {
+  os::reserve_standard_streams();
+  return ::getpid();
+}
+
 }  // namespace
 
 Process::Process(const JobOptions& options, const std::optional<Group>& group)
     : options_(options),
       timeouts_(bootstrap::timeouts_from(options)),
-      process_id_(::getpid()),
+      process_id_(prepare_this_process()),
       agent_(options, group),
       waiter_(doorbell_, ledger_memory_->header().attendance, agent_.crowding()) {}
 

@@ -81,6 +81,14 @@ void raise_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+void reserve_standard_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(stream, F_GETFD) >= 0) continue;
+    const int number = ::open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+    if (number > STDERR_FILENO) ::close(number);
+  }
+}
+
 void close_descriptors_from(int first) {
   std::vector<int> numbers;
   for (const auto& entry : std::filesystem::directory_iterator{"/proc/self/fd"}) {

@@ -20,6 +20,10 @@ class Exhausted : public Error {
 /// Lifts the soft limit on open files to the hard one.
 void raise_descriptor_limit();
 
+/// Takes the number of each standard stream that is closed, or it would go to a socket or to shared
+/// memory, and so would what is printed. To use such a stream is still an error.
+void reserve_standard_streams();
+
 /// Closes that one, and all above it.
 void close_descriptors_from(int first);
 

@@ -46,5 +46,15 @@ class FullStandardError(LauncherTest):
         self.assertEqual(launcher.lines(1), ["done"])
 
 
+class ClosedStreams(LauncherTest):
+    def test_their_numbers_go_to_nothing_of_relays(self):
+        closed = ["sh", "-c", 'exec "$@" <&- 2>&-', "sh"]
+        for prefix, wrapper in ((closed, []), ([], closed)):
+            launcher = self.start("-n", 1, *wrapper, *self.obedient_puppet, prefix=prefix)
+            pids = [launcher.events("joined", 1)[0]["pid"], *([launcher.pid] if prefix else [])]
+            streams = {os.readlink(f"/proc/{pid}/fd/{number}") for pid in pids for number in (0, 2)}
+            self.assertEqual(streams, {"/dev/null"})
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -161,6 +161,7 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
 }
 
 int run(RunOptions options) {
+  os::reserve_standard_streams();
   os::raise_descriptor_limit();
   try {
     return Launcher{std::move(options)}.run();
