@@ -12,6 +12,7 @@ constexpr Duration first_call_interval = 10ms;
 constexpr Duration last_call_interval = 500ms;
 /// The kernel's own retries grow too far apart to notice a host that has just come up.
 constexpr Duration patience_with_a_silent_host = 4s;
+constexpr std::chrono::seconds probe_interval = 2s;
 /// After the timeout, how long the rendezvous has to say who is missing.
 constexpr Duration patience_for_the_names = 2s;
 
@@ -95,6 +96,8 @@ void RendezvousClient::dial(Time now) {
   } catch (const Error& error) {
     last_obstacle_ = error.what();
   }
+  // The answer may be long in coming, and if the far end's one reset is lost only a probe tells.
+  if (channel_) channel_->socket().keep_alive(probe_interval);
   send(config_.node);
   for (const Arrival& arrival : arrivals_) send(arrival);
   next_call_ = now + (channel_ ? patience_with_a_silent_host : last_call_interval);
@@ -150,6 +153,8 @@ bool RendezvousClient::accept_descriptor(JobDescriptor descriptor) {
 bool RendezvousClient::accept_placement(const Placement& placement) {
   if (placement_ || !fits(placement, config_.node)) return false;
   placement_ = placement;
+  // From here on the call is not made again, so a long cut must not end it.
+  channel_->socket().stop_keeping_alive();
   timeout_ = never;
   has_given_up_ = false;
   const os::Address own = channel_->socket().own_address();

@@ -6,8 +6,8 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import ENDLESS, TIME_TO_APPLY_S, LauncherTest, values
-from programs import program, wait_until
+from harness import ENDLESS, PUPPET, TIME_TO_APPLY_S, LauncherTest, values
+from programs import PATIENCE_S, program, skip_case, wait_until
 
 sys.path.append(str(Path(__file__).resolve().parent / "../independent/soak"))
 from local import Machines, address
@@ -45,6 +45,23 @@ class ThreePairs(LauncherTest):
         self.assertEqual(values(applicants, "generation"), [generation] * 2)
         self.assertEqual(applicants[0]["signature"], self.puppets[node][0]["signature"])
         self.launchers[node], self.puppets[node] = launcher, applicants
+
+
+class LostReset(LauncherTest):
+    def test_a_launcher_whose_call_vanished_calls_again(self):
+        tcp_repair = 19  # A socket in this mode closes without a word.
+        with socket.create_server(("127.0.0.1", self.port)) as previous:
+            previous.settimeout(PATIENCE_S)
+            second = self.start_node(1, 2, "-n", 1, *ENDLESS, PUPPET)
+            with previous.accept()[0] as call:
+                # Until what it sent is acknowledged, its kernel would find out by sending again.
+                time.sleep(1)
+                try:
+                    call.setsockopt(socket.IPPROTO_TCP, tcp_repair, 1)
+                except PermissionError:
+                    skip_case(self, "needs root")
+        first = self.start_node(0, 2, "-n", 1, *ENDLESS, PUPPET)
+        self.assertEqual((first.finish(), second.finish()), (0, 0))
 
 
 class NodeZero(ThreePairs):
