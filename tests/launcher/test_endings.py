@@ -106,5 +106,15 @@ class HungProcesses(LauncherTest):
             self.assertRegex(launcher.errors, "sending SIGTERM to rank 2 on .* named lost")
 
 
+class UnusedSpares(LauncherTest):
+    def test_one_that_dies_of_not_being_admitted_is_not_restarted(self):
+        # The member has left the job by the time that its wrapper sleeps.
+        script = 'ulimit -c 0; [ $RELAY_RANK = 1 ] && exec "$0"; "$0" slow; sleep 2'
+        launcher = self.start("-n", 1, "--spares", 1, "--restart", "sh", "-c", script, ONE_EPOCH)
+        self.assertEqual(launcher.finish(), 0)
+        self.assertIn("not admitted", launcher.errors)
+        self.assertNotIn("restarting", launcher.errors)
+
+
 if __name__ == "__main__":
     unittest.main()

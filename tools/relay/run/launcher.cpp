@@ -171,6 +171,8 @@ void Launcher::replace_the_dead() {
   const bool may_job_go_on = !ending_signal_ && (options_.node_count > 1 || has_running_member());
   for (const int serial : std::exchange(to_replace_, {})) {
     if (!may_job_go_on) break;
+    // A spare that lets NotAdmitted escape dies of SIGABRT, and so would each of its successors.
+    if (agent_.standing(serial).is_applicant && !agent_.has_members_left()) continue;
     Post post = posts_[serial];
     ++post.restarts;
     os::write_log_line(concat("restarting rank ", post.launch_rank, " (", post.restarts, " of ",
