@@ -29,7 +29,7 @@ int main(int argc, char** argv) {
   while (conveyor.advance(true) == relay::Status::working) continue;
   if (conveyor.failure()) {
     if (std::getenv("REGROUP") == nullptr) return 3;
-    job = job.regroup({.allow_minority = true});
+    job = job.regroup();
   }
   std::puts("done");
   std::fflush(stdout);
