@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "os/signals.hpp"
 #include "os/text.hpp"
 
 namespace relay::os {
@@ -33,6 +34,8 @@ void grow_shared_memory(const Descriptor& memory, std::size_t bytes) {
     errno = EFBIG;
     throw_system_error(action + " (see ulimit -f)");
   }
+  // Older kernels undo the whole call for any signal, so a fast timer could keep it from ending.
+  const BlockedSignals blocked;
   while (::fallocate(memory.number(), 0, 0, static_cast<off_t>(bytes)) != 0) {
     if (errno != EINTR) throw_system_error(action);
   }

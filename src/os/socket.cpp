@@ -11,6 +11,8 @@
 #include <cstring>
 #include <string_view>
 
+#include "os/tcp_loss.hpp"
+
 namespace relay::os {
 namespace {
 
@@ -252,12 +254,11 @@ std::size_t Socket::largest_packet_bytes() const {
 }
 
 std::uint64_t Socket::lost_bytes() const {
-  tcp_info info{};
-  socklen_t length = sizeof info;
-  if (::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return 0;
-  if (info.tcpi_total_retrans <= info.tcpi_dsack_dups) return 0;
-  const std::uint64_t packet_bytes = info.tcpi_bytes_retrans / info.tcpi_total_retrans;
-  return (info.tcpi_total_retrans - info.tcpi_dsack_dups) * packet_bytes;
+  std::array<std::byte, 256> info;
+  socklen_t length = info.size();
+  if (::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, info.data(), &length) != 0)
+    return 0;
+  return lost_bytes_in(std::span{info}.first(length));
 }
 
 std::size_t Socket::unacknowledged_bytes() const {

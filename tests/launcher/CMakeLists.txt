@@ -4,6 +4,7 @@ add_executable(launcher-puppet puppet.cpp)
 target_link_libraries(launcher-puppet PRIVATE relay_program relay_internals)
 add_executable(launcher-one-epoch one_epoch.cpp)
 target_link_libraries(launcher-one-epoch PRIVATE relay_program)
+add_executable(launcher-as-linux-4-18 as_linux_4_18.cpp)
 
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
 foreach(script ${scripts})

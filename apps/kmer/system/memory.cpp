@@ -42,6 +42,21 @@ std::optional<std::uint64_t> read_figure(const fs::path& path, std::string_view 
   return std::nullopt;
 }
 
+std::optional<std::uint64_t> share_of_pools_kib() {
+  if (const auto share = read_figure("/proc/self/smaps_rollup", "Pss_Shmem:")) return share;
+  // That figure came with Linux 5.3.
+  std::optional<std::uint64_t> share;
+  std::ifstream file{"/proc/self/smaps"};
+  bool is_pool = false;
+  for (std::string line; std::getline(file, line);) {
+    // A mapping's heading begins with a range of addresses, and its figures with a label.
+    if (line.find('-') < line.find(' ')) is_pool = line.find("/memfd:") != std::string::npos;
+    if (is_pool && line.starts_with("Pss:"))
+      share = share.value_or(0) + std::stoull(line.substr(4));
+  }
+  return share;
+}
+
 constexpr std::array<GroupLayout, 2> group_layouts{{
     {":memory:/", "/sys/fs/cgroup/memory", "memory.limit_in_bytes", {"total_rss", "total_shmem"}},
     {"0::/", "/sys/fs/cgroup", "memory.max", {"anon", "shmem"}},
@@ -106,7 +121,7 @@ std::uint64_t MemoryGuard::peak_bytes() const {
   // Finding its share takes a walk through all its pages, so that waits until the pools change.
   if (const std::uint64_t shared_bytes = status("RssShmem:"); shared_bytes != shared_bytes_) {
     shared_bytes_ = shared_bytes;
-    const auto share_kib = read_figure("/proc/self/smaps_rollup", "Pss_Shmem:");
+    const auto share_kib = share_of_pools_kib();
     others_bytes_ =
         shared_bytes - std::min(share_kib ? *share_kib * kib : shared_bytes, shared_bytes);
   }

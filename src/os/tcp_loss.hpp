@@ -1,0 +1,11 @@
+// What a connection has lost, from as much of TCP_INFO as this kernel gives.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+namespace relay::os {
+
+std::uint64_t lost_bytes_in(std::span<const std::byte> info);
+
+}  // namespace relay::os
