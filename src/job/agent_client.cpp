@@ -120,6 +120,7 @@ void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOpt
   const auto ticket = await<Ticket>(Clock::now() + invited_timeout() + patience_with_the_agent);
   if (!ticket) throw_about_agent("has gone, or is paused");
   ticket_ = *ticket;
+  ticket_.secret = invitation->secret;
 }
 
 Enrolled AgentClient::enrol(std::uint64_t incarnation, const std::string& ip, std::uint16_t port,
