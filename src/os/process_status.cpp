@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <fstream>
 #include <string_view>
 
@@ -39,7 +40,11 @@ bool has_ended(int process_id) {
 }
 
 std::string program_of(int process_id) {
-  return status_field(process_id, "Name:\t");
+  std::string name = status_field(process_id, "Name:\t");
+  // A process chooses its own name, which goes to a terminal and may be cut within a character.
+  std::ranges::replace_if(
+      name, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+  return name;
 }
 
 }  // namespace relay::os

@@ -15,7 +15,7 @@ std::uint64_t pid_namespace_key();
 /// Also if it is a zombie.
 bool has_ended(int process_id);
 
-/// The first few letters of its program's name. Empty if it has gone.
+/// The first few letters of its program's name, in printable ASCII. Empty if it has gone.
 std::string program_of(int process_id);
 
 }  // namespace relay::os
