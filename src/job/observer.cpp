@@ -110,7 +110,12 @@ Reply Observer::reply_to(const Question& question, Time now) {
     collected_stage_ = std::max(collected_stage_.value_or(0), request->stage);
     return logbook_.account(current_->own_entry());
   }
-  summary().add(std::get<Account>(question));
+  const auto& account = std::get<Account>(question);
+  // It comes too late for this file, so its sender must write the next.
+  if (is_written_as_done_ && !account.incidents.empty() &&
+      account.incidents.back().generation >= current_->roster.generation)
+    return Acknowledgement{false};
+  summary().add(account);
   account_arrived_.notify_one();
   return Acknowledgement{true};
 }
@@ -162,9 +167,10 @@ void Observer::see_to_statistics() {
   std::unique_lock lock{mutex_};
   const Summary finished = std::move(summary());
   summary_.reset();
-  lock.unlock();
   // Another process may have failed the job while this one was collecting.
   edition.has_failed |= finished.incidents().contains(edition.generation);
+  is_written_as_done_ = !edition.has_failed;
+  lock.unlock();
   save_stats(*stats_path_, edition, finished);
   os::log(os::LogLevel::info, "rank ", current_->self, " on ", current_->own_entry().host,
           " wrote the statistics to ", *stats_path_);

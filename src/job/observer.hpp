@@ -69,6 +69,7 @@ class Observer {
   std::condition_variable account_arrived_;
   /// The latest stage of the job for which a writer has taken this process's account.
   std::optional<std::uint64_t> collected_stage_;
+  bool is_written_as_done_ = false;
 };
 
 }  // namespace relay
