@@ -5,7 +5,6 @@ import signal
 import unittest
 
 from harness import ONE_EPOCH, PUPPET, LauncherTest
-from programs import is_alive, wait_until
 
 PIPED = ["sh", "-c", '"$@" | cat', "sh"]
 
@@ -91,6 +90,17 @@ class Statistics(LauncherTest):
                 stats = json.loads(path.read_text())
                 self.assertEqual(stats["outcome"], "failed")
                 self.assertIn(why, json.dumps(stats["failures"]))
+
+
+class SlowRank(LauncherTest):
+    @unittest.expectedFailure  # Bug 106.
+    def test_it_is_told_of_no_loss_if_the_jobs_last_act_is_to_make_a_conveyor(self):
+        # Those that are not its neighbours leave without waiting for it. Several tries, so that a
+        # loaded machine does not hide that.
+        for _ in range(10):
+            launcher = self.start("-n", 16, "--emulate-nodes", 4, ONE_EPOCH, "only-make", 0,
+                                  RELAY_HOPS="3")
+            self.assertEqual(launcher.finish(), 0)
 
 
 class HungProcesses(LauncherTest):

@@ -25,8 +25,9 @@ constexpr const char* examples = R"(Examples:
 
 Each process gets RELAY_RANK and RELAY_SIZE, and rank 0 gets standard input. Signals are passed on.
 When a process dies the others run on. The exit code is 0 if every process exited with 0 and none
-was left with a failed job, or if the job regrouped without those that did not. A launcher that
-has no process left fails, though it may stay a while for the survivors' quorum.)";
+was left with a failed job or an unfinished epoch, or if the job regrouped without those that did
+not. A launcher that has no process left fails, though it may stay a while for the survivors'
+quorum. It waits for filters on the output, and names anything that it kills.)";
 
 /// The flags that RunOptions does not hold as they are.
 struct Flags {

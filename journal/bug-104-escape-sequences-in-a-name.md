@@ -1,0 +1,9 @@
+# Bug 104: `relay status` passed on escape sequences in a program's name
+
+**Cause.** The name came from `/proc` as the process had set it.
+
+**Fix.** Each byte that is not printable ASCII becomes `?`.
+
+**Test.** `ProcessStatusTest.ANameHoldsNoEscapeSequence`.
+
+**Cost.** A name in another script shows as question marks.

@@ -1,0 +1,11 @@
+# Bug 42: one lost reset kept a job from starting
+
+**Cause.** A launcher that had called the rendezvous waited for the answer without sending anything, so it
+never learnt that the far end had gone.
+
+**Fix.** The call has keepalive until it is answered with a placement. A probe draws a new reset, and the
+launcher calls again.
+
+**Test.** `launcher.test_rejoining`, `LostReset`, which needs root.
+
+**Cost.** One probe every 2 s from each launcher that waits.

@@ -1,0 +1,15 @@
+# Bug 47: a full standard error held back the news of a crash
+
+**Cause.** The launcher is also the agent, and wrote its lines with a blocking `write`. So did the control
+thread of each process, for "waiting for rank".
+
+**Fix.** Those two threads hand their lines to a thread that exists only while lines wait
+(`os::BackgroundLog`). They wait 0.1 s for the first, which keeps the order on a healthy stream.
+
+**Not chosen.** `O_NONBLOCK` would change the stream for every process that shares it, and another writer can
+fill a pipe between `poll` and `write`.
+
+**Test.** `launcher.test_streams`, `FullStandardError`.
+
+**Cost.** Relay's own lines are lost if the stream is still blocked 5 s after the end. Past 10,000 waiting
+lines, the rest are only counted. If no thread can be started, a line is written as before.
