@@ -311,7 +311,8 @@ bool Launcher::give_up_on_leftovers() const {
   for (const Leftover& leftover : leftovers) {
     const bool may_be_the_program = !agent_.program(leftover.serial).has_joined &&
                                     !agent_.standing(leftover.serial).is_applicant;
-    if (!leftover.may_hold_output && !may_be_the_program) continue;
+    if ((!leftover.may_hold_output && !may_be_the_program) || is_forgiven(leftover.serial))
+      continue;
     os::write_log_line(
         concat("the job is not complete: rank ", posts_[leftover.serial].launch_rank, " left ",
                describe({leftover}), " running ",
@@ -336,7 +337,7 @@ int Launcher::exit_code() const {
   for (const Exit& exit : exits_) {
     if (agent_.standing(exit.serial).is_applicant) continue;
     has_had_member = true;
-    if (has_ended_well(exit) || is_forgiven(exit)) continue;
+    if (has_ended_well(exit) || is_forgiven(exit.serial)) continue;
     if (exit.code != 0) return exit.code;
     os::write_log_line(concat("the job failed, although rank ", posts_[exit.serial].launch_rank,
                               " exited with code 0: ", shortcoming_of(exit)));
@@ -366,10 +367,10 @@ const char* Launcher::shortcoming_of(const Exit& exit) const {
 }
 
 /// The job went on here without it. Those that went on answer for themselves.
-bool Launcher::is_forgiven(const Exit& exit) const {
-  const int generation = agent_.standing(exit.serial).generation;
-  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
-    if (agent_.standing(serial).generation > generation) return true;
+bool Launcher::is_forgiven(int serial) const {
+  const int generation = agent_.standing(serial).generation;
+  for (int other = 0; other < std::ssize(posts_); ++other) {
+    if (agent_.standing(other).generation > generation) return true;
   }
   return false;
 }

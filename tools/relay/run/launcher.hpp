@@ -64,7 +64,7 @@ class Launcher {
   int exit_code() const;
   bool has_ended_well(const Exit& exit) const;
   const char* shortcoming_of(const Exit& exit) const;
-  bool is_forgiven(const Exit& exit) const;
+  bool is_forgiven(int serial) const;
 
   /// This thread is also the node's agent.
   os::BackgroundLog log_;
