@@ -8,7 +8,8 @@ process id, and whether it left or called `exit()`. An exit code of 0 counts onl
 a wrapper only if the program ended by choice. A program that called and could not enrol fails the job. One
 that joined and outlives its wrapper is awaited. The code is settled after the wait for descendants.
 
-**Test.** `launcher.test_endings`, `Unfinished`.
+**Test.** `launcher.test_endings`, `Unfinished`. Two programs in `python.test_conveyor` gave up an epoch
+and expected 0. They now finish it, and assert the same.
 
 **Cost.** Two atomic additions an epoch, in `begin` and in the `advance` that returns `done`. The shared
 header is 16 bytes longer, so the launcher and the library must be of one version. Behind a wrapper,

@@ -135,6 +135,8 @@ class Misuse(unittest.TestCase):
             raises(ValueError, "give 2 targets", conveyor.push, [0], [1, 2])
             raises(ValueError, "shape", conveyor.push, 0, [[1, 2]])
             raises(OverflowError, "fit", conveyor.push, 0, [1 << 40])
+            while conveyor.advance(True):
+                conveyor.pull()
             return conveyor.statistics().pushed
 
         self.assertEqual(run_alone(program), 0)
@@ -171,6 +173,8 @@ class Misuse(unittest.TestCase):
             for target in [1, -1, 1 << 32]:
                 assert conveyor.push([0, 0, target, 0], [1, 2, 3, 4]) == 2
                 raises(relay.MisuseError, f"to rank {target},", conveyor.push, [target], [3])
+            while conveyor.advance(True):
+                conveyor.pull()
             return conveyor.statistics().pushed
 
         self.assertEqual(run_alone(program), 6)
