@@ -10,6 +10,10 @@ its own, or if its rank never joined. It also names what it kills for a restart.
 **Not chosen.** To wait for everything would hang on a monitor that a script leaves behind, and to fail for
 everything would fail jobs that lost nothing.
 
+**A try that failed.** At first a fork of the program failed the job too, for the files that it had
+inherited, and `fault.crash-leaving-a-child` caught that. Such a fork is now named as it is killed, but
+leaves the exit code alone, even if it was writing.
+
 **Test.** `launcher.test_endings`, `Output`. `test_what_a_child_leaves_running_ends_with_the_job` expected 0
 for a rank that never joined and left a process running, which is also how `PROGRAM &` looks when it starts
 slowly. It now expects 1 for that, 0 after a join, and a line for both.

@@ -7,7 +7,7 @@ constexpr std::size_t first_bytes = 4096;
 
 }  // namespace
 
-SharedLedger::SharedLedger() : SharedLedger(os::make_shared_memory(first_bytes, "ledger")) {
+SharedLedger::SharedLedger() : SharedLedger(os::make_shared_memory(first_bytes, label)) {
   header().attendance.last_call = Clock::now();
 }
 

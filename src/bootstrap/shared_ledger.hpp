@@ -8,6 +8,9 @@ namespace relay {
 
 class SharedLedger final : public LedgerMemory {
  public:
+  /// Its memory's name in /proc.
+  static constexpr const char* label = "ledger";
+
   SharedLedger();
   /// The agent's view of one. Throws Error if it is not one.
   explicit SharedLedger(os::Descriptor memory);

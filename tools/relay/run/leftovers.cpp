@@ -6,9 +6,11 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <fstream>
 #include <optional>
 #include <set>
 
+#include "bootstrap/shared_ledger.hpp"
 #include "os/process_status.hpp"
 #include "os/text.hpp"
 
@@ -55,6 +57,15 @@ std::vector<OpenFile> pipes_and_files_of(pid_t pid) {
   return files;
 }
 
+/// Only a process that has joined maps a ledger, and exec would unmap it.
+bool is_copy_of_a_member(pid_t pid) {
+  std::ifstream mappings{concat("/proc/", pid, "/maps")};
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.find(concat("/memfd:", SharedLedger::label)) != std::string::npos) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::vector<Leftover> find_leftovers(const std::map<pid_t, int>& groups) {
@@ -76,6 +87,7 @@ std::vector<Leftover> find_leftovers(const std::map<pid_t, int>& groups) {
       if (file.is_written) written.insert(file.id);
       if (file.is_pipe && file.number == STDIN_FILENO) input = file.id;
     }
+    if (leftover.may_hold_output && is_copy_of_a_member(pid)) leftover.may_hold_output = false;
   }
   for (std::size_t index = 0; index < leftovers.size(); ++index)
     leftovers[index].is_draining = inputs[index] && !written.contains(*inputs[index]);

@@ -17,7 +17,9 @@ struct Leftover {
   /// Its standard input is a pipe that nothing here writes to any more, so it is a filter that has
   /// been given all its input.
   bool is_draining = false;
-  /// It holds a pipe, or writes to a file, that it did not get from the launcher.
+  /// It holds a pipe, or writes to a file, that it did not get from the launcher. Never true of
+  /// a fork of a program that joined, which has all of that one's files whether it uses them or
+  /// not.
   bool may_hold_output = false;
 };
 
