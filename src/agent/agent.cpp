@@ -134,7 +134,8 @@ Ticket Agent::ticket_for(int serial) const {
           .job_size = placement()->job_size,
           .agent = socket_name_,
           .serial = serial,
-          .secret = client_.config().secret,
+          // A side process sends it over a socket, to a process that has the secret already.
+          .secret = is_side_process_ ? "" : client_.config().secret,
           .run_id = placement()->run_id,
           .suggested_ip = client_.own_ip(),
           .core_sharers = static_cast<int>(sharers)};
@@ -144,6 +145,22 @@ Standing Agent::standing(int serial) const {
   const Guest& guest = guests_[serial];
   if (guest.member.incarnation == 0) return {guest.member, guest.is_applicant};
   return core_->standing(guest.member.incarnation);
+}
+
+Agent::Program Agent::program(int serial) const {
+  const Guest& guest = guests_[serial];
+  if (!guest.ledger) return {.was_turned_away = guest.was_turned_away};
+  const Conduct& conduct = guest.ledger->conduct();
+  return {.has_joined = true,
+          .is_present = guest.channel != nullptr,
+          .process_id = conduct.process_id,
+          .has_unfinished_epoch = conduct.unfinished > 0,
+          .has_chosen_to_end = conduct.has_chosen_to_end};
+}
+
+bool Agent::is_hung(int serial, Time now) const {
+  const Guest& guest = guests_[serial];
+  return guest.ledger && core_->is_hung(guest.member.incarnation, now);
 }
 
 void Agent::note_exit(int serial, const std::string& how) {
@@ -192,7 +209,7 @@ void Agent::greet(Caller caller) {
                    ". Two jobs may have the same RELAY_JOB_NAME")
           : concat("the agent on ", os::host_name(), " could make no sense of an enrolment");
   if (is_side_process_ && arrival != nullptr && !placement()) {
-    guests_.push_back({.member = {.launch_rank = arrival->rank, .node_key = id_},
+    guests_.push_back({.member = {.launch_rank = arrival->rank},
                        .cores_key = arrival->cores_key,
                        .channel = std::move(caller.channel)});
     return client_.arrive(*arrival);
@@ -201,6 +218,7 @@ void Agent::greet(Caller caller) {
       enrolment->serial < std::ssize(guests_)) {
     Guest& guest = guests_[enrolment->serial];
     objection = enrol(guest, *enrolment, *caller.channel);
+    guest.was_turned_away |= objection.has_value();
     if (!objection) guest.channel = std::move(caller.channel);
   }
   if (objection) tell(*caller.channel, StartFailure{*objection});
@@ -224,6 +242,9 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   } catch (const Error& error) {
     return concat(who, " could not enrol: ", error.what());
   }
+  // A host whose processes are in several PID namespaces has an agent in each, but is one node.
+  if (is_side_process_)
+    member.node_key = os::network_key() ^ std::hash<std::string>{}(client_.own_ip());
   member = {enrolment.incarnation,
             member.launch_rank,
             member.node_key,

@@ -8,12 +8,18 @@ namespace relay {
 
 class SharedLedger final : public LedgerMemory {
  public:
+  /// Its memory's name in /proc.
+  static constexpr const char* label = "ledger";
+
   SharedLedger();
   /// The agent's view of one. Throws Error if it is not one.
   explicit SharedLedger(os::Descriptor memory);
 
   int descriptor() const { return memory_.number(); }
   Header& header() override { return *reinterpret_cast<Header*>(first_page_.bytes().data()); }
+  const Conduct& conduct() const {
+    return reinterpret_cast<const Header*>(first_page_.bytes().data())->conduct;
+  }
   Row& row(ConveyorId conveyor) override;
 
  private:

@@ -1,5 +1,8 @@
 #include "os/process_status.hpp"
 
+#include <sys/stat.h>
+
+#include <algorithm>
 #include <fstream>
 #include <string_view>
 
@@ -24,8 +27,24 @@ int parent_of(int process_id) {
   return number.empty() ? 0 : std::stoi(number);
 }
 
+std::uint64_t pid_namespace_key() {
+  struct stat name_space {};
+  return ::stat("/proc/self/ns/pid", &name_space) == 0 ? name_space.st_ino : 0;
+}
+
+bool has_ended(int process_id) {
+  const std::string state = status_field(process_id, "State:\t");
+  if (state.empty() || state.starts_with('X')) return true;
+  // A process whose first thread alone has ended is shown as a zombie too.
+  return state.starts_with('Z') && status_field(process_id, "Threads:\t") == "1";
+}
+
 std::string program_of(int process_id) {
-  return status_field(process_id, "Name:\t");
+  std::string name = status_field(process_id, "Name:\t");
+  // A process chooses its own name, which goes to a terminal and may be cut within a character.
+  std::ranges::replace_if(
+      name, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+  return name;
 }
 
 }  // namespace relay::os

@@ -1,6 +1,7 @@
 // What /proc says of any process on this host.
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 namespace relay::os {
@@ -8,7 +9,13 @@ namespace relay::os {
 /// Zero if it has no parent here, or has gone.
 int parent_of(int process_id);
 
-/// The first few letters of its program's name. Empty if it has gone.
+/// Equal in the processes of one machine that share a PID namespace.
+std::uint64_t pid_namespace_key();
+
+/// Also if it is a zombie.
+bool has_ended(int process_id);
+
+/// The first few letters of its program's name, in printable ASCII. Empty if it has gone.
 std::string program_of(int process_id);
 
 }  // namespace relay::os

@@ -6,6 +6,7 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -13,6 +14,7 @@
 
 #include "bootstrap/ticket.hpp"
 #include "os/lifeline.hpp"
+#include "run/leftovers.hpp"
 #include "run/signals.hpp"
 
 namespace relay::tool {
@@ -57,19 +59,28 @@ class Children {
   bool is_empty() const { return serial_of_.empty(); }
 
   void signal_all(int signal) const;
-  /// Kills what is left of the group of a child that has just been reaped.
-  static void kill_remains(const Exit& exit);
+  /// Kills what is left of the group of a child that has just been reaped, and returns that.
+  static std::vector<Leftover> kill_remains(const Exit& exit);
   /// Whether anything that the children started is still running.
   bool has_descendants() const;
+  /// Those of them that would die with the launcher.
+  std::vector<Leftover> leftovers() const;
 
  private:
+  struct Group {
+    pid_t leader = 0;
+    os::Lifeline lifeline;
+  };
+
   [[noreturn]] void become_child(const bootstrap::Ticket& ticket, std::optional<int> core,
-                                 pid_t launcher, const os::Descriptor& error_pipe);
+                                 pid_t launcher, const os::Lifeline& lifeline,
+                                 const os::Descriptor& error_pipe);
 
   std::vector<std::string> command_;
   const Signals& signals_;
   std::unordered_map<pid_t, int> serial_of_;
-  std::vector<os::Lifeline> lifelines_;
+  /// By serial. One may outlast its leader.
+  std::map<int, Group> groups_;
   int spawned_count_ = 0;
 };
 

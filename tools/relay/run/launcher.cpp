@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "os/cores.hpp"
 #include "os/log.hpp"
@@ -11,10 +12,16 @@ namespace {
 
 /// For a process to see for itself that it has nothing to wait for, and say so.
 constexpr Duration time_to_leave = 3s;
+/// For one that was named lost to wake, and learn of that, once the job has ended.
+constexpr Duration time_to_wake = 10s;
+/// Nothing happens as a process passes the pause limit.
+constexpr Duration hang_poll = 1s;
 /// From SIGTERM to SIGKILL, and for what the children leave running.
 constexpr Duration time_to_clean_up = 2s;
 /// Processes that stop on one error end within this, and get one line that won't bury the error.
 constexpr Duration time_to_gather_exits = 1s;
+/// Each look goes through all of /proc.
+constexpr Duration leftover_poll = 200ms;
 
 }  // namespace
 
@@ -28,17 +35,21 @@ Launcher::Launcher(RunOptions options)
 int Launcher::run() {
   while (!agent_.placement() && !agent_.failure() && !ending_signal_) wait_and_step(never);
   if (!agent_.failure() && !ending_signal_) start_children();
-  while (!children_.is_empty()) {
-    wait_and_step(std::min(dismissal_, report_due_));
+  while (!children_.is_empty() || awaits_an_orphan()) {
+    wait_and_step(std::min({dismissal_, report_due_, Clock::now() + hang_poll}));
     if (children_.is_empty() || Clock::now() >= report_due_) report_exits();
     replace_the_dead();
     dismiss_stragglers(Clock::now());
   }
+  let_descendants_finish();
   const int code = exit_code();
   // The survivors may need this node's vote, unless they have had their time.
   while (agent_.is_needed() && !ending_signal_ && !is_dismissing_) wait_and_step(never);
   leave(code == 0);
-  return code;
+  await_filters();
+  const bool is_whole = give_up_on_leftovers();
+  if (code != 0 || is_whole) return code;
+  return ending_signal_ ? 128 + *ending_signal_ : 1;
 }
 
 Agent::Config Launcher::agent_config() const {
@@ -136,7 +147,7 @@ void Launcher::reap_children() {
     if (exit->signal != 0 && !is_job_ending &&
         posts_[exit->serial].restarts < options_.max_restarts) {
       // If it was a wrapper, its program must not run on beside the replacement.
-      Children::kill_remains(*exit);
+      report_killing(Children::kill_remains(*exit));
       to_replace_.push_back(exit->serial);
     }
   }
@@ -162,6 +173,8 @@ void Launcher::replace_the_dead() {
   const bool may_job_go_on = !ending_signal_ && (options_.node_count > 1 || has_running_member());
   for (const int serial : std::exchange(to_replace_, {})) {
     if (!may_job_go_on) break;
+    // A spare that lets NotAdmitted escape dies of SIGABRT, and so would each of its successors.
+    if (agent_.standing(serial).is_applicant && !agent_.has_members_left()) continue;
     Post post = posts_[serial];
     ++post.restarts;
     os::write_log_line(concat("restarting rank ", post.launch_rank, " (", post.restarts, " of ",
@@ -178,9 +191,26 @@ void Launcher::replace_the_dead() {
 
 bool Launcher::has_running_member() const {
   for (int serial = 0; serial < std::ssize(posts_); ++serial) {
-    if (is_running_[serial] && !agent_.standing(serial).is_applicant) return true;
+    if (is_running_[serial] && !agent_.standing(serial).is_applicant && !is_hung(serial))
+      return true;
+  }
+  return awaits_an_orphan();
+}
+
+bool Launcher::has_hung_child() const {
+  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
+    if (is_running_[serial] && is_hung(serial)) return true;
   }
   return false;
+}
+
+/// A member whose wrapper has exited with 0 and left it at work.
+bool Launcher::awaits_an_orphan() const {
+  return !ending_signal_ && !is_dismissing_ &&
+         std::ranges::any_of(exits_, [this](const Exit& exit) {
+           return exit.code == 0 && agent_.program(exit.serial).is_present &&
+                  !agent_.standing(exit.serial).is_applicant && !is_hung(exit.serial);
+         });
 }
 
 void Launcher::dismiss_stragglers(Time now) {
@@ -206,6 +236,13 @@ std::optional<Launcher::Patience> Launcher::patience_with_stragglers() const {
   const auto last_member = std::find_if(exits_.rbegin(), exits_.rend(), [this](const Exit& exit) {
     return !agent_.standing(exit.serial).is_applicant;
   });
+  if (has_hung_child()) {
+    // While the job runs elsewhere it may need this node's vote.
+    if (options_.node_count > 1 && agent_.has_members_left()) return std::nullopt;
+    return Patience{.time = time_to_wake,
+                    .reason = "the job has ended, and a process that it named lost still hangs",
+                    .is_routine_for_spares = true};
+  }
   if (last_member == exits_.rend()) return std::nullopt;
   if (options_.node_count == 1 || has_ended_well(*last_member)) {
     return Patience{.time = time_to_leave,
@@ -233,11 +270,16 @@ void Launcher::report_dismissal(const Patience& patience) const {
                             to_seconds(patience.time), " s: ", patience.reason));
 }
 
-/// The other launchers may not have heard the last word yet, and a wrapper's program or a filter
-/// on its output may still be finishing. The poller reports neither.
-void Launcher::leave(bool ended_well) {
+/// A wrapper's program or a filter on its output may still be finishing. The poller reports
+/// neither.
+void Launcher::let_descendants_finish() {
   const Time limit = Clock::now() + time_to_clean_up;
   while (Clock::now() < limit && children_.has_descendants()) wait_and_step(Clock::now() + 5ms);
+}
+
+/// The other launchers may not have heard the last word yet, which the poller does not report.
+void Launcher::leave(bool ended_well) {
+  const Time limit = Clock::now() + time_to_clean_up;
   agent_.leave(ended_well, Clock::now());
   while (Clock::now() < limit ? !agent_.has_left() || !agent_.is_flushed()
                               : !agent_.has_left() && !ending_signal_) {
@@ -245,15 +287,62 @@ void Launcher::leave(bool ended_well) {
   }
 }
 
+/// As a shell waits for a pipeline: sort or a compressor may do most of its work only now.
+void Launcher::await_filters() {
+  bool has_said_so = false;
+  // One look may fall between a filter's end and the moment that the next one's input closes.
+  for (int looks_in_vain = 0; looks_in_vain < 2 && !ending_signal_;) {
+    std::vector<Leftover> filters = children_.leftovers();
+    std::erase_if(filters, [](const Leftover& leftover) { return !leftover.is_draining; });
+    if (!filters.empty() && !std::exchange(has_said_so, true)) {
+      os::write_log_line(concat("the ranks on ", os::host_name(), " have ended. Waiting for ",
+                                describe(filters), " to finish with their output"));
+    }
+    looks_in_vain = filters.empty() ? looks_in_vain + 1 : 0;
+    const Time next_look = Clock::now() + leftover_poll;
+    while (Clock::now() < next_look && children_.has_descendants()) wait_and_step(next_look);
+  }
+  // What came after a filter in its script gets the usual time.
+  if (has_said_so) let_descendants_finish();
+}
+
+/// They die as the launcher ends. Returns whether the job is whole without them.
+bool Launcher::give_up_on_leftovers() const {
+  const std::vector<Leftover> leftovers = children_.leftovers();
+  report_killing(leftovers);
+  for (const Leftover& leftover : leftovers) {
+    const bool may_be_the_program = !agent_.program(leftover.serial).has_joined &&
+                                    !agent_.standing(leftover.serial).is_applicant;
+    if ((!leftover.may_hold_output && !may_be_the_program) || is_forgiven(leftover.serial))
+      continue;
+    os::write_log_line(
+        concat("the job is not complete: rank ", posts_[leftover.serial].launch_rank, " left ",
+               describe({leftover}), " running ",
+               may_be_the_program ? "before it had joined" : "with a file or a pipe open",
+               ". A script must wait for what it starts, or end it"));
+    return false;
+  }
+  return true;
+}
+
+void Launcher::report_killing(const std::vector<Leftover>& leftovers) const {
+  if (leftovers.empty()) return;
+  std::set<Rank> ranks;
+  for (const Leftover& leftover : leftovers) ranks.insert(posts_[leftover.serial].launch_rank);
+  os::write_log_line(concat("killing what ",
+                            list_named("rank", std::vector(ranks.begin(), ranks.end())), " on ",
+                            os::host_name(), " left running: ", describe(leftovers)));
+}
+
 int Launcher::exit_code() const {
   bool has_had_member = false;
   for (const Exit& exit : exits_) {
     if (agent_.standing(exit.serial).is_applicant) continue;
     has_had_member = true;
-    if (has_ended_well(exit) || is_forgiven(exit)) continue;
+    if (has_ended_well(exit) || is_forgiven(exit.serial)) continue;
     if (exit.code != 0) return exit.code;
     os::write_log_line(concat("the job failed, although rank ", posts_[exit.serial].launch_rank,
-                              " exited with code 0"));
+                              " exited with code 0: ", shortcoming_of(exit)));
     return 1;
   }
   if (agent_.failure()) return 1;
@@ -264,14 +353,26 @@ int Launcher::exit_code() const {
 }
 
 bool Launcher::has_ended_well(const Exit& exit) const {
-  return exit.code == 0 && !agent_.standing(exit.serial).has_failed;
+  return exit.code == 0 && shortcoming_of(exit) == nullptr;
+}
+
+/// What an exit code of 0 would hide, or null. The code may be that of a wrapper, or of a pipe's
+/// last command.
+const char* Launcher::shortcoming_of(const Exit& exit) const {
+  const Agent::Program program = agent_.program(exit.serial);
+  if (!program.has_joined) return program.was_turned_away ? "its program could not join" : nullptr;
+  if (agent_.standing(exit.serial).has_failed) return "it had been told of a failure";
+  if (program.has_unfinished_epoch) return "its program did not finish an epoch that it began";
+  if (program.process_id != exit.pid && !program.has_chosen_to_end)
+    return "that was a wrapper, and its program neither left the job nor called exit()";
+  return nullptr;
 }
 
 /// The job went on here without it. Those that went on answer for themselves.
-bool Launcher::is_forgiven(const Exit& exit) const {
-  const int generation = agent_.standing(exit.serial).generation;
-  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
-    if (agent_.standing(serial).generation > generation) return true;
+bool Launcher::is_forgiven(int serial) const {
+  const int generation = agent_.standing(serial).generation;
+  for (int other = 0; other < std::ssize(posts_); ++other) {
+    if (agent_.standing(other).generation > generation) return true;
   }
   return false;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "agent/agent.hpp"
+#include "os/log.hpp"
 #include "run/children.hpp"
 #include "run/run_options.hpp"
 #include "run/signals.hpp"
@@ -47,16 +48,26 @@ class Launcher {
   void report_exits();
   void replace_the_dead();
   bool has_running_member() const;
+  bool is_hung(int serial) const { return agent_.is_hung(serial, Clock::now()); }
+  bool has_hung_child() const;
+  bool awaits_an_orphan() const;
 
   void dismiss_stragglers(Time now);
   std::optional<Patience> patience_with_stragglers() const;
   void report_dismissal(const Patience& patience) const;
+  void let_descendants_finish();
   void leave(bool ended_well);
+  void await_filters();
+  bool give_up_on_leftovers() const;
+  void report_killing(const std::vector<Leftover>& leftovers) const;
 
   int exit_code() const;
   bool has_ended_well(const Exit& exit) const;
-  bool is_forgiven(const Exit& exit) const;
+  const char* shortcoming_of(const Exit& exit) const;
+  bool is_forgiven(int serial) const;
 
+  /// This thread is also the node's agent.
+  os::BackgroundLog log_;
   RunOptions options_;
   std::vector<int> cores_;
   os::Poller poller_;

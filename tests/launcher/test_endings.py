@@ -1,0 +1,130 @@
+"""An exit code of 0 means that the job finished, and that all its output was written."""
+
+import json
+import signal
+import unittest
+
+from harness import ONE_EPOCH, PUPPET, LauncherTest
+
+PIPED = ["sh", "-c", '"$@" | cat', "sh"]
+
+
+class Unfinished(LauncherTest):
+    def assert_fails(self, why, *command):
+        launcher = self.start("-n", 3, *command)
+        self.assertEqual(launcher.finish(), 1, launcher.errors)
+        self.assertRegex(launcher.errors, why)
+
+    def test_a_pipe_does_not_hide_a_crash_in_an_epoch(self):
+        self.assert_fails("the job failed, although", *PIPED, ONE_EPOCH, "crash-within")
+
+    def test_a_pipe_does_not_hide_a_crash_between_epochs(self):
+        self.assert_fails("the job failed, although", *PIPED, ONE_EPOCH, "crash-after")
+
+    def test_an_epoch_that_all_give_up_is_a_failure(self):
+        for how in ("return-within", "quit-within"):
+            self.assert_fails("the job failed, although", ONE_EPOCH, how)
+
+    def test_so_is_a_program_that_comes_after_its_wrapper_has_gone(self):
+        script = '(while kill -0 $$; do sleep 0.01; done; exec "$0") 2>/dev/null &'
+        self.assert_fails("could not join|before it had joined", "sh", "-c", script, PUPPET)
+
+    def test_a_program_that_ends_by_choice_after_its_work_has_finished(self):
+        for command in ([*PIPED, ONE_EPOCH], [*PIPED, ONE_EPOCH, "exit-after"],
+                        [ONE_EPOCH, "exit-after"], [ONE_EPOCH, "quit-after"]):
+            launcher = self.start("-n", 1, *command)
+            self.assertEqual((launcher.finish(), launcher.errors), (0, ""))
+
+    def test_a_member_that_its_wrapper_left_at_work_is_awaited(self):
+        launcher = self.start("-n", 2, "sh", "-c", 'mkfifo $1/$$; "$0" slow >$1/$$ & exec 3<$1/$$; '
+                              'read joined <&3; cat <&3 &', ONE_EPOCH, self.folder)
+        self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["done", "done"]))
+
+
+class Output(LauncherTest):
+    def start_script(self, script, *flags):
+        return self.start("-n", 2, *flags, "bash", "-c", "cd $1; " + script, ONE_EPOCH, self.folder)
+
+    def test_a_slow_filter_is_awaited(self):
+        for filter_ in ("sleep 4; cat", "cat | (sleep 4; cat) | cat"):
+            launcher = self.start_script(f'"$0" > >({filter_} >out.$RELAY_RANK)')
+            self.assertEqual(launcher.finish(), 0, launcher.errors)
+            for rank in range(2):
+                self.assertEqual((self.folder / f"out.{rank}").read_text(), "done\n")
+                (self.folder / f"out.{rank}").unlink()
+
+    def test_a_signal_ends_the_wait_for_a_filter_and_is_no_success(self):
+        launcher = self.start_script('"$0" > >(sleep 1000; cat)')
+        launcher.wait_for_error("Waiting for")
+        launcher.process.terminate()
+        self.assertEqual(launcher.finish(), 128 + signal.SIGTERM)
+        self.assertIn("killing what", launcher.errors)
+
+    def test_a_filter_whose_input_never_ends_is_killed_and_fails_the_job(self):
+        launcher = self.start_script('exec > >(sort); sleep 1000 & "$0"')
+        self.assertEqual(launcher.finish(), 1)
+        self.assertIn("the job is not complete", launcher.errors)
+
+    def test_so_does_a_file_that_is_still_being_written(self):
+        launcher = self.start_script('"$0"; sleep 1000 >out &')
+        self.assertEqual(launcher.finish(), 1)
+        self.assertIn("the job is not complete", launcher.errors)
+
+    def test_it_names_a_filter_that_it_kills_for_a_restart(self):
+        launcher = self.start("-n", 2, "--restart", "bash", "-c", 'exec "$@" > >(cat; sleep 1000)',
+                              "bash", *self.obedient_puppet)
+        self.kill(launcher.events("joined", 2)[1:])
+        launcher.wait_for_error("restarting rank 1")
+        self.assertIn("killing what rank 1", launcher.errors)
+
+
+class Statistics(LauncherTest):
+    def test_a_job_that_was_aborted_or_given_up_has_failed(self):
+        for size, how, why in ((1, "abort-within", "bad input"), (4, "abort-within 0", "bad input"),
+                               (4, "abort-within", "bad input"), (4, "abort-after 0", "bad input"),
+                               (4, "abort-after 3", "bad input"), (4, "return-within", "middle")):
+            with self.subTest(size=size, how=how):
+                path = self.folder / f"{size} {how}.json"
+                launcher = self.start("-n", size, "--stats", path, ONE_EPOCH, *how.split())
+                self.assertNotEqual(launcher.finish(), 0)
+                stats = json.loads(path.read_text())
+                self.assertEqual(stats["outcome"], "failed")
+                self.assertIn(why, json.dumps(stats["failures"]))
+
+
+class SlowRank(LauncherTest):
+    @unittest.expectedFailure  # Bug 106.
+    def test_it_is_told_of_no_loss_if_the_jobs_last_act_is_to_make_a_conveyor(self):
+        # Those that are not its neighbours leave without waiting for it. Several tries, so that a
+        # loaded machine does not hide that.
+        for _ in range(10):
+            launcher = self.start("-n", 16, "--emulate-nodes", 4, ONE_EPOCH, "only-make", 0,
+                                  RELAY_HOPS="3")
+            self.assertEqual(launcher.finish(), 0)
+
+
+class HungProcesses(LauncherTest):
+    def test_one_that_was_named_lost_is_ended_with_the_job(self):
+        command = ["--pause-limit", 5, ONE_EPOCH, "hang", 2]
+        regrouping = self.start("-n", 3, *command, REGROUP="1")
+        giving_up = self.start("-n", 3, *command)
+        others, alone = [self.start_node(node, 2, "-n", 2 - node, *command, REGROUP="1")
+                         for node in range(2)]
+        self.assertEqual([each.finish() for each in (regrouping, giving_up, others, alone)],
+                         [0, 3, 0, 128 + signal.SIGTERM])
+        for launcher in (regrouping, giving_up, alone):
+            self.assertRegex(launcher.errors, "sending SIGTERM to rank 2 on .* named lost")
+
+
+class UnusedSpares(LauncherTest):
+    def test_one_that_dies_of_not_being_admitted_is_not_restarted(self):
+        # The member has left the job by the time that its wrapper sleeps.
+        script = 'ulimit -c 0; [ $RELAY_RANK = 1 ] && exec "$0"; "$0" slow; sleep 2'
+        launcher = self.start("-n", 1, "--spares", 1, "--restart", "sh", "-c", script, ONE_EPOCH)
+        self.assertEqual(launcher.finish(), 0)
+        self.assertIn("not admitted", launcher.errors)
+        self.assertNotIn("restarting", launcher.errors)
+
+
+if __name__ == "__main__":
+    unittest.main()
