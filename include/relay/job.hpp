@@ -17,6 +17,10 @@ namespace relay {
 class Generation;
 class Process;
 
+namespace state {
+class Keeper;
+}
+
 /// One thread at a time may use a job and its conveyors. Copies of a Job refer to the same job.
 class Job {
  public:
@@ -83,10 +87,13 @@ class Job {
 
  private:
   friend class ConveyorBase;
+  friend class state::Keeper;
 
   Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
 
   Failure await_failure();
+  /// The one in which this process came into the job.
+  int first_generation() const;
 
   std::shared_ptr<Process> process_;
   std::shared_ptr<Generation> generation_;

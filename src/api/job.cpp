@@ -67,6 +67,10 @@ int Job::generation() const {
   return generation_->roster.generation;
 }
 
+int Job::first_generation() const {
+  return process_->first_generation();
+}
+
 Rank Job::launch_rank(Rank rank) const {
   return generation_->roster.members[checked(rank, *generation_)].launch_rank;
 }

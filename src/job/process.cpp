@@ -23,7 +23,9 @@ Process::~Process() {
 }
 
 std::shared_ptr<Generation> Process::join() {
-  return await_admission(enrol());
+  auto generation = await_admission(enrol());
+  first_generation_ = generation->roster.generation;
+  return generation;
 }
 
 bootstrap::Enrolled Process::enrol() {

@@ -35,6 +35,7 @@ class Process {
   /// The application has been told that this generation failed.
   void note_failure(const Generation& generation);
 
+  int first_generation() const { return first_generation_; }
   const AgentClient& agent() const { return agent_; }
   int core_sharers() const { return agent_.core_sharers(); }
   Waiter& waiter() { return waiter_; }
@@ -52,6 +53,7 @@ class Process {
   Observer observer_{ledger_memory_->header().attendance};
   std::map<std::uint64_t, std::weak_ptr<const Doorbell>> neighbours_doorbells_;
   int last_failure_reported_ = -1;
+  int first_generation_ = 0;
   /// Null before joining and after leaving.
   std::unique_ptr<ControlThread> control_;
 };

@@ -1,11 +1,15 @@
 #include "os/file.hpp"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <memory>
 #include <string>
 #include <system_error>
 
@@ -27,10 +31,53 @@ namespace fs = std::filesystem;
                      ". Make room on that disk, or raise its limit"));
 }
 
+/// On a network file system, a signal with a handler can interrupt any call.
+int uninterrupted(auto call) {
+  while (true) {
+    const int result = call();
+    if (result >= 0 || errno != EINTR) return result;
+  }
+}
+
+/// Whatever the umask, nobody else may change what is made here.
+constexpr mode_t file_mode = 0644;
+constexpr mode_t folder_mode = 0755;
+
+Descriptor try_open(const fs::path& path, int flags) {
+  return Descriptor{
+      uninterrupted([&] { return ::open(path.c_str(), flags | O_CLOEXEC, file_mode); })};
+}
+
 Descriptor open_path(const fs::path& path, int flags) {
-  Descriptor file{::open(path.c_str(), flags | O_CLOEXEC, 0666)};
+  Descriptor file = try_open(path, flags);
   if (!file) fail_to("open", path);
   return file;
+}
+
+void sync(const Descriptor& file, const fs::path& path) {
+  if (uninterrupted([&] { return ::fsync(file.number()); }) != 0) fail_to("sync", path);
+}
+
+struct stat status_of(const Descriptor& file, const fs::path& path) {
+  struct stat status {};
+  if (uninterrupted([&] { return ::fstat(file.number(), &status); }) != 0) fail_to("look at", path);
+  return status;
+}
+
+/// Some file systems give this user's files to another, as NFS does with root's. Only a new file
+/// shows to whom.
+bool is_owner_of_new_files(uid_t owner, const fs::path& folder) {
+  std::string name = folder / ".relay-XXXXXX";
+  const Descriptor file{::mkostemp(name.data(), O_CLOEXEC)};
+  if (!file) return false;
+  ::unlink(name.c_str());
+  return status_of(file, name).st_uid == owner;
+}
+
+void require_owner(uid_t owner, const fs::path& path) {
+  if (owner == ::geteuid() || is_owner_of_new_files(owner, path.parent_path())) return;
+  throw Error(concat(path.string(), " belongs to another user, number ", owner,
+                     ". Use a directory of your own, or a copy of this one if you trust it"));
 }
 
 /// Whether this user can have made that folder. Those above it may not even be readable.
@@ -46,8 +93,56 @@ bool could_have_made(const fs::path& folder) {
 }  // namespace
 
 void sync_folder(const fs::path& path) {
-  const Descriptor folder = open_path(path, O_RDONLY | O_DIRECTORY);
-  if (::fsync(folder.number()) != 0) fail_to("sync", path);
+  sync(open_path(path, O_RDONLY | O_DIRECTORY), path);
+}
+
+void make_folder(const fs::path& path) {
+  const int result = uninterrupted([&] { return ::mkdir(path.c_str(), folder_mode); });
+  if (result != 0 && errno != EEXIST) fail_to("make", path);
+  require_own(path);
+}
+
+std::vector<std::string> list_folder(const fs::path& path) {
+  DIR* opened = nullptr;
+  uninterrupted([&] { return (opened = ::opendir(path.c_str())) == nullptr ? -1 : 0; });
+  if (opened == nullptr && errno == ENOENT) return {};
+  if (opened == nullptr) fail_to("open", path);
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder{opened, ::closedir};
+  std::vector<std::string> names;
+  while (true) {
+    errno = 0;
+    if (const dirent* const entry = ::readdir(folder.get())) {
+      const std::string_view name = entry->d_name;
+      if (name != "." && name != "..") names.emplace_back(name);
+    } else if (errno == 0) {
+      return names;
+    } else if (errno != EINTR) {
+      fail_to("read", path);
+    }
+  }
+}
+
+bool try_rename(const fs::path& from, const fs::path& to) {
+  if (uninterrupted([&] { return ::rename(from.c_str(), to.c_str()); }) == 0) return true;
+  if (errno != ENOENT && errno != ENOTEMPTY && errno != EEXIST) fail_to("rename", from);
+  return false;
+}
+
+void require_own(const fs::path& path) {
+  struct stat status {};
+  if (uninterrupted([&] { return ::lstat(path.c_str(), &status); }) == 0) {
+    require_owner(status.st_uid, path);
+  } else if (errno != ENOENT) {
+    fail_to("look at", path);
+  }
+}
+
+std::optional<std::uint64_t> size_of_file(const fs::path& path) {
+  // Opening it makes a network file system ask its server.
+  const Descriptor file = try_open(path, O_RDONLY | O_NONBLOCK);
+  if (!file && (errno == ENOENT || errno == ESTALE)) return std::nullopt;
+  if (!file) fail_to("open", path);
+  return status_of(file, path).st_size;
 }
 
 void make_synced_folders(const fs::path& path) {
@@ -69,12 +164,13 @@ void write_synced_file(const fs::path& path, std::span<const std::string_view> p
       rest.remove_prefix(std::max<ssize_t>(written, 0));
     }
   }
-  if (::fsync(file.number()) != 0) fail_to("sync", path);
+  sync(file, path);
   sync_folder(path.parent_path());
 }
 
-std::size_t read_file(const fs::path& path, std::uint64_t offset, std::span<char> room) {
-  const Descriptor file = open_path(path, O_RDONLY);
+std::size_t read_own_file(const fs::path& path, std::uint64_t offset, std::span<char> room) {
+  const Descriptor file = open_path(path, O_RDONLY | O_NONBLOCK);
+  require_owner(status_of(file, path).st_uid, path);
   std::size_t filled = 0;
   while (filled < room.size()) {
     const ssize_t got = ::pread(file.number(), &room[filled], room.size() - filled,

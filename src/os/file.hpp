@@ -4,13 +4,31 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
 namespace relay::os {
 
 /// Makes the names in it durable.
 void sync_folder(const std::filesystem::path& path);
+
+/// It may be there already, if it is this user's. The folder above it must be.
+void make_folder(const std::filesystem::path& path);
+
+/// The names in it, or none if it is not there.
+std::vector<std::string> list_folder(const std::filesystem::path& path);
+
+/// Returns false if `from` is not there, or if `to` is a folder that is not empty.
+bool try_rename(const std::filesystem::path& from, const std::filesystem::path& to);
+
+/// Throws if it is there and is another user's. A link is not followed.
+void require_own(const std::filesystem::path& path);
+
+/// Nothing if it is not there.
+std::optional<std::uint64_t> size_of_file(const std::filesystem::path& path);
 
 /// Makes what is missing of the path, and syncs the folder and the way to it. It does so even if
 /// they were there, since whoever made them may have died before syncing them.
@@ -20,7 +38,8 @@ void make_synced_folders(const std::filesystem::path& path);
 void write_synced_file(const std::filesystem::path& path, std::span<const std::string_view> pieces);
 
 /// Returns how many bytes it read, which is fewer than there is room for if the file ends first.
-std::size_t read_file(const std::filesystem::path& path, std::uint64_t offset,
-                      std::span<char> room);
+/// Throws if it is another user's.
+std::size_t read_own_file(const std::filesystem::path& path, std::uint64_t offset,
+                          std::span<char> room);
 
 }  // namespace relay::os

@@ -10,6 +10,8 @@ namespace relay {
 template <typename... Parts>
 std::string concat(const Parts&... parts) {
   std::ostringstream text;
+  // Or it would swallow a refused allocation, and cut the text short. That may be a file's name.
+  text.exceptions(std::ios::badbit);
   (text << ... << parts);
   return text.str();
 }

@@ -14,14 +14,20 @@ namespace {
 namespace fs = std::filesystem;
 
 /// A manifest file is this, a checksum of the rest, and a WrittenCommit.
-constexpr std::string_view format_line = "Relay commit, format 1\n";
+constexpr std::string_view format_line = "Relay commit, format 2\n";
+/// Its labels do not stand for the sizes of types, so it could be misread.
+constexpr std::string_view older_format_line = "Relay commit, format 1\n";
 constexpr const char* unfinished_suffix = ".partial";
+constexpr const char* discarded_suffix = ".discarded";
+
+/// No job gets there by counting, nor from there to the end of the numbers.
+constexpr std::uint64_t serial_limit = std::uint64_t{1} << 62;
 
 std::uint64_t checksum_of(std::string_view bytes) {
   return checksum(std::as_bytes(std::span{bytes}), /*seed=*/0);
 }
 
-std::string folder_name(std::uint64_t serial, std::uint64_t writer) {
+std::string folder_name(std::uint64_t serial, Claim writer) {
   return concat("commit-", serial, "-", writer);
 }
 
@@ -38,25 +44,17 @@ struct Folder {
 /// Only those with names that Relay gives, so that nothing else is ever removed.
 std::vector<Folder> list_folders(const fs::path& directory) {
   std::vector<Folder> folders;
-  if (!fs::exists(directory)) return folders;
-  for (const fs::directory_entry& entry : fs::directory_iterator{directory}) {
-    const std::string name = entry.path().filename();
+  for (const std::string& name : os::list_folder(directory)) {
     std::uint64_t serial = 0;
     std::uint64_t writer = 0;
     if (std::sscanf(name.c_str(), "commit-%" SCNu64 "-%" SCNu64, &serial, &writer) != 2) continue;
     const std::string final_name = folder_name(serial, writer);
-    if (name == final_name || name == final_name + unfinished_suffix) {
-      folders.push_back({serial, name == final_name, entry.path()});
+    if (name == final_name || name == final_name + unfinished_suffix ||
+        name == final_name + discarded_suffix) {
+      folders.push_back({serial, name == final_name, directory / name});
     }
   }
   return folders;
-}
-
-/// Returns fewer bytes if the file ends first.
-Bytes read_bytes(const fs::path& path, std::uint64_t offset, std::uint64_t size) {
-  Bytes bytes(size, '\0');
-  bytes.resize(os::read_file(path, offset, bytes));
-  return bytes;
 }
 
 [[noreturn]] void reject(const fs::path& path) {
@@ -65,16 +63,118 @@ Bytes read_bytes(const fs::path& path, std::uint64_t offset, std::uint64_t size)
                      "empty the directory to start afresh"));
 }
 
+std::optional<Folder> newest_among(std::vector<Folder> folders) {
+  std::erase_if(folders, [](const Folder& folder) { return !folder.is_published; });
+  if (folders.empty()) return std::nullopt;
+  Folder newest = std::ranges::max(folders, {}, &Folder::serial);
+  if (newest.serial >= serial_limit) reject(newest.path);
+  return newest;
+}
+
+/// The size is checked first, since it may come from a manifest that was made up.
+Bytes read_bytes(const fs::path& path, std::uint64_t offset, std::uint64_t size) {
+  const std::uint64_t file_size = os::size_of_file(path).value_or(0);
+  if (offset > file_size || size > file_size - offset) reject(path);
+  Bytes bytes(size, '\0');
+  if (os::read_own_file(path, offset, bytes) != size) reject(path);
+  return bytes;
+}
+
+bool is_sound(const Attempt& attempt, const Manifest& manifest) {
+  constexpr Rank most_ranks = 1 << 24;
+  const auto is_rank = [&](Rank rank) { return rank >= 0 && rank < attempt.ranks; };
+  return attempt.ranks > 0 && attempt.ranks <= most_ranks &&
+         attempt.progress.container < manifest.containers &&
+         std::ranges::all_of(attempt.lost, is_rank);
+}
+
+/// A checksum does not show that Relay wrote the numbers.
+bool is_sound(const WrittenCommit& commit) {
+  const Manifest& manifest = commit.manifest;
+  const auto fits = [&](const Attempt& attempt) { return is_sound(attempt, manifest); };
+  return manifest.ranks > 0 && manifest.containers > 0 &&
+         manifest.containers <= commit.extents.size() / manifest.ranks &&
+         manifest.shard_count() == commit.extents.size() &&
+         std::ranges::all_of(manifest.attempts, fits);
+}
+
+WrittenCommit read_manifest(const fs::path& folder) {
+  const fs::path path = folder / "manifest";
+  const Bytes bytes = read_bytes(path, 0, os::size_of_file(path).value_or(0));
+  if (bytes.starts_with(older_format_line)) {
+    throw Error(concat(path.string(),
+                       " was written by an older Relay, in a format that this one does not read. "
+                       "Finish the job with that version, or use another directory"));
+  }
+  const std::size_t head_bytes = format_line.size() + sizeof(std::uint64_t);
+  if (bytes.size() < head_bytes) reject(path);
+  const std::string_view body = std::string_view{bytes}.substr(head_bytes);
+  if (!bytes.starts_with(Bytes{format_line} + detail::encode(checksum_of(body)))) reject(path);
+  WrittenCommit commit;
+  try {
+    commit = detail::decode<WrittenCommit>(body);
+  } catch (const Error&) {
+    reject(path);
+  }
+  const bool has_its_name = folder.filename() == folder_name(commit.manifest.serial, commit.writer);
+  if (!has_its_name || !is_sound(commit)) reject(path);
+  return commit;
+}
+
+void remove_if_possible(const fs::path& folder) {
+  std::error_code left_for_next_time;
+  fs::remove_all(folder, left_for_next_time);
+}
+
 }  // namespace
 
 void Directory::make_durable() const {
   os::make_synced_folders(path_);
 }
 
-std::vector<Extent> Directory::write_shards(std::uint64_t serial, std::uint64_t writer, Rank origin,
+void Directory::require_own() const {
+  for (const Folder& folder : list_folders(path_)) os::require_own(folder.path);
+  os::require_own(claims_.path());
+}
+
+void Directory::take_over(Claim claim, std::span<const Claim> predecessors) const {
+  if (claims_.current() == no_claim) {
+    if (std::ranges::find(predecessors, no_claim) == predecessors.end()) report_taken();
+    fs::create_directories(path_);
+    // Under this name, a draft that is left over is cleared away as a commit would be.
+    if (claims_.make_first(claim, path_ / (folder_name(0, claim) + unfinished_suffix))) return;
+  }
+  // A rank 0 that was left behind may get in between, but each only once.
+  for (std::size_t tries = 0; tries <= predecessors.size(); ++tries) {
+    const Claim old = claims_.current();
+    if (old == no_claim || std::ranges::find(predecessors, old) == predecessors.end()) break;
+    if (claims_.replace(old, claim)) return;
+  }
+  report_taken();
+}
+
+void Directory::discard_unfinished(Claim claim) const {
+  const std::vector<Folder> folders = list_folders(path_);
+  require_claim(claim);
+  for (const Folder& folder : folders) {
+    if (folder.is_published) continue;
+    // In one step, or it could be published when half of it is gone.
+    const fs::path discarded = fs::path{folder.path}.replace_extension(discarded_suffix);
+    if (discarded != folder.path) {
+      remove_if_possible(discarded);
+      if (!os::try_rename(folder.path, discarded) && fs::exists(folder.path)) {
+        throw Error(concat("could not remove ", discarded.string(), ". Remove it by hand"));
+      }
+    }
+    remove_if_possible(discarded);
+  }
+}
+
+std::vector<Extent> Directory::write_shards(std::uint64_t serial, Claim claim, Rank origin,
                                             std::span<const std::string_view> shards) const {
-  const fs::path folder = path_ / (folder_name(serial, writer) + unfinished_suffix);
-  fs::create_directories(folder);
+  require_claim(claim);
+  const fs::path folder = path_ / (folder_name(serial, claim) + unfinished_suffix);
+  os::make_folder(folder);
   os::write_synced_file(folder / file_name(origin), shards);
 
   std::vector<Extent> extents;
@@ -87,52 +187,72 @@ std::vector<Extent> Directory::write_shards(std::uint64_t serial, std::uint64_t 
 }
 
 void Directory::publish(const WrittenCommit& commit) const {
-  const std::string name = folder_name(commit.manifest.serial, commit.writer);
+  const Manifest& manifest = commit.manifest;
+  const std::string name = folder_name(manifest.serial, commit.writer);
   const fs::path unfinished = path_ / (name + unfinished_suffix);
-  const Bytes body = detail::encode(commit);
-  const Bytes sum = detail::encode(checksum_of(body));
-  os::write_synced_file(unfinished / "manifest",
-                        std::vector<std::string_view>{format_line, sum, body});
-  fs::rename(unfinished, path_ / name);
+  try {
+    for (Rank origin = 0; origin < manifest.ranks; ++origin) {
+      const Extent& last = commit.extents.at(manifest.first_shard(origin + 1, 0) - 1);
+      const fs::path file = unfinished / file_name(origin);
+      if (os::size_of_file(file) == last.offset + last.size) continue;
+      throw Error(concat(file.string(), " is not there as rank ", origin,
+                         " wrote it. Every process must see the same directory"));
+    }
+    const Bytes body = detail::encode(commit);
+    const Bytes sum = detail::encode(checksum_of(body));
+    os::write_synced_file(unfinished / "manifest",
+                          std::vector<std::string_view>{format_line, sum, body});
+  } catch (const Error&) {
+    require_claim(commit.writer);  // A successor discards the folder, which is the better reason.
+    throw;
+  }
+  require_claim(commit.writer);
+  if (!os::try_rename(unfinished, path_ / name)) report_taken();
   os::sync_folder(path_);
 }
 
-void Directory::remove_before(std::uint64_t serial) const {
-  for (const Folder& folder : list_folders(path_)) {
-    std::error_code left_for_next_time;
-    if (folder.serial < serial) fs::remove_all(folder.path, left_for_next_time);
+void Directory::remove_older(Claim claim) const {
+  const std::vector<Folder> folders = list_folders(path_);
+  const std::optional<Folder> newest = newest_among(folders);
+  if (!newest || !has_claim(claim)) return;
+  for (const Folder& folder : folders) {
+    if (folder.serial < newest->serial) remove_if_possible(folder.path);
   }
 }
 
 std::uint64_t Directory::highest_serial() const {
-  std::uint64_t highest = 0;
-  for (const Folder& folder : list_folders(path_)) highest = std::max(highest, folder.serial);
-  return highest;
+  return newest_among(list_folders(path_)).value_or(Folder{}).serial;
 }
 
 std::optional<WrittenCommit> Directory::newest() const {
-  std::vector<Folder> folders = list_folders(path_);
-  std::erase_if(folders, [](const Folder& folder) { return !folder.is_published; });
-  if (folders.empty()) return std::nullopt;
-  const fs::path folder = std::ranges::max(folders, {}, &Folder::serial).path;
-
-  const fs::path path = folder / "manifest";
-  const Bytes bytes = read_bytes(path, 0, fs::file_size(path));
-  const std::size_t head_bytes = format_line.size() + sizeof(std::uint64_t);
-  if (bytes.size() < head_bytes) reject(path);
-  const std::string_view body = std::string_view{bytes}.substr(head_bytes);
-  if (!bytes.starts_with(Bytes{format_line} + detail::encode(checksum_of(body)))) reject(path);
-  auto commit = detail::decode<WrittenCommit>(body);
-  if (folder.filename() != folder_name(commit.manifest.serial, commit.writer)) reject(path);
-  return commit;
+  while (const std::optional<Folder> folder = newest_among(list_folders(path_))) {
+    try {
+      return read_manifest(folder->path);
+    } catch (const Error&) {
+      // Until the claim has been replaced, its holder may go on, and remove this one.
+      if (highest_serial() <= folder->serial) throw;
+    }
+  }
+  return std::nullopt;
 }
 
-Bytes Directory::read_shard(std::uint64_t serial, std::uint64_t writer, Rank origin,
+Bytes Directory::read_shard(std::uint64_t serial, Claim writer, Rank origin,
                             const Extent& extent) const {
   const fs::path path = path_ / folder_name(serial, writer) / file_name(origin);
   Bytes shard = read_bytes(path, extent.offset, extent.size);
   if (checksum_of(shard) != extent.checksum) reject(path);
   return shard;
+}
+
+void Directory::require_claim(Claim claim) const {
+  if (!has_claim(claim)) report_taken();
+}
+
+void Directory::report_taken() const {
+  throw Error(concat(path_.string(),
+                     " has been taken over by another job or another side of this one, or has been "
+                     "emptied. One job at a time may use it, and a new job goes on from its last "
+                     "commit"));
 }
 
 }  // namespace relay::state

@@ -1,5 +1,11 @@
 // Commits on disk. Each is a folder, with a file for each rank and a manifest that has the checksum
 // of every shard. The folder gets its final name last, once all in it has been synced.
+//
+// A process may be paused anywhere, and wake when others have the directory. So each side acts
+// first and looks second. A publisher looks at the claim when its folder is complete, and a
+// successor looks for folders when it has replaced the claim. If the publisher saw its own claim,
+// the successor sees the folder, and both try to rename it: one to publish it, and one to discard
+// it. Likewise a folder is removed only if the claim still stood after it was listed.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +17,7 @@
 #include <tuple>
 #include <vector>
 
+#include "state/claim.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
@@ -24,8 +31,8 @@ struct Extent {
 
 struct WrittenCommit {
   Manifest manifest;
-  /// Random, so that a process that was left behind can't write into the survivors' folder.
-  std::uint64_t writer = 0;
+  /// It is in the folder's name, so a process that was left behind can't write into another's.
+  Claim writer = 0;
   /// By shard.
   std::vector<Extent> extents;
 
@@ -33,30 +40,46 @@ struct WrittenCommit {
 };
 
 /// All calls throw Error, with the path, if the system refuses or a file is not as it was written.
+/// So do those that are given a claim, if it has been replaced.
 class Directory {
  public:
-  explicit Directory(std::filesystem::path path) : path_(std::move(path)) {}
+  explicit Directory(std::filesystem::path path) : path_(std::move(path)), claims_(path_) {}
+
+  const std::filesystem::path& path() const { return path_; }
 
   /// Makes the directory if need be. All the commits that it shows then outlast a power cut.
   void make_durable() const;
 
+  /// Throws if a commit or the claim is another user's.
+  void require_own() const;
+  Claim current_claim() const { return claims_.current(); }
+  bool has_claim(Claim claim) const { return claims_.has(claim); }
+  /// Replaces the claim, if that is one of the predecessors.
+  void take_over(Claim claim, std::span<const Claim> predecessors) const;
+  /// From then on, no earlier claim's commit can be published.
+  void discard_unfinished(Claim claim) const;
+
   /// Writes and syncs one rank's shards.
-  std::vector<Extent> write_shards(std::uint64_t serial, std::uint64_t writer, Rank origin,
+  std::vector<Extent> write_shards(std::uint64_t serial, Claim claim, Rank origin,
                                    std::span<const std::string_view> shards) const;
   /// Call it once every rank has written. From then on, the commit is the one that newest() finds.
   void publish(const WrittenCommit& commit) const;
-  /// Frees the room of all commits before that one, whole or not, as far as it can.
-  void remove_before(std::uint64_t serial) const;
+  /// Frees the room of all but the newest commit, as far as it can. That one must be durable, and
+  /// none be under way. It does nothing if the claim has been replaced.
+  void remove_older(Claim claim) const;
 
-  /// Of any commit that was begun here, or 0.
+  /// Of the newest commit, or 0.
   std::uint64_t highest_serial() const;
   /// If that one is damaged, no older one will do, since it may have been confirmed.
   std::optional<WrittenCommit> newest() const;
-  Bytes read_shard(std::uint64_t serial, std::uint64_t writer, Rank origin,
-                   const Extent& extent) const;
+  Bytes read_shard(std::uint64_t serial, Claim writer, Rank origin, const Extent& extent) const;
 
  private:
+  void require_claim(Claim claim) const;
+  [[noreturn]] void report_taken() const;
+
   std::filesystem::path path_;
+  ClaimFolder claims_;
 };
 
 }  // namespace relay::state

@@ -1,9 +1,13 @@
 #include "state/keeper.hpp"
 
 #include <algorithm>
+#include <array>
+#include <exception>
 #include <limits>
+#include <set>
 #include <utility>
 
+#include "os/text.hpp"
 #include "state/placement.hpp"
 
 namespace relay::state {
@@ -16,6 +20,15 @@ namespace {
 
 constexpr const char* must_resume_alike =
     "this phase was begun by run_resumable(). Call that again, with the same container and slices";
+
+/// Each process shows the next what it is about to do, so any that differs is found.
+constexpr std::uint64_t comparison_tag = std::numeric_limits<std::uint64_t>::max();
+
+std::uint64_t digest_of_places(const std::map<std::size_t, const detail::KeptPart*>& by_number) {
+  std::uint64_t digest = 0;
+  for (const auto& [number, part] : by_number) digest = detail::hash_key(digest + 1) ^ (number + 1);
+  return digest;
+}
 
 std::vector<int> nodes_of(const Job& job) {
   std::vector<int> node_of_rank(job.size());
@@ -35,8 +48,8 @@ Keeper::Keeper(Store& store, Updates& updates, detail::KeptValues values)
       makers_(order_makers(nodes_of(job_))),
       receipts_(makers_) {
   if (!store.options.directory.empty()) directory_.emplace(store.options.directory);
-  const bool is_newcomer = job_.generation() > 0 && !job_.previous_rank(job_.rank());
-  if (!std::exchange(store.was_used, true) && !is_newcomer) store.confirmed_phases = 0;
+  // Any other process can't know what was committed before it came.
+  if (!store.confirmed_phases && job_.first_generation() == 0) store.confirmed_phases = 0;
 }
 
 void Keeper::list_parts() {
@@ -54,19 +67,39 @@ void Keeper::list_parts() {
   parts_.push_back(&receipts_.part());
 }
 
-void Keeper::require_same_parts() const {
+void Keeper::require_unchanged() const {
+  if (restore_number_ != store_.restores) {
+    throw MisuseError(
+        "another State has restored from the same Checkpoints since this one did. Go on with the "
+        "newer State, or give each its own Checkpoints");
+  }
   if (updates_.kept_parts() == parts_by_number_) return;
   throw MisuseError(
       "a container has been made or destroyed since the restore, and is not scratch. Make it "
       "before, or give it the option is_scratch");
 }
 
+void Keeper::require_label_of(const Manifest& manifest) const {
+  if (manifest.label == label_ && manifest.containers == parts_.size()) return;
+  throw MisuseError(
+      "the last commit has other containers or values than this State. Make the same types and "
+      "sizes in the same order, or use another directory");
+}
+
 void Keeper::restore() {
+  restore_number_ = ++store_.restores;
+  if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   list_parts();
+  const Setup setup{label_, digest_of_places(parts_by_number_), store_.options.copies,
+                    directory_.has_value(), store_.options.may_start_afresh};
   std::vector<Inventory> inventories;
-  for (const Bytes& bytes : exchange_.gather(encode(take_inventory(store_)))) {
+  for (const Bytes& bytes : exchange_.gather(encode(take_inventory(store_, setup)))) {
     inventories.push_back(decode<Inventory>(bytes));
   }
+  // The next epoch is a scatter with or without a directory, so all hear of a difference there.
+  if (job_.rank() == 0) require_same_setup(inventories);
+  if (directory_) claim_directory(inventories);
+
   std::vector<Bytes> orders_by_rank;
   if (job_.rank() == 0) {
     const RestorePlan plan = plan_restore(inventories, directory_, store_.options.may_start_afresh);
@@ -80,36 +113,81 @@ void Keeper::restore() {
   Reader reader{orders};
   const auto choice = reader.take<RestorePlan::Choice>();
   next_serial_ = choice.next_serial;
-  writer_ = choice.next_writer;
 
   // Those that are newer are not whole, and never will be.
   store_.commits.erase(store_.commits.upper_bound(choice.manifest.serial), store_.commits.end());
   if (choice.source != Source::nothing) {
     deal_out(choice, reader.take<std::vector<RestorePlan::Task>>());
   }
+  // A job that was killed may have left two commits, and there may be no room for a third.
+  if (directory_ && job_.rank() == 0) directory_->remove_older(claim_);
 
-  // The loss took copies along, so make new ones. A program makes its first state again by itself.
-  HeldCommit& commit = open_commit(choice.manifest.phases, choice.manifest.attempts);
-  if (choice.source != Source::nothing) save_parts(commit);
+  // The loss took copies along, so make new ones.
+  HeldCommit& commit = save(choice.manifest.phases, choice.manifest.attempts);
   send_copies(commit);
-  if (choice.source != Source::disk) write_to_disk(commit);
+  if (choice.source == Source::memory) write_to_disk(commit);
   confirm(commit);
 }
 
+void Keeper::claim_directory(std::span<const Inventory> by_rank) {
+  const bool is_lead = job_.rank() == 0;
+  std::vector<Claim> predecessors;
+  std::vector<Bytes> claim_by_rank;
+  if (is_lead) {
+    predecessors = find_predecessors(by_rank);
+    claim_by_rank.assign(job_.size(), encode(draw_claim()));
+  }
+  claim_ = decode<Claim>(exchange_.scatter(claim_by_rank));
+  store_.claims.push_back(claim_);
+  // Now any survivor will know the claim for its own job's. And rank 0 was still in the job after
+  // it had looked, so none of its predecessors is the claim of those who went on without it.
+  exchange_.barrier();
+  if (is_lead) directory_->take_over(claim_, predecessors);
+  exchange_.barrier();
+
+  if (!directory_->has_claim(claim_)) {
+    throw MisuseError(
+        concat(directory_->path().string(),
+               " is not the directory that rank 0 sees, or another job has just taken "
+               "it over. Every process must see the same directory, so on a cluster "
+               "it must be on a shared file system"));
+  }
+  store_.claims = {claim_};
+  exchange_.barrier();
+  if (is_lead) directory_->discard_unfinished(claim_);
+}
+
+/// It changes nothing, so a job that is refused here does not stop the one that has the directory.
+std::vector<Claim> Keeper::find_predecessors(std::span<const Inventory> by_rank) const {
+  directory_->require_own();
+  std::set<Claim> claims;
+  for (const Inventory& held : by_rank) claims.insert(held.claims.begin(), held.claims.end());
+  // A job that holds nothing goes on from the directory, and so can undo nothing.
+  if (std::ranges::all_of(by_rank, [](const Inventory& held) { return held.commits.empty(); })) {
+    if (const auto written = directory_->newest()) require_label_of(written->manifest);
+    claims.insert(directory_->current_claim());
+  }
+  return {claims.begin(), claims.end()};
+}
+
 void Keeper::commit() {
-  require_same_parts();
+  require_unchanged();
   if (!last_commit_->manifest.attempts.empty()) throw MisuseError(must_resume_alike);
   commit_phase();
 }
 
 void Keeper::run_feed(const detail::Feed& feed) {
-  require_same_parts();
+  require_unchanged();
   Progress progress = start_feed(feed);
+  require_same_feed(progress);
   try {
-    run_rounds(feed, progress);
+    require_same_updates(run_rounds(feed, progress));
     commit_phase();
   } catch (const EpochFailed&) {
-    if (feed.applied_by_sender != nullptr) salvage(progress, *feed.applied_by_sender);
+    // An operation that threw may have left a value half changed.
+    if (feed.applied_by_sender != nullptr && !updates_.has_met_error_) {
+      salvage(progress, *feed.applied_by_sender);
+    }
     throw;
   }
   if (feed.applied_by_sender != nullptr) feed.applied_by_sender->clear();
@@ -128,18 +206,32 @@ Progress Keeper::start_feed(const detail::Feed& feed) const {
   return {container, feed.slices, 0};
 }
 
-void Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
+/// Its cells and its tag are those of send_copies(), so a process that commits instead is found.
+void Keeper::require_same_feed(const Progress& progress) {
+  const Bytes own = encode(progress);
+  exchange_.begin(Exchange::large_cell_bytes, [&](Rank from, std::uint64_t, const Bytes& bytes) {
+    if (bytes == own) return;
+    throw MisuseError(concat("run_resumable: rank ", from,
+                             " made another call. All processes must give the same container, and "
+                             "the same number of slices"));
+  });
+  exchange_.send(std::array{Message{(job_.rank() + 1) % job_.size(), comparison_tag, own}});
+  exchange_.finish();
+}
+
+std::uint64_t Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
   std::uint64_t sent = sent_at_last_commit_[progress.container];
+  std::uint64_t skipped_digest = 0;
   const std::uint64_t place = std::ranges::find(makers_, job_.rank()) - makers_.begin();
   for (;; ++progress.rounds_done) {
     if (feed.applied_by_sender != nullptr) {
-      feed.applied_by_sender->assign(job_.size(), 0);
+      feed.applied_by_sender->assign(job_.size(), {});
       if (feed.part->updates_sent() != sent) {
         throw MisuseError("run_resumable: its container got other updates since the last commit");
       }
     }
     const std::uint64_t first_slice = progress.rounds_done * job_.size();
-    if (first_slice >= feed.slices) return;
+    if (first_slice >= feed.slices) return skipped_digest;
 
     if (const std::uint64_t slice = first_slice + place; slice < feed.slices) {
       SkipCounts counts = receipts_.skips_for(slice, last_commit_->manifest.attempts);
@@ -152,23 +244,44 @@ void Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
         throw MisuseError("run_resumable: slice " + std::to_string(slice) +
                           " gave other updates than before the loss");
       }
+      skipped_digest += digest_of_skipped(slice, counts);
     }
     if (updates_.finish() == Status::failed) throw EpochFailed{};
+    if (feed.applied_by_sender != nullptr) {
+      progress.digest += receipts_.digest_of_applied(progress.rounds_done, *feed.applied_by_sender);
+    }
+  }
+}
+
+void Keeper::require_same_updates(std::uint64_t skipped_digest) {
+  const std::vector<Attempt>& attempts = last_commit_->manifest.attempts;
+  if (attempts.empty()) return;
+  std::uint64_t difference = 0;
+  for (const Bytes& bytes : exchange_.gather(encode(skipped_digest))) {
+    difference += decode<std::uint64_t>(bytes);
+  }
+  for (const Attempt& attempt : attempts) difference -= attempt.progress.digest;
+  if (job_.rank() == 0 && difference != 0) {
+    throw MisuseError("run_resumable: a slice gave other updates than before the loss");
   }
 }
 
 /// The copies that others hold stay as they are. So a restore gets this part either as it is now,
 /// with its receipts, or as it was, without them.
-void Keeper::salvage(const Progress& progress, std::span<const std::uint64_t> applied_by_sender) {
-  receipts_.write(last_commit_->manifest, job_.rank(), progress.rounds_done, applied_by_sender);
-  save_part(*last_commit_, *parts_[progress.container]);
-  save_part(*last_commit_, receipts_.part());
+void Keeper::salvage(Progress progress, std::span<const detail::Tally> applied_by_sender) {
+  const Manifest& manifest = last_commit_->manifest;
+  receipts_.write(manifest, job_.rank(), progress.rounds_done, applied_by_sender);
+  progress.digest += receipts_.digest_of_applied(progress.rounds_done, applied_by_sender);
+  std::map<ShardId, Bytes> shards;
+  save_part(manifest, *parts_[progress.container], shards);
+  save_part(manifest, receipts_.part(), shards);
+  // Nothing from here on can fail.
+  for (auto& [id, shard] : shards) last_commit_->shards.at(id).swap(shard);
   last_commit_->salvaged = progress;
 }
 
 void Keeper::commit_phase() {
-  HeldCommit& commit = open_commit(phases_ + 1, {});
-  save_parts(commit);
+  HeldCommit& commit = save(phases_ + 1, {});
   send_copies(commit);
   write_to_disk(commit);
   confirm(commit);
@@ -176,11 +289,8 @@ void Keeper::commit_phase() {
 
 void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks) {
   const Manifest& manifest = choice.manifest;
-  if (manifest.label != label_) {
-    throw MisuseError(
-        "the last commit has other containers or values than this State. Make the same types and "
-        "sizes in the same order, or use another directory");
-  }
+  require_label_of(manifest);
+  for (const detail::KeptPart* const part : parts_) part->clear();
   values_.load(Reader{manifest.values});
 
   exchange_.begin(Exchange::small_cell_bytes,
@@ -221,41 +331,38 @@ void Keeper::send_dealt(std::size_t container, std::span<Bytes> by_owner) {
   for (Bytes& entries : by_owner) Bytes{}.swap(entries);
 }
 
-HeldCommit& Keeper::open_commit(std::uint64_t phases, std::vector<Attempt> attempts) {
-  Manifest manifest{next_serial_++, phases, job_.size(),        parts_.size(),
-                    label_,         {},     std::move(attempts)};
-  values_.save(manifest.values);
-  HeldCommit& commit = store_.commits[manifest.serial] = {manifest, job_.rank(), {}, {}};
-  for (std::size_t shard = 0; shard < manifest.shards_per_rank(); ++shard) {
-    commit.shards[manifest.first_shard(job_.rank(), 0) + shard] = {};
-  }
-  return commit;
+HeldCommit& Keeper::save(std::uint64_t phases, std::vector<Attempt> attempts) {
+  const std::uint64_t serial = next_serial_++;
+  HeldCommit commit{{serial, phases, job_.size(), parts_.size(), label_, {}, std::move(attempts)},
+                    job_.rank(),
+                    {},
+                    {}};
+  values_.save(commit.manifest.values);
+  for (const detail::KeptPart* const part : parts_)
+    save_part(commit.manifest, *part, commit.shards);
+  // Only now, since a restore takes any shard that it finds for whole.
+  return store_.commits.insert_or_assign(serial, std::move(commit)).first->second;
 }
 
 std::size_t Keeper::index_of(const detail::KeptPart& part) const {
   return std::ranges::find(parts_, &part) - parts_.begin();
 }
 
-void Keeper::save_part(HeldCommit& commit, const detail::KeptPart& part) const {
-  std::vector<Bytes> shards(shards_per_part);
-  part.save(shards, [this](std::size_t bytes) {
+void Keeper::save_part(const Manifest& manifest, const detail::KeptPart& part,
+                       std::map<ShardId, Bytes>& shards) const {
+  std::vector<Bytes> saved(shards_per_part);
+  part.save(saved, [this](std::size_t bytes) {
     Bytes buffer = store_.spares.take(bytes);
     buffer.clear();
     return buffer;
   });
-  ShardId id = commit.manifest.first_shard(job_.rank(), index_of(part));
-  for (Bytes& shard : shards) commit.shards[id++] = std::move(shard);
-}
-
-void Keeper::save_parts(HeldCommit& commit) const {
-  for (const detail::KeptPart* const part : parts_) save_part(commit, *part);
+  ShardId id = manifest.first_shard(job_.rank(), index_of(part));
+  for (Bytes& shard : saved) shards[id++] = std::move(shard);
 }
 
 void Keeper::send_copies(HeldCommit& commit) {
-  // Each process shows its manifest to the next, so any that differs is found.
-  constexpr std::uint64_t manifest_tag = std::numeric_limits<std::uint64_t>::max();
   const Bytes manifest = encode(commit.manifest);
-  std::vector<Message> messages{{(job_.rank() + 1) % job_.size(), manifest_tag, manifest}};
+  std::vector<Message> messages{{(job_.rank() + 1) % job_.size(), comparison_tag, manifest}};
 
   for (const auto& [id, shard] : commit.shards) {
     for (const Rank holder : holders_by_shard_[id % shards_per_part]) {
@@ -264,7 +371,7 @@ void Keeper::send_copies(HeldCommit& commit) {
   }
 
   exchange_.begin(Exchange::large_cell_bytes, [&](Rank from, std::uint64_t tag, Bytes bytes) {
-    if (tag != manifest_tag) {
+    if (tag != comparison_tag) {
       commit.shards[tag] = std::move(bytes);
     } else if (bytes != manifest) {
       throw MisuseError("its State differs from that of rank " + std::to_string(from) +
@@ -282,16 +389,16 @@ void Keeper::write_to_disk(const HeldCommit& commit) {
   for (const auto& [id, shard] : commit.shards) {
     if (manifest.origin_of(id) == job_.rank()) own.push_back(shard);
   }
-  const auto extents = directory_->write_shards(manifest.serial, writer_, job_.rank(), own);
+  const auto extents = directory_->write_shards(manifest.serial, claim_, job_.rank(), own);
 
-  WrittenCommit written{manifest, writer_, {}};
+  WrittenCommit written{manifest, claim_, {}};
   for (const Bytes& bytes : exchange_.gather(encode(extents))) {
     std::ranges::copy(decode<std::vector<Extent>>(bytes), std::back_inserter(written.extents));
   }
   if (job_.rank() == 0) directory_->publish(written);
   exchange_.barrier();
   // Only now, or a rank 0 that was left behind could remove what the survivors are reading.
-  if (job_.rank() == 0) directory_->remove_before(manifest.serial);
+  if (job_.rank() == 0) directory_->remove_older(claim_);
 }
 
 void Keeper::confirm(HeldCommit& commit) {

@@ -32,20 +32,27 @@ class Keeper {
 
  private:
   void list_parts();
-  void require_same_parts() const;
+  void require_unchanged() const;
+  void require_label_of(const Manifest& manifest) const;
+  /// Only rank 0 has the inventories.
+  void claim_directory(std::span<const Inventory> by_rank);
+  std::vector<Claim> find_predecessors(std::span<const Inventory> by_rank) const;
   std::size_t index_of(const detail::KeptPart& part) const;
   void deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks);
   void send_dealt(std::size_t container, std::span<Bytes> by_owner);
 
   Progress start_feed(const detail::Feed& feed) const;
-  void run_rounds(const detail::Feed& feed, Progress& progress);
-  void salvage(const Progress& progress, std::span<const std::uint64_t> applied_by_sender);
+  void require_same_feed(const Progress& progress);
+  /// Returns the digest of the updates that this process has skipped.
+  std::uint64_t run_rounds(const detail::Feed& feed, Progress& progress);
+  void require_same_updates(std::uint64_t skipped_digest);
+  void salvage(Progress progress, std::span<const detail::Tally> applied_by_sender);
   void commit_phase();
 
-  /// The steps of a commit. The first makes one with empty shards.
-  HeldCommit& open_commit(std::uint64_t phases, std::vector<Attempt> attempts);
-  void save_part(HeldCommit& commit, const detail::KeptPart& part) const;
-  void save_parts(HeldCommit& commit) const;
+  /// The steps of a commit.
+  HeldCommit& save(std::uint64_t phases, std::vector<Attempt> attempts);
+  void save_part(const Manifest& manifest, const detail::KeptPart& part,
+                 std::map<ShardId, Bytes>& shards) const;
   void send_copies(HeldCommit& commit);
   void write_to_disk(const HeldCommit& commit);
   void confirm(HeldCommit& commit);
@@ -69,7 +76,9 @@ class Keeper {
   std::vector<std::uint64_t> sent_at_last_commit_;
   std::uint64_t phases_ = 0;
   std::uint64_t next_serial_ = 0;
-  std::uint64_t writer_ = 0;
+  Claim claim_ = no_claim;
+  /// Of those that the Store has seen.
+  std::uint64_t restore_number_ = 0;
 };
 
 }  // namespace relay::state

@@ -1,6 +1,7 @@
 #include "state/receipts.hpp"
 
 #include <algorithm>
+#include <array>
 
 namespace relay::state {
 namespace {
@@ -10,6 +11,11 @@ using detail::Reader;
 /// No slice is half as long, so it is still told from a receipt after the slice has counted it
 /// down.
 constexpr std::uint64_t everything = std::uint64_t{1} << 63;
+
+/// No updates count as 0, so a slice need not know which owners it has had.
+std::uint64_t term_of(std::uint64_t slice, const detail::Tally& tally) {
+  return tally.digest == 0 ? 0 : detail::hash_key(std::array{slice, tally.digest});
+}
 
 }  // namespace
 
@@ -29,25 +35,35 @@ Receipts::Receipts(std::span<const Rank> makers) : makers_(makers) {
 }
 
 void Receipts::write(const Manifest& last_commit, Rank owner, std::uint64_t round,
-                     std::span<const std::uint64_t> applied_by_sender) {
+                     std::span<const detail::Tally> applied_by_sender) {
   const auto attempt = static_cast<std::uint32_t>(last_commit.attempts.size());
   std::uint64_t slice = round * applied_by_sender.size();
   for (const Rank maker : makers_) {
-    const std::uint64_t applied = applied_by_sender[maker];
+    const std::uint64_t applied = applied_by_sender[maker].count;
     if (applied > 0) receipts_.push_back({last_commit.phases, slice, attempt, owner, applied});
     ++slice;
   }
+}
+
+std::uint64_t Receipts::digest_of_applied(std::uint64_t round,
+                                          std::span<const detail::Tally> applied_by_sender) const {
+  std::uint64_t digest = 0;
+  std::uint64_t slice = round * applied_by_sender.size();
+  for (const Rank maker : makers_) digest += term_of(slice++, applied_by_sender[maker]);
+  return digest;
 }
 
 SkipCounts Receipts::skips_for(std::uint64_t slice, std::span<const Attempt> attempts) const {
   SkipCounts by_attempt;
   for (const Attempt& attempt : attempts) {
     const bool was_done = slice / attempt.ranks < attempt.progress.rounds_done;
-    auto& by_owner = by_attempt.emplace_back(attempt.ranks, was_done ? everything : 0);
-    for (const Rank lost : attempt.lost) by_owner[lost] = 0;
+    auto& by_owner =
+        by_attempt.emplace_back(attempt.ranks, detail::Tally{was_done ? everything : 0});
+    for (const Rank lost : attempt.lost) by_owner[lost] = {};
   }
   for (const Receipt& receipt : receipts_) {
-    if (receipt.slice == slice) by_attempt[receipt.attempt][receipt.owner] = receipt.applied;
+    if (receipt.slice == slice)
+      by_attempt.at(receipt.attempt).at(receipt.owner).count = receipt.applied;
   }
   return by_attempt;
 }
@@ -57,9 +73,19 @@ void Receipts::drop_those_before(std::uint64_t phase) {
 }
 
 bool is_any_left(const SkipCounts& counts) {
-  const auto is_left = [](std::uint64_t count) { return count > 0 && count < everything / 2; };
+  const auto is_left = [](const detail::Tally& left) {
+    return left.count > 0 && left.count < everything / 2;
+  };
   return std::ranges::any_of(
       counts, [&](const auto& by_owner) { return std::ranges::any_of(by_owner, is_left); });
+}
+
+std::uint64_t digest_of_skipped(std::uint64_t slice, const SkipCounts& counts) {
+  std::uint64_t digest = 0;
+  for (const auto& by_owner : counts) {
+    for (const detail::Tally& tally : by_owner) digest += term_of(slice, tally);
+  }
+  return digest;
 }
 
 }  // namespace relay::state

@@ -4,6 +4,9 @@
 // done are whole at every owner that survived. Of the round that failed, each has a prefix of what
 // each slice had for it (P1), and writes a receipt for its length. Receipts are committed and dealt
 // out as a container is, and go to whoever makes their slice next.
+//
+// Owners also sum up a digest of what they apply from each slice, and makers one of what they skip
+// for each owner. The job's two totals are equal only if the slices were made alike.
 #pragma once
 
 #include <cstdint>
@@ -11,12 +14,14 @@
 #include <vector>
 
 #include "relay/updates/detail/kept_part.hpp"
+#include "relay/updates/detail/tally.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
 
-/// For one slice, by attempt and then by owner: how many updates are to be skipped.
-using SkipCounts = std::vector<std::vector<std::uint64_t>>;
+/// For one slice, by attempt and then by owner: how many updates are still to be skipped, and the
+/// digest of those that have been.
+using SkipCounts = std::vector<std::vector<detail::Tally>>;
 
 class Receipts {
  public:
@@ -28,7 +33,9 @@ class Receipts {
   const detail::KeptPart& part() const { return part_; }
 
   void write(const Manifest& last_commit, Rank owner, std::uint64_t round,
-             std::span<const std::uint64_t> applied_by_sender);
+             std::span<const detail::Tally> applied_by_sender);
+  std::uint64_t digest_of_applied(std::uint64_t round,
+                                  std::span<const detail::Tally> applied_by_sender) const;
   /// Only for a slice that this process makes.
   SkipCounts skips_for(std::uint64_t slice, std::span<const Attempt> attempts) const;
   /// A phase may fail until its commit is done, so that commit still has its receipts.
@@ -50,5 +57,7 @@ class Receipts {
 
 /// Whether a slice ended before it had made all that there are receipts for.
 bool is_any_left(const SkipCounts& counts);
+
+std::uint64_t digest_of_skipped(std::uint64_t slice, const SkipCounts& counts);
 
 }  // namespace relay::state

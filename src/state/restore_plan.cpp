@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 #include <map>
-#include <random>
 
 #include "os/text.hpp"
 
@@ -45,22 +44,28 @@ Candidates find_candidates(std::span<const Inventory> by_rank) {
 
 Attempt attempt_of(const Candidate& candidate) {
   Attempt attempt{{}, candidate.manifest.ranks, {}};
+  std::uint64_t digest = 0;
   for (Rank origin = 0; origin < attempt.ranks; ++origin) {
     const auto found = candidate.salvaged.find(origin);
     if (found == candidate.salvaged.end()) {
       attempt.lost.push_back(origin);
-    } else if (found->second.rounds_done >= attempt.progress.rounds_done) {
+      continue;
+    }
+    digest += found->second.digest;
+    if (found->second.rounds_done >= attempt.progress.rounds_done) {
       // A round that was done for anyone has been applied by all (P3).
       attempt.progress = found->second;
     }
   }
+  attempt.progress.digest = digest;
   return attempt;
 }
 
 void take_from_memory(RestorePlan& plan, const Candidate& candidate) {
-  plan.choice.source = Source::memory;
   plan.choice.manifest = candidate.manifest;
   if (!candidate.salvaged.empty()) plan.choice.manifest.attempts.push_back(attempt_of(candidate));
+  if (plan.choice.manifest.is_untouched()) return;
+  plan.choice.source = Source::memory;
   for (ShardId shard = 0; shard < candidate.dealers.size(); ++shard) {
     plan.tasks_by_rank[candidate.dealers[shard]].push_back({shard, {}});
   }
@@ -86,8 +91,8 @@ void take_from_disk(RestorePlan& plan, const WrittenCommit& commit) {
 
 }  // namespace
 
-Inventory take_inventory(const Store& store) {
-  Inventory inventory{{}, store.confirmed_phases};
+Inventory take_inventory(const Store& store, const Setup& setup) {
+  Inventory inventory{{}, store.confirmed_phases, store.claims, setup};
   for (const auto& [serial, held] : store.commits) {
     inventory.commits.push_back({held.manifest, held.origin, {}, held.salvaged});
     for (const auto& [shard, bytes] : held.shards) inventory.commits.back().shards.push_back(shard);
@@ -95,19 +100,38 @@ Inventory take_inventory(const Store& store) {
   return inventory;
 }
 
+void require_same_setup(std::span<const Inventory> by_rank) {
+  const Setup& first = by_rank.front().setup;
+  for (Rank rank = 1; rank < std::ssize(by_rank); ++rank) {
+    const Setup& other = by_rank[rank].setup;
+    const auto require_same = [&](auto Setup::*field, const char* what) {
+      if (other.*field == first.*field) return;
+      throw MisuseError(concat("its State differs from that of rank ", rank, " in ", what,
+                               ". All processes must keep the same containers, and equal values, "
+                               "with the same options"));
+    };
+    require_same(&Setup::has_directory, "the option directory");
+    require_same(&Setup::copies, "the option copies");
+    require_same(&Setup::may_start_afresh, "the option may_start_afresh");
+    require_same(&Setup::places, "which containers are scratch");
+    require_same(&Setup::label, "its types or sizes");
+  }
+}
+
 RestorePlan plan_restore(std::span<const Inventory> by_rank,
                          const std::optional<Directory>& directory, bool may_start_afresh) {
   const Candidates candidates = find_candidates(by_rank);
   RestorePlan plan;
   plan.tasks_by_rank.resize(by_rank.size());
-  plan.choice.next_serial = 1 + std::max(candidates.empty() ? 0 : candidates.begin()->first,
-                                         directory ? directory->highest_serial() : 0);
-  plan.choice.next_writer = std::random_device{}();
+  const std::uint64_t serial_on_disk = directory ? directory->highest_serial() : 0;
+  plan.choice.next_serial =
+      1 + std::max(candidates.empty() ? 0 : candidates.begin()->first, serial_on_disk);
 
   std::optional<std::uint64_t> confirmed;
   for (const Inventory& held : by_rank) confirmed = std::max(confirmed, held.confirmed_phases);
 
   for (const auto& [serial, candidate] : candidates) {
+    if (serial < serial_on_disk) break;
     if (!candidate.is_whole() || candidate.manifest.phases < confirmed) continue;
     take_from_memory(plan, candidate);
     return plan;

@@ -13,6 +13,16 @@
 
 namespace relay::state {
 
+/// What decides the steps of a commit, and so must be the same in every process.
+struct Setup {
+  std::uint64_t label = 0;
+  /// Stands for the places of the containers that are kept, among all that were made.
+  std::uint64_t places = 0;
+  int copies = 0;
+  std::uint16_t has_directory = 0;
+  std::uint16_t may_start_afresh = 0;
+};
+
 /// A Store without the bytes.
 struct Inventory {
   struct Commit {
@@ -28,11 +38,18 @@ struct Inventory {
 
   std::vector<Commit> commits;
   std::optional<std::uint64_t> confirmed_phases;
+  std::vector<Claim> claims = {};
+  Setup setup = {};
 
-  static auto fields(auto& self) { return std::tie(self.commits, self.confirmed_phases); }
+  static auto fields(auto& self) {
+    return std::tie(self.commits, self.confirmed_phases, self.claims, self.setup);
+  }
 };
 
-Inventory take_inventory(const Store& store);
+Inventory take_inventory(const Store& store, const Setup& setup);
+
+/// Throws MisuseError if two processes differ.
+void require_same_setup(std::span<const Inventory> by_rank);
 
 enum class Source : std::uint8_t { nothing, memory, disk };
 
@@ -46,13 +63,12 @@ struct RestorePlan {
   struct Choice {
     Source source = Source::nothing;
     Manifest manifest;
-    std::uint64_t writer = 0;  ///< If it is on disk.
+    Claim writer = 0;  ///< If it is on disk.
     /// For the commits of this job.
     std::uint64_t next_serial = 0;
-    std::uint64_t next_writer = 0;
 
     static auto fields(auto& self) {
-      return std::tie(self.source, self.manifest, self.writer, self.next_serial, self.next_writer);
+      return std::tie(self.source, self.manifest, self.writer, self.next_serial);
     }
   };
 
@@ -60,7 +76,7 @@ struct RestorePlan {
   std::vector<std::vector<Task>> tasks_by_rank;
 };
 
-/// Takes the newest commit that is whole in memory, or else the directory's. Throws Error if that
+/// Takes the newest commit that is whole, in memory or in the directory. Throws Error if that
 /// would undo a phase that has been confirmed, unless the program may start afresh.
 RestorePlan plan_restore(std::span<const Inventory> by_rank,
                          const std::optional<Directory>& directory, bool may_start_afresh);

@@ -12,11 +12,29 @@
 namespace relay {
 namespace {
 
-/// Returns once the job's failure() is set, as it is after an epoch that failed.
-void abort_for(Job job, const std::exception& error, Reason reason) {
+/// Call it in a catch block.
+Failure describe_exception() {
+  try {
+    throw;
+  } catch (const MisuseError& error) {
+    return {Reason::misuse, {}, error.what()};
+  } catch (const std::bad_alloc&) {
+    return {Reason::aborted, {}, "too little memory for a State: the system refused an allocation"};
+  } catch (const std::exception& error) {
+    return {Reason::aborted, {}, error.what()};
+  } catch (...) {
+    return {Reason::aborted, {}, "an exception that is no std::exception"};
+  }
+}
+
+/// Returns once the job's failure() is set, as it is after an epoch that failed. False means that
+/// a failure came first after which the job may well go on.
+bool abort_for(Job job, const Failure& error) {
   const Rank rank = job.rank();
-  job.abort(concat("rank ", rank, " (on ", job.host_of(rank), "): ", error.what()), reason);
+  job.abort(concat("rank ", rank, " (on ", job.host_of(rank), "): ", error.message), error.reason);
   while (!job.failure()) std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  const Reason verdict = job.failure()->reason;
+  return verdict == Reason::aborted || verdict == Reason::misuse;
 }
 
 }  // namespace
@@ -37,10 +55,10 @@ std::size_t Checkpoints::held_bytes() const {
 }
 
 State::State(detail::KeptValues values, Checkpoints& checkpoints, Updates& updates)
-    : updates_(updates) {
+    : store_(*checkpoints.store_), updates_(updates) {
   // Making a conveyor serves no open phase, so others might wait for this process for ever.
   has_failed_ = updates.finish() == Status::failed;
-  keeper_ = std::make_unique<state::Keeper>(*checkpoints.store_, updates, std::move(values));
+  keeper_ = std::make_unique<state::Keeper>(store_, updates, std::move(values));
 }
 
 State::~State() = default;
@@ -87,17 +105,15 @@ Status State::finish_phase_and(const std::function<void()>& step) {
     step();
     return Status::done;
   } catch (const state::EpochFailed&) {
-    // The job knows why.
-  } catch (const MisuseError& error) {
-    abort_for(updates_.job(), error, Reason::misuse);
-  } catch (const std::bad_alloc&) {
-    abort_for(updates_.job(),
-              Error{"too little memory for a State: the system refused an allocation"},
-              Reason::aborted);
-  } catch (const std::exception& error) {
-    abort_for(updates_.job(), error, Reason::aborted);
+    has_failed_ = true;  // The job knows why.
+  } catch (...) {
+    has_failed_ = true;
+    // A thread that is cancelled must go on unwinding.
+    if (!std::current_exception()) throw;
+    // First, since what follows needs memory.
+    store_.untold_error = std::current_exception();
+    if (abort_for(updates_.job(), describe_exception())) store_.untold_error = nullptr;
   }
-  has_failed_ = true;
   return Status::failed;
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <exception>
 #include <map>
 #include <optional>
 #include <tuple>
@@ -11,6 +12,7 @@
 #include "relay/base/rank.hpp"
 #include "relay/state/checkpoints.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "state/claim.hpp"
 #include "state/spare_buffers.hpp"
 
 namespace relay::state {
@@ -29,6 +31,8 @@ struct Progress {
   std::uint64_t container = 0;
   std::uint64_t slices = 0;
   std::uint64_t rounds_done = 0;
+  /// Of the updates that were applied: see receipts.hpp.
+  std::uint64_t digest = 0;
 };
 
 /// A try at a resumable phase that failed, and whose work is in a commit.
@@ -60,6 +64,10 @@ struct Manifest {
                     self.attempts);
   }
 
+  /// The state as the program made it, which it will make again. It is held only for the sake of
+  /// a first phase that is resumed.
+  bool is_untouched() const { return phases == 0 && attempts.empty(); }
+
   std::uint64_t shards_per_rank() const { return containers * shards_per_part; }
   std::uint64_t shard_count() const { return ranks * shards_per_rank(); }
   Rank origin_of(ShardId shard) const { return static_cast<Rank>(shard / shards_per_rank()); }
@@ -73,7 +81,8 @@ struct HeldCommit {
   Manifest manifest;
   /// This process's rank in the job that made the commit.
   Rank origin = 0;
-  /// All of its own, and those copies that have arrived whole.
+  /// All of its own, from the moment that it is in the Store, and those copies that have arrived
+  /// whole.
   std::map<ShardId, Bytes> shards;
   /// Set if its own shards have been replaced, by what it had when a resumable phase failed.
   std::optional<Progress> salvaged;
@@ -83,10 +92,16 @@ struct Store {
   CheckpointOptions options;
   /// By serial. One whose epoch failed is kept too, since it may have been done for a lost process.
   std::map<std::uint64_t, HeldCommit> commits;
-  /// No restore may go back to fewer phases. Empty in a newcomer, until it has seen a commit done.
+  /// No restore may go back to fewer phases. Empty in a process that was not in the job from its
+  /// start, until it has seen a commit done.
   std::optional<std::uint64_t> confirmed_phases;
   SpareBuffers spares;
-  bool was_used = false;
+  /// The directory's claim is one of these, unless another job or side has taken it.
+  std::vector<Claim> claims;
+  /// How many have begun. Only the State of the last may go on, since each frees what is older.
+  std::uint64_t restores = 0;
+  /// An error of this process's that the job has not been told of, because a loss came first.
+  std::exception_ptr untold_error;
 };
 
 }  // namespace relay::state

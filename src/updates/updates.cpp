@@ -220,6 +220,7 @@ bool Updates::may_send_on(const Chute& chute) const {
 
 void Updates::give_up(Reason reason, const std::string& what) {
   has_given_up_ = true;
+  has_met_error_ = true;
   should_handler_yield_ = true;
   const Rank rank = job_.rank();
   job_.abort("rank " + std::to_string(rank) + " (on " + job_.host_of(rank) + ") " + what, reason);

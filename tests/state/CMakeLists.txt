@@ -4,6 +4,10 @@ file(GLOB client_sources CONFIGURE_DEPENDS client/*.cpp)
 add_executable(state-client ${client_sources})
 target_link_libraries(state-client PRIVATE relay_program)
 
+file(GLOB case_sources CONFIGURE_DEPENDS cases/*.cpp)
+add_executable(state-cases ${case_sources})
+target_link_libraries(state-cases PRIVATE relay_program)
+
 function(add_state_tests file)
   foreach(case IN LISTS ARGN)
     add_python_test(state.${file}.${case} ${file}_test.py ARGS ${case} TIMEOUT 600 PROCESSORS 4
@@ -14,3 +18,4 @@ endfunction()
 add_state_tests(memory OneLossAtATime LossesInARestore TooManyLosses Misuse PlantedErrors)
 add_state_tests(resume Resuming OnlyWhatIsMissing Misuse)
 add_state_tests(directory NewJobs BadFiles FullDisk)
+add_state_tests(cases Fence Strangers Restores DifferingCalls ChangedSlices)

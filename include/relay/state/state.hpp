@@ -44,7 +44,7 @@ class State {
 
   /// Call it once, when the containers have been made. It brings all back as of the last commit,
   /// and makes new copies of that. If nothing was ever committed, all stays as it is. If the commit
-  /// is gone, it aborts the job.
+  /// is gone, it aborts the job. An older State of the same Checkpoints can't commit after this.
   [[nodiscard]] Status restore();
 
   /// Finishes the phase, and saves all. After `failed`, restore() finds this commit or the last.
@@ -78,6 +78,7 @@ class State {
   void require_restore(const char* call) const;
   Status finish_phase_and(const std::function<void()>& step);
 
+  state::Store& store_;
   Updates& updates_;
   std::unique_ptr<state::Keeper> keeper_;
   bool was_restored_ = false;

@@ -87,7 +87,9 @@ class ArrayPart {
   const Value& answer_at(Key local) const { return values_[local]; }
   detail::WalkGuard& walk_guard() { return walk_guard_; }
 
-  // For a State. A shard has its first index and the step to the next, and then only values.
+  // For a State.
+  Key key_of(Key local) const { return local * ranks_ + rank_; }
+  /// A shard has its first index and the step to the next, and then only values.
   void save(std::span<detail::Bytes> shards, const detail::Allocate& allocate) const {
     for (std::size_t shard = 0; shard < shards.size(); ++shard) {
       const std::uint64_t first = size() * shard / shards.size();

@@ -14,6 +14,7 @@
 #include "relay/updates/detail/kept_part.hpp"
 #include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/lookahead.hpp"
+#include "relay/updates/detail/tally.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/operations.hpp"
 
@@ -108,7 +109,7 @@ class Container {
                detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
                  const Arrivals<Update> batch = conveyor.pull_batch();
                  if (applied_by_sender_.empty()) {
-                   apply(batch, operation, [](Rank /*from*/) {});
+                   apply(batch, operation, [](const Update& /*update*/, Rank /*from*/) {});
                  } else {
                    apply_and_count(batch, operation);
                  }
@@ -144,25 +145,29 @@ class Container {
     if (!part_.is_large()) {
       for (const auto& [update, from] : batch) {
         operation(part_.value_at(update.local_key), update.argument);
-        note_sender(from);
+        note_sender(update, from);
       }
       return;
     }
     detail::look_ahead(part_, batch, [&](const Arrival<Update>& arrival, const auto& whereabouts) {
       operation(part_.value_at(arrival.item.local_key, whereabouts), arrival.item.argument);
-      note_sender(arrival.from);
+      note_sender(arrival.item, arrival.from);
       return true;
     });
   }
 
   [[gnu::noinline, gnu::flatten]] void apply_and_count(const Arrivals<Update> batch,
                                                        Operation& operation) {
-    apply(batch, operation, [counts = applied_by_sender_.data()](Rank from) { ++counts[from]; });
+    apply(batch, operation,
+          [this, tallies = applied_by_sender_.data()](const Update& update, Rank from) {
+            ++tallies[from].count;
+            tallies[from].mix_in(part_.key_of(update.local_key), update.argument);
+          });
   }
 
   Part part_;
   /// Empty, except in a phase that a State can resume.
-  std::vector<std::uint64_t> applied_by_sender_;
+  std::vector<detail::Tally> applied_by_sender_;
   detail::TypedChute<Update> chute_;
   detail::KeptPart kept_ = detail::describe_part(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;

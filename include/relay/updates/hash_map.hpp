@@ -80,7 +80,13 @@ class HashMapPart {
     return value == nullptr ? Value{} : *value;
   }
 
-  // For a State. A shard has keys and values in turn.
+  // For a State.
+  static const Key& key_of(const Key& local) { return local; }
+  /// An empty table keeps the room that was reserved.
+  void drop_entries() {
+    if (size() > 0) table_ = detail::HashTable<Key, Value>{};
+  }
+  /// A shard has keys and values in turn.
   void save(std::span<detail::Bytes> shards, const detail::Allocate& allocate) const {
     for (std::size_t index = 0; index < shards.size(); ++index) {
       shards[index] = table_.pack(index, shards.size(), allocate);

@@ -98,6 +98,8 @@ class Updates {
   bool should_handler_yield_ = false;
   /// Nothing more is sent or delivered. The verdict in failure_ may take a little longer.
   bool has_given_up_ = false;
+  /// It gave up for a reason of this process's own, whatever the verdict says.
+  bool has_met_error_ = false;
   std::optional<Failure> failure_;
 };
 

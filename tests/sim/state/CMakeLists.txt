@@ -4,7 +4,8 @@ file(GLOB state_sim_sources CONFIGURE_DEPENDS *.cpp)
 add_executable(relay-state-sim ${state_sim_sources} ${PROJECT_SOURCE_DIR}/tools/chaos/client/phases.cpp)
 target_link_libraries(relay-state-sim PRIVATE chaos_checker relay_internals)
 target_link_options(relay-state-sim PRIVATE
-                    LINKER:--wrap=write,--wrap=fsync,--wrap=_ZNSt13random_device9_M_getvalEv)
+                    LINKER:--wrap=write,--wrap=fsync,--wrap=rename,--wrap=mkdir,--wrap=opendir
+                    LINKER:--wrap=_ZNSt13random_device9_M_getvalEv)
 
 function(add_state_sim_test name)
   add_test(NAME sim.state.${name} COMMAND relay-state-sim ${ARGN})
@@ -17,14 +18,21 @@ foreach(kind node-crash cut job-killed power-cut disk-error)
   add_state_sim_test(${kind}_at_every_step --small --seed 1 --runs 4 --at-every-step ${kind})
 endforeach()
 
+# Seed 38 has a loss in a resumable phase, and so a salvage.
+set(refusals --small --refuse-each-allocation)
+add_state_sim_test(no_memory ${refusals} --seed 38)
+add_state_sim_test(no_memory_and_a_loss ${refusals} --seed 38 --outrun)
+add_state_sim_test(no_memory_with_directory ${refusals} --seed 2 --directory)
+add_state_sim_test(no_memory_with_directory_and_a_loss ${refusals} --seed 2 --directory --outrun)
+
 # Each planted bug must be caught, and by the rule whose business it is.
 function(add_planted_state_bug plant finding)
   add_state_sim_test(catches_${plant} --seed 1 --runs 150 --plant ${plant})
   set_tests_properties(sim.state.catches_${plant} PROPERTIES PASS_REGULAR_EXPRESSION "${finding}")
 endfunction()
 
-add_planted_state_bug(gap "wrong contents in the (array|lists), after committing")
-add_planted_state_bug(repeat "wrong contents in the (array|lists), after committing")
+add_planted_state_bug(gap "other updates than before the loss[^\n]*the faults do not explain")
+add_planted_state_bug(repeat "other updates than before the loss[^\n]*the faults do not explain")
 add_planted_state_bug(early-done "wrong contents")
 add_planted_state_bug(forgotten-copies "undid a commit")
 add_planted_state_bug(false-nodes "is gone[^\n]*the faults do not explain")

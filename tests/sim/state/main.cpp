@@ -22,9 +22,14 @@ struct Settings {
   Plant plant = Plant::none;
   bool is_small = false;
   bool is_traced = false;
+  bool has_directory = false;
   std::vector<Fault::Kind> at_every_step;
   /// Zero for all.
   int only_step = 0;
+  bool refuses_allocations = false;
+  bool is_refusal_outrun = false;
+  /// Zero for all.
+  int only_allocation = 0;
 };
 
 class Sweep {
@@ -46,8 +51,10 @@ class Sweep {
   void run_seed(std::uint64_t seed) {
     Scenario scenario = draw_scenario(seed, settings_.is_small);
     scenario.plant = settings_.plant;
-    scenario.state.has_directory |= std::ranges::any_of(settings_.at_every_step, needs_directory);
-    const int steps = settings_.only_step > 0 ? settings_.only_step : run_one(scenario, "");
+    scenario.state.has_directory |=
+        settings_.has_directory || std::ranges::any_of(settings_.at_every_step, needs_directory);
+    if (settings_.refuses_allocations) return refuse_each_allocation(scenario);
+    const int steps = settings_.only_step > 0 ? settings_.only_step : run_one(scenario, "").steps;
     Fault& added = scenario.faults.emplace_back();
     for (const Fault::Kind kind : settings_.at_every_step) {
       for (int step = std::max(1, settings_.only_step); step <= steps; ++step) {
@@ -57,8 +64,22 @@ class Sweep {
     }
   }
 
-  /// Returns how many steps it took.
-  int run_one(const Scenario& scenario, const std::string& flags) {
+  void refuse_each_allocation(Scenario scenario) {
+    const int only = settings_.only_allocation;
+    const int allocations = only > 0 ? only : run_one(scenario, "").allocations;
+    scenario.is_refusal_outrun = settings_.is_refusal_outrun;
+    for (int allocation = std::max(1, only); allocation <= allocations; ++allocation) {
+      scenario.refused_allocation = allocation;
+      run_one(scenario, fmt::format(" --only-allocation {}", allocation));
+    }
+  }
+
+  struct Length {
+    int steps = 0;
+    int allocations = 0;
+  };
+
+  Length run_one(const Scenario& scenario, const std::string& flags) {
     World world{scenario, settings_.is_traced};
     const chaos::Report report = world.run();
     ++runs_;
@@ -67,7 +88,7 @@ class Sweep {
       fmt::print("Replay with --trace --seed {}{} and the same options: {}\n{}", scenario.seed,
                  flags, describe(scenario), report.describe_findings());
     }
-    return world.steps();
+    return {world.steps(), world.allocations()};
   }
 
   const Settings& settings_;
@@ -80,6 +101,7 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--seed", settings.first_seed, "The first seed. Default: a fresh one");
   app.add_option("--runs", settings.runs, "How many seeds in a row")->check(CLI::PositiveNumber);
   app.add_flag("--small", settings.is_small, "Up to 3 processes, 3 phases and 2 faults");
+  app.add_flag("--directory", settings.has_directory, "Give every job one");
   app.add_flag("--trace", settings.is_traced, "Print what happens. Best with one run");
 
   std::map<std::string, Fault::Kind> kinds;
@@ -92,6 +114,14 @@ void add_options(CLI::App& app, Settings& settings) {
              "Repeat each seed with one more fault of each of these kinds, at each of its steps")
           ->transform(CLI::CheckedTransformer(kinds));
   app.add_option("--only-step", settings.only_step, "Replay one of those runs")->needs(every_step);
+  auto* const refusals =
+      app.add_flag("--refuse-each-allocation", settings.refuses_allocations,
+                   "Repeat each seed with each of its allocations refused in turn")
+          ->excludes(every_step);
+  app.add_flag("--outrun", settings.is_refusal_outrun, "A loss outruns the error that follows")
+      ->needs(refusals);
+  app.add_option("--only-allocation", settings.only_allocation, "Replay one of those runs")
+      ->needs(refusals);
   const std::map<std::string, Plant> plants{{"gap", Plant::gap},
                                             {"repeat", Plant::repeat},
                                             {"early-done", Plant::early_done},

@@ -53,9 +53,14 @@ class Process {
   std::uint64_t id = 0;
   int node = 0;
   std::shared_ptr<Generation> generation;
+  int first_generation = 0;
   bool is_killed = false;
   bool is_cut_off = false;
   bool is_regrouping = false;
+  /// Only then can an allocation be refused. The models would not survive that.
+  bool is_in_library = false;
+  /// It was refused an allocation, and has not been told of an abort since.
+  bool has_untold_error = false;
   sim::Turn paused_until = 0;
   int conveyors_made = 0;
   std::optional<sim::Fiber> fiber;

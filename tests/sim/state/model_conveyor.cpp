@@ -209,10 +209,12 @@ ConveyorBase::ConveyorBase(const Job& job, std::size_t /*max_item_bytes*/,
 ConveyorBase::~ConveyorBase() = default;
 
 Status ConveyorBase::advance(bool no_more_pushes) {
+  const sim::InLibrary in_library{false};
   return station_->advance(no_more_pushes, job_);
 }
 
 void ConveyorBase::flush() {
+  const sim::InLibrary in_library{false};
   station_->flush();
 }
 
@@ -225,6 +227,7 @@ Statistics ConveyorBase::statistics() const {
 }
 
 void ConveyorBase::begin_epoch(std::size_t item_bytes, Ending ending) {
+  const sim::InLibrary in_library{false};
   station_->begin(item_bytes, ending);
 }
 
@@ -233,6 +236,7 @@ bool ConveyorBase::admit_push(Rank /*target*/) {
 }
 
 bool ConveyorBase::renew_window(std::size_t link) {
+  const sim::InLibrary in_library{false};
   return station_->renew_window(static_cast<Rank>(link));
 }
 
@@ -242,6 +246,7 @@ bool ConveyorBase::push_pair(std::uint16_t link, detail::Tag tag, detail::WordPa
 }
 
 bool ConveyorBase::next_arrivals() {
+  const sim::InLibrary in_library{false};
   return station_->next_arrivals();
 }
 

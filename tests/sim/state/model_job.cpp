@@ -44,6 +44,10 @@ int Job::generation() const {
   return generation_->number;
 }
 
+int Job::first_generation() const {
+  return process_->first_generation;
+}
+
 std::optional<Rank> Job::previous_rank(Rank rank) const {
   return generation_->previous_ranks.at(rank);
 }
@@ -59,6 +63,7 @@ std::optional<Failure> Job::failure() const {
 
 /// It waits to be told, since its callers would do that by the real clock.
 void Job::abort(const std::string& message, Reason reason) {
+  const sim::InLibrary in_library{false};
   generation_->aborts.emplace_back(process_.get(), Failure{reason, {}, message});
   World::current->halt(*generation_);
   World::current->step();

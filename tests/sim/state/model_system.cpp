@@ -1,15 +1,65 @@
 // What the library gets from the system instead. The linker sends it here: see CMakeLists.txt.
+#include <dirent.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdlib>
+#include <new>
 
 #include "world.hpp"
 
+using relay::sim::InLibrary;
 using relay::sim::Plant;
 using relay::sim::World;
 
+// Not inlined, or the compiler would take free() for the wrong partner of new.
+[[gnu::noinline]] void* operator new(std::size_t bytes) {
+  const bool is_refused = World::current != nullptr && World::current->refuses_allocation();
+  void* const start = is_refused ? nullptr : std::malloc(bytes);
+  if (start == nullptr) throw std::bad_alloc{};
+  return start;
+}
+/// Whoever calls this can do without.
+[[gnu::noinline]] void* operator new(std::size_t bytes, const std::nothrow_t& /*tag*/) noexcept {
+  return std::malloc(bytes);
+}
+[[gnu::noinline]] void operator delete(void* start) noexcept {
+  std::free(start);
+}
+[[gnu::noinline]] void operator delete(void* start, std::size_t /*bytes*/) noexcept {
+  std::free(start);
+}
+
+namespace {
+
+/// A process may be paused or cut off between looking at a name and acting on it.
+bool step_before_naming() {
+  const InLibrary in_library{false};
+  World::current->step();
+  errno = EIO;
+  return !World::current->has_disk_failed();
+}
+
+}  // namespace
+
 extern "C" {
+
+int __real_rename(const char* from, const char* to);
+int __real_mkdir(const char* path, mode_t mode);
+DIR* __real_opendir(const char* path);
+
+int __wrap_rename(const char* from, const char* to) {
+  return step_before_naming() ? __real_rename(from, to) : -1;
+}
+
+int __wrap_mkdir(const char* path, mode_t mode) {
+  return step_before_naming() ? __real_mkdir(path, mode) : -1;
+}
+
+DIR* __wrap_opendir(const char* path) {
+  return step_before_naming() ? __real_opendir(path) : nullptr;
+}
 
 ssize_t __real_write(int descriptor, const void* bytes, std::size_t count);
 
@@ -24,6 +74,7 @@ ssize_t __wrap_write(int descriptor, const void* bytes, std::size_t count) {
 
 /// A cut just before it also stands for all those since the last step, as any change may be lost.
 int __wrap_fsync(int descriptor) {
+  const InLibrary in_library{false};
   World& world = *World::current;
   world.step();
   if (world.has_disk_failed()) {

@@ -60,6 +60,10 @@ struct Scenario {
   /// If not, any survivor may miss a `done`. A State is meant to need only P1 to P3.
   bool keeps_p6 = true;
   std::vector<Fault> faults;
+  /// Allocations are counted over all processes, from 1. After the abort, the program regroups.
+  int refused_allocation = 0;
+  /// Another process crashes at that moment, and the verdict on it outruns the abort.
+  bool is_refusal_outrun = false;
   Plant plant = Plant::none;
 };
 

@@ -106,6 +106,7 @@ void World::form_generation(const std::vector<Process*>& members, const Generati
     generation->previous_ranks.emplace_back();
     if (member->generation) generation->previous_ranks.back() = before->rank_of(*member);
     generation->records.push_back({.process = member->id, .node = fmt::to_string(member->node)});
+    if (!member->generation) member->first_generation = generation->number;
     member->generation = generation;
     member->is_regrouping = false;
     member->conveyors_made = 0;
@@ -127,7 +128,11 @@ void World::live() {
     Generation& generation = *self.generation;
     auto& record = generation.records[job.rank()];
     chaos::Phases phases{job, *checkpoints, plan_, generation.serial, [](chaos::Moment) {}};
-    for (auto seen = phases.restore(); seen; seen = phases.run_next()) {
+    for (auto seen = call_library(phases, true); seen; seen = call_library(phases, false)) {
+      if (std::exchange(self.has_untold_error, false)) {
+        report_.add("P11",
+                    fmt::format("p{} carried on, and nobody was told of its error", self.id));
+      }
       trace("p{} has {} phase {}", self.id, seen->is_restore ? "restored" : "committed",
             seen->phase);
       record.seen.push_back(*seen);
@@ -141,10 +146,40 @@ void World::live() {
       ++report_.state_counts[fmt::format("failures when {}", name_of(phases.step()))];
     }
     if (failure.reason == Reason::aborted || failure.reason == Reason::misuse) {
-      record.abort = failure.message;
+      self.has_untold_error = false;
+      const bool is_for_refusal = scenario_.refused_allocation > 0 &&
+                                  failure.message.find("too little memory") != std::string::npos;
+      if (!is_for_refusal) record.abort = failure.message;
     }
     if (record.abort || self.is_cut_off) return;
   }
+}
+
+std::optional<chaos::CommitSeen> World::call_library(chaos::Phases& phases, bool is_restore) {
+  try {
+    const InLibrary in_library{true};
+    return is_restore ? phases.restore() : phases.run_next();
+  } catch (const std::bad_alloc&) {
+    strike(Fault::Kind::crash, *running_);
+  }
+  while (true) wait();
+}
+
+bool World::refuses_allocation() {
+  if (!running_ || !running_->is_in_library || running_->is_killed) return false;
+  if (++allocations_ != scenario_.refused_allocation) return false;
+  const InLibrary in_library{false};
+  trace("p{} is refused an allocation", running_->id);
+  running_->has_untold_error = true;
+  const auto is_another = [&](const Process* member) {
+    return member != running_.get() && member->is_running() && !member->is_lost();
+  };
+  const auto victim = std::ranges::find_if(latest().members, is_another);
+  if (scenario_.is_refusal_outrun && victim != latest().members.end()) {
+    strike(Fault::Kind::crash, **victim);
+    if (!latest().failure) settle(latest());
+  }
+  return true;
 }
 
 Turn World::draw_arrival() {

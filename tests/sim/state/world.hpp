@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "../random.hpp"
@@ -26,6 +27,7 @@ class World {
 
   chaos::Report run();
   int steps() const { return steps_; }
+  int allocations() const { return allocations_; }
 
   // For the models. Those that let other processes run may never return.
 
@@ -43,6 +45,8 @@ class World {
   void halt(Generation& generation);
   /// Forms the next generation, if all who stay have asked for it.
   void regroup_if_all_are_ready();
+  /// Counts one, if the library asks for it.
+  bool refuses_allocation();
   Disk& disk() { return disk_.value(); }
   bool has_disk_failed() const { return has_disk_failed_; }
   bool has_plant(Plant plant) const { return scenario_.plant == plant; }
@@ -54,6 +58,8 @@ class World {
   Process& start_process(int node);
   void form_generation(const std::vector<Process*>& members, const Generation* before);
   void live();
+  /// The restore or the next phase. The process crashes if it throws for lack of memory.
+  std::optional<chaos::CommitSeen> call_library(chaos::Phases& phases, bool is_restore);
   void strike(Fault::Kind kind, Process& victim);
   void settle(Generation& generation);
   Generation& latest() { return *generations_.back(); }
@@ -80,9 +86,24 @@ class World {
   Turn now_ = 0;
   Turn last_step_at_ = 0;
   int steps_ = 0;
+  int allocations_ = 0;
   bool has_disk_failed_ = false;
   bool is_power_cut_ = false;
   bool has_finished_ = false;
+};
+
+/// While it lasts, the running process is in the library, or is not.
+class InLibrary {
+ public:
+  explicit InLibrary(bool is_in)
+      : process_(*World::current->running()),
+        was_in_(std::exchange(process_.is_in_library, is_in)) {}
+  InLibrary(const InLibrary&) = delete;
+  ~InLibrary() { process_.is_in_library = was_in_; }
+
+ private:
+  Process& process_;
+  bool was_in_;
 };
 
 }  // namespace relay::sim

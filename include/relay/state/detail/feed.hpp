@@ -8,6 +8,7 @@
 
 #include "relay/updates/detail/divisor.hpp"
 #include "relay/updates/detail/kept_part.hpp"
+#include "relay/updates/detail/tally.hpp"
 
 namespace relay::detail {
 
@@ -15,13 +16,14 @@ namespace relay::detail {
 /// of that attempt are in the state already.
 struct Skips {
   Divisor ranks;
-  std::uint64_t* left_by_owner;
+  Tally* left_by_owner;
 
   template <typename Part>
-  [[gnu::always_inline]] bool take(const typename Part::Key& key) const {
-    std::uint64_t& left = left_by_owner[Part::owner_among(ranks, key)];
-    if (left == 0) return false;
-    --left;
+  [[gnu::always_inline]] bool take(const typename Part::Key& key, const auto& argument) const {
+    Tally& left = left_by_owner[Part::owner_among(ranks, key)];
+    if (left.count == 0) return false;
+    --left.count;
+    left.mix_in(key, argument);
     return true;
   }
 };
@@ -30,7 +32,7 @@ struct Feed {
   const KeptPart* part;
   std::uint64_t slices;
   /// Null if updates are merged on the way, so that counting them would say nothing.
-  std::vector<std::uint64_t>* applied_by_sender;
+  std::vector<Tally>* applied_by_sender;
   /// Returns how many updates it sent.
   std::function<std::uint64_t(std::uint64_t slice, std::span<const Skips> attempts)> send_slice;
 };
@@ -53,9 +55,9 @@ std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
   // The first attempt is copied, so that a replay can keep it in registers.
   make(slice, [send, first = attempts.front(), later = attempts.subspan(1)](
                   const Key& key, const Argument& argument) {
-    if (first.template take<Part>(key)) return;
+    if (first.template take<Part>(key, argument)) return;
     for (const Skips& skips : later) {
-      if (skips.take<Part>(key)) return;
+      if (skips.take<Part>(key, argument)) return;
     }
     send(key, argument);
   });

@@ -7,6 +7,7 @@
 
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/label.hpp"
+#include "relay/updates/detail/layout.hpp"
 
 namespace relay::detail {
 
@@ -25,12 +26,12 @@ struct KeptValues {
                   "State keeps the containers without being told");
     return {[&]([[maybe_unused]] Bytes& bytes) { (put(bytes, values), ...); },
             [&]([[maybe_unused]] Reader bytes) { ((values = bytes.take<Values>()), ...); },
-            labelled<KeptValues, Values...>({}).conveyor.label};
+            labelled<KeptValues, Values...>({}, {layout_of<Values>()...}).conveyor.label};
   }
 
   std::function<void(Bytes&)> save;
   std::function<void(Reader)> load;
-  /// Stands for their types.
+  /// Stands for their types and layouts.
   std::uint64_t label = 0;
 };
 

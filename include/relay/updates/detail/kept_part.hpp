@@ -10,6 +10,7 @@
 
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/label.hpp"
+#include "relay/updates/detail/layout.hpp"
 
 namespace relay::detail {
 
@@ -18,9 +19,11 @@ struct KeptPart {
   std::function<void(std::span<Bytes> shards, const Allocate& allocate)> save;
   /// Appends each entry of a shard to the bytes for its owner.
   std::function<void(Reader shard, std::span<Bytes> by_owner)> deal;
+  /// Drops the entries that load() might not replace.
+  std::function<void()> clear = [] {};
   /// Takes in what was dealt to this process.
   std::function<void(Reader entries)> load;
-  /// Stands for the types, and an array's size.
+  /// Stands for the types and their layouts, and an array's size.
   std::uint64_t label = 0;
   /// Of all time, from this process.
   std::function<std::uint64_t()> updates_sent = [] { return 0; };
@@ -48,10 +51,11 @@ KeptPart describe_part(Part& part, const auto& chute) {
         value = entries.take<Value>();
       }
     };
+    if constexpr (requires { part.drop_entries(); }) kept.clear = [&part] { part.drop_entries(); };
+    std::uint64_t size = 0;
+    if constexpr (requires { part.array_size(); }) size = part.array_size();
+    kept.label = labelled<Part>({}, {size, layout_of<Key>(), layout_of<Value>()}).conveyor.label;
   }
-  std::uint64_t size = 0;
-  if constexpr (requires { part.array_size(); }) size = part.array_size();
-  kept.label = labelled<Part>({}, {size}).conveyor.label;
   kept.updates_sent = [&chute] { return chute.statistics().pushed; };
   return kept;
 }

@@ -1,0 +1,53 @@
+#include "state/claim.hpp"
+
+#include <charconv>
+#include <random>
+#include <string>
+
+#include "os/file.hpp"
+
+namespace relay::state {
+
+namespace fs = std::filesystem;
+
+Claim draw_claim() {
+  std::random_device device;
+  const Claim upper = device();
+  return upper << 32 | device() | 1;
+}
+
+Claim ClaimFolder::current() const {
+  // A copy of a directory onto an older one has both claims. Everyone then goes by the lowest.
+  Claim lowest = no_claim;
+  for (const std::string& name : os::list_folder(path_)) {
+    Claim claim = 0;
+    std::from_chars(name.data(), name.data() + name.size(), claim);
+    if (name == std::to_string(claim) && (lowest == no_claim || claim < lowest)) lowest = claim;
+  }
+  return lowest;
+}
+
+bool ClaimFolder::has(Claim claim) const {
+  return os::size_of_file(path_ / std::to_string(claim)).has_value();
+}
+
+bool ClaimFolder::replace(Claim old, Claim claim) const {
+  // The others go first, or a job that came next could take one of them and leave this one.
+  for (const std::string& name : os::list_folder(path_)) {
+    if (name == std::to_string(old)) continue;
+    // The name was there together with `old`, so it is no later claim.
+    if (has(old)) fs::remove(path_ / name);
+  }
+  // A network file system may report as failed a rename that it had to send twice.
+  return os::try_rename(path_ / std::to_string(old), path_ / std::to_string(claim)) || has(claim);
+}
+
+bool ClaimFolder::make_first(Claim claim, const fs::path& draft) const {
+  os::make_folder(draft);
+  os::write_synced_file(draft / std::to_string(claim), {});
+  if (os::try_rename(draft, path_) || has(claim)) return true;
+  fs::remove_all(draft);
+  return false;
+}
+
+}  // namespace relay::state

@@ -1,0 +1,48 @@
+// Small programs that each show one promise of docs/state.md. ../cases_test.py runs them.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "relay/relay.hpp"
+
+namespace cases {
+
+using Arguments = std::vector<std::string>;
+using Attempt = std::function<relay::Status(relay::Job&)>;
+
+/// Only rank 0 prints it.
+void say(const relay::Job& job, const std::string& line);
+/// Joins, and makes attempts. Every process prints the failure that ends them.
+int recover(const Attempt& attempt);
+/// Prints "waiting", and returns once the file is there.
+void wait_for_file(const std::string& path);
+
+int run_phases(const Arguments& arguments);
+
+/// Each has a struct Node of its own, under the same name.
+int keep_narrow_nodes(const Arguments& arguments);
+int keep_wide_nodes(const Arguments& arguments);
+
+/// Arguments: DIRECTORY, and whether the nodes are in a "container" or a "value".
+template <typename Node>
+int keep_nodes(const Arguments& arguments) {
+  struct Keep {
+    void operator()(Node& /*node*/, int /*argument*/) const {}
+  };
+  relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+  const bool is_value = arguments.at(1) == "value";
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::Array<Node, Keep, int> nodes{updates, 1024, {.is_scratch = is_value}};
+    const auto run = [&](auto&... values) {
+      return relay::State{checkpoints, updates, values...}.run(1, [](std::uint64_t) {});
+    };
+    std::vector<Node> value(2);
+    return is_value ? run(value) : run();
+  });
+}
+
+}  // namespace cases

@@ -1,0 +1,228 @@
+// state-cases NAME [ARGUMENT...] runs one case.
+#include <fmt/format.h>
+
+#include <chrono>
+#include <csignal>
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <thread>
+
+#include "cases.hpp"
+
+namespace cases {
+
+using relay::Status;
+
+void say(const relay::Job& job, const std::string& line) {
+  if (job.rank() == 0) fmt::print("{}\n", line);
+}
+
+int recover(const Attempt& attempt) {
+  auto job = relay::Job::join();
+  const auto failure = job.run_with_recovery(attempt);
+  if (failure) fmt::print("failed, {}: {}\n", to_string(failure->reason), failure->message);
+  return failure ? 1 : 0;
+}
+
+void wait_for_file(const std::string& path) {
+  fmt::print("waiting\n");
+  while (!std::filesystem::exists(path)) std::this_thread::sleep_for(std::chrono::milliseconds{5});
+}
+
+namespace {
+
+void kill_in(const relay::Job& job, int generation, relay::Rank rank) {
+  if (job.generation() == generation && job.rank() == rank) std::raise(SIGKILL);
+}
+
+/// Both processes are replaced in turn, and the first replacement fails before it has a State.
+int replace_everyone(const Arguments& /*arguments*/) {
+  relay::Checkpoints checkpoints;
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::Array<int> counts{updates, 10};
+    kill_in(job, 1, 0);
+    if (updates.finish() == Status::failed) return Status::failed;
+    return relay::State{checkpoints, updates}.run(5, [&](std::uint64_t phase) {
+      if (phase == 3) kill_in(job, 0, 1);
+    });
+  });
+}
+
+/// Two losses come before anyone has made a State.
+int lose_before_the_state(const Arguments& /*arguments*/) {
+  relay::Checkpoints checkpoints;
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::Array<int> counts{updates, 10};
+    kill_in(job, 0, 1);
+    kill_in(job, 1, 1);
+    if (updates.finish() == Status::failed) return Status::failed;
+    return relay::State{checkpoints, updates}.run(1, [](std::uint64_t) {});
+  });
+}
+
+int commit_with_the_older_state(const Arguments& /*arguments*/) {
+  relay::Checkpoints checkpoints;
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::State older{checkpoints, updates};
+    relay::State newer{checkpoints, updates};
+    const bool is_well = older.restore() == Status::done && newer.restore() == Status::done &&
+                         newer.commit() == Status::done;
+    if (!is_well) return Status::failed;
+    say(job, "the newer has committed");
+    return older.commit();
+  });
+}
+
+/// Arguments: DIRECTORY SEED. Nothing is committed, and each attempt has another seed.
+int keep_a_seed(const Arguments& arguments) {
+  relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::Array<int> counts{updates, 10};
+    int seed = std::stoi(arguments.at(1)) + job.generation();
+    relay::State state{checkpoints, updates, seed};
+    if (state.restore() == Status::failed) return Status::failed;
+    say(job, fmt::format("seed {}", seed));
+    if (updates.finish() == Status::failed) return Status::failed;
+    kill_in(job, 0, 1);
+    return updates.finish();
+  });
+}
+
+/// Each attempt starts its map with 12 keys of its own. The loss strikes a "plain" second phase, or
+/// a "resumable" first.
+int prefill_a_map(const Arguments& arguments) {
+  relay::Checkpoints checkpoints;
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::HashMap<int, int> map{updates};
+    for (int key = job.rank(); key < 12; key += job.size())
+      map.add(100 * job.generation() + key, 1);
+    relay::State state{checkpoints, updates};
+    const auto make = [&](std::uint64_t slice, auto update) {
+      if (slice >= 3) kill_in(job, 0, 1);
+      update(static_cast<int>(slice), 1);
+    };
+    const Status status = state.run(2, [&](std::uint64_t phase) {
+      if (arguments.at(0) == "resumable") static_cast<void>(state.run_resumable(map, 6, make));
+      if (phase == 1) kill_in(job, 0, 1);
+    });
+    if (status == Status::failed) return status;
+    map.local().for_each([](int key, int /*count*/) { fmt::print("key {}\n", key); });
+    return updates.finish();
+  });
+}
+
+/// Arguments: DIRECTORY, and that in which the odd ranks differ.
+int differ(const Arguments& arguments) {
+  const bool is_odd = relay::Job::rank_from_launcher().value() % 2 == 1;
+  const std::string what = is_odd ? arguments.at(1) : "";
+  relay::Checkpoints checkpoints{{.copies = what == "copies" ? 0 : 1,
+                                  .directory = what == "directory" ? "" : arguments.at(0),
+                                  .may_start_afresh = what == "afresh"}};
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::Array<int> first{updates, 1};
+    relay::Array<int> second{updates, 1, {.is_scratch = what == "scratch"}};
+    relay::Array<int> third{updates, 1, {.is_scratch = what != "scratch"}};
+    relay::State state{checkpoints, updates};
+    if (state.restore() == Status::failed) return Status::failed;
+    if (what == "commit") return state.commit();
+    const int slices = what == "fewer-slices" ? 15 : what == "more-slices" ? 20 : 16;
+    return state.run_resumable(what == "container" ? second : first, slices,
+                               [](std::uint64_t /*slice*/, auto update) { update(0, 1); });
+  });
+}
+
+/// After a loss, a slice of a round that was done changes in the way that the argument names.
+int change_a_slice(const Arguments& arguments) {
+  relay::Checkpoints checkpoints;
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::Lists<int> lists{updates, 30};
+    relay::State state{checkpoints, updates};
+    if (state.restore() == Status::failed) return Status::failed;
+    return state.run_resumable(lists, 9, [&](std::uint64_t slice, auto update) {
+      if (slice >= 6) kill_in(job, 0, 1);
+      const std::string what = job.generation() > 0 && slice == 1 ? arguments.at(0) : "";
+      if (what == "throw") throw 42;
+      update(what == "key" ? 3 : 0, what == "order" ? 2 : 1);
+      update(0, what == "order" ? 1 : what == "argument" ? 3 : 2);
+      if (what == "longer") update(0, 3);
+      if (what != "shorter") update(2, 1);
+    });
+  });
+}
+
+/// An operation throws half way, and `make` swallows that, after the loss has been settled.
+/// The argument is a file, with which the operation has rank 1 killed.
+int half_apply(const Arguments& arguments) {
+  struct AddAndThrow {
+    std::function<void()> after;
+    void operator()(int& count, int amount) const {
+      count += amount;
+      after();
+    }
+  };
+  relay::Checkpoints checkpoints;
+  return recover([&](relay::Job& job) {
+    const auto throw_after_the_loss = [&] {
+      if (job.generation() > 0) return;
+      std::ofstream{arguments.at(0)} << "now";
+      while (!job.failure()) std::this_thread::sleep_for(std::chrono::milliseconds{5});
+      throw std::runtime_error("half way");
+    };
+    if (job.generation() == 0 && job.rank() == 1) {
+      std::thread{[&] {
+        wait_for_file(arguments.at(0));
+        std::raise(SIGKILL);
+      }}.detach();
+    }
+    relay::Updates updates{job};
+    relay::Array<int, AddAndThrow> counts{updates, 1, {}, {throw_after_the_loss}};
+    relay::State state{checkpoints, updates};
+    if (state.restore() == Status::failed) return Status::failed;
+    const Status status = state.run_resumable(counts, 1, [&](std::uint64_t, auto update) {
+      update(0, 1);
+      try {
+        while (job.generation() == 0 && !updates.failure()) updates.progress();
+      } catch (const std::runtime_error&) {
+        // The phase has been given up.
+      }
+    });
+    if (status == Status::done && job.rank() == 0) {
+      fmt::print("count {}\n", counts.local().values()[0]);
+    }
+    return status;
+  });
+}
+
+}  // namespace
+}  // namespace cases
+
+int main(int argc, char** argv) {
+  using namespace cases;
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  const std::map<std::string, int (*)(const Arguments&)> by_name{
+      {"phases", run_phases},
+      {"narrow", keep_narrow_nodes},
+      {"wide", keep_wide_nodes},
+      {"replace-everyone", replace_everyone},
+      {"lose-before-the-state", lose_before_the_state},
+      {"older-state", commit_with_the_older_state},
+      {"seed", keep_a_seed},
+      {"prefill", prefill_a_map},
+      {"differ", differ},
+      {"change-a-slice", change_a_slice},
+      {"half-apply", half_apply}};
+  try {
+    return by_name.at(argv[1])({argv + 2, argv + argc});
+  } catch (const relay::NotAdmitted&) {
+    return 0;
+  }
+}

@@ -1,0 +1,72 @@
+// A job that commits phases to a directory, and whose calls of the system can be held or failed.
+//
+// Arguments: DIRECTORY END. A directory that ends in `-` gets the rank's parity appended.
+// Variables:
+//   WAIT_IN_PHASE_3  A file for which all wait there.
+//   LOSE_ONE         If set, the last rank dies after that wait.
+//   WAIT_TO_PUBLISH  A file for which rank 0 waits just before the rename that publishes a commit.
+//   INTERRUPT        If set, every other fsync() fails with EINTR.
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <string_view>
+
+#include "cases.hpp"
+
+extern "C" int rename(const char* from, const char* to) noexcept {
+  const std::string name = std::filesystem::path{to}.filename();
+  const char* const awaited = std::getenv("WAIT_TO_PUBLISH");
+  if (awaited != nullptr && name.starts_with("commit-") && name.find('.') == std::string::npos) {
+    cases::wait_for_file(awaited);
+  }
+  return ::renameat(AT_FDCWD, from, AT_FDCWD, to);
+}
+
+extern "C" int fsync(int descriptor) {
+  static int calls = 0;
+  if (std::getenv("INTERRUPT") != nullptr && ++calls % 2 == 1) {
+    errno = EINTR;
+    return -1;
+  }
+  return static_cast<int>(::syscall(SYS_fsync, descriptor));
+}
+
+namespace cases {
+
+int run_phases(const Arguments& arguments) {
+  std::string directory = arguments.at(0);
+  if (directory.ends_with('-')) {
+    directory += std::to_string(relay::Job::rank_from_launcher().value() % 2);
+  }
+  relay::Checkpoints checkpoints{{.directory = directory}};
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::Array<std::uint64_t> counts{updates, 4};
+    relay::State state{checkpoints, updates};
+    if (state.restore() == relay::Status::failed) return relay::Status::failed;
+    const auto is_right = [&](std::uint64_t count) { return count == state.phase(); };
+    if (!std::ranges::all_of(counts.local().values(), is_right)) std::puts("wrong counts");
+    say(job, "restored " + std::to_string(state.phase()));
+    while (state.phase() < std::stoul(arguments.at(1))) {
+      const char* const awaited = std::getenv("WAIT_IN_PHASE_3");
+      if (awaited != nullptr && state.phase() == 3 && job.generation() == 0) {
+        // After this, rank 0 has done all that belongs to the last commit.
+        if (updates.finish() == relay::Status::failed) return relay::Status::failed;
+        wait_for_file(awaited);
+        if (std::getenv("LOSE_ONE") != nullptr && job.rank() == job.size() - 1) std::raise(SIGKILL);
+      }
+      for (std::uint64_t& count : counts.local().values()) ++count;
+      if (state.commit() == relay::Status::failed) return relay::Status::failed;
+      say(job, "committed " + std::to_string(state.phase()));
+    }
+    return updates.finish();
+  });
+}
+
+}  // namespace cases

@@ -1,0 +1,206 @@
+"""One small program for each way in which a commit could be lost or misread. They are in cases/."""
+
+import base64
+import contextlib
+import os
+import shutil
+import unittest
+import zlib
+
+from programs import finish, launcher, program, run, skip_case, started, temporary_folder
+
+# What commit 149963b left of the case `phases`, after two phases in one process.
+FORMAT_1_FOLDER = "commit-3-1120909128"
+FORMAT_1_FILES = {
+    "manifest":
+        "eNoLSs1JrFRIzs/NzSzRUUjLL8pNLFEw5GoUq7/qkzf1NDMDBDBBaUYktlTjftOgNbMfMaABj+3nnUC0Apq4AJR+"
+        "eqDHa/m63zwCOMQVcIgbQPkSUDpW5seUAx+21XugqV+mEfGw4ufynAgc4hk4xCvQzP+Utmyn8IbZhyegqe+w2KeU"
+        "fDrk9wIc4htwiB9AM//zy3ZLyRCefTfQ1OcvXfWiTOayzAsc4j9wiHMwoprf6ssbsDp/vq0CI2o8HJpy2YK1gU13"
+        "VJw+4gCv3pPL",
+    "rank-0":
+        "eNpjYIAARgZUQCyfCY1PLs2Ewzxy+cxo4qTyYeYAABcAADE=",
+}
+
+
+def command(processes, *arguments, flags=()):
+    return [*launcher(processes), *flags, program("state-cases"), *arguments]
+
+
+def lines_of(processes, *arguments, flags=(), **variables):
+    return run(command(processes, *arguments, flags=flags), variables).stdout.splitlines()
+
+
+class CaseTest(unittest.TestCase):
+    def setUp(self):
+        self.folder = temporary_folder(self)
+        self.directory = self.folder / "saved"
+
+    def phases(self, end, processes=2, **variables):
+        return lines_of(processes, "phases", self.directory, end, **variables)
+
+    def commits(self):
+        return sorted(self.directory.glob("commit-*"))
+
+    def contents(self):
+        return {path: path.is_file() and path.read_bytes() for path in self.directory.rglob("*")}
+
+    def assert_all_fail(self, lines, count, words):
+        self.assertEqual(lines, (lines[:1] or ["a failure"]) * count)
+        self.assertRegex(lines[0], f"^failed, {words}")
+
+
+class Fence(CaseTest):
+    @contextlib.contextmanager
+    def held_job(self, processes, end, where, **variables):
+        """The job waits for as long as the block lasts. Its later lines are then in the list."""
+        release = self.folder / "release"
+        later = []
+        with started(command(processes, "phases", self.directory, end),
+                     {where: str(release), **variables}) as job:
+            self.assertIn("waiting\n", job.stdout)
+            yield later
+            release.touch()
+            later += [line.strip() for line in job.stdout if line != "waiting\n"]
+            finish(job)
+
+    def test_a_job_that_was_overtaken_can_commit_no_more(self):
+        with self.held_job(1, 20, "WAIT_IN_PHASE_3") as later:
+            self.assertEqual(self.phases(10)[-1], "committed 10")
+            left = self.contents()
+        self.assert_all_fail(later, 1, "aborted: .*taken over by another job")
+        self.assertEqual(self.contents(), left)
+        self.assertEqual(self.phases(0), ["restored 10"])
+
+    def test_nor_can_its_survivors_put_back_what_they_hold(self):
+        with self.held_job(2, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1") as later:
+            self.assertEqual(self.phases(10)[-1], "committed 10")
+            left = self.contents()
+        self.assertRegex(later[-1], "^failed, aborted: .*taken over by another job")
+        self.assertEqual(self.contents(), left)
+        self.assertEqual(self.phases(0), ["restored 10"])
+
+    def test_a_commit_that_a_restore_has_ruled_out_is_never_published(self):
+        self.phases(3)
+        with self.held_job(1, 4, "WAIT_TO_PUBLISH") as later:
+            self.assertEqual(self.phases(0), ["restored 3"])
+        self.assert_all_fail(later, 1, "aborted: .*taken over by another job")
+        self.assertEqual(self.phases(0), ["restored 3"])
+
+    def test_another_program_does_not_stop_the_job(self):
+        with self.held_job(1, 4, "WAIT_IN_PHASE_3") as later:
+            lines = lines_of(1, "narrow", self.directory, "container")
+            self.assert_all_fail(lines, 1, "misuse: .*other containers")
+        self.assertEqual(later, ["committed 4"])
+
+    def test_a_restore_frees_the_room_of_all_but_the_last_commit(self):
+        self.phases(1)
+        (first,) = self.commits()
+        shutil.copytree(first, self.folder / "first")
+        self.phases(2)
+        last = self.commits()
+        shutil.copytree(self.folder / "first", first)
+        shutil.copytree(first, self.directory / "commit-99-1.partial")
+        self.assertEqual(self.phases(0), ["restored 2"])
+        self.assertEqual(self.commits(), last)
+
+    def test_processes_that_see_different_directories_are_refused_before_any_work(self):
+        lines = lines_of(4, "phases", f"{self.directory}-", 5)
+        self.assert_all_fail(lines, 4, "misuse: .*must see the same directory")
+
+    def test_an_interrupted_call_is_made_again(self):
+        self.assertEqual(self.phases(1, INTERRUPT="1"), ["restored 0", "committed 1"])
+
+
+class Strangers(CaseTest):
+    def test_a_commit_of_another_user_is_refused(self):
+        self.phases(2)
+        (commit,) = self.commits()
+        for path in [commit, commit / "manifest", commit / "rank-1"]:
+            try:
+                os.chown(path, 65534, -1)
+            except OSError:
+                skip_case(self, "it can't give a file away")
+            self.assert_all_fail(self.phases(3), 2, f"aborted: .*{path} belongs to another user")
+            os.chown(path, os.geteuid(), -1)
+
+    def test_nobody_else_may_change_a_commit(self):
+        run(command(1, "phases", self.directory, 1), preexec_fn=lambda: os.umask(0))
+        self.assertEqual({path.stat().st_mode & 0o022 for path in self.contents()}, {0})
+
+    def test_a_huge_serial_undoes_nothing(self):
+        (self.directory / f"commit-{2**64 - 2}-1.partial").mkdir(parents=True)
+        self.assertEqual(self.phases(5)[-1], "committed 5")
+        self.assertEqual(self.phases(0), ["restored 5"])
+
+    def test_the_older_format_is_refused_and_left_as_it_is(self):
+        for folder in [FORMAT_1_FOLDER, "commit-4-1.partial"]:
+            (self.directory / folder).mkdir(parents=True)
+            for name, packed in FORMAT_1_FILES.items():
+                content = zlib.decompress(base64.b64decode(packed))
+                (self.directory / folder / name).write_bytes(content)
+        before = self.contents()
+        self.assert_all_fail(self.phases(5), 2, "aborted: .*manifest was written by an older Relay")
+        self.assertEqual(self.contents(), before)
+
+    def test_a_struct_whose_field_was_widened_is_refused(self):
+        for place in ["container", "value"]:
+            with self.subTest(place):
+                for _ in range(2):
+                    self.assertEqual(lines_of(2, "narrow", self.folder / place, place), [])
+                lines = lines_of(2, "wide", self.folder / place, place)
+                self.assert_all_fail(lines, 2, "misuse: .*other containers or values")
+
+
+class Restores(CaseTest):
+    def test_newcomers_alone_are_told_that_the_state_is_gone(self):
+        lines = lines_of(2, "replace-everyone", flags=["--restart"])
+        self.assert_all_fail(lines, 2, "aborted: .*the committed state is gone")
+
+    def test_nothing_is_gone_after_losses_before_the_first_state(self):
+        result = run(command(3, "lose-before-the-state"))
+        self.assertEqual((result.returncode, result.stdout), (0, ""))
+
+    def test_the_older_of_two_states_is_refused(self):
+        lines = lines_of(1, "older-state")
+        self.assertEqual(lines[0], "the newer has committed")
+        self.assert_all_fail(lines[1:], 1, "misuse: .*another State has restored")
+
+    def test_values_stay_as_they_are_until_something_is_committed(self):
+        self.assertEqual(lines_of(3, "seed", self.directory, 10), ["seed 10", "seed 11"])
+        self.assertEqual(lines_of(1, "seed", self.directory, 20), ["seed 20"])
+
+    def test_a_map_has_only_the_keys_of_the_commit(self):
+        for phase in ["plain", "resumable"]:
+            with self.subTest(phase):
+                self.assertCountEqual(lines_of(3, "prefill", phase),
+                                      [f"key {key}" for key in range(12)])
+
+    def test_a_part_is_not_salvaged_after_its_operation_threw(self):
+        self.assertEqual(lines_of(2, "half-apply", self.folder / "kill"), ["waiting", "count 1"])
+
+
+class DifferingCalls(CaseTest):
+    def test_all_are_told_of_each_difference(self):
+        self.assertEqual(lines_of(4, "differ", self.directory, "nothing"), [])
+        for what in ["fewer-slices", "container", "scratch", "copies", "afresh", "commit",
+                     "more-slices", "directory"]:
+            with self.subTest(what):
+                lines = lines_of(4, "differ", self.folder / what, what)
+                self.assert_all_fail(lines, 4, "misuse: .*All processes must")
+
+
+class ChangedSlices(CaseTest):
+    def test_each_kind_of_change_is_noticed(self):
+        self.assertEqual(lines_of(3, "change-a-slice", "nothing"), [])
+        for what in ["key", "argument", "order", "longer", "shorter"]:
+            with self.subTest(what):
+                lines = lines_of(3, "change-a-slice", what)
+                self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
+
+    def test_any_exception_from_a_slice_aborts_the_job(self):
+        lines = lines_of(3, "change-a-slice", "throw")
+        self.assert_all_fail(lines, 2, "aborted: .*no std::exception")
+
+
+if __name__ == "__main__":
+    unittest.main()

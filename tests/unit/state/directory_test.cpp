@@ -1,0 +1,94 @@
+#include "state/directory.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <functional>
+
+namespace relay::state {
+namespace {
+
+namespace fs = std::filesystem;
+
+class CommitDirectory : public testing::Test {
+ protected:
+  CommitDirectory() { directory_.take_over(first, std::vector{no_claim}); }
+  ~CommitDirectory() override { fs::remove_all(directory_.path()); }
+
+  static fs::path make_folder() {
+    std::string pattern = fs::temp_directory_path() / "relay-directory-XXXXXX";
+    return ::mkdtemp(pattern.data());
+  }
+
+  /// Of a job of two, with one container.
+  WrittenCommit write(std::uint64_t serial, Claim claim) {
+    WrittenCommit commit{{serial, serial, 2, 1, 0, {}, {}}, claim, {}};
+    const std::vector<std::string_view> shards(shards_per_part, "shard");
+    for (const Rank origin : {0, 1}) {
+      for (const Extent& extent : directory_.write_shards(serial, claim, origin, shards)) {
+        commit.extents.push_back(extent);
+      }
+    }
+    return commit;
+  }
+
+  static constexpr Claim first = 1;
+  static constexpr Claim second = 2;
+  Directory directory_{make_folder()};
+};
+
+TEST_F(CommitDirectory, OnlyOneSuccessorOfAClaimGetsIt) {
+  directory_.take_over(second, std::vector{first});
+  EXPECT_THROW(directory_.take_over(3, std::vector{no_claim, first}), Error);
+  EXPECT_EQ(directory_.current_claim(), second);
+}
+
+TEST_F(CommitDirectory, AClaimThatWasReplacedNeitherPublishesNorRemoves) {
+  directory_.publish(write(1, first));
+  const WrittenCommit late = write(9, first);
+  directory_.take_over(second, std::vector{first});
+  EXPECT_THROW(directory_.publish(late), Error);
+
+  directory_.publish(write(2, second));
+  const WrittenCommit under_way = write(3, second);
+  EXPECT_THROW(directory_.discard_unfinished(first), Error);
+  directory_.remove_older(first);
+  EXPECT_TRUE(fs::exists(directory_.path() / "commit-1-1"));
+  directory_.publish(under_way);
+  EXPECT_EQ(directory_.newest()->manifest.serial, 3U);
+}
+
+TEST_F(CommitDirectory, ACommitThatLacksTheFileOfARankIsNotPublished) {
+  const WrittenCommit commit = write(1, first);
+  fs::remove(directory_.path() / "commit-1-1.partial" / "rank-1");
+  EXPECT_THROW(directory_.publish(commit), Error);
+  EXPECT_FALSE(directory_.newest());
+}
+
+TEST_F(CommitDirectory, AManifestWithImpossibleNumbersIsRefused) {
+  const std::vector<std::function<void(WrittenCommit&)>> harms{
+      [](WrittenCommit& commit) { commit.manifest.ranks = 0; },
+      [](WrittenCommit& commit) { commit.manifest.ranks = 1; },
+      [](WrittenCommit& commit) {
+        commit.manifest.attempts = {{{}, 0, {}}};
+      },
+      [](WrittenCommit& commit) {
+        commit.manifest.attempts = {{{}, 2, {2}}};
+      }};
+  std::uint64_t serial = 0;
+  for (const auto& harm : harms) {
+    WrittenCommit commit = write(++serial, first);
+    harm(commit);
+    directory_.publish(commit);
+    EXPECT_THROW(directory_.newest(), Error) << serial;
+  }
+  EXPECT_THROW(directory_.read_shard(1, first, 0, {0, std::uint64_t{1} << 60, 0}), Error);
+}
+
+TEST_F(CommitDirectory, ASerialFromWhichTheNumbersCouldRunOutIsRefused) {
+  directory_.publish(write(~std::uint64_t{1}, first));
+  EXPECT_THROW(directory_.highest_serial(), Error);
+}
+
+}  // namespace
+}  // namespace relay::state
