@@ -123,7 +123,11 @@ Assessment assess(std::span<const Report> reports, const Electorate& electorate,
 
 Verdict verdict_for(Rank rank, const Ruling& ruling) {
   const Verdict& verdict = ruling.verdict;
-  if (!verdict.lost.contains(rank) || verdict.cause.reason != Reason::lost) return verdict;
+  if (!verdict.lost.contains(rank)) return verdict;
+  // Then the others have not gone on, and the message says why.
+  if (verdict.cause.reason != Reason::lost) {
+    return {{Reason::excluded, verdict.cause.detail}, verdict.lost};
+  }
   return {{Reason::excluded, "the others have gone on without this process"}, verdict.lost};
 }
 

@@ -17,8 +17,9 @@ def count(end, victims, directory):
         state = relay.State(checkpoints, updates, diary=[])
         scratch = relay.Array(updates, job.size, is_scratch=True)
         for number in state.phases(end):
-            scratch.add(job.rank)
+            # First, since a process that is slow may hear of the loss in any call.
             begun.append(number)
+            scratch.add(job.rank)
             state.values["diary"].append(number)
             share = np.arange(job.rank, 1001, job.size)
             sums.add(share, share / 2)

@@ -124,6 +124,15 @@ TEST(Blame, CoversAnyDeadLinksAmongFiveWithAtMostOneMoreThanTheFewest) {
   }
 }
 
+TEST(Assessment, OneThatIsNamedIsToldExcludedEvenIfAnotherHasAborted) {
+  Reports reports{3};
+  reports.by_agent[0] = {.cause = Cause{Reason::aborted, "a full disk"}};
+  reports.by_agent[1] = {.cause = crash_cause()};
+  const Ruling ruling = assess(reports.by_agent, reports.electorate, set_of({2})).ruling;
+  EXPECT_EQ(verdict_for(0, ruling).cause.reason, Reason::aborted);
+  EXPECT_EQ(verdict_for(2, ruling).cause.reason, Reason::excluded);
+}
+
 TEST(Assessment, AnEpochIsDoneIfAnyKnowsSoAndPossibleOnlyIfAllThatHaltedHadVoted) {
   Reports reports{3};
   reports.by_agent[0] = {.cause = crash_cause(), .done = {1, 1, 0}, .possible = {2, 1, 1}};

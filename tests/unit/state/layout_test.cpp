@@ -12,14 +12,6 @@
 namespace relay::detail {
 namespace {
 
-/// The type's name is left out, as it would be the same after the type was edited.
-template <typename T>
-std::uint64_t fields_of() {
-  std::uint64_t layout = 0;
-  probe_fields<T>({&layout});
-  return layout;
-}
-
 template <typename Last>
 struct Padded {
   std::uint64_t first;
@@ -30,8 +22,23 @@ struct Padded {
 
 TEST(Layout, TellsFieldsApartThatLeaveTheSizeAsItIs) {
   static_assert(sizeof(Padded<std::uint16_t>) == sizeof(Padded<std::uint32_t>));
-  EXPECT_NE(fields_of<Padded<std::uint16_t>>(), fields_of<Padded<std::uint32_t>>());
-  EXPECT_NE(fields_of<Padded<float>>(), fields_of<Padded<std::uint32_t>>());
+  EXPECT_NE(layout_of<Padded<std::uint16_t>>(), layout_of<Padded<std::uint32_t>>());
+  EXPECT_NE(layout_of<Padded<float>>(), layout_of<Padded<std::uint32_t>>());
+}
+
+TEST(Layout, LeavesOutTheNameOfAStructAndWhatOnlySomeCompilersSee) {
+  struct Plain {
+    int first;
+    int second;
+  };
+  struct WithUnion {
+    int first;
+    union {
+      int second;
+      char letter;
+    };
+  };
+  EXPECT_EQ(layout_of<Plain>(), layout_of<WithUnion>());
 }
 
 struct Empty {};

@@ -12,7 +12,7 @@
 namespace relay::detail {
 
 template <typename T>
-std::uint64_t layout_of();
+void mix_in_fields(std::uint64_t& layout);
 
 /// Initialises a field of any type, and so learns which that is.
 struct FieldProbe {
@@ -21,7 +21,7 @@ struct FieldProbe {
   template <typename Field>
   requires std::is_trivially_copyable_v<Field> && std::is_default_constructible_v<Field>
   operator Field() const {  // NOLINT(google-explicit-constructor)
-    *layout = labelled<Field>({}, {*layout, layout_of<Field>()}).conveyor.label;
+    mix_in_fields<Field>(*layout);
     return Field();
   }
 };
@@ -44,17 +44,30 @@ void probe_fields(FieldProbe next, auto... probes) {
 
 #pragma GCC diagnostic pop
 
+/// A plain struct counts only by its fields, and an enum by its integer. They may have no name, and
+/// GCC and Clang would then see them differently.
+template <typename T>
+void mix_in_fields(std::uint64_t& layout) {
+  // The probing takes room on the stack.
+  constexpr std::size_t most_bytes = 1 << 14;
+  if constexpr (std::is_enum_v<T>) {
+    mix_in_fields<std::underlying_type_t<T>>(layout);
+  } else if constexpr (!std::is_aggregate_v<T>) {
+    layout = labelled<T>({}, {layout, sizeof(T)}).conveyor.label;
+  } else if constexpr (sizeof(T) <= most_bytes) {
+    probe_fields<T>({&layout});
+  }
+}
+
 /// Its size and alignment, and the types of its fields if it has no constructor.
 template <typename T>
 std::uint64_t layout_of() {
   if constexpr (Sequence<T>) {
     return layout_of<typename T::value_type>();
   } else {
-    std::uint64_t layout = labelled<T>({}, {sizeof(T), alignof(T)}).conveyor.label;
-    // The probing takes room on the stack.
-    constexpr std::size_t most_bytes = 1 << 14;
-    if constexpr (std::is_aggregate_v<T> && sizeof(T) <= most_bytes) probe_fields<T>({&layout});
-    return layout;
+    std::uint64_t fields = 0;
+    mix_in_fields<T>(fields);
+    return labelled<void>({}, {fields, sizeof(T), alignof(T)}).conveyor.label;
   }
 }
 

@@ -1,0 +1,22 @@
+# Bug 2: a side that was left behind replaced newer commits
+
+**How it showed.** A host woke with phase 3 in memory, regrouped alone, wrote that to the directory and removed phase
+10.
+
+**Cause.** Nothing said whose the directory was, and a restore preferred memory without looking at the disk.
+
+**Fix.** The folder `relay-claim` holds one file, named by a random number. Each restore draws a new number and renames
+the file, which only one can do from a given name. A job that holds commits may replace only a claim that one of its
+processes knows, and all hear of a claim before it is made. A job that holds none may replace the claim that rank 0 saw
+before an epoch that it then finished, so a rank 0 that was left behind can't take the survivors' claim. Publishing and
+removing are ordered against the claim as `directory.hpp` explains. A restore also takes the directory's commit if that
+is newer than any that is whole in memory. A lock would have kept a new job out for as long as a frozen host held it,
+and comparing phases can't tell two lines of commits apart.
+
+**Test.** `state.cases.Fence` and the units `CommitDirectory`. The simulator now also pauses and cuts before each
+rename, `mkdir` and listing.
+
+**Cost.** Four more epochs in a restore with a directory, and a few more file calls in each process at a commit. A
+restore needs to write to the directory. A second job of the same program ends the first, since nothing tells a running
+job from a frozen one. With `allow_minority`, the side that restores first goes on, even if it is the smaller. Network
+file systems are still untested.

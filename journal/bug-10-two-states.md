@@ -1,0 +1,12 @@
+# Bug 10: the older of two States committed in vain
+
+**How it showed.** With two live `State`s on one `Checkpoints`, the older one's commit was `done` and no restore found
+it. It also read a commit that had been freed.
+
+**Cause.** Each `State` counts serials by itself, and frees all that is older than its last commit.
+
+**Fix.** The `Checkpoints` counts restores, and a `State` whose restore is not the last fails the job with `misuse`.
+
+**Test.** `state.cases.Restores`.
+
+**Cost.** None.

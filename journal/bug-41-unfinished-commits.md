@@ -1,0 +1,13 @@
+# Bug 41: unfinished commits filled the disk
+
+**How it showed.** With room for two and a half commits, one job was killed in a commit, and every later one ran out of
+room.
+
+**Cause.** Only a commit that was done removed anything.
+
+**Fix.** A restore [removes the unfinished folders](bug-32-late-publish.md) before it chooses, and the older commits
+once it has read the last.
+
+**Test.** `state.cases.Fence`.
+
+**Cost.** None.

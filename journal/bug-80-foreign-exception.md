@@ -1,0 +1,11 @@
+# Bug 80: an exception from a slice that was no std::exception did not abort the job
+
+**How it showed.** `throw 42` in `make` left `run_resumable` as an exception, with the `State` not marked as failed.
+
+**Cause.** Only `std::exception` was caught.
+
+**Fix.** Any exception aborts the job. The unwinding of a cancelled thread passes.
+
+**Test.** `state.cases.ChangedSlices`.
+
+**Cost.** None.

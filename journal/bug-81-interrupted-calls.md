@@ -1,0 +1,11 @@
+# Bug 81: an interrupted open or fsync aborted the job
+
+**How it showed.** With `EINTR` from `fsync`, as a network file system may give, the restore failed.
+
+**Cause.** Only `read` and `write` were tried again.
+
+**Fix.** So are `open`, `fsync`, `rename`, `mkdir` and the listing of a folder in `os/file.cpp`.
+
+**Test.** `state.cases.Fence` interrupts every other `fsync`.
+
+**Cost.** None.
