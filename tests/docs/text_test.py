@@ -14,7 +14,8 @@ PROGRAMS = ["relay run", "relay plan", "relay status", "relay report", "relay-be
             "relay-kmer count", "relay-kmer unitigs"]
 # Public only so that one of Relay's templates can reach another, and what operator() looks like.
 PLUMBING = {"place_of", "value_at", "answer_at", "walk_guard", "whereabouts_of", "is_large",
-            "prefetch", "narrow_down", "owner_among", "save", "read_shard", "operator", "bool"}
+            "prefetch", "narrow_down", "owner_among", "save", "read_shard", "key_of",
+            "drop_entries", "operator", "bool"}
 
 
 def folders(parent):
