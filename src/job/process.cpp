@@ -46,7 +46,9 @@ bool Process::is_inherited() const {
 }
 
 std::shared_ptr<Generation> Process::join() {
-  return await_admission(enrol());
+  auto generation = await_admission(enrol());
+  first_generation_ = generation->roster.generation;
+  return generation;
 }
 
 bootstrap::Enrolled Process::enrol() {

@@ -39,6 +39,7 @@ class Process {
   /// The application has been told that this generation failed.
   void note_failure(const Generation& generation);
 
+  int first_generation() const { return first_generation_; }
   const AgentClient& agent() const { return agent_; }
   int core_sharers() const { return agent_.core_sharers(); }
   Waiter& waiter() { return waiter_; }
@@ -63,6 +64,7 @@ class Process {
   std::map<std::uint64_t, std::weak_ptr<const Doorbell>> neighbours_doorbells_;
   int latest_generation_ = -1;
   int last_failure_reported_ = -1;
+  int first_generation_ = 0;
   /// Null before joining and after leaving.
   std::unique_ptr<ControlThread> control_;
 };
