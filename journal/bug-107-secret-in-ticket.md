@@ -7,6 +7,6 @@ local socket, although `docs/security.md` says that it never travels. A tracer's
 
 **Fix.** The message leaves it out. The process has it from the invitation, or it could not have called.
 
-**Test.** `Ticket.TravelsWithoutTheSecret`.
+**Test.** `Ticket.TravelsWithoutTheSecret`, and `SideAgent.DoesNotSendTheSecret` on a real socket.
 
 **Cost.** A change of protocol, within `RELAY011`.

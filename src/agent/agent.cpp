@@ -134,8 +134,7 @@ Ticket Agent::ticket_for(int serial) const {
           .job_size = placement()->job_size,
           .agent = socket_name_,
           .serial = serial,
-          // A side process sends it over a socket, to a process that has the secret already.
-          .secret = is_side_process_ ? "" : client_.config().secret,
+          .secret = client_.config().secret,
           .run_id = placement()->run_id,
           .suggested_ip = client_.own_ip(),
           .core_sharers = static_cast<int>(sharers)};
