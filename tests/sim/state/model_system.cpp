@@ -13,21 +13,21 @@ using relay::sim::InLibrary;
 using relay::sim::Plant;
 using relay::sim::World;
 
-// Not inlined, or the compiler would take free() for the wrong partner of new.
-[[gnu::noinline]] void* operator new(std::size_t bytes) {
+// Weak, since a sanitizer brings its own. Nothing is refused then.
+[[gnu::weak]] void* operator new(std::size_t bytes) {
   const bool is_refused = World::current != nullptr && World::current->refuses_allocation();
   void* const start = is_refused ? nullptr : std::malloc(bytes);
   if (start == nullptr) throw std::bad_alloc{};
   return start;
 }
 /// Whoever calls this can do without.
-[[gnu::noinline]] void* operator new(std::size_t bytes, const std::nothrow_t& /*tag*/) noexcept {
+[[gnu::weak]] void* operator new(std::size_t bytes, const std::nothrow_t& /*tag*/) noexcept {
   return std::malloc(bytes);
 }
-[[gnu::noinline]] void operator delete(void* start) noexcept {
+[[gnu::weak]] void operator delete(void* start) noexcept {
   std::free(start);
 }
-[[gnu::noinline]] void operator delete(void* start, std::size_t /*bytes*/) noexcept {
+[[gnu::weak]] void operator delete(void* start, std::size_t /*bytes*/) noexcept {
   std::free(start);
 }
 
