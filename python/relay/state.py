@@ -2,6 +2,7 @@
 
 import json
 import os
+import reprlib
 
 from relay import _arguments, _native
 
@@ -23,12 +24,14 @@ class Checkpoints:
 class State:
     """Keeps the counters of `updates` that are not scratch, and the dict `values`.
 
-    `values` starts as the keywords given here. It is kept as JSON, and must be equal in all
-    processes. Every process makes the same calls, and each may raise JobFailed.
+    `values` starts as a copy of the keywords given here, and must be equal in all processes. It is
+    kept as JSON, and what would come back as something else raises TypeError. A restore refills it,
+    and the lists and dicts in it, in place. Every process makes the same calls, and each may raise
+    JobFailed.
     """
 
     def __init__(self, checkpoints, updates, /, **values):
-        self.values = values
+        self.values = json.loads(_encode(values))
         self._native = _native.State(checkpoints._native, updates._native)
         self._was_restored = False
 
@@ -39,12 +42,13 @@ class State:
 
     def restore(self):
         """Brings all back as of the last commit, if there is one. Make the counters first."""
-        self.values = json.loads(self._native.restore(self._encoded_values()))
+        saved = json.loads(self._native.restore(_encode(self.values)))
+        self.values = _refill(self.values, saved, refilled={})
         self._was_restored = True
 
     def commit(self):
         """Finishes the phase, and saves all."""
-        self._native.commit(self._encoded_values())
+        self._native.commit(_encode(self.values))
 
     def phases(self, end):
         """Restores if need be. Then yields each phase that is left below `end`, and commits it."""
@@ -55,5 +59,43 @@ class State:
             if self.phase == current:
                 self.commit()
 
-    def _encoded_values(self):
-        return json.dumps(self.values, sort_keys=True)
+
+def _encode(values):
+    text = json.dumps(values, sort_keys=True)
+    _require_same(values, json.loads(text), "values")
+    return text
+
+
+def _require_same(value, decoded, path):
+    """JSON makes a string of any key, a list of a tuple, and a plain dict of a Counter."""
+    if type(value) is dict and value.keys() == decoded.keys():
+        parts = value.items()
+    elif type(value) is list:
+        parts = enumerate(value)
+    elif isinstance(decoded, (dict, list)) or (value != decoded and value == value):  # Not NaN.
+        raise TypeError(f"a State can't keep {path}, since {reprlib.repr(value)} would come back "
+                        f"as {reprlib.repr(decoded)}. Use plain lists, and plain dicts whose keys "
+                        "are strings")
+    else:
+        return
+    for key, part in parts:
+        _require_same(part, decoded[key], f"{path}[{key!r}]")
+
+
+def _refill(current, saved, refilled):
+    """Returns what equals `saved`, in the lists and dicts of `current`: the program may have names
+    for those. One that is there twice can take only one content.
+    """
+    if type(current) is not type(saved) or type(saved) not in (dict, list):
+        return saved
+    if id(current) in refilled:
+        return current if current == saved else saved
+    refilled[id(current)] = current
+    if type(saved) is list:
+        front = [_refill(old, new, refilled) for old, new in zip(current, saved)]
+        current[:] = front + saved[len(front):]
+    else:
+        parts = {key: _refill(current.get(key), new, refilled) for key, new in saved.items()}
+        current.clear()
+        current.update(parts)
+    return current

@@ -2,7 +2,7 @@
 
 import unittest
 
-from harness import run
+from harness import run, run_alone
 from programs import temporary_folder
 
 
@@ -84,6 +84,40 @@ class State(unittest.TestCase):
         self.assertEqual(sorted(results), [2, 3, 4])
         for message in results.values():
             self.assertIn("the committed state is gone", message)
+
+    def test_names_for_the_values_outlast_a_restore(self):
+        def program(directory, end):
+            seeds = [7]
+            updates = relay.Updates(relay.Job.join())
+            state = relay.State(relay.Checkpoints(directory=directory), updates,
+                                rounds=0, diary={"days": []}, frontier=seeds)
+            values, days = state.values, state.values["diary"]["days"]
+            for number in state.phases(end):
+                values["rounds"] += 1
+                values["frontier"] = [number]
+                days.append(number)
+            return values["rounds"], days, seeds
+
+        directory = str(temporary_folder(self))
+        run(program, directory, 3, processes=1, nodes=1)
+        self.assertEqual(run(program, directory, 5, processes=1, nodes=1).results,
+                         {0: [5, [0, 1, 2, 3, 4], [7]]})
+
+    def test_values_that_would_come_back_changed_are_refused(self):
+        def program():
+            import collections
+            updates = relay.Updates(relay.Job.join())
+            raises(TypeError, "can't keep", relay.State, relay.Checkpoints(), updates, pair=(1, 2))
+            state = relay.State(relay.Checkpoints(), updates)
+            state.restore()
+            for value in {1: 10}, [{"inner": {None: 1}}], [(1, 2)], collections.Counter("ab"):
+                state.values["kept"] = value
+                raises(TypeError, r"can't keep values\['kept'\]", state.commit)
+            state.values["kept"] = [float("nan"), np.float64(0.1), 2**70, None, True, {"é": []}]
+            state.commit()
+            return state.phase
+
+        self.assertEqual(run_alone(program), 1)
 
 
 if __name__ == "__main__":
