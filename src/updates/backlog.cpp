@@ -20,6 +20,7 @@ bool Backlog::push(Rank target, std::span<const std::byte> item) {
   std::memcpy(memory_.get() + end, &header, sizeof header);
   std::ranges::copy(item, memory_.get() + end + sizeof header);
   end += entry_bytes;
+  ++size_;
   used_bytes_ += entry_bytes;
   return true;
 }
@@ -33,6 +34,7 @@ Backlog::Entry Backlog::front() const {
 void Backlog::pop() {
   const std::size_t entry_bytes = sizeof(Header) + front().item.size();
   front_ += entry_bytes;
+  --size_;
   used_bytes_ -= entry_bytes;
   if (front_ == back_) {
     front_ = 0;

@@ -69,20 +69,25 @@ void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
   }
 }
 
-/// The backlog goes first. That keeps the order, and admits new work only as old work leaves.
+/// The item waits behind what is in the backlog, and ahead of what handlers add meanwhile. That
+/// keeps the order, and admits new work only as old work leaves.
 void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
   reject_if_walked();
   updates_.begin_phase_if_needed();
-  for (bool has_waited = false; !updates_.failure(); has_waited = true) {
-    if (!updates_.has_given_up_ && (is_program_midway_ || backlog_.empty())) {
-      const Offer outcome = offer(target, item);
-      is_program_midway_ = outcome == Offer::started;
-      if (outcome == Offer::taken) break;
+  if (updates_.failure()) return;
+  waiting_ = {.entry = {target, item}, .entries_ahead = backlog_.size()};
+  try {
+    if (!updates_.has_given_up_ && backlog_.empty()) drain_backlog();
+    for (bool has_waited = false; waiting_ && !updates_.failure(); has_waited = true) {
+      // The first turn shows which of the other chutes the program is streaming to.
+      if (has_waited) updates_.note_wait_for(*this);
+      updates_.take_turn(/*is_finishing=*/false);
     }
-    // The first turn shows which of the other chutes the program is streaming to.
-    if (has_waited) updates_.note_wait_for(*this);
-    updates_.take_turn(/*is_finishing=*/false);
+  } catch (...) {
+    waiting_.reset();
+    throw;
   }
+  waiting_.reset();
   update_clearance();
 }
 
@@ -93,7 +98,10 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
         "operation none. Make the containers in another order");
   }
   if (updates_.has_given_up_) return;
-  if (is_clear_ && offer(target, item) == Offer::taken) return;
+  const bool may_pass = may_pass_program(target);
+  if ((is_clear_ || may_pass) && offer(target, item) == Offer::taken) return;
+  // The offer may have started it.
+  if (may_pass) waiting_->entries_ahead = 1;
 
   is_clear_ = false;
   if (!backlog_.push(target, item)) {
@@ -110,17 +118,29 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
   }
 }
 
+bool Chute::may_pass_program(Rank target) const {
+  return waiting_ && waiting_->entry.target != target && !waiting_->is_started && backlog_.empty();
+}
+
 void Chute::drain_backlog() {
-  if (is_program_midway_) return;
-  for (; !backlog_.empty(); backlog_.pop()) {
-    const Backlog::Entry entry = backlog_.front();
-    if (offer(entry.target, entry.item) != Offer::taken) return;
+  while (waiting_ || !backlog_.empty()) {
+    const bool is_programs_turn = waiting_ && waiting_->entries_ahead == 0;
+    const Backlog::Entry entry = is_programs_turn ? waiting_->entry : backlog_.front();
+    const Offer outcome = offer(entry.target, entry.item);
+    if (is_programs_turn) waiting_->is_started = outcome == Offer::started;
+    if (outcome != Offer::taken) return;
+    if (is_programs_turn) {
+      waiting_.reset();
+    } else {
+      backlog_.pop();
+      if (waiting_) --waiting_->entries_ahead;
+    }
   }
 }
 
 void Chute::update_clearance() {
   is_clear_ = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
-              !is_program_midway_ && !is_walked() && updates_.may_send_on(*this);
+              !waiting_ && !is_walked() && updates_.may_send_on(*this);
 }
 
 }  // namespace relay::detail

@@ -172,6 +172,10 @@ set(differences InOrderApplyNothing InKindOrType InSize InTheSourceOfAGather InN
 list(TRANSFORM differences PREPEND DifferingContainers.)
 add_scenarios(light SHAPES 2:1:1 7:3:3 SCENARIOS ${differences})
 
+add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS
+  Handlers.NoSendOvertakesOneForWhichTheProgramWaits
+  Handlers.NoItemOfAnySizeOvertakesOrCutsIntoOneForWhichTheProgramWaits)
+
 # On one hop, room appears while the sender rests. On more, it may have to forward to itself first.
 add_scenarios(light SHAPES 2:1:1 SCENARIOS Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears)
 

@@ -80,6 +80,47 @@ TEST_F(Handlers, NoSendOvertakesOverflowMemoryWhenRoomAppears) {
   EXPECT_EQ(handled, self == 1 ? count : 0);
 }
 
+TEST_F(Handlers, NoSendOvertakesOneForWhichTheProgramWaits) {
+  std::vector<Word> made(ranks);
+  std::vector<Word> handled(ranks);
+  Word late = 0;
+  relay::Mailbox<Word> numbers{
+      updates, [&](Word number, Rank from) { late += number != handled[from]++; }, tight};
+  const auto send_next = [&](Word target) {
+    numbers.send(static_cast<Rank>(target), made[target]++);
+  };
+  relay::Mailbox<Word> trigger{updates, [&](Word step, Rank /*from*/) { send_next(step % ranks); }};
+  for (Word step = 0; step < 20'000; ++step) {
+    send_next(step / 500 % ranks);
+    if (step % 7 == 0) trigger.send(job.rank(), step / 7);
+  }
+  finish();
+  EXPECT_EQ(late, 0);
+}
+
+TEST_F(Handlers, NoItemOfAnySizeOvertakesOrCutsIntoOneForWhichTheProgramWaits) {
+  std::vector<Word> made(ranks);
+  std::vector<Word> handled(ranks);
+  Word wrong = 0;
+  const auto item_of = [](Word number) { return labelled_bytes(number * 37 % 300, number); };
+  const auto check = [&](std::span<const std::byte> item, Rank from) {
+    wrong += !std::ranges::equal(item, item_of(handled[from]++));
+  };
+  // The larger items have to ask for room.
+  relay::ByteMailbox items{
+      updates, 300, check, {.conveyor = tiny_buffers, .assembly_bytes = 500 * ranks / 2}};
+  const auto send_next = [&](Word target) {
+    items.send(static_cast<Rank>(target), item_of(made[target]++));
+  };
+  relay::Mailbox<Word> trigger{updates, [&](Word step, Rank /*from*/) { send_next(step % ranks); }};
+  for (Word step = 0; step < 600; ++step) {
+    send_next(step / 50 % ranks);
+    if (step % 3 == 0) trigger.send(job.rank(), step / 3);
+  }
+  finish();
+  EXPECT_EQ(wrong, 0);
+}
+
 TEST_F(Handlers, FeedingAnEarlierContainerWaitsInsteadOfOverflowing) {
   constexpr Word count = 20'000;
   const relay::UpdateOptions room_for_two{.conveyor = tiny_buffers, .overflow_bytes = 48};

@@ -21,6 +21,7 @@ class Backlog {
   explicit Backlog(std::size_t capacity_bytes);
 
   bool empty() const { return used_bytes_ == 0; }
+  std::size_t size() const { return size_; }
   std::size_t used_bytes() const { return used_bytes_; }
   std::size_t capacity_bytes() const { return capacity_bytes_; }
 
@@ -38,6 +39,7 @@ class Backlog {
 
   std::size_t capacity_bytes_;
   std::unique_ptr<std::byte[]> memory_;
+  std::size_t size_ = 0;
   std::size_t used_bytes_ = 0;
   // The older entries run from front_ to back_. Once the end of the memory is reached, newer ones
   // run from its start to wrapped_back_.

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <optional>
 #include <span>
 
 #include "relay/conveyor_base.hpp"
@@ -61,6 +62,13 @@ class Chute {
  private:
   friend class relay::Updates;
 
+  /// The item for which the program waits. It has a place in the backlog, but takes no room there.
+  struct Waiting {
+    Backlog::Entry entry;
+    std::size_t entries_ahead = 0;
+    bool is_started = false;
+  };
+
   virtual ConveyorBase& conveyor() = 0;
   virtual void begin(Ending ending) = 0;
   virtual Offer offer(Rank target, std::span<const std::byte> item) = 0;
@@ -71,6 +79,8 @@ class Chute {
 
   void send_from_program(Rank target, std::span<const std::byte> item);
   void send_from_handler(Rank target, std::span<const std::byte> item);
+  /// Whether a handler's item may leave before the one for which the program waits.
+  bool may_pass_program(Rank target) const;
   void drain_backlog();
   void update_clearance();
 
@@ -81,8 +91,7 @@ class Chute {
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
   Status status_ = Status::done;
-  /// An item of the program's is Offer::started, so the backlog has to wait.
-  bool is_program_midway_ = false;
+  std::optional<Waiting> waiting_;
   /// Between phases, several threads may read a part at once.
   std::atomic<int> walks_ = 0;
 };
