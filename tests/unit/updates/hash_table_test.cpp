@@ -84,6 +84,27 @@ TEST(HashTable, WhereaboutsOutlastSplits) {
   for (Word key = 0; key < stale.size(); ++key) ASSERT_EQ(at(table, key)[0], key < keys ? 3 : 2);
 }
 
+/// Stands for a constructor that leaves the bytes unset, without depending on what is there.
+struct Fickle {
+  Fickle() : bits(++made) {}
+  explicit Fickle(Word word) : bits(word) {}
+
+  static inline Word made = 0;
+  Word bits;
+};
+
+TEST(HashTable, DoesNotDependOnTheDefaultConstructorOfAKey) {
+  constexpr Word keys = 1000;
+  HashTable<Fickle, Word> table;
+  table.for_each([](Fickle key, Word /*value*/) { FAIL() << "an empty table has " << key.bits; });
+  ASSERT_FALSE(HasFailure());
+  for (Word key = 0; key < 2 * keys; ++key) ++table.find_or_insert(Fickle{key % keys});
+  std::vector<Word> counts(keys);
+  table.for_each([&](Fickle key, Word count) { counts.at(key.bits) += count; });
+  EXPECT_EQ(table.size(), keys);
+  EXPECT_EQ(counts, std::vector<Word>(keys, 2));
+}
+
 TEST(HashTable, RefusesToReserveMoreThanAnyMachineHas) {
   HashTable<Word, Word> table;
   EXPECT_THROW(table.reserve(SIZE_MAX), std::bad_alloc);

@@ -105,7 +105,7 @@ class HashTable {
   }
 
   void for_each(auto&& visit) const {
-    if (value_of_free_key_) visit(Key{}, *value_of_free_key_);
+    if (value_of_free_key_) visit(free_key(), *value_of_free_key_);
     for (const Segment& segment : segments_) {
       for (const Slot& slot : segment.slots) {
         if (!is_free(slot.key)) visit(slot.key, slot.value);
@@ -131,7 +131,7 @@ class HashTable {
 
     Bytes packed = allocate(bytes);
     if (has_free_key) {
-      put(packed, Key{});
+      put(packed, free_key());
       put(packed, *value_of_free_key_);
     }
     for_each_piece([&](const Segment& /*segment*/, auto slots) { pack_slots(slots, packed); });
@@ -142,7 +142,7 @@ class HashTable {
   using Hash = std::uint64_t;
 
   struct Slot {
-    Key key{};
+    Key key = free_key();
     Value value{};
   };
 
@@ -166,9 +166,13 @@ class HashTable {
   static constexpr std::size_t most_slots = std::max(
       fewest_slots, ((huge_page_bytes - 1) / (bucket_slots * sizeof(Slot)) + 1) * bucket_slots);
 
-  /// Key{} marks a free slot, so its own value is kept aside.
+  /// Zero bytes mark a free slot, so that key's own value is kept aside. Key{} would not do: a
+  /// constructor may leave the bytes unset, or set them differently each time.
+  static Key free_key() {
+    return std::bit_cast<Key>(std::array<std::byte, sizeof(Key)>{});
+  }
   static bool is_free(const Key& key) {
-    return is_same_key(key, Key{});
+    return is_same_key(key, free_key());
   }
 
   [[gnu::always_inline]] Hash hash_of(const Key& key) const {
