@@ -2,10 +2,13 @@
 
 import datetime
 import numbers
+import weakref
 
 import numpy as np
 
 from relay import _native
+
+_holders_of_parts = weakref.WeakValueDictionary()
 
 
 def duration(seconds):
@@ -85,6 +88,23 @@ def one_for_each(values, count, what):
     if values.shape != (count,):
         raise ValueError(f"give {count} {what} or a single one, not an array of {values.shape}")
     return values
+
+
+def steady(array):
+    """The array, or a copy if it is a view of counters: those may change while a call reads it."""
+    if array.flags.owndata:
+        return array
+    holders = [reference() for reference in _holders_of_parts.valuerefs()]
+    parts = [part for holder in holders if holder is not None for part in holder.parts]
+    return array.copy() if any(np.may_share_memory(array, part) for part in parts) else array
+
+
+class LocalParts:
+    """Makes the arrays in `parts` known to steady(), for as long as it lives."""
+
+    def __init__(self):
+        self.parts = []
+        _holders_of_parts[id(self)] = self
 
 
 def as_bytes(contiguous):

@@ -35,6 +35,7 @@ class Updates:
     def __init__(self, job):
         self.job = copy.copy(job)  # It stays with this generation when `job` recovers.
         self._native = _native.Updates(job._native)
+        self._local_parts = _arguments.LocalParts()
 
     def finish(self):
         """Returns once every process's updates have been applied. Raises JobFailed."""
@@ -61,11 +62,11 @@ class _Counters:
 
         A key may come more than once. This may wait for other processes to take their updates.
         """
-        keys = _as_keys(keys)
+        keys = _arguments.steady(_as_keys(keys))
         amounts = np.asarray(amounts) if self.dtype.kind == "f" else _arguments.as_array(amounts)
         if self.dtype.kind != "f" and amounts.dtype.kind not in "biu" and amounts.size > 0:
             raise TypeError(f"can't add amounts of {amounts.dtype} to counters of {self.dtype}")
-        amounts = amounts.astype(self.dtype, copy=False)
+        amounts = _arguments.steady(amounts.astype(self.dtype, copy=False))
         self._native.add(keys, _arguments.one_for_each(amounts, len(keys), "amounts"))
 
     def owners(self, keys):
@@ -86,6 +87,7 @@ class Array(_Counters):
     def __init__(self, updates, size, dtype=np.int64, *, is_scratch=False, **options):
         super().__init__("Array", updates, dtype, is_scratch, options, size)
         self.size = size
+        updates._local_parts.parts.append(self.local)
 
     @property
     def local(self):

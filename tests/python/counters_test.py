@@ -48,6 +48,28 @@ class Counters(unittest.TestCase):
 
         self.assertEqual(sum(run_cleanly(program)), 50_000)
 
+    def test_keys_and_amounts_that_are_counters_are_read_as_they_were(self):
+        def program():
+            updates = relay.Updates(relay.Job.join())
+            size = 2_000_000
+            amounts, keys, counts = (relay.Array(updates, size) for _ in range(3))
+            backwards = np.arange(size)[::-1]
+            amounts.local[:] = 1
+            amounts.add(backwards, amounts.local)
+            updates.finish()
+            keys.local[:] = backwards
+            keys.add(keys.local, -1)
+            updates.finish()
+            # These arrive during the next call, which reads another array than it adds to.
+            amounts.add(backwards[:10], 5)
+            before = amounts.local.copy()
+            counts.add(np.arange(size), amounts.local)
+            updates.finish()
+            return [bool((amounts.local[:-10] == 2).all()),
+                    np.array_equal(keys.local, backwards - 1), np.array_equal(counts.local, before)]
+
+        self.assertEqual(run_alone(program), [True] * 3)
+
     def test_reserving_keeps_the_entries_and_refuses_the_impossible(self):
         def program():
             job = relay.Job.join()

@@ -1,0 +1,12 @@
+# Bug 23: Python's `a.add(keys, a.local)` read amounts that were changing
+
+**How it showed.** Counters were wrong after `finish()`.
+
+**Cause.** `add` applies arrivals between its updates, and `local` is no copy.
+
+**Fix.** Keys or amounts that overlap the `local` of any array are copied first, as NumPy's `add.at` does. That
+covers another array's too, since a call serves them all.
+
+**Test.** `python.test_counters`: `test_keys_and_amounts_that_are_counters_are_read_as_they_were`.
+
+**Cost.** The copy, and for any other view one comparison of bounds with each array.
