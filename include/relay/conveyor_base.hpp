@@ -82,9 +82,10 @@ class ConveyorBase {
     return record;
   }
 
-  /// The records that have arrived in one piece of buffer, if any. They are not pulled yet.
+  /// The records that have arrived in one piece of buffer, if any. They are not pulled yet. A piece
+  /// that is used up may still be on loan, so only a pull or an advance moves on from it.
   detail::Records peek_records(std::size_t item_bytes) {
-    if (pull_.next == pull_.end && !next_arrivals()) return {};
+    if (pull_.next == pull_.end && (pull_.next != nullptr || !next_arrivals())) return {};
     return {.first = pull_.next,
             .count = static_cast<std::size_t>(pull_.end - pull_.next) / pull_.record_bytes,
             .item_bytes = item_bytes,
@@ -94,6 +95,7 @@ class ConveyorBase {
   }
 
   detail::Records pull_records(std::size_t item_bytes, std::size_t max_count) {
+    if (pull_.next == pull_.end && !next_arrivals()) return {};
     detail::Records records = peek_records(item_bytes);
     records.count = std::min(records.count, max_count);
     pull_.next += records.count * records.record_bytes;

@@ -50,6 +50,8 @@ add_scenarios(light SHAPES 1:1:1 4:1:1 5:2:2 7:3:3 SCENARIOS
   Spans.ToOneTargetAtATime
   Spans.OfBytes
   Spans.LentWithoutACopy
+  Spans.StayOnLoanThroughAPeek
+  Spans.AllComeToALoopThatPeeksFirst
   Spans.OfBytesLentWithoutACopy
   Progress.SeveralConveyorsRunAtOnce
   Progress.LoneItemArrivesWithoutAClose

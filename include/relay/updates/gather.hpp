@@ -93,6 +93,7 @@ class Gather {
 
   /// Questions are pulled one at a time, since those behind a reply that has to wait must stay.
   bool answer(Conveyor<Question>& asked) {
+    static_cast<void>(asked.pull_batch(0));  // Moves on from the last batch.
     const Arrivals<Question> batch = asked.peek_batch();
     const auto reply = [&](const Arrival<Question>& arrival, detail::Whereabouts /*unused*/) {
       const auto& [question, from] = arrival;

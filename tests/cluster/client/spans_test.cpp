@@ -93,6 +93,40 @@ TEST_F(Spans, LentWithoutACopy) {
   EXPECT_TRUE(conveyor.pull_batch().empty());
 }
 
+TEST_F(Spans, StayOnLoanThroughAPeek) {
+  // Pairs with one second word travel narrow, and each batch is widened into the same buffer.
+  using Pair = std::array<std::uint64_t, 2>;
+  relay::Conveyor<Pair> conveyor{job, tiny_buffers};
+  std::size_t next = 0;
+  std::uint64_t wrong = 0;
+  const auto push = [&] {
+    while (next < items.size() && conveyor.push(targets[next], {items[next], 1})) ++next;
+  };
+  conveyor.begin();
+  while (still_working(conveyor, next == items.size())) {
+    push();
+    while (const auto batch = conveyor.pull_batch()) {
+      static_cast<void>(conveyor.peek_batch());
+      push();
+      for (const auto& [item, from] : batch) wrong += item[0] != pulled.at(from)++;
+    }
+  }
+  EXPECT_EQ(wrong, 0);
+}
+
+TEST_F(Spans, AllComeToALoopThatPeeksFirst) {
+  relay::Conveyor<std::uint64_t> conveyor{job, tiny_buffers};
+  std::size_t next = 0;
+  conveyor.begin();
+  while (still_working(conveyor, next == items.size())) {
+    next += conveyor.push(std::span(targets).subspan(next), std::span(items).subspan(next));
+    while (const auto batch = conveyor.peek_batch()) {
+      ASSERT_EQ(conveyor.pull_batch().size(), batch.size());
+      for (const auto& [item, from] : batch) ASSERT_EQ(item, pulled.at(from)++) << "from " << from;
+    }
+  }
+}
+
 TEST_F(Spans, OfBytesLentWithoutACopy) {
   relay::ByteConveyor conveyor{job};
   std::size_t next = 0;
