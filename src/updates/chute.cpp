@@ -5,8 +5,8 @@
 namespace relay::detail {
 namespace {
 
-/// A handler that feeds its own chute has to keep taking items. Any other chute holds what one
-/// call of a handler sends, since that handler then waits.
+/// What is set aside where there is no cap. A handler that feeds its own chute has to keep taking
+/// items. Any other chute holds what one call of a handler sends, since that handler then waits.
 std::size_t default_overflow_bytes(Reach reach) {
   return reach == Reach::own_and_earlier ? std::size_t{4} << 20 : std::size_t{64} << 10;
 }
@@ -18,7 +18,8 @@ constexpr const char* advice_on_walks = "Update another container, or walk a cop
 Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
     : updates_(updates),
       reach_(reach),
-      backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach))) {
+      backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach)),
+               /*may_grow=*/!options.overflow_bytes) {
   updates_.add(*this);
 }
 
@@ -104,18 +105,29 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
   if (may_pass) waiting_->entries_ahead = 1;
 
   is_clear_ = false;
-  if (!backlog_.push(target, item)) {
-    updates_.give_up(Reason::overflow, "has handlers that sent more than fits in " +
-                                           std::to_string(backlog_.capacity_bytes()) +
-                                           " bytes of overflow memory. Raise overflow_bytes");
-    return;
-  }
+  if (!add_to_backlog(target, item)) return;
   // A handler that feeds its own chute can't stop: all might then wait for each other. Past half
-  // of the cap it slows to an item a turn, which holds back those who send to it.
+  // of the capacity it slows to an item a turn, which holds back those who send to it.
   const bool is_own = updates_.handling_ == this;
   if (!is_own || backlog_.used_bytes() > backlog_.capacity_bytes() / 2) {
     updates_.should_handler_yield_ = true;
   }
+}
+
+bool Chute::add_to_backlog(Rank target, std::span<const std::byte> item) {
+  if (backlog_.push(target, item)) return true;
+  const std::size_t used_bytes = backlog_.used_bytes();
+  // First, since the message takes memory too.
+  while (!backlog_.empty()) backlog_.pop();
+  updates_.give_up(Reason::overflow,
+                   backlog_.may_grow()
+                       ? "has too little memory: the system refused more than " +
+                             std::to_string(used_bytes) +
+                             " bytes of overflow memory. Start less work in one phase"
+                       : "has handlers that sent more than fits in " +
+                             std::to_string(backlog_.capacity_bytes()) +
+                             " bytes of overflow memory. Raise overflow_bytes");
+  return false;
 }
 
 bool Chute::may_pass_program(Rank target) const {

@@ -61,6 +61,12 @@ std::size_t Updates::memory_bound_bytes() const {
   return bytes;
 }
 
+std::size_t Updates::backlog_bytes() const {
+  std::size_t bytes = 0;
+  for (const Chute* const chute : chutes_) bytes += chute->backlog_.grown_bytes();
+  return bytes;
+}
+
 std::map<std::size_t, const detail::KeptPart*> Updates::kept_parts() const {
   std::map<std::size_t, const detail::KeptPart*> parts;
   for (const Chute* const chute : chutes_) {

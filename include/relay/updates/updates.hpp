@@ -51,8 +51,11 @@ class Updates {
   /// are dropped at once, and finish() returns `failed`.
   const std::optional<Failure>& failure() const { return failure_; }
 
-  /// The most memory that all the containers use to move updates. Their contents come on top.
+  /// The most memory that all the containers use to move updates. Their contents come on top, and
+  /// so does backlog_bytes().
   std::size_t memory_bound_bytes() const;
+  /// By how much overflow memory without a cap has grown for now. It holds the program's own data.
+  std::size_t backlog_bytes() const;
 
   const Job& job() const { return job_; }
 

@@ -1,7 +1,12 @@
 // Handlers that send more, and the overflow memory that they need, up to its cap.
 #include <gmock/gmock.h>
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <array>
+#include <fstream>
 #include <optional>
 #include <thread>
 
@@ -134,6 +139,66 @@ TEST_F(Handlers, FeedingAnEarlierContainerWaitsInsteadOfOverflowing) {
   for (Word step = 0; step < count; ++step) adder.send(next_rank(), 1);
   finish();
   for (const Word sum : total.local().values()) EXPECT_EQ(sum, 2 * count * ranks);
+}
+
+TEST_F(Handlers, WithoutACapOverflowMemoryGrowsAndKeepsTheOrder) {
+  constexpr Word count = 400'000;
+  constexpr Word start = ~Word{0};
+  Word handled = 0;
+  Word late = 0;
+  std::size_t grown_bytes = 0;
+  relay::Mailbox<std::array<Word, 3>> mailbox{
+      updates, [&](const auto& item, Rank /*from*/) {
+        if (item[0] != start) {
+          late += item[0] != handled++;
+          return;
+        }
+        for (Word number = 0; number < count; ++number)
+          mailbox.send(next_rank(), {number, number, number});
+        grown_bytes = updates.backlog_bytes();
+      }};
+  mailbox.send(job.rank(), {start});
+  finish();
+  EXPECT_EQ(handled, count);
+  EXPECT_EQ(late, 0);
+  EXPECT_GT(grown_bytes, 0);
+  EXPECT_EQ(updates.backlog_bytes(), 0);
+}
+
+TEST_F(Handlers, WithoutACapAGatherTakesValuesOfAnySize) {
+  using Row = std::array<Word, 9000>;
+  struct Ignore {
+    void operator()(Row& /*row*/, Word /*argument*/) const {}
+  };
+  relay::Array<Row, Ignore, Word> rows{updates, ranks};
+  rows.local().fill([](Word index) { return Row{index}; });
+  relay::Gather gather{updates, rows};
+  for (Word number = 0; number < 200; ++number) gather.ask(next_rank());
+  finish();
+  for (const Row& row : gather.take_answers()) ASSERT_EQ(row[0], next_rank());
+}
+
+TEST_F(Handlers, WhenMemoryRunsOutThePhaseFailsEverywhere) {
+  relay::ByteMailbox bomb{updates, 10'000, [&](std::span<const std::byte> item, Rank /*from*/) {
+                            const std::vector<std::byte> copy{item.begin(), item.end()};
+                            // Twice what the limit leaves.
+                            for (int count = 0; self == 0 && count < 50'000; ++count)
+                              bomb.send(0, copy);
+                          }};
+  rlimit before{};
+  ASSERT_EQ(::getrlimit(RLIMIT_AS, &before), 0);
+  std::size_t pages = 0;
+  std::ifstream{"/proc/self/statm"} >> pages;
+  const rlimit limit{pages * ::sysconf(_SC_PAGESIZE) + 250'000'000, before.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_AS, &limit), 0);
+  bomb.send(job.rank(), labelled_bytes(10'000, 0));
+  const Status status = updates.finish();
+  ASSERT_EQ(::setrlimit(RLIMIT_AS, &before), 0);
+
+  ASSERT_EQ(status, Status::failed);
+  EXPECT_EQ(updates.failure()->reason, relay::Reason::overflow);
+  EXPECT_THAT(updates.failure()->message, HasSubstr("too little memory"));
+  expect_recovery(ranks);
 }
 
 TEST_F(Handlers, AtTheCapThePhaseFailsEverywhereWithinTheBound) {

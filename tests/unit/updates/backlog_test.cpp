@@ -21,9 +21,8 @@ TEST(Backlog, TakesExactlyItsCapacity) {
   EXPECT_FALSE(backlog.push(0, {}));
 }
 
-TEST(Backlog, KeepsOrderAndBytesAsItWrapsAndRefusesOnlyWhenNearlyFull) {
+TEST(Backlog, KeepsOrderAndBytesAsItWrapsAndRefusesOnlyWhatDoesNotFit) {
   constexpr std::size_t capacity = 500;
-  constexpr std::size_t largest_entry = 8 + 60;
   Backlog backlog{capacity};
   std::deque<std::vector<std::byte>> expected;
   std::mt19937 random{1};
@@ -33,7 +32,7 @@ TEST(Backlog, KeepsOrderAndBytesAsItWrapsAndRefusesOnlyWhenNearlyFull) {
       if (backlog.push(static_cast<Rank>(item.size()), item)) {
         expected.push_back(item);
       } else {
-        ASSERT_GT(backlog.used_bytes() + 2 * largest_entry, capacity);
+        ASSERT_GT(backlog.used_bytes() + 8 + item.size(), capacity);
       }
     } else if (!expected.empty()) {
       ASSERT_EQ(backlog.front().target, std::ssize(expected.front()));

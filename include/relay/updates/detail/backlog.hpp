@@ -1,8 +1,9 @@
-// Overflow memory: a queue, of fixed capacity, of items that a conveyor has not yet taken.
+// Overflow memory: a queue of items that a conveyor has not yet taken.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <list>
 #include <memory>
 #include <span>
 
@@ -17,35 +18,60 @@ class Backlog {
     std::span<const std::byte> item;
   };
 
-  /// Pages are touched only as the queue grows.
-  explicit Backlog(std::size_t capacity_bytes);
+  /// Pages are touched only as the queue grows. If it may grow past its capacity, what it takes for
+  /// that is given back as it empties.
+  explicit Backlog(std::size_t capacity_bytes, bool may_grow = false)
+      : ring_(capacity_bytes), may_grow_(may_grow) {}
 
-  bool empty() const { return used_bytes_ == 0; }
+  bool empty() const { return size_ == 0; }
   std::size_t size() const { return size_; }
   std::size_t used_bytes() const { return used_bytes_; }
-  std::size_t capacity_bytes() const { return capacity_bytes_; }
+  std::size_t capacity_bytes() const { return ring_.capacity_bytes(); }
+  bool may_grow() const { return may_grow_; }
+  /// The memory that it holds now, beyond its capacity.
+  std::size_t grown_bytes() const { return grown_bytes_; }
 
-  /// False if there is no room. An item lies in one piece, so up to one item's worth may go unused.
+  /// False if there is no room: at the capacity, or if it may grow, when the system refuses memory.
   [[nodiscard]] bool push(Rank target, std::span<const std::byte> item);
-  /// The item stays where it is until pop().
-  Entry front() const;
+  /// The item stays where it is until the next push() or pop().
+  Entry front() const { return (ring_.empty() ? extensions_.front() : ring_).front(); }
   void pop();
 
  private:
-  struct Header {
-    Rank target;
-    std::uint32_t item_bytes;
+  /// Each item lies in one piece, so pieces at the end and in the middle may go unused.
+  class Ring {
+   public:
+    explicit Ring(std::size_t capacity_bytes);
+
+    bool empty() const { return back_ == 0; }
+    std::size_t capacity_bytes() const { return capacity_bytes_; }
+
+    [[nodiscard]] bool push(Rank target, std::span<const std::byte> item);
+    Entry front() const;
+    void pop();
+    /// Moves the entries to the start, which leaves all free room in one piece.
+    void compact();
+
+   private:
+    std::size_t capacity_bytes_;
+    std::unique_ptr<std::byte[]> memory_;
+    // The older entries run from front_ to back_. Once the end of the memory is reached, newer ones
+    // run from its start to wrapped_back_.
+    std::size_t front_ = 0;
+    std::size_t back_ = 0;
+    std::size_t wrapped_back_ = 0;
   };
 
-  std::size_t capacity_bytes_;
-  std::unique_ptr<std::byte[]> memory_;
+  bool make_room(std::size_t entry_bytes);
+  Ring& newest() { return extensions_.empty() ? ring_ : extensions_.back(); }
+
+  Ring ring_;
+  /// Their entries come after those of ring_. None is empty.
+  std::list<Ring> extensions_;
+  bool may_grow_;
   std::size_t size_ = 0;
   std::size_t used_bytes_ = 0;
-  // The older entries run from front_ to back_. Once the end of the memory is reached, newer ones
-  // run from its start to wrapped_back_.
-  std::size_t front_ = 0;
-  std::size_t back_ = 0;
-  std::size_t wrapped_back_ = 0;
+  std::size_t grown_bytes_ = 0;
 };
 
 }  // namespace relay::detail

@@ -79,6 +79,8 @@ class Chute {
 
   void send_from_program(Rank target, std::span<const std::byte> item);
   void send_from_handler(Rank target, std::span<const std::byte> item);
+  /// Fails the phase if there is no room.
+  bool add_to_backlog(Rank target, std::span<const std::byte> item);
   /// Whether a handler's item may leave before the one for which the program waits.
   bool may_pass_program(Rank target) const;
   void drain_backlog();
