@@ -24,7 +24,7 @@ void ElasticConveyor::receive(Step step) {
   } catch (const MisuseError& error) {
     if (phase_ == Phase::idle) throw;
     has_lost_an_item_ = true;
-    Job{job()}.abort(error.what());
+    Job{job()}.abort(error.what(), Reason::misuse);
   }
 }
 

@@ -59,7 +59,8 @@ bool Cutter::pop(std::size_t item_bytes) {
 }
 
 Assembly::Assembly(int senders, std::size_t max_item_bytes, std::size_t budget_bytes)
-    : room_bytes_(choose_room_bytes(senders, max_item_bytes, budget_bytes)),
+    : max_item_bytes_(max_item_bytes),
+      room_bytes_(choose_room_bytes(senders, max_item_bytes, budget_bytes)),
       unit_bytes_((std::max(budget_bytes / 2, max_item_bytes) + unit_count - 1) / unit_count),
       is_lent_(room_bytes_ < max_item_bytes ? unit_count : 0),
       by_sender_(senders),
@@ -72,7 +73,7 @@ std::size_t Assembly::memory_bytes() const {
 
 std::optional<Hall> Assembly::find_hall(std::size_t item_bytes) const {
   const std::size_t units = units_for(item_bytes);
-  if (units > is_lent_.size()) reject_item("another process", item_bytes);
+  if (!has_halls() || item_bytes > max_item_bytes_) reject_item("another process", item_bytes);
   const auto run = std::search_n(is_lent_.begin(), is_lent_.end(), units, false);
   if (run == is_lent_.end()) return std::nullopt;
   return static_cast<Hall>(run - is_lent_.begin());
@@ -104,7 +105,9 @@ Assembly::Progress Assembly::read_header(Rank sender, const Cell& cell) const {
       progress.hall == no_hall
           ? progress.item_bytes <= room_bytes_
           : has_halls() && progress.hall + units_for(progress.item_bytes) <= unit_count;
-  if (!fits) reject_item("rank " + std::to_string(sender), progress.item_bytes);
+  if (!fits || progress.item_bytes > max_item_bytes_) {
+    reject_item("rank " + std::to_string(sender), progress.item_bytes);
+  }
   return progress;
 }
 

@@ -67,6 +67,7 @@ class Assembly {
   std::size_t units_for(std::size_t item_bytes) const;
   void mark(Hall hall, std::size_t item_bytes, bool is_lent);
 
+  std::size_t max_item_bytes_;
   std::size_t room_bytes_;
   std::size_t unit_bytes_;
   /// By unit. Empty if every item fits a room.

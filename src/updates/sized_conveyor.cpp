@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <limits>
 
+#include "relay/updates/detail/label.hpp"
+
 namespace relay {
 namespace {
 
@@ -13,11 +15,17 @@ std::size_t checked_maximum(std::size_t max_item_bytes) {
 
 }  // namespace
 
+/// All must agree on who asks for a hall, and on whether there is a desk. Without halls, only an
+/// item beyond its target's bound does harm, and that is caught as it arrives.
 SizedConveyor::SizedConveyor(const Job& job, std::size_t max_item_bytes,
                              const ConveyorOptions& options, std::size_t assembly_bytes)
     : max_item_bytes_(checked_maximum(max_item_bytes)),
       assembly_(job.size(), max_item_bytes, assembly_bytes),
-      cells_(job, options) {
+      cells_(job, assembly_.has_halls()
+                      ? detail::labelled<Assembly>({.conveyor = options},
+                                                   {max_item_bytes, assembly_bytes})
+                            .conveyor
+                      : options) {
   if (assembly_.has_halls()) desk_.emplace(job, options, assembly_);
 }
 

@@ -48,6 +48,7 @@ add_c_scenarios(relay SHAPES 6:3 SCENARIOS
   recovery_redoes_a_phase_up_to_its_bound
   a_group_keeps_its_ranks
   an_abort_reaches_everyone
+  large_bounds_that_differ_are_misuse
   an_item_beyond_the_targets_bound_fails_the_epoch)
 
 add_c_scenarios(convey SHAPES 1:1 6:3 SCENARIOS

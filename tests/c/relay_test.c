@@ -368,6 +368,22 @@ static void an_item_beyond_the_targets_bound_fails_the_epoch(void) {
   CHECK(relay_job_regroup(job, NULL) == RELAY_OK);
 }
 
+// The others' items have to ask for room. Those of rank 0 do too in the first round only.
+static void large_bounds_that_differ_are_misuse(void) {
+  const size_t bounds_of_rank_0[] = {1100000, 1000};
+  for (int round = 0; round < 2; ++round) {
+    relay_conveyor* conveyor = NULL;
+    const size_t bound = rank == 0 ? bounds_of_rank_0[round] : 2000000;
+    CHECK(relay_conveyor_new_elastic(job, bound, NULL, &conveyor) == RELAY_OK);
+    CHECK(relay_begin(conveyor, 0, RELAY_WHEN_CLOSED) == RELAY_OK);
+    int status = RELAY_WORKING;
+    while (status == RELAY_WORKING) status = relay_advance(conveyor, true);
+    CHECK(status == RELAY_FAILED && error_mentions("different item sizes"));
+    relay_conveyor_free(conveyor);
+    CHECK(relay_job_regroup(job, NULL) == RELAY_OK);
+  }
+}
+
 // The group numbers the job's processes backwards, so its rank 0 is the job's last.
 static int broadcast_from_last(void* bytes, size_t count, void* context) {
   relay_conveyor* const conveyor = context;
@@ -417,6 +433,7 @@ int main(int argc, char** argv) {
       SCENARIO(recovery_redoes_a_phase_up_to_its_bound),
       SCENARIO(an_abort_reaches_everyone),
       SCENARIO(an_item_beyond_the_targets_bound_fails_the_epoch),
+      SCENARIO(large_bounds_that_differ_are_misuse),
   };
   CHECK(relay_job_join(NULL, &job) == RELAY_OK);
   note_place();

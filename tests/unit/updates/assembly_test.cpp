@@ -68,5 +68,12 @@ TEST(Assembly, RejectsAnItemThatHasNoRoom) {
   EXPECT_THROW(assembly.find_hall(item.size()), MisuseError);
 }
 
+TEST(Assembly, RejectsAnItemBeyondTheBoundEvenIfAHallCouldHoldIt) {
+  Assembly assembly{8, 1000, 4000};
+  const std::vector<std::byte> item(1001);
+  EXPECT_THROW(assembly.find_hall(item.size()), MisuseError);
+  EXPECT_THROW(assembly.add(0, Cutter{}.front(item, 0)), MisuseError);
+}
+
 }  // namespace
 }  // namespace relay
