@@ -57,5 +57,22 @@ template <KeyType Key>
   return hash ^ (hash >> 32);
 }
 
+/// As hash_key(), for a multiplier that is kept from whoever chooses the keys. fold_key() won't do
+/// for several words: a change of a word's top bit passes any multiplier alike, and the next word
+/// can undo it. In the upper half of a product, the change depends on the multiplier.
+template <KeyType Key>
+[[gnu::always_inline]] inline std::uint64_t hash_key_secretly(const Key& key,
+                                                              std::uint64_t multiplier) {
+  if constexpr (sizeof(Key) <= sizeof multiplier) return hash_key(key, multiplier);
+  std::uint64_t folded = multiplier;
+#pragma GCC unroll 4
+  for (std::size_t offset = 0; offset < sizeof(Key); offset += sizeof folded) {
+    const __uint128_t product = __uint128_t{folded ^ word_of(key, offset)} * multiplier;
+    folded = static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+  }
+  folded = (folded ^ (folded >> 32)) * 0xd6e8feb86659fd93;
+  return folded ^ (folded >> 32);
+}
+
 }  // namespace detail
 }  // namespace relay

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <vector>
 
 namespace relay::detail {
@@ -103,6 +104,23 @@ TEST(HashTable, DoesNotDependOnTheDefaultConstructorOfAKey) {
   table.for_each([&](Fickle key, Word count) { counts.at(key.bits) += count; });
   EXPECT_EQ(table.size(), keys);
   EXPECT_EQ(counts, std::vector<Word>(keys, 2));
+}
+
+TEST(HashTable, KeysWhoseWordsUndoEachOthersTopBitsDoNotCollide) {
+  using Key = std::array<Word, 10>;
+  constexpr Word top_bit = Word{1} << 63;
+  const HashTable<Key, Word> table;
+  std::set<Word> hashes;
+  for (Word number = 0; number < 512; ++number) {
+    Key key{1};
+    for (int word = 0; word < 9; ++word) {
+      if ((number >> word & 1) == 0) continue;
+      key[word] ^= top_bit;
+      key[word + 1] ^= top_bit | top_bit >> 32;
+    }
+    hashes.insert(table.whereabouts_of(key).hash);
+  }
+  EXPECT_EQ(hashes.size(), 512);
 }
 
 TEST(HashTable, RefusesToReserveMoreThanAnyMachineHas) {

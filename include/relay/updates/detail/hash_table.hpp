@@ -176,7 +176,7 @@ class HashTable {
   }
 
   [[gnu::always_inline]] Hash hash_of(const Key& key) const {
-    return hash_key(key, multiplier_);
+    return hash_key_secretly(key, multiplier_);
   }
   std::size_t segment_of(Hash hash) const {
     return directory_[(hash >> 32) & directory_mask_];
