@@ -11,7 +11,7 @@ namespace py = pybind11;
 
 JobHandle join(const JobOptions& options) {
   const Job job = [&] {
-    const py::gil_scoped_release released;
+    const WithoutGil released;
     return run_interruptibly([options] { return Job::join(options); });
   }();
   return {&Session::open(job), job};

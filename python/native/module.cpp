@@ -10,8 +10,16 @@ namespace {
 namespace py = pybind11;
 
 void raise(const char* name, const auto&... arguments) {
-  const py::object type = py::module_::import("relay.errors").attr(name);
-  PyErr_SetObject(type.ptr(), type(arguments...).ptr());
+  // Python code may let go of the GIL at any point. What is held out here is then never released.
+  py::object type;
+  py::tuple values;
+  py::object error;
+  run_or_park([&] {
+    type = py::module_::import("relay.errors").attr(name);
+    values = py::make_tuple(arguments...);
+    error = py::reinterpret_steal<py::object>(PyObject_CallObject(type.ptr(), values.ptr()));
+  });
+  if (error) PyErr_SetObject(type.ptr(), error.ptr());
 }
 
 void translate(std::exception_ptr exception) {

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <exception>
+
 namespace relay::python {
 namespace {
 
@@ -25,10 +27,58 @@ class Waiting {
   std::atomic<int>& count_;
 };
 
+/// Set while this thread is without the GIL.
+thread_local PyThreadState* saved_thread = nullptr;
+
+void give_up_gil() {
+  saved_thread = PyEval_SaveThread();
+}
+
+void take_gil() {
+  run_or_park([] { PyEval_RestoreThread(std::exchange(saved_thread, nullptr)); });
+}
+
+/// As pybind11::gil_scoped_acquire, which needs an interpreter that still exists.
+class WithGil {
+ public:
+  WithGil() {
+    if (was_without_) take_gil();
+  }
+  WithGil(const WithGil&) = delete;
+  WithGil& operator=(const WithGil&) = delete;
+  ~WithGil() {
+    if (was_without_) give_up_gil();
+  }
+
+ private:
+  bool was_without_ = saved_thread != nullptr;
+};
+
 }  // namespace
 
+void run_or_park(const std::function<void()>& needs_gil) {
+  // The end of a thread is the only unwinding that does not count as an exception.
+  struct Guard {
+    ~Guard() {
+      while (!has_returned && std::uncaught_exceptions() == exceptions) ::pause();
+    }
+    int exceptions = std::uncaught_exceptions();
+    bool has_returned = false;
+  } guard;
+  needs_gil();
+  guard.has_returned = true;
+}
+
+WithoutGil::WithoutGil() {
+  give_up_gil();
+}
+
+WithoutGil::~WithoutGil() {
+  take_gil();
+}
+
 void check_signals() {
-  const pybind11::gil_scoped_acquire acquired;
+  const WithGil acquired;
   if (PyErr_CheckSignals() != 0) throw pybind11::error_already_set();
 }
 
@@ -40,7 +90,7 @@ Session& Session::open(const Job& job) {
 
 void Session::leave_all() {
   const std::vector<Session*> sessions = all_sessions();
-  const pybind11::gil_scoped_release released;
+  const WithoutGil released;
   for (Session* const session : sessions) {
     if (session->process_id_ != ::getpid()) continue;
     run_interruptibly([session] {
@@ -53,7 +103,7 @@ void Session::leave_all() {
 }
 
 void Session::leave() {
-  const pybind11::gil_scoped_release released;
+  const WithoutGil released;
   run_interruptibly([this] {
     const Turn turn = wait_for_turn([] {});
     job_.leave();

@@ -21,6 +21,20 @@ namespace relay::python {
 /// How often a call that waits lets Python look at its signals.
 inline constexpr std::chrono::milliseconds signal_interval{50};
 
+/// Once the interpreter is ending, Python ends any other thread that wants the GIL by unwinding its
+/// stack, which aborts the process at the first destructor or catch block. So such a thread stops
+/// here instead, for good. Not inlined, since a destructor's own frame can't be unwound.
+[[gnu::noinline]] void run_or_park(const std::function<void()>& needs_gil);
+
+/// As pybind11::gil_scoped_release, but safe in a daemon thread.
+class WithoutGil {
+ public:
+  WithoutGil();
+  WithoutGil(const WithoutGil&) = delete;
+  WithoutGil& operator=(const WithoutGil&) = delete;
+  ~WithoutGil();
+};
+
 /// Takes the GIL, runs Python's signal handlers, and throws what they raise.
 void check_signals();
 
@@ -47,7 +61,7 @@ class Session {
   /// For work that waits for nobody. Runs it in this thread's turn, without the GIL.
   template <typename Work>
   auto call(Work work) {
-    const pybind11::gil_scoped_release released;
+    const WithoutGil released;
     const Turn turn = wait_for_turn(check_signals);
     run_deferred();
     return work();
@@ -56,7 +70,7 @@ class Session {
   /// For work that waits for other processes. See run_interruptibly().
   template <typename Work>
   auto wait_for(Work work) {
-    const pybind11::gil_scoped_release released;
+    const WithoutGil released;
     return run_interruptibly([this, work = std::move(work)]() mutable {
       const Turn turn = wait_for_turn([] {});
       run_deferred();

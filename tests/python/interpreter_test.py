@@ -49,6 +49,33 @@ class Threads(unittest.TestCase):
 
         self.assertEqual(run_cleanly(program, processes=2), [[500_000, 500_000]] * 2)
 
+    def test_a_daemon_thread_inside_a_call_does_not_spoil_the_exit(self):
+        def program(has_failed):
+            job = relay.Job.join()
+            if has_failed:
+                job.abort("so that each call raises")
+                job, old = job.regroup(), job
+            else:
+                old = job
+
+            class Slow:
+                """Keeps the interpreter ending for long enough that the threads want the GIL."""
+
+                def __del__(self, sleep=time.sleep):
+                    sleep(0.3)
+
+            def watch():
+                while True:
+                    old.failure
+
+            sys.modules["slow"] = Slow()
+            for _ in range(3):
+                threading.Thread(target=watch, daemon=True).start()
+            time.sleep(0.1)
+
+        for has_failed in False, True:
+            run_cleanly(program, has_failed, processes=2, nodes=1)
+
 
 class Signals(unittest.TestCase):
     def test_ctrl_c_interrupts_every_call_that_waits(self):
