@@ -107,6 +107,7 @@ void Updates::begin_phase_if_needed() {
     chute->begin(chute->reach_ == Reach::own_and_earlier ? Ending::when_quiet
                                                          : Ending::when_closed);
     chute->status_ = Status::working;
+    chute->is_closed_ = false;
   }
   set_handling(nullptr);
 }
@@ -148,13 +149,27 @@ void Updates::note_wait_for(const Chute& full) {
 
 bool Updates::take_turn(bool is_finishing) {
   if (failure_) return false;
+  try {
+    return serve_chutes(is_finishing);
+  } catch (...) {
+    // A conveyor that was left in the middle of a step may have lost items.
+    set_handling(nullptr);
+    if (!has_given_up_) give_up(Reason::aborted, "met an error while it moved updates");
+    set_handling(nullptr);
+    throw;
+  }
+}
+
+bool Updates::serve_chutes(bool is_finishing) {
   // From the last to the first: a chute may close once no handler of a later one can send to it.
   bool may_close = is_finishing;
   bool is_any_working = false;
   for (auto place = chutes_.rbegin(); place != chutes_.rend(); ++place) {
     Chute& chute = **place;
     if (chute.status_ != Status::working) continue;
-    chute.status_ = chute.advance(may_close && chute.backlog_.empty());
+    // A phase that was given up in finish() must not open again, which would be misuse.
+    if (!has_given_up_) chute.is_closed_ = may_close && chute.backlog_.empty();
+    chute.status_ = chute.advance(chute.is_closed_);
     if (chute.status_ == Status::failed) {
       failure_ = job_.failure().value();
       has_given_up_ = true;

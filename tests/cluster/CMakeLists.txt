@@ -157,6 +157,7 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.GatherAsksNothingOfABatchWithABadIndex
   Containers.AnUnfinishedPhaseOfAFailedJobDoesNotBlockTheNextJob
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
+  Handlers.ProgressAfterAFinishThatThrewReportsOnlyThatFailure
   Handlers.SendingToALaterContainerFailsThePhase)
 
 add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS

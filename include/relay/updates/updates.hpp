@@ -78,6 +78,7 @@ class Updates {
 
   /// Serves every chute once, and returns whether any is still working.
   bool take_turn(bool is_finishing);
+  bool serve_chutes(bool is_finishing);
   /// Keeps the streams of the other chutes open for one more turn.
   void note_wait_for(const detail::Chute& full);
   void run_handler_of(detail::Chute& chute);

@@ -235,5 +235,20 @@ TEST_F(Handlers, SendingToALaterContainerFailsThePhase) {
   expect_recovery(ranks);
 }
 
+TEST_F(Handlers, ProgressAfterAFinishThatThrewReportsOnlyThatFailure) {
+  relay::Mailbox<Word> thrower{
+      updates, [](Word /*item*/, Rank /*from*/) { throw std::range_error{"bad item"}; }};
+  // It has closed by then, and gets nothing that would let it open again.
+  const relay::Mailbox<Word> idle{updates, [](Word /*item*/, Rank /*from*/) {}};
+  if (self == 0) {
+    thrower.send(0, 0);
+    EXPECT_THROW((void)updates.finish(), std::range_error);
+    EXPECT_NO_THROW(updates.progress());
+  }
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_THAT(updates.failure()->message, HasSubstr("bad item"));
+  expect_recovery(ranks);
+}
+
 }  // namespace
 }  // namespace cluster

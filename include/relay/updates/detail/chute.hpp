@@ -93,6 +93,8 @@ class Chute {
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
   Status status_ = Status::done;
+  /// What the last advance() was told.
+  bool is_closed_ = false;
   std::optional<Waiting> waiting_;
   /// Between phases, several threads may read a part at once.
   std::atomic<int> walks_ = 0;
