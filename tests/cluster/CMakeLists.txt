@@ -154,6 +154,7 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Combining.AnOperationThatThrowsWhileMergingFailsThePhase
   Combining.ASendFunctionCannotFinishThePhase
   Combining.AnEndlessCycleServesTheOthersAndEndsWithAFailure
+  Containers.APartThatWasMovedOutStartsAfresh
   Containers.GatherAsksNothingOfABatchWithABadIndex
   Containers.AnUnfinishedPhaseOfAFailedJobDoesNotBlockTheNextJob
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears

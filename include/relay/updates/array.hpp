@@ -106,6 +106,21 @@ class ArrayPart {
   }
 
  private:
+  /// When moved from, they are as they were made, since updates may still come for them.
+  struct Elements : detail::LargeVector<Value> {
+    using Vector = detail::LargeVector<Value>;
+
+    explicit Elements(std::size_t count) : Vector(count) {}
+    Elements(const Elements&) = default;
+    Elements& operator=(const Elements&) = default;
+    Elements(Elements&& other) : Vector(other.size()) { this->swap(other); }
+    Elements& operator=(Elements&& other) {
+      Elements taken{std::move(other)};
+      this->swap(taken);
+      return *this;
+    }
+  };
+
   [[noreturn, gnu::noinline]] void reject(Key index) const {
     throw MisuseError("rank " + std::to_string(rank_) + " used index " + std::to_string(index) +
                       " of an array of " + std::to_string(array_size_));
@@ -120,7 +135,7 @@ class ArrayPart {
   detail::Divisor by_ranks_;
   /// All of them, unless the array's size times the job's exceeds 64 bits.
   std::uint64_t quick_indices_;
-  detail::LargeVector<Value> values_;
+  Elements values_;
   detail::WalkGuard walk_guard_;
 };
 
@@ -130,8 +145,8 @@ class Array : public Container<ArrayPart<Value>, Operation, Argument> {
   /// `size` counts the elements of the whole job.
   Array(Updates& updates, std::uint64_t size, const UpdateOptions& options = {},
         Operation operation = {})
-      : Array::Container(updates, {updates.job(), size}, std::move(operation),
-                         detail::labelled<Array>(options, {size})) {}
+      : Array::Container(updates, std::move(operation), detail::labelled<Array>(options, {size}),
+                         size) {}
 };
 
 /// append(index, element) adds to the end of a list, in each sender's order.

@@ -102,8 +102,9 @@ class Container {
   Statistics statistics() const { return chute_.statistics(); }
 
  protected:
-  Container(Updates& updates, Part part, Operation operation, const UpdateOptions& options)
-      : part_(std::move(part)),
+  /// `extent` is an array's size, and nothing for a hash map.
+  Container(Updates& updates, Operation operation, const UpdateOptions& options, auto... extent)
+      : part_(updates.job(), extent...),
         chute_(updates, detail::Reach::nowhere, detail::labelled<Container>(options),
                detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
                  const Arrivals<Update> batch = conveyor.pull_batch();

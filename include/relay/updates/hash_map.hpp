@@ -25,6 +25,16 @@ class HashMapPart {
   using Value = T;
 
   explicit HashMapPart(const Job& job) : ranks_(job.size()) {}
+  HashMapPart(const HashMapPart&) = default;
+  HashMapPart& operator=(const HashMapPart&) = default;
+  // A part that is moved from is left empty, since updates may still come for it.
+  HashMapPart(HashMapPart&& other)
+      : ranks_(other.ranks_), table_(std::exchange(other.table_, {})) {}
+  HashMapPart& operator=(HashMapPart&& other) {
+    ranks_ = other.ranks_;
+    table_ = std::exchange(other.table_, {});
+    return *this;
+  }
 
   std::size_t size() const { return table_.size(); }
 
@@ -103,9 +113,7 @@ template <KeyType Key, typename Value, typename Operation = Add, Item Argument =
 class HashMap : public Container<HashMapPart<Key, Value>, Operation, Argument> {
  public:
   explicit HashMap(Updates& updates, const UpdateOptions& options = {}, Operation operation = {})
-      : HashMap::Container(updates, HashMapPart<Key, Value>{updates.job()}, std::move(operation),
-                           options),
-        ranks_(updates.job().size()) {}
+      : HashMap::Container(updates, std::move(operation), options), ranks_(updates.job().size()) {}
 
   /// Makes room for this process's share of `keys`, which counts those of the whole job. It
   /// involves no other process, and the map still grows if more come.

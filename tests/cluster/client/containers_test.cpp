@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <optional>
 #include <random>
 #include <thread>
 
@@ -226,6 +227,26 @@ TEST_F(Containers, AnUpdateThatArrivesInsideForEachFailsThePhase) {
   EXPECT_EQ(updates.failure()->reason, relay::Reason::misuse);
   EXPECT_THAT(updates.failure()->message, testing::HasSubstr("for_each"));
   expect_recovery(ranks);
+}
+
+TEST_F(Containers, APartThatWasMovedOutStartsAfresh) {
+  relay::HashMap<Word, Word> map{updates};
+  relay::Array<Word> array{updates, ranks};
+  std::optional<relay::HashMapPart<Word, Word>> entries;
+  std::optional<relay::ArrayPart<Word>> elements;
+  // The first round constructs those, and the others assign.
+  for (Word round = 1; round <= 3; ++round) {
+    for (Word key = 0; key < 100; ++key) map.add(key, round);
+    array.add(self, round);
+    finish();
+    entries = std::move(map.local());
+    elements = std::move(array.local());
+    ASSERT_EQ(array.local().size(), 1);
+    EXPECT_EQ(map.local().size(), 0);
+    EXPECT_EQ(entries->size(), count_own(map, Word{100}));
+    entries->for_each([&](Word /*key*/, Word sum) { EXPECT_EQ(sum, round * ranks); });
+    EXPECT_THAT(elements->values(), testing::ElementsAre(round));
+  }
 }
 
 TEST_F(Containers, GatherAsksNothingOfABatchWithABadIndex) {
