@@ -1,11 +1,13 @@
 """A conveyor carries items of one NumPy dtype from any process to any process, in bulk."""
 
 import copy
+import inspect
 from typing import NamedTuple
 
 import numpy as np
 
 from relay import _arguments, _native
+from relay.errors import MisuseError
 
 # With its senders, such a batch fits in a core's own cache.
 _BATCH_BYTES = 512 * 1024
@@ -87,6 +89,33 @@ class _Collection:
         self._room = room
 
 
+class _Stream:
+    """An epoch's arrivals. A loop gets an iterator of its own, whose end shows that the loop has been
+    left, even if the program still has a name for the stream.
+    """
+
+    def __init__(self, epoch):
+        self._epoch = epoch
+        self._was_left = False
+
+    def __iter__(self):
+        try:
+            while (arrivals := next(self, None)) is not None:
+                yield arrivals
+        except GeneratorExit:
+            self.close()
+            raise
+
+    def __next__(self):
+        if self._was_left:
+            raise MisuseError("this stream can't go on, since its loop was left early")
+        return next(self._epoch)
+
+    def close(self):
+        self._was_left = self._was_left or inspect.getgeneratorstate(self._epoch) == "GEN_SUSPENDED"
+        self._epoch.close()
+
+
 class Conveyor:
     """Every process makes its conveyors in the same order, with the same dtype and options.
 
@@ -118,8 +147,8 @@ class Conveyor:
         Once the loop over this ends, every process has dealt with all its arrivals. Leaving the
         loop early fails the job. Raises JobFailed.
         """
-        return self._run_epoch((self._batch(targets, items) for targets, items in batches),
-                               lambda: _room_for(self._batch_items, self.dtype))
+        batches = (self._batch(targets, items) for targets, items in batches)
+        return _Stream(self._run_epoch(batches, lambda: _room_for(self._batch_items, self.dtype)))
 
     def begin(self, *, until_quiet=False):
         """Starts an epoch for a loop of your own. With until_quiet, a pull may cause pushes."""

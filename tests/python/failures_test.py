@@ -192,6 +192,21 @@ class OtherFailures(unittest.TestCase):
         self.assertEqual(outcome.results, dict.fromkeys(range(4), ["misuse", []]))
         self.assertEqual(outcome.status, 1)
 
+    def test_leaving_a_stream_that_has_a_name_fails_the_job_too(self):
+        def program():
+            job = relay.Job.join()
+            first, second = relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)
+            stream = first.stream([(1, [1])])
+            with raises(relay.JobFailed, "rank 1 .* left its loop early") as caught:
+                for _ in stream:
+                    break
+                second.exchange(0, [1])
+            if job.rank == 1:
+                raises(relay.MisuseError, "left early", list, stream)
+            return caught.exception.reason
+
+        self.assertEqual(run(program).results, dict.fromkeys(range(4), "misuse"))
+
     def test_an_abort_carries_its_message_to_all(self):
         def program():
             job = relay.Job.join()
