@@ -126,8 +126,9 @@ class ConveyorBase {
   friend class Updates;
 
   // How Updates finds out that processes have different containers. An epoch fails as misuse unless
-  // all began it with one revision, and also if a process has given notice of a later one. That
-  // process need not call again, so the notice works while it waits for a conveyor to connect.
+  // all began it with one revision. A process that waits for a conveyor to connect comes to no
+  // epoch, so the others give notice as they begin, and it fails the job if its own revision is
+  // later.
   void set_revision(std::uint16_t revision);
   void give_notice(std::uint16_t revision);
 

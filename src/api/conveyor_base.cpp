@@ -12,12 +12,19 @@ Station& usable(const std::unique_ptr<Station>& station) {
   return *station;
 }
 
+/// The others may have begun a phase without the container that is being made.
+bool look_ahead(const Generation& generation) {
+  for (Station* const station : generation.stations) station->look_ahead();
+  return false;
+}
+
 }  // namespace
 
 ConveyorBase::ConveyorBase(const Job& job, std::size_t max_item_bytes,
                            const ConveyorOptions& options)
     : job_(job),
-      station_(std::make_unique<Station>(job.process_, job.generation_, max_item_bytes, options)) {
+      station_(std::make_unique<Station>(job.process_, job.generation_, max_item_bytes, options,
+                                         [&] { return look_ahead(*job.generation_); })) {
   station_->engine().attach(push_, pull_);
 }
 

@@ -160,7 +160,16 @@ void Engine::unpull() {
 }
 
 void Engine::give_notice(Revision revision) {
-  if (!ledger_.is_halted()) waves_.send(endgame_.give_notice(revision));
+  if (!is_running() && !ledger_.is_halted()) waves_.send(endgame_.give_notice(revision));
+}
+
+bool Engine::look_ahead() {
+  if (is_running() || ledger_.is_halted()) return false;
+  bool has_begun = false;
+  for (const WaveMessage& message : waves_.peek()) {
+    has_begun = endgame_.overhear(message, revision_) || has_begun;
+  }
+  return has_begun;
 }
 
 bool Engine::expects_more() const {

@@ -42,6 +42,9 @@ class Engine {
   void unpull();
   void set_revision(Revision revision) { revision_ = revision; }
   void give_notice(Revision revision);
+  /// Between epochs: whether a neighbour in the tree has begun the next. If that was with an
+  /// earlier revision than this one's, the job fails.
+  bool look_ahead();
   void note_wait_elsewhere() { is_waiting_elsewhere_ = is_streaming_; }
 
   bool has_failed() const { return phase_ == Phase::failed; }

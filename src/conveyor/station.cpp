@@ -17,20 +17,23 @@ constexpr Duration examination_interval = 1s;
 }  // namespace
 
 Station::Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation,
-                 std::size_t max_item_bytes, const ConveyorOptions& options)
+                 std::size_t max_item_bytes, const ConveyorOptions& options,
+                 const std::function<bool()>& while_connecting)
     : process_(std::move(process)),
       generation_(std::move(generation)),
       max_item_bytes_(max_item_bytes) {
   if (max_item_bytes == 0) throw MisuseError("a conveyor's items must have at least one byte");
-  connect(with_environment(options));
+  connect(with_environment(options), while_connecting);
+  generation_->stations.push_back(this);
   process_->waiter().add(*this);
 }
 
 Station::~Station() {
   process_->waiter().remove(*this);
+  std::erase(generation_->stations, this);
 }
 
-void Station::connect(const ConveyorOptions& options) {
+void Station::connect(const ConveyorOptions& options, const std::function<bool()>& meanwhile) {
   Generation& generation = *generation_;
   const Plan plan{generation.shape, max_item_bytes_, options};
   max_nap_ = std::min(options.max_nap.value_or(default_max_nap), longest_max_nap);
@@ -44,7 +47,7 @@ void Station::connect(const ConveyorOptions& options) {
     probe_.emplace(process_->logbook(), generation.roster, conveyor, max_nap_);
     Routes routes = plan.routes_of(generation.self);
     const TreePosition tree = tree_position(generation.shape, generation.self);
-    Wiring wiring{*process_, generation, conveyor, plan, routes, tree, adapter_};
+    Wiring wiring{*process_, generation, conveyor, plan, routes, tree, adapter_, meanwhile};
     engine_.emplace(generation.ledger, conveyor, generation.self, std::move(routes), tree,
                     std::bind_front(&Wiring::make_links, &wiring), process_->waiter().crowding());
     probe_->attach(*engine_);
@@ -94,6 +97,11 @@ Status Station::advance(bool no_more_pushes) {
   // A sample must end where the count of idleness does, or the difference would pass for work.
   probe_->observe({waiter.last_return(), status, no_more_pushes, is_held_up});
   return Status::working;
+}
+
+bool Station::look_ahead() {
+  if (has_sockets_) process_->waiter().poll();
+  return engine_->look_ahead();
 }
 
 std::optional<Failure> Station::failure() const {

@@ -14,7 +14,8 @@ namespace relay {
 class Station final : private Waiter::Client {
  public:
   Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation,
-          std::size_t max_item_bytes, const ConveyorOptions& options);
+          std::size_t max_item_bytes, const ConveyorOptions& options,
+          const std::function<bool()>& while_connecting);
   Station(const Station&) = delete;
   Station& operator=(const Station&) = delete;
   ~Station();
@@ -23,6 +24,8 @@ class Station final : private Waiter::Client {
 
   void begin(std::size_t item_bytes, Ending ending);
   Status advance(bool no_more_pushes);
+  /// See Engine::look_ahead().
+  bool look_ahead();
 
   std::optional<Failure> failure() const;
   Statistics statistics() const;
@@ -31,7 +34,7 @@ class Station final : private Waiter::Client {
   std::uint64_t activity() const override { return engine_->activity(); }
   Time deadline() const override { return engine_->deadline(); }
 
-  void connect(const ConveyorOptions& options);
+  void connect(const ConveyorOptions& options, const std::function<bool()>& meanwhile);
 
   std::shared_ptr<Process> process_;
   std::shared_ptr<Generation> generation_;

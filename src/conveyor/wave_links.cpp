@@ -44,6 +44,16 @@ void WaveLinks::send(const Endgame::Output& output) {
   if (gateway_ && (output.to_parent || output.to_children)) gateway_->serve();
 }
 
+std::vector<WaveMessage> WaveLinks::peek() {
+  std::vector<WaveMessage> messages;
+  for (Link* const link : links()) {
+    const std::span<const std::byte> records = link->peek();
+    if (!records.empty())
+      std::memcpy(&messages.emplace_back(), records.data(), sizeof(WaveMessage));
+  }
+  return messages;
+}
+
 std::optional<FaultyLink> WaveLinks::find_fault(bool may_children_close) const {
   if (parent_ && parent_->link->fault() != LinkFault::none) {
     return FaultyLink{parent_->peer, parent_->link->fault()};

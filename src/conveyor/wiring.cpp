@@ -44,7 +44,8 @@ std::vector<bool> find_cold_hops(const Process& process, const Generation& gener
 }  // namespace
 
 Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, const Plan& plan,
-               const Routes& routes, const TreePosition& tree, std::unique_ptr<Adapter>& adapter)
+               const Routes& routes, const TreePosition& tree, std::unique_ptr<Adapter>& adapter,
+               const std::function<bool()>& meanwhile)
     : process_(process),
       generation_(generation),
       plan_(plan),
@@ -63,7 +64,7 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
   };
   order(LinkId::tree, WaveLinks::peers_of(tree));
   for (int hop = 0; hop < plan.hops(); ++hop) order(hop, routes.hops[hop].peers);
-  parts_ = process.connect_links(generation, conveyor, plan.fingerprint(), orders);
+  parts_ = process.connect_links(generation, conveyor, plan.fingerprint(), orders, meanwhile);
   descriptors_.clear();
 }
 

@@ -17,9 +17,10 @@ namespace relay {
 class Wiring {
  public:
   /// Waits until every link is connected, or the generation has failed. `adapter` is filled in when
-  /// the first link needs one.
+  /// the first link needs one. For `meanwhile`, see Process::connect_links().
   Wiring(Process& process, Generation& generation, ConveyorId conveyor, const Plan& plan,
-         const Routes& routes, const TreePosition& tree, std::unique_ptr<Adapter>& adapter);
+         const Routes& routes, const TreePosition& tree, std::unique_ptr<Adapter>& adapter,
+         const std::function<bool()>& meanwhile);
 
   /// Once for each hop, and for the tree. If the generation has failed, the links carry nothing.
   LinkSet make_links(int hop, std::span<const Rank> peers);

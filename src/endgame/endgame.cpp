@@ -19,6 +19,10 @@ constexpr const char* revisions_differ =
     "the processes have different numbers of containers. Make and destroy the same ones, between "
     "the same phases, in every process";
 
+bool is_past(Revision one, Revision other) {
+  return static_cast<std::make_signed_t<Revision>>(one - other) > 0;
+}
+
 std::string describe(const EpochTerms& terms) {
   return concat(terms.item_bytes, "-byte items and Ending::",
                 terms.ending == Ending::when_quiet ? "when_quiet" : "when_closed");
@@ -47,6 +51,12 @@ Endgame::Output Endgame::give_notice(Revision revision) {
   const WaveMessage notice{.epoch = epoch_ + 1, .kind = Kind::notice, .revision = revision};
   if (is_root_) return {.to_children = notice};
   return {.to_parent = notice, .to_children = notice};
+}
+
+bool Endgame::overhear(const WaveMessage& message, Revision revision) {
+  if (message.epoch != epoch_ + 1) return false;
+  if (is_past(revision, message.revision)) ledger_.raise_alarm({Reason::misuse, revisions_differ});
+  return true;
 }
 
 Endgame::Output Endgame::hear_parent(const WaveMessage& message) {
@@ -101,8 +111,8 @@ Endgame::Output Endgame::accept_done() {
 }
 
 void Endgame::hear_notice(const WaveMessage& notice) {
-  const auto lead = static_cast<std::make_signed_t<Revision>>(notice.revision - terms_.revision);
-  if (lead > 0) ledger_.raise_alarm({Reason::misuse, revisions_differ});
+  if (is_past(notice.revision, terms_.revision))
+    ledger_.raise_alarm({Reason::misuse, revisions_differ});
 }
 
 Endgame::Output Endgame::start_wave(Kind kind) {

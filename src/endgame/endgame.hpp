@@ -9,7 +9,8 @@
 // about the outcome only after everything has been delivered, for the length of one wave.
 //
 // Waves also compare the terms of the epoch. A process that is making a container which the others
-// never make comes to no wave, so it tells its neighbours in the tree beforehand.
+// never make comes to no wave, so they give notice to their neighbours in the tree as they begin,
+// and it looks for that as it waits.
 #pragma once
 
 #include <cstdint>
@@ -67,6 +68,9 @@ class Endgame {
   /// Between epochs: the next will have this revision or a later one. Only the first call before an
   /// epoch sends anything, which keeps the tree's edges from filling.
   Output give_notice(Revision revision);
+  /// Between epochs, with a message that has come early: whether its sender has begun the next. It
+  /// raises the alarm if `revision`, which this process has reached, is past the sender's.
+  bool overhear(const WaveMessage& message, Revision revision);
 
   Output hear_parent(const WaveMessage& message);
   void hear_child(const WaveMessage& message);

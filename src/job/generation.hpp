@@ -1,5 +1,5 @@
 // One generation of a job, as the application's thread and the control thread both see it. Only the
-// ledger ever changes, and that has a lock of its own.
+// ledger ever changes for both, and that has a lock of its own.
 #pragma once
 
 #include <algorithm>
@@ -12,6 +12,8 @@
 #include "membership/roster.hpp"
 
 namespace relay {
+
+class Station;
 
 class Generation {
  public:
@@ -38,6 +40,9 @@ class Generation {
   const Shape shape;
   const Rank self;
   Ledger ledger;
+
+  // For the application's thread alone, so that a call that waits can see to the rest.
+  std::vector<Station*> stations;
 
  private:
   std::shared_ptr<LedgerMemory> ledger_memory_;

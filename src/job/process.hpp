@@ -2,6 +2,7 @@
 // leaves. It belongs to the application's thread.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -26,9 +27,11 @@ class Process {
   void leave();
 
   /// Waits until a new conveyor's links are connected. Nothing if the generation fails first.
+  /// If that takes long, it calls `meanwhile` now and then, or at once again if that returns true.
   std::optional<std::map<LinkId, LinkParts>> connect_links(Generation& generation,
                                                            ConveyorId conveyor, std::uint64_t plan,
-                                                           const std::vector<LinkOrder>& links);
+                                                           const std::vector<LinkOrder>& links,
+                                                           const std::function<bool()>& meanwhile);
   /// One doorbell serves all the links to a neighbour, so these parts may go unused.
   std::shared_ptr<const Doorbell> doorbell_of(const Member& neighbour, LinkParts& parts);
 

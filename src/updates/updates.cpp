@@ -82,8 +82,8 @@ void Updates::add(Chute& chute) {
   chute.number_ = chutes_made_++;
   ++revision_;
   // Its conveyor is about to wait for the others. If they begin a phase instead, they wait for this
-  // process, and only this notice tells them why.
-  if (!chutes_.empty()) chutes_.back()->conveyor().give_notice(revision_);
+  // process, which finds that out by comparing this with their notice.
+  for (Chute* const other : chutes_) other->conveyor().set_revision(revision_);
   chutes_.push_back(&chute);
 }
 
@@ -102,6 +102,7 @@ void Updates::begin_phase_if_needed() {
         "with one Updates");
   }
   owner_of_open_phase = this;
+  if (!chutes_.empty()) chutes_.back()->conveyor().give_notice(revision_);
   for (Chute* const chute : chutes_) {
     chute->conveyor().set_revision(revision_);
     chute->begin(chute->reach_ == Reach::own_and_earlier ? Ending::when_quiet

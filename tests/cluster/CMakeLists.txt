@@ -172,6 +172,7 @@ add_scenarios(heavy SHAPES 8:4:3 SCENARIOS RandomPrograms.AgreeWithTheModel)
 add_scenarios(light SHAPES 3:1:1 SCENARIOS RandomPrograms.APlantedErrorIsFound)
 
 set(differences InOrderApplyNothing InKindOrType InSize InTheSourceOfAGather InNumber
+  InNumberAfterOthersHaveComeAndGone
   AfterOneProcessHasDestroyedOneNobodyIsDone OnlyInHandlersOrInWhenOneIsDestroyedIsNoMisuse)
 list(TRANSFORM differences PREPEND DifferingContainers.)
 add_scenarios(light SHAPES 2:1:1 7:3:3 SCENARIOS ${differences})

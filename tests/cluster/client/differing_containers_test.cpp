@@ -95,6 +95,19 @@ TEST_F(DifferingContainers, InNumber) {
   }
 }
 
+TEST_F(DifferingContainers, InNumberAfterOthersHaveComeAndGone) {
+  for (const bool odd_has_more : {true, false}) {
+    for_each_odd_rank([&](Updates& fresh, bool is_odd) {
+      relay::Array<Word> kept{fresh, ranks, tight};
+      for (int count = 0; count < 6; ++count) (void)relay::Array<Word>{fresh, ranks, tight};
+      std::optional<relay::Array<Word>> extra;
+      if (is_odd == odd_has_more) extra.emplace(fresh, ranks, tight);
+      for (Word step = 0; step < 10'000; ++step) kept.add(step % ranks, 1);
+      expect_misuse(fresh, "different numbers of containers");
+    });
+  }
+}
+
 // The closed links of that container may be noticed first, and then the reason is `broken_link`.
 TEST_F(DifferingContainers, AfterOneProcessHasDestroyedOneNobodyIsDone) {
   for_each_odd_rank([&](Updates& fresh, bool is_odd) {

@@ -1,0 +1,16 @@
+# Bug 56: an extra container in one process hung the job
+
+**How it showed.** If all made and destroyed a container, and then one process made another, the job hung where `misuse` is promised.
+
+**Cause.** A process gave notice before it waited in a constructor, but only once between two phases, since nobody reads the tree's links
+then and they hold few messages. The temporary container had used up that notice.
+
+**Fix.** The notice goes the other way. Each process gives one as it begins a phase, and one that has waited for 0.2 s in a constructor
+looks for its neighbours'. If it has got further than they did, it fails the job.
+
+**Test.** `cluster.DifferingContainers.InNumberAfterOthersHaveComeAndGone`.
+
+**Cost.** One message each way on each edge of the tree, in every phase. The misuse is found up to half a second later.
+
+**Still open.** If only some processes make their *first* container, or an extra plain conveyor, they wait. No link joins them to the others' phase, and
+one that has not yet made its container looks just like one that never will.
