@@ -21,6 +21,9 @@ class Station final : private Waiter::Client {
   ~Station();
 
   Engine& engine() { return *engine_; }
+  /// Whether the program runs its epochs, and not a container.
+  bool is_plain() const { return is_plain_; }
+  void set_plain(bool is_plain) { is_plain_ = is_plain; }
 
   void begin(std::size_t item_bytes, Ending ending);
   Status advance(bool no_more_pushes);
@@ -45,6 +48,7 @@ class Station final : private Waiter::Client {
   std::optional<Engine> engine_;
   std::optional<Probe> probe_;
   bool has_sockets_ = false;
+  bool is_plain_ = true;
 
   Time next_examination_{};
   /// Those that the engine does not keep.

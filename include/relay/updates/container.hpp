@@ -71,8 +71,7 @@ class Container {
     if (chute_.try_send(place.owner, {place.local_key, argument})) [[likely]] {
       return true;
     }
-    chute_.reject_if_walked();
-    return false;
+    return chute_.try_defer(place.owner, {place.local_key, argument});
   }
 
   [[gnu::always_inline]] void add(
