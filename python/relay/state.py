@@ -2,9 +2,12 @@
 
 import json
 import os
-import reprlib
 
 from relay import _arguments, _native
+
+# The only key of a JSON object that stands for a tuple, or for a dict with keys that are no strings.
+_TUPLE = "\0tuple"
+_PAIRS = "\0pairs"
 
 
 class Checkpoints:
@@ -24,14 +27,14 @@ class Checkpoints:
 class State:
     """Keeps the counters of `updates` that are not scratch, and the dict `values`.
 
-    `values` starts as a copy of the keywords given here, and must be equal in all processes. It is
-    kept as JSON, and what would come back as something else raises TypeError. A restore refills it,
-    and the lists and dicts in it, in place. Every process makes the same calls, and each may raise
-    JobFailed.
+    `values` starts as a copy of the keywords given here, and must be equal in all processes. It
+    may hold numbers, strings, None, and plain lists, tuples and dicts; all else raises TypeError. A
+    restore refills it, and the lists and dicts in it, in place. Every process makes the same calls,
+    and each may raise JobFailed.
     """
 
     def __init__(self, checkpoints, updates, /, **values):
-        self.values = json.loads(_encode(values))
+        self.values = _decode(_encode(values))
         self._native = _native.State(checkpoints._native, updates._native)
         self._was_restored = False
 
@@ -42,7 +45,7 @@ class State:
 
     def restore(self):
         """Brings all back as of the last commit, if there is one. Make the counters first."""
-        saved = json.loads(self._native.restore(_encode(self.values)))
+        saved = _decode(self._native.restore(_encode(self.values)))
         self.values = _refill(self.values, saved, refilled={})
         self._was_restored = True
 
@@ -61,33 +64,45 @@ class State:
 
 
 def _encode(values):
-    text = json.dumps(values, sort_keys=True)
-    _require_same(values, json.loads(text), "values")
-    return text
+    return json.dumps(_for_json(values, "values"), sort_keys=True)
 
 
-def _require_same(value, decoded, path):
-    """JSON makes a string of any key, a list of a tuple, and a plain dict of a Counter."""
-    if type(value) is dict and value.keys() == decoded.keys():
-        parts = value.items()
-    elif type(value) is list:
-        parts = enumerate(value)
-    elif isinstance(decoded, (dict, list)) or (value != decoded and value == value):  # Not NaN.
-        raise TypeError(f"a State can't keep {path}, since {reprlib.repr(value)} would come back "
-                        f"as {reprlib.repr(decoded)}. Use plain lists, and plain dicts whose keys "
-                        "are strings")
-    else:
-        return
-    for key, part in parts:
-        _require_same(part, decoded[key], f"{path}[{key!r}]")
+def _decode(text):
+    return json.loads(text, object_hook=_from_json)
+
+
+def _for_json(value, path):
+    """JSON would make a string of any key, a list of a tuple, and a plain dict of a Counter."""
+    if type(value) in (list, tuple):
+        parts = [_for_json(part, f"{path}[{index}]") for index, part in enumerate(value)]
+        return parts if type(value) is list else {_TUPLE: parts}
+    if type(value) is dict:
+        pairs = [[_for_json(key, f"a key of {path}"), _for_json(part, f"{path}[{key!r}]")]
+                 for key, part in value.items()]
+        if all(isinstance(key, str) and key not in (_TUPLE, _PAIRS) for key in value):
+            return dict(pairs)
+        return {_PAIRS: sorted(pairs, key=lambda pair: json.dumps(pair[0]))}
+    is_text = isinstance(value, str) and (value.isascii() or json.loads(json.dumps(value)) == value)
+    if is_text or value is None or isinstance(value, (int, float)):
+        return value
+    raise TypeError(f"a State can't keep {path}, since this {type(value).__name__} would not come "
+                    "back as it is. Use numbers, strings, and plain lists, tuples and dicts")
+
+
+def _from_json(members):
+    if _TUPLE in members:
+        return tuple(members[_TUPLE])
+    return dict(members[_PAIRS]) if _PAIRS in members else members
 
 
 def _refill(current, saved, refilled):
     """Returns what equals `saved`, in the lists and dicts of `current`: the program may have names
     for those. One that is there twice can take only one content.
     """
-    if type(current) is not type(saved) or type(saved) not in (dict, list):
+    if type(current) is not type(saved) or type(saved) not in (dict, list, tuple):
         return saved
+    if type(saved) is tuple:
+        return tuple(_refill(list(current), list(saved), refilled))
     if id(current) in refilled:
         return current if current == saved else saved
     refilled[id(current)] = current

@@ -103,21 +103,23 @@ class State(unittest.TestCase):
         self.assertEqual(run(program, directory, 5, processes=1, nodes=1).results,
                          {0: [5, [0, 1, 2, 3, 4], [7]]})
 
-    def test_values_that_would_come_back_changed_are_refused(self):
+    def test_values_come_back_as_they_were_or_are_refused(self):
         def program():
             import collections
-            updates = relay.Updates(relay.Job.join())
-            raises(TypeError, "can't keep", relay.State, relay.Checkpoints(), updates, pair=(1, 2))
-            state = relay.State(relay.Checkpoints(), updates)
+            checkpoints, job = relay.Checkpoints(), relay.Job.join()
+            kept = [{1: 10, "1": 11, None: (), (2, (3,)): {2.5: [True]}}, {"\0tuple": [1]}, 2**70]
+            state = relay.State(checkpoints, relay.Updates(job))
             state.restore()
-            for value in {1: 10}, [{"inner": {None: 1}}], [(1, 2)], collections.Counter("ab"):
+            for value in collections.Counter("ab"), [{"inner": {1}}], np.arange(2):
                 state.values["kept"] = value
                 raises(TypeError, r"can't keep values\['kept'\]", state.commit)
-            state.values["kept"] = [float("nan"), np.float64(0.1), 2**70, None, True, {"é": []}]
+            state.values["kept"] = kept
             state.commit()
-            return state.phase
+            later = relay.State(checkpoints, relay.Updates(job))
+            later.restore()
+            return later.values == {"kept": kept}
 
-        self.assertEqual(run_alone(program), 1)
+        self.assertTrue(run_alone(program))
 
 
 if __name__ == "__main__":
