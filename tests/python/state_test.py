@@ -17,14 +17,17 @@ def count(end, victims, directory):
         state = relay.State(checkpoints, updates, diary=[])
         scratch = relay.Array(updates, job.size, is_scratch=True)
         for number in state.phases(end):
-            scratch.add(job.rank)
+            # A slow process may hear of the first death in any call, and must still play its part.
             begun.append(number)
-            state.values["diary"].append(number)
-            share = np.arange(job.rank, 1001, job.size)
-            sums.add(share, share / 2)
-            counts.add(share % 10 + 10 * number)
-            if number == 2 and launch_rank in victims:
-                os.kill(os.getpid(), signal.SIGKILL)
+            try:
+                scratch.add(job.rank)
+                state.values["diary"].append(number)
+                share = np.arange(job.rank, 1001, job.size)
+                sums.add(share, share / 2)
+                counts.add(share % 10 + 10 * number)
+            finally:
+                if number == 2 and launch_rank in victims:
+                    os.kill(os.getpid(), signal.SIGKILL)
         assert (sums.local == end * sums.local_indices / 2).all()
         assert scratch.local[0] == end - 2  # Each job that gets here has restored two phases.
         assert state.values == {"diary": list(range(end))}
