@@ -118,7 +118,8 @@ void bind_values(py::module_& module) {
       .def_readwrite("hops", &ConveyorOptions::hops)
       .def_readwrite("max_nap", &ConveyorOptions::max_nap)
       .def_readwrite("packing", &ConveyorOptions::packing)
-      .def_readwrite("fabric", &ConveyorOptions::fabric);
+      .def_readwrite("fabric", &ConveyorOptions::fabric)
+      .def_readwrite("label", &ConveyorOptions::label);
   py::class_<Statistics>(module, "Statistics")
       .def_readonly("epochs_done", &Statistics::epochs_done)
       .def_readonly("pushed", &Statistics::pushed)

@@ -1,6 +1,7 @@
 """Turns what callers pass into what the native half takes, and refuses what would lose data."""
 
 import datetime
+import hashlib
 import numbers
 import weakref
 
@@ -15,8 +16,12 @@ def duration(seconds):
     return None if seconds is None else datetime.timedelta(seconds=seconds)
 
 
-def conveyor_options(*, memory_bytes=None, hops=None, max_nap=None, packing=None, fabric=None):
+def conveyor_options(*, memory_bytes=None, hops=None, max_nap=None, packing=None, fabric=None,
+                     label=0):
     options = _native.ConveyorOptions()
+    if isinstance(label, str):
+        label = int.from_bytes(hashlib.sha256(label.encode()).digest()[:8], "little")
+    options.label = label
     options.memory_bytes = memory_bytes
     options.hops = hops
     options.max_nap = duration(max_nap)

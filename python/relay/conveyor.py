@@ -119,7 +119,8 @@ class _Stream:
 class Conveyor:
     """Every process makes its conveyors in the same order, with the same dtype and options.
 
-    The options are memory_bytes, hops, max_nap (in seconds), packing and fabric, as in C++.
+    The options are memory_bytes, hops, max_nap (in seconds), packing, fabric and label, as in C++.
+    A label may be a string.
     """
 
     def __init__(self, job, dtype, **options):

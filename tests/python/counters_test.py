@@ -2,7 +2,34 @@
 
 import unittest
 
-from harness import run_alone, run_cleanly
+from harness import run, run_alone, run_cleanly
+
+
+def make_in_different_orders(has_labels):
+    job = relay.Job.join()
+    updates = relay.Updates(job)
+    names = ["ones", "hundreds"][::-1 if job.rank else 1]
+    arrays = {name: relay.Array(updates, 2, **({"label": name} if has_labels else {}))
+              for name in names}
+    try:
+        arrays["ones"].add([0, 1])
+        arrays["hundreds"].add([0, 1], 100)
+        updates.finish()
+    except relay.JobFailed as failure:
+        return failure.reason
+    return int(arrays["ones"].local[0])
+
+
+class LikeCounters(unittest.TestCase):
+    def test_with_labels_they_cannot_be_swapped(self):
+        self.assertEqual(run(make_in_different_orders, True, processes=2).results,
+                         {0: "misuse", 1: "misuse"})
+
+    @unittest.expectedFailure
+    def test_without_labels_they_cannot_be_swapped(self):
+        """See journal/bug-34-like-containers.md."""
+        self.assertIn(run(make_in_different_orders, False, processes=2).results,
+                      [{0: "misuse", 1: "misuse"}, {0: 2, 1: 2}])
 
 
 class Counters(unittest.TestCase):
