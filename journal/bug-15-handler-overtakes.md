@@ -9,8 +9,8 @@ conveyor, or into overflow memory, which always left first.
 **Fix.** The waiting item has a place in that queue, though it takes no room there: behind what was in it, and
 ahead of what comes. A handler's item for another target may still pass, unless the waiting one has partly left.
 
-**Tests.** `cluster.Handlers.NoSendOvertakesOneForWhichTheProgramWaits`, and
-`NoItemOfAnySizeOvertakesOrCutsIntoOneForWhichTheProgramWaits` for a `ByteMailbox`.
+**Tests.** `cluster.Handlers.NoSendOvertakesOneForWhichTheProgramWaits`.
+`NoItemOfAnySizeOvertakesOrCutsIntoOneForWhichTheProgramWaits` guards items that have partly left, and passed before too.
 
 **Cost.** While the program waits, handlers' items for the same target take overflow memory. The inline
 path of an update is as it was.

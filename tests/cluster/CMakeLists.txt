@@ -190,6 +190,7 @@ add_scenarios(light SHAPES 3:1:1 7:3:3 SCENARIOS
   BesideAPhase.AConstructorServesIt
   BesideAPhase.ArrivalsMayUpdateProcessesThatHaveNotBegunIt
   BesideAPhase.AnEpochMayFollowUpdatesThatOnlyOneProcessMakes
+  BesideAPhase.AnItemThatStopsWaitingKeepsItsPlace
   BesideAPhase.WithoutAnEpochASlowTargetIsWaitedFor)
 
 # On one hop, room appears while the sender rests. On more, it may have to forward to itself first.

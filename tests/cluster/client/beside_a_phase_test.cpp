@@ -79,6 +79,31 @@ TEST_F(BesideAPhase, AnEpochMayFollowUpdatesThatOnlyOneProcessMakes) {
   finish_and_check();
 }
 
+TEST_F(BesideAPhase, AnItemThatStopsWaitingKeepsItsPlace) {
+  Word handled = 0;
+  Word wrong = 0;
+  const auto item_of = [](Word number) { return labelled_bytes(number * 37 % 300, number); };
+  const auto check = [&](std::span<const std::byte> item, Rank /*from*/) {
+    wrong += !std::ranges::equal(item, item_of(handled++));
+  };
+  // The larger items have to ask for room.
+  relay::ByteMailbox items{
+      updates, 300, check, {.conveyor = tiny_buffers, .assembly_bytes = 250 * ranks}};
+  const auto send_next = [&] { items.send(1, item_of(made++)); };
+  // It runs while the program waits, so its first item comes behind the program's.
+  relay::Mailbox<Word> echo{updates, [&](Word left, Rank /*from*/) {
+                              send_next();
+                              if (left > 1) echo.send(0, left - 1);
+                            }};
+  relay::Conveyor<Word> plain{job, tiny_buffers};
+  if (self == 0) echo.send(0, 100);
+  for (int step = 0; self == 0 && step < 400; ++step) send_next();
+  run_epoch(plain, 1, [] {});
+  finish();
+  EXPECT_EQ(handled, self == 1 ? 500 : 0);
+  EXPECT_EQ(wrong, 0);
+}
+
 TEST_F(BesideAPhase, WithoutAnEpochASlowTargetIsWaitedFor) {
   const relay::Conveyor<Word> unused{job, tiny_buffers};
   if (self == 1) std::this_thread::sleep_for(std::chrono::milliseconds{1500});
