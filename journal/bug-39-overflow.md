@@ -12,6 +12,7 @@ and frees each as it empties. `Updates::backlog_bytes()` reports those. If the s
 
 **Tests.** `cluster.Handlers.WithoutACap...` (two), `WhenMemoryRunsOutThePhaseFailsEverywhere`, and the unit test
 `Backlog.KeepsOrderAndBytesAsItWrapsAndRefusesOnlyWhatDoesNotFit`, which used to allow two items of waste.
+`Recovery.DoesNotRetryAnOverflow` now sets the cap that used to be the default.
 
 **Cost.** Without a cap, `memory_bound_bytes()` does not cover all that handlers send, and an endless fan-out uses up the memory. Where the
 kernel overcommits, that ends in a killed process, which is named lost. Items of different sizes may each cost a move of the queue while it is within two items of its cap.

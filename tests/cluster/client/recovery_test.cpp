@@ -100,10 +100,12 @@ TEST_F(Recovery, FollowsAProcessThatRegroups) {
 TEST_F(Recovery, DoesNotRetryAnOverflow) {
   expect_no_retry(Reason::overflow, "the same overflow would come again", [](Job& current) {
     relay::Updates updates{current};
-    relay::Mailbox<int> bomb{updates, [&](int item, relay::Rank /*from*/) {
+    relay::Mailbox<int> bomb{updates,
+                             [&](int item, relay::Rank /*from*/) {
                                bomb.send(0, item);
                                bomb.send(0, item);
-                             }};
+                             },
+                             {.overflow_bytes = 4 << 20}};
     bomb.send(0, 0);
     return updates.finish();
   });
