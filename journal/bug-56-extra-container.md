@@ -10,7 +10,7 @@ looks for its neighbours'. If it has got further than they did, it fails the job
 
 **Test.** `cluster.DifferingContainers.InNumberAfterOthersHaveComeAndGone`.
 
-**Cost.** One message each way on each edge of the tree, in every phase. The misuse is found up to half a second later.
+**Cost.** One message each way on each edge of the tree, in every phase. The misuse is found 0.2 s later.
 
 **Still open.** If only some processes make their *first* container, or an extra plain conveyor, they wait. No link joins them to the others' phase, and
 one that has not yet made its container looks just like one that never will.

@@ -17,7 +17,7 @@ namespace relay {
 class Wiring {
  public:
   /// Waits until every link is connected, or the generation has failed. `adapter` is filled in when
-  /// the first link needs one. For `meanwhile`, see Process::connect_links().
+  /// the first link needs one. For `meanwhile`, see ControlThread::run().
   Wiring(Process& process, Generation& generation, ConveyorId conveyor, const Plan& plan,
          const Routes& routes, const TreePosition& tree, std::unique_ptr<Adapter>& adapter,
          const std::function<bool()>& meanwhile);

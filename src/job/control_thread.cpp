@@ -41,11 +41,28 @@ ControlThread::~ControlThread() {
   thread_.join();
 }
 
-void ControlThread::run(const Errand& errand) {
+void ControlThread::run(const Errand& errand, const std::function<bool()>& meanwhile) {
+  constexpr Duration patience = 200ms;
+  const auto is_finished = [&] { return errand_ == nullptr; };
   std::unique_lock lock{mutex_};
+  // A failure that `meanwhile` meets is an errand too. That failure also ends the one before.
+  errand_finished_.wait(lock, is_finished);
   errand_ = &errand;
   bell_->ring();
-  errand_finished_.wait(lock, [&] { return errand_ == nullptr; });
+  bool is_busy = false;
+  while (meanwhile && !errand_finished_.wait_for(lock, is_busy ? 0s : patience, is_finished)) {
+    lock.unlock();
+    try {
+      is_busy = meanwhile();
+    } catch (...) {
+      lock.lock();
+      errand_ = nullptr;
+      error_ = nullptr;
+      throw;
+    }
+    lock.lock();
+  }
+  errand_finished_.wait(lock, is_finished);
   if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
 }
 

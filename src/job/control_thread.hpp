@@ -21,8 +21,10 @@ class ControlThread {
   /// Leaves the job in good order.
   ~ControlThread();
 
-  /// Rethrows what the errand throws, or what the control plane does in the meantime.
-  void run(const Errand& errand);
+  /// Rethrows what the errand throws, or what the control plane does in the meantime. If it takes
+  /// long, the caller's thread calls `meanwhile` now and then, or at once again if that returns
+  /// true.
+  void run(const Errand& errand, const std::function<bool()>& meanwhile = {});
 
  private:
   void serve();

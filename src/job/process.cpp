@@ -101,7 +101,6 @@ void Process::leave() {
 std::optional<std::map<LinkId, LinkParts>> Process::connect_links(
     Generation& generation, ConveyorId conveyor, std::uint64_t plan,
     const std::vector<LinkOrder>& links, const std::function<bool()>& meanwhile) {
-  constexpr Duration patience = 200ms;
   std::optional<std::map<LinkId, LinkParts>> parts;
   // That covers a generation that this process has left or regrouped from.
   if (generation.ledger.is_halted()) return parts;
@@ -111,15 +110,12 @@ std::optional<std::map<LinkId, LinkParts>> Process::connect_links(
     plane.link_broker().order(conveyor, plan, links, now);
     return true;
   });
-  for (bool is_busy = false;; is_busy = meanwhile()) {
-    const Time until = is_busy ? Time{} : Clock::now() + patience;
-    control_->run([&](ControlPlane& plane, Time now) {
-      if (generation.ledger.is_halted()) return true;
-      parts = plane.link_broker().collect();
-      return parts || now >= until;
-    });
-    if (parts || generation.ledger.is_halted()) break;
-  }
+  const auto collect = [&](ControlPlane& plane, Time) {
+    if (generation.ledger.is_halted()) return true;
+    parts = plane.link_broker().collect();
+    return parts.has_value();
+  };
+  control_->run(collect, meanwhile);
   generation.ledger.await(conveyor, 0);
   return parts;
 }

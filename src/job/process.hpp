@@ -27,7 +27,7 @@ class Process {
   void leave();
 
   /// Waits until a new conveyor's links are connected. Nothing if the generation fails first.
-  /// If that takes long, it calls `meanwhile` now and then, or at once again if that returns true.
+  /// For `meanwhile`, see ControlThread::run().
   std::optional<std::map<LinkId, LinkParts>> connect_links(Generation& generation,
                                                            ConveyorId conveyor, std::uint64_t plan,
                                                            const std::vector<LinkOrder>& links,

@@ -188,6 +188,7 @@ add_scenarios(heavy SHAPES 3:1:1 SCENARIOS Handlers.WhenMemoryRunsOutThePhaseFai
 add_scenarios(light SHAPES 3:1:1 7:3:3 SCENARIOS
   BesideAPhase.AnEpochServesIt
   BesideAPhase.AConstructorServesIt
+  BesideAPhase.AHandlerThatThrowsInAConstructorFailsIt
   BesideAPhase.ArrivalsMayUpdateProcessesThatHaveNotBegunIt
   BesideAPhase.AnEpochMayFollowUpdatesThatOnlyOneProcessMakes
   BesideAPhase.AnItemThatStopsWaitingKeepsItsPlace

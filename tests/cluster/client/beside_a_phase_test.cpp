@@ -61,6 +61,18 @@ TEST_F(BesideAPhase, AConstructorServesIt) {
   finish_and_check();
 }
 
+TEST_F(BesideAPhase, AHandlerThatThrowsInAConstructorFailsIt) {
+  relay::Mailbox<Word> thrower{
+      updates, [](Word /*item*/, Rank /*from*/) { throw std::range_error{"bad item"}; }};
+  if (self == ranks - 1) {
+    thrower.send(job.rank(), 0);
+    EXPECT_THROW(relay::Conveyor<Word>{job}, std::range_error);
+  }
+  ASSERT_EQ(updates.finish(), relay::Status::failed);
+  EXPECT_THAT(updates.failure()->message, testing::HasSubstr("bad item"));
+  expect_recovery(ranks);
+}
+
 TEST_F(BesideAPhase, ArrivalsMayUpdateProcessesThatHaveNotBegunIt) {
   relay::Conveyor<Word> plain{job, tiny_buffers};
   run_epoch(plain, count, [&] { append(); });
