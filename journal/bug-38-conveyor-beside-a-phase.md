@@ -16,4 +16,4 @@ those of a commit too, has one more message each way on each edge of the tree. A
 an open epoch a pause makes overflow memory grow by what the program sends.
 
 **Still open.** An update still waits for ever for a target whose phase has not begun, if that is in the *constructor* of a plain conveyor, or if overflow memory has a cap.
-`progress()` in every process beforehand avoids both.
+`progress()` in every process beforehand avoids both. `OpenHangs` in `python.test_counters` shows the first, as an expected failure.

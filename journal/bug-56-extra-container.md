@@ -13,4 +13,4 @@ looks for its neighbours'. If it has got further than they did, it fails the job
 **Cost.** One message each way on each edge of the tree, in every phase. The misuse is found 0.2 s later.
 
 **Still open.** If only some processes make their *first* container, or an extra plain conveyor, they wait. No link joins them to the others' phase, and
-one that has not yet made its container looks just like one that never will.
+one that has not yet made its container looks just like one that never will. `OpenHangs` in `python.test_counters` shows this, as an expected failure.

@@ -32,6 +32,42 @@ class LikeCounters(unittest.TestCase):
                       [{0: "misuse", 1: "misuse"}, {0: 2, 1: 2}])
 
 
+class OpenHangs(unittest.TestCase):
+    """The alarm ends a process that hangs."""
+
+    @unittest.expectedFailure
+    def test_a_conveyor_may_be_made_after_updates_that_only_one_process_makes(self):
+        """See journal/bug-38-conveyor-beside-a-phase.md."""
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.Array(updates, 2)
+            signal.alarm(5)
+            if job.rank == 0:
+                counts.add(np.ones(5_000_000, int))
+            relay.Conveyor(job, np.int64)
+            updates.finish()
+
+        run_cleanly(program, processes=2, nodes=1)
+
+    @unittest.expectedFailure
+    def test_a_first_container_in_only_one_process_is_misuse(self):
+        """See journal/bug-56-extra-container.md."""
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            signal.alarm(5)
+            try:
+                if job.rank == 0:
+                    relay.Array(updates, 2)
+                updates.finish()
+            except relay.JobFailed as failure:
+                return failure.reason
+            wait_for("nothing")
+
+        self.assertEqual(run(program, processes=2, nodes=1).results.get(0), "misuse")
+
+
 class Counters(unittest.TestCase):
     def test_an_array_of_each_dtype_matches_a_serial_count(self):
         def program():
