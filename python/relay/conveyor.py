@@ -90,8 +90,8 @@ class _Collection:
 
 
 class _Stream:
-    """An epoch's arrivals. A loop gets an iterator of its own, whose end shows that the loop has been
-    left, even if the program still has a name for the stream.
+    """An epoch's arrivals. A loop gets an iterator of its own, whose end shows that the loop has
+    been left, even if the program still has a name for the stream.
     """
 
     def __init__(self, epoch):

@@ -5,7 +5,7 @@ import os
 
 from relay import _arguments, _native
 
-# The only key of a JSON object that stands for a tuple, or for a dict with keys that are no strings.
+# The only key of a JSON object that stands for a tuple, or for a dict with other keys than strings.
 _TUPLE = "\0tuple"
 _PAIRS = "\0pairs"
 
