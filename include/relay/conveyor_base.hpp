@@ -82,9 +82,10 @@ class ConveyorBase {
     return record;
   }
 
-  /// The records that have arrived in one piece of buffer, if any. They are not pulled yet.
+  /// The records that have arrived in one piece of buffer, if any. They are not pulled yet. A piece
+  /// that is used up may still be on loan, so only a pull or an advance moves on from it.
   detail::Records peek_records(std::size_t item_bytes) {
-    if (pull_.next == pull_.end && !next_arrivals()) return {};
+    if (pull_.next == pull_.end && (pull_.next != nullptr || !next_arrivals())) return {};
     return {.first = pull_.next,
             .count = static_cast<std::size_t>(pull_.end - pull_.next) / pull_.record_bytes,
             .item_bytes = item_bytes,
@@ -94,6 +95,7 @@ class ConveyorBase {
   }
 
   detail::Records pull_records(std::size_t item_bytes, std::size_t max_count) {
+    if (pull_.next == pull_.end && !next_arrivals()) return {};
     detail::Records records = peek_records(item_bytes);
     records.count = std::min(records.count, max_count);
     pull_.next += records.count * records.record_bytes;
@@ -124,14 +126,25 @@ class ConveyorBase {
   friend class Updates;
 
   // How Updates finds out that processes have different containers. An epoch fails as misuse unless
-  // all began it with one revision, and also if a process has given notice of a later one. That
-  // process need not call again, so the notice works while it waits for a conveyor to connect.
+  // all began it with one revision. A process that waits for a conveyor to connect comes to no
+  // epoch, so the others give notice as they begin, and it fails the job if its own revision is
+  // later.
   void set_revision(std::uint16_t revision);
   void give_notice(std::uint16_t revision);
 
   // The caller could not push in this turn, because it is waiting for room in another conveyor. So
   // the next advance() does not take the turn for the end of a stream.
   void note_wait_elsewhere();
+
+  // A conveyor that is no container's is *plain*. One process may wait in its epoch while another
+  // waits in a phase, so it serves any open phase, and a phase that is stuck gives way to it.
+  static void add_updates(const Job& job, Updates& updates);
+  static void remove_updates(const Job& job, Updates& updates);
+  /// Whether this process or a neighbour is in the epoch of a plain conveyor.
+  static bool is_plain_epoch_open(const Job& job);
+  /// Both return whether a phase is open.
+  static bool serve_phases(const Job& job);
+  static bool while_connecting(const Job& job);
 
   // The slow halves of push and pull, which run once a buffer, or for an escape.
   bool admit_push(Rank target);

@@ -1,19 +1,27 @@
 """Turns what callers pass into what the native half takes, and refuses what would lose data."""
 
 import datetime
+import hashlib
 import numbers
+import weakref
 
 import numpy as np
 
 from relay import _native
+
+_holders_of_parts = weakref.WeakValueDictionary()
 
 
 def duration(seconds):
     return None if seconds is None else datetime.timedelta(seconds=seconds)
 
 
-def conveyor_options(*, memory_bytes=None, hops=None, max_nap=None, packing=None, fabric=None):
+def conveyor_options(*, memory_bytes=None, hops=None, max_nap=None, packing=None, fabric=None,
+                     label=0):
     options = _native.ConveyorOptions()
+    if isinstance(label, str):
+        label = int.from_bytes(hashlib.sha256(label.encode()).digest()[:8], "little")
+    options.label = label
     options.memory_bytes = memory_bytes
     options.hops = hops
     options.max_nap = duration(max_nap)
@@ -85,6 +93,23 @@ def one_for_each(values, count, what):
     if values.shape != (count,):
         raise ValueError(f"give {count} {what} or a single one, not an array of {values.shape}")
     return values
+
+
+def steady(array):
+    """The array, or a copy if it is a view of counters: those may change while a call reads it."""
+    if array.flags.owndata:
+        return array
+    holders = [reference() for reference in _holders_of_parts.valuerefs()]
+    parts = [part for holder in holders if holder is not None for part in holder.parts]
+    return array.copy() if any(np.may_share_memory(array, part) for part in parts) else array
+
+
+class LocalParts:
+    """Makes the arrays in `parts` known to steady(), for as long as it lives."""
+
+    def __init__(self):
+        self.parts = []
+        _holders_of_parts[id(self)] = self
 
 
 def as_bytes(contiguous):

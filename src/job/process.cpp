@@ -131,7 +131,7 @@ void Process::leave() {
 
 std::optional<std::map<LinkId, LinkParts>> Process::connect_links(
     Generation& generation, ConveyorId conveyor, std::uint64_t plan,
-    const std::vector<LinkOrder>& links) {
+    const std::vector<LinkOrder>& links, const std::function<bool()>& meanwhile) {
   std::optional<std::map<LinkId, LinkParts>> parts;
   // That covers a generation that this process has left or regrouped from.
   if (generation.ledger.is_halted()) return parts;
@@ -141,11 +141,12 @@ std::optional<std::map<LinkId, LinkParts>> Process::connect_links(
     plane.link_broker().order(conveyor, plan, links, now);
     return true;
   });
-  control_->run([&](ControlPlane& plane, Time) {
+  const auto collect = [&](ControlPlane& plane, Time) {
     if (generation.ledger.is_halted()) return true;
     parts = plane.link_broker().collect();
     return parts.has_value();
-  });
+  };
+  control_->run(collect, meanwhile);
   generation.ledger.await(conveyor, 0);
   return parts;
 }

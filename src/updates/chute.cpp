@@ -1,12 +1,15 @@
 #include "relay/updates/detail/chute.hpp"
 
+#include <new>
 #include <string>
+#include <utility>
+#include <vector>
 
 namespace relay::detail {
 namespace {
 
-/// A handler that feeds its own chute has to keep taking items. Any other chute holds what one
-/// call of a handler sends, since that handler then waits.
+/// What is set aside where there is no cap. A handler that feeds its own chute has to keep taking
+/// items. Any other chute holds what one call of a handler sends, since that handler then waits.
 std::size_t default_overflow_bytes(Reach reach) {
   return reach == Reach::own_and_earlier ? std::size_t{4} << 20 : std::size_t{64} << 10;
 }
@@ -18,7 +21,8 @@ constexpr const char* advice_on_walks = "Update another container, or walk a cop
 Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
     : updates_(updates),
       reach_(reach),
-      backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach))) {
+      backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach)),
+               /*may_grow=*/!options.overflow_bytes) {
   updates_.add(*this);
 }
 
@@ -69,20 +73,27 @@ void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
   }
 }
 
-/// The backlog goes first. That keeps the order, and admits new work only as old work leaves.
+/// The item waits behind what is in the backlog, and ahead of what handlers add meanwhile. That
+/// keeps the order, and admits new work only as old work leaves.
 void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
   reject_if_walked();
   updates_.begin_phase_if_needed();
-  for (bool has_waited = false; !updates_.failure(); has_waited = true) {
-    if (!updates_.has_given_up_ && (is_program_midway_ || backlog_.empty())) {
-      const Offer outcome = offer(target, item);
-      is_program_midway_ = outcome == Offer::started;
-      if (outcome == Offer::taken) break;
+  if (updates_.failure()) return;
+  if (deferrals_left_ > 0 && try_defer_bytes(target, item)) return;
+  waiting_ = {.entry = {target, item}, .entries_ahead = backlog_.size()};
+  try {
+    if (!updates_.has_given_up_ && backlog_.empty()) drain_backlog();
+    for (bool has_waited = false; waiting_ && !updates_.failure(); has_waited = true) {
+      // The first turn shows which of the other chutes the program is streaming to.
+      if (has_waited) updates_.note_wait_for(*this);
+      updates_.take_turn(/*is_finishing=*/false);
+      if (waiting_ && is_stuck()) defer_waiting();
     }
-    // The first turn shows which of the other chutes the program is streaming to.
-    if (has_waited) updates_.note_wait_for(*this);
-    updates_.take_turn(/*is_finishing=*/false);
+  } catch (...) {
+    waiting_.reset();
+    throw;
   }
+  waiting_.reset();
   update_clearance();
 }
 
@@ -93,34 +104,106 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
         "operation none. Make the containers in another order");
   }
   if (updates_.has_given_up_) return;
-  if (is_clear_ && offer(target, item) == Offer::taken) return;
+  const bool may_pass = may_pass_program(target);
+  if ((is_clear_ || may_pass) && offer(target, item) == Offer::taken) return;
+  // The offer may have started it.
+  if (may_pass) waiting_->entries_ahead = 1;
 
   is_clear_ = false;
-  if (!backlog_.push(target, item)) {
-    updates_.give_up(Reason::overflow, "has handlers that sent more than fits in " +
-                                           std::to_string(backlog_.capacity_bytes()) +
-                                           " bytes of overflow memory. Raise overflow_bytes");
-    return;
-  }
+  if (!add_to_backlog(target, item)) return;
   // A handler that feeds its own chute can't stop: all might then wait for each other. Past half
-  // of the cap it slows to an item a turn, which holds back those who send to it.
+  // of the capacity it slows to an item a turn, which holds back those who send to it.
   const bool is_own = updates_.handling_ == this;
   if (!is_own || backlog_.used_bytes() > backlog_.capacity_bytes() / 2) {
     updates_.should_handler_yield_ = true;
   }
 }
 
+/// A target that has not begun the phase takes nothing, since its part must stay still. If it is in
+/// the epoch of a plain conveyor, it waits for this process there. A paused one looks the same.
+bool Chute::is_stuck() {
+  constexpr std::chrono::milliseconds patience{500};
+  constexpr int deferrals_per_turn = 16384;
+  if (!backlog_.may_grow() || updates_.has_given_up_) return false;
+  const auto now = std::chrono::steady_clock::now();
+  const std::uint64_t pushed = conveyor().statistics().pushed;
+  if (std::exchange(pushed_at_stall_, pushed) != pushed || !stalled_since_) stalled_since_ = now;
+  if (now < *stalled_since_ + patience || !updates_.is_plain_epoch_open()) return false;
+  deferrals_left_ = deferrals_per_turn;
+  return true;
+}
+
+bool Chute::try_defer_bytes(Rank target, std::span<const std::byte> item) {
+  if (updates_.state_ != Updates::State::in_phase || updates_.has_given_up_) return false;
+  if (deferrals_left_ == 0 && !is_stuck()) return false;
+  // The last is refused, so that the caller takes a turn and finds out whether it is still stuck.
+  if (--deferrals_left_ == 0) return false;
+  is_clear_ = false;
+  add_to_backlog(target, item);
+  return true;
+}
+
+void Chute::defer_waiting() {
+  const Waiting waiting = *std::exchange(waiting_, std::nullopt);
+  const std::size_t entries = backlog_.size();
+  // A queue has no middle to put it in, so the others go round, unless they are all ahead.
+  const auto send_round = [&](std::size_t count) {
+    for (; count > 0 && !updates_.has_given_up_; --count) {
+      const Backlog::Entry entry = backlog_.front();
+      const std::vector<std::byte> item{entry.item.begin(), entry.item.end()};
+      backlog_.pop();
+      add_to_backlog(entry.target, item);
+    }
+  };
+  try {
+    if (waiting.entries_ahead < entries) send_round(waiting.entries_ahead);
+    if (!updates_.has_given_up_) add_to_backlog(waiting.entry.target, waiting.entry.item);
+    send_round(entries - waiting.entries_ahead);
+  } catch (const std::bad_alloc&) {
+    updates_.give_up(Reason::overflow, "has too little memory for the updates that wait");
+  }
+}
+
+bool Chute::add_to_backlog(Rank target, std::span<const std::byte> item) {
+  if (backlog_.push(target, item)) return true;
+  const std::size_t used_bytes = backlog_.used_bytes();
+  // First, since the message takes memory too.
+  while (!backlog_.empty()) backlog_.pop();
+  updates_.give_up(Reason::overflow,
+                   backlog_.may_grow()
+                       ? "has too little memory: the system refused more than " +
+                             std::to_string(used_bytes) +
+                             " bytes of overflow memory. Start less work in one phase"
+                       : "has handlers that sent more than fits in " +
+                             std::to_string(backlog_.capacity_bytes()) +
+                             " bytes of overflow memory. Raise overflow_bytes");
+  return false;
+}
+
+bool Chute::may_pass_program(Rank target) const {
+  return waiting_ && waiting_->entry.target != target && !waiting_->is_started && backlog_.empty();
+}
+
 void Chute::drain_backlog() {
-  if (is_program_midway_) return;
-  for (; !backlog_.empty(); backlog_.pop()) {
-    const Backlog::Entry entry = backlog_.front();
-    if (offer(entry.target, entry.item) != Offer::taken) return;
+  while (waiting_ || !backlog_.empty()) {
+    const bool is_programs_turn = waiting_ && waiting_->entries_ahead == 0;
+    const Backlog::Entry entry = is_programs_turn ? waiting_->entry : backlog_.front();
+    const Offer outcome = offer(entry.target, entry.item);
+    if (is_programs_turn) waiting_->is_started = outcome == Offer::started;
+    if (outcome != Offer::taken) return;
+    deferrals_left_ = 0;
+    if (is_programs_turn) {
+      waiting_.reset();
+    } else {
+      backlog_.pop();
+      if (waiting_) --waiting_->entries_ahead;
+    }
   }
 }
 
 void Chute::update_clearance() {
   is_clear_ = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
-              !is_program_midway_ && !is_walked() && updates_.may_send_on(*this);
+              !waiting_ && !is_walked() && updates_.may_send_on(*this);
 }
 
 }  // namespace relay::detail

@@ -27,9 +27,26 @@ bool is_held_up_by_open_phase(const Updates& asker) {
   return owner != nullptr && (owner == &asker || !owner->job().failure());
 }
 
+/// Keeps a flag set for as long as it lasts.
+class Raised {
+ public:
+  explicit Raised(bool& flag) : flag_(flag) { flag_ = true; }
+  Raised(const Raised&) = delete;
+  Raised& operator=(const Raised&) = delete;
+  ~Raised() { flag_ = false; }
+
+ private:
+  bool& flag_;
+};
+
 }  // namespace
 
+Updates::Updates(const Job& job) : job_(job) {
+  ConveyorBase::add_updates(job_, *this);
+}
+
 Updates::~Updates() {
+  ConveyorBase::remove_updates(job_, *this);
   end_phase();
 }
 
@@ -61,6 +78,12 @@ std::size_t Updates::memory_bound_bytes() const {
   return bytes;
 }
 
+std::size_t Updates::backlog_bytes() const {
+  std::size_t bytes = 0;
+  for (const Chute* const chute : chutes_) bytes += chute->backlog_.grown_bytes();
+  return bytes;
+}
+
 std::map<std::size_t, const detail::KeptPart*> Updates::kept_parts() const {
   std::map<std::size_t, const detail::KeptPart*> parts;
   for (const Chute* const chute : chutes_) {
@@ -76,8 +99,8 @@ void Updates::add(Chute& chute) {
   chute.number_ = chutes_made_++;
   ++revision_;
   // Its conveyor is about to wait for the others. If they begin a phase instead, they wait for this
-  // process, and only this notice tells them why.
-  if (!chutes_.empty()) chutes_.back()->conveyor().give_notice(revision_);
+  // process, which finds that out by comparing this with their notice.
+  for (Chute* const other : chutes_) other->conveyor().set_revision(revision_);
   chutes_.push_back(&chute);
 }
 
@@ -96,11 +119,16 @@ void Updates::begin_phase_if_needed() {
         "with one Updates");
   }
   owner_of_open_phase = this;
+  const Raised driving{is_driving_};
+  if (!chutes_.empty()) chutes_.back()->conveyor().give_notice(revision_);
   for (Chute* const chute : chutes_) {
     chute->conveyor().set_revision(revision_);
     chute->begin(chute->reach_ == Reach::own_and_earlier ? Ending::when_quiet
                                                          : Ending::when_closed);
     chute->status_ = Status::working;
+    chute->is_closed_ = false;
+    chute->stalled_since_.reset();
+    chute->deferrals_left_ = 0;
   }
   set_handling(nullptr);
 }
@@ -142,13 +170,39 @@ void Updates::note_wait_for(const Chute& full) {
 
 bool Updates::take_turn(bool is_finishing) {
   if (failure_) return false;
+  const Raised driving{is_driving_};
+  try {
+    return serve_chutes(is_finishing);
+  } catch (...) {
+    // A conveyor that was left in the middle of a step may have lost items.
+    set_handling(nullptr);
+    if (!has_given_up_) give_up(Reason::aborted, "met an error while it moved updates");
+    set_handling(nullptr);
+    throw;
+  }
+}
+
+bool Updates::serve_open_phase() {
+  if (state_ != State::in_phase || is_driving_ || failure_ || chutes_.empty()) return false;
+  const Raised serving{is_serving_for_conveyor_};
+  take_turn(/*is_finishing=*/false);
+  return true;
+}
+
+bool Updates::is_plain_epoch_open() const {
+  return ConveyorBase::is_plain_epoch_open(job_);
+}
+
+bool Updates::serve_chutes(bool is_finishing) {
   // From the last to the first: a chute may close once no handler of a later one can send to it.
   bool may_close = is_finishing;
   bool is_any_working = false;
   for (auto place = chutes_.rbegin(); place != chutes_.rend(); ++place) {
     Chute& chute = **place;
     if (chute.status_ != Status::working) continue;
-    chute.status_ = chute.advance(may_close && chute.backlog_.empty());
+    // A phase that was given up in finish() must not open again, which would be misuse.
+    if (!has_given_up_) chute.is_closed_ = may_close && chute.backlog_.empty();
+    chute.status_ = chute.advance(chute.is_closed_);
     if (chute.status_ == Status::failed) {
       failure_ = job_.failure().value();
       has_given_up_ = true;
@@ -170,6 +224,8 @@ bool Updates::take_turn(bool is_finishing) {
 }
 
 void Updates::run_handler_of(Chute& chute) {
+  // A walk that feeds a plain conveyor is no misuse, so what arrives for its container must wait.
+  if (is_serving_for_conveyor_ && chute.is_walked()) return;
   // An earlier chute drains without this one's help, so waiting for it is safe.
   const auto is_in_the_way = [&](const Chute* other) {
     return other->number_ < chute.number_ && !other->backlog_.empty();

@@ -50,6 +50,8 @@ add_scenarios(light SHAPES 1:1:1 4:1:1 5:2:2 7:3:3 SCENARIOS
   Spans.ToOneTargetAtATime
   Spans.OfBytes
   Spans.LentWithoutACopy
+  Spans.StayOnLoanThroughAPeek
+  Spans.AllComeToALoopThatPeeksFirst
   Spans.OfBytesLentWithoutACopy
   Progress.SeveralConveyorsRunAtOnce
   Progress.LoneItemArrivesWithoutAClose
@@ -160,9 +162,11 @@ add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Combining.AnOperationThatThrowsWhileMergingFailsThePhase
   Combining.ASendFunctionCannotFinishThePhase
   Combining.AnEndlessCycleServesTheOthersAndEndsWithAFailure
+  Containers.APartThatWasMovedOutStartsAfresh
   Containers.GatherAsksNothingOfABatchWithABadIndex
   Containers.AnUnfinishedPhaseOfAFailedJobDoesNotBlockTheNextJob
   Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears
+  Handlers.ProgressAfterAFinishThatThrewReportsOnlyThatFailure
   Handlers.SendingToALaterContainerFailsThePhase)
 
 add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
@@ -176,9 +180,27 @@ add_scenarios(heavy SHAPES 8:4:3 SCENARIOS RandomPrograms.AgreeWithTheModel)
 add_scenarios(light SHAPES 3:1:1 SCENARIOS RandomPrograms.APlantedErrorIsFound)
 
 set(differences InOrderApplyNothing InKindOrType InSize InTheSourceOfAGather InNumber
+  InNumberAfterOthersHaveComeAndGone
   AfterOneProcessHasDestroyedOneNobodyIsDone OnlyInHandlersOrInWhenOneIsDestroyedIsNoMisuse)
 list(TRANSFORM differences PREPEND DifferingContainers.)
 add_scenarios(light SHAPES 2:1:1 7:3:3 SCENARIOS ${differences})
+
+add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS
+  Handlers.NoSendOvertakesOneForWhichTheProgramWaits
+  Handlers.NoItemOfAnySizeOvertakesOrCutsIntoOneForWhichTheProgramWaits
+  Handlers.WithoutACapOverflowMemoryGrowsAndKeepsTheOrder
+  Handlers.WithoutACapAGatherTakesValuesOfAnySize)
+# Heavy, since a sanitizer ends a process whose allocation fails.
+add_scenarios(heavy SHAPES 3:1:1 SCENARIOS Handlers.WhenMemoryRunsOutThePhaseFailsEverywhere)
+
+add_scenarios(light SHAPES 3:1:1 7:3:3 SCENARIOS
+  BesideAPhase.AnEpochServesIt
+  BesideAPhase.AConstructorServesIt
+  BesideAPhase.AHandlerThatThrowsInAConstructorFailsIt
+  BesideAPhase.ArrivalsMayUpdateProcessesThatHaveNotBegunIt
+  BesideAPhase.AnEpochMayFollowUpdatesThatOnlyOneProcessMakes
+  BesideAPhase.AnItemThatStopsWaitingKeepsItsPlace
+  BesideAPhase.WithoutAnEpochASlowTargetIsWaitedFor)
 
 # On one hop, room appears while the sender rests. On more, it may have to forward to itself first.
 add_scenarios(light SHAPES 2:1:1 SCENARIOS Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears)

@@ -2,7 +2,70 @@
 
 import unittest
 
-from harness import run_alone, run_cleanly
+from harness import run, run_alone, run_cleanly
+
+
+def make_in_different_orders(has_labels):
+    job = relay.Job.join()
+    updates = relay.Updates(job)
+    names = ["ones", "hundreds"][::-1 if job.rank else 1]
+    arrays = {name: relay.Array(updates, 2, **({"label": name} if has_labels else {}))
+              for name in names}
+    try:
+        arrays["ones"].add([0, 1])
+        arrays["hundreds"].add([0, 1], 100)
+        updates.finish()
+    except relay.JobFailed as failure:
+        return failure.reason
+    return int(arrays["ones"].local[0])
+
+
+class LikeCounters(unittest.TestCase):
+    def test_with_labels_they_cannot_be_swapped(self):
+        self.assertEqual(run(make_in_different_orders, True, processes=2).results,
+                         {0: "misuse", 1: "misuse"})
+
+    @unittest.expectedFailure
+    def test_without_labels_they_cannot_be_swapped(self):
+        """See journal/bug-34-like-containers.md."""
+        self.assertIn(run(make_in_different_orders, False, processes=2).results,
+                      [{0: "misuse", 1: "misuse"}, {0: 2, 1: 2}])
+
+
+class OpenHangs(unittest.TestCase):
+    """The alarm ends a process that hangs."""
+
+    @unittest.expectedFailure
+    def test_a_conveyor_may_be_made_after_updates_that_only_one_process_makes(self):
+        """See journal/bug-38-conveyor-beside-a-phase.md."""
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.Array(updates, 2)
+            signal.alarm(5)
+            if job.rank == 0:
+                counts.add(np.ones(5_000_000, int))
+            relay.Conveyor(job, np.int64)
+            updates.finish()
+
+        run_cleanly(program, processes=2, nodes=1)
+
+    @unittest.expectedFailure
+    def test_a_first_container_in_only_one_process_is_misuse(self):
+        """See journal/bug-56-extra-container.md."""
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            signal.alarm(5)
+            try:
+                if job.rank == 0:
+                    relay.Array(updates, 2)
+                updates.finish()
+            except relay.JobFailed as failure:
+                return failure.reason
+            wait_for("nothing")
+
+        self.assertEqual(run(program, processes=2, nodes=1).results.get(0), "misuse")
 
 
 class Counters(unittest.TestCase):
@@ -47,6 +110,42 @@ class Counters(unittest.TestCase):
             return len(keys)
 
         self.assertEqual(sum(run_cleanly(program)), 50_000)
+
+    def test_keys_and_amounts_that_are_counters_are_read_as_they_were(self):
+        def program():
+            updates = relay.Updates(relay.Job.join())
+            size = 2_000_000
+            amounts, keys, counts = (relay.Array(updates, size) for _ in range(3))
+            backwards = np.arange(size)[::-1]
+            amounts.local[:] = 1
+            amounts.add(backwards, amounts.local)
+            updates.finish()
+            keys.local[:] = backwards
+            keys.add(keys.local, -1)
+            updates.finish()
+            # These arrive during the next call, which reads another array than it adds to.
+            amounts.add(backwards[:10], 5)
+            before = amounts.local.copy()
+            counts.add(np.arange(size), amounts.local)
+            updates.finish()
+            return [bool((amounts.local[:-10] == 2).all()),
+                    np.array_equal(keys.local, backwards - 1), np.array_equal(counts.local, before)]
+
+        self.assertEqual(run_alone(program), [True] * 3)
+
+    def test_a_stream_may_feed_counters(self):
+        def program(receivers):
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.Array(updates, 1_000_000)
+            keys = np.arange(counts.size)
+            for items, _ in relay.Conveyor(job, np.int64).stream([(keys % receivers, keys)] * 2):
+                counts.add(items)
+            updates.finish()
+            return bool((counts.local == 2 * job.size).all())
+
+        for receivers in 1, 3:
+            self.assertEqual(run_cleanly(program, receivers), [True] * 4)
 
     def test_reserving_keeps_the_entries_and_refuses_the_impossible(self):
         def program():

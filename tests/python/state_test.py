@@ -2,7 +2,7 @@
 
 import unittest
 
-from harness import run
+from harness import run, run_alone
 from programs import temporary_folder
 
 
@@ -17,15 +17,17 @@ def count(end, victims, directory):
         state = relay.State(checkpoints, updates, diary=[])
         scratch = relay.Array(updates, job.size, is_scratch=True)
         for number in state.phases(end):
-            # First, since a process that is slow may hear of the loss in any call.
+            # A slow process may hear of the first death in any call, and must still play its part.
             begun.append(number)
-            scratch.add(job.rank)
-            state.values["diary"].append(number)
-            share = np.arange(job.rank, 1001, job.size)
-            sums.add(share, share / 2)
-            counts.add(share % 10 + 10 * number)
-            if number == 2 and launch_rank in victims:
-                os.kill(os.getpid(), signal.SIGKILL)
+            try:
+                scratch.add(job.rank)
+                state.values["diary"].append(number)
+                share = np.arange(job.rank, 1001, job.size)
+                sums.add(share, share / 2)
+                counts.add(share % 10 + 10 * number)
+            finally:
+                if number == 2 and launch_rank in victims:
+                    os.kill(os.getpid(), signal.SIGKILL)
         assert (sums.local == end * sums.local_indices / 2).all()
         assert scratch.local[0] == end - 2  # Each job that gets here has restored two phases.
         assert state.values == {"diary": list(range(end))}
@@ -85,6 +87,42 @@ class State(unittest.TestCase):
         self.assertEqual(sorted(results), [2, 3, 4])
         for message in results.values():
             self.assertIn("the committed state is gone", message)
+
+    def test_names_for_the_values_outlast_a_restore(self):
+        def program(directory, end):
+            seeds = [7]
+            updates = relay.Updates(relay.Job.join())
+            state = relay.State(relay.Checkpoints(directory=directory), updates,
+                                rounds=0, diary={"days": []}, frontier=seeds)
+            values, days = state.values, state.values["diary"]["days"]
+            for number in state.phases(end):
+                values["rounds"] += 1
+                values["frontier"] = [number]
+                days.append(number)
+            return values["rounds"], days, seeds
+
+        directory = str(temporary_folder(self))
+        run(program, directory, 3, processes=1, nodes=1)
+        self.assertEqual(run(program, directory, 5, processes=1, nodes=1).results,
+                         {0: [5, [0, 1, 2, 3, 4], [7]]})
+
+    def test_values_come_back_as_they_were_or_are_refused(self):
+        def program():
+            import collections
+            checkpoints, job = relay.Checkpoints(), relay.Job.join()
+            kept = [{1: 10, "1": 11, None: (), (2, (3,)): {2.5: [True]}}, {"\0tuple": [1]}, 2**70]
+            state = relay.State(checkpoints, relay.Updates(job))
+            state.restore()
+            for value in collections.Counter("ab"), [{"inner": {1}}], np.arange(2):
+                state.values["kept"] = value
+                raises(TypeError, r"can't keep values\['kept'\]", state.commit)
+            state.values["kept"] = kept
+            state.commit()
+            later = relay.State(checkpoints, relay.Updates(job))
+            later.restore()
+            return later.values == {"kept": kept}
+
+        self.assertTrue(run_alone(program))
 
 
 if __name__ == "__main__":

@@ -1,7 +1,12 @@
 // Handlers that send more, and the overflow memory that they need, up to its cap.
 #include <gmock/gmock.h>
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <array>
+#include <fstream>
 #include <optional>
 #include <thread>
 
@@ -80,6 +85,47 @@ TEST_F(Handlers, NoSendOvertakesOverflowMemoryWhenRoomAppears) {
   EXPECT_EQ(handled, self == 1 ? count : 0);
 }
 
+TEST_F(Handlers, NoSendOvertakesOneForWhichTheProgramWaits) {
+  std::vector<Word> made(ranks);
+  std::vector<Word> handled(ranks);
+  Word late = 0;
+  relay::Mailbox<Word> numbers{
+      updates, [&](Word number, Rank from) { late += number != handled[from]++; }, tight};
+  const auto send_next = [&](Word target) {
+    numbers.send(static_cast<Rank>(target), made[target]++);
+  };
+  relay::Mailbox<Word> trigger{updates, [&](Word step, Rank /*from*/) { send_next(step % ranks); }};
+  for (Word step = 0; step < 20'000; ++step) {
+    send_next(step / 500 % ranks);
+    if (step % 7 == 0) trigger.send(job.rank(), step / 7);
+  }
+  finish();
+  EXPECT_EQ(late, 0);
+}
+
+TEST_F(Handlers, NoItemOfAnySizeOvertakesOrCutsIntoOneForWhichTheProgramWaits) {
+  std::vector<Word> made(ranks);
+  std::vector<Word> handled(ranks);
+  Word wrong = 0;
+  const auto item_of = [](Word number) { return labelled_bytes(number * 37 % 300, number); };
+  const auto check = [&](std::span<const std::byte> item, Rank from) {
+    wrong += !std::ranges::equal(item, item_of(handled[from]++));
+  };
+  // The larger items have to ask for room.
+  relay::ByteMailbox items{
+      updates, 300, check, {.conveyor = tiny_buffers, .assembly_bytes = 500 * ranks / 2}};
+  const auto send_next = [&](Word target) {
+    items.send(static_cast<Rank>(target), item_of(made[target]++));
+  };
+  relay::Mailbox<Word> trigger{updates, [&](Word step, Rank /*from*/) { send_next(step % ranks); }};
+  for (Word step = 0; step < 600; ++step) {
+    send_next(step / 50 % ranks);
+    if (step % 3 == 0) trigger.send(job.rank(), step / 3);
+  }
+  finish();
+  EXPECT_EQ(wrong, 0);
+}
+
 TEST_F(Handlers, FeedingAnEarlierContainerWaitsInsteadOfOverflowing) {
   constexpr Word count = 20'000;
   const relay::UpdateOptions room_for_two{.conveyor = tiny_buffers, .overflow_bytes = 48};
@@ -93,6 +139,66 @@ TEST_F(Handlers, FeedingAnEarlierContainerWaitsInsteadOfOverflowing) {
   for (Word step = 0; step < count; ++step) adder.send(next_rank(), 1);
   finish();
   for (const Word sum : total.local().values()) EXPECT_EQ(sum, 2 * count * ranks);
+}
+
+TEST_F(Handlers, WithoutACapOverflowMemoryGrowsAndKeepsTheOrder) {
+  constexpr Word count = 400'000;
+  constexpr Word start = ~Word{0};
+  Word handled = 0;
+  Word late = 0;
+  std::size_t grown_bytes = 0;
+  relay::Mailbox<std::array<Word, 3>> mailbox{
+      updates, [&](const auto& item, Rank /*from*/) {
+        if (item[0] != start) {
+          late += item[0] != handled++;
+          return;
+        }
+        for (Word number = 0; number < count; ++number)
+          mailbox.send(next_rank(), {number, number, number});
+        grown_bytes = updates.backlog_bytes();
+      }};
+  mailbox.send(job.rank(), {start});
+  finish();
+  EXPECT_EQ(handled, count);
+  EXPECT_EQ(late, 0);
+  EXPECT_GT(grown_bytes, 0);
+  EXPECT_EQ(updates.backlog_bytes(), 0);
+}
+
+TEST_F(Handlers, WithoutACapAGatherTakesValuesOfAnySize) {
+  using Row = std::array<Word, 9000>;
+  struct Ignore {
+    void operator()(Row& /*row*/, Word /*argument*/) const {}
+  };
+  relay::Array<Row, Ignore, Word> rows{updates, ranks};
+  rows.local().fill([](Word index) { return Row{index}; });
+  relay::Gather gather{updates, rows};
+  for (Word number = 0; number < 200; ++number) gather.ask(next_rank());
+  finish();
+  for (const Row& row : gather.take_answers()) ASSERT_EQ(row[0], next_rank());
+}
+
+TEST_F(Handlers, WhenMemoryRunsOutThePhaseFailsEverywhere) {
+  relay::ByteMailbox bomb{updates, 10'000, [&](std::span<const std::byte> item, Rank /*from*/) {
+                            const std::vector<std::byte> copy{item.begin(), item.end()};
+                            // Twice what the limit leaves.
+                            for (int count = 0; self == 0 && count < 50'000; ++count)
+                              bomb.send(0, copy);
+                          }};
+  rlimit before{};
+  ASSERT_EQ(::getrlimit(RLIMIT_AS, &before), 0);
+  std::size_t pages = 0;
+  std::ifstream{"/proc/self/statm"} >> pages;
+  const rlimit limit{pages * ::sysconf(_SC_PAGESIZE) + 250'000'000, before.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_AS, &limit), 0);
+  bomb.send(job.rank(), labelled_bytes(10'000, 0));
+  const Status status = updates.finish();
+  ASSERT_EQ(::setrlimit(RLIMIT_AS, &before), 0);
+
+  ASSERT_EQ(status, Status::failed);
+  EXPECT_EQ(updates.failure()->reason, relay::Reason::overflow);
+  EXPECT_THAT(updates.failure()->message, HasSubstr("too little memory"));
+  expect_recovery(ranks);
 }
 
 TEST_F(Handlers, AtTheCapThePhaseFailsEverywhereWithinTheBound) {
@@ -126,6 +232,21 @@ TEST_F(Handlers, SendingToALaterContainerFailsThePhase) {
   }
   ASSERT_EQ(updates.finish(), Status::failed);
   EXPECT_THAT(updates.failure()->message, HasSubstr("containers made before"));
+  expect_recovery(ranks);
+}
+
+TEST_F(Handlers, ProgressAfterAFinishThatThrewReportsOnlyThatFailure) {
+  relay::Mailbox<Word> thrower{
+      updates, [](Word /*item*/, Rank /*from*/) { throw std::range_error{"bad item"}; }};
+  // It has closed by then, and gets nothing that would let it open again.
+  const relay::Mailbox<Word> idle{updates, [](Word /*item*/, Rank /*from*/) {}};
+  if (self == 0) {
+    thrower.send(0, 0);
+    EXPECT_THROW((void)updates.finish(), std::range_error);
+    EXPECT_NO_THROW(updates.progress());
+  }
+  ASSERT_EQ(updates.finish(), Status::failed);
+  EXPECT_THAT(updates.failure()->message, HasSubstr("bad item"));
   expect_recovery(ranks);
 }
 

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <vector>
 
 namespace relay::detail {
@@ -82,6 +83,44 @@ TEST(HashTable, WhereaboutsOutlastSplits) {
   }
   EXPECT_EQ(table.size(), stale.size());
   for (Word key = 0; key < stale.size(); ++key) ASSERT_EQ(at(table, key)[0], key < keys ? 3 : 2);
+}
+
+/// Stands for a constructor that leaves the bytes unset, without depending on what is there.
+struct Fickle {
+  Fickle() : bits(++made) {}
+  explicit Fickle(Word word) : bits(word) {}
+
+  static inline Word made = 0;
+  Word bits;
+};
+
+TEST(HashTable, DoesNotDependOnTheDefaultConstructorOfAKey) {
+  constexpr Word keys = 1000;
+  HashTable<Fickle, Word> table;
+  table.for_each([](Fickle key, Word /*value*/) { FAIL() << "an empty table has " << key.bits; });
+  ASSERT_FALSE(HasFailure());
+  for (Word key = 0; key < 2 * keys; ++key) ++table.find_or_insert(Fickle{key % keys});
+  std::vector<Word> counts(keys);
+  table.for_each([&](Fickle key, Word count) { counts.at(key.bits) += count; });
+  EXPECT_EQ(table.size(), keys);
+  EXPECT_EQ(counts, std::vector<Word>(keys, 2));
+}
+
+TEST(HashTable, KeysWhoseWordsUndoEachOthersTopBitsDoNotCollide) {
+  using Key = std::array<Word, 10>;
+  constexpr Word top_bit = Word{1} << 63;
+  const HashTable<Key, Word> table;
+  std::set<Word> hashes;
+  for (Word number = 0; number < 512; ++number) {
+    Key key{1};
+    for (int word = 0; word < 9; ++word) {
+      if ((number >> word & 1) == 0) continue;
+      key[word] ^= top_bit;
+      key[word + 1] ^= top_bit | top_bit >> 32;
+    }
+    hashes.insert(table.whereabouts_of(key).hash);
+  }
+  EXPECT_EQ(hashes.size(), 512);
 }
 
 TEST(HashTable, RefusesToReserveMoreThanAnyMachineHas) {
