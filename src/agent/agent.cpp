@@ -12,6 +12,8 @@ using namespace bootstrap;
 
 /// For channels that the poller can't speak for.
 constexpr Duration retry_interval = 5ms;
+/// A child that was made without the atfork handlers keeps the channel of a dead process open.
+constexpr Duration life_check_interval = 250ms;
 
 std::optional<RendezvousServer> open_server(os::Poller& poller, Agent::Config& config) {
   if (!config.rendezvous_listener) return std::nullopt;
@@ -49,7 +51,12 @@ Agent::~Agent() {
 
 void Agent::step(Time now) {
   if (reception_) take_calls(now);
-  for (Guest& guest : guests_) listen_to(guest, now);
+  const bool checks_life = now >= next_life_check_;
+  for (Guest& guest : guests_) listen_to(guest, now, checks_life);
+  const auto is_watched = [](const Guest& guest) { return guest.channel && guest.holds_ledger; };
+  if (checks_life || next_life_check_ == never) {
+    next_life_check_ = std::ranges::any_of(guests_, is_watched) ? now + life_check_interval : never;
+  }
   follow_start_up(now);
   for (int serial = 0; serial < std::ssize(guests_); ++serial) answer(serial);
 
@@ -73,8 +80,8 @@ void Agent::step(Time now) {
 
 Time Agent::deadline() const {
   const auto of = [](const auto& part) { return part ? part->deadline() : never; };
-  return std::min({client_.deadline(), next_retry_, of(server_), of(watch_), of(reception_),
-                   of(network_), of(core_)});
+  return std::min({client_.deadline(), next_retry_, next_life_check_, of(server_), of(watch_),
+                   of(reception_), of(network_), of(core_)});
 }
 
 void Agent::follow_start_up(Time now) {
@@ -170,7 +177,7 @@ void Agent::note_exit(int serial, const std::string& how) {
   }
   // Its last words count for the exit code. A wrapper's program may live on, and keep the channel.
   if (guest.channel) guest.channel->recheck();
-  listen_to(guest, Clock::now());
+  listen_to(guest, Clock::now(), /*checks_life=*/true);
 }
 
 bool Agent::has_processes() const {
@@ -241,6 +248,7 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   } catch (const Error& error) {
     return concat(who, " could not enrol: ", error.what());
   }
+  guest.holds_ledger = guest.ledger->is_held().value_or(false);
   // A host whose processes are in several PID namespaces has an agent in each, but is one node.
   if (is_side_process_)
     member.node_key = os::network_key() ^ std::hash<std::string>{}(client_.own_ip());
@@ -276,8 +284,12 @@ void Agent::answer(int serial) {
   give(Told::outcome, Enrolled{guest.member, guest.is_applicant ? generation : std::nullopt});
 }
 
-void Agent::listen_to(Guest& guest, Time now) {
+void Agent::listen_to(Guest& guest, Time now, bool checks_life) {
   if (!guest.channel) return;
+  // Before its last words are read, which may say that it left in good order.
+  const bool has_ended =
+      checks_life && guest.holds_ledger && !guest.ledger->is_held().value_or(true);
+  if (has_ended) guest.channel->recheck();
   bool is_leaving = false;
   while (const auto message = guest.channel->receive_as<ToAgent>()) {
     if (const auto* const enrolment = std::get_if<Enrolment>(&*message)) {
@@ -289,7 +301,8 @@ void Agent::listen_to(Guest& guest, Time now) {
       is_leaving |= std::holds_alternative<Leave>(*said);
     }
   }
-  if (!is_leaving && !guest.channel->is_closed()) return;
+  const bool is_over = has_ended || guest.channel->is_closed();
+  if (!is_leaving && !is_over) return;
   if (guest.ledger) core_->note_exit(guest.member.incarnation);
   if (is_side_process_ && !std::exchange(guest.has_gone, true) && roster() == nullptr &&
       !failure()) {
@@ -297,7 +310,7 @@ void Agent::listen_to(Guest& guest, Time now) {
   }
   // A launcher may kill this agent as soon as its last process has ended. So that one waits until
   // its channel closes, which is when the agent has said farewell.
-  if (guest.channel->is_closed() || !is_side_process_ || has_processes()) guest.channel.reset();
+  if (is_over || !is_side_process_ || has_processes()) guest.channel.reset();
 }
 
 void Agent::deliver(const AgentCore::Notice& notice) {

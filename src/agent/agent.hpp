@@ -88,6 +88,8 @@ class Agent {
     std::uint64_t cores_key = 0;
     std::unique_ptr<Channel> channel;
     std::optional<SharedLedger> ledger;
+    /// It held its ledger as it enrolled, and so has ended once it does not.
+    bool holds_ledger = false;
     bool has_gone = false;
     bool was_turned_away = false;
   };
@@ -101,7 +103,7 @@ class Agent {
                                    Channel& channel);
   bootstrap::Ticket ticket_for(int serial) const;
   void answer(int serial);
-  void listen_to(Guest& guest, Time now);
+  void listen_to(Guest& guest, Time now, bool checks_life);
   void deliver(const AgentCore::Notice& notice);
 
   os::Poller& poller_;
@@ -123,6 +125,7 @@ class Agent {
   /// The roster may come after that, and is then owed a farewell.
   bool is_leaving_ = false;
   Time next_retry_ = never;
+  Time next_life_check_ = never;
 
   /// Once placed.
   std::optional<SocketNetwork> network_;

@@ -1,5 +1,7 @@
 #include "bootstrap/shared_ledger.hpp"
 
+#include <fcntl.h>
+
 namespace relay {
 namespace {
 
@@ -20,6 +22,21 @@ LedgerMemory::Row& SharedLedger::row(ConveyorId conveyor) {
     whole_ = os::Mapping::shared(memory_);
   }
   return mapped_rows()[conveyor];
+}
+
+void SharedLedger::hold() {
+  const struct flock whole { .l_type = F_WRLCK };
+  // If it fails, the agent still has the channel to go by.
+  ::fcntl(descriptor(), F_SETLK, &whole);
+}
+
+std::optional<bool> SharedLedger::is_held() const {
+  struct flock whole {
+    .l_type = F_WRLCK
+  };
+  // Unlike F_GETLK, this sees the caller's own lock too.
+  if (::fcntl(descriptor(), F_OFD_GETLK, &whole) != 0) return std::nullopt;
+  return whole.l_type != F_UNLCK;
 }
 
 std::span<LedgerMemory::Row> SharedLedger::rows() {

@@ -1,6 +1,8 @@
 // A process's LedgerMemory in real shared memory, which it hands to its agent as it enrols.
 #pragma once
 
+#include <optional>
+
 #include "membership/ledger.hpp"
 #include "os/mapping.hpp"
 
@@ -21,6 +23,13 @@ class SharedLedger final : public LedgerMemory {
     return reinterpret_cast<const Header*>(first_page_.bytes().data())->conduct;
   }
   Row& row(ConveyorId conveyor) override;
+
+  /// Takes a record lock, which ends with this process. Unlike a descriptor it passes to no child,
+  /// and unlike a process ID it means the same in every namespace. To close a copy of the
+  /// descriptor in this process ends it too.
+  void hold();
+  /// Nothing if the kernel won't say.
+  std::optional<bool> is_held() const;
 
  private:
   std::span<Row> rows() override;

@@ -62,6 +62,7 @@ bootstrap::Enrolled Process::enrol() {
   const std::string ip = address.is_wildcard() ? agent_.suggested_ip() : address.ip();
 
   conduct().process_id = process_id_;
+  ledger_memory_->hold();
   bootstrap::Enrolled enrolled =
       agent_.enrol(incarnation, ip, address.port(), timeouts_, *ledger_memory_);
   if (agent_.is_launcher()) static const ExitWitness witness{ledger_memory_};

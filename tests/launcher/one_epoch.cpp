@@ -1,6 +1,7 @@
 // A process for the launcher's tests that runs one epoch, prints "done", and ends. Its argument
 // says how it strays from that, and a second one names the only rank that does. After a failure it
 // exits with 3, or with REGROUP set regroups and ends well.
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -24,6 +25,12 @@ int main(int argc, char** argv) {
   }
   conveyor.begin();
   if (is_told("crash-within")) std::raise(SIGKILL);
+  if (is_told("clone-and-crash")) {
+    // No atfork handler runs, so the child keeps every descriptor. It lives until its input ends.
+    if (::syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0) != 0) std::raise(SIGKILL);
+    char letter = 0;
+    ::_exit(static_cast<int>(::read(STDIN_FILENO, &letter, 1)));
+  }
   if (is_told("return-within")) return 0;
   if (is_told("quit-within")) std::_Exit(0);
   if (is_told("abort-within")) return job.abort("bad input"), 1;
