@@ -112,6 +112,9 @@ using GivingUp = Signal<11>;
 using DescriptorWanted = Signal<12>;
 /// The job ended well on the sender's node, so the next launcher in its place is of another job.
 using EndedWell = Signal<13>;
+/// Another launcher claims the seat. It needs no answer but the kernel's, which for the socket of a
+/// dead launcher is a reset.
+using SeatProbe = Signal<15>;
 
 /// The launcher's own job may yet come to this address.
 struct OtherJob {
@@ -143,7 +146,7 @@ inline std::string explain(const StartFailure& failure) {
 using ToServer = std::variant<Announcement, Arrival, AgentAddress, Connected, Enrolments, Absence,
                               GivingUp, EndedWell, JobDescriptor>;
 using FromServer = std::variant<Placement, Directory, JobDescriptor, StartFailure, DescriptorWanted,
-                                EndedWell, OtherJob>;
+                                EndedWell, OtherJob, SeatProbe>;
 
 /// Comes with the descriptor of the process's SharedLedger.
 struct Enrolment {

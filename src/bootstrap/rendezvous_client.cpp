@@ -128,6 +128,7 @@ void RendezvousClient::keep_calling(Time now) {
 }
 
 bool RendezvousClient::handle(FromServer message) {
+  if (std::holds_alternative<SeatProbe>(message)) return true;
   if (const auto* const placement = std::get_if<Placement>(&message)) {
     return accept_placement(*placement);
   }

@@ -124,8 +124,13 @@ bool RendezvousServer::settle(Claim& claim, Time now) {
   const Seat& seat = seats_[claim.node.node_rank];
   const Duration silence = seat.channel ? seat.channel->socket().peer_signs().silence : Duration{};
   if (seat.channel && silence < silence_of_a_dead_host) {
+    // A dead launcher's socket answers keepalives until its FIN gets through, but takes no data.
+    if (!std::exchange(claim.has_probed, true))
+      seat.channel->send(wire::encode(FromServer{SeatProbe{}}));
     // A host that lost power has closed nothing, so only an answer since the claim shows life.
-    if (now - silence < claim.arrival + review_interval) return false;
+    if (now - silence < claim.arrival + review_interval ||
+        !seat.channel->socket().is_acknowledged())
+      return false;
     turn_away(claim,
               concat("node rank ", claim.node.node_rank, " is already taken by a launcher on ",
                      seat.node.host, ". Give each launcher its own --node-rank"));

@@ -62,6 +62,7 @@ class RendezvousServer {
     std::unique_ptr<Channel> channel;
     Announcement node;
     Time arrival;
+    bool has_probed = false;
   };
 
   void greet(Caller caller, Time now);

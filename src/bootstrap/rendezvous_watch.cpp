@@ -57,7 +57,7 @@ void RendezvousWatch::call(Time now, const Roster& running) {
 bool RendezvousWatch::listen(Time now, const Roster* running) {
   while (const auto message = channel_->receive_as<FromServer>()) {
     has_ended_well_ |= std::holds_alternative<EndedWell>(*message);
-    if (has_ended_well_) continue;
+    if (has_ended_well_ || std::holds_alternative<SeatProbe>(*message)) continue;
     if (!std::holds_alternative<DescriptorWanted>(*message) || running == nullptr) return false;
     channel_->send(wire::encode(ToServer{JobDescriptor{config_.layout, PackedRoster{*running}}}));
   }

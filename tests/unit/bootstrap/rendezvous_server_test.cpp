@@ -2,6 +2,8 @@
 #include "bootstrap/rendezvous_server.hpp"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <sys/socket.h>
 
 #include <array>
 
@@ -17,6 +19,9 @@ Member member(Rank rank) {
 /// Two nodes of one process each.
 class Meeting {
  public:
+  explicit Meeting(os::Socket listener = test::listen_locally())
+      : server_{poller_, std::move(listener), secret_, {.node_count = 2}} {}
+
   std::unique_ptr<Channel> announce(const Announcement& node) {
     auto channel = Channel::dial(poller_, server_.address(), secret_, {Purpose::rendezvous});
     channel->send(wire::encode(ToServer{node}));
@@ -57,12 +62,19 @@ class Meeting {
     return answer_to(*nodes_[0]).value();
   }
 
+  /// Closes its socket as the kernel would, with nothing unread. The job must have formed.
+  void kill_node_one() {
+    while (!std::holds_alternative<JobDescriptor>(answer_to(*nodes_[1]).value())) continue;
+    nodes_[1]->leave_poller();
+    std::move(*nodes_[1]).dismantle();
+  }
+
  private:
   void tell(int node, const ToServer& message) { nodes_[node]->send(wire::encode(message)); }
 
   os::Poller poller_;
   Secret secret_{"sesame"};
-  RendezvousServer server_{poller_, test::listen_locally(), secret_, {.node_count = 2}};
+  RendezvousServer server_;
   std::array<std::unique_ptr<Channel>, 2> nodes_;
 };
 
@@ -100,6 +112,37 @@ TEST(RendezvousServer, FormsTheJobOfNodesThatTalkSense) {
   meeting.enrol_node_zero();
   const FromServer answer = meeting.outcome_if_node_one_says(Enrolments{{member(1)}});
   EXPECT_EQ(std::get<JobDescriptor>(answer).roster.unpack().value().members.back(), member(1));
+}
+
+os::Socket listener_that_gets_no_fin() {
+  constexpr unsigned tcp_flags_offset = 13;
+  constexpr unsigned fin = 1;
+  std::array<sock_filter, 4> steps{{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, tcp_flags_offset),
+                                    BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, fin, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, ~0U)}};
+  const sock_fprog filter{steps.size(), steps.data()};
+  os::Socket listener = os::Socket::listen(os::Address::parse("127.0.0.1", 0).value()).value();
+  EXPECT_EQ(::setsockopt(listener.descriptor().number(), SOL_SOCKET, SO_ATTACH_FILTER, &filter,
+                         sizeof filter),
+            0);
+  return listener;
+}
+
+// After a cut the FIN may be minutes in coming, and until then the socket answers keepalives.
+TEST(RendezvousServer, GivesAwayTheSeatOfADeadLauncherWhoseSocketLingers) {
+  Meeting meeting{listener_that_gets_no_fin()};
+  meeting.enrol_node_zero();
+  meeting.outcome_if_node_one_says(Enrolments{{member(1)}});
+  meeting.kill_node_one();
+  EXPECT_TRUE(std::holds_alternative<Placement>(meeting.answer_to(*meeting.announce(1)).value()));
+}
+
+TEST(RendezvousServer, KeepsTheSeatOfAPausedLauncher) {
+  Meeting meeting{listener_that_gets_no_fin()};
+  meeting.enrol_node_zero();
+  meeting.outcome_if_node_one_says(Enrolments{{member(1)}});
+  EXPECT_TRUE(
+      std::holds_alternative<StartFailure>(meeting.answer_to(*meeting.announce(1)).value()));
 }
 
 }  // namespace

@@ -1,0 +1,16 @@
+# Bug 129: a launcher that was killed during a cut could not come back
+
+**How it showed.** For up to two minutes after the cut had healed, each new launcher exited with
+`node rank 1 is already taken`.
+
+**Cause.** The rendezvous took any answer to a keepalive for life. The dead launcher's socket still
+answered, while its FIN had backed off.
+
+**Fix.** On a claim the rendezvous sends the seat's holder a message, and turns the claim away only if
+that is acknowledged. A socket without a process answers data with a reset, which frees the seat. A paused
+launcher's kernel acknowledges it, so that one keeps its seat.
+
+**Test.** `RendezvousServer.GivesAwayTheSeatOfADeadLauncherWhoseSocketLingers`, and
+`KeepsTheSeatOfAPausedLauncher` for the other side.
+
+**Cost.** A new message in the protocol, `SeatProbe`, once for each claim to a seat that is taken.
