@@ -66,17 +66,19 @@ os::Descriptor post_card(const Card& card) {
   return file;
 }
 
-std::optional<Card> read_card_of(int process_id) {
+std::vector<Card> read_cards_of(int process_id) {
   namespace fs = std::filesystem;
   const std::string wanted = concat("/memfd:", file_name, " (deleted)");
   const fs::path process = concat("/proc/", process_id);
+  std::vector<Card> cards;
   // The process may close descriptors, or end, at any moment.
   std::error_code error;
   for (fs::directory_iterator entry{process / "fd", error}; entry != fs::directory_iterator{};
        entry.increment(error)) {
-    if (fs::read_symlink(entry->path(), error) == wanted) return read_card(entry->path(), process);
+    if (fs::read_symlink(entry->path(), error) != wanted) continue;
+    if (auto card = read_card(entry->path(), process)) cards.push_back(std::move(*card));
   }
-  return std::nullopt;
+  return cards;
 }
 
 std::string job_name(const Secret& secret) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "link/handshake.hpp"
 #include "membership/roster.hpp"
@@ -23,8 +24,8 @@ std::optional<Card> decode_card(std::span<const std::byte> bytes);
 
 /// The card can be found for as long as the descriptor is open.
 os::Descriptor post_card(const Card& card);
-/// Nothing if that process has none, or is another user's.
-std::optional<Card> read_card_of(int process_id);
+/// One for each job that the process is in. None if it is another user's.
+std::vector<Card> read_cards_of(int process_id);
 
 /// The same in all processes and generations of one run. It reveals nothing of the secret.
 std::string job_name(const Secret& secret);

@@ -7,7 +7,7 @@ import subprocess
 import unittest
 
 from harness import RELAY
-from programs import PATIENCE_S, clean_environment, skip_case
+from programs import PATIENCE_S, clean_environment, skip_case, started, wait_until
 from subjects import SUBJECT, SubjectTest, reasons, relay
 
 # Prints the status as each of two hosts sees it.
@@ -130,6 +130,16 @@ class Status(SubjectTest):
         self.assertEqual(answer.returncode, 1)
         self.assertIn("you have 2 jobs", answer.stderr)
         self.assertRegex(answer.stderr, r"relay status --pid \d+ +insight-subject, [23] process")
+
+    def test_shows_each_job_of_a_process_that_is_in_two(self):
+        self.tell("twice")
+        subject = self.enterContext(started([SUBJECT, self.folder], env=clean_environment()))
+
+        def states():
+            answer = relay("status", "--pid", subject.pid, "--json", "--interval", 0.3)
+            return sorted(json.loads(line)["state"] for line in answer.stdout.splitlines())
+
+        wait_until(lambda: states() == ["between epochs", "running"], "both jobs are shown")
 
     def test_finds_the_only_job_without_arguments(self):
         apart = ["unshare", "--map-root-user", "--pid", "--fork", "--mount-proc", "--kill-child"]

@@ -5,12 +5,15 @@
 //   deaf     advance, but do not pull               late     do not begin the epoch
 //   close    push no more                           linger   do not leave after the epoch
 //   fitful   take uneven times between two calls
+//   twice    be in another job, which is joined first and does nothing
+//   again    begin a second epoch, and say when that has ended
 //   regroup  after a failure, regroup and start again. With `close` instead, leave.
 #include <fmt/core.h>
 #include <unistd.h>
 
 #include <array>
 #include <filesystem>
+#include <optional>
 #include <relay/relay.hpp>
 #include <thread>
 
@@ -34,6 +37,10 @@ class Subject {
     }
     say("finished");
     wait_while("linger");
+    if (is_told("again")) {
+      run_epoch();
+      say("again");
+    }
   }
 
  private:
@@ -90,5 +97,7 @@ class Subject {
 }  // namespace
 
 int main(int, char** argv) {
+  std::optional<relay::Job> other;
+  if (exists(std::filesystem::path{argv[1]} / "twice")) other = relay::Job::join();
   Subject{argv[1]}.run();
 }

@@ -11,11 +11,11 @@ namespace {
 TEST(Card, OneThatAnotherUserMadeIsNotBelieved) {
   constexpr uid_t stranger = 65534;
   const os::Descriptor file = post_card({Secret{"sesame"}, {.incarnation = 7}});
-  ASSERT_TRUE(read_card_of(::getpid()));
+  ASSERT_EQ(read_cards_of(::getpid()).size(), 1U);
   if (::geteuid() != 0 || ::fchown(file.number(), stranger, stranger) != 0) {
     GTEST_SKIP() << "only root can give a file away";
   }
-  EXPECT_FALSE(read_card_of(::getpid()));
+  EXPECT_TRUE(read_cards_of(::getpid()).empty());
 }
 
 }  // namespace

@@ -32,22 +32,27 @@ std::map<std::string, LocalJob> local_jobs(std::optional<int> ancestor) {
     const int process_id = std::atoi(entry.path().filename().c_str());
     if (process_id == 0) continue;
     if (ancestor ? !is_at_or_below(process_id, *ancestor) : !is_own(entry.path())) continue;
-    auto card = insight::read_card_of(process_id);
-    if (!card) continue;
-    const std::string name = insight::job_name(card->secret);
-    if (!jobs.contains(name)) {
-      jobs.emplace(name, LocalJob{name, os::program_of(process_id), process_id, card->secret});
+    for (insight::Card& card : insight::read_cards_of(process_id)) {
+      const std::string name = insight::job_name(card.secret);
+      if (!jobs.contains(name)) {
+        jobs.emplace(name, LocalJob{name, os::program_of(process_id), process_id, card.secret});
+      }
+      if (process_id == ancestor) jobs.at(name).process_id = process_id;
+      jobs.at(name).members.push_back(std::move(card.member));
     }
-    jobs.at(name).members.push_back(std::move(card->member));
   }
   return jobs;
 }
 
 }  // namespace
 
-LocalJob find_local_job(std::optional<int> process_id) {
+std::vector<LocalJob> find_local_jobs(std::optional<int> process_id) {
   std::map<std::string, LocalJob> jobs = local_jobs(process_id);
-  if (jobs.size() == 1) return std::move(jobs.begin()->second);
+  std::vector<LocalJob> chosen;
+  for (const auto& [name, job] : jobs) {
+    if (jobs.size() == 1 || job.process_id == process_id) chosen.push_back(job);
+  }
+  if (!chosen.empty()) return chosen;
   if (jobs.empty()) {
     throw Error(fmt::format(
         "found no job of yours on {}{}. Run this on one of the job's hosts, as its user, once its "

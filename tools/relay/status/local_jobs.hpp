@@ -19,7 +19,8 @@ struct LocalJob {
   std::vector<Member> members;
 };
 
-/// The user's only job, or the one at or below that process. Throws Error if none or several.
-LocalJob find_local_job(std::optional<int> process_id);
+/// All the jobs that this very process is in, or else the only one below it, or without a process
+/// the user's only job. Throws Error if there is none, or several to choose from.
+std::vector<LocalJob> find_local_jobs(std::optional<int> process_id);
 
 }  // namespace relay::tool

@@ -26,9 +26,7 @@ Duration duration_of(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>{seconds});
 }
 
-void show_status(const Request& request) {
-  os::raise_descriptor_limit();
-  const LocalJob job = find_local_job(request.process_id);
+void show_job(const LocalJob& job, const Request& request) {
   SurveyTerms terms{.interval = duration_of(request.interval_s)};
   if (request.wait_s) terms.patience = duration_of(*request.wait_s);
 
@@ -37,6 +35,15 @@ void show_status(const Request& request) {
   constexpr auto lenient = Json::error_handler_t::replace;
   fmt::print("{}",
              request.json ? status.dump(-1, ' ', false, lenient) + '\n' : status_text(status));
+}
+
+void show_status(const Request& request) {
+  os::raise_descriptor_limit();
+  const std::vector<LocalJob> jobs = find_local_jobs(request.process_id);
+  for (const LocalJob& job : jobs) {
+    if (!request.json && &job != &jobs.front()) fmt::print("\n");
+    show_job(job, request);
+  }
 }
 
 }  // namespace
@@ -60,7 +67,7 @@ void add_status_command(CLI::App& app) {
       ->check(seconds);
   command->add_option("--top", request->top, "How many queues and targets to list (5)")
       ->option_text("N");
-  command->add_flag("--json", request->json, "Print one line of JSON");
+  command->add_flag("--json", request->json, "Print one line of JSON for each job");
   command->callback([request] { show_status(*request); });
 }
 
