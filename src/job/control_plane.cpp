@@ -48,10 +48,10 @@ void ControlPlane::hear_agent() {
   Channel& channel = *parts_.agent.channel;
   while (const auto message = channel.receive_as<bootstrap::FromAgent>()) {
     const auto* const news = std::get_if<ToProcess>(&*message);
-    if (news != nullptr && !leave_by_) hear(*news);
+    if (news != nullptr && !has_resigned_) hear(*news);
   }
   if (channel.needs_retry()) switchboard_.wake_by(Clock::now() + retry_after_shortage);
-  if (!channel.is_closed() || leave_by_) return;
+  if (!channel.is_closed() || has_resigned_) return;
 
   refusal_ = concat("the agent on ", parts_.self.host, " has gone, and with it this node");
   if (!generation_ || generation_->ledger.verdict()) return;
@@ -114,15 +114,19 @@ void ControlPlane::tell_agent(const FromProcess& message) {
   if (parts_.agent.channel) parts_.agent.channel->send(wire::encode(bootstrap::ToAgent{message}));
 }
 
+void ControlPlane::resign() {
+  if (std::exchange(has_resigned_, true)) return;
+  if (generation_) report_trouble();
+  tell_agent(Leave{});
+}
+
 void ControlPlane::leave(Time now) {
   if (leave_by_) return;
   leave_by_ = parts_.agent.is_side_process ? now + switchboard_.timeouts.for_one_connection() : now;
   switchboard_.wake_by(now);
-  if (generation_) {
-    report_trouble();
+  resign();
+  if (generation_)
     generation_->ledger.rule({{Reason::misuse, "this process has left the job"}}, {});
-  }
-  tell_agent(Leave{});
   link_broker_.reset();
   receptions_.clear();
 }

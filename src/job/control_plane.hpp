@@ -38,6 +38,8 @@ class ControlPlane {
   const std::optional<std::string>& refusal() const { return refusal_; }
   void tell_agent(const FromProcess& message);
 
+  /// From now on it is no member, but it answers enquiries until leave().
+  void resign();
   /// Keep stepping until has_left().
   void leave(Time now);
   bool has_left(Time now) const;
@@ -58,6 +60,7 @@ class ControlPlane {
   std::shared_ptr<Generation> generation_;
   std::optional<LinkBroker> link_broker_;
   std::optional<std::string> refusal_;
+  bool has_resigned_ = false;
   /// Once it leaves: how long it may wait for its agent.
   std::optional<Time> leave_by_;
 };

@@ -19,9 +19,15 @@ using namespace insight;
 /// While accounts keep coming at least this often, the writer asks for none: one that is handed in
 /// is final, and one that is asked for may lack the process's last moments.
 constexpr Duration quiet_before_asking = 1s;
-/// A process gives up on the file after waiting in vain for this many writers.
-constexpr int most_silent_writers = 3;
+/// After waiting in vain for this many writers, a process calls the next ones all at once, since
+/// whole nodes may be paused. If it then meets another that is silent, it gives up on the file.
+constexpr int silent_writers_before_roll_call = 2;
+constexpr std::size_t most_in_roll_call = 256;
 constexpr Duration verdict_poll = 5ms;
+
+bool is_silence(Response response) {
+  return response == Response::silent || response == Response::unreachable;
+}
 
 /// One writer may have the whole job calling at once.
 Duration patience_in(const Roster& roster) {
@@ -78,9 +84,9 @@ void Observer::look_for_failure() {
   record_failure(Clock::now());
 }
 
-void Observer::close() {
+void Observer::close(const std::function<void()>& resign) {
   try {
-    if (stats_path_ && current_) see_to_statistics();
+    if (stats_path_ && current_) see_to_statistics(resign);
   } catch (const std::exception& error) {
     os::log(os::LogLevel::warn, "no statistics from rank ", current_->self, ": ", error.what());
   }
@@ -151,17 +157,19 @@ bool Observer::await_verdict() {
   return has_failed;
 }
 
-void Observer::see_to_statistics() {
+void Observer::see_to_statistics(const std::function<void()>& resign) {
   const bool has_failed = await_verdict();
   const auto verdict = current_->ledger.verdict();
   const RankSet lost = verdict ? verdict->lost : RankSet{};
   // The others have gone on without it, and theirs is the story of the job.
   if (lost.contains(current_->self)) return;
+  resign();
 
   Edition edition{job_name(*secret_), program_invocation_short_name, current_->roster.generation,
                   has_failed};
-  if (leave_it_to_a_lower_rank(edition, lost)) return;
-  collect_accounts(edition, lost);
+  RankSet absent = lost;
+  if (leave_it_to_a_lower_rank(edition, absent)) return;
+  collect_accounts(edition, absent);
 
   // A slow disk must not hold up the control thread, so the file is written without the lock.
   std::unique_lock lock{mutex_};
@@ -176,11 +184,11 @@ void Observer::see_to_statistics() {
           " wrote the statistics to ", *stats_path_);
 }
 
-bool Observer::leave_it_to_a_lower_rank(const Edition& edition, const RankSet& lost) {
+bool Observer::leave_it_to_a_lower_rank(const Edition& edition, RankSet& absent) {
   const Question account = logbook_.account(current_->own_entry());
   int silent_writers = 0;
   for (Rank rank = 0; rank < current_->self && !is_collected(edition); ++rank) {
-    if (lost.contains(rank)) continue;
+    if (absent.contains(rank)) continue;
     bool is_accepted = false;
     const auto on_reply = [&](std::size_t, const Reply& reply) {
       const auto* const acknowledgement = std::get_if<Acknowledgement>(&reply);
@@ -191,36 +199,58 @@ bool Observer::leave_it_to_a_lower_rank(const Edition& edition, const RankSet& l
     const Response response =
         canvass(*secret_, {&writer, 1}, account, patience_in(current_->roster), on_reply).front();
     if (is_accepted) return true;
-    const bool is_silent = response == Response::silent || response == Response::unreachable;
-    if (is_silent && ++silent_writers == most_silent_writers) {
+    if (!is_silence(response) || is_collected(edition)) continue;
+    absent.insert(rank);
+    if (++silent_writers > silent_writers_before_roll_call) {
       throw Error(concat(name_ranks(current_->roster, {rank}), " and those below do not answer"));
     }
+    if (silent_writers == silent_writers_before_roll_call) call_the_roll(rank + 1, absent);
   }
   return is_collected(edition);
 }
 
-std::vector<Addressee> Observer::yet_to_report(const RankSet& lost) {
+void Observer::call_the_roll(Rank first, RankSet& absent) {
+  std::vector<Rank> ranks;
+  std::vector<Addressee> addressees;
+  for (Rank rank = first; rank < current_->self && ranks.size() < most_in_roll_call; ++rank) {
+    if (absent.contains(rank)) continue;
+    ranks.push_back(rank);
+    addressees.push_back(addressee(rank));
+  }
+  // If the lowest answers, it is the writer and the rest do not matter.
+  const std::vector<Response> responses =
+      canvass(*secret_, addressees, AskReading{}, patience_in(current_->roster),
+              [](std::size_t index, const Reply&) { return index > 0; });
+  if (responses.empty() || responses.front() == Response::replied) return;
+  for (std::size_t index = 0; index < ranks.size(); ++index) {
+    if (is_silence(responses[index])) absent.insert(ranks[index]);
+  }
+}
+
+std::vector<Addressee> Observer::yet_to_report(const RankSet& absent) {
   std::vector<Addressee> addressees;
   for (Rank rank = 0; rank < current_->roster.size(); ++rank) {
-    if (lost.contains(rank) || summary().has_account_of(current_->roster.members[rank])) continue;
+    if (absent.contains(rank) || summary().has_account_of(current_->roster.members[rank])) continue;
     addressees.push_back(addressee(rank));
   }
   return addressees;
 }
 
-void Observer::collect_accounts(const Edition& edition, const RankSet& lost) {
+void Observer::collect_accounts(const Edition& edition, const RankSet& absent) {
   std::unique_lock lock{mutex_};
   summary().add(logbook_.account(current_->own_entry()));
-  const std::size_t expected = summary().reported() + yet_to_report(lost).size();
+  const std::size_t expected = summary().reported() + yet_to_report(absent).size();
   const auto are_all_in = [&] { return summary().reported() >= expected; };
   for (std::size_t seen = 0; !are_all_in() && summary().reported() > seen;) {
     seen = summary().reported();
     account_arrived_.wait_for(lock, quiet_before_asking, are_all_in);
   }
-  const std::vector<Addressee> stragglers = yet_to_report(lost);
+  const std::vector<Addressee> stragglers = yet_to_report(absent);
   lock.unlock();
 
-  canvass(*secret_, stragglers, AskAccount{edition.stage()}, patience_in(current_->roster),
+  // They have been silent for that long already.
+  const Duration patience = patience_in(current_->roster) - quiet_before_asking;
+  canvass(*secret_, stragglers, AskAccount{edition.stage()}, patience,
           [&](std::size_t, const Reply& reply) {
             const std::scoped_lock relock{mutex_};
             if (const auto* const account = std::get_if<Account>(&reply)) summary().add(*account);

@@ -7,6 +7,7 @@
 
 #include <condition_variable>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -33,8 +34,9 @@ class Observer {
   /// Notes the time of the current generation's failure, if it has failed.
   void look_for_failure();
   /// Call while the control thread still answers. With RELAY_STATS it waits for other processes,
-  /// for a bounded time. Trouble is logged, and never thrown.
-  void close();
+  /// for a bounded time. Trouble is logged, and never thrown. It calls `resign` before it waits for
+  /// any, so that a paused one does not hold back the news that this one has left.
+  void close(const std::function<void()>& resign);
 
   /// For the control thread. Nothing if the bytes are not an enquiry.
   std::optional<wire::Bytes> answer(std::span<const std::byte> bytes, Time now);
@@ -44,14 +46,17 @@ class Observer {
   insight::Reply reply_to(const insight::Question& question, Time now);
   void record_failure(Time now);
   insight::Summary& summary();
-  std::vector<insight::Addressee> yet_to_report(const RankSet& lost);
+  std::vector<insight::Addressee> yet_to_report(const RankSet& absent);
 
   /// Returns whether the current generation has failed, with a verdict or without.
   bool await_verdict();
-  void see_to_statistics();
-  /// Returns false if it falls to this process to write the file.
-  bool leave_it_to_a_lower_rank(const insight::Edition& edition, const RankSet& lost);
-  void collect_accounts(const insight::Edition& edition, const RankSet& lost);
+  void see_to_statistics(const std::function<void()>& resign);
+  /// Returns false if it falls to this process to write the file. It adds those that it has waited
+  /// for in vain to `absent`, which starts as the lost.
+  bool leave_it_to_a_lower_rank(const insight::Edition& edition, RankSet& absent);
+  /// Adds to `absent` those of the next possible writers that do not answer.
+  void call_the_roll(Rank first, RankSet& absent);
+  void collect_accounts(const insight::Edition& edition, const RankSet& absent);
   bool is_collected(const insight::Edition& edition);
   insight::Addressee addressee(Rank rank) const;
 

@@ -125,8 +125,13 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
 
 void Process::leave() {
   if (!control_ || is_inherited()) return;
-  observer_.close();
   conduct().has_chosen_to_end = true;
+  observer_.close([this] {
+    control_->run([](ControlPlane& plane, Time) {
+      plane.resign();
+      return true;
+    });
+  });
   control_.reset();
 }
 

@@ -133,6 +133,42 @@ class Statistics(SubjectTest):
         self.resume(0)
         self.assertEqual(self.missing(self.finish(job)), [0])
 
+    def start_lingering_job(self, size):
+        """Its epoch is over, and each rank stays until its order to linger is rescinded."""
+        self.tell(*(f"linger-{rank}" for rank in range(size)), "close")
+        job = self.start("-n", size, "--stats", self.path, SUBJECT, self.folder)
+        events = [json.loads(line) for line in job.lines(2 * size)]
+        self.members = sorted((event for event in events if event["event"] == "joined"),
+                              key=lambda event: event["rank"])
+        return job
+
+    def seconds_to_leave(self, rank):
+        began = time.monotonic()
+        self.rescind(f"linger-{rank}")
+        wait_until(lambda: not is_alive(self.members[rank]["pid"]), "it has left")
+        return time.monotonic() - began
+
+    def test_a_leaver_is_named_while_it_waits_for_a_paused_ranks_figures(self):
+        job = self.start_lingering_job(3)
+        self.pause(2)
+        self.tell("again-1")
+        self.rescind("linger-1")
+        self.rescind("linger-0")
+        job.events("again", 1)
+        self.assertFalse(self.path.exists(), "the news came only after the statistics")
+
+    def test_a_paused_writer_is_waited_for_once(self):
+        self.start_lingering_job(2)
+        self.pause(0)
+        self.assertLess(self.seconds_to_leave(1), 9.5)
+        self.assertEqual(self.missing(json.loads(self.path.read_text())), [0])
+
+    def test_many_paused_writers_do_not_cost_the_file(self):
+        self.start_lingering_job(7)
+        self.pause(*range(6))
+        self.assertLess(self.seconds_to_leave(6), 25)
+        self.assertEqual(self.missing(json.loads(self.path.read_text())), list(range(6)))
+
     def test_a_file_that_cannot_be_written_is_a_warning_and_no_failure(self):
         job = self.start_job(2, 1, RELAY_STATS=str(self.folder / "absent" / "stats.json"))
         job.wait_for_error("won't be able to write the statistics")
