@@ -5,15 +5,20 @@ the others were told only when the child ended.
 
 **Cause.** The agent learnt of a crash by the end of the process's channel, which the child kept open.
 
-**Fix.** The process takes a POSIX record lock on its ledger before it enrols, and the agent looks for the
-lock every 250 ms, and at once when `relay run` reaps a child. No fork inherits such a lock. It needs no
-pidfd, which Linux 4.18 lacks, and no process ID, which a wrapper or a PID namespace would confuse.
+**Fix.** The ledger has a robust mutex, which the joining thread holds while it enrols and the control thread
+from then on. The kernel marks it when its holder dies. The agent reads that mark every 250 ms, and at once
+when `relay run` reaps a child; it never locks the mutex. No child inherits it. It needs no pidfd, which
+Linux 4.18 lacks, and no process ID, which a wrapper or a PID namespace would confuse.
 
-**Test.** `launcher.test_cloned_children`.
+**Test.** `launcher.test_cloned_children`, and `SharedLedgerTest.OnlyADeathDuringAVigilShows`.
 
-**Cost.** An agent wakes four times a second, for one system call a process. Such a crash is told up to
-250 ms later than another. A program that copies the ledger's descriptor and closes the copy drops the
-lock, and is taken for crashed.
+**Cost.** An agent wakes four times a second. Such a crash is told up to 250 ms later than another.
+The ledger's layout has changed, and the agent relies on where glibc keeps a mutex's futex word.
 
-**Not covered.** A child that shares its parent's table of descriptors (`CLONE_FILES`) shares the lock,
-as a thread does.
+**Not covered.** A crash in the moment within `join()` when the mutex passes from one thread to the other
+is told by the channel alone, as is any crash where robust futexes are forbidden.
+
+**Attempt to break it.** The first fix used a POSIX record lock. `system`, `popen`, `posix_spawn`, the forks, a
+pause and Python's `multiprocessing` did it no harm. But a process that closed a copy of the ledger's descriptor,
+made by `dup()` or through `/proc/self/fd`, dropped the lock and was named lost while healthy. The mutex replaced it,
+and also covers a child that shares its parent's descriptors (`CLONE_FILES`). The test has a case for each.

@@ -53,7 +53,7 @@ void Agent::step(Time now) {
   if (reception_) take_calls(now);
   const bool checks_life = now >= next_life_check_;
   for (Guest& guest : guests_) listen_to(guest, now, checks_life);
-  const auto is_watched = [](const Guest& guest) { return guest.channel && guest.holds_ledger; };
+  const auto is_watched = [](const Guest& guest) { return guest.channel && guest.ledger; };
   if (checks_life || next_life_check_ == never) {
     next_life_check_ = std::ranges::any_of(guests_, is_watched) ? now + life_check_interval : never;
   }
@@ -248,7 +248,6 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   } catch (const Error& error) {
     return concat(who, " could not enrol: ", error.what());
   }
-  guest.holds_ledger = guest.ledger->is_held().value_or(false);
   // A host whose processes are in several PID namespaces has an agent in each, but is one node.
   if (is_side_process_)
     member.node_key = os::network_key() ^ std::hash<std::string>{}(client_.own_ip());
@@ -287,8 +286,7 @@ void Agent::answer(int serial) {
 void Agent::listen_to(Guest& guest, Time now, bool checks_life) {
   if (!guest.channel) return;
   // Before its last words are read, which may say that it left in good order.
-  const bool has_ended =
-      checks_life && guest.holds_ledger && !guest.ledger->is_held().value_or(true);
+  const bool has_ended = checks_life && guest.ledger && guest.ledger->has_died();
   if (has_ended) guest.channel->recheck();
   bool is_leaving = false;
   while (const auto message = guest.channel->receive_as<ToAgent>()) {

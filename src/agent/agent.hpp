@@ -88,8 +88,6 @@ class Agent {
     std::uint64_t cores_key = 0;
     std::unique_ptr<Channel> channel;
     std::optional<SharedLedger> ledger;
-    /// It held its ledger as it enrolled, and so has ended once it does not.
-    bool holds_ledger = false;
     bool has_gone = false;
     bool was_turned_away = false;
   };

@@ -1,6 +1,6 @@
 #include "bootstrap/shared_ledger.hpp"
 
-#include <fcntl.h>
+#include <linux/futex.h>
 
 namespace relay {
 namespace {
@@ -9,8 +9,22 @@ constexpr std::size_t first_bytes = 4096;
 
 }  // namespace
 
+// If it can't be had, the agent still has the channel to go by.
+SharedLedger::Vigil::Vigil(SharedLedger& ledger)
+    : mutex_(ledger.front().life), is_held_(::pthread_mutex_trylock(&mutex_) == 0) {}
+
+SharedLedger::Vigil::~Vigil() {
+  if (is_held_) ::pthread_mutex_unlock(&mutex_);
+}
+
 SharedLedger::SharedLedger() : SharedLedger(os::make_shared_memory(first_bytes, label)) {
   header().attendance.last_call = Clock::now();
+  pthread_mutexattr_t kind;
+  ::pthread_mutexattr_init(&kind);
+  ::pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
+  ::pthread_mutexattr_setrobust(&kind, PTHREAD_MUTEX_ROBUST);
+  ::pthread_mutex_init(&front().life, &kind);
+  ::pthread_mutexattr_destroy(&kind);
 }
 
 SharedLedger::SharedLedger(os::Descriptor memory)
@@ -18,25 +32,16 @@ SharedLedger::SharedLedger(os::Descriptor memory)
 
 LedgerMemory::Row& SharedLedger::row(ConveyorId conveyor) {
   if (conveyor >= mapped_rows().size()) {
-    os::grow_shared_memory(memory_, sizeof(Header) + 2 * std::size_t{conveyor} * sizeof(Row));
+    os::grow_shared_memory(memory_, sizeof(Front) + 2 * std::size_t{conveyor} * sizeof(Row));
     whole_ = os::Mapping::shared(memory_);
   }
   return mapped_rows()[conveyor];
 }
 
-void SharedLedger::hold() {
-  const struct flock whole { .l_type = F_WRLCK };
-  // If it fails, the agent still has the channel to go by.
-  ::fcntl(descriptor(), F_SETLK, &whole);
-}
-
-std::optional<bool> SharedLedger::is_held() const {
-  struct flock whole {
-    .l_type = F_WRLCK
-  };
-  // Unlike F_GETLK, this sees the caller's own lock too.
-  if (::fcntl(descriptor(), F_OFD_GETLK, &whole) != 0) return std::nullopt;
-  return whole.l_type != F_UNLCK;
+bool SharedLedger::has_died() const {
+  // glibc would trust the rest of the mutex, so only the kernel's word of it is read.
+  const int word = std::atomic_ref{front().life.__data.__lock}.load();
+  return (word & FUTEX_OWNER_DIED) != 0;
 }
 
 std::span<LedgerMemory::Row> SharedLedger::rows() {
@@ -45,8 +50,7 @@ std::span<LedgerMemory::Row> SharedLedger::rows() {
 }
 
 std::span<LedgerMemory::Row> SharedLedger::mapped_rows() {
-  const auto bytes =
-      (whole_.bytes().empty() ? first_page_ : whole_).bytes().subspan(sizeof(Header));
+  const auto bytes = (whole_.bytes().empty() ? first_page_ : whole_).bytes().subspan(sizeof(Front));
   return {reinterpret_cast<Row*>(bytes.data()), bytes.size() / sizeof(Row)};
 }
 

@@ -1,7 +1,7 @@
 // A process's LedgerMemory in real shared memory, which it hands to its agent as it enrols.
 #pragma once
 
-#include <optional>
+#include <pthread.h>
 
 #include "membership/ledger.hpp"
 #include "os/mapping.hpp"
@@ -13,25 +13,42 @@ class SharedLedger final : public LedgerMemory {
   /// Its memory's name in /proc.
   static constexpr const char* label = "ledger";
 
+  /// While a thread has one, its death shows in the ledger. Unlike a descriptor, this passes to no
+  /// child and can't be closed, and unlike a process ID it means the same in every namespace.
+  /// It must end on the thread that made it, and before the next is made.
+  class Vigil {
+   public:
+    explicit Vigil(SharedLedger& ledger);
+    Vigil(const Vigil&) = delete;
+    Vigil& operator=(const Vigil&) = delete;
+    ~Vigil();
+
+   private:
+    pthread_mutex_t& mutex_;
+    bool is_held_;
+  };
+
   SharedLedger();
   /// The agent's view of one. Throws Error if it is not one.
   explicit SharedLedger(os::Descriptor memory);
 
   int descriptor() const { return memory_.number(); }
-  Header& header() override { return *reinterpret_cast<Header*>(first_page_.bytes().data()); }
-  const Conduct& conduct() const {
-    return reinterpret_cast<const Header*>(first_page_.bytes().data())->conduct;
-  }
+  Header& header() override { return front().header; }
+  const Conduct& conduct() const { return front().header.conduct; }
   Row& row(ConveyorId conveyor) override;
 
-  /// Takes a record lock, which ends with this process. Unlike a descriptor it passes to no child,
-  /// and unlike a process ID it means the same in every namespace. To close a copy of the
-  /// descriptor in this process ends it too.
-  void hold();
-  /// Nothing if the kernel won't say.
-  std::optional<bool> is_held() const;
+  /// Whether a thread has died during its Vigil. It never waits, whatever the memory holds.
+  bool has_died() const;
 
  private:
+  /// What comes before the rows.
+  struct Front {
+    Header header;
+    /// Robust, so the kernel marks it when its holder dies.
+    pthread_mutex_t life;
+  };
+
+  Front& front() const { return *reinterpret_cast<Front*>(first_page_.bytes().data()); }
   std::span<Row> rows() override;
   std::span<Row> mapped_rows();
 

@@ -23,14 +23,14 @@ std::thread start_without_signals(Work work) {
 
 }  // namespace
 
-ControlThread::ControlThread(const Secret& secret, const Timeouts& timeouts,
+ControlThread::ControlThread(const Secret& secret, const Timeouts& timeouts, SharedLedger& ledger,
                              ControlPlane::Parts parts)
     : attendance_(parts.ledger_memory->header().attendance),
       switchboard_(secret, timeouts),
       bell_(std::make_shared<os::Bell>()),
       bell_readiness_(switchboard_.poller, bell_->descriptor(), os::Readiness::Interest::reading),
       plane_(switchboard_, std::move(parts), [bell = bell_] { bell->ring(); }),
-      thread_(start_without_signals([this] { serve(); })) {}
+      thread_(start_without_signals([this, &ledger] { serve(ledger); })) {}
 
 ControlThread::~ControlThread() {
   {
@@ -66,7 +66,8 @@ void ControlThread::run(const Errand& errand, const std::function<bool()>& meanw
   if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
 }
 
-void ControlThread::serve() {
+void ControlThread::serve(SharedLedger& ledger) {
+  const SharedLedger::Vigil vigil{ledger};
   ::pthread_setname_np(::pthread_self(), "relay-control");
   // The news must get through even if standard error is full.
   std::optional<os::BackgroundLog> log{std::in_place};

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "bootstrap/shared_ledger.hpp"
 #include "job/control_plane.hpp"
 
 namespace relay {
@@ -17,7 +18,9 @@ class ControlThread {
   /// Run on the control thread after each step, until it returns true.
   using Errand = std::function<bool(ControlPlane& plane, Time now)>;
 
-  ControlThread(const Secret& secret, const Timeouts& timeouts, ControlPlane::Parts parts);
+  /// `ledger` is the memory that `parts` has.
+  ControlThread(const Secret& secret, const Timeouts& timeouts, SharedLedger& ledger,
+                ControlPlane::Parts parts);
   /// Leaves the job in good order.
   ~ControlThread();
 
@@ -27,7 +30,7 @@ class ControlThread {
   void run(const Errand& errand, const std::function<bool()>& meanwhile = {});
 
  private:
-  void serve();
+  void serve(SharedLedger& ledger);
   void continue_errand(Time now);
   void finish_errand(std::exception_ptr error);
 

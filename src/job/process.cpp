@@ -62,12 +62,14 @@ bootstrap::Enrolled Process::enrol() {
   const std::string ip = address.is_wildcard() ? agent_.suggested_ip() : address.ip();
 
   conduct().process_id = process_id_;
-  ledger_memory_->hold();
+  // The wait for the others may be long, and there is no control thread yet.
+  std::optional<SharedLedger::Vigil> vigil{std::in_place, *ledger_memory_};
   bootstrap::Enrolled enrolled =
       agent_.enrol(incarnation, ip, address.port(), timeouts_, *ledger_memory_);
+  vigil.reset();
   if (agent_.is_launcher()) static const ExitWitness witness{ledger_memory_};
   control_ = std::make_unique<ControlThread>(
-      agent_.secret(), timeouts_,
+      agent_.secret(), timeouts_, *ledger_memory_,
       ControlPlane::Parts{enrolled.member, std::move(listeners), agent_.release(), ledger_memory_,
                           doorbell_, observer_});
   return enrolled;

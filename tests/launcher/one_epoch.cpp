@@ -1,6 +1,7 @@
 // A process for the launcher's tests that runs one epoch, prints "done", and ends. Its argument
 // says how it strays from that, and a second one names the only rank that does. After a failure it
 // exits with 3, or with REGROUP set regroups and ends well.
+#include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -25,9 +26,15 @@ int main(int argc, char** argv) {
   }
   conveyor.begin();
   if (is_told("crash-within")) std::raise(SIGKILL);
-  if (is_told("clone-and-crash")) {
+  if (is_told("copy-descriptors")) {
+    for (int descriptor = 3; descriptor < 1024; ++descriptor) ::close(::dup(descriptor));
+    // Long enough for the agent to look for signs of life.
+    ::sleep(1);
+  }
+  if (is_told("clone-and-crash") || is_told("share-and-crash")) {
+    const int flags = SIGCHLD | (is_told("share-and-crash") ? CLONE_FILES : 0);
     // No atfork handler runs, so the child keeps every descriptor. It lives until its input ends.
-    if (::syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0) != 0) std::raise(SIGKILL);
+    if (::syscall(SYS_clone, flags, 0, 0, 0, 0) != 0) std::raise(SIGKILL);
     char letter = 0;
     ::_exit(static_cast<int>(::read(STDIN_FILENO, &letter, 1)));
   }

@@ -19,6 +19,14 @@ class ClonedChildren(LauncherTest):
     def test_under_relay_run(self):
         self.assert_the_others_regroup()
 
+    def test_a_child_that_shares_the_table_of_descriptors(self):
+        job = self.start("-n", 3, "--emulate-nodes", 3, ONE_EPOCH, "share-and-crash", 0, REGROUP="1")
+        self.assertEqual(job.lines(2), ["done"] * 2)
+
+    def test_closing_copies_of_descriptors_is_no_crash(self):
+        result = run([program("relay"), "run", "-n", "3", ONE_EPOCH, "copy-descriptors", "1"])
+        self.assertEqual((result.returncode, result.stdout.split()), (0, ["done"] * 3), result.stderr)
+
     def test_in_a_wrapper_that_lives_on_and_on_linux_4_18(self):
         self.assert_the_others_regroup(*WRAPPER, prefix=[program("launcher-as-linux-4-18")])
 

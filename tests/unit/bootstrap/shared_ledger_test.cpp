@@ -62,6 +62,25 @@ TEST_F(SharedLedgerTest, AProcessThatIsHaltedWhileStoppedGetsNoFurtherThanWasRea
   }
 }
 
+TEST_F(SharedLedgerTest, OnlyADeathDuringAVigilShows) {
+  const auto shows_after = [&](auto work) {
+    const pid_t process = ::fork();
+    if (process == 0) work(), ::_exit(0);
+    EXPECT_EQ(::waitpid(process, nullptr, 0), process);
+    return agents_view.has_died();
+  };
+  EXPECT_FALSE(shows_after([&] { const SharedLedger::Vigil vigil{memory}; }));
+  {
+    const SharedLedger::Vigil vigil{memory};
+    ::close(::dup(memory.descriptor()));
+    EXPECT_FALSE(shows_after([] {})) << "a child's end is not its parent's";
+  }
+  EXPECT_TRUE(shows_after([&] {
+    const SharedLedger::Vigil vigil{memory};
+    ::_exit(0);
+  }));
+}
+
 TEST(SharedLedger, MemoryOfAnotherSizeIsRefused) {
   EXPECT_THROW(SharedLedger{os::make_shared_memory(8)}, Error);
 }
