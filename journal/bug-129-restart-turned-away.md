@@ -14,3 +14,7 @@ launcher's kernel acknowledges it, so that one keeps its seat.
 `KeepsTheSeatOfAPausedLauncher` for the other side.
 
 **Cost.** A new message in the protocol, `SeatProbe`, once for each claim to a seat that is taken.
+
+**Attempt to break it.** A twin that claimed a live launcher's seat during a cut of 2.6 or 3.2 s was turned away
+6 times of 6 (before: 5). At 3.6 s it got the seat 4 times of 4 (before: 3), so there is no clear change.
+A paused launcher was tried only by the unit test.

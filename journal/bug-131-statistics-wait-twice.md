@@ -15,3 +15,8 @@ ranks a process calls the next 256 at once, and passes over all that are silent.
 
 **Cost.** A low rank that wakes after its 5 s is missing from the file. A process still drops its figures,
 with a warning, if it meets a silent writer after that roll call, as when more than 258 low ranks are paused.
+
+**Attempt to break it.** Pauses of 4.5 s cost no figures. With 1, 2, 3 and 5 low ranks paused, leaving took 5.3, 10.5,
+15.7 and 15.7 s. A low rank that wakes late can cost the figures of healthy ranks, as it could before: that is
+[bug 140](bug-140-late-writer-drops-accounts.md). The bound in `docs/observing.md` left out the wait for a verdict, and
+now has it.

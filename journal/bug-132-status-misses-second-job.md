@@ -9,3 +9,5 @@
 **Test.** `insight.status`, `test_shows_each_job_of_a_process_that_is_in_two`.
 
 **Cost.** For such a process `--json` prints a line for each job. Without its `--pid`, there is now a choice to make.
+
+**Attempt to break it.** The case was run again and showed both jobs, and the change was read. Nothing else was tried.
