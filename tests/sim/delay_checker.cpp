@@ -10,10 +10,10 @@ constexpr Duration news_of_a_crash = 1s;
 constexpr Duration news_despite_a_paused_agent = 3s;
 /// If most are paused, the others first wait for them to vote.
 constexpr Duration news_without_a_majority = 5s;
-constexpr Duration news_of_a_cut = timeout + 2s;
 /// Each of the half dozen rounds of messages may wait for two retransmissions.
 constexpr Duration news_under_loss = 6 * 600ms;
-constexpr Duration keepalive_round = 2500ms;
+/// On a slow network: the reports, a ballot or two, and calls that were needed for those.
+constexpr int round_trips_for_news = 16;
 /// How far past its time a long wait may go unlogged, and a pause unpunished.
 constexpr Duration pause_review = 3s;
 
@@ -43,6 +43,7 @@ class DelayChecker {
   /// Each new trouble starts the clock again, for as long as that kind of trouble may take.
   void check_news(Rank rank) {
     const MemberRecord& record = cohort_.records[rank];
+    const Duration news_of_a_cut = timeout + 2s;
     for (const auto& [epoch, outcome] : record.outcomes) {
       const Time time = outcome.ended_at;
       if (time < record.told_at) continue;
@@ -62,7 +63,7 @@ class DelayChecker {
       if (witnesses) {
         if (!witnesses->are_a_quorum) allowed = news_without_a_majority;
         // What a paused agent has no room for, its kernel does not acknowledge.
-        if (stage_.scenario.has_tiny_sockets()) allowed += keepalive_round;
+        if (stage_.scenario.has_tiny_sockets()) allowed += keepalive_interval() * 5 / 2;
       }
       Time due = start + allowed;
       for (const Cut& cut : stage_.paths.cuts()) {
@@ -75,6 +76,7 @@ class DelayChecker {
         if (!is_simple) due = std::max(due, std::max(start, onset) + news_of_a_cut + allowed);
       }
       if (stage_.paths.was_lossy_by(time)) due += news_under_loss;
+      due += round_trips_for_news * stage_.scenario.round_trip;
       if (time <= due) continue;
       return stage_.report("P4", "rank {} got the news {:.3f} s late", rank,
                            to_seconds(time - due));
@@ -203,6 +205,7 @@ class DelayChecker {
         }
       }
     }
+    longest -= 4 * stage_.scenario.round_trip;
     if (longest > timeout + pause_review && !cohort_.was_wait_logged) {
       stage_.report("P5", "nobody logged a wait of {} s for rank {}", longest / 1s, sleeper);
     }

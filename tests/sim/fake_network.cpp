@@ -4,12 +4,6 @@
 #include <utility>
 
 namespace relay::sim {
-namespace {
-
-/// A caller that has not proved itself by then is turned away.
-constexpr Duration patience_for_a_handshake = timeout;
-
-}  // namespace
 
 class FakeNetwork::FakeConnection final : public Connection {
  public:
@@ -123,8 +117,9 @@ bool FakeNetwork::greet(Caller& caller, std::vector<Call>& calls) {
     is_a_wrong_number = wire::decode<AgentId>(*message) != id_of(self_);
     if (!is_a_wrong_number) socket.write({});
   }
+  // A caller that has not proved itself within the timeout is turned away.
   if (!is_a_wrong_number && socket.poll() <= Socket::State::established &&
-      stage_.now() < caller.taken_at + patience_for_a_handshake) {
+      stage_.now() < caller.taken_at + timeout) {
     return false;
   }
   socket.reset();

@@ -37,6 +37,7 @@ void Socket::connect(Listeners& listeners, std::uint16_t port) {
   auto& [owner, backlog] = listener->second;
   peer_ = backlog.emplace_back(std::make_shared<Socket>(stage_, owner, peer_host_, host_)).get();
   peer_->peer_ = this;
+  peer_->caller_host_ = host_;
   peer_->established_at_ = arrival;
   established_at_ = answer_at_ = answer_at;
   retries_ = 0;
@@ -79,7 +80,7 @@ void Socket::write(wire::Bytes message) {
 void Socket::reset() {
   const Time now = stage_.now();
   // It is sent only once.
-  if (peer_ != nullptr && stage_.paths.fate_of(host_, peer_host_, now) == Fate::passes) {
+  if (peer_ != nullptr && stage_.paths.fate_of(host_, peer_host_, caller_host_, now) == Fate::passes) {
     peer_->fail_at(std::max(now + stage_.paths.draw_transit(), peer_->data_at_));
   }
   owner_ = nullptr;
@@ -110,8 +111,8 @@ std::optional<Time> Socket::last_answer() {
 
 Fate Socket::exchange(Time time, bool is_call, bool& has_arrived) {
   const Paths& paths = stage_.paths;
-  Fate there = paths.fate_of(host_, peer_host_, time, is_call);
-  bool is_answered = paths.fate_of(peer_host_, host_, time) == Fate::passes;
+  Fate there = paths.fate_of(host_, peer_host_, caller_host_, time, is_call);
+  bool is_answered = paths.fate_of(peer_host_, host_, caller_host_, time) == Fate::passes;
   const bool is_lost = paths.is_lossy(host_, peer_host_, time) &&
                        losses_in_a_row_ < (is_call ? 1 : most_losses_in_a_row) &&
                        stage_.random.one_in(packets_per_loss);

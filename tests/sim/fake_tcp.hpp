@@ -40,7 +40,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   enum class State { connecting, established, finished, failed };
 
   Socket(Stage& stage, Thread* owner, int host, int peer_host)
-      : stage_(stage), owner_(owner), host_(host), peer_host_(peer_host) {}
+      : stage_(stage), owner_(owner), host_(host), peer_host_(peer_host), caller_host_(host) {}
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
   ~Socket() { detach(); }
@@ -89,6 +89,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   int host_;
   int peer_host_;
+  int caller_host_;
   Socket* peer_ = nullptr;
   Time peer_gone_at_ = never;
 

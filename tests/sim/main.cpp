@@ -34,6 +34,9 @@ struct Settings {
   bool always_sorts = false;
   bool has_silent_cuts = false;
   bool has_taken_ports = false;
+  bool blocks_ports = false;
+  /// A share of the timeout.
+  double round_trip = 0;
   /// One run of an exhaustive sweep.
   std::optional<Fault> extra_fault;
 };
@@ -109,6 +112,8 @@ class Sweep {
     add_gateways(scenario);
     scenario.plant = settings_.plant;
     scenario.has_firewalls = !settings_.has_silent_cuts;
+    scenario.blocks_ports = settings_.blocks_ports;
+    scenario.round_trip = std::chrono::duration_cast<Duration>(settings_.round_trip * timeout);
     scenario.makes_promises = settings_.has_batches;
     if (settings_.has_batches) scenario.crowding = Random{seed}.pick({1, 2, 16});
     scenario.always_sorts = settings_.always_sorts;
@@ -157,6 +162,14 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_flag("--silent-cuts", settings.has_silent_cuts, "No cut is a firewall that answers");
   app.add_flag("--taken-ports", settings.has_taken_ports,
                "Others take the ports of the dead, and each seed gets one fault more");
+  app.add_flag("--blocked-ports", settings.blocks_ports,
+               "Every cut is a firewall that closes ports in one direction");
+  app.add_option_function<int>(
+         "--timeout", [](int seconds) { timeout = seconds * 1s; }, "In seconds. Default: 4")
+      ->check(CLI::Range(2, 3600));
+  app.add_option("--round-trip", settings.round_trip,
+                 "Between hosts, as a share of the timeout. Default: next to none")
+      ->check(CLI::Range(0.0, 0.5));
   for (const Probe& probe : probes) {
     const auto choose = [&](const std::pair<Rank, int>& send) {
       settings.extra_fault = probe.at(send.first, send.second);

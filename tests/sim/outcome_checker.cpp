@@ -15,6 +15,7 @@ struct Told {
   const MemberRecord& record;
 
   const RankSet& named() const { return record.verdict->lost; }
+  Reason reason() const { return record.verdict->cause.reason; }
   Time time() const { return record.told_at; }
 };
 
@@ -40,6 +41,9 @@ class OutcomeChecker {
       check_against_sole_cut(told);
     }
     check_same_list(speakers);
+    for (const Cohort& next : cohorts) {
+      if (next.roster.previous_id == cohort_.roster.id) check_same_verdict(next.roster);
+    }
     for (const auto& [epoch, delivery] : cohort_.deliveries) {
       check_same_outcome(epoch);
       for (const Cohort& next : cohorts) {
@@ -165,6 +169,20 @@ class OutcomeChecker {
       if (told.named() == model->named()) continue;
       return stage_.report("P4", "rank {} names {}, but rank {} names {}", model->rank,
                            model->named().ranks(), told.rank, told.named().ranks());
+    }
+  }
+
+  /// P4: those that go on together hold one list and one reason, whatever has happened.
+  void check_same_verdict(const Roster& next) {
+    std::optional<Told> model;
+    for (const Rank rank : next.previous_ranks) {
+      if (rank == Roster::newcomer || !cohort_.records[rank].verdict) continue;
+      const Told told{rank, cohort_.records[rank]};
+      if (!model) model.emplace(told);
+      if (told.named() == model->named() && told.reason() == model->reason()) continue;
+      return stage_.report("P4", "rank {} goes on with {} {}, and rank {} with {} {}", model->rank,
+                           to_string(model->reason()), model->named().ranks(), rank,
+                           to_string(told.reason()), told.named().ranks());
     }
   }
 

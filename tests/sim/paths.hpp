@@ -21,6 +21,8 @@ struct Cut {
     resets,   ///< One that rejects everything.
     /// The address of the host with 1 goes to another, which rejects what comes for it.
     moves_address,
+    /// Hosts with -1 can't call those with 1, nor use the connections that they have made to them.
+    blocks_ports,
     // These two let the connections that stand carry on.
     refuses_calls,
     loses_packets,
@@ -49,7 +51,7 @@ struct Cut {
   }
 
   /// Of a packet that it is in the way of.
-  Fate fate_of(int from_host, bool is_call) const {
+  Fate fate_of(int from_host, int caller_host, bool is_call) const {
     const bool is_outward = side_of_host[from_host] == 1;
     switch (manner) {
       case Manner::silent:
@@ -60,6 +62,8 @@ struct Cut {
         return Fate::rejected;
       case Manner::moves_address:
         return is_outward ? Fate::dropped : Fate::rejected;
+      case Manner::blocks_ports:
+        return side_of_host[caller_host] == 1 ? Fate::passes : Fate::dropped;
       case Manner::refuses_calls:
         return is_call ? Fate::rejected : Fate::passes;
       default:
@@ -70,20 +74,20 @@ struct Cut {
 
 class Paths {
  public:
-  Paths(Random& random, Duration longest_transit)
-      : random_(random), longest_transit_(longest_transit) {}
+  Paths(Random& random, Duration longest_transit, Duration round_trip)
+      : random_(random), longest_transit_(longest_transit), round_trip_(round_trip) {}
 
   void add(Cut cut) { cuts_.push_back(std::move(cut)); }
   std::span<const Cut> cuts() const { return cuts_; }
-  Duration draw_transit() { return random_.skewed_up_to(longest_transit_); }
+  Duration draw_transit() { return round_trip_ / 2 + random_.skewed_up_to(longest_transit_); }
 
   // Packet by packet, for the agents' connections.
 
-  Fate fate_of(int from_host, int to_host, Time time, bool is_call = false) const {
+  Fate fate_of(int from_host, int to_host, int caller_host, Time time, bool is_call = false) const {
     Fate fate = Fate::passes;
     for (const Cut& cut : cuts_) {
       if (fate != Fate::passes || !cut.is_in_the_way(from_host, to_host, time)) continue;
-      fate = cut.fate_of(from_host, is_call);
+      fate = cut.fate_of(from_host, caller_host, is_call);
     }
     return fate;
   }
@@ -118,12 +122,13 @@ class Paths {
     const Time opening = opens_at(from_host, to_host, departure);
     if (opening == never) return never;
     if (opening > departure) return opening + random_.up_to(longest_retransmission);
-    return departure + draw_transit();
+    return departure + draw_transit() - (from_host == to_host ? round_trip_ / 2 : 0s);
   }
 
  private:
   Random& random_;
   Duration longest_transit_;
+  Duration round_trip_;
   /// In the order of their starts.
   std::vector<Cut> cuts_;
 };

@@ -90,7 +90,7 @@ class RegroupChecker {
       const Body& body = process->body();
       const bool is_waiting = body.id >= next.roster.launch_size &&
                               body.gone_at > next.founded_at &&
-                              body.started_at + time_to_apply < next.founded_at &&
+                              body.started_at + time_to_apply + 10 * stage_.scenario.round_trip < next.founded_at &&
                               body.agent.ended_at > next.founded_at &&
                               !stage_.scenario.pause_limit && cohort_.unmade_links.empty();
       if (!is_waiting || std::ranges::count(next.roster.members, process->member().launch_rank,

@@ -172,11 +172,13 @@ Fault Saboteur::draw_cut(Fault fault, int host) {
   using enum Cut::Manner;
   if (fault.kind == Kind::packet_loss) {
     fault.manner = loses_packets;
+  } else if (scenario_.blocks_ports) {
+    fault.manner = blocks_ports;
   } else if (scenario_.has_firewalls) {
     fault.manner =
         random.pick({silent, silent, silent, refuses, refuses, resets, resets, refuses_calls});
   }
-  fault.is_one_way = fault.manner == silent && random.one_in(4);
+  fault.is_one_way = fault.manner == blocks_ports || (fault.manner == silent && random.one_in(4));
   return fault;
 }
 

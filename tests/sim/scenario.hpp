@@ -12,9 +12,18 @@
 
 namespace relay::sim {
 
-inline constexpr Duration timeout = 4s;
+/// One for the whole sweep. Only the command line sets it, before any run begins.
+inline Duration timeout = 4s;
+
 /// A cut up to this long "heals well within the timeout".
-inline constexpr Duration harmless_cut = timeout / 2;
+inline Duration harmless_cut() {
+  return timeout / 2;
+}
+
+/// How often an idle connection is probed, as docs/guarantees.md has it.
+inline Duration keepalive_interval() {
+  return std::chrono::ceil<std::chrono::seconds>(timeout / 10);
+}
 
 enum class Workload {
   scatter,        ///< Push, close, and pull until the end.
@@ -161,6 +170,8 @@ struct Scenario {
   /// Above 1, links within a host wake their reader only when they are full or flushed.
   int crowding = 1;
   Duration longest_transit{};
+  /// Besides that, between hosts.
+  Duration round_trip{};
   /// From when a thread has cause to run until it does.
   Duration longest_wake_up{};
   /// From a process's death until its kernel closes one of its connections.
@@ -171,6 +182,8 @@ struct Scenario {
 
   std::vector<Fault> faults;
   bool has_firewalls = true;
+  /// Every cut that is drawn closes ports in one direction.
+  bool blocks_ports = false;
   /// Whether an agent stops when the last of its processes is frozen.
   bool agents_sleep_too = false;
   /// Whether new agents and strangers take most ports of the dead.

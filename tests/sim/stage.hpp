@@ -26,7 +26,7 @@ struct Stage {
       : scenario(planned),
         is_traced(traced),
         random(~planned.seed),
-        paths(random, planned.longest_transit) {}
+        paths(random, planned.longest_transit, planned.round_trip) {}
 
   Time now() const { return timeline.now(); }
 

@@ -349,10 +349,111 @@ Scenario troubled_ballots(std::uint64_t seed) {
   return scenario;
 }
 
+/// From three to six hosts, with two processes each: ranks 2h and 2h + 1 are on host h.
+Scenario job_of_pairs(std::uint64_t seed, Random& random) {
+  std::vector<int> host_of_rank;
+  for (int host = 0, hosts = random.between(3, 6); host < hosts; ++host) {
+    host_of_rank.insert(host_of_rank.end(), 2, host);
+  }
+  return job_on(std::move(host_of_rank), seed);
+}
+
+/// That host has `side`, and the others the opposite.
+Fault cut_around(int host, int side, const Scenario& scenario, Cut::Manner manner) {
+  std::vector<int> sides(scenario.host_count, -side);
+  sides[host] = side;
+  Fault cut = cut_between(std::move(sides), manner);
+  cut.is_one_way = manner == Cut::Manner::blocks_ports;
+  return cut;
+}
+
+/// For --round-trip: nothing is ever cut, and there may be a crash and a pause.
+Scenario sound_network(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_of_pairs(seed, random);
+  for (const Kind kind : {Kind::crash, Kind::freeze, Kind::stop_launcher}) {
+    if (random.one_in(2)) continue;
+    Fault fault = after_first_epoch(kind, random.below(scenario.size()));
+    if (kind != Kind::crash) fault.length = random.up_to(4 * timeout);
+    scenario.faults.push_back(fault);
+  }
+  return scenario;
+}
+
+/// A host can take no calls, or make none, from now on.
+Scenario one_way_firewall(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_of_pairs(seed, random);
+  scenario.allows_minority = random.one_in(2);
+  scenario.faults = {cut_around(random.below(scenario.host_count), random.pick({1, -1}), scenario,
+                                Cut::Manner::blocks_ports)};
+  return scenario;
+}
+
+/// Two processes die together, and for a moment the host of one can hear but not be heard.
+Scenario crashes_in_a_glitch(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_of_pairs(seed, random);
+  Fault glitch = cut_around(2, random.pick({1, -1}), scenario,
+                            random.pick({Cut::Manner::blocks_ports, Cut::Manner::silent}));
+  glitch.length = random.up_to(harmless_cut());
+  scenario.faults = {glitch};
+  for (const Rank rank : {3, 5}) {
+    Fault crash = after_first_epoch(Kind::crash, rank);
+    crash.delay = 50ms;
+    scenario.faults.push_back(crash);
+  }
+  scenario.faults.push_back(after_first_epoch(Kind::stall, 0, 100ms));
+  return scenario;
+}
+
+/// Most agents are stopped, and processes die both under one of those and elsewhere.
+Scenario crashes_beside_a_paused_majority(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_on({0, 1, 2, 3, 4}, seed);
+  for (const Rank rank : {2, 3, 4}) {
+    scenario.faults.push_back(
+        after_first_epoch(Kind::stop_agent, rank, timeout + random.up_to(timeout)));
+  }
+  for (const Rank rank : {1, 2}) scenario.faults.push_back(after_first_epoch(Kind::crash, rank));
+  return scenario;
+}
+
+/// Neither the cut nor the pause that follows it reaches the pause limit, but together they do.
+Scenario pause_after_a_cut(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_of_pairs(seed, random);
+  scenario.pause_limit = timeout / 2;
+  Fault cut = cut_around(1, 1, scenario, Cut::Manner::silent);
+  cut.length = harmless_cut() - random.up_to(timeout / 8);
+  Fault pause = after_first_epoch(Kind::stop_launcher, 2, *scenario.pause_limit * 3 / 4);
+  pause.delay = *cut.length - 10ms;
+  scenario.faults = {cut, pause};
+  return scenario;
+}
+
+/// One host is cut off and goes on alone. It is back while the others wait for a paused process.
+Scenario minority_comes_back(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_of_pairs(seed, random);
+  scenario.allows_minority = true;
+  scenario.epochs = 6;
+  Fault cut = cut_around(scenario.host_count - 1, 1, scenario, Cut::Manner::silent);
+  cut.length = timeout + random.up_to(timeout);
+  scenario.faults = {cut, after_first_epoch(Kind::freeze, 1, 4 * timeout)};
+  return scenario;
+}
+
 }  // namespace
 
 const std::map<std::string, Story>& stories() {
   static const std::map<std::string, Story> by_name{
+      {"sound-network", sound_network},
+      {"one-way-firewall", one_way_firewall},
+      {"crashes-in-a-glitch", crashes_in_a_glitch},
+      {"crashes-beside-a-paused-majority", crashes_beside_a_paused_majority},
+      {"pause-after-a-cut", pause_after_a_cut},
+      {"minority-comes-back", minority_comes_back},
       {"ballots", ballots},
       {"troubled-ballots", troubled_ballots},
       {"silent-stranger", silent_stranger},

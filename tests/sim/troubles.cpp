@@ -6,7 +6,10 @@ namespace relay::sim {
 namespace {
 
 /// Two cuts that are no further apart can hide every answer between them, and then count as one.
-constexpr Duration keepalive_gap = 1200ms;
+Duration keepalive_gap() {
+  return keepalive_interval() * 6 / 5;
+}
+
 /// A pause is seen to begin at the last call before it, and to end at the first after it.
 constexpr Duration pause_blur = 200ms;
 
@@ -42,7 +45,7 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), co
   for (int agent = 0; agent < std::ssize(cohort.agents); ++agent) {
     for (int other = 0; other < agent; ++other) {
       for (const Interval& outage : outages_between(agent, other)) {
-        blame(agent, other, outage.start + harmless_cut);
+        blame(agent, other, outage.start + harmless_cut());
       }
     }
   }
@@ -67,21 +70,23 @@ std::vector<Interval> Troubles::outages_between(int agent, int other) const {
         (one.thread.was_paused_in(outage) || two.thread.was_paused_in(outage));
     if (!cut.stops_connections() && !may_be_jammed) continue;
     if (cut.manner == Cut::Manner::resets) outage.end = mended_at(outage.end, one, two);
+    // No answer can come sooner than a call and its handshake take.
+    outage.end = later_by(outage.end, 3 * stage_.scenario.round_trip);
     // The packets just before it, and just after, may be among those that are lost.
-    if (stage_.paths.is_lossy(one.host, two.host, outage.start)) outage.start -= keepalive_gap;
+    if (stage_.paths.is_lossy(one.host, two.host, outage.start)) outage.start -= keepalive_gap();
     for (const Duration delay : {0ms, 600ms, 1200ms}) {
       if (!stage_.paths.is_lossy(one.host, two.host, later_by(outage.end, delay))) continue;
-      outage.end += delay + keepalive_gap;
+      outage.end += delay + keepalive_gap();
       break;
     }
-    if (!outages.empty() && outage.start - keepalive_gap <= outages.back().end) {
+    if (!outages.empty() && outage.start - keepalive_gap() <= outages.back().end) {
       outages.back().end = std::max(outages.back().end, outage.end);
     } else {
       outages.push_back(outage);
     }
   }
   std::erase_if(outages, [&](const Interval& outage) {
-    return outage.end <= outage.start + harmless_cut || outage.end < cohort_.founded_at - timeout;
+    return outage.end <= outage.start + harmless_cut() || outage.end < cohort_.founded_at - timeout;
   });
   for (const auto& [rank, peer, time] : cohort_.unmade_links) {
     const auto ends = std::minmax(cohort_.records[rank].agent, cohort_.records[peer].agent);
@@ -93,7 +98,7 @@ std::vector<Interval> Troubles::outages_between(int agent, int other) const {
 
 Time Troubles::mended_at(Time time, const AgentBody& one, const AgentBody& other) const {
   for (Time before{}; time != never && std::exchange(before, time) != time;) {
-    const Time soon = time + keepalive_gap;
+    const Time soon = time + keepalive_gap();
     time = std::max({time, one.thread.resumed_at(soon), other.thread.resumed_at(soon)});
     for (const Cut& cut : stage_.paths.cuts()) {
       if (cut.manner == Cut::Manner::loses_packets || cut.start > soon) continue;

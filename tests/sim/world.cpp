@@ -11,8 +11,8 @@
 namespace relay::sim {
 namespace {
 
-/// Once the last fault is over, the job must finish within this.
-constexpr Duration time_to_finish = 20 * timeout;
+/// Once the last fault is over, the job must finish within so many.
+constexpr int timeouts_to_finish = 20;
 constexpr Duration time_to_leave = 1s;
 constexpr std::uint16_t first_port = 1;
 
@@ -50,6 +50,8 @@ World::World(const Scenario& scenario, bool is_traced)
 Result World::run() {
   try {
     launch();
+    // On a slow network, each hop of each item takes its time too.
+    const Duration time_to_finish = timeouts_to_finish * timeout + 2000 * scenario_.round_trip;
     while (stage_.now() < saboteur_.calm_from() + time_to_finish && stage_.timeline.run_next()) {
     }
     check();
@@ -176,7 +178,7 @@ void World::check_for_hangs() {
   if (!stage_.paths.cuts().empty() || !std::ranges::all_of(population_.agents, is_plain)) return;
   for (const auto& agent : population_.agents) {
     const AgentBody& body = agent->body();
-    if (body.left_at == never || body.ended_at <= body.left_at + time_to_leave) continue;
+    if (body.left_at == never || body.ended_at <= body.left_at + time_to_leave + 3 * scenario_.round_trip) continue;
     return stage_.report("No hang", "agent {} is slow to leave, with nothing in its way", body.id);
   }
 }
