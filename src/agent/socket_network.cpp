@@ -34,10 +34,18 @@ class SocketConnection final : public Connection {
   }
 
   std::optional<wire::Bytes> receive() override { return channel_->receive(); }
-  void send(std::span<const std::byte> message) override { channel_->send(message); }
+  void send(std::span<const std::byte> message) override {
+    channel_->send(message);
+    sent_bytes_ += message_header_bytes + message.size();
+    message_ends_.push_back(sent_bytes_);
+  }
   bool is_flushed() const override { return channel_->is_flushed(); }
-  bool is_acknowledged() const override {
-    return is_flushed() && channel_->socket().is_acknowledged();
+  std::size_t count_unacknowledged() override {
+    if (is_flushed() && !message_ends_.empty()) {
+      const std::size_t waiting = channel_->socket().unacknowledged_bytes();
+      std::erase_if(message_ends_, [&](std::uint64_t end) { return end + waiting <= sent_bytes_; });
+    }
+    return message_ends_.size();
   }
   void keep_alive(std::chrono::seconds interval) override {
     interval > 0s ? channel_->socket().keep_alive(interval)
@@ -53,6 +61,9 @@ class SocketConnection final : public Connection {
  private:
   std::unique_ptr<Channel> channel_;
   const bool& is_dying_;
+  std::uint64_t sent_bytes_ = 0;
+  /// Of those that are not known to be acknowledged.
+  std::vector<std::uint64_t> message_ends_;
 };
 
 }  // namespace

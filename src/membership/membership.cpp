@@ -8,8 +8,8 @@ namespace {
 
 /// After this, agents that answer but have not reported are taken to be paused.
 constexpr Duration time_to_report = 600ms;
-/// Enough for TCP's second try, and less than the next leader waits.
-constexpr Duration time_to_vote = 450ms;
+/// For the lowest agent of a side without a quorum to give its ruling, and report it.
+constexpr Duration time_to_set_a_precedent = 150ms;
 /// How long to wait for a decision, if those that have reported are a quorum.
 constexpr Duration time_to_decide = 1500ms;
 /// A report goes to everyone, so changes are gathered for this long.
@@ -17,6 +17,13 @@ constexpr Duration report_interval = 50ms;
 
 bool exceeds(const EpochByConveyor& epochs, EpochByConveyor floor) {
   return raise_to(floor, epochs);
+}
+
+/// Whether a program would take the same course after either.
+bool are_alike(const Ruling& one, const Ruling& other) {
+  return one.verdict.lost == other.verdict.lost &&
+         one.verdict.cause.reason == other.verdict.cause.reason &&
+         !exceeds(one.done, other.done) && !exceeds(other.done, one.done);
 }
 
 }  // namespace
@@ -97,7 +104,7 @@ bool Membership::is_well_formed(const Report& report) const {
     return (sets.fits(electorate_.size()) && ...);
   };
   return report.exited.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
-         report.expelled.fits(roster_.size()) &&
+         report.expelled.fits(roster_.size()) && (!report.told || is_well_formed(*report.told)) &&
          are_agents(report.gone, report.given_up, report.unreachable, report.vouched);
 }
 
@@ -189,7 +196,8 @@ void Membership::update_doubts(Time now) {
   for (int agent = 0; agent < electorate_.size(); ++agent) {
     const PeerStatus& status = status_of(agent);
     if (status.is_gone || reports_[agent].has_left || timed_out_.contains(agent)) continue;
-    if (status.is_late && (status.answered_at < news_at || !status.is_callable)) {
+    if (status.is_held_up ||
+        (status.is_late && (status.answered_at < news_at || !status.is_callable))) {
       doubted_.insert(agent);
       continue;
     }
@@ -198,7 +206,8 @@ void Membership::update_doubts(Time now) {
     if (status.answered_at >= accused_at_ || vouched_before.contains(agent)) {
       own_.vouched.insert(agent);
     } else {
-      // To say so is to send something, which brings an answer.
+      // Its kernel's acknowledgement of this is an answer.
+      if (status.is_told) send(agent, Pong{}, now);
       own_.has_doubts = true;
     }
   }
@@ -251,7 +260,6 @@ bool Membership::has_settled(Time now) {
 
 void Membership::seek_ruling(Time now) {
   std::optional<Ruling> ruling;
-  bool is_in_doubt = false;
   bool is_unexplained = false;
   if (!judging_.decision() && has_settled(now)) {
     const Verdict& verdict = assessment_->ruling.verdict;
@@ -262,9 +270,8 @@ void Membership::seek_ruling(Time now) {
         is_unexplained || exceeds(assessment_->possible, assessment_->ruling.done);
     if (reported_.includes(staying() - timed_out_) ||
         (!needs_all && has_come(reported_at_ + time_to_report, now))) {
-      ruling = assessment_->ruling;
+      ruling = precedent().value_or(assessment_->ruling);
     }
-    is_in_doubt = exceeds(assessment_->possible, own_.done) && staying().contains(self_);
   }
   ruling_ready_at_ = ruling ? std::min(ruling_ready_at_, now) : never;
   // If a cut heals just now, its smaller side must not get the larger to vote itself out.
@@ -273,13 +280,52 @@ void Membership::seek_ruling(Time now) {
          is_unexplained ? Voters::all : Voters::quorum, now);
 
   if (judging_.decision()) return take_ruling(*judging_.decision(), now);
-  // Without a quorum, an outcome may be given only if this agent can't be part of one anyway, or if
-  // no decision could differ on it.
-  if (told_ || !ruling || (has_quorum && (is_in_doubt || is_unexplained))) return;
-  if ((has_quorum || !reported_.includes(staying())) && !are_most_paused(now)) return;
+  if (told_ || !ruling) return;
+  // A paused agent may know of a loss, so no ruling but the decision is safe for one that stays.
+  const bool may_tell = has_quorum
+                            ? !staying().contains(self_) && !is_unexplained && are_most_paused(now)
+                            : may_rule_alone(now);
+  if (!may_tell) return;
   // What it has voted for may have been decided, and others told so.
   told_ = judging_.vote().value.value_or(*ruling);
+  own_.told = told_;
   lost_.merge(told_->verdict.lost);
+}
+
+std::optional<Ruling> Membership::precedent() const {
+  const bool has_quorum = electorate_.is_quorum(staying(), left_);
+  const Ruling& own = assessment_->ruling;
+  for (const int agent : staying().ranks()) {
+    const std::optional<Ruling>& told = agent == self_ ? own_.told : reports_[agent].told;
+    if (!told || told->named.contains(agent) || told->named.contains(self_) ||
+        exceeds(own.done, told->done)) {
+      continue;
+    }
+    // It must not cost the job anyone who could stay, nor keep any that can't.
+    if (has_quorum ? told->named == own.named : own.named.includes(told->named)) return told;
+  }
+  return std::nullopt;
+}
+
+bool Membership::may_rule_alone(Time now) {
+  if (!are_paused(staying() - timed_out_ - reported_, ruling_ready_at_, now)) return false;
+  const std::vector<int> order = (reported_ - assessment_->ruling.named).ranks();
+  return precedent() || order.empty() || order.front() == self_ ||
+         has_come(ruling_ready_at_ + time_to_set_a_precedent + 2 * latency(), now);
+}
+
+bool Membership::are_paused(const AgentSet& agents, Time since, Time now) {
+  bool are_all = true;
+  for (const int agent : agents.ranks()) {
+    if (agent != self_) are_all &= mesh_.is_paused(electorate_.id_of(agent), since, now);
+  }
+  return are_all;
+}
+
+Duration Membership::latency() const {
+  Duration most{};
+  for (const int agent : staying().ranks()) most = std::max(most, status_of(agent).latency);
+  return most;
 }
 
 bool Membership::have_answered(const AgentSet& agents, Time since) const {
@@ -316,16 +362,8 @@ void Membership::take_ruling(const Ruling& ruling, Time now) {
   for (const int agent : ruling.named.ranks()) send(agent, ruling, now);
   if (!told_) told_ = ruling;
   if (ruling.named.contains(self_)) return;
-  // Those that its processes were told are lost can't go on with them. This agent goes instead, if
-  // they were the most.
-  const AgentSet spared = told_->named - ruling.named - own_.gone;
-  const bool was_a_minority = !electorate_.is_quorum(electorate_.everyone() - told_->named, left_);
-  if (exceeds(told_->done, ruling.done) || exceeds(ruling.done, told_->done) ||
-      (was_a_minority && !spared.empty())) {
-    own_.given_up.insert(self_);
-  } else {
-    own_.given_up.merge(spared);
-  }
+  // Its processes can't go on with others that were told something else.
+  if (!are_alike(*told_, ruling)) own_.given_up.insert(self_);
 }
 
 void Membership::seek_succession(const Wishes& wishes, Time now) {
@@ -341,7 +379,7 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
     if (minority_ && wishes.is_ready && may_go_on) {
       // Each may have given a ruling of its own, and only those whose rulings agree can go on.
       own_.given_up.merge(told_->named - assessment_->ruling.named);
-      if (exceeds(told_->done, own_.done)) raise_to(own_.done, told_->done);
+      own_.told = told_;
     }
     if (wishes.is_ready && may_go_on) succession = draw_succession(wishes);
   }
@@ -378,12 +416,14 @@ Succession Membership::draw_succession(const Wishes& wishes) const {
   Succession succession = wishes.outsiders;
   succession.lost =
       lost_ | own_.exited | electorate_.ranks_of(own_.given_up) | assessment_->ruling.verdict.lost;
-  const auto done_by = [&](int agent) { return agent == self_ ? own_.done : reports_[agent].done; };
-  EpochByConveyor done;
-  for (const int agent : minority_ ? staying().ranks() : std::vector<int>{})
-    raise_to(done, done_by(agent));
+  // Without a quorum, those go on that were told the same as the lowest with a process.
+  const Ruling* model = nullptr;
   for (const int agent : staying().ranks()) {
-    if (exceeds(done, done_by(agent))) succession.lost.merge(electorate_.ranks_of(agent));
+    const std::optional<Ruling>& told = agent == self_ ? own_.told : reports_[agent].told;
+    if (minority_ && told && !succession.lost.includes(electorate_.ranks_of(agent))) {
+      if (model == nullptr) model = &*told;
+      if (!are_alike(*told, *model)) succession.lost.merge(electorate_.ranks_of(agent));
+    }
     const std::vector<Member>& applicants = reports_[agent].applicants;
     succession.applicants.insert(succession.applicants.end(), applicants.begin(), applicants.end());
   }
@@ -404,7 +444,7 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
     // Those that have reported take turns, the lowest first.
     const std::vector<int> order = (reported_ - assessment_->ruling.named).ranks();
     const auto place = static_cast<int>(std::ranges::find(order, self_) - order.begin());
-    if (has_come(paxos.turn(ready_at, place, staying()), now)) {
+    if (has_come(paxos.turn(ready_at, place, staying(), latency()), now)) {
       paxos.start(now);
       broadcast(*paxos.proposal(), now);
     }
@@ -414,13 +454,11 @@ void Membership::pursue(Paxos<Value>& paxos, std::optional<Value> value, Time re
            (needed == Voters::quorum_or_all && voters.includes(staying()));
   };
   if (!paxos.proposal()) return;
-  // A report may be from before a cut, so the first phase must have reached all that stay. One that
-  // then does not vote is either paused or about to be heard.
+  // A report may be from before a cut, or be on its way, so all that stay must vote in the first
+  // phase unless they are paused.
   const AgentSet absent = staying() - timed_out_ - paxos.voters();
-  const bool has_reached_all = have_answered(absent, paxos.proposed_at());
-  reached_at_ = has_reached_all ? std::min(reached_at_, now) : never;
-  const bool is_fresh = absent.empty() || (needed != Voters::all && has_reached_all &&
-                                           has_come(reached_at_ + time_to_vote, now));
+  const bool is_fresh = absent.empty() || (needed != Voters::all && !paxos.proposal()->value &&
+                                           are_paused(absent, paxos.proposed_at(), now));
   while (paxos.advance(is_fresh ? value : std::nullopt, is_quorum, now)) {
     if (paxos.decision()) return broadcast(*paxos.decision(), now);
     broadcast(*paxos.proposal(), now);

@@ -6,8 +6,9 @@
 // lowest agent that has reported proposes it, and Paxos fixes it. Once every agent that stays is
 // ready, a second instance fixes the succession.
 //
-// An agent that finds no quorum gives its processes its own ruling. If the others then decide on
-// one that contradicts it, that agent is out of the job.
+// Those that stay and are a quorum tell their processes only what has been decided, however long
+// that takes. An agent that finds no quorum gives them the ruling that another on its side has
+// given, or else its own. It goes on only with those that were told the same.
 #pragma once
 
 #include "membership/blame.hpp"
@@ -101,6 +102,12 @@ class Membership {
   /// Their kernels, at least.
   bool have_answered(const AgentSet& agents, Time since) const;
   bool are_most_paused(Time now);
+  bool are_paused(const AgentSet& agents, Time since, Time now);
+  /// What an agent that stays has told its processes without a decision, if this one can too.
+  std::optional<Ruling> precedent() const;
+  bool may_rule_alone(Time now);
+  /// The most that a slow network adds to a round trip with any that stay.
+  Duration latency() const;
   void take_ruling(const Ruling& ruling, Time now);
   void seek_succession(const Wishes& wishes, Time now);
   Succession draw_succession(const Wishes& wishes) const;
@@ -143,8 +150,6 @@ class Membership {
   /// Since when this agent has had a ruling to propose, and a succession.
   Time ruling_ready_at_ = never;
   Time succession_ready_at_ = never;
-  /// When the kernels of all that stay had this agent's proposal.
-  Time reached_at_ = never;
   Time deadline_ = never;
   /// Those that have spoken since this agent last asked them all to.
   AgentSet awake_;

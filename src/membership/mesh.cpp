@@ -1,6 +1,7 @@
 #include "membership/mesh.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace relay {
 namespace {
@@ -11,6 +12,19 @@ constexpr int probes_per_timeout = 10;
 constexpr Duration look_interval = 50ms;
 /// A step that is this late follows a pause.
 constexpr Duration own_pause = 500ms;
+/// A look comes this long after a write on any network, since acknowledgements are delayed too.
+constexpr Duration fast_round_trip = 100ms;
+/// For a peer that is running to answer a roll call, with TCP's second try.
+constexpr Duration time_to_answer = 350ms;
+
+template <typename Body>
+wire::Bytes encode(Body body) {
+  return wire::encode(PeerMessage{0, -1, body});
+}
+
+bool is_in(const std::unique_ptr<Connection>& connection, Connection::State state) {
+  return connection && connection->state() == state;
+}
 
 /// So that the looks at many peers share one wake-up.
 Time rounded_up(Time time, Duration grid) {
@@ -33,10 +47,10 @@ void Mesh::set_timeout(Duration timeout) {
   timeout_ = std::max<Duration>(timeout, 2s);
   keepalive_ = std::chrono::ceil<std::chrono::seconds>(timeout_ / probes_per_timeout);
   // Lateness brings more reports and calls, which must not feed the congestion that caused it.
-  round_trip_ = std::max<Duration>(timeout_ / 20, 250ms);
+  least_allowance_ = std::max<Duration>(timeout_ / 20, 250ms);
   for (auto& [id, peer] : peers_) {
     if (peer.incoming) peer.incoming->keep_alive(keepalive_);
-    peer.next_look = {};
+    peer.next_look = peer.next_call = {};
   }
 }
 
@@ -44,7 +58,7 @@ const PeerStatus& Mesh::add(const AgentAddress& agent, Time now) {
   const auto [entry, is_new] = peers_.try_emplace(agent.id);
   if (is_new) {
     entry->second = {
-        .address = agent, .status = {.answered_at = now}, .callable_at = now, .silent_since = now};
+        .address = agent, .status = {.answered_at = now}, .callable_at = now, .silent_since = now, .inbound_at = now};
     deadline_ = std::min(deadline_, now);
   }
   return entry->second.status;
@@ -75,6 +89,7 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
       // Nobody called again meanwhile, and the kernel may not know when it last had an answer.
       peer.callable_at = std::min(now, peer.callable_at + pause);
       if (!peer.incoming || !peer.incoming->last_answer(now)) peer.silent_since += pause;
+      peer.status.troubled_at = now;
     }
     keep_calling(peer, events, now);
     if (now >= peer.next_look) look(peer, ping, now);
@@ -96,6 +111,16 @@ void Mesh::send(AgentId id, const wire::Bytes& message, Time now) {
   if (!peer.has_missed_messages) write(peer, message, now);
 }
 
+bool Mesh::is_paused(AgentId id, Time since, Time now) {
+  Peer& peer = peers_.at(id);
+  if (peer.status.is_gone) return false;
+  if (!peer.inquiry || peer.inquiry->since < since) {
+    peer.inquiry = {std::max(since, peer.heard_at)};
+    look_soon(peer, now);
+  }
+  return peer.inquiry->is_ignored;
+}
+
 void Mesh::accept(Time now) {
   for (Network::Call& call : network_.accept(now)) {
     const auto caller = wire::decode<AgentAddress>(call.first_message);
@@ -104,6 +129,7 @@ void Mesh::accept(Time now) {
     Peer& peer = peers_.at(caller->id);
     peer.incoming = std::move(call.connection);
     peer.incoming->keep_alive(keepalive_);
+    peer.inbound_at = now;
   }
 }
 
@@ -113,7 +139,16 @@ void Mesh::read(Peer& peer, std::vector<Event>& events, Time now) {
   while (const auto bytes = peer.incoming->receive()) {
     auto message = wire::decode<PeerMessage>(*bytes);
     if (!message) continue;
-    peer.heard_at = now;
+    peer.heard_at = peer.inbound_at = now;
+    peer.inquiry.reset();
+    if (std::exchange(peer.status.is_held_up, false)) peer.next_look = now;
+    if (std::exchange(peer.has_timed_out, false)) peer.next_look = now;
+    if (const auto* const roll_call = std::get_if<RollCall>(&message->body)) {
+      peer.unheard_since = now - std::min<std::uint64_t>(roll_call->unheard_ms, timeout_ / 1ms) * 1ms;
+      peer.has_called_the_roll = true;
+      peer.next_look = now;
+      message->body = Ping{};
+    }
     is_gone |= std::holds_alternative<Farewell>(message->body);
     events.push_back({peer.address.id, std::move(message)});
   }
@@ -127,20 +162,32 @@ void Mesh::read(Peer& peer, std::vector<Event>& events, Time now) {
   }
 }
 
-void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
-  using enum Connection::State;
-  for (std::unique_ptr<Connection>* const connection : {&peer.outgoing, &peer.call}) {
-    if (!*connection) continue;
-    (*connection)->receive();
-    if (!is_closed(**connection)) continue;
-    connection->reset();
+void Mesh::read_replies(Peer& peer, Time now) {
+  if (!peer.outgoing) return;
+  while (const auto bytes = peer.outgoing->receive()) {
+    const auto message = wire::decode<PeerMessage>(*bytes);
+    const auto* const held_up = message ? std::get_if<HeldUp>(&message->body) : nullptr;
+    if (held_up == nullptr) continue;
+    peer.status.is_held_up = true;
+    peer.status.troubled_at = now;
+    peer.has_timed_out = held_up->has_timed_out;
+    peer.inquiry = {now};
     peer.next_look = now;
   }
-  if (peer.call && peer.call->state() == open) {
-    peer.outgoing = std::move(peer.call);
+  if (!is_closed(*peer.outgoing)) return;
+  peer.outgoing.reset();
+  peer.next_look = now;
+}
+
+void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
+  read_replies(peer, now);
+  review_calls(peer, now);
+  if (is_in(peer.call.connection, Connection::State::open)) {
+    peer.outgoing = std::move(peer.call.connection);
     peer.outgoing->keep_alive(0s);
-    peer.status.answered_at = std::max(peer.status.answered_at, peer.called_at);
-    peer.silent_since = now;
+    peer.status.answered_at = std::max(peer.status.answered_at, peer.call.made_at);
+    peer.status.troubled_at = peer.silent_since = now;
+    peer.writes.clear();
     peer.unacknowledged_since = never;
     peer.has_missed_messages = true;
     peer.next_look = now;
@@ -151,72 +198,187 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     peer.has_missed_messages = false;
     events.push_back({peer.address.id});
   }
+  if (peer.call.connection || now < peer.next_call || !needs_call(peer, now)) return;
+  // The answer may have come since the last look.
+  note_answers(peer, now);
+  if (!needs_call(peer, now)) return;
+  peer.next_call = now + allowance(peer);
+  peer.call = {network_.dial(peer.address), now};
+  if (peer.call.connection) peer.call.connection->keep_alive(keepalive_);
+}
 
-  // The kernel's own retries grow too far apart. A call that a paused peer's kernel has taken is
-  // kept for as long as that kernel answers, or they would fill its queue.
-  const Duration patience = 2 * keepalive_ + 2 * round_trip_;
-  if (peer.call && now >= peer.next_look && now >= peer.called_at + patience) {
-    const auto answer = peer.call->state() == greeting ? peer.call->last_answer(now) : std::nullopt;
-    if (!answer || now >= *answer + patience) peer.call.reset();
+void Mesh::review_calls(Peer& peer, Time now) {
+  using enum Connection::State;
+  for (Call* const call : {&peer.call, &peer.earlier_call}) {
+    if (!call->connection) continue;
+    const bool was_connecting = call->connection->state() == connecting;
+    call->connection->receive();
+    if (is_closed(*call->connection)) {
+      call->connection.reset();
+      peer.next_look = now;
+    } else if (was_connecting && call->connection->state() != connecting) {
+      note_round_trip(peer, now - call->made_at);
+    }
   }
-  // A peer that was seen lately should be within reach any moment now.
-  if (peer.call && peer.call->state() == connecting &&
-      peer.seen_at() + 2 * round_trip_ > peer.called_at && now >= peer.called_at + round_trip_) {
-    peer.call.reset();
-  }
-  if (!peer.call && needs_call(peer, now) && now >= peer.called_at + round_trip_) {
-    peer.called_at = now;
-    peer.call = network_.dial(peer.address);
-    if (peer.call) peer.call->keep_alive(keepalive_);
+  // The first to be answered is the one.
+  auto& [call, made_at] = peer.call;
+  Call& earlier = peer.earlier_call;
+  if ((call && call->state() != connecting) || now >= earlier.made_at + timeout_ / 2) earlier = {};
+  if (earlier.connection && earlier.connection->state() != connecting)
+    peer.call = std::exchange(earlier, {});
+  if (!call) return;
+
+  const Duration round_trip = allowance(peer);
+  const Duration patience = 2 * keepalive_ + 2 * round_trip;
+  if (call->state() == connecting) {
+    // The kernel's own retries grow too far apart. A peer that was seen lately should be within
+    // reach any moment now.
+    const bool was_seen = peer.seen_at() + 2 * round_trip > made_at;
+    if (now < made_at + (was_seen ? round_trip : patience)) return;
+    if (!earlier.connection) earlier = {std::move(call), made_at};
+    call.reset();
+  } else if (call->state() == greeting && now >= peer.next_look && now >= made_at + patience) {
+    // A call that a paused peer's kernel has taken is kept for as long as that kernel answers, or
+    // they would fill its queue.
+    const auto answer = call->last_answer(now);
+    if (now >= answer.value_or(made_at + 2 * std::min(peer.last_round_trip, timeout_ / 3)) + patience) call.reset();
   }
 }
 
 bool Mesh::needs_call(const Peer& peer, Time now) const {
-  return !peer.outgoing ||
-         std::max(now - keepalive_, peer.seen_at() - 2 * round_trip_) >= peer.unacknowledged_since;
+  const Duration round_trip = allowance(peer);
+  return !peer.outgoing || std::max(now - std::max<Duration>(keepalive_, round_trip),
+                                    peer.seen_at() - 2 * round_trip) >= peer.unacknowledged_since;
+}
+
+Duration Mesh::allowance(const Peer& peer) const {
+  return std::max(least_allowance_, (peer.status.latency + fast_round_trip) * 3 / 2);
+}
+
+/// One slow answer is put down to a loss or a cut, and it takes two to show a slow network.
+void Mesh::note_round_trip(Peer& peer, Duration round_trip) const {
+  const Duration lesser = std::min(std::exchange(peer.last_round_trip, round_trip), round_trip);
+  peer.status.latency = std::clamp<Duration>(lesser - fast_round_trip, 0s, timeout_ / 3);
+}
+
+void Mesh::note_answers(Peer& peer, Time now) {
+  PeerStatus& status = peer.status;
+  const std::size_t waiting = peer.outgoing && !peer.writes.empty()
+                                  ? peer.outgoing->count_unacknowledged()
+                                  : peer.writes.size();
+  // On a slow network something is always on its way, so each message counts by itself.
+  if (waiting < peer.writes.size()) {
+    const auto rest = peer.writes.end() - static_cast<std::ptrdiff_t>(waiting);
+    peer.received_at = *(rest - 1);
+    peer.writes.erase(peer.writes.begin(), rest);
+    if (now - peer.unacknowledged_since > allowance(peer)) status.troubled_at = now;
+    note_round_trip(peer, now - std::max(peer.received_at, peer.unacknowledged_since));
+    status.answered_at = std::max(status.answered_at, peer.received_at);
+    peer.callable_at = now;
+    peer.unheard_since = never;
+    peer.unacknowledged_since =
+        waiting == 0 ? never : std::max(peer.unacknowledged_since, peer.writes.front());
+  }
+  if (const auto answer = peer.incoming ? peer.incoming->last_answer(now) : std::nullopt) {
+    status.answered_at = std::max(status.answered_at, *answer);
+    peer.inbound_at = std::max(peer.inbound_at, *answer);
+  }
 }
 
 void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   PeerStatus& status = peer.status;
-  if (peer.outgoing && peer.unacknowledged_since != never && peer.outgoing->is_acknowledged()) {
-    status.answered_at = std::max(status.answered_at, peer.written_at);
-    peer.unacknowledged_since = never;
-  }
-  if (const auto answer = peer.incoming ? peer.incoming->last_answer(now) : std::nullopt) {
-    status.answered_at = std::max(status.answered_at, *answer);
-  }
+  note_answers(peer, now);
   // Once the connection has broken, what rings may be a stranger.
-  status.is_jammed =
-      peer.outgoing && peer.call && peer.call->state() == Connection::State::greeting;
+  status.is_jammed = peer.outgoing && is_in(peer.call.connection, Connection::State::greeting);
   status.is_callable = !needs_call(peer, now) || status.is_jammed;
   if (status.is_callable) peer.callable_at = now;
+  if (status.is_jammed) peer.unheard_since = never;
 
   // The kernel's timers are coarse. Keepalive is tried only once, but TCP retries a ping.
   const Duration grace = Duration{keepalive_} / 4;
   const Time overdue_at = status.answered_at + keepalive_ + grace;
   // A short timeout can't wait for keepalive, and still leave time for a lossy network's tries.
   const Time ping_at = std::min(overdue_at, status.answered_at + timeout_ / 4);
-  if (now >= ping_at && peer.outgoing && peer.unacknowledged_since == never) {
-    write(peer, ping, now);
+  if (now >= ping_at && peer.outgoing && peer.writes.empty()) {
+    // If the last ping brought nothing by the peer's own connection, that may be the one that died.
+    status.answered_at > peer.inbound_at ? call_the_roll(peer, now) : write(peer, ping, now);
   }
-  status.is_told = peer.outgoing && peer.unacknowledged_since == never && !peer.has_missed_messages;
   // A paused peer may have no room for more, and is not late while its kernel answers.
-  status.is_late = (!peer.outgoing || now - round_trip_ >= peer.unacknowledged_since) &&
-                   (!status.is_jammed || now >= overdue_at);
+  status.is_late = (!peer.outgoing || now - allowance(peer) >= peer.unacknowledged_since) &&
+                   (!status.is_jammed || now >= overdue_at + status.latency);
+  if (!peer.outgoing || (status.is_late && now >= overdue_at + allowance(peer)))
+    status.troubled_at = now;
+  inquire(peer, now);
+  status.is_told = peer.outgoing && peer.writes.empty() && !peer.has_missed_messages;
+  status.pending_since = status.is_jammed ? never : peer.unacknowledged_since;
+
   peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
   // However old the last answer that this agent saw, a ping must have failed too.
-  status.is_unreachable =
-      (status.is_late && now >= peer.silent_since + timeout_) || now >= peer.callable_at + timeout_;
-  peer.next_look = status.is_told
+  const bool is_silent = status.is_late && now >= peer.silent_since + timeout_;
+  // Only the end that accepted a connection knows when it last worked, and only this one can tell
+  // that new calls have failed too.
+  const bool is_barred = now >= peer.callable_at + timeout_ ||
+                         (now >= peer.callable_at + timeout_ / 2 && now - timeout_ >= peer.unheard_since);
+  status.is_unreachable = is_silent || is_barred || peer.has_timed_out;
+  answer_the_roll(peer, now);
+  const bool is_inquiring = peer.inquiry && !peer.inquiry->is_ignored;
+  peer.next_look = status.is_told && !is_inquiring
                        ? rounded_up(ping_at, std::min(grace, timeout_ / 16))
                        : rounded_up(now + 1ns, status.is_unreachable ? grace : look_interval);
+}
+
+/// The peer is paused if its kernel takes one question, and another when the first would have been
+/// answered.
+void Mesh::inquire(Peer& peer, Time now) {
+  if (!peer.inquiry) return;
+  PeerStatus& status = peer.status;
+  Inquiry& inquiry = *peer.inquiry;
+  if (status.troubled_at > inquiry.since) inquiry = {status.troubled_at};
+  if (inquiry.is_ignored) return;
+  if (inquiry.taken_at == never && peer.received_at >= inquiry.since) inquiry.taken_at = now;
+  // A call that it does not take is a question too.
+  const Time rung_at = std::max(inquiry.since, peer.call.made_at + 4 * status.latency);
+  inquiry.is_ignored = peer.received_at - time_to_answer >= inquiry.taken_at ||
+                       (status.is_jammed && status.answered_at >= rung_at + time_to_answer);
+  if (inquiry.is_ignored) {
+    status.is_held_up = false;
+  } else if (peer.outgoing && peer.writes.empty()) {
+    const Time due = inquiry.taken_at == never ? inquiry.since + fast_round_trip
+                     : peer.roll_called_at < inquiry.taken_at ? inquiry.taken_at + fast_round_trip
+                                                              : inquiry.taken_at + time_to_answer;
+    if (now >= due) call_the_roll(peer, now);
+  }
+}
+
+/// Only when all else has been acknowledged, so that the answer is seldom written into a cut: it
+/// would keep the peer's kernel from probing.
+void Mesh::call_the_roll(Peer& peer, Time now) {
+  peer.roll_called_at = now;
+  const Duration unheard = now - std::min(now, peer.inbound_at);
+  write(peer, encode(RollCall{static_cast<std::uint64_t>(unheard / 1ms)}), now);
+}
+
+void Mesh::answer_the_roll(Peer& peer, Time now) {
+  const bool has_timed_out = peer.status.is_unreachable && !peer.status.is_callable;
+  const bool is_held_up = !peer.outgoing || now - fast_round_trip >= peer.unacknowledged_since;
+  const bool is_asked = std::exchange(peer.has_called_the_roll, false);
+  if (!is_held_up) peer.unheard_since = never;
+  if (!has_timed_out) peer.knows_of_timeout = false;
+  if (!peer.incoming || peer.unheard_since == never) return;
+  const bool is_news = has_timed_out && !std::exchange(peer.knows_of_timeout, true);
+  if (is_news || (is_asked && peer.incoming->count_unacknowledged() == 0))
+    peer.incoming->send(encode(HeldUp{has_timed_out}));
 }
 
 void Mesh::write(Peer& peer, const wire::Bytes& message, Time now) {
   peer.outgoing->send(message);
   peer.status.is_told = false;
-  peer.written_at = now;
+  peer.writes.push_back(now);
   peer.unacknowledged_since = std::min(peer.unacknowledged_since, now);
+  look_soon(peer, now);
+}
+
+void Mesh::look_soon(Peer& peer, Time now) {
   const Time look_at = rounded_up(now + 1ns, look_interval);
   peer.next_look = std::min(peer.next_look, look_at);
   deadline_ = std::min(deadline_, look_at);

@@ -9,6 +9,10 @@
 //
 // A paused agent's kernel still answers. One that can't be called for the timeout is unreachable
 // too, since nothing could be agreed with it.
+//
+// So a peer that answers and says nothing is either paused, or held up: running, with its own
+// connection stalled. A roll call tells which. One that is held up says so on the connection that
+// it accepted, which is the only thing ever written there.
 #pragma once
 
 #include <map>
@@ -29,10 +33,18 @@ struct PeerStatus {
   bool is_callable = true;
   /// An answer is overdue, or there is no connection to write to.
   bool is_late = false;
+  /// It is running, and what it has written has not got through.
+  bool is_held_up = false;
   bool is_unreachable = false;
   bool is_gone = false;
   /// Its kernel has all that was sent.
   bool is_told = false;
+  /// What was sent before this time is with its kernel, or has a call waiting there.
+  Time pending_since = never;
+  /// Until then, the network may have been why nothing came from it.
+  Time troubled_at{};
+  /// What a round trip has lately taken, if that is more than on any fast network.
+  Duration latency{};
 };
 
 class Mesh {
@@ -63,23 +75,52 @@ class Mesh {
   Time deadline() const { return deadline_; }
   /// If it can't be sent now, an Event says when to try again.
   void send(AgentId peer, const wire::Bytes& message, Time now);
+  /// Whether its kernel has taken questions from that time on, and the peer has let them lie. To
+  /// ask this is to have it found out.
+  bool is_paused(AgentId peer, Time since, Time now);
 
  private:
+  struct Call {
+    std::unique_ptr<Connection> connection;
+    Time made_at{};
+  };
+
+  struct Inquiry {
+    Time since{};
+    /// When the peer's kernel was seen to have something that was written since then.
+    Time taken_at = never;
+    bool is_ignored = false;
+  };
+
   struct Peer {
     AgentAddress address;
     PeerStatus status;
     std::unique_ptr<Connection> incoming;
     std::unique_ptr<Connection> outgoing;
     /// Takes the place of `outgoing` once it is open.
-    std::unique_ptr<Connection> call;
-    Time called_at{};
+    Call call;
+    /// One that was made again in haste, and may only be slow.
+    Call earlier_call;
+    Time next_call{};
     Time callable_at{};
     /// The last answer, or later by the time for which this agent was paused and could not tell.
     Time silent_since{};
-    /// The first and the last write that are not known to be acknowledged.
+    /// The writes that are not known to be acknowledged, the first of them but for this agent's
+    /// pauses, and the last that is.
+    std::vector<Time> writes;
     Time unacknowledged_since = never;
-    Time written_at{};
+    Time received_at{};
+    Duration last_round_trip{};
     Time heard_at{};
+    /// The last sign of life on `incoming`, and what the peer says of that for `outgoing`.
+    Time inbound_at{};
+    Time unheard_since = never;
+    std::optional<Inquiry> inquiry;
+    Time roll_called_at{};
+    bool has_called_the_roll = false;
+    /// The peer has found its own connection dead for the timeout, and it has been told the same.
+    bool has_timed_out = false;
+    bool knows_of_timeout = false;
     bool is_full = false;
     bool has_missed_messages = false;
     Time next_look{};
@@ -90,7 +131,17 @@ class Mesh {
   void accept(Time now);
   void read(Peer& peer, std::vector<Event>& events, Time now);
   void keep_calling(Peer& peer, std::vector<Event>& events, Time now);
+  void read_replies(Peer& peer, Time now);
+  void review_calls(Peer& peer, Time now);
   void look(Peer& peer, const wire::Bytes& ping, Time now);
+  void note_answers(Peer& peer, Time now);
+  void note_round_trip(Peer& peer, Duration round_trip) const;
+  void inquire(Peer& peer, Time now);
+  void call_the_roll(Peer& peer, Time now);
+  void answer_the_roll(Peer& peer, Time now);
+  /// How long an acknowledgement or a call may take before the peer counts as late.
+  Duration allowance(const Peer& peer) const;
+  void look_soon(Peer& peer, Time now);
   void write(Peer& peer, const wire::Bytes& message, Time now);
   /// After a cut, TCP may wait as long again before it retries. A new connection is quicker, and is
   /// made as soon as there is a sign that the cut is over.
@@ -100,8 +151,7 @@ class Mesh {
   AgentAddress self_;
   Duration timeout_{};
   std::chrono::seconds keepalive_{};
-  /// How long an acknowledgement or a call may take before the peer counts as late.
-  Duration round_trip_{};
+  Duration least_allowance_{};
   std::map<AgentId, Peer> peers_;
   Time deadline_ = never;
 };

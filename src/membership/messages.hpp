@@ -59,6 +59,8 @@ struct Report {
   AgentSet vouched;
   /// Some agent has been silent for a while, so `unreachable` may be about to grow.
   bool has_doubts = false;
+  /// What its processes have been told, once it has found no quorum.
+  std::optional<Ruling> told;
 
   /// All its processes that are still there wait in regroup().
   bool is_ready = false;
@@ -73,7 +75,7 @@ struct Report {
   static auto fields(auto& self) {
     return std::tie(self.version, self.cause, self.done, self.possible, self.done_by_leavers,
                     self.exited, self.dismissed, self.expelled, self.gone, self.given_up,
-                    self.unreachable, self.vouched, self.has_doubts, self.is_ready,
+                    self.unreachable, self.vouched, self.has_doubts, self.told, self.is_ready,
                     self.awaits_replacements, self.applicants, self.has_left);
   }
 };
@@ -129,12 +131,27 @@ using Ping = Signal<0>;
 using Pong = Signal<1>;
 using PresenceQuery = Signal<2>;
 
+/// A ping that tells a paused peer from one that is running and can't get through.
+struct RollCall {
+  /// For how long the connection that the peer dialled has shown no life.
+  std::uint64_t unheard_ms = 0;
+
+  static auto fields(auto& self) { return std::tie(self.unheard_ms); }
+};
+
+/// The second kind answers so, and on the connection that the roll call came by.
+struct HeldUp {
+  bool has_timed_out = false;
+
+  static auto fields(auto& self) { return std::tie(self.has_timed_out); }
+};
+
 /// Every connection opens with the dialler's AgentAddress. After that it carries these.
 struct PeerMessage {
   /// A bare Ruling or Succession is a decision. A roster is for an agent that is far behind.
   using Body = std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling,
                             Proposal<Succession>, Vote<Succession>, Succession, Farewell,
-                            PackedRoster, JoinRequest, OtherApplicants, PresenceQuery, Presence>;
+                            PackedRoster, JoinRequest, OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;

@@ -34,8 +34,8 @@ class Connection {
   virtual void send(std::span<const std::byte> message) = 0;
   /// Whether this host's kernel has taken all that was sent.
   virtual bool is_flushed() const = 0;
-  /// Whether the peer's kernel has.
-  virtual bool is_acknowledged() const = 0;
+  /// How many of the last messages the peer's kernel is not known to have.
+  virtual std::size_t count_unacknowledged() = 0;
 
   /// Has the kernel probe the peer after each such time in which nothing arrived. Zero stops that.
   virtual void keep_alive(std::chrono::seconds interval) = 0;

@@ -48,9 +48,6 @@ std::optional<std::string> PauseMonitor::review(const Presence& own, Time now) {
 bool PauseMonitor::judge(int agent, Time now) {
   Peer& peer = peers_[agent];
   const PeerStatus& status = membership_.status_of(agent);
-  // If it turns out to have had no room for more, the network was not to blame.
-  if (std::exchange(peer.was_late, status.is_late) && !status.is_late && !status.is_jammed)
-    peer.late_at = now;
   const RankSet& ranks = membership_.electorate().ranks_of(agent);
   if (peer.asked_at == never) {
     if (now > peer.answered_at + 2 * interval_) return true;
@@ -63,6 +60,10 @@ bool PauseMonitor::judge(int agent, Time now) {
     }
     return peer.presence.is_any_waiting;
   }
+  // Its time runs from when it could have answered.
+  const bool is_pending = status.pending_since <= peer.asked_at;
+  if (std::exchange(peer.was_pending, is_pending) || is_pending) peer.late_at = now;
+  peer.late_at = std::max(peer.late_at, status.troubled_at);
   const Time silent_since = std::max(peer.asked_at, waiting_since_);
   for (const Rank rank : ranks.ranks()) note_absence(rank, now - silent_since);
   const Time due =

@@ -33,7 +33,8 @@ class PauseMonitor {
     Time answered_at{};
     /// Until then, the network may have been why it did not answer.
     Time late_at{};
-    bool was_late = false;
+    /// The question was not with its kernel at the last review.
+    bool was_pending = true;
     Presence presence;
   };
 

@@ -97,12 +97,13 @@ class Paxos {
 
   /// When this agent should start a ballot, if it has had a value since `ready_at` and so many
   /// others come before it. They all wait longer after each round, so that one gets through.
-  Time turn(Time ready_at, int place, const AgentSet& staying) const {
+  /// `latency` is what a slow network adds to a round trip.
+  Time turn(Time ready_at, int place, const AgentSet& staying, Duration latency = {}) const {
     if (proposal_ || decision_) return never;
     const bool has_leader = highest_.round > 0 && staying.contains(highest_.proposer);
     const int steps = std::bit_width(static_cast<unsigned>(place)) + (has_leader ? 5 : 0);
     const int doublings = has_leader ? static_cast<int>(std::min(highest_.round, 3U)) - 1 : 0;
-    return std::max(ready_at, last_ballot_at_) + steps * (100ms * (1 << doublings));
+    return std::max(ready_at, last_ballot_at_) + steps * (100ms * (1 << doublings) + latency);
   }
 
   void start(Time now) { propose({{highest_.round + 1, self_}}, now); }

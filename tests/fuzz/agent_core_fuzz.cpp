@@ -54,10 +54,14 @@ class FakeConnection final : public Connection {
     return message;
   }
   void send(std::span<const std::byte> message) override {
-    line_->messages.emplace_back(message.begin(), message.end());
+    ++unacknowledged_;
+    if (line_ != peer_.incoming) line_->messages.emplace_back(message.begin(), message.end());
   }
   bool is_flushed() const override { return true; }
-  bool is_acknowledged() const override { return !peer_.is_silent; }
+  std::size_t count_unacknowledged() override {
+    if (!peer_.is_silent) unacknowledged_ = 0;
+    return unacknowledged_;
+  }
   void keep_alive(std::chrono::seconds) override {}
   std::optional<Time> last_answer(Time now) const override {
     return peer_.is_silent ? std::nullopt : std::optional{now};
@@ -66,6 +70,7 @@ class FakeConnection final : public Connection {
  private:
   const Peer& peer_;
   std::shared_ptr<Line> line_;
+  std::size_t unacknowledged_ = 0;
 };
 
 class Surroundings final : public Network {

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration news_of_a_crash = 1s;
 /// The others give a paused agent time to report, and to lead.
 constexpr Duration news_despite_a_paused_agent = 3s;
-/// If most are paused, the others first wait for them to vote.
+/// If most are paused, one that is to go first waits for them to vote.
 constexpr Duration news_without_a_majority = 5s;
 /// Each of the half dozen rounds of messages may wait for two retransmissions.
 constexpr Duration news_under_loss = 6 * 600ms;
@@ -161,6 +161,7 @@ class DelayChecker {
   bool may_wait_for(const Interval& pause, const Witnesses& witnesses,
                     const MemberRecord& told) const {
     if (witnesses.are_in_doubt || pause.end <= witnesses.first_alarm) return true;
+    if (!witnesses.are_a_quorum && needs_the_decision(told)) return true;
     const auto was_found_by_a_sleeper = [&](const auto& link) {
       return cohort_.body_of(std::get<0>(link)).agent.thread.was_paused_in(pause);
     };
@@ -173,6 +174,12 @@ class DelayChecker {
       return !body.agent.thread.was_paused_in({body.ended_at, body.ended_at + news_of_a_crash});
     };
     return !told.verdict || std::ranges::none_of(told.verdict->lost.ranks(), was_known_before);
+  }
+
+  /// Those that stay and are a quorum must hold one list, so it takes the votes of a quorum.
+  bool needs_the_decision(const MemberRecord& told) const {
+    if (!told.verdict || !cohort_.decision) return false;
+    return told.verdict->lost == cohort_.decision->verdict.lost;
   }
 
   /// The one that wakes may take over the watch, and starts its clock afresh.

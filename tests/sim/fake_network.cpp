@@ -50,8 +50,8 @@ class FakeNetwork::FakeConnection final : public Connection {
   }
 
   bool is_flushed() const override { return queued_.empty() && socket_->has_taken_all(); }
-  bool is_acknowledged() const override {
-    return queued_.empty() && network_.held_back_.empty() && socket_->is_acknowledged();
+  std::size_t count_unacknowledged() override {
+    return queued_.size() + network_.held_back_.size() + socket_->count_unacknowledged();
   }
   void keep_alive(std::chrono::seconds interval) override { socket_->keep_alive(interval); }
   std::optional<Time> last_answer(Time /*now*/) const override { return socket_->last_answer(); }

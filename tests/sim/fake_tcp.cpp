@@ -98,6 +98,14 @@ bool Socket::has_taken_all() const {
   return std::ssize(unsent_) <= stage_.scenario.messages_per_socket;
 }
 
+std::size_t Socket::count_unacknowledged() {
+  // An acknowledgement stands for all the messages before it too.
+  const auto has_come = [&](Time time) { return time <= stage_.now(); };
+  const auto last = std::find_if(acknowledgements_.rbegin(), acknowledgements_.rend(), has_come);
+  acknowledgements_.erase(acknowledgements_.begin(), last.base());
+  return unsent_.size() + acknowledgements_.size();
+}
+
 void Socket::keep_alive(Duration interval) {
   keepalive_ = interval;
   schedule_probe(stage_.now());
@@ -150,6 +158,7 @@ void Socket::transmit() {
   if (!is_retrying_) retries_ = 0;
   acknowledged_at_ = std::max(now, peer_->data_at_) + stage_.paths.draw_transit() +
                      stage_.random.skewed_up_to(longest_acknowledgement_delay);
+  std::ranges::replace(acknowledgements_, never, acknowledged_at_);
   schedule_probe(acknowledged_at_);
 }
 
@@ -163,6 +172,7 @@ void Socket::deliver() {
     peer_->data_at_ = arrival;
     peer_->schedule_probe(arrival);
   }
+  acknowledgements_.insert(acknowledgements_.end(), sent.size(), never);
   unsent_.erase(unsent_.begin(), unsent_.begin() + std::ssize(sent));
   if (is_closing_ && unsent_.empty()) peer_->finished_at_ = std::min(peer_->finished_at_, arrival);
   // Nobody else holds on to it.

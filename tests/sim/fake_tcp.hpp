@@ -57,7 +57,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   /// Otherwise a real socket would have left some of it with the writer.
   bool has_taken_all() const;
-  bool is_acknowledged() const { return unsent_.empty() && acknowledged_at_ <= stage_.now(); }
+  std::size_t count_unacknowledged();
   void keep_alive(Duration interval);
   std::optional<Time> last_answer();
 
@@ -95,6 +95,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   std::vector<wire::Bytes> unsent_;
   Time acknowledged_at_{};
+  /// For each message that has been delivered, until its owner has seen it acknowledged.
+  std::vector<Time> acknowledgements_;
   bool is_closing_ = false;
   bool is_retrying_ = false;
   int retries_ = 0;

@@ -10,12 +10,13 @@ namespace {
 std::string text_of(const Report& report) {
   return fmt::format(
       "report {}: {} exited {} expelled {} | gone {} given up {} unreachable {} vouched {} | "
-      "done {} possible {} | {} applicants{}{}{}",
+      "done {} possible {} | {} applicants{}{}{}{}",
       report.version, report.cause ? to_string(report.cause->reason) : "", report.exited.ranks(),
       report.expelled.ranks(), report.gone.ranks(), report.given_up.ranks(),
       report.unreachable.ranks(), report.vouched.ranks(), report.done, report.possible,
       report.applicants.size(), report.has_doubts ? ", doubts" : "",
-      report.is_ready ? ", ready" : "", report.awaits_replacements ? ", awaits more" : "");
+      report.is_ready ? ", ready" : "", report.awaits_replacements ? ", awaits more" : "",
+      report.told ? fmt::format(", told {}", report.told->verdict.lost.ranks()) : "");
 }
 
 std::string text_of(const Ruling& ruling) {
@@ -57,6 +58,10 @@ std::string text_of(const PackedRoster& /*roster*/) {
   return "its roster";
 }
 
+std::string text_of(const HeldUp& held_up) {
+  return held_up.has_timed_out ? "that it has timed out" : "that it is held up";
+}
+
 /// Pings, questions and their answers.
 std::string text_of(const auto& /*message*/) {
   return {};
@@ -85,7 +90,7 @@ void Wiretap::examine(const PeerMessage& message) {
                               Vote<Succession>, Succession>(message.body);
   is_news_ =
       is_of_a_ballot_ || is_any_of<Report, Farewell, JoinRequest, PackedRoster>(message.body);
-  if (stage.is_traced && is_news_) {
+  if (stage.is_traced && (is_news_ || is_any_of<HeldUp>(message.body))) {
     stage.trace("agent {} in {:x} sends {}", sender_.id, message.roster_id,
                 std::visit([](const auto& body) { return text_of(body); }, message.body));
   }
