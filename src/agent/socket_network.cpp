@@ -57,6 +57,9 @@ class SocketConnection final : public Connection {
     if (signs.silence >= signs.since_data) return std::nullopt;
     return now - signs.silence;
   }
+  Time last_data(Time now) const override {
+    return now - channel_->socket().peer_signs().since_data;
+  }
 
  private:
   std::unique_ptr<Channel> channel_;

@@ -139,10 +139,7 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
   const PeerMessage::Body& body = message.body;
   if (std::holds_alternative<Ping>(body)) send(from, Pong{}, now);
   if (farewell_) return;
-  if (is_from_a_rival(from, message)) {
-    membership_->own_report().given_up.insert(electorate_->number_of(from).value());
-    return raise_alarm({Reason::lost, "joined another side of the job"});
-  }
+  if (is_from_a_rival(from, message)) return give_up({electorate_->number_of(from).value()});
   if (!roster_ || message.generation > roster_->generation)
     return hear_too_early(from, message, now);
 
@@ -163,6 +160,8 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
     }
   } else if ((agent || !membership_) && succession != nullptr &&
              succession->fits(roster_->size())) {
+    if (membership_ && membership_->is_secession(*agent, *succession))
+      return give_up(succession->minority.ranks());
     if (membership_) membership_->hear(*agent, body, now);
     succeed(*succession, now);
   } else if (agent && membership_) {
@@ -171,6 +170,15 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
       pauses_->hear(*agent, *theirs, now);
     membership_->hear(*agent, body, now);
   }
+}
+
+void AgentCore::give_up(const std::vector<int>& rivals) {
+  for (const int agent : rivals) {
+    if (agent >= electorate_->size()) continue;
+    membership_->own_report().given_up.insert(agent);
+    rivals_.insert(electorate_->id_of(agent));
+  }
+  raise_alarm({Reason::lost, "joined another side of the job"});
 }
 
 /// With allow_minority, two sides may both admit a newcomer. It joins one, and is lost to the
@@ -189,7 +197,8 @@ void AgentCore::hear_too_early(AgentId from, const PeerMessage& message, Time no
   if (const auto* const packed = std::get_if<PackedRoster>(&message.body);
       packed != nullptr && roster_) {
     // Anyone else may be of a side that went on by itself.
-    auto roster = electorate_->number_of(from) ? packed->unpack() : std::nullopt;
+    const bool is_trusted = electorate_->number_of(from) && !rivals_.contains(from);
+    auto roster = is_trusted ? packed->unpack() : std::nullopt;
     if (roster && roster->generation == message.generation) enter(std::move(*roster), now);
     return;
   }
@@ -208,6 +217,7 @@ void AgentCore::bring_up_to_date(AgentId peer, std::uint64_t its_roster, Time no
     mesh_.send(peer, wire::encode(PeerMessage{its_roster, roster_->generation - 1, *succession_}),
                now);
   } else {
+    for (const wire::Bytes& secession : secessions_) mesh_.send(peer, secession, now);
     send(peer, PackedRoster{*roster_}, now);
   }
 }
@@ -256,6 +266,7 @@ wire::Bytes AgentCore::encode(PeerMessage::Body message) const {
 void AgentCore::succeed(Succession succession, Time now) {
   // The agent that saw it decided has told the others, but not the outsiders.
   for (const auto& [outsider, request] : join_requests_) send(outsider, succession, now);
+  if (!succession.minority.empty()) secessions_.push_back(encode(succession));
   Roster next = roster_->after(succession);
   enter(std::move(next), now, std::move(succession));
 }
@@ -275,6 +286,7 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
                 [&](const auto& entry) { return electorate_->number_of(entry.first).has_value(); });
   own_request_ = {};
   informed_.clear();
+  rivals_.clear();
 
   if (electorate_->number_of(mesh_.self().id)) {
     membership_.emplace(*roster_, *electorate_, mesh_);

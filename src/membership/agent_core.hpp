@@ -87,6 +87,7 @@ class AgentCore {
 
   void hear(AgentId from, const PeerMessage& message, Time now);
   bool is_from_a_rival(AgentId from, const PeerMessage& message) const;
+  void give_up(const std::vector<int>& rivals);
   void hear_too_early(AgentId from, const PeerMessage& message, Time now);
   void bring_up_to_date(AgentId peer, std::uint64_t its_roster, Time now);
   void note_departure(AgentId peer, Time now);
@@ -127,6 +128,11 @@ class AgentCore {
   std::optional<Electorate> electorate_;
   /// What led to the roster, for agents that are one generation behind.
   std::optional<Succession> succession_;
+  /// The successions that were made without a quorum. They go before any roster, so that those that
+  /// were left behind know not to follow it.
+  std::vector<wire::Bytes> secessions_;
+  /// Agents of this generation that have gone on with another side.
+  std::set<AgentId> rivals_;
   /// Unless this agent is an outsider.
   std::optional<Membership> membership_;
   std::optional<PauseMonitor> pauses_;

@@ -11,16 +11,18 @@ namespace {
 /// For each agent that has a dead link, the other ends.
 using DeadLinks = std::map<int, AgentSet>;
 
-/// The less, the better a quorum can spare them. One that has not complained is paused or on its
-/// way out, so it goes first. The lowest agent breaks a tie.
+/// The less, the better the job can spare them. One that has no process left costs nothing. One
+/// that has not complained is paused or on its way out, so it goes first. The lowest agent breaks a
+/// tie.
 struct Cost {
   std::tuple<int, int, int> operator()(const AgentSet& agents) const {
-    return {electorate.votes_of(agents), (agents - uncomplaining).count(),
+    return {electorate.votes_of(agents - vacant), (agents - uncomplaining).count(),
             agents.empty() ? 0 : -agents.ranks().front()};
   }
 
   const Electorate& electorate;
   AgentSet uncomplaining;
+  AgentSet vacant;
 };
 
 /// The smaller side of each group of linked agents. Nothing, if a group does not fall into two.
@@ -87,6 +89,7 @@ AgentSet name_agents(std::span<const Report> reports, const Electorate& electora
   Cost cost{electorate};
   for (const int agent : (electorate.everyone() - named).ranks()) {
     if (reports[agent].unreachable.empty()) cost.uncomplaining.insert(agent);
+    if (reports[agent].exited.includes(electorate.ranks_of(agent))) cost.vacant.insert(agent);
     for (const int end : (reports[agent].unreachable - named).ranks()) {
       links[agent].insert(end);
       links[end].insert(agent);
@@ -94,7 +97,8 @@ AgentSet name_agents(std::span<const Report> reports, const Electorate& electora
   }
   const AgentSet preferred = named | cover(links, cost);
   if (electorate.is_quorum(electorate.everyone() - preferred, left)) return preferred;
-  return named | cover(links, {electorate});
+  // Then only the votes count, and the lowest agent, as they do for a quorum.
+  return named | cover(links, {electorate, electorate.everyone()});
 }
 
 Assessment assess(std::span<const Report> reports, const Electorate& electorate, AgentSet named) {

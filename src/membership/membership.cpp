@@ -10,6 +10,8 @@ namespace {
 constexpr Duration time_to_report = 600ms;
 /// For the lowest agent of a side without a quorum to give its ruling, and report it.
 constexpr Duration time_to_set_a_precedent = 150ms;
+/// For an agent whose clock is behind the accusers' to hear from the accused after all.
+constexpr Duration time_to_clear = 1s;
 /// How long to wait for a decision, if those that have reported are a quorum.
 constexpr Duration time_to_decide = 1500ms;
 /// A report goes to everyone, so changes are gathered for this long.
@@ -64,7 +66,18 @@ void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
     regrouping_.hear_last(from, farewell->on_succession, now);
   }
   hear_about(judging_, from, message, now);
+  const auto* const proposal = std::get_if<Proposal<Succession>>(&message);
+  if (proposal != nullptr && proposal->value && is_secession(from, *proposal->value)) return;
+  const auto* const vote = std::get_if<Vote<Succession>>(&message);
+  if (vote != nullptr && vote->value && !staying_.contains(from) && is_secession(from, *vote->value))
+    return;
   hear_about(regrouping_, from, message, now);
+}
+
+bool Membership::is_secession(int from, const Succession& succession) const {
+  if (!succession.minority.contains(from) || succession.minority.contains(self_)) return false;
+  const AgentSet rest = staying_ - succession.minority - gone_ - timed_out_;
+  return rest.contains(self_) && electorate_.is_quorum(rest, left_);
 }
 
 template <typename Value>
@@ -213,6 +226,8 @@ void Membership::update_doubts(Time now) {
   }
   if (judging_.decision()) doubted_ = doubted_ - judging_.decision()->named;
   own_.has_doubts |= !doubted_.empty();
+  own_.doubts_only_the_accused =
+      !doubted_.empty() && accused_.includes(doubted_ | timed_out_);
   if (!own_.has_doubts) {
     own_.unreachable = timed_out_;
   } else if (has_come(std::max(reminded_at_, published_at_) + reminder_interval(), now)) {
@@ -251,9 +266,12 @@ bool Membership::has_settled(Time now) {
     return false;
   // The list must be whole, so every agent that stays has to answer or time out. One with doubts
   // will know within the timeout, unless it has been paused, and may yet clear itself or another.
+  // But its pauses stop its clock, which must not keep the others from naming whom they accuse.
   return std::ranges::all_of((electorate_.everyone() - timed_out_ - gone_).ranks(), [&](int agent) {
     return (status_of(agent).answered_at >= alarmed_at_ || !staying().contains(agent)) &&
            (!reports_[agent].has_doubts ||
+            (reports_[agent].doubts_only_the_accused && !accused_.contains(agent) &&
+             has_come(accused_at_ + time_to_clear + 2 * latency(), now)) ||
             has_come(heard_at_[agent] + 3 * reminder_interval(), now));
   });
 }
@@ -414,6 +432,7 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
 
 Succession Membership::draw_succession(const Wishes& wishes) const {
   Succession succession = wishes.outsiders;
+  if (minority_) succession.minority = staying();
   succession.lost =
       lost_ | own_.exited | electorate_.ranks_of(own_.given_up) | assessment_->ruling.verdict.lost;
   // Without a quorum, those go on that were told the same as the lowest with a process.
@@ -487,8 +506,14 @@ std::optional<Leavers> Membership::leavers() const {
 }
 
 bool Membership::needs_own_vote() const {
-  return staying_.contains(self_) && !minority_ &&
-         std::ranges::none_of(reports_, &Report::awaits_replacements);
+  if (!staying_.contains(self_) || minority_) return false;
+  if (std::ranges::none_of(reports_, &Report::awaits_replacements)) return true;
+  // Every agent that has no process may be leaving at this very moment.
+  AgentSet leaving = left_;
+  for (const int agent : staying_.ranks()) {
+    if (lost_.includes(electorate_.ranks_of(agent))) leaving.insert(agent);
+  }
+  return !electorate_.is_quorum(staying_, leaving);
 }
 
 bool Membership::is_excluded(Rank rank) const {

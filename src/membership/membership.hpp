@@ -33,6 +33,9 @@ class Membership {
   Report& own_report() { return own_; }
   /// One that is not well formed is ignored.
   void hear(int from, const PeerMessage::Body& message, Time now);
+  /// Whether that agent is going on with a minority that has no say over this one, since the rest
+  /// are a quorum.
+  bool is_secession(int from, const Succession& succession) const;
   /// Sends that agent everything that it may have missed.
   void repeat_to(int agent, Time now);
   void send(int agent, PeerMessage::Body message, Time now);
@@ -67,7 +70,8 @@ class Membership {
   const std::optional<Ruling>& ruling() const { return told_; }
   /// The agents that were not named when the reports were last judged.
   const AgentSet& staying() const { return staying_; }
-  /// Not if it is out of the job, nor if the others wait for its launcher to be started again.
+  /// Not if it is out of the job, nor if the others wait for its launcher to be started again and
+  /// are a quorum without it.
   bool needs_own_vote() const;
   /// Whether that rank can't be in the next generation.
   bool is_excluded(Rank rank) const;

@@ -86,9 +86,13 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
     // It may have been stopped just before the write.
     if (peer.unacknowledged_since <= now - pause) peer.unacknowledged_since += pause;
     if (pause >= own_pause) {
-      // Nobody called again meanwhile, and the kernel may not know when it last had an answer.
+      // Nobody called again meanwhile. And the kernel does not know when it last had an answer if it
+      // had nothing to probe, or data came last: only that it had none after that.
       peer.callable_at = std::min(now, peer.callable_at + pause);
-      if (!peer.incoming || !peer.incoming->last_answer(now)) peer.silent_since += pause;
+      if (!peer.incoming || !peer.incoming->last_answer(now)) {
+        const Time latest = peer.incoming ? peer.incoming->last_data(now) : now;
+        peer.silent_since = std::clamp(latest, peer.silent_since, peer.silent_since + pause);
+      }
       peer.status.troubled_at = now;
     }
     keep_calling(peer, events, now);

@@ -59,6 +59,8 @@ struct Report {
   AgentSet vouched;
   /// Some agent has been silent for a while, so `unreachable` may be about to grow.
   bool has_doubts = false;
+  /// If so, only by agents that another has found unreachable already.
+  bool doubts_only_the_accused = false;
   /// What its processes have been told, once it has found no quorum.
   std::optional<Ruling> told;
 
@@ -75,7 +77,7 @@ struct Report {
   static auto fields(auto& self) {
     return std::tie(self.version, self.cause, self.done, self.possible, self.done_by_leavers,
                     self.exited, self.dismissed, self.expelled, self.gone, self.given_up,
-                    self.unreachable, self.vouched, self.has_doubts, self.told, self.is_ready,
+                    self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused, self.told, self.is_ready,
                     self.awaits_replacements, self.applicants, self.has_left);
   }
 };

@@ -42,6 +42,8 @@ class Connection {
   /// When the peer's kernel last answered. Nothing if data came last, since that does not show
   /// that the path works in both directions.
   virtual std::optional<Time> last_answer(Time now) const = 0;
+  /// When data last came, whether or not it has been received.
+  virtual Time last_data(Time now) const = 0;
 };
 
 class Network {

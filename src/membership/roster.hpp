@@ -51,11 +51,13 @@ struct Succession {
   std::vector<Member> applicants;
   /// Of the applicants, where they are new too.
   std::vector<AgentAddress> agents;
+  /// The agents that go on without a quorum, if they do.
+  AgentSet minority;
 
   /// Whether it can follow a generation of that size, of which somebody must be left.
-  bool fits(int size) const { return lost.fits(size) && lost.count() < size; }
+  bool fits(int size) const { return lost.fits(size) && lost.count() < size && minority.fits(size); }
 
-  static auto fields(auto& self) { return std::tie(self.lost, self.applicants, self.agents); }
+  static auto fields(auto& self) { return std::tie(self.lost, self.applicants, self.agents, self.minority); }
 };
 
 struct Roster {

@@ -66,6 +66,7 @@ class FakeConnection final : public Connection {
   std::optional<Time> last_answer(Time now) const override {
     return peer_.is_silent ? std::nullopt : std::optional{now};
   }
+  Time last_data(Time now) const override { return now; }
 
  private:
   const Peer& peer_;

@@ -70,9 +70,10 @@ class DelayChecker {
         if (cut.start > time || noticed_until(cut) < cohort_.founded_at - timeout) continue;
         const Time onset = std::max(cut.start, cohort_.founded_at);
         due = std::max(due, onset + news_of_a_cut + allowed - news_of_a_crash);
-        // Trouble in the middle of a cut may be found only by another that times out.
-        const bool is_simple =
-            stage_.paths.cuts().size() == 1 && start <= onset && cut.end == never;
+        // Trouble in the middle of a cut may be found only by another that times out. And an agent
+        // can't call while it is paused, so it must have a timeout of its own to try.
+        const bool is_simple = stage_.paths.cuts().size() == 1 && cut.end == never &&
+                               !record.body->agent.thread.was_paused_in({onset, time});
         if (!is_simple) due = std::max(due, std::max(start, onset) + news_of_a_cut + allowed);
       }
       if (stage_.paths.was_lossy_by(time)) due += news_under_loss;
@@ -117,7 +118,7 @@ class DelayChecker {
     for (const auto& link : cohort_.unmade_links) note(std::get<2>(link));
     if (last) return *last;
     return stage_.paths.cuts().empty() || told.verdict.value_or(Verdict{}).lost.empty()
-               ? troubles_.first_alarm()
+               ? std::min(troubles_.first_alarm(), time)
                : dawn;
   }
 

@@ -55,6 +55,7 @@ class FakeNetwork::FakeConnection final : public Connection {
   }
   void keep_alive(std::chrono::seconds interval) override { socket_->keep_alive(interval); }
   std::optional<Time> last_answer(Time /*now*/) const override { return socket_->last_answer(); }
+  Time last_data(Time now) const override { return std::min(now, socket_->last_data()); }
 
  private:
   void write(wire::Bytes message) {

@@ -60,6 +60,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::size_t count_unacknowledged();
   void keep_alive(Duration interval);
   std::optional<Time> last_answer();
+  Time last_data() const { return data_at_; }
 
  private:
   struct Segment {

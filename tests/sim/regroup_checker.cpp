@@ -161,7 +161,7 @@ class RegroupChecker {
     const std::span<const Cut> cuts = stage_.paths.cuts();
     const auto was_killed = [](const AgentRecord& agent) { return agent.body->was_killed; };
     if (cuts.size() != 1 || std::ranges::any_of(cohort_.agents, was_killed) ||
-        !successors_.empty() || stage_.scenario.pause_limit || !cohort_.unmade_links.empty()) {
+        stage_.scenario.pause_limit || !cohort_.unmade_links.empty()) {
       return;
     }
     for (const int side : {1, -1}) {
@@ -171,7 +171,7 @@ class RegroupChecker {
         if (is_there && record.refused_at != never) refused.insert(record.agent);
       }
       if (!troubles_.is_quorum(refused, {})) continue;
-      return stage_.report("Quorum", "nobody went on, although a majority was never parted");
+      return stage_.report("Quorum", "a majority was refused, although it was never parted");
     }
   }
 

@@ -387,6 +387,10 @@ Scenario one_way_firewall(std::uint64_t seed) {
   scenario.allows_minority = random.one_in(2);
   scenario.faults = {cut_around(random.below(scenario.host_count), random.pick({1, -1}), scenario,
                                 Cut::Manner::blocks_ports)};
+  // Those that go on must not end soon, since that would tell the others.
+  for (Rank rank = 0; rank < scenario.size(); rank += 2) {
+    scenario.faults.push_back({.kind = Kind::stall, .moment = Moment::new_generation, .victim = rank, .length = 5 * timeout});
+  }
   return scenario;
 }
 
@@ -444,6 +448,23 @@ Scenario minority_comes_back(std::uint64_t seed) {
   return scenario;
 }
 
+/// The last host is cut off. The agent of another sleeps for most of the timeout, or runs only now
+/// and then.
+Scenario cut_beside_a_slow_agent(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_on({0, 1, 2, 3, 4}, seed);
+  const Cut::Manner manner = random.pick({Cut::Manner::silent, Cut::Manner::resets});
+  scenario.faults = {cut_around(4, 1, scenario, manner)};
+  const Rank victim = random.below(4);
+  const Duration nap = random.pick<Duration>({700ms, timeout * 9 / 10});
+  for (Duration start{}; start < 4 * timeout; start += nap + 20ms) {
+    scenario.faults.push_back(after_first_epoch(Kind::stop_agent, victim, nap));
+    scenario.faults.back().delay = start;
+    if (nap > 1s) break;
+  }
+  return scenario;
+}
+
 }  // namespace
 
 const std::map<std::string, Story>& stories() {
@@ -454,6 +475,7 @@ const std::map<std::string, Story>& stories() {
       {"crashes-beside-a-paused-majority", crashes_beside_a_paused_majority},
       {"pause-after-a-cut", pause_after_a_cut},
       {"minority-comes-back", minority_comes_back},
+      {"cut-beside-a-slow-agent", cut_beside_a_slow_agent},
       {"ballots", ballots},
       {"troubled-ballots", troubled_ballots},
       {"silent-stranger", silent_stranger},
