@@ -226,6 +226,8 @@ void Membership::update_doubts(Time now) {
   }
   if (judging_.decision()) doubted_ = doubted_ - judging_.decision()->named;
   own_.has_doubts |= !doubted_.empty();
+  // It may have a complaint as soon as a paused agent reports, and nothing can be ruled before.
+  own_.has_doubts |= awaits_word_of_a_dead_link();
   own_.doubts_only_the_accused =
       !doubted_.empty() && accused_.includes(doubted_ | timed_out_);
   if (!own_.has_doubts) {
@@ -234,6 +236,15 @@ void Membership::update_doubts(Time now) {
     reminded_at_ = now;
     broadcast(Pong{}, now);
   }
+}
+
+bool Membership::awaits_word_of_a_dead_link() const {
+  if (uncallable_.empty() || !lost_.empty() || !accused_.empty() || told_) return false;
+  const auto is_a_reason = [](const Report& report) {
+    return report.cause && report.cause->reason != Reason::broken_link;
+  };
+  return std::ranges::none_of(reports_, is_a_reason) &&
+         !electorate_.ranks_of(reported_).includes(uncallable_);
 }
 
 void Membership::publish(Time now) {
@@ -432,7 +443,7 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
 
 Succession Membership::draw_succession(const Wishes& wishes) const {
   Succession succession = wishes.outsiders;
-  if (minority_) succession.minority = staying();
+  if (minority_) succession.minority = electorate_.everyone() - (accused_ - staying());
   succession.lost =
       lost_ | own_.exited | electorate_.ranks_of(own_.given_up) | assessment_->ruling.verdict.lost;
   // Without a quorum, those go on that were told the same as the lowest with a process.
@@ -506,7 +517,9 @@ std::optional<Leavers> Membership::leavers() const {
 }
 
 bool Membership::needs_own_vote() const {
-  if (!staying_.contains(self_) || minority_) return false;
+  if (minority_) return false;
+  // Even one that is to be named may be what the ruling lacks, if others are paused.
+  if (!staying_.contains(self_)) return !judging_.decision();
   if (std::ranges::none_of(reports_, &Report::awaits_replacements)) return true;
   // Every agent that has no process may be leaving at this very moment.
   AgentSet leaving = left_;

@@ -98,6 +98,7 @@ class Membership {
   void publish(Time now);
 
   void update_doubts(Time now);
+  bool awaits_word_of_a_dead_link() const;
   /// The others wait for an agent with doubts only while it shows that it is running.
   Duration reminder_interval() const { return mesh_.timeout() / 8; }
   /// Whether the reports can be judged. If so, assessment_ is up to date.

@@ -94,6 +94,8 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
         peer.silent_since = std::clamp(latest, peer.silent_since, peer.silent_since + pause);
       }
       peer.status.troubled_at = now;
+      // It was not the network that held this agent up.
+      peer.has_called_the_roll = false;
     }
     keep_calling(peer, events, now);
     if (now >= peer.next_look) look(peer, ping, now);

@@ -51,7 +51,7 @@ struct Succession {
   std::vector<Member> applicants;
   /// Of the applicants, where they are new too.
   std::vector<AgentAddress> agents;
-  /// The agents that go on without a quorum, if they do.
+  /// If it is made without a quorum: all the agents but those that were out of reach.
   AgentSet minority;
 
   /// Whether it can follow a generation of that size, of which somebody must be left.

@@ -125,6 +125,7 @@ class DelayChecker {
   /// The agents that were running and within reach while a process waited for its news.
   struct Witnesses {
     bool are_a_quorum = false;
+    bool are_a_quorum_with_the_paused = false;
     Time first_alarm = never;
     /// All had voted for an epoch that none had done.
     bool are_in_doubt = false;
@@ -137,12 +138,16 @@ class DelayChecker {
     EpochByConveyor done;
     AgentSet running;
     AgentSet left;
+    AgentSet paused;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       const AgentRecord& record = cohort_.agents[agent];
-      if ((record.body->thread.was_paused_in(wait) && agent != told.agent) ||
-          record.body->had_died_by(wait.end) ||
+      if (record.body->had_died_by(wait.end) ||
           !troubles_.outages_between(agent, told.agent).empty())
         continue;
+      if (record.body->thread.was_paused_in(wait) && agent != told.agent) {
+        paused.insert(agent);
+        continue;
+      }
       (record.body->left_at <= wait.end ? left : running).insert(agent);
       if (record.halted_at > wait.end) continue;
       witnesses.first_alarm = std::min(witnesses.first_alarm, record.halted_at);
@@ -151,6 +156,7 @@ class DelayChecker {
       raise_to(done, record.reading.done);
     }
     witnesses.are_a_quorum = troubles_.is_quorum(running, left);
+    witnesses.are_a_quorum_with_the_paused = troubles_.is_quorum(running | paused, left);
     // Without a majority, an agent can't tell its own processes more than it knows itself.
     if (!witnesses.are_a_quorum) done = cohort_.agents[told.agent].reading.done;
     witnesses.are_in_doubt = possible && raise_to(done, *possible);
@@ -162,7 +168,7 @@ class DelayChecker {
   bool may_wait_for(const Interval& pause, const Witnesses& witnesses,
                     const MemberRecord& told) const {
     if (witnesses.are_in_doubt || pause.end <= witnesses.first_alarm) return true;
-    if (!witnesses.are_a_quorum && needs_the_decision(told)) return true;
+    if (!witnesses.are_a_quorum && needs_the_decision(witnesses, told)) return true;
     const auto was_found_by_a_sleeper = [&](const auto& link) {
       return cohort_.body_of(std::get<0>(link)).agent.thread.was_paused_in(pause);
     };
@@ -178,9 +184,10 @@ class DelayChecker {
   }
 
   /// Those that stay and are a quorum must hold one list, so it takes the votes of a quorum.
-  bool needs_the_decision(const MemberRecord& told) const {
-    if (!told.verdict || !cohort_.decision) return false;
-    return told.verdict->lost == cohort_.decision->verdict.lost;
+  bool needs_the_decision(const Witnesses& witnesses, const MemberRecord& told) const {
+    return witnesses.are_a_quorum_with_the_paused ||
+           (told.verdict && cohort_.decision &&
+            told.verdict->lost == cohort_.decision->verdict.lost);
   }
 
   /// The one that wakes may take over the watch, and starts its clock afresh.
