@@ -69,8 +69,9 @@ void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
   const auto* const proposal = std::get_if<Proposal<Succession>>(&message);
   if (proposal != nullptr && proposal->value && is_secession(from, *proposal->value)) return;
   const auto* const vote = std::get_if<Vote<Succession>>(&message);
-  if (vote != nullptr && vote->value && !staying_.contains(from) && is_secession(from, *vote->value))
-    return;
+  const bool is_apart = !staying_.contains(from) || timed_out_.contains(from) ||
+                        reports_[from].unreachable.contains(self_);
+  if (vote != nullptr && vote->value && is_apart && is_secession(from, *vote->value)) return;
   hear_about(regrouping_, from, message, now);
 }
 

@@ -114,7 +114,10 @@ void Mesh::send(AgentId id, const wire::Bytes& message, Time now) {
   Peer& peer = found->second;
   // No more than one step's messages pile up in front of a paused peer.
   peer.has_missed_messages |= peer.is_full;
-  if (!peer.has_missed_messages) write(peer, message, now);
+  if (peer.has_missed_messages) return;
+  write(peer, message, now);
+  peer.writes_to_tell = peer.writes.size();
+  peer.status.is_told = false;
 }
 
 bool Mesh::is_paused(AgentId id, Time since, Time now) {
@@ -198,6 +201,8 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     peer.has_missed_messages = true;
     peer.next_look = now;
     write(peer, wire::encode(self_), now);
+    peer.writes_to_tell = 1;
+    peer.status.is_told = false;
   }
   peer.is_full = !peer.outgoing || !peer.outgoing->is_flushed();
   if (peer.has_missed_messages && !peer.is_full) {
@@ -276,8 +281,9 @@ void Mesh::note_answers(Peer& peer, Time now) {
   if (waiting < peer.writes.size()) {
     const auto rest = peer.writes.end() - static_cast<std::ptrdiff_t>(waiting);
     peer.received_at = *(rest - 1);
+    peer.writes_to_tell -= std::min(peer.writes_to_tell, peer.writes.size() - waiting);
     peer.writes.erase(peer.writes.begin(), rest);
-    if (now - peer.unacknowledged_since > allowance(peer)) status.troubled_at = now;
+    if (now - peer.unacknowledged_since > 2 * (status.latency + fast_round_trip)) status.troubled_at = now;
     note_round_trip(peer, now - std::max(peer.received_at, peer.unacknowledged_since));
     status.answered_at = std::max(status.answered_at, peer.received_at);
     peer.callable_at = now;
@@ -315,7 +321,7 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   if (!peer.outgoing || (status.is_late && now >= overdue_at + allowance(peer)))
     status.troubled_at = now;
   inquire(peer, now);
-  status.is_told = peer.outgoing && peer.writes.empty() && !peer.has_missed_messages;
+  status.is_told = peer.outgoing && peer.writes_to_tell == 0 && !peer.has_missed_messages;
   status.pending_since = status.is_jammed ? never : peer.unacknowledged_since;
 
   peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
@@ -328,7 +334,7 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   status.is_unreachable = is_silent || is_barred || peer.has_timed_out;
   answer_the_roll(peer, now);
   const bool is_inquiring = peer.inquiry && !peer.inquiry->is_ignored;
-  peer.next_look = status.is_told && !is_inquiring
+  peer.next_look = status.is_told && peer.writes.empty() && !is_inquiring
                        ? rounded_up(ping_at, std::min(grace, timeout_ / 16))
                        : rounded_up(now + 1ns, status.is_unreachable ? grace : look_interval);
 }
@@ -378,7 +384,6 @@ void Mesh::answer_the_roll(Peer& peer, Time now) {
 
 void Mesh::write(Peer& peer, const wire::Bytes& message, Time now) {
   peer.outgoing->send(message);
-  peer.status.is_told = false;
   peer.writes.push_back(now);
   peer.unacknowledged_since = std::min(peer.unacknowledged_since, now);
   look_soon(peer, now);

@@ -37,7 +37,7 @@ struct PeerStatus {
   bool is_held_up = false;
   bool is_unreachable = false;
   bool is_gone = false;
-  /// Its kernel has all that was sent.
+  /// Its kernel has all that was sent, but for pings.
   bool is_told = false;
   /// What was sent before this time is with its kernel, or has a call waiting there.
   Time pending_since = never;
@@ -121,6 +121,8 @@ class Mesh {
     /// The peer has found its own connection dead for the timeout, and it has been told the same.
     bool has_timed_out = false;
     bool knows_of_timeout = false;
+    /// How many of `writes` it takes for the peer to have all but the pings.
+    std::size_t writes_to_tell = 0;
     bool is_full = false;
     bool has_missed_messages = false;
     Time next_look{};

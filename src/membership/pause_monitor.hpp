@@ -34,7 +34,7 @@ class PauseMonitor {
     /// Until then, the network may have been why it did not answer.
     Time late_at{};
     /// The question was not with its kernel at the last review.
-    bool was_pending = true;
+    bool was_pending = false;
     Presence presence;
   };
 

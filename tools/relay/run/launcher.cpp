@@ -35,8 +35,8 @@ int Launcher::run() {
     dismiss_stragglers(Clock::now());
   }
   const int code = exit_code();
-  // The survivors may need this node's vote, unless they have had their time.
-  while (agent_.is_needed() && !ending_signal_ && !is_dismissing_) wait_and_step(never);
+  // The survivors may need this node's vote.
+  while (agent_.is_needed() && !ending_signal_) wait_and_step(never);
   leave(code == 0);
   return code;
 }
