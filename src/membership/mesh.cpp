@@ -311,9 +311,14 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   const Time overdue_at = status.answered_at + keepalive_ + grace;
   // A short timeout can't wait for keepalive, and still leave time for a lossy network's tries.
   const Time ping_at = std::min(overdue_at, status.answered_at + timeout_ / 4);
-  if (now >= ping_at && peer.outgoing && peer.writes.empty()) {
-    // If the last ping brought nothing by the peer's own connection, that may be the one that died.
-    status.answered_at > peer.inbound_at ? call_the_roll(peer, now) : write(peer, ping, now);
+  // If only this agent's own connection has worked lately, the peer's may have died.
+  const bool is_one_way = status.answered_at >= peer.inbound_at + keepalive_ + grace;
+  if (peer.outgoing && peer.writes.empty()) {
+    if (is_one_way && (now >= ping_at || now >= peer.roll_called_at + keepalive_)) {
+      call_the_roll(peer, now);
+    } else if (now >= ping_at) {
+      write(peer, ping, now);
+    }
   }
   // A paused peer may have no room for more, and is not late while its kernel answers.
   status.is_late = (!peer.outgoing || now - allowance(peer) >= peer.unacknowledged_since) &&
