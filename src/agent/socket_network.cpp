@@ -5,6 +5,9 @@
 namespace relay {
 namespace {
 
+/// The kernel's ages are no more exact than this.
+constexpr Duration clock_tick = 20ms;
+
 class SocketConnection final : public Connection {
  public:
   SocketConnection(std::unique_ptr<Channel> channel, const bool& is_dying)
@@ -54,16 +57,24 @@ class SocketConnection final : public Connection {
 
   std::optional<Time> last_answer(Time now) const override {
     const os::PeerSigns signs = channel_->socket().peer_signs();
-    if (signs.silence >= signs.since_data) return std::nullopt;
+    // A peer that hears nothing repeats its data, which the kernel takes for an acknowledgement.
+    const std::uint32_t packets = channel_->socket().data_packets_received();
+    const bool is_data_old = now - signs.since_data < std::exchange(looked_at_, now);
+    if (std::exchange(data_packets_, packets) != packets && is_data_old) repeated_at_ = now;
+    if (signs.silence >= signs.since_data || now - signs.silence <= repeated_at_ + clock_tick)
+      return std::nullopt;
     return now - signs.silence;
   }
   Time last_data(Time now) const override {
-    return now - channel_->socket().peer_signs().since_data;
+    return std::max(repeated_at_, now - channel_->socket().peer_signs().since_data);
   }
 
  private:
   std::unique_ptr<Channel> channel_;
   const bool& is_dying_;
+  mutable Time looked_at_{};
+  mutable Time repeated_at_{};
+  mutable std::uint32_t data_packets_ = 0;
   std::uint64_t sent_bytes_ = 0;
   /// Of those that are not known to be acknowledged.
   std::vector<std::uint64_t> message_ends_;

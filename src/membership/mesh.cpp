@@ -12,6 +12,8 @@ constexpr int probes_per_timeout = 10;
 constexpr Duration look_interval = 50ms;
 /// A step that is this late follows a pause.
 constexpr Duration own_pause = 500ms;
+/// For so long before the timeout, at the most, the kernel has probes enough for one a second.
+constexpr Duration longest_urgency = 60s;
 /// A look comes this long after a write on any network, since acknowledgements are delayed too.
 constexpr Duration fast_round_trip = 100ms;
 /// For a peer that is running to answer a roll call, with TCP's second try.
@@ -51,6 +53,7 @@ void Mesh::set_timeout(Duration timeout) {
   for (auto& [id, peer] : peers_) {
     if (peer.incoming) peer.incoming->keep_alive(keepalive_);
     peer.next_look = peer.next_call = {};
+    peer.is_urgent = false;
   }
 }
 
@@ -240,12 +243,12 @@ void Mesh::review_calls(Peer& peer, Time now) {
   if (!call) return;
 
   const Duration round_trip = allowance(peer);
-  const Duration patience = 2 * keepalive_ + 2 * round_trip;
+  const Duration patience = this->patience(peer);
   if (call->state() == connecting) {
     // The kernel's own retries grow too far apart. A peer that was seen lately should be within
     // reach any moment now.
     const bool was_seen = peer.seen_at() + 2 * round_trip > made_at;
-    if (now < made_at + (was_seen ? round_trip : patience)) return;
+    if (now < made_at + (was_seen || peer.is_urgent ? round_trip : patience)) return;
     if (!earlier.connection) earlier = {std::move(call), made_at};
     call.reset();
   } else if (call->state() == greeting && now >= peer.next_look && now >= made_at + patience) {
@@ -329,19 +332,36 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   status.is_told = peer.outgoing && peer.writes_to_tell == 0 && !peer.has_missed_messages;
   status.pending_since = status.is_jammed ? never : peer.unacknowledged_since;
 
-  peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
-  // However old the last answer that this agent saw, a ping must have failed too.
-  const bool is_silent = status.is_late && now >= peer.silent_since + timeout_;
-  // Only the end that accepted a connection knows when it last worked, and only this one can tell
-  // that new calls have failed too.
-  const bool is_barred = now >= peer.callable_at + timeout_ ||
-                         (now >= peer.callable_at + timeout_ / 2 && now - timeout_ >= peer.unheard_since);
-  status.is_unreachable = is_silent || is_barred || peer.has_timed_out;
+  judge(peer, now);
   answer_the_roll(peer, now);
   const bool is_inquiring = peer.inquiry && !peer.inquiry->is_ignored;
   peer.next_look = status.is_told && peer.writes.empty() && !is_inquiring
                        ? rounded_up(ping_at, std::min(grace, timeout_ / 16))
                        : rounded_up(now + 1ns, status.is_unreachable ? grace : look_interval);
+}
+
+void Mesh::judge(Peer& peer, Time now) {
+  PeerStatus& status = peer.status;
+  peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
+  const Time rung_at = peer.call.made_at;
+  // A call that is taken at its address, and word from it after that, are an answer between them.
+  if (status.is_jammed && peer.heard_at > rung_at)
+    peer.silent_since = std::max(peer.silent_since, rung_at);
+  const Time due = peer.silent_since + timeout_;
+  const bool may_get_through = status.is_jammed && rung_at < due && now < rung_at + patience(peer);
+  // However old the last answer that this agent saw, a ping must have failed too.
+  const bool is_silent = status.is_late && now >= due && !may_get_through;
+  // Only the end that accepted a connection knows when it last worked, and only this one can tell
+  // that new calls have failed too.
+  const bool is_barred =
+      now >= peer.callable_at + timeout_ ||
+      (now >= peer.callable_at + timeout_ / 2 && now - timeout_ >= peer.unheard_since);
+  status.is_unreachable = is_silent || is_barred || peer.has_timed_out;
+
+  const bool is_urgent = status.is_late && !status.is_unreachable &&
+                         now >= due - std::min(timeout_ / 2, longest_urgency);
+  if (std::exchange(peer.is_urgent, is_urgent) != is_urgent && peer.incoming && keepalive_ > 1s)
+    peer.incoming->keep_alive(is_urgent ? 1s : keepalive_);
 }
 
 /// The peer is paused if its kernel takes one question, and another when the first would have been

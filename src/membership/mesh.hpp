@@ -123,6 +123,8 @@ class Mesh {
     bool knows_of_timeout = false;
     /// How many of `writes` it takes for the peer to have all but the pings.
     std::size_t writes_to_tell = 0;
+    /// The timeout draws near, so it is probed and called as often as can be.
+    bool is_urgent = false;
     bool is_full = false;
     bool has_missed_messages = false;
     Time next_look{};
@@ -143,6 +145,9 @@ class Mesh {
   void answer_the_roll(Peer& peer, Time now);
   /// How long an acknowledgement or a call may take before the peer counts as late.
   Duration allowance(const Peer& peer) const;
+  /// How long a call may go without an answer.
+  Duration patience(const Peer& peer) const { return 2 * keepalive_ + 2 * allowance(peer); }
+  void judge(Peer& peer, Time now);
   void look_soon(Peer& peer, Time now);
   void write(Peer& peer, const wire::Bytes& message, Time now);
   /// After a cut, TCP may wait as long again before it retries. A new connection is quicker, and is

@@ -270,6 +270,13 @@ bool Socket::is_acknowledged() const {
   return is_local_ || unacknowledged_bytes() == 0;
 }
 
+std::uint32_t Socket::data_packets_received() const {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  ::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info.tcpi_data_segs_in;
+}
+
 Address Socket::own_address() const {
   sockaddr_storage storage{};
   socklen_t length = sizeof storage;

@@ -102,6 +102,8 @@ class Socket {
   /// The payload of the largest packet that its route allows.
   std::size_t largest_packet_bytes() const;
   std::size_t unacknowledged_bytes() const;
+  /// Packets with data that have come, repeated ones too. Zero before Linux 4.6.
+  std::uint32_t data_packets_received() const;
   /// Whether a TCP peer's kernel has acknowledged all that was sent.
   bool is_acknowledged() const;
 
