@@ -251,6 +251,11 @@ void Mesh::review_calls(Peer& peer, Time now) {
     if (now < made_at + (was_seen || peer.is_urgent ? round_trip : patience)) return;
     if (!earlier.connection) earlier = {std::move(call), made_at};
     call.reset();
+  } else if (call->state() == greeting && peer.outgoing &&
+             peer.heard_at >= made_at + 2 * round_trip &&
+             (peer.is_urgent || !needs_call(peer, now))) {
+    // The peer is running, so the handshake has lost a packet, and may be seconds in trying again.
+    call.reset();
   } else if (call->state() == greeting && now >= peer.next_look && now >= made_at + patience) {
     // A call that a paused peer's kernel has taken is kept for as long as that kernel answers, or
     // they would fill its queue.
@@ -345,8 +350,10 @@ void Mesh::judge(Peer& peer, Time now) {
   peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
   const Time rung_at = peer.call.made_at;
   // A call that is taken at its address, and word from it after that, are an answer between them.
-  if (status.is_jammed && peer.heard_at > rung_at)
-    peer.silent_since = std::max(peer.silent_since, rung_at);
+  if (status.is_jammed && peer.heard_at > rung_at) {
+    const Time taken_at = peer.call.connection->last_answer(now).value_or(rung_at);
+    peer.silent_since = std::max(peer.silent_since, std::min(taken_at, peer.heard_at));
+  }
   const Time due = peer.silent_since + timeout_;
   const bool may_get_through = status.is_jammed && rung_at < due && now < rung_at + patience(peer);
   // However old the last answer that this agent saw, a ping must have failed too.
