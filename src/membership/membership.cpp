@@ -24,8 +24,8 @@ bool exceeds(const EpochByConveyor& epochs, EpochByConveyor floor) {
 /// Whether a program would take the same course after either.
 bool are_alike(const Ruling& one, const Ruling& other) {
   return one.verdict.lost == other.verdict.lost &&
-         one.verdict.cause.reason == other.verdict.cause.reason &&
-         !exceeds(one.done, other.done) && !exceeds(other.done, one.done);
+         one.verdict.cause.reason == other.verdict.cause.reason && !exceeds(one.done, other.done) &&
+         !exceeds(other.done, one.done);
 }
 
 }  // namespace
@@ -229,8 +229,7 @@ void Membership::update_doubts(Time now) {
   own_.has_doubts |= !doubted_.empty();
   // It may have a complaint as soon as a paused agent reports, and nothing can be ruled before.
   own_.has_doubts |= awaits_word_of_a_dead_link();
-  own_.doubts_only_the_accused =
-      !doubted_.empty() && accused_.includes(doubted_ | timed_out_);
+  own_.doubts_only_the_accused = !doubted_.empty() && accused_.includes(doubted_ | timed_out_);
   if (!own_.has_doubts) {
     own_.unreachable = timed_out_;
   } else if (has_come(std::max(reminded_at_, published_at_) + reminder_interval(), now)) {

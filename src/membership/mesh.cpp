@@ -60,8 +60,11 @@ void Mesh::set_timeout(Duration timeout) {
 const PeerStatus& Mesh::add(const AgentAddress& agent, Time now) {
   const auto [entry, is_new] = peers_.try_emplace(agent.id);
   if (is_new) {
-    entry->second = {
-        .address = agent, .status = {.answered_at = now}, .callable_at = now, .silent_since = now, .inbound_at = now};
+    entry->second = {.address = agent,
+                     .status = {.answered_at = now},
+                     .callable_at = now,
+                     .silent_since = now,
+                     .inbound_at = now};
     deadline_ = std::min(deadline_, now);
   }
   return entry->second.status;
@@ -89,8 +92,8 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
     // It may have been stopped just before the write.
     if (peer.unacknowledged_since <= now - pause) peer.unacknowledged_since += pause;
     if (pause >= own_pause) {
-      // Nobody called again meanwhile. And the kernel does not know when it last had an answer if it
-      // had nothing to probe, or data came last: only that it had none after that.
+      // Nobody called again meanwhile. And the kernel does not know when it last had an answer if
+      // it had nothing to probe, or data came last: only that it had none after that.
       peer.callable_at = std::min(now, peer.callable_at + pause);
       if (!peer.incoming || !peer.incoming->last_answer(now)) {
         const Time latest = peer.incoming ? peer.incoming->last_data(now) : now;
@@ -156,7 +159,8 @@ void Mesh::read(Peer& peer, std::vector<Event>& events, Time now) {
     if (std::exchange(peer.status.is_held_up, false)) peer.next_look = now;
     if (std::exchange(peer.has_timed_out, false)) peer.next_look = now;
     if (const auto* const roll_call = std::get_if<RollCall>(&message->body)) {
-      peer.unheard_since = now - std::min<std::uint64_t>(roll_call->unheard_ms, timeout_ / 1ms) * 1ms;
+      peer.unheard_since =
+          now - std::min<std::uint64_t>(roll_call->unheard_ms, timeout_ / 1ms) * 1ms;
       peer.has_called_the_roll = true;
       peer.next_look = now;
       message->body = Ping{};
@@ -251,16 +255,27 @@ void Mesh::review_calls(Peer& peer, Time now) {
     if (now < made_at + (was_seen || peer.is_urgent ? round_trip : patience)) return;
     if (!earlier.connection) earlier = {std::move(call), made_at};
     call.reset();
-  } else if (call->state() == greeting && peer.outgoing &&
-             peer.heard_at >= made_at + 2 * round_trip &&
-             (peer.is_urgent || !needs_call(peer, now))) {
-    // The peer is running, so the handshake has lost a packet, and may be seconds in trying again.
+    return;
+  }
+  if (call->state() != greeting || now < peer.next_look) return;
+  // A call that is taken at its address, and word from it after that, are an answer between them.
+  const std::optional<Time> answer = call->last_answer(now);
+  if (peer.outgoing && peer.heard_at > made_at) {
+    peer.silent_since =
+        std::max(peer.silent_since, std::min(answer.value_or(made_at), peer.heard_at));
+  }
+  // If the peer is running, the handshake has lost a packet, and may be seconds in trying again.
+  const Time overdue_at = made_at + 2 * round_trip;
+  const bool has_stalled = peer.is_urgent ? now >= overdue_at && peer.heard_at >= peer.silent_since
+                                          : peer.heard_at >= overdue_at && !needs_call(peer, now);
+  if (peer.outgoing && has_stalled) {
     call.reset();
-  } else if (call->state() == greeting && now >= peer.next_look && now >= made_at + patience) {
+  } else if (now >= made_at + patience) {
     // A call that a paused peer's kernel has taken is kept for as long as that kernel answers, or
     // they would fill its queue.
-    const auto answer = call->last_answer(now);
-    if (now >= answer.value_or(made_at + 2 * std::min(peer.last_round_trip, timeout_ / 3)) + patience) call.reset();
+    if (now >=
+        answer.value_or(made_at + 2 * std::min(peer.last_round_trip, timeout_ / 3)) + patience)
+      call.reset();
   }
 }
 
@@ -291,7 +306,8 @@ void Mesh::note_answers(Peer& peer, Time now) {
     peer.received_at = *(rest - 1);
     peer.writes_to_tell -= std::min(peer.writes_to_tell, peer.writes.size() - waiting);
     peer.writes.erase(peer.writes.begin(), rest);
-    if (now - peer.unacknowledged_since > 2 * (status.latency + fast_round_trip)) status.troubled_at = now;
+    if (now - peer.unacknowledged_since > 2 * (status.latency + fast_round_trip))
+      status.troubled_at = now;
     note_round_trip(peer, now - std::max(peer.received_at, peer.unacknowledged_since));
     status.answered_at = std::max(status.answered_at, peer.received_at);
     peer.callable_at = now;
@@ -349,11 +365,6 @@ void Mesh::judge(Peer& peer, Time now) {
   PeerStatus& status = peer.status;
   peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
   const Time rung_at = peer.call.made_at;
-  // A call that is taken at its address, and word from it after that, are an answer between them.
-  if (status.is_jammed && peer.heard_at > rung_at) {
-    const Time taken_at = peer.call.connection->last_answer(now).value_or(rung_at);
-    peer.silent_since = std::max(peer.silent_since, std::min(taken_at, peer.heard_at));
-  }
   const Time due = peer.silent_since + timeout_;
   const bool may_get_through = status.is_jammed && rung_at < due && now < rung_at + patience(peer);
   // However old the last answer that this agent saw, a ping must have failed too.
@@ -387,7 +398,7 @@ void Mesh::inquire(Peer& peer, Time now) {
   if (inquiry.is_ignored) {
     status.is_held_up = false;
   } else if (peer.outgoing && peer.writes.empty()) {
-    const Time due = inquiry.taken_at == never ? inquiry.since + fast_round_trip
+    const Time due = inquiry.taken_at == never                ? inquiry.since + fast_round_trip
                      : peer.roll_called_at < inquiry.taken_at ? inquiry.taken_at + fast_round_trip
                                                               : inquiry.taken_at + time_to_answer;
     if (now >= due) call_the_roll(peer, now);

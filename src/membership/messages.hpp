@@ -77,8 +77,9 @@ struct Report {
   static auto fields(auto& self) {
     return std::tie(self.version, self.cause, self.done, self.possible, self.done_by_leavers,
                     self.exited, self.dismissed, self.expelled, self.gone, self.given_up,
-                    self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused, self.told, self.is_ready,
-                    self.awaits_replacements, self.applicants, self.has_left);
+                    self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
+                    self.told, self.is_ready, self.awaits_replacements, self.applicants,
+                    self.has_left);
   }
 };
 
@@ -151,9 +152,10 @@ struct HeldUp {
 /// Every connection opens with the dialler's AgentAddress. After that it carries these.
 struct PeerMessage {
   /// A bare Ruling or Succession is a decision. A roster is for an agent that is far behind.
-  using Body = std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling,
-                            Proposal<Succession>, Vote<Succession>, Succession, Farewell,
-                            PackedRoster, JoinRequest, OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp>;
+  using Body =
+      std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
+                   Vote<Succession>, Succession, Farewell, PackedRoster, JoinRequest,
+                   OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;

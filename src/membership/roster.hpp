@@ -55,9 +55,13 @@ struct Succession {
   AgentSet minority;
 
   /// Whether it can follow a generation of that size, of which somebody must be left.
-  bool fits(int size) const { return lost.fits(size) && lost.count() < size && minority.fits(size); }
+  bool fits(int size) const {
+    return lost.fits(size) && lost.count() < size && minority.fits(size);
+  }
 
-  static auto fields(auto& self) { return std::tie(self.lost, self.applicants, self.agents, self.minority); }
+  static auto fields(auto& self) {
+    return std::tie(self.lost, self.applicants, self.agents, self.minority);
+  }
 };
 
 struct Roster {

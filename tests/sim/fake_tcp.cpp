@@ -80,7 +80,8 @@ void Socket::write(wire::Bytes message) {
 void Socket::reset() {
   const Time now = stage_.now();
   // It is sent only once.
-  if (peer_ != nullptr && stage_.paths.fate_of(host_, peer_host_, caller_host_, now) == Fate::passes) {
+  if (peer_ != nullptr &&
+      stage_.paths.fate_of(host_, peer_host_, caller_host_, now) == Fate::passes) {
     peer_->fail_at(std::max(now + stage_.paths.draw_transit(), peer_->data_at_));
   }
   owner_ = nullptr;

@@ -88,11 +88,11 @@ class RegroupChecker {
     if (std::ranges::any_of(population_.agents, was_paused)) return;
     for (const auto& process : population_.processes) {
       const Body& body = process->body();
-      const bool is_waiting = body.id >= next.roster.launch_size &&
-                              body.gone_at > next.founded_at &&
-                              body.started_at + time_to_apply + 10 * stage_.scenario.round_trip < next.founded_at &&
-                              body.agent.ended_at > next.founded_at &&
-                              !stage_.scenario.pause_limit && cohort_.unmade_links.empty();
+      const bool is_waiting =
+          body.id >= next.roster.launch_size && body.gone_at > next.founded_at &&
+          body.started_at + time_to_apply + 10 * stage_.scenario.round_trip < next.founded_at &&
+          body.agent.ended_at > next.founded_at && !stage_.scenario.pause_limit &&
+          cohort_.unmade_links.empty();
       if (!is_waiting || std::ranges::count(next.roster.members, process->member().launch_rank,
                                             &Member::launch_rank) > 0) {
         continue;

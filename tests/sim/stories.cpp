@@ -389,7 +389,10 @@ Scenario one_way_firewall(std::uint64_t seed) {
                                 Cut::Manner::blocks_ports)};
   // Those that go on must not end soon, since that would tell the others.
   for (Rank rank = 0; rank < scenario.size(); rank += 2) {
-    scenario.faults.push_back({.kind = Kind::stall, .moment = Moment::new_generation, .victim = rank, .length = 5 * timeout});
+    scenario.faults.push_back({.kind = Kind::stall,
+                               .moment = Moment::new_generation,
+                               .victim = rank,
+                               .length = 5 * timeout});
   }
   return scenario;
 }
