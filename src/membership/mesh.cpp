@@ -97,7 +97,10 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
       peer.callable_at = std::min(now, peer.callable_at + pause);
       if (!peer.incoming || !peer.incoming->last_answer(now)) {
         const Time latest = peer.incoming ? peer.incoming->last_data(now) : now;
-        peer.silent_since = std::clamp(latest, peer.silent_since, peer.silent_since + pause);
+        // A long pause may hide many answers, which leaves nothing of the silence before it.
+        const bool may_hide_answers = peer.incoming && pause >= timeout_ / 2;
+        peer.silent_since = std::clamp(latest, peer.silent_since,
+                                       may_hide_answers ? never : peer.silent_since + pause);
       }
       peer.status.troubled_at = now;
       // It was not the network that held this agent up.

@@ -71,4 +71,21 @@ endforeach()
 add_sim_test(troubled-ballots sim --seed 1 --runs 30000 --story troubled-ballots)
 add_sim_test(ports-taken-before-the-closes sim
              --seed 1 --runs 30000 --story ports-taken-before-the-closes)
+
+foreach(timeout 2 10 30)
+  add_sim_test(timeout_${timeout} sim --seed 1 --runs 4000 --scale mixed --timeout ${timeout})
+endforeach()
+add_sim_test(blocked_ports sim --seed 1 --runs 4000 --scale mixed --blocked-ports)
+add_sim_test(long_round_trips sim --seed 1 --runs 2000 --scale mixed --round-trip 0.1)
+
+foreach(timeout 2 4 10 30)
+  add_sim_test(slow_network_${timeout} sim
+               --seed 1 --runs 500 --story sound-network --round-trip 0.25 --timeout ${timeout})
+endforeach()
+foreach(story one-way-firewall crashes-in-a-glitch crashes-beside-a-paused-majority
+        pause-after-a-cut minority-comes-back cut-beside-a-slow-agent)
+  foreach(timeout 4 30)
+    add_sim_test(${story}_${timeout} sim --seed 1 --runs 500 --story ${story} --timeout ${timeout})
+  endforeach()
+endforeach()
 add_subdirectory(state)
