@@ -60,7 +60,7 @@ void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
       return;
     }
     merge(from, farewell->report, now);
-    if (farewell->is_out) return;
+    if (farewell->is_out) return void(last_votes_.insert_or_assign(from, farewell->on_succession));
     left_.insert(from);
     judging_.hear_last(from, farewell->on_ruling, now);
     regrouping_.hear_last(from, farewell->on_succession, now);
@@ -196,6 +196,7 @@ void Membership::step(const Wishes& wishes, Time now) {
   if (!own_.cause) return;
   seek_ruling(now);
   if (!told_) return;
+  let_the_named_leave(now);
   seek_succession(wishes, now);
   publish(now);
 }
@@ -278,11 +279,12 @@ bool Membership::has_settled(Time now) {
   // The list must be whole, so every agent that stays has to answer or time out. One with doubts
   // will know within the timeout, unless it has been paused, and may yet clear itself or another.
   // But its pauses stop its clock, which must not keep the others from naming whom they accuse.
+  const Time cleared_by = accused_.empty() ? never : accused_at_ + time_to_clear + 2 * latency();
   return std::ranges::all_of((electorate_.everyone() - timed_out_ - gone_).ranks(), [&](int agent) {
     return (status_of(agent).answered_at >= alarmed_at_ || !staying().contains(agent)) &&
            (!reports_[agent].has_doubts ||
             (reports_[agent].doubts_only_the_accused && !accused_.contains(agent) &&
-             has_come(accused_at_ + time_to_clear + 2 * latency(), now)) ||
+             has_come(cleared_by, now)) ||
             has_come(heard_at_[agent] + 3 * reminder_interval(), now));
   });
 }
@@ -393,6 +395,20 @@ void Membership::take_ruling(const Ruling& ruling, Time now) {
   if (ruling.named.contains(self_)) return;
   // Its processes can't go on with others that were told something else.
   if (!are_alike(*told_, ruling)) own_.given_up.insert(self_);
+}
+
+/// One that the decision named, and that has left, must not count against those that it kept.
+void Membership::let_the_named_leave(Time now) {
+  const std::optional<Ruling>& decision = judging_.decision();
+  if (!decision || decision->named.contains(self_)) return;
+  for (const auto& [agent, vote] : std::exchange(last_votes_, {})) {
+    if (!decision->named.contains(agent)) continue;
+    // What a side without a quorum has voted for must not come to bind this one.
+    if (vote.value && !vote.value->minority.empty()) continue;
+    left_.insert(agent);
+    regrouping_.hear_last(agent, vote, now);
+    assessment_.reset();
+  }
 }
 
 void Membership::seek_succession(const Wishes& wishes, Time now) {

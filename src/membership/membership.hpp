@@ -114,6 +114,7 @@ class Membership {
   /// The most that a slow network adds to a round trip with any that stay.
   Duration latency() const;
   void take_ruling(const Ruling& ruling, Time now);
+  void let_the_named_leave(Time now);
   void seek_succession(const Wishes& wishes, Time now);
   Succession draw_succession(const Wishes& wishes) const;
   /// If not, the next step is due then.
@@ -165,6 +166,8 @@ class Membership {
   Paxos<Succession> regrouping_;
   /// To send at the next step, and to whom.
   std::vector<std::pair<int, PeerMessage::Body>> votes_;
+  /// Of those that left because they were out of the job.
+  std::map<int, Vote<Succession>> last_votes_;
   std::optional<Ruling> told_;
   bool has_taken_decision_ = false;
   std::optional<int> minority_;

@@ -75,6 +75,7 @@ add_sim_test(ports-taken-before-the-closes sim
 foreach(timeout 2 10 30)
   add_sim_test(timeout_${timeout} sim --seed 1 --runs 4000 --scale mixed --timeout ${timeout})
 endforeach()
+add_sim_test(named_node_leaves sim --seed 27170 --story troubled-ballots)
 add_sim_test(blocked_ports sim --seed 1 --runs 4000 --scale mixed --blocked-ports)
 add_sim_test(long_round_trips sim --seed 1 --runs 2000 --scale mixed --round-trip 0.1)
 

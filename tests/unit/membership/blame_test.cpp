@@ -70,6 +70,28 @@ TEST(Blame, SparesTheHalfWithTheLowestRank) {
   }
 }
 
+TEST(Blame, FallsOnTheEndOfADeadLinkThatHasNoProcessLeft) {
+  for (const int vacant : {1, 2}) {
+    Reports reports{3};
+    reports.by_agent[0].vouched = set_of({1, 2});
+    reports.by_agent[1].unreachable = set_of({2});
+    reports.by_agent[2].unreachable = set_of({1});
+    reports.by_agent[vacant].exited = set_of({vacant});
+    EXPECT_THAT(reports.named_by(0), ElementsAre(vacant));
+  }
+}
+
+TEST(Blame, SparesTheHalfWithTheLowestRankThoughThatHasFewerAgents) {
+  Roster roster = spread_roster(4);
+  roster.members[1].agent = 1;
+  std::vector<Report> reports(3);
+  // The cut has healed, and agent 1 never found it to time out.
+  reports[0] = {.unreachable = set_of({1, 2})};
+  reports[1] = {.vouched = set_of({0, 2})};
+  reports[2] = {.unreachable = set_of({0}), .vouched = set_of({1})};
+  EXPECT_THAT(name_agents(reports, Electorate{roster}, 1, {}).ranks(), ElementsAre(1, 2));
+}
+
 TEST(Blame, DoesNotTakeTwoBadNodesForASplit) {
   EXPECT_THAT(named_for({{0, 1}, {0, 2}, {0, 3}, {1, 4}, {1, 5}}, 6), ElementsAre(0, 1));
 }

@@ -51,5 +51,27 @@ TEST(Membership, TheEndOfADeadLinkThatIsToGoDoesNotRuleWithoutTheEndThatStays) {
   }
 }
 
+/// Of agent 1 of four, whose process has died, while agent 0 waits for a replacement.
+bool is_vote_needed(const AgentSet& cut_off) {
+  const Roster roster = spread_roster(4);
+  const Electorate electorate{roster};
+  NoNetwork network;
+  Mesh mesh{network, {2}, 4s};
+  Time now = Time{} + 1h;
+  for (const AgentId peer : {1, 3, 4}) mesh.add({peer}, now + 1h);
+  Membership membership{roster, electorate, mesh};
+  membership.own_report() = {.cause = crash_cause(), .exited = set_of({1})};
+  for (const int agent : cut_off.ranks()) membership.complain_of(agent, now);
+  const Report report{.version = 1, .cause = crash_cause(), .awaits_replacements = true};
+  membership.hear(0, report, now);
+  for (const Time end = now + 1s; now < end; now += 50ms) membership.step({}, now);
+  return membership.needs_own_vote();
+}
+
+TEST(Membership, AnAgentMakesWayForItsReplacementOnlyIfTheRestAreAQuorumWithoutIt) {
+  EXPECT_FALSE(is_vote_needed({}));
+  EXPECT_TRUE(is_vote_needed(set_of({2, 3})));
+}
+
 }  // namespace
 }  // namespace relay::test
