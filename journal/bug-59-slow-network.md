@@ -1,0 +1,17 @@
+# Bug 59: a slow network ended the job
+
+From a round trip of about a seventeenth of the timeout, healthy hosts named each other after one pause or crash, or with no fault at all.
+
+**Causes.** A write counted as answered only when all writes were, which on a slow network is never. Calls were given up after a fixed time, before
+their answers could come. And the waits between ballots were fixed, so leaders took turns to interrupt each other.
+
+**Fix.** Each message is acknowledged by itself. The mesh measures each peer's round trip, as the lesser of the last two so that one loss does not
+count, and the allowance for lateness and the ballots' waits grow with it. A call that is made again in haste no longer ends the first: whichever is answered is used.
+Pings do not count for whether a farewell has arrived, or an agent could never leave.
+
+**Tests.** `sim.slow_network_2`, `_4`, `_10` and `_30`, at a quarter of the timeout, and `sim.long_round_trips`. These runs allow the news 16 round trips more.
+
+**Cost.** A few words for each message that is not yet acknowledged, and at times two calls to a peer in place of one.
+
+**Left.** With all kinds of fault and a round trip of a quarter of the timeout, 9 of 16,000 seeds broke a rule when last tried. The two that were traced look like the work of
+sockets that hold three messages, counting those in flight, which no real socket does. A full queue of the job's own traffic was not tried.

@@ -1,0 +1,26 @@
+# Bug 60: survivors that went on together held different lists
+
+Or they held one without a crashed rank, or differed in the reason.
+
+**Causes.** There were three.
+
+1. An agent whose kernel answered, and that said nothing for 0.6 s, was taken to be paused. It might be running, with its report stuck in a stalled connection.
+2. While most agents were paused, the rest gave their processes a ruling of their own. The decision could differ, and they went on all the same.
+3. Agents without a quorum each ruled alone, and could go on together under `allow_minority`.
+
+**Fix.**
+
+1. A leader does without a vote only after a roll call. A running agent whose writes are stuck answers that on the connection that it accepted, and is then waited for, until it is heard or times out.
+2. Agents that stay, and are a quorum with the paused, tell only the decision.
+3. Without a quorum the lowest agent rules first and reports its ruling, and the others adopt it. Whoever was told something else all the same, in the list, the reason or the outcomes, does not go on with them.
+
+**Cost.** *News now waits while those that run are no quorum without the paused*, where it took 5 s. A pause limit ends that wait. Beside a paused minority it is as prompt as before.
+On a side without a quorum it may come 0.15 s later. The agents' protocol has two more messages, and reports have more fields.
+
+**Why no fix could keep the old deadline.** A paused agent may know of an exit. The running ones can't learn of it, and can't bind a quorum that they are no part of: it may wake while they are paused or cut off, and
+decide without them. Then either they go on with another list, or healthy nodes are evicted. So the simulator's limit of 5 s (`delay_checker.cpp`) now applies only to those that need no decision, and
+`check_same_verdict` demands one list and one reason of all that go on together, with no exception.
+
+**Tests.** `sim.crashes-in-a-glitch_4` and `_30`, `sim.crashes-beside-a-paused-majority_4` and `_30`.
+
+**Left.** A list that is decided beside a paused minority still lacks exits on the paused nodes, which only their agents can know: that is bug 77.
