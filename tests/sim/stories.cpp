@@ -447,7 +447,12 @@ Scenario minority_comes_back(std::uint64_t seed) {
   scenario.epochs = 6;
   Fault cut = cut_around(scenario.host_count - 1, 1, scenario, Cut::Manner::silent);
   cut.length = timeout + random.up_to(timeout);
-  scenario.faults = {cut, after_first_epoch(Kind::freeze, 1, 4 * timeout)};
+  scenario.faults = {cut,
+                     after_first_epoch(Kind::freeze, 1, 4 * timeout),
+                     {.kind = Kind::stall,
+                      .moment = Moment::new_generation,
+                      .victim = scenario.size() - 1,
+                      .length = 3 * timeout}};
   return scenario;
 }
 

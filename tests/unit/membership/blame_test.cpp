@@ -82,14 +82,14 @@ TEST(Blame, FallsOnTheEndOfADeadLinkThatHasNoProcessLeft) {
 }
 
 TEST(Blame, SparesTheHalfWithTheLowestRankThoughThatHasFewerAgents) {
-  Roster roster = spread_roster(4);
-  roster.members[1].agent = 1;
-  std::vector<Report> reports(3);
+  Roster roster = spread_roster(6);
+  roster.members[1].agent = roster.members[2].agent = 1;
+  std::vector<Report> reports(4);
   // The cut has healed, and agent 1 never found it to time out.
-  reports[0] = {.unreachable = set_of({1, 2})};
-  reports[1] = {.vouched = set_of({0, 2})};
-  reports[2] = {.unreachable = set_of({0}), .vouched = set_of({1})};
-  EXPECT_THAT(name_agents(reports, Electorate{roster}, 1, {}).ranks(), ElementsAre(1, 2));
+  reports[0] = {.unreachable = set_of({1, 2, 3})};
+  reports[1] = {.vouched = set_of({0, 2, 3})};
+  reports[2] = reports[3] = {.unreachable = set_of({0})};
+  EXPECT_THAT(name_agents(reports, Electorate{roster}, 1, {}).ranks(), ElementsAre(1, 2, 3));
 }
 
 TEST(Blame, DoesNotTakeTwoBadNodesForASplit) {
