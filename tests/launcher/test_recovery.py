@@ -136,6 +136,18 @@ class Replacements(RecoveryTest):
         self.kill(launchers[1].events("joined", 1))
         self.assertEqual(launchers[1].finish(), KILLED)
 
+    def test_a_node_keeps_its_vote_when_its_replacements_are_ended(self):
+        flags = ["--restart", "--startup-timeout", 5, "--timeout", 1]
+        launchers = [self.start_node(node, 3, "-n", 1, *flags, *self.obedient_puppet,
+                                     RELAY_REPLACEMENT_WAIT_S="0") for node in range(3)]
+        puppets = [launcher.events("joined", 1) for launcher in launchers]
+        self.kill(puppets[2])
+        launchers[2].wait_for_error("sending SIGTERM")
+        time.sleep(3)
+        self.assertIsNone(launchers[2].process.poll())
+        self.order(None, puppets[0] + puppets[1], "exit 0")
+        self.assertEqual(launchers[2].finish(), KILLED)
+
 
 class Spares(RecoveryTest):
     def test_spares_have_unique_ranks_past_the_job_and_do_not_keep_it_from_ending(self):

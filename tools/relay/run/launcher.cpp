@@ -35,8 +35,10 @@ int Launcher::run() {
     dismiss_stragglers(Clock::now());
   }
   const int code = exit_code();
-  // The survivors may need this node's vote.
-  while (agent_.is_needed() && !ending_signal_) wait_and_step(never);
+  // The survivors may need this node's vote. One other node, which has had its time, is a quorum
+  // by itself once this one has left.
+  const bool may_go = is_dismissing_ && options_.node_count <= 2;
+  while (agent_.is_needed() && !ending_signal_ && !may_go) wait_and_step(never);
   leave(code == 0);
   return code;
 }
