@@ -20,6 +20,8 @@ On a side without a quorum it may come 0.15 s later. The agents' protocol has tw
 **Why no fix could keep the old deadline.** A paused agent may know of an exit. The running ones can't learn of it, and can't bind a quorum that they are no part of: it may wake while they are paused or cut off, and
 decide without them. Then either they go on with another list, or healthy nodes are evicted. So the simulator's limit of 5 s (`delay_checker.cpp`) now applies only to those that need no decision, and
 `check_same_verdict` demands one list and one reason of all that go on together, with no exception.
+Two scenarios of `relay-chaos` held the old deadline too. `agent-stopped-on-most-beside-crash` now demands that nobody is told during the pause. So does `agent-stopped-first-beside-cut`, where one node of four is cut
+off and the lowest is paused. `agent-stopped-beside-cut` keeps the prompt news, with the second node paused.
 
 **Tests.** `sim.crashes-in-a-glitch_4` and `_30`, `sim.crashes-beside-a-paused-majority_4` and `_30`.
 

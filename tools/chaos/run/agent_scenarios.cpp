@@ -82,15 +82,23 @@ auto stop_agents(Nodes nodes, bool stops_processes) {
   };
 }
 
-/// The running nodes are told of a crash on one of them at once. A regroup waits for the paused.
-auto crash_beside(Nodes nodes, bool stops_processes, Rank victim) {
+void expect_untold(Trial& trial, const Ranks& ranks) {
+  for (const ClientView* const client : trial.clients(ranks)) {
+    Trial::expect(!client->record.stints.front().failure, "the news to wait for a quorum");
+  }
+}
+
+/// The running nodes are told of a crash on one of them at once, if they are a quorum. A regroup
+/// waits for the paused.
+auto crash_beside(Nodes nodes, bool stops_processes, Rank victim, bool has_quorum = true) {
   return [=](Trial& trial) {
     start_under_load(trial);
     const Ranks survivors = trial.members() - Ranks{victim};
     AgentPause pause{trial, nodes, stops_processes};
     trial.kill({victim});
-    if (!pause.ranks().contains(victim)) trial.await_told(survivors - pause.ranks());
+    if (has_quorum && !pause.ranks().contains(victim)) trial.await_told(survivors - pause.ranks());
     pause.outlast_timeout();
+    if (!has_quorum) expect_untold(trial, survivors);
     for (const ClientView* const client : trial.clients(survivors)) {
       Trial::expect(!stops_processes || client->record.stints.size() == 1,
                     "the regroup to wait for the paused");
@@ -114,15 +122,21 @@ void crash_under_and_beside(Trial& trial) {
   trial.expect_job_of(survivors);
 }
 
-/// The first node is paused. Its kernel still answers, unless it is the one that is cut off.
-auto cut_off_during_pause(int node) {
+/// The paused node's kernel still answers, unless it is the one that is cut off.
+auto cut_off_during_pause(int node, int paused, bool has_quorum = true) {
   return [=](Trial& trial) {
     start_under_load(trial);
     const Nodes others = trial.cluster().nodes() - Nodes{node};
     const auto minority = trial.clients(trial.cluster().ranks_on({node}));
-    AgentPause pause{trial, {0}, with_processes};
+    AgentPause pause{trial, {paused}, with_processes};
     trial.cut({node}, others);
-    trial.await_told(trial.members() - pause.ranks());
+    if (has_quorum) {
+      trial.await_told(trial.members() - pause.ranks());
+    } else {
+      trial.await_told(trial.cluster().ranks_on({node}));
+      pause.outlast_timeout();
+      expect_untold(trial, trial.cluster().ranks_on(others));
+    }
     pause.end();
     trial.expect_job_of(trial.cluster().ranks_on(others));
     Trial::expect_refused(minority);
@@ -162,12 +176,15 @@ std::vector<Scenario> agent_scenarios() {
       {"agent-stopped-everywhere", loaded, stop_agents({0, 1, 2, 3}, with_processes)},
       {"agent-stopped-beside-crash", loaded, crash_beside({0}, alone, 7)},
       {"agent-stopped-with-processes-beside-crash", loaded, crash_beside({0}, with_processes, 7)},
-      {"agent-stopped-on-most-beside-crash", loaded, crash_beside({0, 1, 2}, with_processes, 10)},
+      {"agent-stopped-on-most-beside-crash", loaded,
+       crash_beside({0, 1, 2}, with_processes, 10, /*has_quorum=*/false)},
       {"agent-stopped-over-crash", loaded, crash_beside({0}, alone, 1)},
       {"agent-stopped-with-processes-over-crash", loaded, crash_beside({0}, with_processes, 1)},
       {"agent-stopped-over-and-beside-crash", loaded, crash_under_and_beside},
-      {"agent-stopped-beside-cut", networked, cut_off_during_pause(3)},
-      {"agent-stopped-behind-cut", networked, cut_off_during_pause(0)},
+      {"agent-stopped-beside-cut", networked, cut_off_during_pause(3, 1)},
+      {"agent-stopped-first-beside-cut", networked,
+       cut_off_during_pause(3, 0, /*has_quorum=*/false)},
+      {"agent-stopped-behind-cut", networked, cut_off_during_pause(0, 0)},
       {"agent-stopped-past-pause-limit", {.pause_limit = 4}, pass_the_pause_limit},
   };
 }
