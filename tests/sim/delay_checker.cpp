@@ -1,6 +1,7 @@
 #include "delay_checker.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace relay::sim {
 namespace {
@@ -20,7 +21,13 @@ constexpr Duration pause_review = 3s;
 class DelayChecker {
  public:
   DelayChecker(Stage& stage, const Cohort& cohort, const Troubles& troubles)
-      : stage_(stage), cohort_(cohort), troubles_(troubles) {}
+      : stage_(stage), cohort_(cohort), troubles_(troubles) {
+    for (const MemberRecord& record : cohort_.records) {
+      for (const Thread* const thread : {&record.body->application, &record.body->agent.thread}) {
+        for (const Interval& pause : thread->pauses()) wakings_.insert(pause.end);
+      }
+    }
+  }
 
   void check() {
     std::vector<bool> is_checked(cohort_.agents.size());
@@ -191,17 +198,7 @@ class DelayChecker {
   }
 
   /// The one that wakes may take over the watch, and starts its clock afresh.
-  Time last_waking(Time time) const {
-    Time last{};
-    for (const MemberRecord& record : cohort_.records) {
-      for (const Thread* const thread : {&record.body->application, &record.body->agent.thread}) {
-        for (const Interval& pause : thread->pauses()) {
-          if (pause.end < time) last = std::max(last, pause.end);
-        }
-      }
-    }
-    return last;
-  }
+  Time last_waking(Time time) const { return *std::prev(wakings_.lower_bound(time)); }
 
   /// P5: a long wait is logged, and the pause limit ends it.
   void check_long_wait(Rank sleeper) {
@@ -233,6 +230,7 @@ class DelayChecker {
   Stage& stage_;
   const Cohort& cohort_;
   const Troubles& troubles_;
+  std::set<Time> wakings_{Time{}};
 };
 
 }  // namespace
