@@ -4,12 +4,6 @@
 #include <utility>
 
 namespace relay::sim {
-namespace {
-
-/// A caller that has not proved itself by then is turned away.
-constexpr Duration patience_for_a_handshake = timeout;
-
-}  // namespace
 
 class FakeNetwork::FakeConnection final : public Connection {
  public:
@@ -56,11 +50,12 @@ class FakeNetwork::FakeConnection final : public Connection {
   }
 
   bool is_flushed() const override { return queued_.empty() && socket_->has_taken_all(); }
-  bool is_acknowledged() const override {
-    return queued_.empty() && network_.held_back_.empty() && socket_->is_acknowledged();
+  std::size_t count_unacknowledged() override {
+    return queued_.size() + network_.held_back_.size() + socket_->count_unacknowledged();
   }
   void keep_alive(std::chrono::seconds interval) override { socket_->keep_alive(interval); }
   std::optional<Time> last_answer(Time /*now*/) const override { return socket_->last_answer(); }
+  Time last_data(Time now) const override { return std::min(now, socket_->last_data()); }
 
  private:
   void write(wire::Bytes message) {
@@ -123,8 +118,9 @@ bool FakeNetwork::greet(Caller& caller, std::vector<Call>& calls) {
     is_a_wrong_number = wire::decode<AgentId>(*message) != id_of(self_);
     if (!is_a_wrong_number) socket.write({});
   }
+  // A caller that has not proved itself within the timeout is turned away.
   if (!is_a_wrong_number && socket.poll() <= Socket::State::established &&
-      stage_.now() < caller.taken_at + patience_for_a_handshake) {
+      stage_.now() < caller.taken_at + timeout) {
     return false;
   }
   socket.reset();

@@ -40,7 +40,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   enum class State { connecting, established, finished, failed };
 
   Socket(Stage& stage, Thread* owner, int host, int peer_host)
-      : stage_(stage), owner_(owner), host_(host), peer_host_(peer_host) {}
+      : stage_(stage), owner_(owner), host_(host), peer_host_(peer_host), caller_host_(host) {}
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
   ~Socket() { detach(); }
@@ -57,9 +57,10 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   /// Otherwise a real socket would have left some of it with the writer.
   bool has_taken_all() const;
-  bool is_acknowledged() const { return unsent_.empty() && acknowledged_at_ <= stage_.now(); }
+  std::size_t count_unacknowledged();
   void keep_alive(Duration interval);
   std::optional<Time> last_answer();
+  Time last_data() const { return data_at_; }
 
  private:
   struct Segment {
@@ -89,11 +90,14 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   int host_;
   int peer_host_;
+  int caller_host_;
   Socket* peer_ = nullptr;
   Time peer_gone_at_ = never;
 
   std::vector<wire::Bytes> unsent_;
   Time acknowledged_at_{};
+  /// For each message that has been delivered, until its owner has seen it acknowledged.
+  std::vector<Time> acknowledgements_;
   bool is_closing_ = false;
   bool is_retrying_ = false;
   int retries_ = 0;

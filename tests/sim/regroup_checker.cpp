@@ -88,11 +88,11 @@ class RegroupChecker {
     if (std::ranges::any_of(population_.agents, was_paused)) return;
     for (const auto& process : population_.processes) {
       const Body& body = process->body();
-      const bool is_waiting = body.id >= next.roster.launch_size &&
-                              body.gone_at > next.founded_at &&
-                              body.started_at + time_to_apply < next.founded_at &&
-                              body.agent.ended_at > next.founded_at &&
-                              !stage_.scenario.pause_limit && cohort_.unmade_links.empty();
+      const bool is_waiting =
+          body.id >= next.roster.launch_size && body.gone_at > next.founded_at &&
+          body.started_at + time_to_apply + 10 * stage_.scenario.round_trip < next.founded_at &&
+          body.agent.ended_at > next.founded_at && !stage_.scenario.pause_limit &&
+          cohort_.unmade_links.empty();
       if (!is_waiting || std::ranges::count(next.roster.members, process->member().launch_rank,
                                             &Member::launch_rank) > 0) {
         continue;
@@ -161,7 +161,7 @@ class RegroupChecker {
     const std::span<const Cut> cuts = stage_.paths.cuts();
     const auto was_killed = [](const AgentRecord& agent) { return agent.body->was_killed; };
     if (cuts.size() != 1 || std::ranges::any_of(cohort_.agents, was_killed) ||
-        !successors_.empty() || stage_.scenario.pause_limit || !cohort_.unmade_links.empty()) {
+        stage_.scenario.pause_limit || !cohort_.unmade_links.empty()) {
       return;
     }
     for (const int side : {1, -1}) {
@@ -171,7 +171,7 @@ class RegroupChecker {
         if (is_there && record.refused_at != never) refused.insert(record.agent);
       }
       if (!troubles_.is_quorum(refused, {})) continue;
-      return stage_.report("Quorum", "nobody went on, although a majority was never parted");
+      return stage_.report("Quorum", "a majority was refused, although it was never parted");
     }
   }
 
