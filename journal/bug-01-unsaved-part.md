@@ -13,3 +13,6 @@ the job has been told of an abort, and the next restore raises it again.
 that outruns the error. Before the fix, 448 and 3,694 of the 4,170 runs in memory broke a promise.
 
 **Cost.** An error that a loss used to hide now ends the job, as it does without the loss.
+
+**Attempt to break it.** The script and the sweeps of allocations were run again, and every path by which a commit
+enters the store was read. It held.

@@ -17,6 +17,15 @@ and comparing phases can't tell two lines of commits apart.
 rename, `mkdir` and listing.
 
 **Cost.** Four more epochs in a restore with a directory, and a few more file calls in each process at a commit. A
-restore needs to write to the directory. A second job of the same program ends the first, since nothing tells a running
-job from a frozen one. With `allow_minority`, the side that restores first goes on, even if it is the smaller. Network
-file systems are still untested.
+second job of the same program ends the first, since nothing tells a running job from a frozen one. With
+`allow_minority`, the side that restores first goes on, even if it is the smaller. A side that holds nothing and has
+only replacements counts as a new job: it undoes no commit, but ends the other side. Each process keeps 8 bytes for each
+restore. Network file systems are still untested.
+
+**Attempt to break it.** 300 jobs raced for one directory with pauses and kills, over 2,565 commits, and none was
+undone. Three faults were found, and mended. A side that froze before its first restore took the directory from the live
+side: a claim's upper 24 bits now stand for the run, and a process that has been there from the start refuses a claim of
+its own run that it never heard of. A read-only directory could no longer be restored from: such a job now goes on
+without a claim until it has to write. And a job that was overtaken while it read called the directory damaged, and
+advised emptying it: it now says that it was overtaken. `state.cases.Fence` has the first two, and `CommitDirectory` the
+third.

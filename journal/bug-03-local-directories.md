@@ -12,3 +12,6 @@ before it publishes.
 
 **Cost.** Rank 0 opens one file for each rank at a commit. A job none of whose processes sees the old directory still
 starts from phase 0, as it can't be told from a new one.
+
+**Attempt to break it.** The script was run again, and the check was read with copies of one directory and with
+replacements in mind. It held.

@@ -10,4 +10,8 @@ call the state gone after any loss before the first `State`.
 
 **Test.** `state.cases.Restores` has both cases.
 
-**Cost.** None.
+**Cost.** Without a directory, a job whose first processes have all been replaced before any of them restored is told
+that the state is gone, though there never was any. It used to finish. `may_start_afresh` lets it.
+
+**Attempt to break it.** The script was run again. That cost was found, and stays: the newcomers hold the same in that
+job as in this bug's, which is nothing. The message and the documents now say so.

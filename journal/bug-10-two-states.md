@@ -10,3 +10,6 @@ it. It also read a commit that had been freed.
 **Test.** `state.cases.Restores`.
 
 **Cost.** None.
+
+**Attempt to break it.** The script was run again, and the cases of two `Checkpoints` on one directory and on one
+`Updates` were read. It held.

@@ -13,3 +13,6 @@ the serial, a finished one must be below 2^62, and a manifest's numbers must fit
 
 **Cost.** To go on from a colleague's commit, copy it. The directory itself may be another user's, as a mounted volume
 often is, and whoever can write to it can still remove commits.
+
+**Attempt to break it.** Both scripts were run again, and the checks of owners, links, serials and extents were read. It
+held.

@@ -4,11 +4,25 @@
 
 **Cause.** A commit's label stood only for the names of the types.
 
-**Fix.** It now also stands for sizes and alignments, and for the types of a plain struct's first 64 fields, which
-`layout.hpp` learns by initialising one. So a field that grows into padding is found too. C++ can't show the names of
-fields, the widths of bit-fields, or the fields of a class with a constructor.
+**Fix.** It now also stands for sizes and alignments, and for the types of a plain struct's first 1,024 fields, which
+`layout.hpp` learns by initialising one. Each element of a built-in array counts as a field. So a field that grows into
+padding is found too.
 
 **Test.** `state.cases.Strangers`, and the units `Layout`.
 
 **Cost.** Commits are in format 2. One of format 1 has no sizes to compare, so it is refused with a clear error and left
 as it is.
+
+**Attempt to break it.** 12 kinds of struct were edited, and 16 built with GCC and Clang. Values with a `_Float16`, a
+wide vector or a forwarding constructor no longer built, even without a `State`. They do again: the probe never chooses
+a constructor template. An edit after a `char[64]` went unnoticed, since there were only 64 probes. There are now 1,024,
+and a `std::array` of any size needs none. The units `Layout` have these.
+
+**Still open.** An edit that keeps the size and the alignment is missed in a class with a constructor or private fields,
+in the width of a bit-field, in a struct over 16 KiB, after the 1,024th field, and from a field on whose class has a
+constructor template that takes anything. So is a swap of two fields of one type. C++20 shows fields in only two ways.
+Initialising needs an aggregate, and can't get past such a template without compiling its body, which is what broke
+sound programs. Structured bindings need public fields and their number, and where they don't apply, the error can't be
+caught. Neither shows names or widths. The two limits could be raised but not removed, since every container pays for
+them in stack and in time to compile. A digest of the program's file would see every edit, but would refuse every
+program that was built again, as after the fix of a crash. `known_bugs.17-edit_inside_a_class` shows it.

@@ -10,3 +10,6 @@ saved](bug-18-values-before-first-commit.md).
 **Test.** `state.cases.Restores`, for a plain phase and a resumed one.
 
 **Cost.** A map that had keys loses the room that it had reserved.
+
+**Attempt to break it.** 36 runs with prefilled maps and arrays, resumable phases, and kills at random times gave exact
+contents.

@@ -11,3 +11,6 @@ with an epoch in which each process shows its container and slices to the next. 
 
 **Cost.** One small epoch for each resumable phase. Processes that differ in `copies` or `may_start_afresh` are now
 refused too.
+
+**Attempt to break it.** The script and the eight differences of the test were run again, and the comparison was read.
+It held.

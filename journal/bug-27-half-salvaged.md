@@ -10,3 +10,6 @@ restore](bug-01-unsaved-part.md).
 **Test.** `sim.state.no_memory` and `sim.state.no_memory_and_a_loss`.
 
 **Cost.** The salvage holds the old and the new shards a little longer.
+
+**Attempt to break it.** The script and the sweeps of allocations were run again. In 36 runs with kills at random times,
+no update counted twice.

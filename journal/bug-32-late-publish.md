@@ -11,3 +11,6 @@ folder and removes it. Either that rename or the publisher's fails.
 **Test.** `state.cases.Fence` holds a process just before that rename.
 
 **Cost.** None beyond the fence's.
+
+**Attempt to break it.** The first script no longer reaches the bug, since it holds up the claim's rename. One that
+holds only the publishing rename shows the bug at 149963b, and not with the fix.

@@ -11,3 +11,6 @@ once it has read the last.
 **Test.** `state.cases.Fence`.
 
 **Cost.** None.
+
+**Attempt to break it.** The script was run again. After 300 killed or overtaken jobs, the directory held one commit and
+the claim.

@@ -9,3 +9,5 @@
 **Test.** `state.cases.ChangedSlices`.
 
 **Cost.** None.
+
+**Attempt to break it.** The test passed 8 times in a row, and the code was read. Nothing more was tried.

@@ -11,3 +11,6 @@
 
 **Cost.** None. A process that is cut off, and aborts before it can hear that it was named, is still told of its own
 abort.
+
+**Attempt to break it.** 8 nodes were frozen in the midst of commits to a directory, and all were told `excluded`, as
+they were before the fix. The change itself was only read, and no fault was seen.

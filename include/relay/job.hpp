@@ -1,10 +1,12 @@
 // A job: the processes that were started together, and this process's place among them.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "relay/base/error.hpp"
 #include "relay/base/group.hpp"
@@ -94,6 +96,10 @@ class Job {
   Failure await_failure();
   /// The one in which this process came into the job.
   int first_generation() const;
+  /// The same on all sides of this run of the job, or 0 if it can have only one.
+  std::uint64_t run_key() const;
+  /// The claims on directories of commits that this process has heard of, in any generation.
+  std::vector<std::uint64_t>& claims_heard();
 
   std::shared_ptr<Process> process_;
   std::shared_ptr<Generation> generation_;

@@ -71,6 +71,14 @@ int Job::first_generation() const {
   return process_->first_generation();
 }
 
+std::uint64_t Job::run_key() const {
+  return process_->agent().run_id();
+}
+
+std::vector<std::uint64_t>& Job::claims_heard() {
+  return process_->claims_heard();
+}
+
 Rank Job::launch_rank(Rank rank) const {
   return generation_->roster.members[checked(rank, *generation_)].launch_rank;
 }

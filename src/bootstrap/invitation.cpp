@@ -18,7 +18,7 @@ std::string Invitation::to_text() const {
 }
 
 std::optional<Invitation> Invitation::parse(const std::string& text) {
-  std::istringstream words{text};
+  auto words = in_plain_locale(std::istringstream{text});
   std::string first_word;
   Invitation invitation;
   words >> first_word >> invitation.host >> invitation.port >> invitation.secret;

@@ -21,7 +21,7 @@ std::optional<Ticket> Ticket::from_environment() {
   const auto text = os::text_from_environment(ticket_variable);
   if (!text) return std::nullopt;
   Ticket ticket{.secret = os::text_from_environment(secret_variable).value_or("")};
-  std::istringstream words{*text};
+  auto words = in_plain_locale(std::istringstream{*text});
   words >> ticket.launch_rank >> ticket.job_size >> ticket.agent >> ticket.serial >>
       ticket.run_id >> ticket.suggested_ip >> ticket.core_sharers >> ticket.pinned_cores;
   if (!words || ticket.secret.empty()) {

@@ -31,6 +31,8 @@ class AgentClient {
 
   /// The same in every process of this run of this job, and in no other.
   Secret secret() const { return Secret{ticket_.secret}.narrowed(ticket_.run_id); }
+  /// Random, and 0 without an agent.
+  std::uint64_t run_id() const { return ticket_.run_id; }
   /// Whether the agent is `relay run`.
   bool is_launcher() const { return !is_side_process_ && !ticket_.agent.empty(); }
   /// Where to listen, unless the user says otherwise. Numeric.

@@ -43,6 +43,7 @@ class Process {
   void note_failure(const Generation& generation);
 
   int first_generation() const { return first_generation_; }
+  std::vector<std::uint64_t>& claims_heard() { return claims_heard_; }
   const AgentClient& agent() const { return agent_; }
   int core_sharers() const { return agent_.core_sharers(); }
   Waiter& waiter() { return waiter_; }
@@ -68,6 +69,7 @@ class Process {
   int latest_generation_ = -1;
   int last_failure_reported_ = -1;
   int first_generation_ = 0;
+  std::vector<std::uint64_t> claims_heard_;
   /// Null before joining and after leaving.
   std::unique_ptr<ControlThread> control_;
 };

@@ -135,7 +135,7 @@ std::string host_name() {
 std::string machine_name() {
   // Machines may share a name, and those cloned from one snapshot share a boot id.
   std::string boot_id;
-  std::ifstream{"/proc/sys/kernel/random/boot_id"} >> boot_id;
+  std::getline(std::ifstream{"/proc/sys/kernel/random/boot_id"}, boot_id);
   return host_name() + boot_id;
 }
 

@@ -37,7 +37,7 @@ int online_cores() {
 std::size_t largest_cache_bytes() {
   constexpr std::size_t usual_bytes = 32 << 20;
   // Not sysconf(), which on AMD processors adds up the separate caches of the whole socket.
-  std::ifstream file{"/sys/devices/system/cpu/cpu0/cache/index3/size"};
+  auto file = in_plain_locale(std::ifstream{"/sys/devices/system/cpu/cpu0/cache/index3/size"});
   std::size_t kib = 0;
   return file >> kib && kib > 0 ? kib << 10 : usual_bytes;
 }

@@ -137,6 +137,11 @@ void require_own(const fs::path& path) {
   }
 }
 
+bool is_read_only(const fs::path& path) {
+  const auto ask = [&] { return ::faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS); };
+  return uninterrupted(ask) != 0 && (errno == EACCES || errno == EROFS || errno == EPERM);
+}
+
 std::optional<std::uint64_t> size_of_file(const fs::path& path) {
   // Opening it makes a network file system ask its server.
   const Descriptor file = try_open(path, O_RDONLY | O_NONBLOCK);

@@ -1,15 +1,23 @@
 // Building the text of errors and logs.
 #pragma once
 
+#include <locale>
 #include <span>
 #include <sstream>
 #include <string>
 
 namespace relay {
 
+/// A stream starts with the program's global locale, which may group digits or see other spaces.
+template <typename Stream>
+Stream in_plain_locale(Stream stream) {
+  stream.imbue(std::locale::classic());
+  return stream;
+}
+
 template <typename... Parts>
 std::string concat(const Parts&... parts) {
-  std::ostringstream text;
+  auto text = in_plain_locale(std::ostringstream{});
   // Or it would swallow a refused allocation, and cut the text short. That may be a file's name.
   text.exceptions(std::ios::badbit);
   (text << ... << parts);

@@ -10,10 +10,17 @@ namespace relay::state {
 
 namespace fs = std::filesystem;
 
-Claim draw_claim() {
+constexpr Claim run_bits = ~Claim{0} << 40;
+
+Claim draw_claim(std::uint64_t run_key) {
   std::random_device device;
   const Claim upper = device();
-  return upper << 32 | device() | 1;
+  const Claim drawn = upper << 32 | device() | 1;
+  return run_key == 0 ? drawn : (run_key & run_bits) | (drawn & ~run_bits);
+}
+
+bool is_of_run(Claim claim, std::uint64_t run_key) {
+  return claim != no_claim && run_key != 0 && ((claim ^ run_key) & run_bits) == 0;
 }
 
 Claim ClaimFolder::current() const {

@@ -12,7 +12,9 @@ using Claim = std::uint64_t;
 
 constexpr Claim no_claim = 0;
 
-Claim draw_claim();
+/// Its upper bits stand for the run of the job, unless `run_key` is 0.
+Claim draw_claim(std::uint64_t run_key);
+bool is_of_run(Claim claim, std::uint64_t run_key);
 
 /// All calls throw Error, with the path, if the system refuses.
 class ClaimFolder {

@@ -137,6 +137,10 @@ void Directory::require_own() const {
   os::require_own(claims_.path());
 }
 
+bool Directory::is_read_only() const {
+  return (os::is_read_only(path_) || os::is_read_only(claims_.path())) && highest_serial() > 0;
+}
+
 void Directory::take_over(Claim claim, std::span<const Claim> predecessors) const {
   if (claims_.current() == no_claim) {
     if (std::ranges::find(predecessors, no_claim) == predecessors.end()) report_taken();
@@ -172,10 +176,20 @@ void Directory::discard_unfinished(Claim claim) const {
 
 std::vector<Extent> Directory::write_shards(std::uint64_t serial, Claim claim, Rank origin,
                                             std::span<const std::string_view> shards) const {
+  if (claim == no_claim) {
+    throw Error(concat(
+        path_.string(),
+        " is read-only, so nothing can be committed there. Make it writable, or use a copy"));
+  }
   require_claim(claim);
   const fs::path folder = path_ / (folder_name(serial, claim) + unfinished_suffix);
-  os::make_folder(folder);
-  os::write_synced_file(folder / file_name(origin), shards);
+  try {
+    os::make_folder(folder);
+    os::write_synced_file(folder / file_name(origin), shards);
+  } catch (const Error&) {
+    require_claim(claim);  // A successor discards the folder, which is the better reason.
+    throw;
+  }
 
   std::vector<Extent> extents;
   std::uint64_t offset = 0;
@@ -239,9 +253,14 @@ std::optional<WrittenCommit> Directory::newest() const {
 Bytes Directory::read_shard(std::uint64_t serial, Claim writer, Rank origin,
                             const Extent& extent) const {
   const fs::path path = path_ / folder_name(serial, writer) / file_name(origin);
-  Bytes shard = read_bytes(path, extent.offset, extent.size);
-  if (checksum_of(shard) != extent.checksum) reject(path);
-  return shard;
+  try {
+    Bytes shard = read_bytes(path, extent.offset, extent.size);
+    if (checksum_of(shard) != extent.checksum) reject(path);
+    return shard;
+  } catch (const Error&) {
+    if (highest_serial() > serial) report_taken();  // A successor has removed this commit.
+    throw;
+  }
 }
 
 void Directory::require_claim(Claim claim) const {

@@ -52,6 +52,8 @@ class Directory {
 
   /// Throws if a commit or the claim is another user's.
   void require_own() const;
+  /// If so, a job may go on with no_claim, until it has to write.
+  bool is_read_only() const;
   Claim current_claim() const { return claims_.current(); }
   bool has_claim(Claim claim) const { return claims_.has(claim); }
   /// Replaces the claim, if that is one of the predecessors.

@@ -92,8 +92,11 @@ void Keeper::restore() {
   list_parts();
   const Setup setup{label_, digest_of_places(parts_by_number_), store_.options.copies,
                     directory_.has_value(), store_.options.may_start_afresh};
+  Inventory own = take_inventory(store_, setup);
+  own.knows_all_claims = own.commits.empty() && job_.first_generation() == 0;
+  if (own.knows_all_claims) own.all_claims = job_.claims_heard();
   std::vector<Inventory> inventories;
-  for (const Bytes& bytes : exchange_.gather(encode(take_inventory(store_, setup)))) {
+  for (const Bytes& bytes : exchange_.gather(encode(own))) {
     inventories.push_back(decode<Inventory>(bytes));
   }
   // The next epoch is a scatter with or without a directory, so all hear of a difference there.
@@ -116,7 +119,10 @@ void Keeper::restore() {
 
   // Those that are newer are not whole, and never will be.
   store_.commits.erase(store_.commits.upper_bound(choice.manifest.serial), store_.commits.end());
-  if (choice.source != Source::nothing) {
+  if (choice.source == Source::first_values) {
+    require_label_of(choice.manifest);
+    values_.load(Reader{choice.manifest.values});
+  } else if (choice.source != Source::nothing) {
     deal_out(choice, reader.take<std::vector<RestorePlan::Task>>());
   }
   // A job that was killed may have left two commits, and there may be no room for a third.
@@ -125,7 +131,7 @@ void Keeper::restore() {
   // The loss took copies along, so make new ones.
   HeldCommit& commit = save(choice.manifest.phases, choice.manifest.attempts);
   send_copies(commit);
-  if (choice.source == Source::memory) write_to_disk(commit);
+  if (choice.source == Source::memory && !commit.manifest.is_untouched()) write_to_disk(commit);
   confirm(commit);
 }
 
@@ -135,10 +141,14 @@ void Keeper::claim_directory(std::span<const Inventory> by_rank) {
   std::vector<Bytes> claim_by_rank;
   if (is_lead) {
     predecessors = find_predecessors(by_rank);
-    claim_by_rank.assign(job_.size(), encode(draw_claim()));
+    claim_by_rank.assign(
+        job_.size(), encode(directory_->is_read_only() ? no_claim : draw_claim(job_.run_key())));
   }
   claim_ = decode<Claim>(exchange_.scatter(claim_by_rank));
+  // A job that can only read can undo nothing.
+  if (claim_ == no_claim) return;
   store_.claims.push_back(claim_);
+  job_.claims_heard().push_back(claim_);
   // Now any survivor will know the claim for its own job's. And rank 0 was still in the job after
   // it had looked, so none of its predecessors is the claim of those who went on without it.
   exchange_.barrier();
@@ -165,7 +175,13 @@ std::vector<Claim> Keeper::find_predecessors(std::span<const Inventory> by_rank)
   // A job that holds nothing goes on from the directory, and so can undo nothing.
   if (std::ranges::all_of(by_rank, [](const Inventory& held) { return held.commits.empty(); })) {
     if (const auto written = directory_->newest()) require_label_of(written->manifest);
-    claims.insert(directory_->current_claim());
+    const Claim current = directory_->current_claim();
+    const auto has_missed_it = [&](const Inventory& held) {
+      return held.knows_all_claims && std::ranges::count(held.all_claims, current) == 0;
+    };
+    const bool is_of_another_side = job_.generation() > 0 && is_of_run(current, job_.run_key()) &&
+                                    std::ranges::any_of(by_rank, has_missed_it);
+    if (!is_of_another_side) claims.insert(current);
   }
   return {claims.begin(), claims.end()};
 }
@@ -241,8 +257,8 @@ std::uint64_t Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
       }
       sent += feed.send_slice(slice, skips);
       if (!job_.failure() && is_any_left(counts)) {
-        throw MisuseError("run_resumable: slice " + std::to_string(slice) +
-                          " gave other updates than before the loss");
+        throw MisuseError(
+            concat("run_resumable: slice ", slice, " gave other updates than before the loss"));
       }
       skipped_digest += digest_of_skipped(slice, counts);
     }
@@ -262,7 +278,9 @@ void Keeper::require_same_updates(std::uint64_t skipped_digest) {
   }
   for (const Attempt& attempt : attempts) difference -= attempt.progress.digest;
   if (job_.rank() == 0 && difference != 0) {
-    throw MisuseError("run_resumable: a slice gave other updates than before the loss");
+    throw MisuseError(
+        "run_resumable: a slice gave other updates than before the loss. Their bytes must be the "
+        "same, even those of an array that are not in use");
   }
 }
 
@@ -403,6 +421,7 @@ void Keeper::write_to_disk(const HeldCommit& commit) {
 
 void Keeper::confirm(HeldCommit& commit) {
   last_commit_ = &commit;
+  commit.is_confirmed = true;
   sent_at_last_commit_.clear();
   for (const auto* part : parts_) sent_at_last_commit_.push_back(part->updates_sent());
   store_.confirmed_phases = phases_ = commit.manifest.phases;

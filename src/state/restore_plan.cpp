@@ -17,6 +17,7 @@ struct Candidate {
   std::vector<Rank> dealers;
   /// By origin.
   std::map<Rank, Progress> salvaged;
+  bool is_confirmed = false;
 
   bool is_whole() const { return std::ranges::count(dealers, nobody) == 0; }
 };
@@ -31,6 +32,7 @@ Candidates find_candidates(std::span<const Inventory> by_rank) {
       Candidate& candidate = candidates[held.manifest.serial];
       candidate.manifest = held.manifest;
       candidate.dealers.resize(held.manifest.shard_count(), nobody);
+      candidate.is_confirmed |= held.is_confirmed;
       if (held.salvaged) candidate.salvaged[held.origin] = *held.salvaged;
       for (const ShardId shard : held.shards) {
         // Each deals its own, since those may be salvaged and their copies are not.
@@ -64,10 +66,19 @@ Attempt attempt_of(const Candidate& candidate) {
 void take_from_memory(RestorePlan& plan, const Candidate& candidate) {
   plan.choice.manifest = candidate.manifest;
   if (!candidate.salvaged.empty()) plan.choice.manifest.attempts.push_back(attempt_of(candidate));
-  if (plan.choice.manifest.is_untouched()) return;
   plan.choice.source = Source::memory;
   for (ShardId shard = 0; shard < candidate.dealers.size(); ++shard) {
     plan.tasks_by_rank[candidate.dealers[shard]].push_back({shard, {}});
+  }
+}
+
+void take_first_values(RestorePlan& plan, const Candidates& candidates) {
+  for (const auto& [serial, candidate] : candidates) {
+    if (!candidate.is_confirmed || candidate.manifest.phases > 0) continue;
+    plan.choice.source = Source::first_values;
+    plan.choice.manifest = candidate.manifest;
+    plan.choice.manifest.attempts.clear();
+    return;
   }
 }
 
@@ -94,7 +105,7 @@ void take_from_disk(RestorePlan& plan, const WrittenCommit& commit) {
 Inventory take_inventory(const Store& store, const Setup& setup) {
   Inventory inventory{{}, store.confirmed_phases, store.claims, setup};
   for (const auto& [serial, held] : store.commits) {
-    inventory.commits.push_back({held.manifest, held.origin, {}, held.salvaged});
+    inventory.commits.push_back({held.manifest, held.origin, {}, held.salvaged, held.is_confirmed});
     for (const auto& [shard, bytes] : held.shards) inventory.commits.back().shards.push_back(shard);
   }
   return inventory;
@@ -138,10 +149,14 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   }
   if (const auto written = directory ? directory->newest() : std::nullopt) {
     take_from_disk(plan, *written);
+  } else {
+    take_first_values(plan, candidates);
   }
 
   if (may_start_afresh) return plan;
-  if (!confirmed && !directory) report_gone("all the processes that knew of it have been lost");
+  if (!confirmed && !directory) {
+    report_gone("all the processes that knew of it, or knew that there was none, have been lost");
+  }
   if (plan.choice.manifest.phases < confirmed) {
     report_gone(
         concat("every copy of some of it was lost, with ", *confirmed, " phase(s) committed"));

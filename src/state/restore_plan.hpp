@@ -30,9 +30,10 @@ struct Inventory {
     Rank origin = 0;
     std::vector<ShardId> shards;
     std::optional<Progress> salvaged;
+    bool is_confirmed = false;
 
     static auto fields(auto& self) {
-      return std::tie(self.manifest, self.origin, self.shards, self.salvaged);
+      return std::tie(self.manifest, self.origin, self.shards, self.salvaged, self.is_confirmed);
     }
   };
 
@@ -40,9 +41,14 @@ struct Inventory {
   std::optional<std::uint64_t> confirmed_phases;
   std::vector<Claim> claims = {};
   Setup setup = {};
+  /// Only of a process that holds no commit, and has been in the job from its start: every claim
+  /// that its side of the job has made, on any directory.
+  bool knows_all_claims = false;
+  std::vector<Claim> all_claims = {};
 
   static auto fields(auto& self) {
-    return std::tie(self.commits, self.confirmed_phases, self.claims, self.setup);
+    return std::tie(self.commits, self.confirmed_phases, self.claims, self.setup,
+                    self.knows_all_claims, self.all_claims);
   }
 };
 
@@ -51,7 +57,14 @@ Inventory take_inventory(const Store& store, const Setup& setup);
 /// Throws MisuseError if two processes differ.
 void require_same_setup(std::span<const Inventory> by_rank);
 
-enum class Source : std::uint8_t { nothing, memory, disk };
+enum class Source : std::uint8_t {
+  nothing,
+  /// Of a first state that is not whole. The program has made its containers again, but a value may
+  /// have outlived the attempt, and be as the first phase left it.
+  first_values,
+  memory,
+  disk
+};
 
 struct RestorePlan {
   struct Task {

@@ -41,6 +41,13 @@ bool abort_for(Job job, const Failure& error) {
 
 Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_unique<state::Store>()) {
   if (options.copies < 0) throw MisuseError("the number of copies can't be negative");
+  // The program may change its working directory.
+  if (!options.directory.empty()) {
+    std::error_code error;
+    const std::filesystem::path absolute = std::filesystem::absolute(options.directory, error);
+    if (error) throw Error(concat("could not find ", options.directory, ": ", error.message()));
+    options.directory = absolute;
+  }
   store_->options = std::move(options);
 }
 

@@ -64,8 +64,7 @@ struct Manifest {
                     self.attempts);
   }
 
-  /// The state as the program made it, which it will make again. It is held only for the sake of
-  /// a first phase that is resumed.
+  /// The state as the program made it. It is never written to disk, since a new job makes its own.
   bool is_untouched() const { return phases == 0 && attempts.empty(); }
 
   std::uint64_t shards_per_rank() const { return containers * shards_per_part; }
@@ -86,6 +85,8 @@ struct HeldCommit {
   std::map<ShardId, Bytes> shards;
   /// Set if its own shards have been replaced, by what it had when a resumable phase failed.
   std::optional<Progress> salvaged;
+  /// It was done for this process, so the program may have gone on from it.
+  bool is_confirmed = false;
 };
 
 struct Store {

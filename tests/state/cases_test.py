@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import ctypes
 import os
 import shutil
 import unittest
@@ -28,6 +29,12 @@ def command(processes, *arguments, flags=()):
 
 def lines_of(processes, *arguments, flags=(), **variables):
     return run(command(processes, *arguments, flags=flags), variables).stdout.splitlines()
+
+
+def obey_permissions():
+    """Even as root, from the next exec on."""
+    capbset_drop, dac_override = 24, 1
+    ctypes.CDLL(None).prctl(capbset_drop, ctypes.c_ulong(dac_override), 0, 0, 0)
 
 
 class CaseTest(unittest.TestCase):
@@ -107,6 +114,25 @@ class Fence(CaseTest):
         lines = lines_of(4, "phases", f"{self.directory}-", 5)
         self.assert_all_fail(lines, 4, "misuse: .*must see the same directory")
 
+    def test_a_side_that_holds_nothing_does_not_overtake_another_side(self):
+        for claim in ["own", "another-job"]:
+            self.assertEqual(lines_of(3, "hold-nothing", self.folder / claim, claim), [])
+        lines = lines_of(3, "hold-nothing", self.directory, "another-side")
+        self.assert_all_fail(lines, 2, "aborted: .*taken over by another job or another side")
+
+    def test_a_directory_that_is_read_only_can_be_restored_from(self):
+        self.phases(3)
+        for path in [self.directory, *self.contents()]:
+            self.addCleanup(path.chmod, path.stat().st_mode)
+            path.chmod(path.stat().st_mode & ~0o222)
+        if run(["test", "-w", self.directory], preexec_fn=obey_permissions).returncode == 0:
+            skip_case(self, "it can't give up the right to write")
+        result = run(command(2, "phases", self.directory, 3), preexec_fn=obey_permissions)
+        self.assertEqual((result.returncode, result.stdout), (0, "restored 3\n"))
+        result = run(command(2, "phases", self.directory, 4), preexec_fn=obey_permissions)
+        lines = [line for line in result.stdout.splitlines() if line != "restored 3"]
+        self.assert_all_fail(lines, 2, "aborted: .*is read-only")
+
     def test_an_interrupted_call_is_made_again(self):
         self.assertEqual(self.phases(1, INTERRUPT="1"), ["restored 0", "committed 1"])
 
@@ -165,9 +191,26 @@ class Restores(CaseTest):
         self.assertEqual(lines[0], "the newer has committed")
         self.assert_all_fail(lines[1:], 1, "misuse: .*another State has restored")
 
-    def test_values_stay_as_they_are_until_something_is_committed(self):
-        self.assertEqual(lines_of(3, "seed", self.directory, 10), ["seed 10", "seed 11"])
-        self.assertEqual(lines_of(1, "seed", self.directory, 20), ["seed 20"])
+    def test_the_first_state_is_brought_back_whole_and_only_in_its_own_job(self):
+        self.assertEqual(lines_of(3, "seed", self.directory, 10), ["seed 10, table 10"] * 2)
+        self.assertEqual(lines_of(1, "seed", self.directory, 20), ["seed 20, table 20"])
+
+    def test_a_value_that_outlives_the_attempt_is_rolled_back(self):
+        for copies, phase in [(1, 0), (0, 0), (1, 1)]:
+            with self.subTest(copies=copies, phase=phase):
+                lines = lines_of(3, "outer-value", self.folder / f"{copies}{phase}", copies, phase)
+                self.assertEqual(lines, ["total 50"])
+
+    def test_commits_are_found_whatever_the_locale(self):
+        self.phases(3, GROUP_DIGITS="1")
+        self.assertEqual(self.phases(0, GROUP_DIGITS="1"), ["restored 3"])
+        self.assertEqual(len(self.commits()), 1)
+
+    def test_a_relative_directory_stays_where_it_was(self):
+        (self.folder / "elsewhere").mkdir()
+        run(command(2, "phases", self.directory.name, 3), {"CHDIR": str(self.folder / "elsewhere")},
+            cwd=self.folder)
+        self.assertEqual(self.phases(0), ["restored 3"])
 
     def test_a_map_has_only_the_keys_of_the_commit(self):
         for phase in ["plain", "resumable"]:
@@ -196,6 +239,11 @@ class ChangedSlices(CaseTest):
             with self.subTest(what):
                 lines = lines_of(3, "change-a-slice", what)
                 self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
+
+    def test_a_change_in_a_struct_with_padding_and_a_float_is_noticed(self):
+        self.assertEqual(lines_of(3, "change-a-slice-of-edges", "nothing"), [])
+        lines = lines_of(3, "change-a-slice-of-edges", "argument")
+        self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
 
     def test_any_exception_from_a_slice_aborts_the_job(self):
         lines = lines_of(3, "change-a-slice", "throw")

@@ -20,6 +20,7 @@ struct CheckpointOptions {
   int copies = 1;
   /// If set, a commit is also written here, and a new job goes on from it. Every process must see
   /// the same directory, and one job at a time may use it: the one that has restored last.
+  /// A relative path starts from the working directory in which the Checkpoints is made.
   std::filesystem::path directory;
   /// For a program that can make everything again: if the last commit is gone, a restore finds
   /// nothing, as in a new job, instead of failing.

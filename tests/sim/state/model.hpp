@@ -54,6 +54,7 @@ class Process {
   int node = 0;
   std::shared_ptr<Generation> generation;
   int first_generation = 0;
+  std::vector<std::uint64_t> claims_heard;
   bool is_killed = false;
   bool is_cut_off = false;
   bool is_regrouping = false;

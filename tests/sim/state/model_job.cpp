@@ -48,6 +48,15 @@ int Job::first_generation() const {
   return process_->first_generation;
 }
 
+/// Those who are cut off never regroup.
+std::uint64_t Job::run_key() const {
+  return 0;
+}
+
+std::vector<std::uint64_t>& Job::claims_heard() {
+  return process_->claims_heard;
+}
+
 std::optional<Rank> Job::previous_rank(Rank rank) const {
   return generation_->previous_ranks.at(rank);
 }

@@ -85,10 +85,51 @@ int keep_a_seed(const Arguments& arguments) {
     relay::Updates updates{job};
     relay::Array<int> counts{updates, 10};
     int seed = std::stoi(arguments.at(1)) + job.generation();
+    for (int& count : counts.local().values()) count = seed;
     relay::State state{checkpoints, updates, seed};
     if (state.restore() == Status::failed) return Status::failed;
-    say(job, fmt::format("seed {}", seed));
+    say(job, fmt::format("seed {}, table {}", seed, counts.local().values()[0]));
     if (updates.finish() == Status::failed) return Status::failed;
+    kill_in(job, 0, 1);
+    return updates.finish();
+  });
+}
+
+/// Arguments: DIRECTORY COPIES, and the phase that a loss strikes. The value outlives the attempts.
+int keep_an_outer_value(const Arguments& arguments) {
+  relay::Checkpoints checkpoints{
+      {.copies = std::stoi(arguments.at(1)), .directory = arguments.at(0)}};
+  int total = 0;
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::Array<int> counts{updates, 10};
+    const Status status =
+        relay::State{checkpoints, updates, total}.run(5, [&](std::uint64_t phase) {
+          total += 10;
+          if (updates.finish() == Status::failed) return;
+          if (phase == std::stoul(arguments.at(2))) kill_in(job, 0, 1);
+        });
+    if (status == Status::done) say(job, fmt::format("total {}", total));
+    return status;
+  });
+}
+
+/// Arguments: DIRECTORY, and whose claim the survivors of a loss find there when they hold nothing:
+/// their "own", or that of "another-side" of their job, or of "another-job".
+int hold_nothing(const Arguments& arguments) {
+  const auto change_claim = [&](std::uint64_t bits) {
+    const auto folder = std::filesystem::path{arguments.at(0)} / "relay-claim";
+    const std::filesystem::path claim = *std::filesystem::directory_iterator{folder};
+    std::filesystem::rename(claim, folder / std::to_string(std::stoull(claim.filename()) ^ bits));
+  };
+  return recover([&](relay::Job& job) {
+    if (job.generation() == 1 && job.rank() == 0) {
+      if (arguments.at(1) == "another-side") change_claim(2);
+      if (arguments.at(1) == "another-job") change_claim(std::uint64_t{1} << 63);
+    }
+    relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+    relay::Updates updates{job};
+    if (relay::State{checkpoints, updates}.restore() == Status::failed) return Status::failed;
     kill_in(job, 0, 1);
     return updates.finish();
   });
@@ -139,12 +180,20 @@ int differ(const Arguments& arguments) {
   });
 }
 
+/// It has padding, and a floating-point number.
+struct Edge {
+  constexpr Edge(int target = 0) : to(static_cast<char>(target)) {}  // NOLINT
+  char to;
+  float weight = 1;
+};
+
 /// After a loss, a slice of a round that was done changes in the way that the argument names.
+template <typename Argument>
 int change_a_slice(const Arguments& arguments) {
   relay::Checkpoints checkpoints;
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
-    relay::Lists<int> lists{updates, 30};
+    relay::Lists<Argument> lists{updates, 30};
     relay::State state{checkpoints, updates};
     if (state.restore() == Status::failed) return Status::failed;
     return state.run_resumable(lists, 9, [&](std::uint64_t slice, auto update) {
@@ -216,9 +265,12 @@ int main(int argc, char** argv) {
       {"lose-before-the-state", lose_before_the_state},
       {"older-state", commit_with_the_older_state},
       {"seed", keep_a_seed},
+      {"outer-value", keep_an_outer_value},
+      {"hold-nothing", hold_nothing},
       {"prefill", prefill_a_map},
       {"differ", differ},
-      {"change-a-slice", change_a_slice},
+      {"change-a-slice", change_a_slice<int>},
+      {"change-a-slice-of-edges", change_a_slice<Edge>},
       {"half-apply", half_apply}};
   try {
     return by_name.at(argv[1])({argv + 2, argv + argc});

@@ -6,6 +6,8 @@
 //   LOSE_ONE         If set, the last rank dies after that wait.
 //   WAIT_TO_PUBLISH  A file for which rank 0 waits just before the rename that publishes a commit.
 //   INTERRUPT        If set, every other fsync() fails with EINTR.
+//   GROUP_DIGITS     If set, the global locale does that.
+//   CHDIR            A folder to which all go after the first commit.
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -15,6 +17,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <locale>
 #include <string_view>
 
 #include "cases.hpp"
@@ -40,6 +43,10 @@ extern "C" int fsync(int descriptor) {
 namespace cases {
 
 int run_phases(const Arguments& arguments) {
+  struct Grouping : std::numpunct<char> {
+    std::string do_grouping() const override { return "\3"; }
+  };
+  if (std::getenv("GROUP_DIGITS") != nullptr) std::locale::global({std::locale{}, new Grouping});
   std::string directory = arguments.at(0);
   if (directory.ends_with('-')) {
     directory += std::to_string(relay::Job::rank_from_launcher().value() % 2);
@@ -64,6 +71,7 @@ int run_phases(const Arguments& arguments) {
       for (std::uint64_t& count : counts.local().values()) ++count;
       if (state.commit() == relay::Status::failed) return relay::Status::failed;
       say(job, "committed " + std::to_string(state.phase()));
+      if (const char* const folder = std::getenv("CHDIR")) std::filesystem::current_path(folder);
     }
     return updates.finish();
   });

@@ -1,5 +1,6 @@
 #include "state/directory.hpp"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>
@@ -56,6 +57,16 @@ TEST_F(CommitDirectory, AClaimThatWasReplacedNeitherPublishesNorRemoves) {
   EXPECT_TRUE(fs::exists(directory_.path() / "commit-1-1"));
   directory_.publish(under_way);
   EXPECT_EQ(directory_.newest()->manifest.serial, 3U);
+}
+
+TEST_F(CommitDirectory, AReaderThatWasOvertakenDoesNotCallTheDirectoryDamaged) {
+  const WrittenCommit chosen = write(1, first);
+  directory_.publish(chosen);
+  directory_.take_over(second, std::vector{first});
+  directory_.publish(write(2, second));
+  directory_.remove_older(second);
+  EXPECT_THAT([&] { directory_.read_shard(1, first, 0, chosen.extents[0]); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("has been taken over")));
 }
 
 TEST_F(CommitDirectory, ACommitThatLacksTheFileOfARankIsNotPublished) {

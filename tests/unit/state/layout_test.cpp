@@ -68,6 +68,50 @@ struct Odd : Empty {
   Constructed constructed{1};
 };
 
+template <typename First, typename Second>
+struct Pair {
+  First first;
+  Second second;
+};
+
+TEST(Layout, SeesPastArraysAndOptionals) {
+  EXPECT_NE((layout_of<Pair<char[256], int>>()), (layout_of<Pair<char[256], float>>()));
+  EXPECT_NE((layout_of<std::array<int, 5000>>()), (layout_of<std::array<float, 5000>>()));
+  using Maybe = std::optional<int>;
+  EXPECT_NE((layout_of<Pair<Maybe, int>>()), (layout_of<Pair<Maybe, float>>()));
+}
+
+/// None of these constructors would compile with a probe.
+struct Forwarding {
+  Forwarding() = default;
+  constexpr Forwarding(auto&& whole) : raw(whole * 1000) {}  // NOLINT
+  long raw;
+};
+struct Constrained {
+  Constrained() = default;
+  constexpr Constrained(std::convertible_to<long> auto&& whole) : raw(whole * 1000) {}  // NOLINT
+  long raw;
+};
+struct Variadic {
+  Variadic() = default;
+  constexpr Variadic(auto&&... factors) : raw((factors * ... * 1000)) {}  // NOLINT
+  long raw;
+};
+struct Lanes {
+  int id;
+  float __attribute__((vector_size(32))) lanes;
+};
+
+TEST(Layout, BuildsWithConstructorTemplatesAndUnusualNumbers) {
+  EXPECT_NE((layout_of<Pair<int, Forwarding>>()), (layout_of<Pair<float, Forwarding>>()));
+  EXPECT_NE((layout_of<Pair<int, Constrained>>()), (layout_of<Pair<float, Constrained>>()));
+  EXPECT_NE((layout_of<Pair<int, Variadic>>()), (layout_of<Pair<float, Variadic>>()));
+  EXPECT_NE(layout_of<Lanes>(), layout_of<Empty>());
+#ifdef __FLT16_MAX__
+  EXPECT_NE(layout_of<_Float16>(), layout_of<short>());
+#endif
+}
+
 TEST(Layout, TakesAnyPlainType) {
   EXPECT_NE(layout_of<Odd>(), layout_of<Empty>());
   EXPECT_NE(layout_of<Padded<Greedy>>(), layout_of<Padded<std::optional<int>>>());

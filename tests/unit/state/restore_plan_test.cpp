@@ -41,6 +41,13 @@ TEST(RestorePlan, NeverStartsAfreshIfTheFirstCommitMayHaveBeenDoneForTheLost) {
   EXPECT_EQ(plan_for({{{held_by(0, 0, all - 1)}, 0}}).choice.source, Source::nothing);
 }
 
+TEST(RestorePlan, TakesTheValuesOfAFirstStateThatIsNotWholeOnlyIfAPhaseMayHaveBegun) {
+  Inventory::Commit first = held_by(0, 0, all - 1);
+  EXPECT_EQ(plan_for({{{first}, 0}}).choice.source, Source::nothing);
+  first.is_confirmed = true;
+  EXPECT_EQ(plan_for({{{first}, 0}}).choice.source, Source::first_values);
+}
+
 TEST(RestorePlan, NewcomersAloneDoNotStartAfresh) {
   EXPECT_THROW(plan_for({{}, {}}), Error);
   EXPECT_EQ(plan_for({{}, {{}, 0}}).choice.source, Source::nothing);

@@ -1,10 +1,16 @@
 // A number that stands for how a type lies in memory. A commit outlives the program that wrote it,
 // and a struct keeps its name when its fields change.
+//
+// Every container asks for this, so it must build with any type. Above all it must never choose a
+// constructor template of a field, whose body would not compile with a probe.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <type_traits>
+#include <utility>
 
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/label.hpp"
@@ -14,35 +20,106 @@ namespace relay::detail {
 template <typename T>
 void mix_in_fields(std::uint64_t& layout);
 
+template <typename T>
+inline constexpr bool is_optional = false;
+template <typename T>
+inline constexpr bool is_optional<std::optional<T>> = true;
+
+template <typename T>
+inline constexpr bool is_std_array = false;
+template <typename T, std::size_t Size>
+inline constexpr bool is_std_array<std::array<T, Size>> = true;
+
+/// A reference, since compilers warn of returning a vector that is wider than the registers.
+template <typename Field>
+Field& note_field(std::uint64_t& layout) {
+  mix_in_fields<std::remove_cv_t<Field>>(layout);
+  alignas(Field) static std::byte zeros[sizeof(Field)];
+  return *static_cast<Field*>(static_cast<void*>(zeros));
+}
+
+struct AnyScalar {
+  template <typename Scalar>
+  requires std::is_scalar_v<Scalar>
+  operator Scalar() const;  // NOLINT(google-explicit-constructor)
+};
+
+template <typename Field>
+concept HasConstructorTemplate =
+    !std::is_scalar_v<Field> && std::is_convertible_v<AnyScalar, Field>;
+
+enum class Way { by_reference, by_value, refused };
+
+/// A constructor that takes anything is made ambiguous, which ends the probing: none matches an
+/// rvalue better than the conversions below do, and none is more constrained. A std::optional has
+/// one for all that converts to its value, so it gets a probe that converts to nothing else.
+template <typename Field>
+constexpr Way way_to(bool is_for_optional) {
+  if constexpr (is_optional<std::remove_cv_t<Field>>) {
+    return is_for_optional ? Way::by_reference : Way::refused;
+  } else if (is_for_optional || HasConstructorTemplate<Field>) {
+    return Way::refused;
+  }
+  // GCC can't copy an anonymous union.
+  return std::is_union_v<Field> ? Way::by_value : Way::by_reference;
+}
+
 /// Initialises a field of any type, and so learns which that is.
-struct FieldProbe {
+template <bool IsForOptional>
+struct Probe {
   std::uint64_t* layout;
 
-  template <typename Field>
-  requires std::is_trivially_copyable_v<Field> && std::is_default_constructible_v<Field>
-  operator Field() const {  // NOLINT(google-explicit-constructor)
-    mix_in_fields<Field>(*layout);
-    return Field();
-  }
+  // clang-format off
+  template <typename Field> requires(way_to<Field>(IsForOptional) == Way::by_reference)
+  operator Field&() && { return note_field<Field>(*layout); }  // NOLINT
+
+  template <typename Field> requires(way_to<Field>(IsForOptional) == Way::by_value)
+  operator Field() && { return __builtin_bit_cast(Field, note_field<Field>(*layout)); }  // NOLINT
+
+  template <typename Field> requires(way_to<Field>(IsForOptional) == Way::refused)
+  operator Field() && = delete;
+  // clang-format on
 };
+
+using FieldProbe = Probe<false>;
+using OptionalProbe = Probe<true>;
 
 #pragma GCC diagnostic push
 #pragma GCC diagnostic ignored "-Wconversion"
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
 #pragma GCC diagnostic ignored "-Wmissing-braces"
 #pragma GCC diagnostic ignored "-Wmissing-field-initializers"
 
-/// Gives a plain struct as many probes as it takes. Each element of an array takes one.
-template <typename T>
-void probe_fields(FieldProbe next, auto... probes) {
-  constexpr std::size_t most_fields = 64;
-  if constexpr (sizeof...(probes) < most_fields && requires { T{probes..., next}; }) {
-    probe_fields<T>(next, probes..., next);
-  } else if constexpr (sizeof...(probes) > 0) {
-    [[maybe_unused]] const T probed{probes...};
+template <typename T, typename... Probes>
+concept Takes = requires {
+  T{Probes{}...};
+};
+
+template <std::size_t>
+using NumberedProbe = FieldProbe;
+
+/// Gives a plain struct as many probes as it takes. Each element of a built-in array takes one, so
+/// they are added in runs where that is possible.
+template <typename T, typename... Probes, std::size_t... Run>
+void probe_fields(std::uint64_t& layout, std::index_sequence<Run...> run) {
+  constexpr std::size_t most_fields = 1024;
+  constexpr std::size_t room = most_fields - sizeof...(Probes);
+  if constexpr (room >= sizeof...(Run) && Takes<T, Probes..., NumberedProbe<Run>...>) {
+    probe_fields<T, Probes..., NumberedProbe<Run>...>(layout, run);
+  } else if constexpr (room > 0 && Takes<T, Probes..., FieldProbe>) {
+    probe_fields<T, Probes..., FieldProbe>(layout, run);
+  } else if constexpr (room > 0 && Takes<T, Probes..., OptionalProbe>) {
+    probe_fields<T, Probes..., OptionalProbe>(layout, run);
+  } else if constexpr (sizeof...(Probes) > 0) {
+    [[maybe_unused]] const T probed{Probes{&layout}...};
   }
 }
 
 #pragma GCC diagnostic pop
+
+/// The standard library lacks the type_info of some built-in types, such as _Float16.
+template <typename T>
+struct Named {};
 
 /// A plain struct counts only by its fields, and an enum by its integer. They may have no name, and
 /// GCC and Clang would then see them differently.
@@ -52,10 +129,13 @@ void mix_in_fields(std::uint64_t& layout) {
   constexpr std::size_t most_bytes = 1 << 14;
   if constexpr (std::is_enum_v<T>) {
     mix_in_fields<std::underlying_type_t<T>>(layout);
+  } else if constexpr (is_optional<T> || is_std_array<T>) {
+    layout = labelled<void>({}, {layout, sizeof(T), is_optional<T>}).conveyor.label;
+    mix_in_fields<std::remove_cv_t<typename T::value_type>>(layout);
   } else if constexpr (!std::is_aggregate_v<T>) {
-    layout = labelled<T>({}, {layout, sizeof(T)}).conveyor.label;
+    layout = labelled<Named<T>>({}, {layout, sizeof(T)}).conveyor.label;
   } else if constexpr (sizeof(T) <= most_bytes) {
-    probe_fields<T>({&layout});
+    probe_fields<T>(layout, std::make_index_sequence<32>{});
   }
 }
 
