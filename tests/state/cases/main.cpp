@@ -129,6 +129,7 @@ int hold_nothing(const Arguments& arguments) {
     }
     relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
     relay::Updates updates{job};
+    relay::Array<int> counts{updates, 10};
     if (relay::State{checkpoints, updates}.restore() == Status::failed) return Status::failed;
     kill_in(job, 0, 1);
     return updates.finish();
