@@ -7,7 +7,7 @@ went unanswered for the whole timeout, which is a dead link.
 
 **Fix.**
 - A reception waits 250 ms once, in case it is the job's own rush. From then on callers make way as fast as others
-  come, a bounded number in a step.
+  come, a bounded number in a step. Over TCP that holds only while the kernel's queue is half full.
 - The one to go is the oldest from an address or user that has at least its share of the room, and never one that has
   passed the handshake.
 - A local call that finds the queue full has been answered: it is never a dead link, and is repeated soon, in bursts.
@@ -16,7 +16,10 @@ went unanswered for the whole timeout, which is a dead link.
 rested, and 3 s beside two. A flood over TCP that keeps the kernel's queue full for a whole timeout,
 however fast it is emptied, still looks like a cut.
 
-**Test.** `ReceptionTest.ACrowdThatStaysIsTakenAsFastAsItComes`, `ReceptionTest.ACrowdFromOneAddressDisplacesOnlyItsOwn`,
+**Test.** `ReceptionTest.ACrowdThatStaysIsTakenAsFastAsItComes`, `ReceptionOnTcp.ACrowdFromOneAddressDisplacesOnlyItsOwn`,
 `ReceptionTest.ACallerThatHasProvedItselfMakesWayForNobody` and `Dialer.ANeighbourWhoseQueueIsFullHasAnswered`.
 
 **Cost.** Under a flood, the thread that takes calls can use a whole core.
+
+**Attempt to break it.** 300 launchers in one rush, and 300 processes at one launcher, started as fast as before. A small
+crowd from many addresses starved a caller with a long round trip, which is [bug 137](bug-137-crowd-starves-slow-caller.md).

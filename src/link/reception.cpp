@@ -11,10 +11,11 @@ namespace relay {
 namespace {
 
 constexpr Duration patience = 30s;
-/// A full room may be the job's own rush, which gets this long to clear. After that, callers make
-/// way as fast as others come: the kernel's queue would fill, and a full one looks like a dead
-/// link.
+/// A full room may be the job's own rush, which gets this long to clear. After that, each caller
+/// gets as long only while the kernel's queue has room, since a full one looks like a dead link.
 constexpr Duration patience_in_a_crowd = 250ms;
+/// The poller does not tell how full that queue is.
+constexpr Duration look_at_the_queue = 2ms;
 /// So a crowd that comes and goes can't keep the door shut for long.
 constexpr Duration memory_of_a_crowd = 10s;
 constexpr std::size_t most_admissions_in_a_step = 256;
@@ -93,24 +94,40 @@ void Reception::admit(Time now) {
 bool Reception::make_way(Time now) {
   if (now >= std::exchange(crowd_seen_, now) + memory_of_a_crowd) crowd_began_ = now;
   const Time end_of_rush = crowd_began_ + patience_in_a_crowd;
-  // The oldest from a source with at least its share, so that one source displaces only its own.
-  const std::size_t share = strangers_.size() / sources_.size();
-  const auto is_unproven = [](const Stranger& stranger) {
-    return stranger.channel->state() != Channel::State::open;
-  };
-  auto leaver = std::ranges::find_if(strangers_, [&](const Stranger& stranger) {
-    return stranger.source->second >= share && is_unproven(stranger);
-  });
-  if (leaver == strangers_.end()) leaver = std::ranges::find_if(strangers_, is_unproven);
+  auto leaver = next_to_leave(strangers_.begin());
   if (now < end_of_rush || leaver == strangers_.end()) {
     next_admission_ = now < end_of_rush ? end_of_rush : now + patience_in_a_crowd;
     return false;
+  }
+  if (!listener_.is_local() && now < leaver->arrival + patience_in_a_crowd) {
+    if (listener_.has_room_for_calls()) {
+      next_admission_ = now + look_at_the_queue;
+      return false;
+    }
+    // If the oldest always went, a caller with a long round trip would go at every try.
+    const auto place = static_cast<std::ptrdiff_t>(random_number() % strangers_.size());
+    const auto drawn = next_to_leave(std::next(strangers_.begin(), place));
+    if (drawn->arrival != now) leaver = drawn;
   }
   // One that came in this very step has had no chance to speak.
   if (leaver->arrival == now) return false;
   forget_source(*leaver);
   strangers_.erase(leaver);
   return true;
+}
+
+Reception::Strangers::iterator Reception::next_to_leave(Strangers::iterator from) {
+  const std::size_t share = strangers_.size() / sources_.size();
+  const auto is_unproven = [](const Stranger& stranger) {
+    return stranger.channel->state() != Channel::State::open;
+  };
+  // So that one source displaces only its own.
+  const auto has_its_share = [&](const Stranger& stranger) {
+    return stranger.source->second >= share && is_unproven(stranger);
+  };
+  auto found = std::find_if(from, strangers_.end(), has_its_share);
+  if (found == strangers_.end()) found = std::ranges::find_if(strangers_, has_its_share);
+  return found != strangers_.end() ? found : std::ranges::find_if(strangers_, is_unproven);
 }
 
 void Reception::forget_source(const Stranger& stranger) {

@@ -43,12 +43,15 @@ class Reception {
     Time arrival;
     Sources::iterator source;
   };
+  using Strangers = std::list<Stranger>;
 
   /// Returns whether it is a stranger no longer, one way or the other.
   bool hear(Stranger& stranger, std::vector<Caller>& callers, Time now);
   void admit(Time now);
   /// Returns false if the next caller must wait until next_admission_.
   bool make_way(Time now);
+  /// One that has not proved itself, if possible at or after `from`. The end if there is none.
+  Strangers::iterator next_to_leave(Strangers::iterator from);
   void forget_source(const Stranger& stranger);
   void wait_for_room(const os::Exhausted& shortage, Time now);
 
@@ -59,7 +62,7 @@ class Reception {
   Callees answers_to_;
   std::size_t max_strangers_;
   /// Oldest first.
-  std::list<Stranger> strangers_;
+  Strangers strangers_;
   Sources sources_;
   Time next_admission_{};
   /// When the room was first and last found full, in the latest crowd.

@@ -378,7 +378,17 @@ std::string Socket::peer_source() const {
   sockaddr_storage storage{};
   socklen_t length = sizeof storage;
   ::getpeername(descriptor_.number(), reinterpret_cast<sockaddr*>(&storage), &length);
-  return Address{reinterpret_cast<const sockaddr*>(&storage), length}.ip();
+  const std::string ip = Address{reinterpret_cast<const sockaddr*>(&storage), length}.ip();
+  const bool is_loopback = ip.starts_with("127.") || ip.starts_with("::ffff:127.");
+  return is_loopback && !ip.ends_with("127.0.0.1") ? "loopback" : ip;
+}
+
+bool Socket::has_room_for_calls() const {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  ::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  // For a listener, these are the queue's length and its limit.
+  return info.tcpi_unacked < info.tcpi_sacked / 2;
 }
 
 /// These fail only on a kernel that lacks the option, or on a connection that has already broken,

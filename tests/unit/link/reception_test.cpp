@@ -97,23 +97,77 @@ TEST_F(ReceptionTest, ACallerThatHasProvedItselfMakesWayForNobody) {
   EXPECT_EQ(step().size(), 1);
 }
 
-TEST_F(ReceptionTest, ACrowdFromOneAddressDisplacesOnlyItsOwn) {
-  Reception on_tcp = open_small_reception(test::listen_on_loopback());
-  const auto call_from = [&](const char* ip) {
+class ReceptionOnTcp : public ReceptionTest {
+ protected:
+  static constexpr int short_queue = 64;
+
+  /// The kernel's queue is of that length.
+  Reception open_with_queue(int length) {
+    os::Socket listener = test::listen_on_loopback();
+    EXPECT_EQ(::listen(listener.descriptor().number(), length), 0);
+    return open_small_reception(std::move(listener));
+  }
+
+  os::Socket call_from(const std::string& ip) {
     const os::Address own = *os::Address::parse(ip, 0);
     os::Socket socket = os::Socket::open(own);
     EXPECT_EQ(::bind(socket.descriptor().number(), own.data(), own.length()), 0);
     while (socket.connect(on_tcp.address()) == os::Connecting::in_progress) continue;
     return socket;
-  };
-  os::Socket slow = call_from("127.0.0.2");
+  }
+
+  void add_to_crowd(int count) {
+    for (int call = 0; call < count; ++call) crowd.push_back(call_from("127.0.0.1"));
+  }
+
+  /// Steps until so many of the crowd have been dropped in all.
+  bool drops(int count, Duration time_of_a_step) {
+    return test::eventually(poller, [&] {
+      on_tcp.step(now += time_of_a_step);
+      return std::ranges::count_if(crowd, is_dropped) >= count;
+    });
+  }
+
+  Reception on_tcp = open_with_queue(short_queue);
   std::vector<os::Socket> crowd;
-  while (crowd.size() < 50) crowd.push_back(call_from("127.0.0.3"));
-  ASSERT_TRUE(test::eventually(poller, [&] {
-    on_tcp.step(now += 10ms);
-    return std::ranges::count_if(crowd, is_dropped) >= 50 - 16;
-  }));
+};
+
+TEST_F(ReceptionOnTcp, ACrowdFromOneAddressDisplacesOnlyItsOwn) {
+  os::Socket slow = call_from("127.0.0.2");
+  add_to_crowd(50);
+  ASSERT_TRUE(drops(50 - 16, 10ms));
   EXPECT_FALSE(is_dropped(slow));
+}
+
+TEST_F(ReceptionOnTcp, ALocalUserGainsNothingFromManyAddresses) {
+  os::Socket slow = call_from("127.0.0.1");
+  while (crowd.size() < 50) crowd.push_back(call_from(concat("127.1.0.", crowd.size() + 1)));
+  ASSERT_TRUE(drops(50 - 16, 10ms));
+  EXPECT_FALSE(is_dropped(slow));
+}
+
+TEST_F(ReceptionOnTcp, EveryCallerHasTimeToAnswerWhileTheQueueHasRoom) {
+  add_to_crowd(32);
+  ASSERT_TRUE(drops(16, 10ms));
+  add_to_crowd(16);
+  for (int round = 0; round < 10; ++round) {
+    poller.wait(1ms);
+    on_tcp.step(now += 1ms);
+  }
+  EXPECT_EQ(std::ranges::count_if(crowd, is_dropped), 16);
+}
+
+TEST_F(ReceptionOnTcp, AQueueThatFillsIsEmptiedAtOnceAndNotAlwaysAtTheCostOfTheOldest) {
+  add_to_crowd(32);
+  ASSERT_TRUE(drops(16, 10ms));
+  add_to_crowd(short_queue / 2 - 1);
+  // Each of these calls makes the queue half full.
+  for (int call = 1; call <= 40; ++call) {
+    add_to_crowd(1);
+    now += 2ms;
+    ASSERT_TRUE(drops(16 + call, 1us));
+  }
+  EXPECT_FALSE(std::ranges::is_partitioned(crowd, is_dropped));
 }
 
 TEST_F(ReceptionTest, AShortageThatHasPassedLeavesTheRoomAsLargeAsBefore) {
