@@ -5,10 +5,13 @@ read. Each job's other ranks then joined the other job.
 
 **Cause.** Only the file's name said which job it was for.
 
-**Fix.** The file has that name inside too, and is not believed under any other. A folder is refused if it belongs to a
-user other than this one or root. One that its owner has opened to others is allowed, as `site.slurm` requires: they
+**Fix.** The file has that name inside too, and is not believed under any other. Whoever may write to the folder
 can keep a job from starting, but can't mix two.
 
 **Test.** `InvitationFile.*`.
 
-**Cost.** The file has a second line. Another user's folder is refused, with advice.
+**Cost.** The file has a second line.
+
+**Attempt to break it.** No way to mix two jobs was found. But the fix at first also refused a folder that belonged to a
+user other than this one or root, and so a colleague's project folder, and root's own as a rootless container sees it. That
+check is gone. It kept no jobs apart, and a stranger who made the folder first kept the job from starting with it too.

@@ -32,16 +32,6 @@ bool is_private(const os::Descriptor& file) {
          status.st_uid == ::geteuid() && (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
 }
 
-/// Whoever may remove the invitations can keep jobs from starting. The mode of a user's own folder
-/// is that user's choice, but a stranger may have been first to make one of that name.
-void check_folder(const fs::path& folder) {
-  struct stat status {};
-  if (::stat(folder.c_str(), &status) != 0) return;
-  if (status.st_uid == ::geteuid() || status.st_uid == 0) return;
-  throw StartupError(concat("the job did not start: on ", os::host_name(), ", ", folder.string(),
-                            " belongs to another user. ", advice));
-}
-
 void write_privately(const fs::path& path, const std::string& text) {
   const std::string action = concat("write ", path.string());
   constexpr int flags = O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC;
@@ -74,9 +64,7 @@ std::string read_if_private(const fs::path& path) {
 class FileCourier : public Courier {
  public:
   explicit FileCourier(const std::string& job_name)
-      : path_(shared_folder() / concat("invitation-", Secret{job_name}.fingerprint())) {
-    check_folder(path_.parent_path());
-  }
+      : path_(shared_folder() / concat("invitation-", Secret{job_name}.fingerprint())) {}
 
   ~FileCourier() override {
     if (has_posted_) ::unlink(path_.c_str());
@@ -89,15 +77,11 @@ class FileCourier : public Courier {
       if (::mkdir(path_.parent_path().c_str(), S_IRWXU) != 0 && errno != EEXIST) {
         os::throw_system_error(concat("make the folder ", path_.parent_path().string()));
       }
-      // Somebody else may have made it since the first look.
-      check_folder(path_.parent_path());
       write_privately(draft, text_of(*invitation));
       if (::rename(draft.c_str(), path_.c_str()) != 0) {
         os::throw_system_error(concat("write ", path_.string()));
       }
       has_posted_ = true;
-    } catch (const StartupError&) {
-      throw;
     } catch (const Error& error) {
       ::unlink(draft.c_str());
       throw StartupError(concat("the job did not start: rank 0 on ", os::host_name(),

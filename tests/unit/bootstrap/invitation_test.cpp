@@ -53,9 +53,11 @@ TEST_F(InvitationFile, IsNotBelievedUnderAnotherJobsName) {
   EXPECT_THROW(by_file("second")->fetch(), Error);
 }
 
-TEST_F(InvitationFile, IsNotPutInAnotherUsersFolder) {
+TEST_F(InvitationFile, MayBeInAnotherUsersFolder) {
   if (::chown(folder.c_str(), ::geteuid() + 1, -1) != 0) GTEST_SKIP() << "it needs root";
-  EXPECT_THROW(by_file("job")->post(invitation), StartupError);
+  const auto courier = by_file("job");
+  courier->post(invitation);
+  EXPECT_EQ(by_file("job")->fetch(), invitation);
 }
 
 }  // namespace
