@@ -1,5 +1,8 @@
 #include "bootstrap/job_identity.hpp"
 
+#include <algorithm>
+#include <filesystem>
+
 #include "link/secret.hpp"
 #include "os/environment.hpp"
 
@@ -23,13 +26,28 @@ JobIdentity JobIdentity::of(const std::vector<std::string>& program_and_argument
   for (const char* const variable : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "LSB_JOBINDEX"}) {
     id.push_back(os::text_from_environment(variable).value_or(""));
   }
-  return {.schedulers_id = fingerprint_of(id), .command = fingerprint_of(program_and_arguments)};
+  const bool has_no_id = std::ranges::all_of(id, &std::string::empty);
+  std::error_code ignored;
+  const std::string folder = std::filesystem::current_path(ignored);
+  // Only a shell keeps PWD up to date.
+  const std::string entered = os::text_from_environment("PWD").value_or(folder);
+  const bool is_stale = !std::filesystem::equivalent(entered, folder, ignored);
+  return {.schedulers_id = has_no_id ? "" : fingerprint_of(id),
+          .command = fingerprint_of(program_and_arguments),
+          .folder_as_entered = fingerprint_of({is_stale ? folder : entered}),
+          .folder_without_links = fingerprint_of({folder})};
 }
 
 std::optional<std::string> JobIdentity::difference_from(const JobIdentity& other) const {
   if (name != other.name) return "another RELAY_JOB_NAME";
   if (schedulers_id != other.schedulers_id) return "another SLURM_JOB_ID, PBS_JOBID or LSB_JOBID";
   if (command != other.command) return "another program or other arguments";
+  const auto is_own_folder = [&](const std::string& folder) {
+    return folder == folder_as_entered || folder == folder_without_links;
+  };
+  if (!is_own_folder(other.folder_as_entered) && !is_own_folder(other.folder_without_links)) {
+    return "another working folder";
+  }
   return std::nullopt;
 }
 

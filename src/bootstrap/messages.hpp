@@ -123,7 +123,8 @@ struct OtherJob {
 
 /// For whoever meant it to be one job.
 inline constexpr const char* advice_to_name_the_job =
-    "If they are meant to be one job, give every launcher the same RELAY_JOB_NAME";
+    "If they are meant to be one job, start them alike, or give all its launchers the same "
+    "RELAY_JOB_NAME, and each job its own";
 
 struct StartFailure {
   std::string message;

@@ -97,11 +97,17 @@ void RendezvousServer::greet(Caller caller, Time now) {
 
 bool RendezvousServer::is_for_this_job(const Claim& claim) {
   const Announcement& node = claim.node;
-  if (const auto difference = identity_.difference_from(node.identity)) {
+  JobIdentity callers = node.identity;
+  // A launcher of a running job may have been started again from outside the scheduler's job.
+  const bool may_be_back = (phase_ == Phase::formed && callers.schedulers_id.empty()) ||
+                           (node.job && identity_.schedulers_id.empty());
+  if (may_be_back) callers.schedulers_id = identity_.schedulers_id;
+  if (const auto difference = identity_.difference_from(callers)) {
+    other_jobs_call_ =
+        concat(". A launcher on ", node.host, node.job ? ", whose job is running," : "",
+               " called with ", *difference, ". ", advice_to_name_the_job);
     // A survivor needs no reason.
     if (node.job) return false;
-    other_jobs_call_ = concat(". A launcher on ", node.host, " called with ", *difference, ". ",
-                              advice_to_name_the_job);
     claim.channel->send(wire::encode(FromServer{OtherJob{*difference}}));
     return false;
   }
@@ -110,9 +116,10 @@ bool RendezvousServer::is_for_this_job(const Claim& claim) {
   const std::string reached = claim.channel->socket().own_address().to_plain_string();
   if (identity_.is_named() || node.rendezvous == rendezvous_ || node.dialled == reached)
     return true;
-  turn_away(claim, concat("its call to ", node.dialled, " was passed on to ", reached,
-                          ", which may be another job's rendezvous. If you forward that port "
-                          "yourself, give every launcher the same RELAY_JOB_NAME"));
+  turn_away(claim,
+            concat("its call to ", node.dialled, " was passed on to ", reached,
+                   ", which may be another job's rendezvous. If you forward that port "
+                   "yourself, give every launcher the same RELAY_JOB_NAME, and each job its own"));
   return false;
 }
 
@@ -278,6 +285,8 @@ bool RendezvousServer::note_descriptor(const Seat& seat, JobDescriptor descripto
                         roster && roster->launch_size == layout.placements().front().job_size;
   if (!is_sound) return false;
   if (!layout_) {
+    // Node rank 0 may have come back without the scheduler's id.
+    if (identity_.schedulers_id.empty()) identity_.schedulers_id = seat.node.identity.schedulers_id;
     layout_ = layout;
     roster_ = std::move(*roster);
     return true;

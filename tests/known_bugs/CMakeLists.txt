@@ -12,6 +12,7 @@ function(add_known_bug_script number script)
   add_known_bug(${number} ${name} ${CMAKE_CURRENT_SOURCE_DIR}/${script})
 endfunction()
 
+add_known_bug_script(14 jobs/loop_over_a_variable.sh)
 add_known_bug_script(63 hosts/crashed_host_loses_its_vote.sh)
 add_known_bug_script(64 hosts/short_cuts_add_up.sh)
 add_known_bug_script(66 hosts/woken_agent_delays_verdict.sh)

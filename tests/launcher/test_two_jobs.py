@@ -18,6 +18,11 @@ def sample(name):
     return ["sh", "-c", 'exec "$0"', PUPPET, name]
 
 
+def within(folder):
+    """The arguments for a launcher that starts there."""
+    return {"prefix": ["env", "--chdir", str(folder)]}
+
+
 class TwoJobs(LauncherTest):
     def launch(self, node, command=(PUPPET,), **environment):
         return self.start_node(node, 2, "-n", 1, *ENDLESS, *command, **environment)
@@ -45,6 +50,20 @@ class AtOneAddress(TwoJobs):
 
     def test_the_schedulers_ids_differ(self):
         self.assert_stay_apart({"SLURM_JOB_ID": "1"}, {"SLURM_JOB_ID": "2"}, "SLURM_JOB_ID")
+
+    def test_the_folders_differ(self):
+        (self.folder / "b").mkdir()
+        self.assert_stay_apart(within(self.folder), within(self.folder / "b"), "working folder")
+
+    def test_a_link_to_the_folder_is_no_other_folder(self):
+        link = self.folder / "link"
+        link.symlink_to(".")
+        self.assert_one_new_job(self.launch(0, **within(self.folder)),
+                                self.launch(1, **within(link), PWD=str(link)))
+
+    def test_a_name_makes_one_job_of_different_folders(self):
+        self.assert_one_new_job(self.launch(0, **within(self.folder), RELAY_JOB_NAME="a"),
+                                self.launch(1, **within("/"), RELAY_JOB_NAME="a"))
 
     def test_the_names_differ(self):
         self.assert_stay_apart({"RELAY_JOB_NAME": "a"}, {"RELAY_JOB_NAME": "b"},
@@ -77,6 +96,27 @@ class AtOneAddress(TwoJobs):
         other.close()
         back = self.launch(0, self.obedient_puppet, SLURM_JOB_ID="1", SLURM_STEP_ID="1")
         self.assertTrue(back.events("joined", 1)[0]["must_apply"])
+
+    def start_in_a_schedulers_job_and_lose(self, node):
+        old = [self.launch(each, self.obedient_puppet, SLURM_JOB_ID="1") for each in (0, 1)]
+        self.assert_one_new_job(*old)
+        old[node].close()
+
+    def test_node_0_comes_back_from_outside_the_schedulers_job(self):
+        self.start_in_a_schedulers_job_and_lose(0)
+        self.assertTrue(self.launch(0, self.obedient_puppet).events("joined", 1)[0]["must_apply"])
+
+    def test_another_node_does_too_but_not_from_another_job(self):
+        self.start_in_a_schedulers_job_and_lose(1)
+        self.launch(1, self.obedient_puppet, SLURM_JOB_ID="2").wait_for_error(WAITS)
+        self.assertTrue(self.launch(1, self.obedient_puppet).events("joined", 1)[0]["must_apply"])
+
+    def test_node_0_is_told_how_it_differs_from_the_survivors(self):
+        self.start_in_a_schedulers_job_and_lose(0)
+        other = self.start_node(0, 2, "-n", 1, "--startup-timeout", 5, *self.obedient_puppet,
+                                SLURM_JOB_ID="2")
+        self.assertEqual(other.finish(), 1)
+        self.assertRegex(other.errors, "whose job is running.*SLURM_JOB_ID.*each job its own")
 
 
 def forward(door, port):

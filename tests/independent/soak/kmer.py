@@ -62,7 +62,8 @@ class Run:
                 *["../reads"] * self.repeats]
 
     def run(self):
-        environment = {"RELAY_SECRET": f"the secret of run {self.options.seed}", **os.environ}
+        environment = {"RELAY_SECRET": f"the secret of run {self.options.seed}",
+                       "RELAY_JOB_NAME": f"k-mers {self.options.seed}", **os.environ}
         self.note(started=time.time())
         with open(self.folder / "log", "w") as log:
             try:
