@@ -10,3 +10,6 @@ local socket, although `docs/security.md` says that it never travels. A tracer's
 **Test.** `Ticket.TravelsWithoutTheSecret`, and `SideAgent.DoesNotSendTheSecret` on a real socket.
 
 **Cost.** A change of protocol, within `RELAY011`.
+
+**Attempt to break it.** Under strace, a job of two with Slurm's variables sent the secret twice before the fix, and never
+after it.

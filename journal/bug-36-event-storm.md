@@ -12,3 +12,6 @@ that bound would have turned the crash into a freeze. `Reception::admit` had suc
 **Test.** `Poller.AWaitEndsAlthoughEventsKeepComing`.
 
 **Cost.** None.
+
+**Attempt to break it.** Nothing was found. The case passes with a stack of 132 kB, and local callers who never rested did
+no harm.

@@ -21,3 +21,7 @@ on, but each such socket holds a thread. The old kernels were emulated with secc
 
 **Cost.** On old kernels, a few system calls for each local connection, and a thread for a moment for each that is
 dropped with unread bytes in its handshake.
+
+**Attempt to break it.** Nothing was found. On a pretended old kernel, callers who left unread bytes without a break at a
+launcher and a process cost no epochs, piled up no threads, and had nobody named under a pause limit of 2 s. A crash was told
+as fast as before.

@@ -11,3 +11,6 @@ other, making a conveyor throws before UCX is started, whether the choice came f
 **Test.** `fabric.UsersBuild.RefusesTheTransportThatIsOpenToStrangers`.
 
 **Cost.** Users lose that transport. It was slower than Relay's own TCP.
+
+**Attempt to break it.** With `context.cpp` compiled as for users, `ucx-tcp` is refused, and `UCX_TLS=tcp` with `ucx` does
+not bring it back. A build with tests still has the fabric, as intended. No whole build for users was tried.

@@ -11,3 +11,5 @@ random.
 **Test.** `test_a_secret_that_is_short_or_open_to_others_is_refused` in `launcher.test_many_hosts`.
 
 **Cost.** Jobs with such secrets no longer start.
+
+**Attempt to break it.** The case passes, and so do the modes and lengths that were tried. Reading found nothing.
