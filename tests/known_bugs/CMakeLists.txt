@@ -14,6 +14,8 @@ endfunction()
 
 add_known_bug_script(17 state/edit_inside_a_class.sh)
 add_known_bug_script(33 state/change_inside_an_optional.sh)
+add_known_bug_script(14 jobs/loop_over_a_variable.sh)
+add_known_bug_script(63 hosts/crashed_host_loses_its_vote.sh)
 add_known_bug_script(64 hosts/short_cuts_add_up.sh)
 add_known_bug_script(68 hosts/kernel_gives_up_before_timeout.sh)
 add_known_bug_script(69 hosts/paused_host_reset.sh)
