@@ -208,7 +208,7 @@ void Agent::greet(Caller caller) {
                    ". Two jobs may have the same RELAY_JOB_NAME")
           : concat("the agent on ", os::host_name(), " could make no sense of an enrolment");
   if (is_side_process_ && arrival != nullptr && !placement()) {
-    guests_.push_back({.member = {.launch_rank = arrival->rank},
+    guests_.push_back({.member = {.launch_rank = arrival->rank, .node_key = id_},
                        .cores_key = arrival->cores_key,
                        .channel = std::move(caller.channel)});
     return client_.arrive(*arrival);
@@ -241,9 +241,6 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   } catch (const Error& error) {
     return concat(who, " could not enrol: ", error.what());
   }
-  // A host whose processes are in several PID namespaces has an agent in each, but is one node.
-  if (is_side_process_)
-    member.node_key = os::network_key() ^ std::hash<std::string>{}(client_.own_ip());
   member = {enrolment.incarnation,
             member.launch_rank,
             member.node_key,

@@ -3,7 +3,6 @@
 #include "link/secret.hpp"
 #include "os/address.hpp"
 #include "os/environment.hpp"
-#include "os/process_status.hpp"
 #include "os/text.hpp"
 
 namespace relay::bootstrap {
@@ -28,9 +27,7 @@ std::optional<Invitation> Invitation::parse(const std::string& text) {
 }
 
 std::string agents_socket_for(const std::string& secret) {
-  // An agent dies with the PID namespace that it was started in, so it serves no other.
-  const std::uint64_t place = os::network_key() ^ os::pid_namespace_key();
-  return "relay-agent-" + Secret{secret}.narrowed(place).fingerprint();
+  return "relay-agent-" + Secret{secret}.narrowed(os::network_key()).fingerprint();
 }
 
 Duration invited_timeout() {

@@ -1,12 +1,11 @@
 #include "membership/electorate.hpp"
 
-#include <set>
+#include <unordered_set>
 
 namespace relay {
 
 Electorate::Electorate(const Roster& roster) {
-  // A node has several agents if its processes are in containers, and each of those has a vote.
-  std::set<std::pair<AgentId, std::uint64_t>> nodes;
+  std::unordered_set<std::uint64_t> nodes;
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];
     const auto [entry, is_new] = numbers_.try_emplace(member.agent, size());
@@ -14,7 +13,7 @@ Electorate::Electorate(const Roster& roster) {
     everyone_.insert(entry->second);
     Entry& agent = agents_[entry->second];
     agent.ranks.insert(rank);
-    agent.votes += nodes.emplace(member.agent, member.node_key).second ? 1 : 0;
+    agent.votes += nodes.insert(member.node_key).second ? 1 : 0;
   }
 }
 

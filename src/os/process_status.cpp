@@ -1,7 +1,5 @@
 #include "os/process_status.hpp"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <fstream>
 #include <string_view>
@@ -25,11 +23,6 @@ std::string status_field(int process_id, std::string_view label) {
 int parent_of(int process_id) {
   const std::string number = status_field(process_id, "PPid:\t");
   return number.empty() ? 0 : std::stoi(number);
-}
-
-std::uint64_t pid_namespace_key() {
-  struct stat name_space {};
-  return ::stat("/proc/self/ns/pid", &name_space) == 0 ? name_space.st_ino : 0;
 }
 
 bool has_ended(int process_id) {

@@ -1,16 +1,12 @@
 // What /proc says of any process on this host.
 #pragma once
 
-#include <cstdint>
 #include <string>
 
 namespace relay::os {
 
 /// Zero if it has no parent here, or has gone.
 int parent_of(int process_id);
-
-/// Equal in the processes of one machine that share a PID namespace.
-std::uint64_t pid_namespace_key();
 
 /// Also if it is a zombie.
 bool has_ended(int process_id);

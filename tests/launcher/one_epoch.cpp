@@ -31,7 +31,7 @@ int main(int argc, char** argv) {
   while (conveyor.advance(true) == relay::Status::working) continue;
   if (conveyor.failure()) {
     if (std::getenv("REGROUP") == nullptr) return 3;
-    job = job.regroup();
+    job = job.regroup({.allow_minority = true});
   }
   std::puts("done");
   std::fflush(stdout);
