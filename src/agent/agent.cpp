@@ -37,7 +37,8 @@ Agent::Agent(os::Poller& poller, Config config, Time now)
       socket_name_(is_side_process_ ? agents_socket_for(config.rendezvous.secret)
                                     : concat("relay-agent-", std::hex, id_)),
       server_(open_server(poller, config)),
-      client_(poller, config.rendezvous, now) {
+      client_(poller, config.rendezvous, now),
+      on_enrolled_(std::move(config.on_enrolled)) {
   if (!is_side_process_) return;
   reception_.emplace(poller, std::move(*config.local_listener), Secret{config.rendezvous.secret},
                      Callees{agent_at(socket_name_)});
@@ -270,6 +271,7 @@ void Agent::answer(int serial) {
   if (guest.told == Told::reached && core_) give(Told::ticket, ticket_for(serial));
   if (roster() == nullptr || !guest.ledger) return;
   const std::optional<int> generation = roster()->generation;
+  if (on_enrolled_) on_enrolled_(serial);
   give(Told::outcome, Enrolled{guest.member, guest.is_applicant ? generation : std::nullopt});
 }
 

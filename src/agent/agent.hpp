@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "agent/socket_network.hpp"
 #include "bootstrap/rendezvous_client.hpp"
@@ -23,6 +24,8 @@ class Agent {
     /// Under another launcher: where processes call, and how many the job has.
     std::optional<os::Socket> local_listener;
     std::optional<int> job_size;
+    /// Called with its serial just before a process is told that it has enrolled.
+    std::function<void(int)> on_enrolled;
   };
 
   /// What is known of the program that a ticket went to, whatever wrapper it runs in.
@@ -113,6 +116,7 @@ class Agent {
   /// Takes over from the client once the job has formed, for launchers that return.
   std::optional<bootstrap::RendezvousWatch> watch_;
   std::optional<Reception> reception_;
+  std::function<void(int)> on_enrolled_;
 
   /// By serial.
   std::deque<Guest> guests_;

@@ -4,6 +4,7 @@
 
 #include "bootstrap/launch.hpp"
 #include "job/process.hpp"
+#include "os/lifeline.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -20,6 +21,8 @@ Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generatio
     : process_(std::move(process)), generation_(std::move(generation)) {}
 
 Job Job::join(const JobOptions& options) {
+  // A wrapper may hide from `relay run` that what follows has failed.
+  if (bootstrap::Ticket::from_environment()) os::Lifeline::tug();
   auto process = std::make_shared<Process>(options);
   auto generation = process->join();
   return {std::move(process), std::move(generation)};

@@ -35,6 +35,11 @@ std::optional<std::filesystem::path> stats_path_from_environment() {
   return std::filesystem::absolute(*path);
 }
 
+/// After the last epoch that is no failure: a program may end with exit().
+bool is_an_exit(const Incident& incident) {
+  return incident.message.ends_with(crash_cause().detail);
+}
+
 void announce(const Generation& generation) {
   if (generation.self != 0) return;
   os::log(os::LogLevel::info, "generation ", generation.roster.generation,
@@ -78,9 +83,9 @@ void Observer::look_for_failure() {
   record_failure(Clock::now());
 }
 
-void Observer::close() {
+void Observer::close(bool has_finished) {
   try {
-    if (stats_path_ && current_) see_to_statistics();
+    if (stats_path_ && current_) see_to_statistics(has_finished);
   } catch (const std::exception& error) {
     os::log(os::LogLevel::warn, "no statistics from rank ", current_->self, ": ", error.what());
   }
@@ -112,7 +117,7 @@ Reply Observer::reply_to(const Question& question, Time now) {
   }
   const auto& account = std::get<Account>(question);
   // It comes too late for this file, so its sender must write the next.
-  if (is_written_as_done_ && !account.incidents.empty() &&
+  if (is_written_as_done_ && !account.incidents.empty() && !is_an_exit(account.incidents.back()) &&
       account.incidents.back().generation >= current_->roster.generation)
     return Acknowledgement{false};
   summary().add(account);
@@ -122,7 +127,7 @@ Reply Observer::reply_to(const Question& question, Time now) {
 
 void Observer::record_failure(Time now) {
   const auto verdict = current_->ledger.verdict();
-  if (!verdict) return;
+  if (!verdict || (overlooks_exits_ && verdict->cause == crash_cause())) return;
   const Roster& roster = current_->roster;
   Failure failure = explain(*verdict, roster);
   for (Rank& rank : failure.lost) rank = roster.members[rank].launch_rank;
@@ -135,12 +140,19 @@ Summary& Observer::summary() {
 }
 
 /// The verdict follows the alarm by a moment, and one that aborts may be leaving by then.
-bool Observer::await_verdict() {
+bool Observer::await_verdict(bool has_finished) {
   const Ledger& ledger = current_->ledger;
+  if (has_finished && !ledger.verdict()) {
+    const std::scoped_lock lock{mutex_};
+    overlooks_exits_ = true;
+  }
   const Time limit = Clock::now() + patience_in(current_->roster);
   while (ledger.is_halted() && !ledger.verdict() && Clock::now() < limit)
     std::this_thread::sleep_for(verdict_poll);
-  const bool has_failed = ledger.is_halted();
+  const auto verdict = ledger.verdict();
+  // An alarm that has come only just now is for the one that raised it to report.
+  const bool has_failed = verdict ? !overlooks_exits_ || verdict->cause != crash_cause()
+                                  : Clock::now() >= limit && ledger.is_halted();
   look_for_failure();
   if (has_failed) {
     // Only the first record of a generation counts.
@@ -151,8 +163,8 @@ bool Observer::await_verdict() {
   return has_failed;
 }
 
-void Observer::see_to_statistics() {
-  const bool has_failed = await_verdict();
+void Observer::see_to_statistics(bool has_finished) {
+  const bool has_failed = await_verdict(has_finished);
   const auto verdict = current_->ledger.verdict();
   const RankSet lost = verdict ? verdict->lost : RankSet{};
   // The others have gone on without it, and theirs is the story of the job.
@@ -168,7 +180,8 @@ void Observer::see_to_statistics() {
   const Summary finished = std::move(summary());
   summary_.reset();
   // Another process may have failed the job while this one was collecting.
-  edition.has_failed |= finished.incidents().contains(edition.generation);
+  const auto late = finished.incidents().find(edition.generation);
+  edition.has_failed |= late != finished.incidents().end() && !is_an_exit(late->second);
   is_written_as_done_ = !edition.has_failed;
   lock.unlock();
   save_stats(*stats_path_, edition, finished);

@@ -33,8 +33,9 @@ class Observer {
   /// Notes the time of the current generation's failure, if it has failed.
   void look_for_failure();
   /// Call while the control thread still answers. With RELAY_STATS it waits for other processes,
-  /// for a bounded time. Trouble is logged, and never thrown.
-  void close();
+  /// for a bounded time. Trouble is logged, and never thrown. A process `has_finished` if it has
+  /// no epoch under way, and has been told of no failure.
+  void close(bool has_finished);
 
   /// For the control thread. Nothing if the bytes are not an enquiry.
   std::optional<wire::Bytes> answer(std::span<const std::byte> bytes, Time now);
@@ -47,8 +48,8 @@ class Observer {
   std::vector<insight::Addressee> yet_to_report(const RankSet& lost);
 
   /// Returns whether the current generation has failed, with a verdict or without.
-  bool await_verdict();
-  void see_to_statistics();
+  bool await_verdict(bool has_finished);
+  void see_to_statistics(bool has_finished);
   /// Returns false if it falls to this process to write the file.
   bool leave_it_to_a_lower_rank(const insight::Edition& edition, const RankSet& lost);
   void collect_accounts(const insight::Edition& edition, const RankSet& lost);
@@ -69,6 +70,8 @@ class Observer {
   std::condition_variable account_arrived_;
   /// The latest stage of the job for which a writer has taken this process's account.
   std::optional<std::uint64_t> collected_stage_;
+  /// It began to leave with its work finished and no verdict.
+  bool overlooks_exits_ = false;
   bool is_written_as_done_ = false;
 };
 

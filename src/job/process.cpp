@@ -124,7 +124,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
 
 void Process::leave() {
   if (!control_ || is_inherited()) return;
-  observer_.close();
+  observer_.close(conduct().unfinished == 0 && last_failure_reported_ < latest_generation_);
   conduct().has_chosen_to_end = true;
   control_.reset();
 }

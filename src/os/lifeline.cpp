@@ -8,6 +8,7 @@
 #include <array>
 #include <csignal>
 #include <cstdlib>
+#include <optional>
 
 #include "os/environment.hpp"
 #include "os/socket.hpp"
@@ -19,6 +20,14 @@ namespace {
 constexpr const char* descriptor_variable = "RELAY_LIFELINE";
 /// Shell scripts take the numbers below this for themselves.
 constexpr int lowest_number = 10;
+constexpr char tug_sign = 1;
+
+std::optional<int> inherited_end() {
+  const auto number = count_from_environment(descriptor_variable);
+  // A wrapper may have closed it, and the number may since have gone to something else.
+  if (!number || ::fcntl(*number, F_GETSIG) != SIGKILL) return std::nullopt;
+  return *number;
+}
 
 /// Has `end` kill `owner`, a process or a negated group. The owner belongs to the open file, so an
 /// end can have only one.
@@ -51,12 +60,20 @@ bool Lifeline::is_held() const {
   return ::poll(&end, 1, 0) <= 0;
 }
 
+bool Lifeline::was_tugged() const {
+  char first = 0;
+  return ::recv(near_end_.number(), &first, 1, MSG_PEEK | MSG_DONTWAIT) == 1 && first == tug_sign;
+}
+
+void Lifeline::tug() {
+  if (const auto end = inherited_end()) ::send(*end, &tug_sign, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
 /// It makes a lifeline of its own, and sends the near end along the inherited one. The launcher
 /// never reads, so that end stays open exactly as long as the launcher's.
 void Lifeline::tie_if_strayed() {
-  const auto inherited = count_from_environment(descriptor_variable);
-  // A wrapper may have closed it, and the number may since have gone to something else.
-  if (!inherited || ::fcntl(*inherited, F_GETSIG) != SIGKILL) return;
+  const auto inherited = inherited_end();
+  if (!inherited) return;
   if (::fcntl(*inherited, F_GETOWN) == -::getpgrp()) return;
 
   Lifeline own;

@@ -1,6 +1,7 @@
 // A process for the launcher's tests that runs one epoch, prints "done", and ends. Its argument
 // says how it strays from that, and a second one names the only rank that does. After a failure it
 // exits with 3, or with REGROUP set regroups and ends well.
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -35,6 +36,11 @@ int main(int argc, char** argv) {
   }
   std::puts("done");
   std::fflush(stdout);
+  if (is_told("fork-writer") && ::fork() == 0) {
+    const int file = ::creat(("out." + std::to_string(job.rank())).c_str(), 0600);
+    ::sleep(4);
+    std::_Exit(::write(file, "done\n", 5) < 0);
+  }
   if (is_told("crash-after")) std::raise(SIGKILL);
   if (is_told("exit-after")) std::exit(0);
   if (is_told("quit-after")) std::_Exit(0);

@@ -29,6 +29,15 @@ class Unfinished(LauncherTest):
         script = '(while kill -0 $$; do sleep 0.01; done; exec "$0") 2>/dev/null &'
         self.assert_fails("could not join|before it had joined", "sh", "-c", script, PUPPET)
 
+    def test_a_pipe_does_not_hide_a_join_that_failed_before_it_called(self):
+        for setting in ("RELAY_TIMEOUT_S=zz", "RELAY_INTERFACE=nosuch"):
+            self.assert_fails("could not join", "sh", "-c", f'ulimit -c 0; {setting} "$0" | cat',
+                              ONE_EPOCH)
+
+    def test_a_program_that_is_yet_to_start_in_another_group_is_no_success(self):
+        script = 'mkfifo $1/$$; timeout 60 sh -c "echo >$1/$$; sleep 10" >/dev/null 2>&1 & read up <$1/$$'
+        self.assert_fails("before it had joined", "sh", "-c", script, "sh", self.folder)
+
     def test_a_program_that_ends_by_choice_after_its_work_has_finished(self):
         for command in ([*PIPED, ONE_EPOCH], [*PIPED, ONE_EPOCH, "exit-after"],
                         [ONE_EPOCH, "exit-after"], [ONE_EPOCH, "quit-after"]):
@@ -60,8 +69,36 @@ class Output(LauncherTest):
         self.assertEqual(launcher.finish(), 128 + signal.SIGTERM)
         self.assertIn("killing what", launcher.errors)
 
-    def test_a_filter_whose_input_never_ends_is_killed_and_fails_the_job(self):
-        launcher = self.start_script('exec > >(sort); sleep 1000 & "$0"')
+    def assert_all_write_their_output(self, *scripts):
+        launchers = []
+        for index, script in enumerate(scripts):
+            (self.folder / str(index)).mkdir()
+            launchers.append(self.start_script(f"cd {index}; R=$RELAY_RANK; mkfifo f$R; {script}"))
+        for index, launcher in enumerate(launchers):
+            with self.subTest(script=scripts[index]):
+                self.assertEqual(launcher.finish(), 0, launcher.errors)
+                for rank in range(2):
+                    self.assertEqual((self.folder / f"{index}/out.{rank}").read_text(), "done\n")
+
+    def test_so_is_one_that_holds_nothing_open_or_is_in_another_group(self):
+        self.assert_all_write_their_output(
+            '"$0" > >(read line; exec <&-; sleep 4; echo $line >out.$R)',
+            '(cat <f$R >tmp$R; sleep 4; mv tmp$R out.$R) & "$0" >f$R',
+            '"$0" > >(exec timeout 60 sh -c "sleep 4; cat >out.$R")',
+            '"$0" fork-writer')
+
+    def test_a_monitor_does_not_keep_a_filter_from_finishing(self):
+        self.assert_all_write_their_output('exec > >(sort >out.$R); sleep 1000 & "$0"')
+
+    def test_a_monitor_that_is_left_running_does_not_fail_the_job(self):
+        monitors = ("echo settings | sleep 1000", "sleep 1000 >log", "sleep 1000 | cat",
+                    "while :; do sleep 0.5; done >log")
+        for launcher in [self.start_script(monitor + ' & "$0"') for monitor in monitors]:
+            self.assertEqual(launcher.finish(), 0, launcher.errors)
+            self.assertIn("killing what", launcher.errors)
+
+    def test_a_filter_that_never_ends_is_killed_and_fails_the_job(self):
+        launcher = self.start_script('"$0" > >(sleep 1000; cat)')
         self.assertEqual(launcher.finish(), 1)
         self.assertIn("the job is not complete", launcher.errors)
 
@@ -90,6 +127,18 @@ class Statistics(LauncherTest):
                 stats = json.loads(path.read_text())
                 self.assertEqual(stats["outcome"], "failed")
                 self.assertIn(why, json.dumps(stats["failures"]))
+
+    def test_a_job_whose_rank_calls_exit_after_its_work_is_done(self):
+        path = self.folder / "stats.json"
+        outcomes = []
+        for _ in range(9):
+            launcher = self.start("-n", 6, "--emulate-nodes", 3, "--stats", path, ONE_EPOCH,
+                                  "exit-after", 1)
+            self.assertEqual(launcher.finish(), 0)
+            stats = json.loads(path.read_text())
+            outcomes.append(stats["outcome"])
+        # A writer that is kept from running until the verdict has come meets bug 134.
+        self.assertGreaterEqual(outcomes.count("done"), 7, outcomes)
 
 
 class SlowRank(LauncherTest):

@@ -94,7 +94,10 @@ std::optional<Exit> Children::reap() {
     // A shell that became the launcher by exec may have left it children of its own.
     const auto child = serial_of_.extract(pid);
     if (!child) continue;
-    if (!groups_.at(child.mapped()).lifeline.is_held()) groups_.erase(child.mapped());
+    if (!has_descendants(child.mapped())) {
+      if (has_tried_to_join(child.mapped())) tried_to_join_.insert(child.mapped());
+      groups_.erase(child.mapped());
+    }
     const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
     return Exit{child.mapped(), pid, signal, signal != 0 ? 128 + signal : WEXITSTATUS(status)};
   }
@@ -111,17 +114,35 @@ void Children::signal_all(int signal) const {
 
 std::vector<Leftover> Children::kill_remains(const Exit& exit) {
   if (::kill(-exit.pid, 0) != 0) return {};
-  std::vector<Leftover> remains = find_leftovers({{exit.pid, exit.serial}});
+  std::vector<Leftover> remains = census_.find_leftovers({{exit.pid, exit.serial}});
+  std::erase_if(remains, [&](const Leftover& each) { return ::getpgid(each.pid) != exit.pid; });
   ::kill(-exit.pid, SIGKILL);
   return remains;
 }
 
-std::vector<Leftover> Children::leftovers() const {
+std::vector<Leftover> Children::leftovers() {
   std::map<pid_t, int> tied;
   for (const auto& [serial, group] : groups_) {
     if (group.lifeline.is_held()) tied[group.leader] = serial;
   }
-  return find_leftovers(tied);
+  return census_.find_leftovers(tied);
+}
+
+void Children::take_census(const std::vector<int>& serials) {
+  std::map<pid_t, int> groups;
+  for (const int serial : serials) {
+    if (groups_.contains(serial)) groups[groups_.at(serial).leader] = serial;
+  }
+  census_.take(groups);
+}
+
+bool Children::has_tried_to_join(int serial) const {
+  return tried_to_join_.contains(serial) ||
+         (groups_.contains(serial) && groups_.at(serial).lifeline.was_tugged());
+}
+
+bool Children::has_descendants(int serial) const {
+  return groups_.contains(serial) && groups_.at(serial).lifeline.is_held();
 }
 
 bool Children::has_descendants() const {

@@ -8,6 +8,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -60,11 +61,16 @@ class Children {
 
   void signal_all(int signal) const;
   /// Kills what is left of the group of a child that has just been reaped, and returns that.
-  static std::vector<Leftover> kill_remains(const Exit& exit);
+  std::vector<Leftover> kill_remains(const Exit& exit);
   /// Whether anything that the children started is still running.
   bool has_descendants() const;
-  /// Those of them that would die with the launcher.
-  std::vector<Leftover> leftovers() const;
+  bool has_descendants(int serial) const;
+  /// Those of them that would die with the launcher, or may have a program's output.
+  std::vector<Leftover> leftovers();
+  /// Notes what runs beside the programs of these children, which have just enrolled.
+  void take_census(const std::vector<int>& serials);
+  /// Whether a program of that child's has called Job::join(), whatever came of it.
+  bool has_tried_to_join(int serial) const;
 
  private:
   struct Group {
@@ -81,6 +87,9 @@ class Children {
   std::unordered_map<pid_t, int> serial_of_;
   /// By serial. One may outlast its leader.
   std::map<int, Group> groups_;
+  /// Of the groups that have gone.
+  std::set<int> tried_to_join_;
+  Census census_;
   int spawned_count_ = 0;
 };
 

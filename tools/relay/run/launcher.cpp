@@ -20,6 +20,8 @@ constexpr Duration hang_poll = 1s;
 constexpr Duration time_to_clean_up = 2s;
 /// Processes that stop on one error end within this, and get one line that won't bury the error.
 constexpr Duration time_to_gather_exits = 1s;
+/// For what may have a program's output. A filter can hang, and the launcher must end.
+constexpr Duration time_to_filter = 30s;
 /// Each look goes through all of /proc.
 constexpr Duration leftover_poll = 200ms;
 
@@ -52,7 +54,7 @@ int Launcher::run() {
   return ending_signal_ ? 128 + *ending_signal_ : 1;
 }
 
-Agent::Config Launcher::agent_config() const {
+Agent::Config Launcher::agent_config() {
   Agent::Config config{.rendezvous = {.address = options_.address,
                                       .secret = options_.secret,
                                       .node = {.node_rank = options_.node_rank,
@@ -66,6 +68,7 @@ Agent::Config Launcher::agent_config() const {
                                       }}};
   config.rendezvous.node.identity = bootstrap::JobIdentity::of(options_.command);
   config.rendezvous.node.rendezvous = options_.address.to_string();
+  config.on_enrolled = [this](int serial) { take_census(serial); };
   if (options_.node_rank == 0) config.rendezvous_listener = options_.address.listen();
   return config;
 }
@@ -129,8 +132,21 @@ void Launcher::spawn(const Post& post, bool is_applicant) {
   if (post.core) ticket.pinned_cores = static_cast<int>(cores_.size());
   posts_.push_back(post);
   is_running_.push_back(false);
+  is_counted_.push_back(false);
   children_.spawn(ticket, post.core);
   is_running_.back() = true;
+}
+
+/// One look through /proc serves all that have enrolled.
+void Launcher::take_census(int serial) {
+  if (is_counted_[serial]) return;
+  std::vector<int> serials;
+  for (int each = 0; each < std::ssize(posts_); ++each) {
+    if (is_counted_[each] || !agent_.program(each).has_joined) continue;
+    is_counted_[each] = true;
+    serials.push_back(each);
+  }
+  children_.take_census(serials);
 }
 
 void Launcher::reap_children() {
@@ -147,7 +163,7 @@ void Launcher::reap_children() {
     if (exit->signal != 0 && !is_job_ending &&
         posts_[exit->serial].restarts < options_.max_restarts) {
       // If it was a wrapper, its program must not run on beside the replacement.
-      report_killing(Children::kill_remains(*exit));
+      report_killing(children_.kill_remains(*exit));
       to_replace_.push_back(exit->serial);
     }
   }
@@ -289,40 +305,63 @@ void Launcher::leave(bool ended_well) {
 
 /// As a shell waits for a pipeline: sort or a compressor may do most of its work only now.
 void Launcher::await_filters() {
+  const Time limit = Clock::now() + time_to_filter;
+  const auto those_in = [](Role role, std::vector<Leftover> leftovers) {
+    std::erase_if(leftovers, [&](const Leftover& leftover) { return leftover.role != role; });
+    return leftovers;
+  };
+  // A monitor that shares a rank's output would keep a filter's input from ending.
+  const std::vector<Leftover> first = children_.leftovers();
+  if (!those_in(Role::receiver, first).empty()) kill_leftovers(those_in(Role::bystander, first));
+
   bool has_said_so = false;
   // One look may fall between a filter's end and the moment that the next one's input closes.
   for (int looks_in_vain = 0; looks_in_vain < 2 && !ending_signal_;) {
-    std::vector<Leftover> filters = children_.leftovers();
-    std::erase_if(filters, [](const Leftover& leftover) { return !leftover.is_draining; });
+    if (Clock::now() >= limit) return;
+    const std::vector<Leftover> filters = those_in(Role::receiver, children_.leftovers());
     if (!filters.empty() && !std::exchange(has_said_so, true)) {
       os::write_log_line(concat("the ranks on ", os::host_name(), " have ended. Waiting for ",
-                                describe(filters), " to finish with their output"));
+                                describe(filters), " to finish with their output, for up to ",
+                                to_seconds(time_to_filter), " s"));
     }
     looks_in_vain = filters.empty() ? looks_in_vain + 1 : 0;
     const Time next_look = Clock::now() + leftover_poll;
-    while (Clock::now() < next_look && children_.has_descendants()) wait_and_step(next_look);
+    while (Clock::now() < next_look && (!filters.empty() || children_.has_descendants()))
+      wait_and_step(next_look);
   }
   // What came after a filter in its script gets the usual time.
   if (has_said_so) let_descendants_finish();
 }
 
-/// They die as the launcher ends. Returns whether the job is whole without them.
-bool Launcher::give_up_on_leftovers() const {
-  const std::vector<Leftover> leftovers = children_.leftovers();
-  report_killing(leftovers);
-  for (const Leftover& leftover : leftovers) {
-    const bool may_be_the_program = !agent_.program(leftover.serial).has_joined &&
-                                    !agent_.standing(leftover.serial).is_applicant;
-    if ((!leftover.may_hold_output && !may_be_the_program) || is_forgiven(leftover.serial))
-      continue;
-    os::write_log_line(
-        concat("the job is not complete: rank ", posts_[leftover.serial].launch_rank, " left ",
-               describe({leftover}), " running ",
-               may_be_the_program ? "before it had joined" : "with a file or a pipe open",
-               ". A script must wait for what it starts, or end it"));
+/// Returns whether the job is whole without them.
+bool Launcher::give_up_on_leftovers() {
+  const auto complain = [&](int serial, const std::string& what) {
+    os::write_log_line(concat("the job is not complete: rank ", posts_[serial].launch_rank,
+                              " left ", what,
+                              ". A script must wait for what it starts, or end it"));
     return false;
+  };
+  // It may be the program itself, in any process group.
+  std::optional<int> late;
+  for (int serial = 0; serial < std::ssize(posts_) && !late; ++serial) {
+    if (children_.has_descendants(serial) && !agent_.program(serial).has_joined &&
+        !agent_.standing(serial).is_applicant && !is_forgiven(serial))
+      late = serial;
+  }
+  const std::vector<Leftover> leftovers = children_.leftovers();
+  kill_leftovers(leftovers);
+  if (late) return complain(*late, "a process running before it had joined");
+  for (const Leftover& leftover : leftovers) {
+    if (leftover.may_hold_output && !is_forgiven(leftover.serial))
+      return complain(leftover.serial,
+                      describe({leftover}) + " running, which may have held its output");
   }
   return true;
+}
+
+void Launcher::kill_leftovers(const std::vector<Leftover>& leftovers) const {
+  report_killing(leftovers);
+  for (const Leftover& leftover : leftovers) ::kill(leftover.pid, SIGKILL);
 }
 
 void Launcher::report_killing(const std::vector<Leftover>& leftovers) const {
@@ -360,7 +399,10 @@ bool Launcher::has_ended_well(const Exit& exit) const {
 /// last command.
 const char* Launcher::shortcoming_of(const Exit& exit) const {
   const Agent::Program program = agent_.program(exit.serial);
-  if (!program.has_joined) return program.was_turned_away ? "its program could not join" : nullptr;
+  if (!program.has_joined) {
+    const bool has_tried = program.was_turned_away || children_.has_tried_to_join(exit.serial);
+    return has_tried ? "its program could not join" : nullptr;
+  }
   if (agent_.standing(exit.serial).has_failed) return "it had been told of a failure";
   if (program.has_unfinished_epoch) return "its program did not finish an epoch that it began";
   if (program.process_id != exit.pid && !program.has_chosen_to_end)

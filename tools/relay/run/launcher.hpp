@@ -37,13 +37,14 @@ class Launcher {
     bool is_routine_for_spares = false;
   };
 
-  Agent::Config agent_config() const;
+  Agent::Config agent_config();
   Duration startup_timeout(int job_size) const;
   void wait_and_step(Time limit);
   void pass_on(int signal);
 
   void start_children();
   void spawn(const Post& post, bool is_applicant);
+  void take_census(int serial);
   void reap_children();
   void report_exits();
   void replace_the_dead();
@@ -58,7 +59,8 @@ class Launcher {
   void let_descendants_finish();
   void leave(bool ended_well);
   void await_filters();
-  bool give_up_on_leftovers() const;
+  bool give_up_on_leftovers();
+  void kill_leftovers(const std::vector<Leftover>& leftovers) const;
   void report_killing(const std::vector<Leftover>& leftovers) const;
 
   int exit_code() const;
@@ -75,9 +77,10 @@ class Launcher {
   Agent agent_;
   Children children_;
 
-  /// These two are by serial.
+  /// These three are by serial.
   std::vector<Post> posts_;
   std::vector<bool> is_running_;
+  std::vector<bool> is_counted_;
   /// In the order that they happened.
   std::vector<Exit> exits_;
   /// The last of them, which have not been reported, and when that is due.

@@ -8,7 +8,8 @@
 #include <cstdlib>
 #include <fstream>
 #include <optional>
-#include <set>
+#include <sstream>
+#include <utility>
 
 #include "bootstrap/shared_ledger.hpp"
 #include "os/process_status.hpp"
@@ -24,7 +25,28 @@ struct OpenFile {
   FileId id;
   bool is_pipe = false;
   bool is_written = false;
+  /// False of shared memory, and of a pipe that is no FIFO.
+  bool has_path = false;
 };
+
+struct Process {
+  pid_t pid = 0;
+  pid_t parent = 0;
+  std::uint64_t start_time = 0;
+  /// But for those that it got from the launcher.
+  std::vector<OpenFile> files;
+
+  bool writes(const FileId& id) const {
+    return std::ranges::any_of(
+        files, [&](const OpenFile& file) { return file.id == id && file.is_written; });
+  }
+  bool reads(const FileId& id) const {
+    return std::ranges::any_of(
+        files, [&](const OpenFile& file) { return file.id == id && !file.is_written; });
+  }
+};
+
+using Family = std::map<pid_t, Process>;
 
 /// None if the folder has gone, as it may at any moment.
 std::vector<int> numbers_in(const std::string& folder) {
@@ -49,10 +71,14 @@ std::vector<OpenFile> pipes_and_files_of(pid_t pid) {
     struct stat file {};
     if (::lstat(path.c_str(), &link) != 0 || ::stat(path.c_str(), &file) != 0) continue;
     if (!S_ISFIFO(file.st_mode) && !S_ISREG(file.st_mode)) continue;
+    char first = 0;
+    const bool has_path =
+        file.st_nlink > 0 && ::readlink(path.c_str(), &first, 1) == 1 && first == '/';
     files.push_back({number,
                      {file.st_dev, file.st_ino},
                      S_ISFIFO(file.st_mode),
-                     (link.st_mode & S_IWUSR) != 0});
+                     (link.st_mode & S_IWUSR) != 0,
+                     has_path});
   }
   return files;
 }
@@ -66,31 +92,191 @@ bool is_copy_of_a_member(pid_t pid) {
   return false;
 }
 
-}  // namespace
+/// Without its files. Nothing if it has gone.
+std::optional<Process> look_up(pid_t pid) {
+  std::string line;
+  std::getline(std::ifstream{concat("/proc/", pid, "/stat")}, line, '\0');
+  // The program's name, which is in parentheses, is the second field.
+  std::istringstream fields{line.substr(line.rfind(')') + 1)};
+  Process process{.pid = pid};
+  std::string skipped;
+  fields >> skipped >> process.parent;
+  for (int field = 5; field < 22; ++field) fields >> skipped;
+  if (!(fields >> process.start_time)) return std::nullopt;
+  return process;
+}
 
-std::vector<Leftover> find_leftovers(const std::map<pid_t, int>& groups) {
-  if (groups.empty()) return {};
-  std::set<FileId> inherited;
-  for (const OpenFile& file : pipes_and_files_of(::getpid())) inherited.insert(file.id);
+void add_files(Process& process, const std::set<FileId>& inherited) {
+  process.files = pipes_and_files_of(process.pid);
+  std::erase_if(process.files, [&](const OpenFile& file) { return inherited.contains(file.id); });
+}
 
-  std::vector<Leftover> leftovers;
-  std::vector<std::optional<FileId>> inputs;
-  std::set<FileId> written;
+std::set<FileId> launchers_files() {
+  std::set<FileId> ids;
+  for (const OpenFile& file : pipes_and_files_of(::getpid())) ids.insert(file.id);
+  return ids;
+}
+
+/// It may have yet to open it, or have closed it already.
+bool has_fifo_as_argument(pid_t pid) {
+  std::ifstream words{concat("/proc/", pid, "/cmdline")};
+  for (std::string word; std::getline(words, word, '\0');) {
+    if (word.starts_with("/dev/") && !word.starts_with("/dev/shm/")) continue;
+    const std::string path = word.starts_with('/') ? word : concat("/proc/", pid, "/cwd/", word);
+    struct stat file {};
+    if (::stat(path.c_str(), &file) == 0 && S_ISFIFO(file.st_mode)) return true;
+  }
+  return false;
+}
+
+/// By serial: each group, and its descendants that have made groups of their own, as `timeout`
+/// does.
+std::map<int, Family> find_families(const std::map<pid_t, int>& groups) {
+  std::map<int, Family> families;
+  std::map<pid_t, int> serial_of;
+  std::vector<Process> others;
   for (const pid_t pid : numbers_in("/proc")) {
     const auto group = groups.find(::getpgid(pid));
-    if (group == groups.end() || os::has_ended(pid)) continue;
-    Leftover& leftover = leftovers.emplace_back(Leftover{group->second, pid, os::program_of(pid)});
-    std::optional<FileId>& input = inputs.emplace_back();
-    for (const OpenFile& file : pipes_and_files_of(pid)) {
-      if (inherited.contains(file.id)) continue;
-      leftover.may_hold_output |= file.is_pipe || file.is_written;
-      if (file.is_written) written.insert(file.id);
-      if (file.is_pipe && file.number == STDIN_FILENO) input = file.id;
+    const pid_t session = ::getsid(pid);
+    if (group == groups.end() && session != ::getsid(0) && !groups.contains(session)) continue;
+    const auto process = look_up(pid);
+    if (!process) continue;
+    if (group == groups.end()) {
+      others.push_back(*process);
+    } else {
+      families[serial_of[pid] = group->second][pid] = *process;
     }
-    if (leftover.may_hold_output && is_copy_of_a_member(pid)) leftover.may_hold_output = false;
   }
-  for (std::size_t index = 0; index < leftovers.size(); ++index)
-    leftovers[index].is_draining = inputs[index] && !written.contains(*inputs[index]);
+  for (std::size_t known = 0; std::exchange(known, serial_of.size()) < serial_of.size();) {
+    for (const Process& process : others) {
+      const auto parent = serial_of.find(process.parent);
+      if (parent != serial_of.end() && serial_of.emplace(process.pid, parent->second).second)
+        families[parent->second][process.pid] = process;
+    }
+  }
+  return families;
+}
+
+/// Those that a pipe leads to from `wrappers`, which are the program and its ancestors, directly or
+/// through others. A script that runs one may have more steps to take, so it counts with all its
+/// children.
+std::set<pid_t> find_receivers(const Family& family, const std::set<pid_t>& wrappers,
+                               pid_t program) {
+  std::set<pid_t> reached{program};
+  const auto feeds = [&](pid_t pid, const Process& next) {
+    const Process& process = family.at(pid);
+    if (pid != program && (next.parent == pid || process.parent == next.pid)) return true;
+    return std::ranges::any_of(process.files, [&](const OpenFile& file) {
+      return file.is_pipe && file.is_written && next.reads(file.id) && !next.writes(file.id);
+    });
+  };
+  for (const auto& [pid, process] : family) {
+    if (!wrappers.contains(pid) && has_fifo_as_argument(pid)) reached.insert(pid);
+  }
+  for (std::size_t known = 0; std::exchange(known, reached.size()) < reached.size();) {
+    for (const auto& [pid, process] : family) {
+      if (!wrappers.contains(pid) && std::ranges::any_of(reached, [&, &next = process](pid_t each) {
+            return feeds(each, next);
+          }))
+        reached.insert(pid);
+    }
+  }
+  return reached;
+}
+
+/// Any process might be the one that is just opening the other end.
+bool writes_to_an_unseen_reader(const Family& family, const Process& program) {
+  return std::ranges::any_of(program.files, [&](const OpenFile& file) {
+    return file.is_pipe && file.has_path && file.is_written &&
+           std::ranges::none_of(family,
+                                [&](const auto& each) { return each.second.reads(file.id); });
+  });
+}
+
+}  // namespace
+
+void Census::take(const std::map<pid_t, int>& groups) {
+  const std::set<FileId> inherited = launchers_files();
+  for (auto& [serial, family] : find_families(groups)) {
+    const Process* program = nullptr;
+    for (auto& [pid, process] : family) {
+      add_files(process, inherited);
+      if (program == nullptr && (family.size() == 1 || is_copy_of_a_member(pid)))
+        program = &process;
+    }
+    if (program == nullptr) continue;
+    for (const OpenFile& file : program->files) programs_files_.insert(file.id);
+    std::set<pid_t> wrappers;
+    for (pid_t pid = program->pid; family.contains(pid) && wrappers.insert(pid).second;)
+      pid = family.at(pid).parent;
+    const std::set<pid_t> receivers = find_receivers(family, wrappers, program->pid);
+    const Role rest =
+        writes_to_an_unseen_reader(family, *program) ? Role::unknown : Role::bystander;
+    for (const auto& [pid, process] : family) {
+      if (wrappers.contains(pid)) continue;
+      entries_[pid] = {serial, process.start_time, receivers.contains(pid) ? Role::receiver : rest};
+    }
+  }
+}
+
+std::vector<Leftover> Census::find_leftovers(const std::map<pid_t, int>& groups) {
+  if (groups.empty() && entries_.empty()) return {};
+  const std::set<FileId> inherited = launchers_files();
+  Family found;
+  for (const pid_t pid : numbers_in("/proc")) {
+    const auto group = groups.find(::getpgid(pid));
+    if (group == groups.end() && !entries_.contains(pid)) continue;
+    auto process = look_up(pid);
+    if (!process || os::has_ended(pid)) continue;
+    if (entries_.contains(pid) && entries_[pid].start_time != process->start_time)
+      entries_.erase(pid);
+    if (group != groups.end()) {
+      entries_.try_emplace(pid, Entry{group->second, process->start_time});
+    } else if (!entries_.contains(pid) || entries_[pid].role != Role::receiver) {
+      continue;
+    }
+    add_files(*process, inherited);
+    found[pid] = std::move(*process);
+  }
+
+  const auto role_by_descent = [&](pid_t pid) {
+    // The count guards against a loop of ids that were reused during the look.
+    for (std::size_t step = 0; found.contains(pid) && step < found.size(); ++step) {
+      if (entries_[pid].role != Role::unknown) return entries_[pid].role;
+      pid = found[pid].parent;
+    }
+    return Role::unknown;
+  };
+  // The program may have opened a FIFO only after it had joined.
+  for (const auto& [pid, process] : found) {
+    const auto is_input = [](const OpenFile& file) {
+      return file.is_pipe && file.has_path && !file.is_written;
+    };
+    if (role_by_descent(pid) != Role::bystander || std::ranges::none_of(process.files, is_input))
+      continue;
+    for (const pid_t each : find_receivers(found, {}, pid)) entries_[each].role = Role::receiver;
+    if (found.contains(process.parent)) entries_[process.parent].role = Role::receiver;
+  }
+  std::vector<Leftover> leftovers;
+  for (const auto& [pid, process] : found) {
+    Role role = role_by_descent(pid);
+    const bool is_fork = role == Role::unknown && is_copy_of_a_member(pid);
+    bool holds_any = false;
+    for (const OpenFile& file : process.files) {
+      holds_any |= file.is_pipe || file.is_written;
+      const bool has_all_its_input =
+          role == Role::unknown && file.is_pipe && file.number == STDIN_FILENO &&
+          std::ranges::none_of(found,
+                               [&](const auto& each) { return each.second.writes(file.id); });
+      const bool writes_for_the_program =
+          is_fork && file.is_written && file.has_path && !programs_files_.contains(file.id);
+      if (has_all_its_input || writes_for_the_program) role = Role::receiver;
+    }
+    entries_[pid].role = role;
+    leftovers.push_back(
+        {entries_[pid].serial, pid, os::program_of(pid), role,
+         role == Role::receiver || (role == Role::unknown && holds_any && !is_fork)});
+  }
   return leftovers;
 }
 
