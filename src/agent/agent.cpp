@@ -160,7 +160,25 @@ Agent::Program Agent::program(int serial) const {
 
 bool Agent::is_hung(int serial, Time now) const {
   const Guest& guest = guests_[serial];
-  return guest.ledger && core_->is_hung(guest.member.incarnation, now);
+  return guest.ledger &&
+         (core_->is_hung(guest.member.incarnation, now) || is_abandoned(serial, now));
+}
+
+/// It has passed the pause limit in an epoch that failed for another reason. Those that would have
+/// waited for it, and so had it named lost, have given up instead.
+bool Agent::is_abandoned(int serial, Time now) const {
+  const Guest& guest = guests_[serial];
+  const Standing own = standing(serial);
+  if (!guest.channel || !guest.pause_limit || own.has_failed ||
+      guest.regrouped_from == own.generation || guest.ledger->conduct().unfinished == 0 ||
+      now - std::min(now, guest.ledger->attendance().last_call.load()) < *guest.pause_limit)
+    return false;
+  for (int other = 0; other < std::ssize(guests_); ++other) {
+    if (guests_[other].has_gone && standing(other).has_failed &&
+        standing(other).generation == own.generation)
+      return true;
+  }
+  return false;
 }
 
 void Agent::note_exit(int serial, const std::string& how) {
@@ -253,6 +271,7 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   Timeouts timeouts{enrolment.timeout_ms * 1ms};
   if (enrolment.pause_limit_ms)
     timeouts.pause_limit = std::max(*enrolment.pause_limit_ms, 1U) * 1ms;
+  guest.pause_limit = timeouts.pause_limit;
   core_->enrol(member, guest.is_applicant, timeouts, *guest.ledger);
   if (!enrolments_) enrolments_.emplace();
   if (!guest.is_applicant) enrolments_->members.push_back(member);
@@ -284,6 +303,8 @@ void Agent::listen_to(Guest& guest, Time now) {
         tell(*guest.channel, StartFailure{*objection});
     } else if (const auto* const said = std::get_if<FromProcess>(&*message);
                said != nullptr && guest.ledger) {
+      if (std::holds_alternative<RegroupRequest>(*said))
+        guest.regrouped_from = core_->standing(guest.member.incarnation).generation;
       core_->hear(guest.member.incarnation, *said, now);
       is_leaving |= std::holds_alternative<Leave>(*said);
     }

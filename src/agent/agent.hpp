@@ -93,8 +93,12 @@ class Agent {
     std::optional<SharedLedger> ledger;
     bool has_gone = false;
     bool was_turned_away = false;
+    std::optional<Duration> pause_limit;
+    /// The last generation in which it asked for a regroup.
+    std::optional<int> regrouped_from;
   };
 
+  bool is_abandoned(int serial, Time now) const;
   void join_the_mesh(Time now);
   void follow_start_up(Time now);
   void take_calls(Time now);

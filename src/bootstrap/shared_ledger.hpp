@@ -20,6 +20,9 @@ class SharedLedger final : public LedgerMemory {
   const Conduct& conduct() const {
     return reinterpret_cast<const Header*>(first_page_.bytes().data())->conduct;
   }
+  const Attendance& attendance() const {
+    return reinterpret_cast<const Header*>(first_page_.bytes().data())->attendance;
+  }
   Row& row(ConveyorId conveyor) override;
 
  private:

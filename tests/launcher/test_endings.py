@@ -35,7 +35,8 @@ class Unfinished(LauncherTest):
                               ONE_EPOCH)
 
     def test_a_program_that_is_yet_to_start_in_another_group_is_no_success(self):
-        script = 'mkfifo $1/$$; timeout 60 sh -c "echo >$1/$$; sleep 10" >/dev/null 2>&1 & read up <$1/$$'
+        script = ('mkfifo $1/$$; timeout 60 sh -c "echo >$1/$$; sleep 20" >/dev/null 2>&1 & '
+                  'read up <$1/$$')
         self.assert_fails("before it had joined", "sh", "-c", script, "sh", self.folder)
 
     def test_a_program_that_ends_by_choice_after_its_work_has_finished(self):
@@ -135,8 +136,7 @@ class Statistics(LauncherTest):
             launcher = self.start("-n", 6, "--emulate-nodes", 3, "--stats", path, ONE_EPOCH,
                                   "exit-after", 1)
             self.assertEqual(launcher.finish(), 0)
-            stats = json.loads(path.read_text())
-            outcomes.append(stats["outcome"])
+            outcomes.append(json.loads(path.read_text())["outcome"])
         # A writer that is kept from running until the verdict has come meets bug 134.
         self.assertGreaterEqual(outcomes.count("done"), 7, outcomes)
 
@@ -163,6 +163,12 @@ class HungProcesses(LauncherTest):
                          [0, 3, 0, 128 + signal.SIGTERM])
         for launcher in (regrouping, giving_up, alone):
             self.assertRegex(launcher.errors, "sending SIGTERM to rank 2 on .* named lost")
+
+    def test_so_is_one_that_hangs_in_a_job_that_another_aborted(self):
+        script = '[ $RELAY_RANK = 1 ] && exec "$0" hang; exec "$0" abort-within'
+        launcher = self.start("-n", 2, "--pause-limit", 5, "sh", "-c", script, ONE_EPOCH)
+        self.assertEqual(launcher.finish(), 1)
+        self.assertIn("sending SIGTERM to rank 1", launcher.errors)
 
 
 class UnusedSpares(LauncherTest):

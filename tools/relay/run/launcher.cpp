@@ -255,9 +255,10 @@ std::optional<Launcher::Patience> Launcher::patience_with_stragglers() const {
   if (has_hung_child()) {
     // While the job runs elsewhere it may need this node's vote.
     if (options_.node_count > 1 && agent_.has_members_left()) return std::nullopt;
-    return Patience{.time = time_to_wake,
-                    .reason = "the job has ended, and a process that it named lost still hangs",
-                    .is_routine_for_spares = true};
+    return Patience{
+        .time = time_to_wake,
+        .reason = "the job has ended, and a process that it named lost or left behind still hangs",
+        .is_routine_for_spares = true};
   }
   if (last_member == exits_.rend()) return std::nullopt;
   if (options_.node_count == 1 || has_ended_well(*last_member)) {

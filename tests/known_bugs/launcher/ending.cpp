@@ -1,0 +1,26 @@
+// For the cases in this folder. Runs one epoch. Its argument says how it strays from that.
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <relay/relay.hpp>
+#include <string>
+
+int main(int argc, char** argv) {
+  const std::string how = argc > 1 ? argv[1] : "";
+  auto job = relay::Job::join();
+  relay::Conveyor<int> conveyor{job};
+  conveyor.begin();
+  if (how == "abort") return ::sleep(1), job.abort("bad input"), 1;
+  while (how == "hang") ::pause();
+  while (conveyor.advance(true) == relay::Status::working) continue;
+  if (conveyor.failure()) return 3;
+  if (how == "exit") std::exit(0);
+  if (how == "linger") ::sleep(3);
+  if (how == "fork" && ::fork() == 0) {
+    ::sleep(5);
+    std::puts("the result");
+    std::fflush(stdout);
+    ::_exit(0);
+  }
+}
