@@ -16,3 +16,6 @@ old kernel was booted with this fix.
 
 **Cost.** The launcher holds three descriptors for each process, where it held two. Each process that has left
 its group keeps one descriptor in flight.
+
+**Attempt to break it.** Ranks under `setsid`, `unshare` and pipes ended one by one, as they should. No old
+kernel was at hand. The extra descriptor means about a third fewer ranks under a given hard `ulimit -n`.

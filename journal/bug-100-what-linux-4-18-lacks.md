@@ -14,3 +14,5 @@ for any signal, so a fast timer could have kept it from ending.
 do not show the difference.
 
 **Cost.** None on later kernels, except that a signal waits for the allocation.
+
+**Attempt to break it.** It was read, and `test_old_kernels` passed three times. No other attack was made.

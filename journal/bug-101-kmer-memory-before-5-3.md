@@ -8,3 +8,5 @@ hidden, 8 processes reported 151 MiB for 100, and `--max-memory` went by the sam
 **Test.** `launcher.test_old_kernels`, which needs root for this.
 
 **Cost.** None on later kernels.
+
+**Attempt to break it.** It was read, and `test_old_kernels` passed. No other attack was made.

@@ -8,3 +8,5 @@ member's process ran, or on several hosts always, and each replacement was refus
 **Test.** `launcher.test_endings`, `UnusedSpares`.
 
 **Cost.** None.
+
+**Attempt to break it.** Spares with `--restart` beside a hung rank, on one node and on two, ended as they should.

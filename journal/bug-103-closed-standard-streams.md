@@ -8,3 +8,5 @@ so that to use it is still an error.
 **Test.** `launcher.test_streams`, `ClosedStreams`.
 
 **Cost.** None.
+
+**Attempt to break it.** A job with all three streams closed exits with 0. Nothing was found.

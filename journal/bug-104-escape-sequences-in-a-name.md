@@ -7,3 +7,6 @@
 **Test.** `ProcessStatusTest.ANameHoldsNoEscapeSequence`.
 
 **Cost.** A name in another script shows as question marks.
+
+**Attempt to break it.** By reading only: every byte outside printable ASCII is replaced, also in the
+launcher's lines about what it kills.

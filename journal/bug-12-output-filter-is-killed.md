@@ -2,21 +2,28 @@
 
 **Cause.** The launcher gave whatever the ranks left running 2 s, and then ended, which killed it.
 
-**Fix.** After those 2 s it looks through `/proc` at what is left in the ranks' groups. It waits without limit
-for a process whose standard input is a pipe that none of them writes to any more: that is a filter with all
-its input. It names everything else as it kills it, and fails if that had a pipe open or was writing a file of
-its own, or if its rank never joined. It also names what it kills for a restart.
+**Fix.** Just before a program is told that it has enrolled, the launcher looks through `/proc` at what runs
+beside it. What a pipe leads to from the program or its wrappers, what has a FIFO as an argument, and the
+scripts around those, are receivers. The rest are bystanders. At the end it waits up to 30 s more for receivers,
+for later processes whose standard input has ended, and for forks that write a file of their own. If it has to kill one, the
+job fails. Bystanders are killed and named, and leave the exit code alone. Any other process fails the job if
+it has a pipe open or is writing a file, or if its rank never joined.
 
-**Not chosen.** To wait for everything would hang on a monitor that a script leaves behind, and to fail for
-everything would fail jobs that lost nothing.
-
-**A try that failed.** At first a fork of the program failed the job too, for the files that it had
-inherited, and `fault.crash-leaving-a-child` caught that. Such a fork is now named as it is killed, but
-leaves the exit code alone, even if it was writing.
+**Tries that failed.** To fail for every fork of the program broke `fault.crash-leaving-a-child`. To judge only
+by what is open at the end was wrong both ways; see below.
 
 **Test.** `launcher.test_endings`, `Output`. `test_what_a_child_leaves_running_ends_with_the_job` expected 0
 for a rank that never joined and left a process running, which is also how `PROGRAM &` looks when it starts
 slowly. It now expects 1 for that, 0 after a join, and a line for both.
 
-**Cost.** A daemon that is left behind with an ended pipe for its input holds the launcher, which says so,
-until a signal. A script that leaves `monitor >log &` running now fails.
+**Cost.** One look through `/proc` as the job forms, and one for each replacement. A filter that needs over
+32 s is killed and fails the job, unless its script waits for it.
+
+**Still open.** These are killed and named, with exit code 0: a fork that has yet to write to a file or stream
+that it inherited, which looks like an idle one; and a helper that gets the output through a file or a socket,
+which looks like a monitor. To fail for them would fail finished jobs. `known_bugs.12-fork_loses_output` shows the first.
+
+**Attempt to break it.** The first fix looked only at the end, and waited without limit. A monitor with an
+ended pipe for its input held the launcher for ever, and one that wrote a log failed the job. A filter that
+had closed its input, read a FIFO or ran under `timeout`, and a fork that wrote a file, lost output with exit
+code 0. The look at enrolment and the limit mend all of those cases, and have had no second attack.

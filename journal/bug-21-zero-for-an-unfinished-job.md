@@ -16,3 +16,9 @@ header is 16 bytes longer, so the launcher and the library must be of one versio
 `_exit(0)` without leaving now fails, since it looks like a crash.
 
 **Left.** A wrapper can still hide the exit code of a program that finished every epoch and ended by choice.
+
+**Attempt to break it.** Python scripts with pools, `sys.exit` and unfinished phases got the documented codes.
+But a `join` that threw before it had called the launcher, as for a bad setting, gave 0 behind a pipe, and so did
+a program that was yet to start under `timeout`. Now `join` first leaves a byte on the rank's lifeline, and a
+rank that never joined fails if anything still holds that lifeline. Both have tests in `Unfinished`. A program
+that dies behind a pipe before it calls `join` still can't be told from one that does not use Relay.

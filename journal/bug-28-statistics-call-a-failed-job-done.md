@@ -11,3 +11,8 @@ refuses one that comes too late, so that its sender writes the file again.
 
 **Cost.** With statistics on, leaving a job that is just failing takes about 0.3 s longer, or 5 s and more
 beside a paused agent.
+
+**Attempt to break it.** Aborts within and after an epoch were "failed" each time, and 75 ordinary jobs were
+"done". But the fix called a finished job failed, in 25 runs of 30, if a rank ended with `exit(0)`. Now a process that
+began to leave with its work finished overlooks a later verdict that only says that some process exited, and
+the writer overlooks that in others' accounts. `Statistics` has a test. What is left is bug 134.

@@ -9,3 +9,6 @@ launcher calls again.
 **Test.** `launcher.test_rejoining`, `LostReset`, which needs root.
 
 **Cost.** One probe every 2 s from each launcher that waits.
+
+**Attempt to break it.** A cut of 30 s of a seated launcher or side agent, while the job formed, did no harm.
+Nothing was found.

@@ -13,3 +13,6 @@ fill a pipe between `poll` and `write`.
 
 **Cost.** Relay's own lines are lost if the stream is still blocked 5 s after the end. Past 10,000 waiting
 lines, the rest are only counted. If no thread can be started, a line is written as before.
+
+**Attempt to break it.** With a full standard error, a crash, a restart and a regroup went through, and the
+launcher ended 5 s later. Nothing was found.

@@ -86,6 +86,7 @@ class Output(LauncherTest):
             '"$0" > >(read line; exec <&-; sleep 4; echo $line >out.$R)',
             '(cat <f$R >tmp$R; sleep 4; mv tmp$R out.$R) & "$0" >f$R',
             '"$0" > >(exec timeout 60 sh -c "sleep 4; cat >out.$R")',
+            'exec > >(read line; sleep 4; echo $line >out.$R); "$0" >tmp$R; cat tmp$R',
             '"$0" fork-writer')
 
     def test_a_monitor_does_not_keep_a_filter_from_finishing(self):

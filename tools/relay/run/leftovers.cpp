@@ -157,15 +157,14 @@ std::map<int, Family> find_families(const std::map<pid_t, int>& groups) {
   return families;
 }
 
-/// Those that a pipe leads to from `wrappers`, which are the program and its ancestors, directly or
-/// through others. A script that runs one may have more steps to take, so it counts with all its
-/// children.
+/// Adds those that a pipe leads to from `reached`, directly or through others. A script that runs
+/// one may have more steps to take, so it counts with all its children, unless it is one of
+/// `wrappers`: the program and its ancestors.
 std::set<pid_t> find_receivers(const Family& family, const std::set<pid_t>& wrappers,
-                               pid_t program) {
-  std::set<pid_t> reached{program};
+                               std::set<pid_t> reached) {
   const auto feeds = [&](pid_t pid, const Process& next) {
     const Process& process = family.at(pid);
-    if (pid != program && (next.parent == pid || process.parent == next.pid)) return true;
+    if (!wrappers.contains(pid) && (next.parent == pid || process.parent == next.pid)) return true;
     return std::ranges::any_of(process.files, [&](const OpenFile& file) {
       return file.is_pipe && file.is_written && next.reads(file.id) && !next.writes(file.id);
     });
@@ -209,7 +208,7 @@ void Census::take(const std::map<pid_t, int>& groups) {
     std::set<pid_t> wrappers;
     for (pid_t pid = program->pid; family.contains(pid) && wrappers.insert(pid).second;)
       pid = family.at(pid).parent;
-    const std::set<pid_t> receivers = find_receivers(family, wrappers, program->pid);
+    const std::set<pid_t> receivers = find_receivers(family, wrappers, wrappers);
     const Role rest =
         writes_to_an_unseen_reader(family, *program) ? Role::unknown : Role::bystander;
     for (const auto& [pid, process] : family) {
@@ -254,8 +253,7 @@ std::vector<Leftover> Census::find_leftovers(const std::map<pid_t, int>& groups)
     };
     if (role_by_descent(pid) != Role::bystander || std::ranges::none_of(process.files, is_input))
       continue;
-    for (const pid_t each : find_receivers(found, {}, pid)) entries_[each].role = Role::receiver;
-    if (found.contains(process.parent)) entries_[process.parent].role = Role::receiver;
+    for (const pid_t each : find_receivers(found, {}, {pid})) entries_[each].role = Role::receiver;
   }
   std::vector<Leftover> leftovers;
   for (const auto& [pid, process] : found) {
