@@ -125,8 +125,10 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
 
 void Process::leave() {
   if (!control_ || is_inherited()) return;
+  const bool has_finished =
+      conduct().unfinished == 0 && last_failure_reported_ < latest_generation_;
   conduct().has_chosen_to_end = true;
-  observer_.close([this] {
+  observer_.close(has_finished, [this] {
     control_->run([](ControlPlane& plane, Time) {
       plane.resign();
       return true;
