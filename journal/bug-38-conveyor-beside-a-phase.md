@@ -1,19 +1,30 @@
-# Bug 38: a conveyor beside an open phase deadlocked
+# Bug 38: a conveyor beside an open phase deadlocks
 
-**How it showed.** Python's `for items, _ in conveyor.stream(...): counts.add(items)` hung on large input. So did the same in C++, an epoch
-after updates, and making a conveyor in a phase.
+**Open.** A fix was made, caused worse bugs, and was undone.
 
-**Cause.** One process waited for room and served only the containers. Its target waited in the epoch, and served only the conveyor.
+**How it shows.** Python's `for items, _ in conveyor.stream(...): counts.add(items)` hangs on large input. So does the same in C++, an epoch
+after updates, making a conveyor in a phase, and `finish()` inside an open epoch. Nothing is lost or wrong.
 
-**Fix.** A plain conveyor's `advance` and constructor serve a phase that is open. That is not enough: a target that has made no update yet must
-keep its part still, so it takes nothing. So an update that has been stuck for 0.5 s goes to overflow memory, if this process or a neighbour in the
-tree is in a plain epoch. A process that has an `Updates` gives its neighbours notice as it begins one. Without such an epoch, updates wait as before.
+**Cause.** One process waits for room and serves only the containers. Its target waits in the epoch, and serves only the conveyor.
 
-**Tests.** `cluster.BesideAPhase.*`, and `test_a_stream_may_feed_counters` in `python.test_counters`.
+**Tried.** A plain conveyor's `advance` and constructor served a phase that was open. That is not enough: a target that has made no update yet must
+keep its part still, so it takes nothing. So an update that had been stuck for 0.5 s went to overflow memory, if this process or a neighbour in the
+tree was in a plain epoch. The first three hangs went away.
 
-**Cost.** `advance` may run handlers and change a part while a phase is open; otherwise it pays one test. In a program with an `Updates`, each plain epoch,
-those of a commit too, has one more message each way on each edge of the tree. A paused target can't be told from one that has not begun, so beside
-an open epoch a pause makes overflow memory grow by what the program sends.
+**Attempt to break it.** In 17 random jobs, order, exactly once and stillness held. But it found three new bugs:
 
-**Still open.** An update still waits for ever for a target whose phase has not begun, if that is in the *constructor* of a plain conveyor, or if overflow memory has a cap.
-`progress()` in every process beforehand avoids both. `OpenHangs` in `python.test_counters` shows the first, as an expected failure.
+- Handlers ran inside a plain `advance`. A program that sent its handler's inbox over a plain conveyor and then cleared it lost 200 of 200 items, with `done`.
+- A slow target looked like one that had not begun. Beside any open epoch, a pause of 5 s took 920 MiB where it had taken 5, and failed the phase with `overflow` if memory was short.
+- In Python, making an `Updates` in one thread raced with an `advance` in another, and crashed.
+
+`finish()` inside an epoch still hung, and so did a constructor or capped overflow memory with a target that had not begun. Lost items and lost back pressure are worse than a hang.
+
+**What a sound fix needs.**
+
+- A plain conveyor's calls must run no handler and change no part, unless the program has asked for that. They could set arrivals aside, but that memory has no bound.
+- A sender may stop waiting only on news from its target, that it waits in a plain epoch, and never for silence. That needs a new message, which must reach any rank and be taken back.
+- `finish()` can't pull for the program, so inside an open epoch it must set arrivals aside too, or be `misuse`.
+- Or the cycle is found and the job fails as `misuse`. That needs a wave that shows that every process waits and nothing moves. Refusing the mixture outright would stop programs that work.
+
+**Tests.** `known_bugs.38-stream_into_counters`, and `OpenHangs` in `python.test_counters` for the constructor. Both are expected to fail.
+`cluster.BesideAPhase.*` keep the first two new bugs from coming back.

@@ -136,16 +136,6 @@ class ConveyorBase {
   // the next advance() does not take the turn for the end of a stream.
   void note_wait_elsewhere();
 
-  // A conveyor that is no container's is *plain*. One process may wait in its epoch while another
-  // waits in a phase, so it serves any open phase, and a phase that is stuck gives way to it.
-  static void add_updates(const Job& job, Updates& updates);
-  static void remove_updates(const Job& job, Updates& updates);
-  /// Whether this process or a neighbour is in the epoch of a plain conveyor.
-  static bool is_plain_epoch_open(const Job& job);
-  /// Both return whether a phase is open.
-  static bool serve_phases(const Job& job);
-  static bool while_connecting(const Job& job);
-
   // The slow halves of push and pull, which run once a buffer, or for an escape.
   bool admit_push(Rank target);
   bool renew_window(std::size_t link);

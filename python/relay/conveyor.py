@@ -135,7 +135,7 @@ class Conveyor:
 
     def exchange(self, targets, items):
         """Runs a whole epoch that sends items[i] to targets[i], and returns all the Arrivals."""
-        batch = self._steady_batch(targets, items)
+        batch = self._batch(targets, items)
         collection = _Collection(self.dtype, expected=len(batch.targets))
         for part in self._run_epoch([batch], collection.free_room):
             collection.count += len(part.senders)
@@ -148,7 +148,7 @@ class Conveyor:
         Once the loop over this ends, every process has dealt with all its arrivals. Leaving the
         loop early fails the job. Raises JobFailed.
         """
-        batches = (self._steady_batch(targets, items) for targets, items in batches)
+        batches = (self._batch(targets, items) for targets, items in batches)
         return _Stream(self._run_epoch(batches, lambda: _room_for(self._batch_items, self.dtype)))
 
     def begin(self, *, until_quiet=False):
@@ -203,10 +203,6 @@ class Conveyor:
         if progress.pulled > 0:
             yield _slice(room, 0, progress.pulled)
         return progress
-
-    def _steady_batch(self, targets, items):
-        """An epoch serves any open phase, which may change the counters that it is sending."""
-        return _Batch(*map(_arguments.steady, self._batch(targets, items)))
 
     def _batch(self, targets, items):
         items = _arguments.items(items, self.dtype.base)

@@ -1,10 +1,8 @@
 #include "relay/conveyor_base.hpp"
 
-#include <algorithm>
 #include <utility>
 
 #include "conveyor/station.hpp"
-#include "relay/updates/updates.hpp"
 
 namespace relay {
 namespace {
@@ -20,13 +18,18 @@ void abandon_if_inherited(std::unique_ptr<Station>& station) {
   if (station && station->is_inherited()) static_cast<void>(station.release());
 }
 
+/// The others may have begun a phase without the container that is being made.
+void look_ahead(const Generation& generation) {
+  for (Station* const station : generation.stations) station->look_ahead();
+}
+
 }  // namespace
 
 ConveyorBase::ConveyorBase(const Job& job, std::size_t max_item_bytes,
                            const ConveyorOptions& options)
     : job_(job),
       station_(std::make_unique<Station>(job.process_, job.generation_, max_item_bytes, options,
-                                         [&] { return while_connecting(job); })) {
+                                         [&] { look_ahead(*job.generation_); })) {
   station_->engine().attach(push_, pull_);
 }
 
@@ -49,9 +52,7 @@ ConveyorBase::~ConveyorBase() {
 }
 
 Status ConveyorBase::advance(bool no_more_pushes) {
-  Station& station = usable(station_);
-  if (station.is_plain() && station.engine().is_running()) serve_phases(job_);
-  return station.advance(no_more_pushes);
+  return usable(station_).advance(no_more_pushes);
 }
 
 void ConveyorBase::flush() {
@@ -71,12 +72,7 @@ Statistics ConveyorBase::statistics() const {
 }
 
 void ConveyorBase::begin_epoch(std::size_t item_bytes, Ending ending) {
-  Station& station = usable(station_);
-  const std::vector<Updates*>& all = job_.generation_->updates;
-  station.set_plain(std::ranges::none_of(all, &Updates::is_driving_));
-  // For is_plain_epoch_open() in the neighbours.
-  if (station.is_plain() && !all.empty()) station.engine().give_notice(0);
-  station.begin(item_bytes, ending);
+  usable(station_).begin(item_bytes, ending);
 }
 
 void ConveyorBase::set_revision(std::uint16_t revision) {
@@ -89,35 +85,6 @@ void ConveyorBase::give_notice(std::uint16_t revision) {
 
 void ConveyorBase::note_wait_elsewhere() {
   usable(station_).engine().note_wait_elsewhere();
-}
-
-void ConveyorBase::add_updates(const Job& job, Updates& updates) {
-  job.generation_->updates.push_back(&updates);
-}
-
-void ConveyorBase::remove_updates(const Job& job, Updates& updates) {
-  std::erase(job.generation_->updates, &updates);
-}
-
-bool ConveyorBase::is_plain_epoch_open(const Job& job) {
-  return std::ranges::any_of(job.generation_->stations, [](Station* station) {
-    return station->is_plain() && (station->engine().is_running() || station->look_ahead());
-  });
-}
-
-bool ConveyorBase::serve_phases(const Job& job) {
-  // Only one can be open.
-  return std::ranges::any_of(job.generation_->updates, &Updates::serve_open_phase);
-}
-
-bool ConveyorBase::while_connecting(const Job& job) {
-  // The others may have begun a phase without the container that is being made.
-  for (Station* const station : job.generation_->stations) station->look_ahead();
-  const Time until = Clock::now() + 10ms;
-  while (serve_phases(job)) {
-    if (Clock::now() >= until) return true;
-  }
-  return false;
 }
 
 bool ConveyorBase::admit_push(Rank target) {

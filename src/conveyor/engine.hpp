@@ -47,7 +47,6 @@ class Engine {
   bool look_ahead();
   void note_wait_elsewhere() { is_waiting_elsewhere_ = is_streaming_; }
 
-  bool is_running() const { return phase_ == Phase::open || phase_ == Phase::closed; }
   bool has_failed() const { return phase_ == Phase::failed; }
   /// Whether a push was refused between the last two calls of advance(), or a stream of them was
   /// held up elsewhere.
@@ -69,6 +68,7 @@ class Engine {
  private:
   enum class Phase { unused, open, closed, done, failed };
 
+  bool is_running() const { return phase_ == Phase::open || phase_ == Phase::closed; }
   std::uint64_t pulled() const;
   /// Whether the caller has just put an item back.
   bool has_unpulled() const { return pulled() == pulled_after_unpull_; }

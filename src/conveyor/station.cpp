@@ -17,7 +17,7 @@ constexpr std::chrono::microseconds longest_max_nap = 24h;
 
 Station::Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation,
                  std::size_t max_item_bytes, const ConveyorOptions& options,
-                 const std::function<bool()>& while_connecting)
+                 const std::function<void()>& while_connecting)
     : process_(std::move(process)),
       generation_(std::move(generation)),
       max_item_bytes_(max_item_bytes) {
@@ -32,7 +32,7 @@ Station::~Station() {
   std::erase(generation_->stations, this);
 }
 
-void Station::connect(const ConveyorOptions& options, const std::function<bool()>& meanwhile) {
+void Station::connect(const ConveyorOptions& options, const std::function<void()>& meanwhile) {
   Generation& generation = *generation_;
   const Plan plan{generation.shape, max_item_bytes_, options};
   max_nap_ = std::min(options.max_nap.value_or(default_max_nap), longest_max_nap);

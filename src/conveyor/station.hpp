@@ -15,16 +15,13 @@ class Station final : private Waiter::Client {
  public:
   Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation,
           std::size_t max_item_bytes, const ConveyorOptions& options,
-          const std::function<bool()>& while_connecting);
+          const std::function<void()>& while_connecting);
   Station(const Station&) = delete;
   Station& operator=(const Station&) = delete;
   ~Station();
 
   Engine& engine() { return *engine_; }
   bool is_inherited() const { return process_->is_inherited(); }
-  /// Whether the program runs its epochs, and not a container.
-  bool is_plain() const { return is_plain_; }
-  void set_plain(bool is_plain) { is_plain_ = is_plain; }
 
   void begin(std::size_t item_bytes, Ending ending);
   Status advance(bool no_more_pushes);
@@ -38,7 +35,7 @@ class Station final : private Waiter::Client {
   std::uint64_t activity() const override { return engine_->activity(); }
   Time deadline() const override { return engine_->deadline(); }
 
-  void connect(const ConveyorOptions& options, const std::function<bool()>& meanwhile);
+  void connect(const ConveyorOptions& options, const std::function<void()>& meanwhile);
 
   std::shared_ptr<Process> process_;
   std::shared_ptr<Generation> generation_;
@@ -51,7 +48,6 @@ class Station final : private Waiter::Client {
   bool has_sockets_ = false;
   /// An epoch has begun, and advance() has not returned `done`.
   bool is_unfinished_ = false;
-  bool is_plain_ = true;
 
   Time next_examination_{};
   /// Those that the engine does not keep.

@@ -41,7 +41,7 @@ ControlThread::~ControlThread() {
   thread_.join();
 }
 
-void ControlThread::run(const Errand& errand, const std::function<bool()>& meanwhile) {
+void ControlThread::run(const Errand& errand, const std::function<void()>& meanwhile) {
   constexpr Duration patience = 200ms;
   const auto is_finished = [&] { return errand_ == nullptr; };
   std::unique_lock lock{mutex_};
@@ -49,11 +49,10 @@ void ControlThread::run(const Errand& errand, const std::function<bool()>& meanw
   errand_finished_.wait(lock, is_finished);
   errand_ = &errand;
   bell_->ring();
-  bool is_busy = false;
-  while (meanwhile && !errand_finished_.wait_for(lock, is_busy ? 0s : patience, is_finished)) {
+  while (meanwhile && !errand_finished_.wait_for(lock, patience, is_finished)) {
     lock.unlock();
     try {
-      is_busy = meanwhile();
+      meanwhile();
     } catch (...) {
       lock.lock();
       errand_ = nullptr;

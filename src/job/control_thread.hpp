@@ -22,9 +22,8 @@ class ControlThread {
   ~ControlThread();
 
   /// Rethrows what the errand throws, or what the control plane does in the meantime. If it takes
-  /// long, the caller's thread calls `meanwhile` now and then, or at once again if that returns
-  /// true.
-  void run(const Errand& errand, const std::function<bool()>& meanwhile = {});
+  /// long, the caller's thread calls `meanwhile` now and then.
+  void run(const Errand& errand, const std::function<void()>& meanwhile = {});
 
  private:
   void serve();

@@ -14,7 +14,6 @@
 namespace relay {
 
 class Station;
-class Updates;
 
 class Generation {
  public:
@@ -44,7 +43,6 @@ class Generation {
 
   // For the application's thread alone, so that a call that waits can see to the rest.
   std::vector<Station*> stations;
-  std::vector<Updates*> updates;
 
  private:
   std::shared_ptr<LedgerMemory> ledger_memory_;

@@ -33,7 +33,7 @@ class Process {
   std::optional<std::map<LinkId, LinkParts>> connect_links(Generation& generation,
                                                            ConveyorId conveyor, std::uint64_t plan,
                                                            const std::vector<LinkOrder>& links,
-                                                           const std::function<bool()>& meanwhile);
+                                                           const std::function<void()>& meanwhile);
   /// One doorbell serves all the links to a neighbour, so these parts may go unused.
   std::shared_ptr<const Doorbell> doorbell_of(const Member& neighbour, LinkParts& parts);
 

@@ -1,9 +1,6 @@
 #include "relay/updates/detail/chute.hpp"
 
-#include <new>
 #include <string>
-#include <utility>
-#include <vector>
 
 namespace relay::detail {
 namespace {
@@ -79,7 +76,6 @@ void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
   reject_if_walked();
   updates_.begin_phase_if_needed();
   if (updates_.failure()) return;
-  if (deferrals_left_ > 0 && try_defer_bytes(target, item)) return;
   waiting_ = {.entry = {target, item}, .entries_ahead = backlog_.size()};
   try {
     if (!updates_.has_given_up_ && backlog_.empty()) drain_backlog();
@@ -87,7 +83,6 @@ void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
       // The first turn shows which of the other chutes the program is streaming to.
       if (has_waited) updates_.note_wait_for(*this);
       updates_.take_turn(/*is_finishing=*/false);
-      if (waiting_ && is_stuck()) defer_waiting();
     }
   } catch (...) {
     waiting_.reset();
@@ -119,51 +114,6 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
   }
 }
 
-/// A target that has not begun the phase takes nothing, since its part must stay still. If it is in
-/// the epoch of a plain conveyor, it waits for this process there. A paused one looks the same.
-bool Chute::is_stuck() {
-  constexpr std::chrono::milliseconds patience{500};
-  constexpr int deferrals_per_turn = 16384;
-  if (!backlog_.may_grow() || updates_.has_given_up_) return false;
-  const auto now = std::chrono::steady_clock::now();
-  const std::uint64_t pushed = conveyor().statistics().pushed;
-  if (std::exchange(pushed_at_stall_, pushed) != pushed || !stalled_since_) stalled_since_ = now;
-  if (now < *stalled_since_ + patience || !updates_.is_plain_epoch_open()) return false;
-  deferrals_left_ = deferrals_per_turn;
-  return true;
-}
-
-bool Chute::try_defer_bytes(Rank target, std::span<const std::byte> item) {
-  if (updates_.state_ != Updates::State::in_phase || updates_.has_given_up_) return false;
-  if (deferrals_left_ == 0 && !is_stuck()) return false;
-  // The last is refused, so that the caller takes a turn and finds out whether it is still stuck.
-  if (--deferrals_left_ == 0) return false;
-  is_clear_ = false;
-  add_to_backlog(target, item);
-  return true;
-}
-
-void Chute::defer_waiting() {
-  const Waiting waiting = *std::exchange(waiting_, std::nullopt);
-  const std::size_t entries = backlog_.size();
-  // A queue has no middle to put it in, so the others go round, unless they are all ahead.
-  const auto send_round = [&](std::size_t count) {
-    for (; count > 0 && !updates_.has_given_up_; --count) {
-      const Backlog::Entry entry = backlog_.front();
-      const std::vector<std::byte> item{entry.item.begin(), entry.item.end()};
-      backlog_.pop();
-      add_to_backlog(entry.target, item);
-    }
-  };
-  try {
-    if (waiting.entries_ahead < entries) send_round(waiting.entries_ahead);
-    if (!updates_.has_given_up_) add_to_backlog(waiting.entry.target, waiting.entry.item);
-    send_round(entries - waiting.entries_ahead);
-  } catch (const std::bad_alloc&) {
-    updates_.give_up(Reason::overflow, "has too little memory for the updates that wait");
-  }
-}
-
 bool Chute::add_to_backlog(Rank target, std::span<const std::byte> item) {
   if (backlog_.push(target, item)) return true;
   const std::size_t used_bytes = backlog_.used_bytes();
@@ -191,7 +141,6 @@ void Chute::drain_backlog() {
     const Offer outcome = offer(entry.target, entry.item);
     if (is_programs_turn) waiting_->is_started = outcome == Offer::started;
     if (outcome != Offer::taken) return;
-    deferrals_left_ = 0;
     if (is_programs_turn) {
       waiting_.reset();
     } else {

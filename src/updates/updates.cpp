@@ -27,26 +27,9 @@ bool is_held_up_by_open_phase(const Updates& asker) {
   return owner != nullptr && (owner == &asker || !owner->job().failure());
 }
 
-/// Keeps a flag set for as long as it lasts.
-class Raised {
- public:
-  explicit Raised(bool& flag) : flag_(flag) { flag_ = true; }
-  Raised(const Raised&) = delete;
-  Raised& operator=(const Raised&) = delete;
-  ~Raised() { flag_ = false; }
-
- private:
-  bool& flag_;
-};
-
 }  // namespace
 
-Updates::Updates(const Job& job) : job_(job) {
-  ConveyorBase::add_updates(job_, *this);
-}
-
 Updates::~Updates() {
-  ConveyorBase::remove_updates(job_, *this);
   end_phase();
 }
 
@@ -119,7 +102,6 @@ void Updates::begin_phase_if_needed() {
         "with one Updates");
   }
   owner_of_open_phase = this;
-  const Raised driving{is_driving_};
   if (!chutes_.empty()) chutes_.back()->conveyor().give_notice(revision_);
   for (Chute* const chute : chutes_) {
     chute->conveyor().set_revision(revision_);
@@ -127,8 +109,6 @@ void Updates::begin_phase_if_needed() {
                                                          : Ending::when_closed);
     chute->status_ = Status::working;
     chute->is_closed_ = false;
-    chute->stalled_since_.reset();
-    chute->deferrals_left_ = 0;
   }
   set_handling(nullptr);
 }
@@ -170,7 +150,6 @@ void Updates::note_wait_for(const Chute& full) {
 
 bool Updates::take_turn(bool is_finishing) {
   if (failure_) return false;
-  const Raised driving{is_driving_};
   try {
     return serve_chutes(is_finishing);
   } catch (...) {
@@ -180,17 +159,6 @@ bool Updates::take_turn(bool is_finishing) {
     set_handling(nullptr);
     throw;
   }
-}
-
-bool Updates::serve_open_phase() {
-  if (state_ != State::in_phase || is_driving_ || failure_ || chutes_.empty()) return false;
-  const Raised serving{is_serving_for_conveyor_};
-  take_turn(/*is_finishing=*/false);
-  return true;
-}
-
-bool Updates::is_plain_epoch_open() const {
-  return ConveyorBase::is_plain_epoch_open(job_);
 }
 
 bool Updates::serve_chutes(bool is_finishing) {
@@ -224,8 +192,6 @@ bool Updates::serve_chutes(bool is_finishing) {
 }
 
 void Updates::run_handler_of(Chute& chute) {
-  // A walk that feeds a plain conveyor is no misuse, so what arrives for its container must wait.
-  if (is_serving_for_conveyor_ && chute.is_walked()) return;
   // An earlier chute drains without this one's help, so waiting for it is safe.
   const auto is_in_the_way = [&](const Chute* other) {
     return other->number_ < chute.number_ && !other->backlog_.empty();

@@ -52,6 +52,7 @@ add_scenarios(light SHAPES 1:1:1 4:1:1 5:2:2 7:3:3 SCENARIOS
   Spans.LentWithoutACopy
   Spans.StayOnLoanThroughAPeek
   Spans.AllComeToALoopThatPeeksFirst
+  Spans.APeekShowsWhatThePullOfABatchReturns
   Spans.OfBytesLentWithoutACopy
   Progress.SeveralConveyorsRunAtOnce
   Progress.LoneItemArrivesWithoutAClose
@@ -193,14 +194,9 @@ add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS
 # Heavy, since a sanitizer ends a process whose allocation fails.
 add_scenarios(heavy SHAPES 3:1:1 SCENARIOS Handlers.WhenMemoryRunsOutThePhaseFailsEverywhere)
 
-add_scenarios(light SHAPES 3:1:1 7:3:3 SCENARIOS
-  BesideAPhase.AnEpochServesIt
-  BesideAPhase.AConstructorServesIt
-  BesideAPhase.AHandlerThatThrowsInAConstructorFailsIt
-  BesideAPhase.ArrivalsMayUpdateProcessesThatHaveNotBegunIt
-  BesideAPhase.AnEpochMayFollowUpdatesThatOnlyOneProcessMakes
-  BesideAPhase.AnItemThatStopsWaitingKeepsItsPlace
-  BesideAPhase.WithoutAnEpochASlowTargetIsWaitedFor)
+add_scenarios(light SHAPES 3:1:1 SCENARIOS
+  BesideAPhase.AnEpochRunsNoHandler
+  BesideAPhase.ASlowTargetIsWaitedFor)
 
 # On one hop, room appears while the sender rests. On more, it may have to forward to itself first.
 add_scenarios(light SHAPES 2:1:1 SCENARIOS Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears)

@@ -12,6 +12,17 @@ function(add_known_bug_script number script)
   add_known_bug(${number} ${name} ${CMAKE_CURRENT_SOURCE_DIR}/${script})
 endfunction()
 
+if(TARGET relay_python)
+  find_package(Python REQUIRED COMPONENTS Interpreter)
+  function(add_known_bug_of_python number name)
+    add_known_bug(${number} ${name} ${Python_EXECUTABLE}
+      ${CMAKE_CURRENT_SOURCE_DIR}/containers/${name}.py)
+  endfunction()
+  add_known_bug_of_python(38 stream_into_counters)
+  add_known_bug_of_python(56 extra_container_before_an_epoch)
+  add_known_bug_of_python(95 break_out_of_a_wrapped_stream)
+endif()
+
 add_known_bug_script(63 hosts/crashed_host_loses_its_vote.sh)
 add_known_bug_script(64 hosts/short_cuts_add_up.sh)
 add_known_bug_script(66 hosts/woken_agent_delays_verdict.sh)

@@ -133,20 +133,6 @@ class Counters(unittest.TestCase):
 
         self.assertEqual(run_alone(program), [True] * 3)
 
-    def test_a_stream_may_feed_counters(self):
-        def program(receivers):
-            job = relay.Job.join()
-            updates = relay.Updates(job)
-            counts = relay.Array(updates, 1_000_000)
-            keys = np.arange(counts.size)
-            for items, _ in relay.Conveyor(job, np.int64).stream([(keys % receivers, keys)] * 2):
-                counts.add(items)
-            updates.finish()
-            return bool((counts.local == 2 * job.size).all())
-
-        for receivers in 1, 3:
-            self.assertEqual(run_cleanly(program, receivers), [True] * 4)
-
     def test_reserving_keeps_the_entries_and_refuses_the_impossible(self):
         def program():
             job = relay.Job.join()

@@ -72,7 +72,8 @@ class Container {
     if (chute_.try_send(place.owner, {place.local_key, argument})) [[likely]] {
       return true;
     }
-    return chute_.try_defer(place.owner, {place.local_key, argument});
+    chute_.reject_if_walked();
+    return false;
   }
 
   [[gnu::always_inline]] void add(

@@ -18,8 +18,7 @@ template <Item T>
 class Mailbox {
  public:
   /// The handler may use this mailbox and any container made before it. It runs inside this
-  /// process's own updates, progress() and finish(), or a plain conveyor's advance() in a phase,
-  /// and never inside another handler.
+  /// process's own updates, progress() and finish(), and never inside another handler.
   template <std::invocable<const T&, Rank> Handler>
   Mailbox(Updates& updates, Handler handler, const UpdateOptions& options = {})
       : chute_(updates, detail::Reach::own_and_earlier, detail::labelled<Mailbox>(options),

@@ -20,8 +20,6 @@
 
 namespace relay {
 
-class ConveyorBase;
-
 namespace detail {
 class Chute;
 class Holder;
@@ -36,7 +34,7 @@ class Keeper;
 /// makes and destroys the same containers in the same order, between phases.
 class Updates {
  public:
-  explicit Updates(const Job& job);
+  explicit Updates(const Job& job) : job_(job) {}
   Updates(const Updates&) = delete;
   Updates& operator=(const Updates&) = delete;
   ~Updates();
@@ -62,7 +60,6 @@ class Updates {
   const Job& job() const { return job_; }
 
  private:
-  friend class ConveyorBase;
   friend class detail::Chute;
   friend class detail::Holder;
   friend class state::Keeper;
@@ -82,9 +79,6 @@ class Updates {
   /// Serves every chute once, and returns whether any is still working.
   bool take_turn(bool is_finishing);
   bool serve_chutes(bool is_finishing);
-  /// For a plain conveyor. Takes a turn if a phase is open, and returns whether it did.
-  bool serve_open_phase();
-  bool is_plain_epoch_open() const;
   /// Keeps the streams of the other chutes open for one more turn.
   void note_wait_for(const detail::Chute& full);
   void run_handler_of(detail::Chute& chute);
@@ -102,10 +96,6 @@ class Updates {
   std::uint16_t revision_ = 0;
 
   State state_ = State::between_phases;
-  /// It is beginning or advancing its conveyors.
-  bool is_driving_ = false;
-  /// The turn is not one that the program has asked for.
-  bool is_serving_for_conveyor_ = false;
   /// The chute whose handler is running, if any.
   const detail::Chute* handling_ = nullptr;
   /// The running handler has had to leave items in overflow memory, and should get no more for now.

@@ -255,11 +255,4 @@ void ConveyorBase::set_revision(std::uint16_t /*revision*/) {}
 void ConveyorBase::give_notice(std::uint16_t /*revision*/) {}
 void ConveyorBase::note_wait_elsewhere() {}
 
-// The program has no conveyor of its own beside a phase.
-void ConveyorBase::add_updates(const Job& /*job*/, Updates& /*updates*/) {}
-void ConveyorBase::remove_updates(const Job& /*job*/, Updates& /*updates*/) {}
-bool ConveyorBase::is_plain_epoch_open(const Job& /*job*/) {
-  return false;
-}
-
 }  // namespace relay

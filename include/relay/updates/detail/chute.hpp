@@ -4,9 +4,7 @@
 #pragma once
 
 #include <atomic>
-#include <chrono>
 #include <cstddef>
-#include <cstdint>
 #include <optional>
 #include <span>
 
@@ -60,8 +58,6 @@ class Chute {
   bool should_yield() const { return updates_.should_handler_yield_; }
   /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.
   void send_bytes(Rank target, std::span<const std::byte> item);
-  /// For an item of the program's that was refused: takes it into the backlog if that is_stuck().
-  bool try_defer_bytes(Rank target, std::span<const std::byte> item);
 
  private:
   friend class relay::Updates;
@@ -83,10 +79,6 @@ class Chute {
 
   void send_from_program(Rank target, std::span<const std::byte> item);
   void send_from_handler(Rank target, std::span<const std::byte> item);
-  /// Whether the program must not wait any longer, since its target may be waiting for it in turn.
-  bool is_stuck();
-  /// Moves the item for which the program waits into the backlog, at its place.
-  void defer_waiting();
   /// Fails the phase if there is no room.
   bool add_to_backlog(Rank target, std::span<const std::byte> item);
   /// Whether a handler's item may leave before the one for which the program waits.
@@ -104,11 +96,6 @@ class Chute {
   /// What the last advance() was told.
   bool is_closed_ = false;
   std::optional<Waiting> waiting_;
-  /// When is_stuck() first saw the conveyor at this count of pushes, in this phase.
-  std::optional<std::chrono::steady_clock::time_point> stalled_since_;
-  std::uint64_t pushed_at_stall_ = 0;
-  /// How many more of the program's items may go to the backlog before it has to take a turn.
-  int deferrals_left_ = 0;
   /// Between phases, several threads may read a part at once.
   std::atomic<int> walks_ = 0;
 };

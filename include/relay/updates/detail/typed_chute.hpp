@@ -44,12 +44,6 @@ class TypedChute final : public Chute {
     return push(target, item);
   }
 
-  /// After try_send() has refused the item. By value, as for send_copy().
-  [[gnu::noinline]] bool try_defer(Rank target, T item) {
-    reject_if_walked();
-    return try_defer_bytes(target, std::as_bytes(std::span{&item, 1}));
-  }
-
   using Chute::should_yield;
 
   Statistics statistics() const { return conveyor_.statistics(); }

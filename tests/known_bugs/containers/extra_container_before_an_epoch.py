@@ -1,0 +1,19 @@
+"""A container that only some processes make fails the job as misuse, whatever the others do."""
+
+import jobs
+
+
+def work(mode):
+    import numpy as np
+    import relay
+    job = relay.Job.join()
+    updates = relay.Updates(job)
+    relay.Array(updates, 2)
+    conveyor = relay.Conveyor(job, np.int64)
+    if job.rank == 0 or mode == "control":
+        relay.Array(updates, 2)
+    conveyor.exchange(0, [1])
+    updates.finish()
+
+
+jobs.main(work, ranks=2, modes=["extra"])
