@@ -11,3 +11,8 @@ would need links that release out of order, and a second buffer for widening.
 **Tests.** `cluster.Spans.StayOnLoanThroughAPeek`. `AllComeToALoopThatPeeksFirst` guards the new rule.
 
 **Cost.** A loop that pulls only after a peek takes one batch a turn, unless it calls `pull_batch(0)` first, as a gather does.
+So does one that peeks after each `pull_batch()`. A peek and a pull of a batch each store one flag, and so does `advance`.
+
+**Attempt to break it.** A peek could be empty where the next `pull_batch()` returned items, so a loop that worked on the peek and then discarded it skipped
+three quarters of them, with `done`. Now a `pull_batch()` straight after an empty peek returns nothing, and only moves on. That also covers an item that arrives between
+the two calls. `cluster.Spans.APeekShowsWhatThePullOfABatchReturns` shows it.

@@ -79,7 +79,7 @@ class Conveyor : public ConveyorBase {
 
   /// What pull_batch() would return. The next pulls return these items, and leave the view valid.
   /// It ends no loan, so once a batch has been pulled to its end, it is empty until the next pull
-  /// or advance. pull_batch(0) is a pull that takes nothing.
+  /// or advance. A pull_batch() straight after an empty peek only moves on, as pull_batch(0) does.
   [[nodiscard]] Arrivals<T> peek_batch() { return Arrivals<T>{peek_records(sizeof(T))}; }
 
   /// Fills the front of `items`, and of `senders` unless that is empty, and returns how many.

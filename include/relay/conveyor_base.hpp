@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "relay/base/options.hpp"
 #include "relay/base/outcome.hpp"
@@ -85,7 +86,8 @@ class ConveyorBase {
   /// The records that have arrived in one piece of buffer, if any. They are not pulled yet. A piece
   /// that is used up may still be on loan, so only a pull or an advance moves on from it.
   detail::Records peek_records(std::size_t item_bytes) {
-    if (pull_.next == pull_.end && (pull_.next != nullptr || !next_arrivals())) return {};
+    was_peek_empty_ = pull_.next == pull_.end && (pull_.next != nullptr || !next_arrivals());
+    if (was_peek_empty_) return {};
     return {.first = pull_.next,
             .count = static_cast<std::size_t>(pull_.end - pull_.next) / pull_.record_bytes,
             .item_bytes = item_bytes,
@@ -95,7 +97,9 @@ class ConveyorBase {
   }
 
   detail::Records pull_records(std::size_t item_bytes, std::size_t max_count) {
-    if (pull_.next == pull_.end && !next_arrivals()) return {};
+    // A caller may work on a peek and then discard it with this, so the two must agree.
+    const bool must_be_empty = std::exchange(was_peek_empty_, false);
+    if (pull_.next == pull_.end && (!next_arrivals() || must_be_empty)) return {};
     detail::Records records = peek_records(item_bytes);
     records.count = std::min(records.count, max_count);
     pull_.next += records.count * records.record_bytes;
@@ -144,6 +148,8 @@ class ConveyorBase {
 
   detail::PushState push_;
   detail::PullState pull_;
+  /// The last peek showed nothing, and no pull or advance has followed it.
+  bool was_peek_empty_ = false;
   Job job_;
   std::unique_ptr<Station> station_;
 };

@@ -40,6 +40,7 @@ ConveyorBase::ConveyorBase(ConveyorBase&& other) noexcept : job_(other.job_) {
 ConveyorBase& ConveyorBase::operator=(ConveyorBase&& other) noexcept {
   push_ = std::exchange(other.push_, {});
   pull_ = std::exchange(other.pull_, {});
+  was_peek_empty_ = other.was_peek_empty_;
   abandon_if_inherited(station_);
   station_ = std::move(other.station_);
   job_ = other.job_;
@@ -52,6 +53,7 @@ ConveyorBase::~ConveyorBase() {
 }
 
 Status ConveyorBase::advance(bool no_more_pushes) {
+  was_peek_empty_ = false;
   return usable(station_).advance(no_more_pushes);
 }
 
@@ -100,6 +102,7 @@ bool ConveyorBase::push_pair(std::uint16_t link, detail::Tag tag, detail::WordPa
 }
 
 bool ConveyorBase::next_arrivals() {
+  was_peek_empty_ = false;
   return usable(station_).engine().next_arrivals();
 }
 

@@ -127,6 +127,21 @@ TEST_F(Spans, AllComeToALoopThatPeeksFirst) {
   }
 }
 
+TEST_F(Spans, APeekShowsWhatThePullOfABatchReturns) {
+  relay::Conveyor<std::uint64_t> conveyor{job, tiny_buffers};
+  std::size_t next = 0;
+  conveyor.begin();
+  while (still_working(conveyor, next == items.size())) {
+    next += conveyor.push(std::span(targets).subspan(next), std::span(items).subspan(next));
+    for (bool has_more = true; has_more;) {
+      const auto batch = conveyor.peek_batch();
+      for (const auto& [item, from] : batch) ASSERT_EQ(item, pulled.at(from)++) << "from " << from;
+      ASSERT_EQ(conveyor.pull_batch().size(), batch.size());
+      has_more = !batch.empty();
+    }
+  }
+}
+
 TEST_F(Spans, OfBytesLentWithoutACopy) {
   relay::ByteConveyor conveyor{job};
   std::size_t next = 0;
