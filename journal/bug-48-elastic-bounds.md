@@ -11,3 +11,8 @@ its target's, and the reason for that is now `misuse`, not `aborted`.
 **Tests.** `c.relay.large_bounds_that_differ_are_misuse`, and the unit test `Assembly.RejectsAnItemBeyondTheBoundEvenIfAHallCouldHoldIt`.
 
 **Cost.** Such conveyors have another label than in older builds.
+
+**Attempt to break it.** Large bounds that differ by one byte fail as they should. But `convey.h` rounded a small bound up to 256 bytes, and so delivered 200 bytes to
+a process whose bound was 100, with `done`. It no longer rounds an elastic bound, at the cost of connecting again whenever `convey_begin` asks for more than before and than the bound
+(`c.convey.an_item_beyond_a_small_bound_is_misuse`). The outside check found that equal bounds with different `assembly_bytes` hung too. The label had
+mended that already, and `c.relay.assembly_sizes_that_differ_are_misuse` guards it.

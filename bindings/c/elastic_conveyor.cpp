@@ -43,6 +43,7 @@ void ElasticConveyor::begin(std::size_t item_bytes, Ending ending) {
   items_.begin(ending);
   ending_ = ending;
   phase_ = Phase::open;
+  is_at_rest_ = false;
 }
 
 Status ElasticConveyor::advance(bool no_more_pushes) {
@@ -53,7 +54,9 @@ Status ElasticConveyor::advance(bool no_more_pushes) {
 
   receive([&] { items_.serve(); });
   const bool has_sent_all = send_unsent();
-  const Status status = items_.advance(has_sent_all && (no_more_pushes || phase_ == Phase::closed));
+  const bool comes_to_rest = has_sent_all && (no_more_pushes || phase_ == Phase::closed);
+  const Status status = items_.advance(comes_to_rest);
+  is_at_rest_ = comes_to_rest;
   if (status != Status::working) phase_ = status == Status::done ? Phase::idle : Phase::failed;
   return status;
 }
@@ -95,6 +98,7 @@ std::optional<Arrival<ElasticConveyor::Bytes>> ElasticConveyor::pull() {
     last_arrival_ = *arrival;
   }
   last_ = Last::just_pulled;
+  is_at_rest_ = false;
   ++pulled_;
   return last_arrival_;
 }
@@ -132,6 +136,10 @@ void ElasticConveyor::check_push(Rank target, std::size_t bytes) const {
   if (phase_ == Phase::closed) {
     throw MisuseError(
         concat("push: rank ", job().rank(), " pushed after advance(true) had closed it"));
+  }
+  if (phase_ == Phase::open && is_at_rest_) {
+    throw MisuseError(concat("rank ", job().rank(), " called advance(true), and then had more to ",
+                             "push although it had pulled nothing since"));
   }
 }
 

@@ -49,6 +49,8 @@ class ElasticConveyor {
   SizedConveyor items_;
   Phase phase_ = Phase::idle;
   Ending ending_ = Ending::when_closed;
+  /// The cells were last told that no more are coming, and no item has been pulled since.
+  bool is_at_rest_ = false;
   std::size_t item_bytes_ = 0;
 
   /// A copy of the one item that was accepted although only part of it could leave.

@@ -129,8 +129,15 @@ void Conveyor::close_windows() {
 
 int Conveyor::make_room_for(std::size_t item_bytes) {
   if (item_bytes <= max_item_bytes_) return RELAY_OK;
+  // The others may keep this conveyor, and would take its end for a broken link. They are in an
+  // epoch with the other ending then, so all fail as misuse.
+  if (inner_) {
+    const int result = run_empty_epoch(max_item_bytes_, RELAY_WHEN_QUIET);
+    if (result != RELAY_OK) return result;
+  }
+  // An elastic bound is not rounded up, since it is what keeps larger items from the caller.
   const std::size_t max_item_bytes =
-      std::max({item_bytes, settings_.item_bound.value_or(0), least_max_item_bytes});
+      std::max(item_bytes, settings_.item_bound.value_or(least_max_item_bytes));
   counts_ = totals();
   inner_.reset();
   if (const int result = make_inner(max_item_bytes); result != RELAY_OK) return result;
@@ -168,7 +175,11 @@ int Conveyor::make_inner(std::size_t max_item_bytes) {
 /// An epoch without items ends once every process has closed it.
 int Conveyor::wait_for_all() {
   ++counts_[convey_SYNCS];
-  int result = relay_begin(inner_.get(), item_bytes_, RELAY_WHEN_CLOSED);
+  return run_empty_epoch(item_bytes_, RELAY_WHEN_CLOSED);
+}
+
+int Conveyor::run_empty_epoch(std::size_t item_bytes, relay_ending ending) {
+  int result = relay_begin(inner_.get(), item_bytes, ending);
   if (result != RELAY_OK) return result;
   do {
     result = relay_advance(inner_.get(), true);

@@ -78,6 +78,7 @@ class Conveyor {
   int make_room_for(std::size_t item_bytes);
   int make_inner(std::size_t max_item_bytes);
   int wait_for_all();
+  int run_empty_epoch(std::size_t item_bytes, relay_ending ending);
 
   int reject(const char* call, Error error);
   int reject_pull(const void* item);

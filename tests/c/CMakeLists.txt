@@ -49,6 +49,8 @@ add_c_scenarios(relay SHAPES 6:3 SCENARIOS
   a_group_keeps_its_ranks
   an_abort_reaches_everyone
   large_bounds_that_differ_are_misuse
+  assembly_sizes_that_differ_are_misuse
+  a_large_push_after_coming_to_rest_is_misuse
   an_item_beyond_the_targets_bound_fails_the_epoch)
 
 add_c_scenarios(convey SHAPES 1:1 6:3 SCENARIOS
@@ -60,6 +62,10 @@ add_c_scenarios(convey SHAPES 1:1 6:3 SCENARIOS
   each_state_allows_what_bale_allows
   a_lone_item_arrives_without_a_close
   begin_and_reset_wait_for_everyone)
+
+add_c_scenarios(convey SHAPES 6:3 SCENARIOS
+  an_item_beyond_a_small_bound_is_misuse
+  items_that_outgrow_only_one_conveyor_are_misuse)
 
 add_c_script(convey.failure convey_failure_test.py)
 

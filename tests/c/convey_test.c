@@ -264,6 +264,38 @@ static void begin_and_reset_wait_for_everyone(void) {
   CHECK(convey_free(conveyor) == convey_OK && convey_free(news) == convey_OK);
 }
 
+static void regroup_after_misuse(convey_t* conveyor) {
+  relay_failure failure;
+  CHECK(relay_job_failure(convey_job(), &failure) > 0 && failure.reason == RELAY_REASON_MISUSE);
+  CHECK(convey_free(conveyor) == convey_OK);
+  CHECK(relay_job_regroup(convey_job(), NULL) == RELAY_OK);
+}
+
+static void an_item_beyond_a_small_bound_is_misuse(void) {
+  static const char item[200];
+  const size_t bounds[][2] = {{8, 9}, {100, 200}};
+  for (size_t round = 0; round < COUNT_OF(bounds); ++round) {
+    const size_t bound = bounds[round][rank != 0];
+    convey_t* const conveyor = convey_new_elastic(bound, SIZE_MAX, 0, NULL, convey_opt_SURVIVE);
+    bool has_pushed = false;
+    int status = convey_begin(conveyor, 8, 0);
+    while (status > 0 && (status = convey_advance(conveyor, has_pushed)) > 0) {
+      if (!has_pushed) has_pushed = convey_epush(conveyor, bound, item, 0) > 0;
+      convey_item_t arrival;
+      while (convey_epull(conveyor, &arrival) > 0) CHECK(arrival.bytes <= bound);
+    }
+    CHECK(status == convey_error_FAILED);
+    regroup_after_misuse(conveyor);
+  }
+}
+
+static void items_that_outgrow_only_one_conveyor_are_misuse(void) {
+  convey_t* const conveyor = convey_new(SIZE_MAX, 0, NULL, convey_opt_SURVIVE);
+  exchange(conveyor, 8, 1);
+  CHECK(convey_begin(conveyor, rank == 0 ? 512 : 8, 0) == convey_error_FAILED);
+  regroup_after_misuse(conveyor);
+}
+
 int main(int argc, char** argv) {
   const scenario scenarios[] = {
       SCENARIO(each_begin_chooses_an_item_size),
@@ -274,6 +306,8 @@ int main(int argc, char** argv) {
       SCENARIO(each_state_allows_what_bale_allows),
       SCENARIO(a_lone_item_arrives_without_a_close),
       SCENARIO(begin_and_reset_wait_for_everyone),
+      SCENARIO(an_item_beyond_a_small_bound_is_misuse),
+      SCENARIO(items_that_outgrow_only_one_conveyor_are_misuse),
   };
   rank = relay_job_rank(convey_job());
   size = relay_job_size(convey_job());

@@ -368,6 +368,22 @@ static void an_item_beyond_the_targets_bound_fails_the_epoch(void) {
   CHECK(relay_job_regroup(job, NULL) == RELAY_OK);
 }
 
+static void assembly_sizes_that_differ_are_misuse(void) {
+  const size_t sizes_of_rank_0[] = {4000000, 50000};
+  for (int round = 0; round < 2; ++round) {
+    relay_conveyor* conveyor = NULL;
+    const size_t bytes = rank == 0 ? sizes_of_rank_0[round] : 100000;
+    const relay_conveyor_options options = {.assembly_bytes = bytes};
+    CHECK(relay_conveyor_new_elastic(job, 100000, &options, &conveyor) == RELAY_OK);
+    CHECK(relay_begin(conveyor, 0, RELAY_WHEN_CLOSED) == RELAY_OK);
+    int status = RELAY_WORKING;
+    while (status == RELAY_WORKING) status = relay_advance(conveyor, true);
+    CHECK(status == RELAY_FAILED && error_mentions("different item sizes"));
+    relay_conveyor_free(conveyor);
+    CHECK(relay_job_regroup(job, NULL) == RELAY_OK);
+  }
+}
+
 // The others' items have to ask for room. Those of rank 0 do too in the first round only.
 static void large_bounds_that_differ_are_misuse(void) {
   const size_t bounds_of_rank_0[] = {1100000, 1000};
@@ -382,6 +398,19 @@ static void large_bounds_that_differ_are_misuse(void) {
     relay_conveyor_free(conveyor);
     CHECK(relay_job_regroup(job, NULL) == RELAY_OK);
   }
+}
+
+static void a_large_push_after_coming_to_rest_is_misuse(void) {
+  static char item[100000];
+  relay_conveyor* conveyor = NULL;
+  const relay_conveyor_options options = {.assembly_bytes = 50000};
+  CHECK(relay_conveyor_new_elastic(job, sizeof item, &options, &conveyor) == RELAY_OK);
+  CHECK(relay_begin(conveyor, 0, RELAY_WHEN_QUIET) == RELAY_OK);
+  int status = relay_advance(conveyor, true);
+  CHECK(relay_push_sized(conveyor, rank, item, sizeof item) == RELAY_ERROR_MISUSE);
+  while (status == RELAY_WORKING) status = relay_advance(conveyor, true);
+  CHECK(status == RELAY_DONE);
+  relay_conveyor_free(conveyor);
 }
 
 // The group numbers the job's processes backwards, so its rank 0 is the job's last.
@@ -434,6 +463,8 @@ int main(int argc, char** argv) {
       SCENARIO(an_abort_reaches_everyone),
       SCENARIO(an_item_beyond_the_targets_bound_fails_the_epoch),
       SCENARIO(large_bounds_that_differ_are_misuse),
+      SCENARIO(assembly_sizes_that_differ_are_misuse),
+      SCENARIO(a_large_push_after_coming_to_rest_is_misuse),
   };
   CHECK(relay_job_join(NULL, &job) == RELAY_OK);
   note_place();
