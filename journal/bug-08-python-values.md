@@ -13,4 +13,9 @@ marked JSON objects and come back as they were. Refusing them was tried first, a
 `test_values_come_back_as_they_were_or_are_refused`.
 
 **Cost.** A commit walks its values in Python. Older commits are read as before; an older build would not understand the two marks.
-What is kept is values and not identities: one list that is in two places may come back as two equal ones, and a dict comes back in the order of its keys.
+A dict comes back in the order of its keys. A commit also walks the keywords of `State`. A program that keeps one list in two places, or changes a
+keyword's original, now gets an error even where no harm would have come of it.
+
+**Attempt to break it.** One list in two places of `values` gave another answer after a restart, and changes to a list that was given as a keyword were never
+committed. A commit now raises `TypeError` for the first and `MisuseError` for the second. Keeping the caller's own list would not do: a retry before the first commit would start
+from what the failed try had left in it. `test_a_list_that_a_restore_would_cut_loose_is_refused` shows both.

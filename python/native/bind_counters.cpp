@@ -2,6 +2,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <type_traits>
 #include <vector>
 
 #include "bindings.hpp"
@@ -28,6 +29,15 @@ Elements<T> elements_of(std::vector<T> values) {
   const auto owner = std::make_shared<std::vector<T>>(std::move(values));
   return {*owner, owner};
 }
+
+/// Signed integers are added as unsigned ones: the bits are the same, and overflow is defined.
+struct WrappingAdd {
+  template <typename Value>
+  void operator()(Value& value, const Value& amount) const {
+    using Bits = std::make_unsigned_t<Value>;
+    value = static_cast<Value>(static_cast<Bits>(value) + static_cast<Bits>(amount));
+  }
+};
 
 template <typename Container>
 class CountersHandle {
@@ -147,10 +157,10 @@ py::class_<Handle> bind_container(py::module_& module, const std::string& name) 
       .def("statistics", &Handle::statistics);
 }
 
-template <typename Value>
+template <typename Value, typename Operation = Add>
 void bind_containers_of(py::module_& module, const std::string& type) {
-  using ArrayHandle = CountersHandle<Array<Value>>;
-  using MapHandle = CountersHandle<HashMap<std::uint64_t, Value>>;
+  using ArrayHandle = CountersHandle<Array<Value, Operation>>;
+  using MapHandle = CountersHandle<HashMap<std::uint64_t, Value, Operation>>;
   bind_elements<Value>(module, type);
   bind_container<ArrayHandle>(module, "Array_" + type)
       .def(py::init<const UpdatesHandle&, const ConveyorOptions&, bool, std::uint64_t>())
@@ -168,8 +178,9 @@ void bind_counters(py::module_& module) {
       .def(py::init<const JobHandle&>())
       .def("finish", &UpdatesHandle::finish)
       .def("progress", &UpdatesHandle::progress);
-  bind_elements<Rank>(module, "rank");
-  // Signed integers are added as unsigned ones: the bits are the same, and overflow is defined.
+  static_assert(std::is_same_v<Rank, std::int32_t>, "owners() returns the Elements of int32");
+  bind_containers_of<std::int32_t, WrappingAdd>(module, "int32");
+  bind_containers_of<std::int64_t, WrappingAdd>(module, "int64");
   bind_containers_of<std::uint32_t>(module, "uint32");
   bind_containers_of<std::uint64_t>(module, "uint64");
   bind_containers_of<float>(module, "float32");

@@ -35,11 +35,57 @@ def conveyor_options(*, memory_bytes=None, hops=None, max_nap=None, packing=None
 
 
 def items(values, dtype):
-    """A contiguous array of this dtype. A list is judged by its values, an array by its dtype."""
+    """A contiguous array of this dtype. A list is judged by its values, an array by both."""
     if isinstance(values, np.ndarray):
-        return values.astype(dtype, order="C", casting="safe", copy=False)
+        converted = values.astype(dtype, order="C", casting="safe", copy=False)
+        if values.dtype != dtype:
+            _require_same_places(values.dtype, dtype)
+            _require_unaltered(values, converted)
+        return converted
+    if dtype.names is not None:
+        _require_same_places_in(values, dtype)
     _require_fit(np.array(values, _with_objects(dtype)), dtype)
     return np.array(values, dtype)
+
+
+def _require_same_places(given, dtype):
+    """NumPy matches fields by their places, whatever their names."""
+    for old, new in zip(given.names or (), dtype.names or ()):
+        if old != new and (old in dtype.names or new in given.names):
+            raise TypeError(f"the field {old!r} of {given} would become {new!r} of {dtype}")
+        _require_same_places(given[old].base, dtype[new].base)
+
+
+def _require_same_places_in(values, dtype):
+    if isinstance(values, (np.ndarray, np.void)):
+        _require_same_places(values.dtype, dtype)
+    elif isinstance(values, tuple) and len(values) == len(dtype):
+        for part, name in zip(values, dtype.names):
+            if dtype[name].base.names is not None:
+                _require_same_places_in(part, dtype[name].base)
+    elif isinstance(values, (list, tuple)):
+        for part in values:
+            _require_same_places_in(part, dtype)
+
+
+def _require_unaltered(given, converted):
+    """NumPy calls it safe to round a large integer to a float, and to let a time wrap around."""
+    if given.dtype.names is not None and converted.dtype.names is not None:
+        for old, new in zip(given.dtype.names, converted.dtype.names):
+            if given[old].shape == converted[new].shape:
+                _require_unaltered(given[old], converted[new])
+        return
+    if given.dtype.kind in "iu" and converted.dtype.kind in "fc":
+        # One that was rounded up beyond the integers can't be converted back.
+        is_within = converted.real < np.float64(np.iinfo(given.dtype).max + 1)
+        back = np.where(is_within, converted.real, 0).astype(given.dtype)
+    elif given.dtype.kind in "mM" and converted.dtype.kind in "mM":
+        back = converted.astype(given.dtype)
+    else:
+        return
+    is_altered = back.astype(np.int64) != given.astype(np.int64)
+    if is_altered.any():
+        raise ValueError(f"{given[is_altered][0]} does not fit in {converted.dtype}")
 
 
 def _with_objects(dtype):
@@ -66,6 +112,36 @@ def _require_fit(exact, dtype):
                 raise TypeError(f"can't cast {value!r} to {dtype}")
             if not limits.min <= value <= limits.max:
                 raise OverflowError(f"{value} does not fit in {dtype}")
+    elif dtype.kind in "fc":
+        with np.errstate(all="ignore"):
+            converted = exact.astype(dtype)
+        for value, result in zip(exact.flat, converted.flat):
+            if not _is_nearest(value, result):
+                raise ValueError(f"{value!r} does not fit in {dtype}")
+    elif dtype.kind in "mM":
+        for value in exact.flat:
+            if value is not None and not isinstance(value, (int, np.integer)):
+                given = np.array([value], dtype.kind + "8")
+                _require_unaltered(given, given.astype(dtype))
+    elif dtype.kind == "b":
+        for value in exact.flat:
+            if value not in (0, 1):
+                raise ValueError(f"{value!r} does not fit in {dtype}")
+    elif dtype.kind == "V":
+        for value in exact.flat:
+            if memoryview(value).nbytes != dtype.itemsize:
+                raise ValueError(f"{value!r} does not have the size of {dtype}")
+
+
+def _is_nearest(value, result):
+    """An integer must stay exact. A fraction such as 0.1 is exact in no float, so it may be
+    rounded, but not to zero or to infinity.
+    """
+    if isinstance(value, (numbers.Integral, np.bool_)):
+        return np.isfinite(result) and int(result.real) == int(value)
+    return isinstance(value, numbers.Number) and all(
+        (old == 0) == (new == 0) and (abs(old) == np.inf) == (abs(new) == np.inf)
+        for old, new in [(value.real, result.real), (value.imag, result.imag)])
 
 
 def as_array(values):

@@ -1,6 +1,7 @@
 """A conveyor carries items of one NumPy dtype from any process to any process, in bulk."""
 
 import copy
+import dis
 import inspect
 from typing import NamedTuple
 
@@ -90,30 +91,39 @@ class _Collection:
 
 
 class _Stream:
-    """An epoch's arrivals. A loop gets an iterator of its own, whose end shows that the loop has
+    """An epoch's arrivals. A `for` gets an iterator of its own, whose end shows that the loop has
     been left, even if the program still has a name for the stream.
     """
 
-    def __init__(self, epoch):
+    def __init__(self, epoch, give_up):
         self._epoch = epoch
-        self._was_left = False
+        self._give_up = give_up
+        self._take_back = None
 
     def __iter__(self):
-        try:
-            while (arrivals := next(self, None)) is not None:
-                yield arrivals
-        except GeneratorExit:
-            self.close()
-            raise
+        # iter() and islice() drop their iterators too, and that is no sign of giving up.
+        caller = inspect.currentframe().f_back
+        is_loop = caller and dis.opname[caller.f_code.co_code[caller.f_lasti]] == "GET_ITER"
+        return self._loop() if is_loop else self
 
     def __next__(self):
-        if self._was_left:
+        if self._take_back is not None and not self._take_back():
             raise MisuseError("this stream can't go on, since its loop was left early")
+        self._take_back = None
         return next(self._epoch)
 
     def close(self):
-        self._was_left = self._was_left or inspect.getgeneratorstate(self._epoch) == "GEN_SUSPENDED"
         self._epoch.close()
+
+    def _loop(self):
+        try:
+            while (arrivals := next(self, None)) is not None:
+                yield arrivals
+        except GeneratorExit as cause:
+            is_open = inspect.getgeneratorstate(self._epoch) == inspect.GEN_SUSPENDED
+            if is_open and self._take_back is None:
+                self._take_back = self._give_up(cause)
+            raise
 
 
 class Conveyor:
@@ -149,7 +159,8 @@ class Conveyor:
         loop early fails the job. Raises JobFailed.
         """
         batches = (self._batch(targets, items) for targets, items in batches)
-        return _Stream(self._run_epoch(batches, lambda: _room_for(self._batch_items, self.dtype)))
+        epoch = self._run_epoch(batches, lambda: _room_for(self._batch_items, self.dtype))
+        return _Stream(epoch, self._give_up)
 
     def begin(self, *, until_quiet=False):
         """Starts an epoch for a loop of your own. With until_quiet, a pull may cause pushes."""
@@ -189,13 +200,14 @@ class Conveyor:
                 pass
         except BaseException as cause:
             # The others would wait for ever. If the job has failed already, this changes nothing.
-            self.job._native.give_up_at_next_call(self._describe_giving_up(cause))
+            self._give_up(cause)
             raise
 
-    def _describe_giving_up(self, cause):
+    def _give_up(self, cause):
         how = "left its loop early" if isinstance(cause, GeneratorExit) else f"raised {cause!r}"
         rank = self.job.rank
-        return f"rank {rank} (on {self.job.host_of(rank)}) gave up an epoch: it {how}"
+        return self.job._native.give_up_at_next_call(
+            f"rank {rank} (on {self.job.host_of(rank)}) gave up an epoch: it {how}")
 
     def _drive(self, batch, next_item, room):
         progress = self._native.drive(*batch, next_item, _arguments.as_bytes(room.items),

@@ -10,9 +10,9 @@ from relay.conveyor import Statistics
 
 # The type that the native half adds each dtype as.
 _NATIVE_TYPES = {
-    np.dtype(np.int32): "uint32",
+    np.dtype(np.int32): "int32",
     np.dtype(np.uint32): "uint32",
-    np.dtype(np.int64): "uint64",
+    np.dtype(np.int64): "int64",
     np.dtype(np.uint64): "uint64",
     np.dtype(np.float32): "float32",
     np.dtype(np.float64): "float64",

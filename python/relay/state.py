@@ -4,6 +4,7 @@ import json
 import os
 
 from relay import _arguments, _native
+from relay.errors import MisuseError
 
 # The only key of a JSON object that stands for a tuple, or for a dict with other keys than strings.
 _TUPLE = "\0tuple"
@@ -34,7 +35,10 @@ class State:
     """
 
     def __init__(self, checkpoints, updates, /, **values):
-        self.values = _decode(_encode(values))
+        # A copy, since a retry must start from the same values. They are watched for changes.
+        self._keywords = {name: (value, _encode(value, f"values[{name!r}]"))
+                          for name, value in values.items()}
+        self.values = {name: _decode(text) for name, (_, text) in sorted(self._keywords.items())}
         self._native = _native.State(checkpoints._native, updates._native)
         self._was_restored = False
 
@@ -45,13 +49,13 @@ class State:
 
     def restore(self):
         """Brings all back as of the last commit, if there is one. Make the counters first."""
-        saved = _decode(self._native.restore(_encode(self.values)))
-        self.values = _refill(self.values, saved, refilled={})
+        saved = _decode(self._native.restore(self._encoded_values()))
+        self.values = _refill(self.values, saved)
         self._was_restored = True
 
     def commit(self):
         """Finishes the phase, and saves all."""
-        self._native.commit(_encode(self.values))
+        self._native.commit(self._encoded_values())
 
     def phases(self, end):
         """Restores if need be. Then yields each phase that is left below `end`, and commits it."""
@@ -62,22 +66,38 @@ class State:
             if self.phase == current:
                 self.commit()
 
+    def _encoded_values(self):
+        for name, (value, text) in self._keywords.items():
+            if _encode(value, name) != text:
+                raise MisuseError(f"what was given to State as {name} has changed, but only its "
+                                  f"copy is kept. Change values[{name!r}] instead")
+        return _encode(self.values, "values", paths={})
 
-def _encode(values):
-    return json.dumps(_for_json(values, "values"), sort_keys=True)
+
+def _encode(value, path, paths=None):
+    return json.dumps(_for_json(value, path, paths), sort_keys=True)
 
 
 def _decode(text):
     return json.loads(text, object_hook=_from_json)
 
 
-def _for_json(value, path):
-    """JSON would make a string of any key, a list of a tuple, and a plain dict of a Counter."""
+def _for_json(value, path, paths):
+    """JSON would make a string of any key, a list of a tuple, and a plain dict of a Counter. It
+    would also make two lists of one, which is refused if there are `paths` to record them in.
+    """
+    if paths is not None and type(value) in (list, dict):
+        if id(value) in paths:
+            raise TypeError(f"a State can't keep {path}, since it is the same "
+                            f"{type(value).__name__} as {paths[id(value)]}, and would come back "
+                            "as another. Keep it in one place, or copy it")
+        paths[id(value)] = path
     if type(value) in (list, tuple):
-        parts = [_for_json(part, f"{path}[{index}]") for index, part in enumerate(value)]
+        parts = [_for_json(part, f"{path}[{index}]", paths) for index, part in enumerate(value)]
         return parts if type(value) is list else {_TUPLE: parts}
     if type(value) is dict:
-        pairs = [[_for_json(key, f"a key of {path}"), _for_json(part, f"{path}[{key!r}]")]
+        pairs = [[_for_json(key, f"a key of {path}", paths),
+                  _for_json(part, f"{path}[{key!r}]", paths)]
                  for key, part in value.items()]
         if all(isinstance(key, str) and key not in (_TUPLE, _PAIRS) for key in value):
             return dict(pairs)
@@ -95,22 +115,19 @@ def _from_json(members):
     return dict(members[_PAIRS]) if _PAIRS in members else members
 
 
-def _refill(current, saved, refilled):
+def _refill(current, saved):
     """Returns what equals `saved`, in the lists and dicts of `current`: the program may have names
-    for those. One that is there twice can take only one content.
+    for those.
     """
     if type(current) is not type(saved) or type(saved) not in (dict, list, tuple):
         return saved
     if type(saved) is tuple:
-        return tuple(_refill(list(current), list(saved), refilled))
-    if id(current) in refilled:
-        return current if current == saved else saved
-    refilled[id(current)] = current
+        return tuple(_refill(list(current), list(saved)))
     if type(saved) is list:
-        front = [_refill(old, new, refilled) for old, new in zip(current, saved)]
+        front = [_refill(old, new) for old, new in zip(current, saved)]
         current[:] = front + saved[len(front):]
     else:
-        parts = {key: _refill(current.get(key), new, refilled) for key, new in saved.items()}
+        parts = {key: _refill(current.get(key), new) for key, new in saved.items()}
         current.clear()
         current.update(parts)
     return current

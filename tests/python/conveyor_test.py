@@ -155,6 +155,57 @@ class Misuse(unittest.TestCase):
 
         run_alone(program)
 
+    def test_no_conversion_alters_an_item(self):
+        def program():
+            import datetime
+            job = relay.Job.join()
+            edge = [("source", "u8"), ("target", "u8")]
+            swapped = np.array([(1, 2)], edge[::-1])
+            late = np.array(["3000-01-01"], "M8[D]")
+            for dtype, items in [
+                    ("f8", np.array([2**53 + 1])), ("c16", np.array([2**64 - 1], "u8")),
+                    ([("x", "f8", 2)], np.array([([1, 2**63 - 1],)], [("x", "i8", 2)])),
+                    ("f4", [2**24 + 1]), ("f4", [10**60]), ("f4", [1e60]), ("f4", [1e-60]),
+                    ("f8", [None]), ("f8", [np.int64(2**53 + 1)]), ("c8", [1e60j]), ("?", [2]),
+                    ("V4", [b"abcdefg"]), (edge, swapped), (edge, list(swapped)),
+                    ("M8[ns]", late), ("M8[ns]", list(late)), ("M8[ns]", ["3000-01-01"]),
+                    ("M8[D]", [datetime.datetime(2000, 1, 1, 12)]), ("m8[s]", [1.5])]:
+                raises((TypeError, ValueError, OverflowError), "",
+                       relay.Conveyor(job, dtype).exchange, 0, items)
+            for dtype, items in [
+                    ("f8", np.array([2**53, -2**63])), ("f4", [2**30, 0.1, 0.0, np.inf, np.nan]),
+                    ("c8", [1, 2.5j]), ("?", [0, 1, True, np.True_]), ("V4", [b"abcd"]),
+                    (edge, np.array([(1, 2)], "u4,u4")), (edge, list(np.array([(1, 2)], edge))),
+                    ("M8[s]", late), ("M8[ns]", np.array(["NaT"], "M8[D]")), (("f4", 2), [[1, 2]]),
+                    ("M8[s]", [5, "2000-01-01", datetime.date(2000, 1, 1), None, late[0]]),
+                    ("m8[s]", [datetime.timedelta(1), 3])]:
+                arrived = relay.Conveyor(job, dtype).exchange(0, items).items
+                assert arrived.tobytes() == np.array(items, np.dtype(dtype).base).tobytes(), dtype
+
+        run_alone(program)
+
+    def test_a_stream_may_be_read_in_steps(self):
+        def program():
+            import itertools
+            job = relay.Job.join()
+            conveyor, other = relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)
+
+            def by_a_loop(stream):
+                for arrivals in stream:
+                    return [arrivals]
+
+            counts = []
+            for start in (lambda stream: [next(iter(stream))],
+                          lambda stream: list(itertools.islice(stream, 2)), by_a_loop):
+                stream = conveyor.stream([(0, np.arange(100_000))] * 5)
+                head = start(stream)
+                if start is not by_a_loop:
+                    other.exchange(0, [1])
+                counts.append(sum(len(arrivals.items) for arrivals in [*head, *stream]))
+            return counts
+
+        self.assertEqual(run_alone(program), [500_000] * 3)
+
     def test_options_reach_the_library(self):
         def program():
             raises(relay.MisuseError, "timeout", relay.Job.join, timeout=0)

@@ -124,6 +124,40 @@ class State(unittest.TestCase):
 
         self.assertTrue(run_alone(program))
 
+    def test_a_list_that_a_restore_would_cut_loose_is_refused(self):
+        def program():
+            diary = []
+            state = relay.State(relay.Checkpoints(), relay.Updates(relay.Job.join()),
+                                diary=diary, grid=[[0]] * 2, pairs=[(1, 2)] * 2)
+            state.restore()
+            state.commit()
+            state.values["again"] = {"row": state.values["grid"][0]}
+            raises(TypeError, "the same list", state.commit)
+            del state.values["again"]
+            diary.append(1)
+            raises(relay.MisuseError, r"values\['diary'\]", state.commit)
+            return state.phase
+
+        self.assertEqual(run_alone(program), 1)
+
+    def test_counters_of_another_sign_are_refused(self):
+        def program(directory, kind, dtype):
+            updates = relay.Updates(relay.Job.join())
+            extent = [1] if kind == "Array" else []
+            counts = getattr(relay, kind)(updates, *extent, dtype)
+            try:
+                for _ in relay.State(relay.Checkpoints(directory=directory), updates).phases(1):
+                    counts.add([0], -1)
+            except relay.Error:
+                return "refused"
+            return "restored"
+
+        for kind, dtype in ("Array", "int64"), ("HashMap", "int32"):
+            directory = str(temporary_folder(self))
+            outcomes = [run(program, directory, kind, name, processes=1, nodes=1).results[0]
+                        for name in (dtype, "u" + dtype, dtype)]
+            self.assertEqual(outcomes, ["restored", "refused", "restored"])
+
 
 if __name__ == "__main__":
     unittest.main()

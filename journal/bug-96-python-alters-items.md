@@ -1,0 +1,13 @@
+# Bug 96: Python altered items as it converted them
+
+**How it showed.** An int64 of 2^53 + 1 arrived rounded in a float64, and so did a list's 2^24 + 1 in a float32. 10^60 became infinity, 2 became `True`, 7 bytes were cut to `V4`,
+the year 3000 became 1830 in nanoseconds, and records whose fields were in another order were swapped.
+
+**Cause.** An array was converted if NumPy called that safe, which these are. Of a list, only integers and texts were checked.
+
+**Fix.** An array of integers that becomes floats, or of times that changes its unit, must convert back equal. A field's name may not move to another place; fields with
+wholly other names are still matched by place. A list is checked for every kind of field. Its floats may be rounded, since 0.1 is exact in no float, but not to zero or infinity.
+
+**Test.** `python.test_conveyor`: `test_no_conversion_alters_an_item`.
+
+**Cost.** Such arrays take a few more passes at each call, and lists of floats or times a loop in Python. Texts and `None` are no longer taken for floats. An array of the conveyor's own dtype pays one comparison.
