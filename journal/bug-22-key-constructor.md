@@ -10,3 +10,5 @@ hung under GCC.
 **Test.** The unit test `HashTable.DoesNotDependOnTheDefaultConstructorOfAKey`.
 
 **Cost.** None. A commit holds keys and values, and not the mark, so older ones are read as before.
+
+**Attempt to break it.** Keys with an empty constructor or a default that is not zero, and the zero key, were right in maps, lists, combining and gathers, under Clang with ASan.

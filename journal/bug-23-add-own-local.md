@@ -10,3 +10,6 @@ covers another array's too, since a call serves them all.
 **Test.** `python.test_counters`: `test_keys_and_amounts_that_are_counters_are_read_as_they_were`.
 
 **Cost.** The copy, and for any other view one comparison of bounds with each array.
+
+**Attempt to break it.** Reversed views, memoryviews, `frombuffer` and views of another dtype were all right, and had been wrong before. So is
+`a.add(a.local, n)`, with the counters as keys, which the outside check found by itself.

@@ -18,7 +18,7 @@
 
 So it misses the usual ways to make a container that can't be moved, and breaks programs with branches or two binaries. It was not kept.
 
-**Why no check can do it.** Take a program in which each process runs `for (i : order) x[i] = new Array{updates, n}`, and the orders differ. If it means
+**Why no compatible check can do it.** Take a program in which each process runs `for (i : order) x[i] = new Array{updates, n}`, and the orders differ. If it means
 `x[0]` to be the same array everywhere, that is this bug. If it means `x[0]` to be the first array in even ranks and the second in odd ones, as with "my
 team's" and "the other team's", it is right, and must keep working. The two are the same text, so no place, address or pattern of use tells them apart. Only the program can say
 which it means. Demanding a name for every container would do, and would stop every existing program that has two alike.
@@ -29,3 +29,6 @@ A label is no part of a commit, so adding one keeps checkpoints valid.
 **What can't be told apart.** Containers of one `Updates` with the same kind, types, operation type, size, buffer options and label.
 
 **Tests.** `python.test_counters`: `test_with_labels_they_cannot_be_swapped`, and `test_without_labels_they_cannot_be_swapped`, which is expected to fail.
+
+**Attempt to break it.** A review found the argument sound, with one limit: it shows that no fix keeps every right program working, and not that there is none.
+Demanding labels on containers that are alike would close the bug.

@@ -16,3 +16,5 @@ and frees each as it empties. `Updates::backlog_bytes()` reports those. If the s
 
 **Cost.** Without a cap, `memory_bound_bytes()` does not cover all that handlers send, and an endless fan-out uses up the memory. Where the
 kernel overcommits, that ends in a killed process, which is named lost. Items of different sizes may each cost a move of the queue while it is within two items of its cap.
+
+**Attempt to break it.** A fan-out of 2 million items a process ended with `done` under ASan, and gave its memory back.

@@ -11,3 +11,6 @@ to look at signals, and while it makes an exception. The thread holds no lock of
 **Test.** `python.test_interpreter`: `test_a_daemon_thread_inside_a_call_does_not_spoil_the_exit`.
 
 **Cost.** None.
+
+**Attempt to break it.** In 24 jobs with a daemon thread in a stream, `finish`, constructors or small calls, none aborted or hung. One ended as a failed job,
+since a process left in the middle of a phase.

@@ -10,3 +10,5 @@ handler", so that the next `finish()` was refused. That was found by reading, an
 **Test.** `cluster.Handlers.ProgressAfterAFinishThatThrewReportsOnlyThatFailure`.
 
 **Cost.** None.
+
+**Attempt to break it.** A handler that threw in a turn, and then `progress()` and `finish()`, gave the real failure and no misuse.

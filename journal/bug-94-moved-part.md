@@ -8,4 +8,7 @@
 
 **Test.** `cluster.Containers.APartThatWasMovedOutStartsAfresh`.
 
-**Cost.** Moving a part allocates, for an array as much as it takes, and may throw `std::bad_alloc`.
+**Cost.** Moving a part allocates, for an array as much as it takes, and may throw `std::bad_alloc`. So `std::swap(a.local(), b.local())` of arrays is no longer
+free: ten swaps of parts of 160 MB took 1.3 s, and the peak of memory went from 311 to 616 MiB.
+
+**Attempt to break it.** Maps, keyed lists and lists that were moved out, or onto themselves, worked in later phases under ASan. It found the cost of a swap.
