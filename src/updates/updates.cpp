@@ -150,13 +150,19 @@ void Updates::note_wait_for(const Chute& full) {
 
 bool Updates::take_turn(bool is_finishing) {
   if (failure_) return false;
+  // A conveyor that was left in the middle of a step may have lost items.
+  const auto fail = [&](const char* what) {
+    set_handling(nullptr);
+    if (!has_given_up_) give_up(Reason::aborted, what);
+    set_handling(nullptr);
+  };
   try {
     return serve_chutes(is_finishing);
+  } catch (const std::bad_alloc&) {
+    fail("has too little memory: the system refused an allocation while updates moved");
+    throw;
   } catch (...) {
-    // A conveyor that was left in the middle of a step may have lost items.
-    set_handling(nullptr);
-    if (!has_given_up_) give_up(Reason::aborted, "met an error while it moved updates");
-    set_handling(nullptr);
+    fail("met an error while it moved updates");
     throw;
   }
 }
