@@ -1,9 +1,13 @@
 #include "conveyor/plan.hpp"
 
+#include <algorithm>
 #include <span>
 
+#include "conveyor/tuning.hpp"
 #include "link/checksum.hpp"
 #include "os/environment.hpp"
+#include "os/text.hpp"
+#include "relay/base/error.hpp"
 #include "route/tables.hpp"
 
 namespace relay {
@@ -81,8 +85,42 @@ std::size_t Plan::gateway_bytes_of(Rank rank, int links) const {
   return links * (memory_use_of(rank).tcp_link_bytes / demand_of(rank).tcp_links);
 }
 
+std::size_t Plan::memory_bytes_of(const Shape& shape, Rank rank, std::size_t packet_bytes) const {
+  std::size_t bytes = memory_bytes_of(rank);
+  const Routes routes = routes_of(rank);
+  for (const HopRoutes& hop : routes.hops) {
+    const auto is_remote = [&](Rank peer) { return !shape.share_node(rank, peer); };
+    const auto links = static_cast<int>(std::ranges::count_if(hop.peers, is_remote));
+    if (links == 0) continue;
+    const std::size_t planned_bytes = gateway_bytes_of(rank, links);
+    bytes +=
+        std::max(gateway_of(rank, links, packet_bytes).footprint(), planned_bytes) - planned_bytes;
+  }
+  return bytes;
+}
+
 Demand Plan::demand_of(Rank rank) const {
   return relay::demand_of(grid(), tree_bytes_, fabric_, rank);
+}
+
+void refuse_small_packets(const Plan& plan, const Shape& shape, std::size_t max_item_bytes,
+                          ConveyorOptions options, Rank rank, std::size_t packet_bytes) {
+  const bool is_left_to_relay = !options.memory_bytes && !options.hops;
+  if (is_left_to_relay && shape.size() > tuning::largest_job_with_fixed_default) return;
+
+  // A larger bound may bring larger blocks, or another grid.
+  constexpr int most_doublings = 10;
+  options.memory_bytes = plan.bound_bytes();
+  for (int doublings = 0; doublings < most_doublings; ++doublings) {
+    *options.memory_bytes *= 2;
+    const Plan larger{shape, max_item_bytes, options};
+    if (larger.memory_bytes_of(shape, rank, packet_bytes) <= larger.bound_bytes()) break;
+  }
+  throw MisuseError(concat("A memory bound of ", plan.bound_bytes(),
+                           " bytes is too small for a network whose packets hold only ",
+                           packet_bytes,
+                           " bytes. Raise its MTU, or raise memory_bytes (RELAY_MEMORY_BYTES) to ",
+                           *options.memory_bytes, " bytes"));
 }
 
 }  // namespace relay

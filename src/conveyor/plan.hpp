@@ -42,6 +42,9 @@ class Plan {
                           std::size_t packet_bytes = GatewaySizes::usual_packet_bytes) const;
   /// What the bound sets aside for that gateway.
   std::size_t gateway_bytes_of(Rank rank, int links) const;
+  /// The bound for one process whose packets hold so many bytes. It passes the one that was asked
+  /// for if they are so small that not even a block for each link fits.
+  std::size_t memory_bytes_of(const Shape& shape, Rank rank, std::size_t packet_bytes) const;
   Demand demand_of(Rank rank) const;
 
   const Grid& grid() const { return *choice_.grid; }
@@ -61,5 +64,10 @@ class Plan {
   Fabric fabric_;
   std::uint64_t label_;
 };
+
+/// For a process that needs more than `plan` allows because its packets are small. Throws
+/// MisuseError, saying how much would do, unless the bound is Relay's own choice.
+void refuse_small_packets(const Plan& plan, const Shape& shape, std::size_t max_item_bytes,
+                          ConveyorOptions options, Rank rank, std::size_t packet_bytes);
 
 }  // namespace relay

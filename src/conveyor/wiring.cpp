@@ -118,6 +118,7 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
       const std::size_t planned_bytes =
           plan_.gateway_bytes_of(generation_.self, settings.sizes.links);
       unplanned_bytes_ += std::max(settings.sizes.footprint(), planned_bytes) - planned_bytes;
+      packet_bytes_ = std::min(packet_bytes_, settings.sizes.packet_bytes);
     }
     set.gateway = std::make_unique<Gateway>(settings);
     credit_bytes = settings.sizes.link_credit() * settings.sizes.block_bytes;

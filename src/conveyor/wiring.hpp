@@ -27,6 +27,8 @@ class Wiring {
   bool has_sockets() const { return has_sockets_; }
   /// Beyond the plan's bound, if packets are so small that not even a block for each link fits it.
   std::size_t unplanned_bytes() const { return unplanned_bytes_; }
+  /// The least that any link's full packets hold.
+  std::size_t packet_bytes() const { return packet_bytes_; }
 
  private:
   /// This process's own, if any peer is on this node.
@@ -57,6 +59,7 @@ class Wiring {
   std::optional<std::map<LinkId, LinkParts>> parts_;
   bool has_sockets_ = false;
   std::size_t unplanned_bytes_ = 0;
+  std::size_t packet_bytes_ = GatewaySizes::usual_packet_bytes;
 };
 
 }  // namespace relay

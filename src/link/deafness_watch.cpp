@@ -1,15 +1,21 @@
 #include "link/deafness_watch.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace relay {
 namespace {
 
-/// The answer to the last may still be on its way, and one may meet a cut too short to be noticed.
-constexpr int tries_after_a_cut = 3;
+/// One may be lost by chance, and one may meet a cut too short to be noticed.
+constexpr int fair_tries_to_fail = 3;
 /// No run of cuts explains so many in a row. Without this limit, a host that is often late would
 /// hide a deaf connection for ever.
 constexpr int hopeless_tries = 32;
+
+/// The agent has noticed a cut by then: it asks ten times in a timeout, or once a second.
+Duration time_to_notice(Duration patience) {
+  return std::max<Duration>(patience / 10, 3s);
+}
 
 }  // namespace
 
@@ -20,18 +26,26 @@ bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now
 
   if (waiting_since_ == never || now - signs.silence > waiting_since_) {
     waiting_since_ = signs.is_waiting ? now : never;
-    tries_owed_ = 0;
+    has_met_a_cut_ = false;
+    tried_at_ = never;
+    fair_tries_ = 0;
   }
   if (waiting_since_ == never) return false;
+
+  // One at a time, so that the quick retries within one unnoticed cut count once.
   if (was_host_late_) {
-    tries_owed_ = tries_after_a_cut;
-  } else if (has_tried_again && tries_owed_ > 0) {
-    --tries_owed_;
+    has_met_a_cut_ = true;
+    tried_at_ = never;
+  } else if (tried_at_ == never) {
+    if (has_tried_again) tried_at_ = now;
+  } else if (now - tried_at_ >= time_to_notice(patience)) {
+    tried_at_ = never;
+    ++fair_tries_;
   }
 
   // The packet may have left just after the look before.
   if (!signs.is_deaf(patience) || now - waiting_since_ + look_interval < patience) return false;
-  return (tries_owed_ == 0 && now - late_at >= patience) || signs.unanswered >= hopeless_tries;
+  return !has_met_a_cut_ || fair_tries_ >= fair_tries_to_fail || signs.unanswered >= hopeless_tries;
 }
 
 }  // namespace relay

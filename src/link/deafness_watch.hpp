@@ -2,7 +2,8 @@
 //
 // The time since the last acknowledgement can't tell. An idle connection has asked nothing for most
 // of it, and one that backs off asks so rarely that each retry may fall into another short cut. So
-// the clock starts when a packet is first seen to wait, and again whenever the whole host was late.
+// the clock starts when a packet is first seen to wait. If the whole host has been late since,
+// some retries must also have had a fair chance: they failed while it was not.
 #pragma once
 
 #include <atomic>
@@ -33,8 +34,10 @@ class DeafnessWatch {
   /// The first look that saw a packet waiting, if nothing has been acknowledged since.
   Time waiting_since_ = never;
   int tries_seen_ = 0;
-  /// How many more must fail before the cut is no longer to blame.
-  int tries_owed_ = 0;
+  bool has_met_a_cut_ = false;
+  /// The look that saw a retry, until it is known whether that fell into a cut.
+  Time tried_at_ = never;
+  int fair_tries_ = 0;
 };
 
 }  // namespace relay

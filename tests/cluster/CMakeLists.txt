@@ -107,7 +107,7 @@ add_drivers(heavy memory
   Memory.test_one_node Memory.test_three_hops Memory.test_sockets_only Memory.test_tight_bound
   Unpacked.test_three_hops Unpacked.test_sockets_only Unpacked.test_tight_bound)
 
-add_drivers(heavy small_packets SmallPackets)
+add_drivers(heavy small_packets SmallPackets TooSmallPackets)
 
 add_drivers(heavy jam CutInAJam CutAsAJamForms CutAsAJamFormsWithDefaultBuffers LongJam
   LongJamWithDefaultBuffers PauseInAJam PauseInAJamOnEthernet PauseInAJamWithDefaultBuffers

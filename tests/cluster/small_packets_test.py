@@ -1,6 +1,7 @@
 """A conveyor stays within its bound (P9) where the kernel spends far more on a packet than it holds."""
 
 import os
+import re
 import signal
 import time
 import unittest
@@ -44,6 +45,23 @@ class SmallPackets(unittest.TestCase):
             for process in watched:
                 process.sample(queued)
             os.kill(target.pid, signal.SIGCONT)
+
+
+class TooSmallPackets(unittest.TestCase):
+    def test_are_an_error_that_says_how_much_memory_would_do(self):
+        shell("ip link set lo up mtu 576")
+        with self.assertRaisesRegex(AssertionError, "too small for a network") as refusal:
+            self.bounds_within(LIMIT_BYTES)
+        enough = int(re.search(r"RELAY_MEMORY_BYTES\) to (\d+)", str(refusal.exception))[1])
+        self.assertLessEqual(max(self.bounds_within(enough)), enough)
+
+    def bounds_within(self, limit_bytes):
+        variables = {"RELAY_MEMORY_BYTES": str(limit_bytes), "RELAY_FRAME_BYTES": "400K"}
+        with hot_target.started(PROCESSES, PROCESSES, variables, orders=["start"]) as load:
+            bounds = load.hear("bound")
+            result = load.finish()
+        self.assertEqual(result.returncode, 0, result.stderr)
+        return bounds
 
 
 if __name__ == "__main__":

@@ -88,6 +88,59 @@ TEST_F(Watched, OneThatACutLeftDeafIsFound) {
   EXPECT_TRUE(is_deaf_within(30s));
 }
 
+TEST_F(Watched, AShortCutBetweenItsRetriesDoesNotPutOffTheVerdict) {
+  send();
+  EXPECT_FALSE(is_deaf_within(40s));
+  EXPECT_FALSE(is_deaf_in_a_cut_of(3s));
+  EXPECT_FALSE(is_deaf_within(patience - 44s));
+  EXPECT_TRUE(is_deaf_within(1s));
+}
+
+TEST_F(Watched, FrequentShortCutsDoNotHideIt) {
+  send();
+  for (int cut = 0; cut < 2; ++cut) {
+    EXPECT_FALSE(is_deaf_within(20s));
+    EXPECT_FALSE(is_deaf_in_a_cut_of(2s));
+  }
+  EXPECT_TRUE(is_deaf_within(patience - 44s));
+}
+
+TEST_F(Watched, RetriesInACutThatIsNotYetNoticedDoNotCount) {
+  send();
+  EXPECT_FALSE(is_deaf_within(5s));
+  EXPECT_FALSE(is_deaf_in_a_cut_of(11s));
+  for (int cut = 0; cut < 20; ++cut) {
+    ASSERT_FALSE(is_deaf_within(next_retry - now + 5s)) << cut;
+    ASSERT_FALSE(is_deaf_in_a_cut_of(2s)) << cut;
+  }
+}
+
+TEST_F(Watched, TheQuickRetriesOfOneUnnoticedCutCountOnce) {
+  send();
+  EXPECT_FALSE(is_deaf_within(11s));
+  EXPECT_FALSE(is_deaf_in_a_cut_of(5s));
+  for (int cut = 0; cut < 20; ++cut) {
+    ASSERT_FALSE(is_deaf_within(next_retry - now - 5s)) << cut;
+    ASSERT_FALSE(is_deaf_in_a_cut_of(10s)) << cut;
+  }
+}
+
+TEST_F(Watched, AnAnswerWipesOutTheRetriesThatFailed) {
+  send();
+  EXPECT_FALSE(is_deaf_within(patience - 1s));
+  acknowledge();
+  send();
+  EXPECT_FALSE(is_deaf_in_a_cut_of(2 * patience));
+}
+
+TEST_F(Watched, CutsWhileNobodyLookedStillExcuseIt) {
+  signs = {.silence = 130s, .unanswered = 8, .is_waiting = true, .tries = 8};
+  late_at = now - 10s;
+  next_retry = now + 100s;
+  retry_interval = 120s;
+  EXPECT_FALSE(is_deaf_within(100s));
+}
+
 TEST_F(Watched, AHostThatIsAlwaysLateDoesNotHideItForEver) {
   send();
   EXPECT_TRUE(is_deaf_in_a_cut_of(1h));
