@@ -9,3 +9,9 @@ challenge, and the connection lived. `fault.reset-connection` shares the code.
 time. Its assertions, limits and workload are as they were. The random runs, which expect no failure of a reset, are untouched.
 
 **Shown by** those two tests. Over UCX on a busy machine, 15 of 20 runs passed before, and 40 of 40 after.
+
+**Checked by someone else, and approved.** The old test demanded a failure after a reset that a kernel rightly ignores (by
+reading; its failure was not reproduced). The new one is as strict: it repeats only until a kernel has counted a reset, not until
+Relay reacts, so a Relay that ignored a real one still fails. It passed 14 of 14 runs over UCX and 7 of 7 over TCP on a loaded
+machine. `EstabResets` counts any connection, so a stray reset beside an ignored forgery could end the loop early. That was never
+seen.

@@ -15,3 +15,6 @@ fractions in the gateway, the shared pool and the UCX stream were read: each is 
 `CongestionWindow.OpensNoFurtherThanMemoryWhenAHugeBlockEndsACongestion`. All three fail without the fix.
 
 **Cost.** None.
+
+**Attempt to break it.** Items of 64 KiB to 4 MB, 3 to 10% loss, MTUs of 576 to 65,536, three hops and UCX: all eight epochs were
+done. Not broken.

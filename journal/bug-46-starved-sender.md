@@ -12,3 +12,6 @@ have had some since.
 **Test.** `Porter.AnItemGetsItsTurnAtAFullLinkBesideAStreamToItAndATrickleElsewhere`, which fails without the fix.
 
 **Cost.** For each link, 16 bytes, and a store or two in each turn that forwards. Nothing for each item.
+
+**Attempt to break it.** On one, two and three cores and over UCX the item took 0.5 to 0.6 s, where the old code held it to the
+stream's end, and 0.1 s with little memory. Not broken.

@@ -14,3 +14,6 @@ updates calls the second as it is destroyed. Both now do nothing there.
 fail without the fix.
 
 **Cost.** A child keeps its copy's memory until it exits or calls `exec`.
+
+**Attempt to break it.** Every rank forked children that unwound a job with containers, a mailbox and state in a directory: in a
+phase, between phases and inside a handler, over TCP and UCX. All were done, with the right sum. Not broken.

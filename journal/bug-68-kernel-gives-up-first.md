@@ -14,5 +14,11 @@ afterwards, so they get an hour plus about ten timeouts.
 **Cost.** A closed link of the tree to a dead host stays in the kernel for that hour. A pause of over 20 days ends a link whose peer
 has no room, which takes a `tcp_rmem` far below the default.
 
-**What is left,** by reading. Linux counts the probes of a full peer, and packets that can't even leave the host, against `tcp_retries2`
+**What is left.** Linux counts the probes of a full peer, and packets that can't even leave the host, against `tcp_retries2`
 whatever the socket says. And the sockets that UCX opens for its own TCP transport are out of Relay's reach.
+
+**Attempt to break it.** With all defaults, 10 s in which the host's own queue drops every packet end a link, since Linux then
+probes twice a second. With `tcp_retries2` at 5, so do a firewall on the way out, a removed address, and a cut over UCX's TCP.
+With 100, the full queue only delays. `TCP_USER_TIMEOUT` was the attempt, and no other socket option is known to reach that count.
+A link would have to outlive its connection, by calling again and resending, which was not built.
+`known_bugs.68-full_queue_ends_a_link` shows it.

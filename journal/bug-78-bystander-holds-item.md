@@ -29,3 +29,5 @@ Telling senders to stop comes too late: room must be kept for all that is under 
   It replaces the reason why P1 and P2 hold today, that no hop ever drops or overtakes, to mend a delay that ends with the pause.
 
 On one hop no link is shared between targets, and the bug can't show.
+
+`known_bugs.78-bystander_holds_item` shows it.

@@ -12,6 +12,9 @@ less, and leaves less unacknowledged. The two ends need not agree on that. At an
 **Cost.** Nothing at an MTU of 1,500 or more over IPv4. Below that, credit shrinks with the packets: by about 1% over IPv6, and to under half at 576.
 Throughput there was not measured.
 
-**What is left.** If not even one block for each link fits, the conveyor runs with that one, and `memory_bound_bytes` says by how much the
-bound that was asked for may be passed. Twelve processes on as many nodes get there at an MTU of 128, and not at 256. An MTU that falls after
-the conveyor was made is not followed.
+**What is left.** An MTU that falls after the conveyor was made is not followed.
+
+**Attempt to break it.** Where not even one block for each link fitted, the limit was raised in silence: to 14 MB from 8 MiB, with
+items of 200 KB at an MTU of 576. It is now a `MisuseError` that says how much would do for that process, so such a job needs a
+higher limit to start. Only in a job of over 4,096 processes that sets neither limit nor hops, where the default grows anyway,
+does `memory_bound_bytes` report the larger bound. `cluster.small_packets.TooSmallPackets` fails without this.

@@ -22,11 +22,13 @@ Duration time_to_notice(Duration patience) {
 bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now) {
   const Time late_at = host_late_at_ != nullptr ? host_late_at_->load() : Time{};
   was_host_late_ = std::exchange(late_at_seen_, late_at) != late_at;
-  const bool has_tried_again = std::exchange(tries_seen_, signs.tries) != signs.tries;
+  const int tries_before = std::exchange(tries_seen_, signs.tries);
 
   if (waiting_since_ == never || now - signs.silence > waiting_since_) {
     waiting_since_ = signs.is_waiting ? now : never;
-    has_met_a_cut_ = false;
+    // A packet that acknowledges nothing new shows that the peer is heard, but leaves the kernel's
+    // count of retries as it was, and the next one far off.
+    needs_fair_tries_ = tries_before > 0 && signs.tries >= tries_before;
     tried_at_ = never;
     fair_tries_ = 0;
   }
@@ -34,10 +36,10 @@ bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now
 
   // One at a time, so that the quick retries within one unnoticed cut count once.
   if (was_host_late_) {
-    has_met_a_cut_ = true;
+    needs_fair_tries_ = true;
     tried_at_ = never;
   } else if (tried_at_ == never) {
-    if (has_tried_again) tried_at_ = now;
+    if (signs.tries != tries_before) tried_at_ = now;
   } else if (now - tried_at_ >= time_to_notice(patience)) {
     tried_at_ = never;
     ++fair_tries_;
@@ -45,7 +47,8 @@ bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now
 
   // The packet may have left just after the look before.
   if (!signs.is_deaf(patience) || now - waiting_since_ + look_interval < patience) return false;
-  return !has_met_a_cut_ || fair_tries_ >= fair_tries_to_fail || signs.unanswered >= hopeless_tries;
+  return !needs_fair_tries_ || fair_tries_ >= fair_tries_to_fail ||
+         signs.unanswered >= hopeless_tries;
 }
 
 }  // namespace relay

@@ -34,7 +34,7 @@ class DeafnessWatch {
   /// The first look that saw a packet waiting, if nothing has been acknowledged since.
   Time waiting_since_ = never;
   int tries_seen_ = 0;
-  bool has_met_a_cut_ = false;
+  bool needs_fair_tries_ = false;
   /// The look that saw a retry, until it is known whether that fell into a cut.
   Time tried_at_ = never;
   int fair_tries_ = 0;

@@ -141,6 +141,16 @@ TEST_F(Watched, CutsWhileNobodyLookedStillExcuseIt) {
   EXPECT_FALSE(is_deaf_within(100s));
 }
 
+TEST_F(Watched, RetriesFromBeforeThePeerWasLastHeardDoNotCount) {
+  send();
+  EXPECT_FALSE(is_deaf_in_a_cut_of(105s));
+  EXPECT_FALSE(is_deaf_within(2s));
+  // A retry of the peer's own arrives. It acknowledges nothing new, so this end still backs off.
+  signs.silence = 0s;
+  EXPECT_FALSE(is_deaf_within(next_retry - now));
+  EXPECT_TRUE(is_deaf_within(5min));
+}
+
 TEST_F(Watched, AHostThatIsAlwaysLateDoesNotHideItForEver) {
   send();
   EXPECT_TRUE(is_deaf_in_a_cut_of(1h));

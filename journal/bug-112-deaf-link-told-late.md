@@ -1,0 +1,26 @@
+# Bug 112: a deaf link is told late beside cuts, or if it was idle (partly open)
+
+**How it showed.** The fix of bug 64 caused it. With the defaults, a cut of 3 s every 48 s put off `broken_link` from 63 s to 796 s.
+
+**Cause.** Any lateness of the host, however short, started the wait of twice the timeout plus 2 s afresh.
+
+**Fix.** The wait runs on. If the host was late during it, three retries must also have failed while it was not. A retry counts once
+the agent has had time to notice a cut, a fifth of the timeout or 3 s, and only one in that time.
+
+| Seconds until `broken_link` | Before 64's fix | With it | Now |
+|---|---|---|---|
+| Timeout 30 s, a cut of 3 s every 48 s, or of 2 s every 22 s | 63 | 796 | 63 |
+| Timeout 10 s over UCX, a cut of 2 s every 12 s | 25 | 327 | 25 |
+| Timeout 4 s, a cut of 1.5 s every 7.5 s | 17 | 131 | 20 |
+
+**Tests.** `Watched.AShortCutBetweenItsRetriesDoesNotPutOffTheVerdict` and `Watched.FrequentShortCutsDoNotHideIt` fail without the fix.
+
+**What is left** is the cost of not failing a healthy job. To its sender, a link whose every retry met a cut looks just like a deaf one.
+
+- If cuts cover the early retries, the verdict waits for three more. They are up to the timeout or 30 s apart, and two minutes before
+  Linux 6.15. A host that is nearly always late hides the link for 32 retries. `known_bugs.112-deaf_link_beside_cuts_told_late` shows two cuts.
+- The wait of an idle link begins when it next sends or probes: one first used 24 s after it went deaf is told after 85 s, and was after 61 s.
+  Counting the idle time is what let one cut fail an epoch. One that stays idle takes six probes, 184 s, as it always did.
+- By reading: Relay can't see the retries of UCX's own transports. If only they fail, each cut starts that wait afresh, until UCX or the kernel gives up.
+
+Stopping the clock during a cut would not do: the gaps between cuts would add up, although no retry fell into any of them.
