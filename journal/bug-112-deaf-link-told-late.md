@@ -11,7 +11,7 @@ the agent has had time to notice a cut, a fifth of the timeout or 3 s, and only 
 |---|---|---|---|
 | Timeout 30 s, a cut of 3 s every 48 s, or of 2 s every 22 s | 63 | 796 | 63 |
 | Timeout 10 s over UCX, a cut of 2 s every 12 s | 25 | 327 | 25 |
-| Timeout 4 s, a cut of 1.5 s every 7.5 s | 17 | 131 | 20 |
+| Timeout 4 s, a cut of 1.5 s every 7.5 s | 17 | 131 | 20, and 43 in another run |
 
 **Tests.** `Watched.AShortCutBetweenItsRetriesDoesNotPutOffTheVerdict` and `Watched.FrequentShortCutsDoNotHideIt` fail without the fix.
 
