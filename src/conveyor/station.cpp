@@ -52,7 +52,8 @@ void Station::connect(const ConveyorOptions& options, const std::function<bool()
     probe_->attach(*engine_);
     has_sockets_ = wiring.has_sockets();
     own_statistics_.memory_bound_bytes += wiring.unplanned_bytes();
-    if (wiring.unplanned_bytes() > 0 && own_statistics_.memory_bound_bytes > plan.bound_bytes()) {
+    if (wiring.packet_bytes() < GatewaySizes::usual_packet_bytes &&
+        own_statistics_.memory_bound_bytes > plan.bound_bytes()) {
       refuse_small_packets(plan, generation.shape, max_item_bytes_, options, generation.self,
                            wiring.packet_bytes());
     }
