@@ -9,3 +9,6 @@
 **Test.** `kmer.errors.BadArguments`.
 
 **Cost.** `--histo /dev/stdout > FILE`, which worked by accident, is refused too.
+
+**Attempt to break it.** `/dev/stdout`, `/dev/stderr`, `/dev/fd/3` and `/proc/thread-self/fd/1`, appended to a log, were
+all refused, and the log was kept.

@@ -10,3 +10,6 @@ removed its part.
 **Test.** `kmer.faults.Publishing`.
 
 **Cost.** A failure while publishing can leave parts that no manifest lists.
+
+**Attempt to break it.** The 30 cases of bug 6, and 126 runs with random kills (about half in parts; spares, restarts,
+pause limits), left no listed part missing and no wrong answer.

@@ -10,3 +10,7 @@ manifests and parts too. Two mounts with different device numbers are caught by 
 **Test.** `kmer.errors.Mounts`.
 
 **Cost.** An output that is a hard link of an input is refused too.
+
+**Attempt to break it.** A hard link, a link, `/proc/self/cwd`, `..` and an input given as `/dev/stdin` were all refused
+under `--force`. Two outputs that are hard links of each other were refused needlessly, and now work
+(`kmer.output.Access`).

@@ -13,3 +13,6 @@ constructor of a `State` was reported as a destroyed conveyor; it is now made un
 with and without a loss.
 
 **Cost.** A job stops that might have finished, had the error been harmless.
+
+**Attempt to break it.** A sweep of refused allocations in `--updates` gave an error or the right answer, and reading
+found no way round the guard.

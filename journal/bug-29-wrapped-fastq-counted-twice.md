@@ -13,3 +13,6 @@ three whole records in a row are still a clear error, and never a wrong count.
 **Test.** `kmer.count.Sharing`.
 
 **Cost.** None.
+
+**Attempt to break it.** Of 1,434 sound files with hostile wrapped qualities, on 2 to 8 processes, none was miscounted.
+One, with lines of one letter, was refused, as it was before the fix along with 27 more.

@@ -10,3 +10,5 @@ before any reading (bug 16).
 **Test.** `kmer.faults.ChangingInput`.
 
 **Cost.** One more barrier if a file is split.
+
+**Attempt to break it.** Random kills with a split gzipped file gave the right answer.

@@ -9,3 +9,5 @@
 **Test.** `kmer.faults.Publishing`.
 
 **Cost.** None.
+
+**Attempt to break it.** A kill after the last epoch left the whole result.

@@ -11,3 +11,10 @@ the thread lowers `RLIMIT_DATA`, so the next large allocation is refused and the
 **Test.** `kmer.errors.Exhaustion`.
 
 **Cost.** A thread during those calls, and a counter in each comparison of a sort.
+
+**Still open.** The limit can be passed by one allocation, or by what is filled between two checks. `RLIMIT_DATA` at the
+limit from the start would stop that, but it counts pages that are mapped and never touched, so it would refuse runs
+that fit. A hard limit needs a control group. `known_bugs.53-one_allocation_passes_the_limit` shows it.
+
+**Attempt to break it.** Ten limits from 100M to 520M, in counts, commits and unitigs, each gave one message, at most
+12% over the limit.

@@ -10,4 +10,9 @@ others had.
 
 **Test.** `kmer.output.Access`, `insight.stats`.
 
-**Cost.** None.
+**Cost.** A file that replaces another user's in a sticky folder that is open to others belongs to its writer, and has
+only the rights that both the umask and the older file allow.
+
+**Attempt to break it.** Modes were kept, also for read-only parts and without root. But a file that another user had
+planted in a folder such as `/tmp` passed on its owner and mode, and so got root's result. Such a file now only takes
+rights away, in `relay-kmer` and for the statistics.

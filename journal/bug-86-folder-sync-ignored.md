@@ -9,3 +9,5 @@
 **Test.** `kmer.faults.Publishing`.
 
 **Cost.** None.
+
+**Attempt to break it.** Reading found nothing more.

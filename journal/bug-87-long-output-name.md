@@ -4,8 +4,13 @@
 
 **Cause.** The hidden name is longer than the real one, and neither was tried before publishing.
 
-**Fix.** A long name is left out of the hidden one. A name that is too long fails before the work.
+**Fix.** A long name is left out of the hidden one. A name or a path that is too long fails before the work, as do a
+mounted file and another user's file in a sticky folder.
 
-**Test.** `kmer.output.Access`, `kmer.errors.BadArguments`.
+**Test.** `kmer.output.Access`, `kmer.errors.BadArguments`, `Replacing` and `Mounts`.
 
-**Cost.** None.
+**Cost.** A path within about 20 bytes of `PATH_MAX` is refused. A rename that fails for a reason that is not foreseen,
+such as an immutable file, still comes after other files are published.
+
+**Attempt to break it.** Long names held. A long path, a mounted file and another user's file in a sticky folder still
+failed after the dump was published. They now fail before the work.

@@ -9,3 +9,5 @@
 **Test.** `kmer.errors.BadArguments`.
 
 **Cost.** None.
+
+**Attempt to break it.** `--histo ''`, `--dump=` and `-o ''` were refused with code 2.

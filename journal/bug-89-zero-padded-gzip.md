@@ -9,3 +9,6 @@
 **Test.** `kmer.count.Formats`, `kmer.errors.BadInput`.
 
 **Cost.** None.
+
+**Attempt to break it.** Up to 900 KB of zeros after gzip or BGZF were read right on 2 to 8 processes. Holes, and cuts
+filled with zeros, were refused.

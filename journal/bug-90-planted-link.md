@@ -12,3 +12,5 @@ is followed.
 **Test.** `kmer.errors.Replacing`, `kmer.output.Access`. The swap itself has no test.
 
 **Cost.** None.
+
+**Attempt to break it.** By reading, no swap of the last link gets through. The swap was not run.

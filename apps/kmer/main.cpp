@@ -32,13 +32,15 @@ int exit_early(const EarlyExit& exit) {
 int run(const Settings& settings, std::span<char* const> arguments) {
   // A limit on the size of files then fails a write, like a full disk, and kills nobody.
   std::signal(SIGXFSZ, SIG_IGN);
-  // Only joining tells whether some other launcher has started more processes.
-  std::optional<relay::Job> job = relay::Job::join();
-  if (job->size() == 1 && std::getenv("RELAY_RANK") == nullptr) {
+  // Only joining tells whether a launcher has started more processes. Without one it is left out,
+  // since even a job that does nothing writes statistics.
+  std::optional<relay::Job> job;
+  if (relay::Job::rank_from_launcher()) job = relay::Job::join();
+  if ((!job || job->size() == 1) && std::getenv("RELAY_RANK") == nullptr) {
     job.reset();
     launch_on_this_host(settings.processes, arguments);
-    job = relay::Job::join();
   }
+  if (!job) job = relay::Job::join();
   return run_with_recovery(*job, settings) ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 

@@ -34,8 +34,13 @@ void require_same_settings(Team& team, const Settings& settings) {
 /// The pulse takes a conveyor, so only a job that needs it has one. Hosts may differ in their
 /// limits.
 void start_pulse_if_limited(Team& team) {
-  const bool has_limit = std::getenv("RELAY_PAUSE_LIMIT_S") != nullptr;
-  if (add_up(team, has_limit ? 1 : 0).total > 0) team.start_pulse();
+  const char* const text = std::getenv("RELAY_PAUSE_LIMIT_S");
+  double longest_s = 0;
+  for (const double limit_s : gather(team, text != nullptr ? std::strtod(text, nullptr) : 0.0)) {
+    longest_s = std::max(longest_s, limit_s);
+  }
+  longest_s = broadcast(team, longest_s);
+  if (longest_s > 0) team.start_pulse(Seconds{longest_s});
 }
 
 template <KmerWord Word>

@@ -167,6 +167,13 @@ struct Place {
     return name == other.name && shares_folder_with(other);
   }
 
+  /// A rename onto one hard link leaves the others as they are.
+  bool is_another_link_than(const Place& other) const {
+    std::error_code unreachable;
+    return (name != other.name || !shares_folder_with(other)) &&
+           fs::hard_link_count(path, unreachable) > 1;
+  }
+
   std::string path;
   std::optional<FileVersion> file;
   std::optional<FileVersion> folder;
@@ -191,8 +198,12 @@ void refuse_overwriting(const Settings& settings) {
   for (const auto& path : {settings.histogram_path, settings.plot_path, settings.result_path}) {
     if (path.empty()) continue;
     const Place output{path};
-    if (std::ranges::any_of(taken, [&](const Place& other) { return other.is_same_as(output); })) {
-      throw CLI::ValidationError(path + " would overwrite an input or another output");
+    for (std::size_t index = 0; index < taken.size(); ++index) {
+      const bool is_input = index < settings.reads.size();
+      if (output.is_same_as(taken[index]) &&
+          (is_input || !output.is_another_link_than(taken[index]))) {
+        throw CLI::ValidationError(path + " would overwrite an input or another output");
+      }
     }
     taken.push_back(output);
   }

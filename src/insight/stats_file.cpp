@@ -1,15 +1,21 @@
 #include "insight/stats_file.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <cstdlib>
 #include <fstream>
 #include <iomanip>
 #include <locale>
 #include <map>
+#include <optional>
+#include <sstream>
 
 #include "link/handshake.hpp"
 #include "os/descriptor.hpp"
@@ -146,39 +152,95 @@ bool tells_more(const fs::path& path, const Edition& edition, const Summary& sum
          std::pair{stage, reported} > std::pair{edition.stage(), summary.reported()};
 }
 
-/// As /dev/stdout does. That may be a log, which holds more than statistics.
-bool leads_to_standard_stream(const fs::path& path) {
+/// The link in /proc through which `path` leads, as /dev/stdout and /dev/fd/3 do. It stands for an
+/// open stream. That may be a log, which holds more than statistics.
+std::optional<fs::path> stream_behind(fs::path path) {
+  constexpr int most_links = 40;
   std::error_code unreachable;
-  return fs::equivalent(path, "/proc/self/fd/1", unreachable) ||
-         fs::equivalent(path, "/proc/self/fd/2", unreachable);
+  for (int links = 0; links < most_links && fs::is_symlink(path, unreachable); ++links) {
+    struct statfs system {};
+    const fs::path folder = path.parent_path();
+    if (::statfs(folder.c_str(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC) return path;
+    path = folder / fs::read_symlink(path, unreachable);
+  }
+  return std::nullopt;
 }
 
-/// Nobody else may open the draft before it has the rights of the file that it is to replace.
-os::Descriptor create_draft(const fs::path& draft, bool replaces_a_file) {
-  os::Descriptor file{::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
-                             replaces_a_file ? 0600 : 0666)};
+/// Whether this process's descriptor `number` writes to the regular file at `path`.
+bool writes_to(int number, const fs::path& path) {
+  const fs::path own = concat("/proc/self/fd/", std::to_string(number));
+  std::error_code unreachable;
+  return fs::is_regular_file(own, unreachable) && fs::equivalent(own, path, unreachable) &&
+         (::fcntl(number, F_GETFL) & O_ACCMODE) != O_RDONLY;
+}
+
+/// Opening the file again would give an offset of its own, and later output would overwrite this.
+void write_to_descriptor(int number, const fs::path& path, const Edition& edition,
+                         const Summary& summary) {
+  std::ostringstream text;
+  write_stats(text, edition, summary);
+  for (std::string_view rest = text.view(); !rest.empty();) {
+    const ssize_t put = ::write(number, rest.data(), rest.size());
+    if (put < 0 && errno != EINTR) os::throw_system_error(concat("write ", path));
+    if (put > 0) rest.remove_prefix(put);
+  }
+}
+
+void write_file(const fs::path& path, std::ios::openmode mode, const Edition& edition,
+                const Summary& summary) {
+  std::ofstream file{path, mode};
+  if (file) write_stats(file, edition, summary);
+  if (file) file.close();
+  if (!file) os::throw_system_error(concat("write ", path));
+}
+
+void write_in_place(const fs::path& path, const Edition& edition, const Summary& summary) {
+  const std::optional<fs::path> stream = stream_behind(path);
+  const int named = stream ? std::atoi(stream->filename().c_str()) : STDOUT_FILENO;
+  for (const int number : {named, STDOUT_FILENO, STDERR_FILENO}) {
+    if (writes_to(number, path)) return write_to_descriptor(number, path, edition, summary);
+  }
+  write_file(path, stream ? std::ios::app : std::ios::out, edition, summary);
+}
+
+/// The kernel's rule for folders such as /tmp, where anyone may have made the older file.
+bool may_be_planted(const struct stat& older, const fs::path& path) {
+  struct stat folder {};
+  if (older.st_uid == ::geteuid()) return false;
+  if (::stat(fs::absolute(path).parent_path().c_str(), &folder) != 0) return true;
+  return (folder.st_mode & S_ISVTX) != 0 && (folder.st_mode & (S_IWOTH | S_IWGRP)) != 0 &&
+         folder.st_uid != older.st_uid;
+}
+
+/// For when the group's bits would be for other people, who get no more than everyone had.
+mode_t for_another_group(mode_t mode) {
+  return mode & (~S_IRWXG | (mode & S_IRWXO) << 3);
+}
+
+/// Nobody else may open the draft before it has the rights of the file that it is to replace. A
+/// file that may be planted only takes rights away.
+os::Descriptor create_draft(const fs::path& draft, const fs::path& path) {
+  struct stat older {};
+  mode_t mode = 0666;
+  if (::lstat(path.c_str(), &older) == 0) {
+    mode &= S_IRWXU | (may_be_planted(older, path) ? for_another_group(older.st_mode) : 0);
+  }
+  os::Descriptor file{::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode)};
   if (!file) os::throw_system_error(concat("write ", draft));
   return file;
 }
 
 void inherit_access(const os::Descriptor& draft, const fs::path& path) {
   struct stat older {};
-  if (::lstat(path.c_str(), &older) != 0 || !S_ISREG(older.st_mode)) return;
-  mode_t mode = older.st_mode & ACCESSPERMS;
+  if (::lstat(path.c_str(), &older) != 0 || !S_ISREG(older.st_mode) || may_be_planted(older, path))
+    return;
+  const mode_t mode = older.st_mode & ACCESSPERMS;
   const bool has_group = ::fchown(draft.number(), older.st_uid, older.st_gid) == 0 ||
                          ::fchown(draft.number(), static_cast<uid_t>(-1), older.st_gid) == 0;
   // With an access list, the group's bits are the most that the list grants to anyone.
   const bool has_list = ::lgetxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
-  if (!has_group || has_list) mode &= ~S_IRWXG | (mode & S_IRWXO) << 3;
   // If this is refused, the file stays private.
-  ::fchmod(draft.number(), mode);
-}
-
-void write_file(const fs::path& path, const Edition& edition, const Summary& summary) {
-  std::ofstream file{path, leads_to_standard_stream(path) ? std::ios::app : std::ios::out};
-  if (file) write_stats(file, edition, summary);
-  if (file) file.close();
-  if (!file) os::throw_system_error(concat("write ", path));
+  ::fchmod(draft.number(), has_group && !has_list ? mode : for_another_group(mode));
 }
 
 }  // namespace
@@ -190,12 +252,13 @@ void write_stats(std::ostream& out, const Edition& edition, const Summary& summa
 void save_stats(const fs::path& path, const Edition& edition, const Summary& summary) {
   // A link, a pipe or a device such as /dev/stdout must be written to, and not replaced.
   const fs::file_status status = fs::symlink_status(path);
-  if (fs::exists(status) && !fs::is_regular_file(status)) return write_file(path, edition, summary);
+  if (fs::exists(status) && !fs::is_regular_file(status))
+    return write_in_place(path, edition, summary);
 
   const fs::path draft = concat(path.string(), '.', std::hex, random_number());
-  const os::Descriptor file = create_draft(draft, fs::exists(status));
+  const os::Descriptor file = create_draft(draft, path);
   try {
-    write_file(draft, edition, summary);
+    write_file(draft, std::ios::out, edition, summary);
     inherit_access(file, path);
     if (!tells_more(path, edition, summary)) fs::rename(draft, path);
   } catch (const std::exception&) {

@@ -1,13 +1,14 @@
 """The statistics file is written however a job ends and adds up, and the report says what it shows."""
 
 import json
+import os
 import re
 import time
 import unittest
 from xml.etree import ElementTree
 
 from harness import values
-from programs import clean_environment, is_alive, program, run, wait_until
+from programs import clean_environment, is_alive, program, run, skip_case, wait_until
 from subjects import SUBJECT, SubjectTest, relay
 
 ITEM_BYTES = 256
@@ -154,6 +155,37 @@ class Statistics(SubjectTest):
         with self.path.open("a") as log:
             run([SUBJECT, self.folder], stdout=log, env=clean_environment(RELAY_STATS="/dev/stdout"))
         self.assertRegex(self.path.read_text(), r'(?s)^earlier\n.*"processes"')
+
+    def test_it_harms_no_log_on_any_descriptor(self):
+        self.tell("close")
+        for script in ('exec 3>"$0"; echo earlier >&3; RELAY_STATS=/dev/fd/3 "$@"; echo later >&3',
+                       'exec >"$0"; echo earlier; RELAY_STATS=/dev/stdout "$@"; echo later',
+                       'exec 7>>"$0"; echo earlier >&7; (RELAY_STATS=/proc/$$/fd/7 exec "$@" 7>&-); '
+                       'echo later >&7'):
+            with self.subTest(script):
+                self.path.write_text("")
+                run(["sh", "-c", script, self.path, SUBJECT, self.folder])
+                self.assertRegex(self.path.read_text(),
+                                 r'(?s)^earlier\n.*\{"format": 1.*"processes".*\nlater\n$')
+
+    def test_the_report_is_of_the_last_edition_in_a_stream(self):
+        stats = self.finish(self.start_recorded_job(2, 1))
+        self.path.write_text("".join(json.dumps(stats | {"program": name}) + "\n"
+                                     for name in ("first-writer", "last-writer")))
+        self.assertIn("last-writer", self.report())
+
+    def test_a_planted_file_passes_on_neither_its_owner_nor_its_mode(self):
+        self.addCleanup(os.umask, os.umask(0o077))
+        self.folder.chmod(0o1777)
+        self.path.touch()
+        self.path.chmod(0o666)
+        try:
+            os.chown(self.path, 1234, 1234)
+        except OSError:
+            skip_case(self, "files can't be given away here")
+        self.finish(self.start_job(2, 1, "--stats", self.path))
+        status = self.path.stat()
+        self.assertEqual((status.st_uid, status.st_mode & 0o777), (os.geteuid(), 0o600))
 
     def test_the_log_says_more_when_asked(self):
         self.tell("close")

@@ -11,7 +11,7 @@ import unittest
 
 from harness import KMER, KmerTest
 from programs import launcher, skip_case
-from reads import REAL_READS, bgzf, fasta, fastq, random_bases
+from reads import REAL_READS, bgzf, bgzf_block, fasta, fastq, random_bases
 
 
 class ErrorTest(KmerTest):
@@ -86,6 +86,16 @@ class BadInput(ErrorTest):
         self.refuses_content(bgzf(text) + gzip.compress(text), "end block")
         self.refuses_content(bgzf(text) * 30, "end block")
 
+    def test_bgzf_whose_last_range_starts_in_its_last_block(self):
+        """No range can start in a stored block."""
+        rng = random.Random(1)
+        texts = [fasta([random_bases(rng, 60_000)]).encode() for _ in range(69)]
+        packed = b"".join(bgzf_block(text, 0 if 60 <= at < 68 else 1) for at, text in enumerate(texts))
+        for rest in (b"", gzip.compress(b">r\nA\n")):
+            self.refuses("end block", "count", "-k", 1, self.write("in.gz", packed + rest),
+                         shape=(4, 1))
+        self.kmer("count", "-k", 1, self.write("in.gz", packed + bgzf_block(b"")), shape=(4, 1))
+
     def test_zeros_between_gzip_members(self):
         packed = gzip.compress("".join(self.lines).encode())
         self.refuses_content(packed + bytes(99) + packed, "damaged")
@@ -138,6 +148,13 @@ class BadArguments(ErrorTest):
     def test_a_name_that_is_too_long_fails_before_anything_is_published(self):
         self.refuses("too long", "count", REAL_READS, "--dump", "d", "--histo", "h" * 256)
         self.refuses("too long", "count", REAL_READS, "--dump", "d" * 250, "--parts")
+
+    def test_so_does_a_path_that_has_no_room_for_the_hidden_name(self):
+        folder = self.directory.resolve()
+        while (room := 4084 - len(str(folder))) > 0:
+            folder /= "x" * (room if room < 250 else 200)
+        folder.mkdir(parents=True)
+        self.refuses("too long", "count", REAL_READS, "--dump", "d", "--histo", folder / "h")
 
     def test_a_stream_is_no_output_even_if_it_goes_to_a_file(self):
         self.write("in.fa", fasta(["A" * 40]))
@@ -209,6 +226,18 @@ class Replacing(ErrorTest):
         self.refuses("another user's link", "count", "--histo", "link", "a_R2.fq")
         self.assertEqual(self.read("mine"), "precious")
 
+    def test_another_users_file_in_a_sticky_folder_fails_before_anything_is_published(self):
+        try:
+            os.chown(self.directory / self.write("theirs", "old"), 1234, 1234)
+            os.chown(self.directory, 2345, 2345)
+        except OSError:
+            skip_case(self, "files can't be given away here")
+        self.directory.chmod(0o1777)
+        result = self.attempt(["setpriv", "--bounding-set", "-fowner,-chown", *launcher(2), KMER,
+                               "count", "a_R2.fq", "--dump", "d", "--histo", "theirs"])
+        self.assertNotIn("d", self.files())
+        self.assert_one_error(result, "theirs is another user's file")
+
     def test_a_run_replaces_its_own_earlier_outputs(self):
         for words in ("count --histo h --plot p --dump d", "unitigs -o u.gfa", "unitigs -o u.fa",
                       "unitigs -o u.fa --parts"):
@@ -236,6 +265,14 @@ class Mounts(ErrorTest):
                                           self.write(name, reads), *flags)
             self.assertEqual(self.read(name), reads)
             self.assert_one_error(result, "would overwrite")
+
+    def test_a_mounted_file_fails_before_anything_is_published(self):
+        self.write("h", "")
+        self.write("outside", "")
+        result = self.with_own_mounts('mount --bind outside h && exec "$@"', "count", REAL_READS,
+                                      "--dump", "d", "--histo", "h")
+        self.assertNotIn("d", self.files())
+        self.assert_one_error(result, "h is a mounted file")
 
 
 class Exhaustion(ErrorTest):

@@ -173,7 +173,13 @@ int fsync(int file) {
   if (is_folder && wants("folder-fails")) return fail_with(EIO);
   if (is_folder && wants("folder-cannot-sync")) return fail_with(EINVAL);
   if (wants("slow-sync") && is_rank(0) && leave_note("struck")) ::sleep(8);
+  if (wants("endless-sync") && is_rank(2) && leave_note("struck")) ::sleep(600);
   return static_cast<int>(::syscall(SYS_fsync, file));
+}
+
+int raise(int signal) noexcept {
+  if (signal == SIGKILL && wants("stop-at-death") && leave_note("stopped")) signal = SIGSTOP;
+  return static_cast<int>(::syscall(SYS_tgkill, ::getpid(), ::syscall(SYS_gettid), signal));
 }
 
 int remove(const char* path) noexcept {

@@ -3,6 +3,7 @@
 import concurrent.futures
 import gzip
 import itertools
+import mmap
 import os
 import pathlib
 import random
@@ -102,12 +103,14 @@ class Publishing(FaultTest):
 
 
 class ChangingInput(FaultTest):
-    def count_while(self, change):
-        """The file is given twice, so that it is opened again after the change."""
+    def count_while(self, change, *flags, times=2, before=lambda reads: None):
+        """A file that is given twice is opened again after the change."""
         self.write("reads.fa", fasta(["A" * 150] * 5000))
         self.write("newer.fa", fasta(["C" * 150] * 5000))
-        with self.started([*launcher(1), *self.faulty("stop-at-read"), "count", "reads.fa",
-                           "reads.fa", "--dump", "dump"]) as job:
+        (self.notes / "stopped").unlink(missing_ok=True)
+        before(self.directory / "reads.fa")
+        with self.started([*launcher(1), *self.faulty("stop-at-read"), "count",
+                           *["reads.fa"] * times, "--dump", "dump", *flags]) as job:
             reader = self.stopped_process()
             change(self.directory / "reads.fa", self.directory / "newer.fa")
             os.kill(reader, signal.SIGCONT)
@@ -131,6 +134,65 @@ class ChangingInput(FaultTest):
         result = self.count_while(lambda reads, _: os.link(reads, reads.with_name("link.fa")))
         self.assertEqual(result.returncode, 0, result.stderr)
         self.assertEqual(self.read("dump"), f"{'A' * 31} {2 * 5000 * 120}\n")
+
+    def test_a_change_that_leaves_the_content_does_no_harm(self):
+        for change in ("chmod u+r reads.fa", "touch -a reads.fa", "touch reads.fa",
+                       "ln reads.fa link && rm link", "mv reads.fa moved.fa", "rm reads.fa"):
+            with self.subTest(change):
+                result = self.count_while(lambda *_: self.succeed(["sh", "-c", change]), times=1)
+                self.assertEqual(result.returncode, 0, result.stderr)
+                self.assertEqual(self.read("dump"), f"{'A' * 31} {5000 * 120}\n")
+
+    def test_a_write_is_not_excused_by_a_new_mode(self):
+        script = ("touch -r reads.fa then && dd if=newer.fa of=reads.fa conv=notrunc && "
+                  "touch -r then reads.fa && chmod u+x reads.fa")
+        for flags in ((), ("--updates",), ("--updates", "--resume")):
+            result = self.count_while(lambda *_: self.succeed(["sh", "-c", script]), *flags, times=1)
+            self.assert_one_error(result, "reads.fa on .* changed during the run")
+            self.assertNotIn("dump", self.files())
+
+    def test_a_write_through_a_mapping_is_noticed_though_it_moves_no_time(self):
+        def map_it(reads):
+            with reads.open("r+b") as file:
+                self.mapping = mmap.mmap(file.fileno(), 0)
+            self.addCleanup(self.mapping.close)
+            self.mapping[:] = self.mapping[:]
+
+        def overwrite(_, newer):
+            self.mapping[:] = newer.read_bytes()
+
+        self.assert_one_error(self.count_while(overwrite, times=1, before=map_it),
+                              "reads.fa on .* changed during the run")
+
+    def test_what_a_lost_process_has_read_is_not_kept_if_the_file_was_touched(self):
+        """The new letters are in the share of that process alone."""
+        reads = [random_bases(self.rng, 150) for _ in range(20_000)]
+        newer = [*reads[:19_000], "N" * 150, *reads[19_001:]]
+        self.kmer("count", "-k", 9, self.write("newer.fa", fasta(newer)), "--dump", "right")
+        for flags in ((), ("--updates", "--resume")):
+            self.write("reads.fa", fasta(reads))
+            (self.notes / "stopped").unlink(missing_ok=True)
+            with self.started([*launcher(3), *self.faulty("stop-at-death"), "count", "-k", 9,
+                               "reads.fa", "--dump", "dump", "--kill", "2@counting", *flags]) as job:
+                victim = self.stopped_process()
+                with (self.directory / "reads.fa").open("r+") as file:
+                    file.write(fasta(newer))
+                os.kill(victim, signal.SIGKILL)
+                result = finish(job)
+            self.assertEqual(result.returncode, 0, result.stderr)
+            self.assert_same_lines(self.read("dump"), self.read("right"))
+
+    def test_a_copy_must_keep_its_time(self):
+        for copy in ("0", "1"):
+            (self.directory / copy).mkdir()
+            self.write(f"{copy}/reads.fa", fasta(["A" * 150] * 5000))
+        with self.started([*launcher(2), "sh", "-c", 'cd $RELAY_RANK && exec "$@"', "sh",
+                           *self.faulty("stop-at-read"), "count", "reads.fa"]) as job:
+            reader = self.stopped_process()
+            for copy in ("0", "1"):
+                os.utime(self.directory / copy / "reads.fa", (1, 1))
+            os.kill(reader, signal.SIGCONT)
+            self.assert_one_error(finish(job), "reads.fa on .* changed during the run")
 
     def test_damage_that_one_process_has_read_does_not_outlast_its_loss(self):
         text = fasta([random_bases(self.rng, 6_000_000)], 1000).encode()
@@ -230,6 +292,14 @@ class PauseLimit(FaultTest):
 
     def test_syncing(self):
         self.assert_none_is_named("slow-sync", "count", "reads.fa", "--dump", "dump")
+
+    def test_a_disk_that_never_answers_does_not_hold_the_job(self):
+        with self.started([*launcher(4), "--pause-limit", 3, *self.faulty("endless-sync"), "count",
+                           "reads.fa", "--dump", "counts", "--parts"]) as job:
+            wait_until(lambda: "counts.manifest" in self.files(), "the others have published", 90)
+            os.kill(int((self.notes / "struck").read_text()), signal.SIGKILL)
+            finish(job)
+        self.assert_same_lines(self.read_parts("counts"), self.dump)
 
 
 if __name__ == "__main__":

@@ -46,6 +46,12 @@ class Parts(KmerTest):
         self.assert_same_lines(self.read_parts("dump"), "A 40\nC 40\n")
         self.assertEqual({path: path.read_bytes() for path in older.iterdir()}, before)
 
+    def test_a_link_to_a_pipe_in_place_of_the_manifest_is_replaced(self):
+        os.mkfifo(self.directory / "pipe")
+        (self.directory / "dump.manifest").symlink_to("pipe")
+        self.kmer("count", "-k", 1, self.write("in.fa", fasta(["AC"])), "--dump", "dump", "--parts")
+        self.assert_same_lines(self.read_parts("dump"), "A 1\nC 1\n")
+
     def test_a_manifest_cannot_have_other_files_removed(self):
         self.write("in.fa", fasta(["ACGT" * 20]))
         self.write("notes", "mine")
@@ -87,6 +93,26 @@ class Access(KmerTest):
         status = (self.directory / "out").stat()
         self.assertEqual((status.st_uid, status.st_gid), (1234, 2345))
 
+    def test_a_planted_file_gets_nothing_and_a_private_one_stays_private(self):
+        self.directory.chmod(0o1777)
+        out = self.directory / "out"
+        for umask, planted, mode in ((0o077, 0o666, 0o600), (0o022, 0o666, 0o644),
+                                     (0o022, 0o600, 0o600)):
+            try:
+                os.chown(self.directory / self.write("out", ""), 1234, 1234)
+            except OSError:
+                skip_case(self, "files can't be given away here")
+            out.chmod(planted)
+            os.umask(umask)
+            self.kmer("count", "in.fa", "--dump", "out")
+            self.assertEqual((out.stat().st_uid, self.modes()), (os.geteuid(), {mode}))
+
+    def test_two_outputs_may_be_hard_links_of_each_other(self):
+        os.link(self.directory / self.write("out", ""), self.directory / "histo")
+        self.kmer("count", "-k", 1, "in.fa", "--dump", "out", "--histo", "histo")
+        self.assert_same_lines(self.read("out"), "A 40\nC 40\n")
+        self.assertEqual(self.read("histo"), "40 2\n")
+
     def test_a_name_may_be_as_long_as_the_file_system_allows(self):
         self.kmer("count", "in.fa", "--dump", "out", "--histo", "h" * 255)
         self.assertEqual(self.files(), {"in.fa", "out", "h" * 255})
@@ -119,6 +145,14 @@ class SeparateDisks(KmerTest):
                  for rank, part in enumerate(parts)]
         self.assertTrue("".join(texts) == self.read("whole.fa"))
 
+    def test_an_older_manifest_on_another_disk_than_the_leads_goes(self):
+        self.succeed([*self.command, "--parts", "--kill", "0@writing", "--kill", "1@writing"])
+        self.assertIn("out.fa.manifest", os.listdir(self.directory / "node1"))
+        self.succeed([*self.command, "--parts"])
+        parts = json.loads(self.read("node0/out.fa.manifest"))["parts"]
+        self.assertEqual(set(os.listdir(self.directory / "node1")),
+                         {"reads.gz", parts[2]["file"], parts[3]["file"]})
+
     def test_a_single_file_lands_on_the_first_node(self):
         self.kmer("unitigs", REAL_READS, "-o", "whole.fa")
         self.succeed(self.command)
@@ -142,6 +176,11 @@ class Presentation(KmerTest):
         result = self.succeed([KMER, "count", REAL_READS],
                               preexec_fn=lambda: os.sched_setaffinity(0, cores))
         self.assertRegex(result.stderr, f"{len(cores)} process(es)? on 1 node")
+
+    def test_alone_it_writes_its_statistics_once(self):
+        result = self.succeed([KMER, "count", "-n", 2, REAL_READS],
+                              variables={"RELAY_STATS": "/dev/stdout"})
+        self.assertEqual(len(json.loads(result.stdout)["processes"]), 2)
 
     def test_without_a_launcher_it_says_so_and_runs(self):
         shutil.copy(KMER, self.directory)

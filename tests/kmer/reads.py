@@ -18,9 +18,9 @@ def fastq(reads, width=None, quality="I"):
         for n, read in enumerate(reads))
 
 
-def bgzf_block(text):
+def bgzf_block(text, level=1):
     """An empty one is the end block."""
-    packer = zlib.compressobj(1, zlib.DEFLATED, -15)
+    packer = zlib.compressobj(level, zlib.DEFLATED, -15)
     body = packer.compress(text) + packer.flush()
     head = b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0" + struct.pack("<H", len(body) + 25)
     return head + body + struct.pack("<II", zlib.crc32(text), len(text))

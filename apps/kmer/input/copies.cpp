@@ -95,6 +95,7 @@ std::uint64_t compare_copies(Team& team, std::span<const InputFile> inputs, bool
   compare_fingerprints(team, inputs);
   const std::vector<Viewer> viewers = find_viewers(team, inputs);
   const Viewer own = scatter(team, viewers);
+  for (const InputFile& input : inputs) input.log->is_of_a_copy |= own.viewers < team.size();
   if (own.viewers == team.size() && !needs_digest) return 0;
 
   team.move_to(Step::indexing);

@@ -108,11 +108,18 @@ bool enter_gzip_ranges(Team& team, const std::optional<Range>& range, std::vecto
 std::optional<relay::Rank> find_bad_checksum(Team& team, const Checksums& own) {
   const std::vector<Checksums> ranges = gather(team, own);
   uLong member_crc = 0;
+  bool is_bgzf = false;
   for (relay::Rank rank = 0; rank < std::ssize(ranges); ++rank) {
     const Checksums& range = ranges[rank];
     member_crc = crc32_combine(member_crc, range.head_crc, static_cast<z_off_t>(range.head_bytes));
     if (range.stated_crc && range.stated_crc != member_crc) return rank;
-    if (range.tail_crc) member_crc = *range.tail_crc;
+    // A range does not see the header of its first member, and so not what must follow it.
+    if (range.stated_crc && is_bgzf && range.head_bytes > 0 && !range.has_bgzf_after_head)
+      return rank;
+    if (range.tail_crc) {
+      member_crc = *range.tail_crc;
+      is_bgzf = range.is_tail_bgzf;
+    }
   }
   return std::nullopt;
 }

@@ -85,6 +85,7 @@ void Inflater::inflate_some() {
                                 stream_.msg != nullptr ? stream_.msg : zError(result)));
   }
   if (needs_end_block_ && header_.done == 1 && !is_bgzf_member()) throw Malformed(lacks_end_block);
+  if (follows_head_ && header_.done == 1) checksums_.has_bgzf_after_head = is_bgzf_member();
   if (is_in_head_ && !has_reached_mark_ && !stops_at_mark_) {
     const auto bytes = static_cast<uInt>(stream_.next_out - text);
     checksums_.head_crc = crc32(checksums_.head_crc, text, bytes);
@@ -97,6 +98,7 @@ void Inflater::inflate_some() {
   if ((stream_.data_type & between_blocks) != 0 && bit == mark_bit_) {
     has_reached_mark_ = true;
     if (!is_in_head_) checksums_.tail_crc = stream_.adler;
+    checksums_.is_tail_bgzf = is_bgzf_member();
   }
 }
 
@@ -120,6 +122,7 @@ bool Inflater::is_bgzf_member() const {
 
 void Inflater::end_member() {
   needs_end_block_ = is_bgzf_member() && stream_.total_out > 0;
+  follows_head_ = is_in_head_;
   if (is_in_head_) {
     // The trailer is the checksum and then the length, in four bytes each.
     std::uint64_t trailer = 0;

@@ -23,6 +23,10 @@ struct Checksums {
   std::optional<std::uint32_t> stated_crc;
   /// Of the member that the mark lies in, so far, if it began after the entry.
   std::optional<std::uint32_t> tail_crc;
+  /// Whether that member is a block of BGZF.
+  bool is_tail_bgzf = false;
+  /// Whether such a block follows the member that the entry lies in.
+  bool has_bgzf_after_head = false;
 };
 
 class Inflater : public ByteSource {
@@ -73,6 +77,7 @@ class Inflater : public ByteSource {
   std::array<Bytef, 256> extra_field_{};
   /// The member before was a block of BGZF with text. An empty one marks the end of those.
   bool needs_end_block_ = false;
+  bool follows_head_ = false;
 };
 
 }  // namespace kmer

@@ -37,16 +37,17 @@ Format format_of(LineReader lines) {
 
 File InputFile::open() const {
   File file = File::open_to_read(path);
-  file.pin_to(version);
+  file.pin_to(log);
   return file;
 }
 
-InputFile examine_input(const std::string& path) {
+InputFile examine_input(const std::string& path, bool holds_it_open) {
   File file = File::open_to_read(path);
-  InputFile input{.path = path, .version = file.version()};
-  file.pin_to(input.version);
+  InputFile input{.path = path, .log = std::make_shared<ReadLog>()};
+  input.log->version = file.version();
+  file.pin_to(input.log);
   input.bytes = file.size();
-  input.identity = hash_text(input.version.name_for_all_hosts(file.descriptor()));
+  input.identity = hash_text(input.log->version.name_for_all_hosts(file.descriptor()));
   const std::string head = sample_at(file, 0);
   const std::string tail = sample_at(file, input.bytes - head.size());
   input.is_gzipped = head.starts_with("\x1f\x8b");
@@ -56,6 +57,7 @@ InputFile examine_input(const std::string& path) {
   } catch (const Malformed& malformed) {
     throw std::runtime_error(fmt::format("{}, record 1: {}", path, malformed.what()));
   }
+  if (holds_it_open) input.held = std::make_shared<File>(std::move(file));
   return input;
 }
 

@@ -16,7 +16,9 @@ struct InputFile {
   Format format = Format::fasta;
   /// Of the size and the first and last few kilobytes: a quick way to notice most bad copies.
   std::uint64_t fingerprint = 0;
-  FileVersion version;
+  std::shared_ptr<ReadLog> log;
+  /// If it is there, what was read can be checked even after the file has lost its name.
+  std::shared_ptr<const File> held;
   /// The same in processes that see one file, and not copies of it.
   std::uint64_t identity = 0;
 
@@ -25,7 +27,7 @@ struct InputFile {
 };
 
 /// Throws if the file is neither FASTA nor FASTQ. An empty file has no records.
-InputFile examine_input(const std::string& path);
+InputFile examine_input(const std::string& path, bool holds_it_open);
 
 std::unique_ptr<ByteSource> open_source(const InputFile& input, const File& file,
                                         const Entry& entry);

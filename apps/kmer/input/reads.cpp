@@ -11,18 +11,27 @@
 #include "team/collectives.hpp"
 
 namespace kmer {
+namespace {
+
+/// There may be more inputs than a process can have descriptors.
+constexpr std::size_t most_held_inputs = 32;
+
+}  // namespace
 
 Reads::Reads(Team& team, const Settings& settings, std::vector<InputFile>& examined)
     : team_(team), k_(settings.k) {
+  std::uint64_t touched = 0;
   for (std::size_t index = 0; index < settings.reads.size(); ++index) {
     if (index < examined.size()) {
-      examined[index].open();
+      const InputFile& input = examined[index];
+      if (!input.open().version().is_untouched_since(input.log->version)) ++touched;
     } else {
-      examined.push_back(examine_input(settings.reads[index]));
+      examined.push_back(examine_input(settings.reads[index], index < most_held_inputs));
     }
     team.attend();
   }
   inputs_ = examined;
+  if (team.job().generation() > 0) may_resume_ = add_up(team, touched).total == 0;
   digest_ = compare_copies(team, inputs_, /*needs_digest=*/!settings.checkpoint_directory.empty());
   add_gzip_shares();
   own_bytes_ = total_bytes(inputs_, /*is_gzipped=*/false) / team.size();
@@ -79,6 +88,23 @@ void Reads::verify_gzipped() const {
     report_first_fault(team_, plan.range_of(*rank)->input);
   }
   barrier(team_);
+}
+
+void Reads::verify_unchanged() const {
+  std::vector<char> room;
+  for (const InputFile& input : inputs_) {
+    const auto file = input.held ? input.held : std::make_shared<const File>(input.open());
+    for (const auto& [read, digest] : input.log->digests) {
+      const auto [offset, bytes] = read;
+      room.resize(bytes);
+      file->read_at(offset, room);
+      team_.attend();
+    }
+    const bool has_resumed = team_.job().generation() > 0 && may_resume_;
+    if (has_resumed && !file->version().is_untouched_since(input.log->version)) {
+      throw_changed(input.path);
+    }
+  }
 }
 
 Intake Reads::conclude(const Intake& own) const {

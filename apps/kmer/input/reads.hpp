@@ -46,6 +46,10 @@ class Reads {
   /// shows it to other jobs, of all their content.
   std::uint64_t fingerprint() const;
 
+  /// Whether what earlier attempts have counted may be used, and the same in every process. Nobody
+  /// can check what a lost process has read, so it may not if the times of a file have moved.
+  bool may_resume() const { return may_resume_; }
+
   bool has_gzipped() const;
   /// How many slices of the plain files each process should read, if none is to be smaller.
   int count_rounds(std::uint64_t least_slice_bytes) const;
@@ -59,6 +63,11 @@ class Reads {
   /// split file was damaged.
   void verify_gzipped() const;
 
+  /// Once all processes have finished their scans. It makes every read again, and throws unless
+  /// each gives the same bytes. If it passes everywhere, all have read what the files held at one
+  /// moment.
+  void verify_unchanged() const;
+
   /// Collective, after the scans. The lead gets the sum of all processes' parts.
   Intake conclude(const Intake& own) const;
 
@@ -70,6 +79,7 @@ class Reads {
   int k_;
   std::vector<InputFile> inputs_;
   std::uint64_t digest_ = 0;
+  bool may_resume_ = true;
   std::vector<Share> gzip_shares_;
   /// For the progress of this process.
   std::uint64_t own_bytes_ = 0;

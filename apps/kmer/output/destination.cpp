@@ -2,14 +2,18 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/capability.h>
 #include <linux/limits.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/vfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
+#include <fstream>
 #include <stdexcept>
 
 namespace kmer {
@@ -31,13 +35,37 @@ bool is_link_of_the_kernel(const File& link) {
   return ::fstatfs(link.descriptor(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC;
 }
 
-/// The kernel's own rule for folders such as /tmp, which it can't apply to a link that is read.
-bool may_be_planted(const struct stat& link, const fs::path& folder) {
-  struct stat status {};
-  if (link.st_uid == ::geteuid()) return false;
-  if (::stat(folder.c_str(), &status) != 0) return true;
-  constexpr mode_t open_to_all = S_ISVTX | S_IWOTH;
-  return (status.st_mode & open_to_all) == open_to_all && status.st_uid != link.st_uid;
+/// The kernel's own rule for folders such as /tmp, which it can't apply to a link that is read, nor
+/// to a file that is replaced.
+bool may_be_planted(const struct stat& found, const fs::path& place) {
+  struct stat folder {};
+  if (found.st_uid == ::geteuid()) return false;
+  if (::stat(fs::absolute(place).parent_path().c_str(), &folder) != 0) return true;
+  const mode_t writers = S_ISLNK(found.st_mode) ? S_IWOTH : S_IWOTH | S_IWGRP;
+  return (folder.st_mode & S_ISVTX) != 0 && (folder.st_mode & writers) != 0 &&
+         folder.st_uid != found.st_uid;
+}
+
+/// For when the group's bits would be for other people, who get no more than everyone had.
+mode_t for_another_group(mode_t mode) {
+  return mode & ACCESSPERMS & (~S_IRWXG | (mode & S_IRWXO) << 3);
+}
+
+/// Empty if it can't be told. A device's number would not tell two mounts of one disk apart.
+std::string mount_of(const fs::path& place, int flags) {
+  const File file{::open(place.c_str(), O_PATH | O_CLOEXEC | flags), place};
+  std::ifstream facts{fmt::format("/proc/self/fdinfo/{}", file.descriptor())};
+  for (std::string line; std::getline(facts, line);) {
+    if (line.starts_with("mnt_id:")) return line;
+  }
+  return {};
+}
+
+bool may_act_as_any_owner() {
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  return ::syscall(SYS_capget, &header, sets.data()) != 0 ||
+         (sets[0].effective & 1U << CAP_FOWNER) != 0;
 }
 
 fs::path target_of(const File& link) {
@@ -71,7 +99,7 @@ fs::path destination_of(const std::string& path) {
     if (::fstat(descriptor, &status) != 0) throw_file_error("examine", path);
     if (S_ISREG(status.st_mode)) return place;
     if (!S_ISLNK(status.st_mode) || is_link_of_the_kernel(found)) throw_not_regular(path);
-    if (may_be_planted(status, place.parent_path())) {
+    if (may_be_planted(status, place)) {
       throw std::runtime_error(fmt::format(
           "{} leads through another user's link in a folder that is open to all. Use another name",
           path));
@@ -82,20 +110,49 @@ fs::path destination_of(const std::string& path) {
   throw_file_error("create", path);
 }
 
+void require_renamable_onto(const fs::path& place, const std::string& name) {
+  struct stat older {};
+  struct stat folder {};
+  if (::lstat(place.c_str(), &older) != 0 || ::stat(place.parent_path().c_str(), &folder) != 0)
+    return;
+  const auto refuse = [&name](std::string_view reason) {
+    throw std::runtime_error(
+        fmt::format("{} is {}, so it can't be replaced. Use another name", name, reason));
+  };
+  const std::string mount = mount_of(place, O_NOFOLLOW);
+  const std::string mount_of_folder = mount_of(place.parent_path(), O_DIRECTORY);
+  if (!mount.empty() && !mount_of_folder.empty() && mount != mount_of_folder)
+    refuse("a mounted file");
+  const bool is_own = older.st_uid == ::geteuid() || folder.st_uid == ::geteuid();
+  if ((folder.st_mode & S_ISVTX) != 0 && !is_own && !may_act_as_any_owner()) {
+    refuse("another user's file in a sticky folder");
+  }
+}
+
+mode_t first_mode_for(const fs::path& older) {
+  struct stat status {};
+  if (::lstat(older.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return 0666;
+  return may_be_planted(status, older) ? 0600 | (0666 & for_another_group(status.st_mode)) : 0600;
+}
+
 bool inherit_access(const File& file, const fs::path& older) {
   struct stat wanted {};
   if (::lstat(older.c_str(), &wanted) != 0 || !S_ISREG(wanted.st_mode)) return false;
   const int descriptor = file.descriptor();
+  struct stat own {};
+  if (::fstat(descriptor, &own) != 0) throw_file_error("examine", file.name());
   mode_t mode = wanted.st_mode & ACCESSPERMS;
-  const bool has_group = ::fchown(descriptor, wanted.st_uid, wanted.st_gid) == 0 ||
-                         ::fchown(descriptor, static_cast<uid_t>(-1), wanted.st_gid) == 0;
-  // The group's bits would be for other people, who get no more than everyone had.
-  if (!has_group || !copy_access_list(file, older)) mode &= ~S_IRWXG | (mode & S_IRWXO) << 3;
+  if (may_be_planted(wanted, older)) {
+    mode = own.st_mode & (S_IRWXU | for_another_group(mode));
+  } else {
+    const bool has_group = ::fchown(descriptor, wanted.st_uid, wanted.st_gid) == 0 ||
+                           ::fchown(descriptor, static_cast<uid_t>(-1), wanted.st_gid) == 0;
+    if (!has_group || !copy_access_list(file, older)) mode = for_another_group(mode);
+  }
   if (::fchmod(descriptor, mode) == 0) return true;
 
   // Some file systems have one mode for all files.
   const int refusal = errno;
-  struct stat own {};
   if (::fstat(descriptor, &own) == 0 && (own.st_mode & ACCESSPERMS & ~wanted.st_mode) == 0)
     return true;
   errno = refusal;

@@ -56,8 +56,11 @@ StagedFile::~StagedFile() {
 /// A file without a name vanishes even if its writer is killed. NFS and a few others have none.
 File StagedFile::open_staging_file(const std::string& name) {
   refuse_if_protected(path_, name, protection_);
-  // It stays private until it can have the mode of the file that it replaces.
-  const mode_t mode = FileVersion::at(path_) && !is_link(path_) ? 0600 : 0666;
+  require_renamable_onto(path_, name);
+  // The hidden name may make the path too long, and is not needed until other files are published.
+  if (::access(staging_path_.c_str(), F_OK) != 0 && errno == ENAMETOOLONG)
+    throw_file_error("create", name);
+  const mode_t mode = first_mode_for(path_);
   int descriptor = ::open(path_.parent_path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, mode);
   if (descriptor < 0) {
     descriptor = ::open(staging_path_.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC, mode);
@@ -83,6 +86,7 @@ void StagedFile::require_replaceable() const {
   // A rename replaces a link, and not what it leads to.
   if (!is_link(path_)) destination_of(path_);
   refuse_if_protected(path_, file_.name(), protection_);
+  require_renamable_onto(path_, file_.name());
 }
 
 void StagedFile::publish() {

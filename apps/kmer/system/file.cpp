@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
 #include <cerrno>
 #include <cstring>
@@ -30,6 +32,11 @@ void throw_file_error(std::string_view action, std::string_view name) {
                                        is_full ? ". Make room, or write to another disk" : ""));
 }
 
+void throw_changed(std::string_view name) {
+  throw std::runtime_error(fmt::format(
+      "{} on {} changed during the run. Start again once nothing writes to it", name, host_name()));
+}
+
 File File::open_to_read(const std::string& path) {
   // Without O_NONBLOCK, opening a pipe would wait for a writer.
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
@@ -47,7 +54,7 @@ File File::open_to_read(const std::string& path) {
 File::File(File&& other) noexcept
     : descriptor_(std::exchange(other.descriptor_, -1)),
       name_(std::move(other.name_)),
-      pinned_version_(other.pinned_version_) {}
+      log_(std::move(other.log_)) {}
 
 File::~File() {
   if (descriptor_ >= 0) ::close(descriptor_);
@@ -61,16 +68,16 @@ FileVersion File::version() const {
   return FileVersion{status_of(*this)};
 }
 
-void File::pin_to(const FileVersion& version) {
-  pinned_version_ = version;
+void File::pin_to(std::shared_ptr<ReadLog> log) {
+  log_ = std::move(log);
   require_pinned_version();
 }
 
 void File::require_pinned_version() const {
-  if (!pinned_version_ || version().is_unchanged_since(*pinned_version_)) return;
-  throw std::runtime_error(
-      fmt::format("{} on {} changed during the run. Start again once nothing writes to it", name_,
-                  host_name()));
+  if (!log_) return;
+  const FileVersion now = version();
+  if (!now.may_be_unchanged_since(log_->version)) throw_changed(name_);
+  if (log_->is_of_a_copy && !now.has_time_of(log_->version)) throw_changed(name_);
 }
 
 std::size_t File::read_at(std::uint64_t offset, std::span<char> room) const {
@@ -83,6 +90,11 @@ std::size_t File::read_at(std::uint64_t offset, std::span<char> room) const {
     if (got > 0) filled += got;
   }
   require_pinned_version();
+  if (log_) {
+    const std::uint64_t digest = XXH3_64bits(room.data(), filled);
+    const auto first = log_->digests.try_emplace({offset, room.size()}, digest).first;
+    if (first->second != digest) throw_changed(name_);
+  }
   return filled;
 }
 

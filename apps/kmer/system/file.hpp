@@ -2,17 +2,19 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 
-#include "system/file_version.hpp"
+#include "system/read_log.hpp"
 
 namespace kmer {
 
 /// Throws "cannot ACTION NAME on HOST: the text of errno", with advice where there is some.
 [[noreturn]] void throw_file_error(std::string_view action, std::string_view name);
+
+[[noreturn]] void throw_changed(std::string_view name);
 
 class File {
  public:
@@ -29,8 +31,9 @@ class File {
   const std::string& name() const { return name_; }
   std::uint64_t size() const;
   FileVersion version() const;
-  /// Throws if the file is not that version: now, and after every read.
-  void pin_to(const FileVersion& version);
+  /// Throws if it is another file than the log's, or of another size: now, and after every read. A
+  /// read also throws if the same read has given other bytes before.
+  void pin_to(std::shared_ptr<ReadLog> log);
 
   /// Returns fewer bytes than there is room for only at the end of the file.
   std::size_t read_at(std::uint64_t offset, std::span<char> room) const;
@@ -41,7 +44,7 @@ class File {
 
   int descriptor_;
   std::string name_;
-  std::optional<FileVersion> pinned_version_;
+  std::shared_ptr<ReadLog> log_;
 };
 
 }  // namespace kmer

@@ -32,8 +32,6 @@ FileVersion::FileVersion(const struct stat& status)
     : device_(status.st_dev),
       inode_(status.st_ino),
       bytes_(status.st_size),
-      links_(status.st_nlink),
-      mode_(status.st_mode),
       modified_ns_(nanoseconds_of(status.st_mtim)),
       changed_ns_(nanoseconds_of(status.st_ctim)) {}
 
@@ -49,13 +47,13 @@ bool FileVersion::is_same_file(const FileVersion& other) const {
   return inode_ == other.inode_ && (device_ == other.device_ || is_alike);
 }
 
-/// A writer can set the time of modification back, but not the time of change. That one also moves
-/// with a new link or mode, which does no harm.
-bool FileVersion::is_unchanged_since(const FileVersion& earlier) const {
-  const bool has_harmless_change = links_ != earlier.links_ || mode_ != earlier.mode_;
-  return is_same_file(earlier) && bytes_ == earlier.bytes_ &&
-         modified_ns_ == earlier.modified_ns_ &&
-         (changed_ns_ == earlier.changed_ns_ || has_harmless_change);
+bool FileVersion::may_be_unchanged_since(const FileVersion& earlier) const {
+  return is_same_file(earlier) && bytes_ == earlier.bytes_;
+}
+
+bool FileVersion::is_untouched_since(const FileVersion& earlier) const {
+  return may_be_unchanged_since(earlier) && modified_ns_ == earlier.modified_ns_ &&
+         changed_ns_ == earlier.changed_ns_;
 }
 
 std::string FileVersion::name_for_all_hosts(int descriptor) const {

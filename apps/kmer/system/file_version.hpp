@@ -18,7 +18,11 @@ class FileVersion {
 
   /// Also through two mounts of one file system, which may have different device numbers.
   bool is_same_file(const FileVersion& other) const;
-  bool is_unchanged_since(const FileVersion& earlier) const;
+  /// The same file, of the same size.
+  bool may_be_unchanged_since(const FileVersion& earlier) const;
+  bool has_time_of(const FileVersion& other) const { return modified_ns_ == other.modified_ns_; }
+  /// The same file, with the same size and times, which also move with changes that do no harm.
+  bool is_untouched_since(const FileVersion& earlier) const;
 
   /// Equal in two processes, on any hosts, only if they see the same version of the same file.
   /// `descriptor` is of that file.
@@ -28,8 +32,6 @@ class FileVersion {
   std::uint64_t device_ = 0;
   std::uint64_t inode_ = 0;
   std::uint64_t bytes_ = 0;
-  std::uint64_t links_ = 0;
-  std::uint32_t mode_ = 0;
   std::uint64_t modified_ns_ = 0;
   std::uint64_t changed_ns_ = 0;
 };

@@ -9,6 +9,7 @@ namespace kmer {
 namespace {
 
 constexpr std::chrono::milliseconds check_interval{20};
+constexpr int pause_limits_for_a_disk = 5;
 
 }  // namespace
 
@@ -52,7 +53,11 @@ void Team::attend_in_epoch() {
 void Team::attend_during(const std::function<void()>& call) {
   if (!pulse_) return call();
   std::future<void> result = std::async(std::launch::async, call);
-  while (result.wait_for(check_interval) != std::future_status::ready) attend();
+  const Clock::time_point began = Clock::now();
+  while (result.wait_for(check_interval) != std::future_status::ready &&
+         Clock::now() - began < pause_limits_for_a_disk * pause_limit_) {
+    attend();
+  }
   result.get();
 }
 
@@ -62,7 +67,8 @@ void Team::run_state_call(const std::function<relay::Status()>& call) {
   if (status == relay::Status::failed) throw JobFailed{job_.failure().value()};
 }
 
-void Team::start_pulse() {
+void Team::start_pulse(Seconds pause_limit) {
+  pause_limit_ = pause_limit;
   pulse_.emplace(job_);
   pulse_->begin(1);
 }

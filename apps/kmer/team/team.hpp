@@ -45,12 +45,13 @@ class Team {
   /// may be done for all though the job has failed since.
   void attend_in_epoch();
 
-  /// Attends while `call`, which must not use the team, waits for a disk.
+  /// Attends while `call`, which must not use the team, waits for a disk. After some pause
+  /// limits it stops, so that a disk that never answers counts as a pause.
   void attend_during(const std::function<void()>& call);
 
   /// Both are collective. Between them, attend() shows Relay that this process is at work, which a
   /// pause limit would otherwise take for a pause. It does so by advancing an empty epoch.
-  void start_pulse();
+  void start_pulse(Seconds pause_limit);
   void stop_pulse();
 
   /// For a call of a relay::State, in which nothing attends. It keeps the call to the limits on
@@ -76,6 +77,7 @@ class Team {
   int size_;
   relay::ByteConveyor conveyor_;
   std::optional<relay::ByteConveyor> pulse_;
+  Seconds pause_limit_{};
   const MemoryGuard& memory_;
   ErrorGuard& errors_;
   std::optional<Step> fatal_step_;

@@ -76,7 +76,10 @@ Stats::Traffic traffic(const json& entry) {
 
 Stats read_stats(std::istream& file) {
   try {
-    const json root = json::parse(file);
+    // A stream can't be replaced, so a later writer adds its edition after the earlier ones.
+    json root;
+    file >> root;
+    while (!(file >> std::ws).eof()) file >> root;
     if (root.at("format") != known_format) throw Error("it is of another version of Relay");
     return {.program = root.at("program"),
             .has_failed = root.at("outcome") == "failed",
