@@ -14,6 +14,8 @@ removed, unless they look like reads. They would pile up otherwise.
 **Cost.** Parts have other names, and the disk needs room for two results until the end. The first process of each node
 reads the older manifest. A host that takes no part in the new run keeps what it had.
 
+When rank 0 moves between disks, some older parts that no manifest lists are left behind.
+
 **Attempt to break it.** Rank 0 or 2 was killed, or stopped and woken early or late, at each sync, rename and removal,
 over an older result. In all 30 cases the manifest gave the new, whole answer. But on separate disks, a host that had
 rank 0 in an older run kept that manifest. It now removes it after the last epoch, if it can't see the lead's new part
