@@ -171,13 +171,19 @@ void Updates::note_wait_for(const Chute& full) {
 bool Updates::take_turn(bool is_finishing) {
   if (failure_) return false;
   const Raised driving{is_driving_};
+  // A conveyor that was left in the middle of a step may have lost items.
+  const auto fail = [this](const char* cause) {
+    set_handling(nullptr);
+    if (!has_given_up_) give_up(Reason::aborted, cause);
+    set_handling(nullptr);
+  };
   try {
     return serve_chutes(is_finishing);
+  } catch (const std::bad_alloc&) {
+    fail("ran out of memory while it moved updates");
+    throw;
   } catch (...) {
-    // A conveyor that was left in the middle of a step may have lost items.
-    set_handling(nullptr);
-    if (!has_given_up_) give_up(Reason::aborted, "met an error while it moved updates");
-    set_handling(nullptr);
+    fail("met an error while it moved updates");
     throw;
   }
 }
