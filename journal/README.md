@@ -19,3 +19,9 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 | K-mers | [counting](30-counting.md), [sharing gzip](31-sharing-gzip.md), [compaction](32-compaction.md), [recovery and output](33-recovery-and-output.md) |
 | Python | [batches, turns and leaving](54-python.md) |
 | Scale | [what broke](40-scale.md) |
+
+## Bugs
+
+Each file `bug-NN-*.md` tells how one bug showed, its cause, its fix, its test, what the fix cost, and what an attempt to break the fix found.
+Numbers up to 79 were known at commit 149963b. Those from 80 were found later, and not every number was used.
+The open ones are [the README's known issues](../README.md#known-issues). [What the fixes cost](81-what-the-fixes-cost.md) has the timings.
