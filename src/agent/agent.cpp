@@ -39,7 +39,8 @@ Agent::Agent(os::Poller& poller, Config config, Time now)
       socket_name_(is_side_process_ ? agents_socket_for(config.rendezvous.secret)
                                     : concat("relay-agent-", std::hex, id_)),
       server_(open_server(poller, config)),
-      client_(poller, config.rendezvous, now) {
+      client_(poller, config.rendezvous, now),
+      on_enrolled_(std::move(config.on_enrolled)) {
   if (!is_side_process_) return;
   reception_.emplace(poller, std::move(*config.local_listener), Secret{config.rendezvous.secret},
                      Callees{agent_at(socket_name_)});
@@ -166,7 +167,25 @@ Agent::Program Agent::program(int serial) const {
 
 bool Agent::is_hung(int serial, Time now) const {
   const Guest& guest = guests_[serial];
-  return guest.ledger && core_->is_hung(guest.member.incarnation, now);
+  return guest.ledger &&
+         (core_->is_hung(guest.member.incarnation, now) || is_abandoned(serial, now));
+}
+
+/// It has passed the pause limit in an epoch that failed for another reason. Those that would have
+/// waited for it, and so had it named lost, have given up instead.
+bool Agent::is_abandoned(int serial, Time now) const {
+  const Guest& guest = guests_[serial];
+  const Standing own = standing(serial);
+  if (!guest.channel || !guest.pause_limit || own.has_failed ||
+      guest.regrouped_from == own.generation || guest.ledger->conduct().unfinished == 0 ||
+      now - std::min(now, guest.ledger->attendance().last_call.load()) < *guest.pause_limit)
+    return false;
+  for (int other = 0; other < std::ssize(guests_); ++other) {
+    if (guests_[other].has_gone && standing(other).has_failed &&
+        standing(other).generation == own.generation)
+      return true;
+  }
+  return false;
 }
 
 void Agent::note_exit(int serial, const std::string& how) {
@@ -215,7 +234,7 @@ void Agent::greet(Caller caller) {
                    ". Two jobs may have the same RELAY_JOB_NAME")
           : concat("the agent on ", os::host_name(), " could make no sense of an enrolment");
   if (is_side_process_ && arrival != nullptr && !placement()) {
-    guests_.push_back({.member = {.launch_rank = arrival->rank},
+    guests_.push_back({.member = {.launch_rank = arrival->rank, .node_key = id_},
                        .cores_key = arrival->cores_key,
                        .channel = std::move(caller.channel)});
     return client_.arrive(*arrival);
@@ -248,9 +267,6 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   } catch (const Error& error) {
     return concat(who, " could not enrol: ", error.what());
   }
-  // A host whose processes are in several PID namespaces has an agent in each, but is one node.
-  if (is_side_process_)
-    member.node_key = os::network_key() ^ std::hash<std::string>{}(client_.own_ip());
   member = {enrolment.incarnation,
             member.launch_rank,
             member.node_key,
@@ -262,6 +278,7 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   Timeouts timeouts{enrolment.timeout_ms * 1ms};
   if (enrolment.pause_limit_ms)
     timeouts.pause_limit = std::max(*enrolment.pause_limit_ms, 1U) * 1ms;
+  guest.pause_limit = timeouts.pause_limit;
   core_->enrol(member, guest.is_applicant, timeouts, *guest.ledger);
   if (!enrolments_) enrolments_.emplace();
   if (!guest.is_applicant) enrolments_->members.push_back(member);
@@ -280,6 +297,7 @@ void Agent::answer(int serial) {
   if (guest.told == Told::reached && core_) give(Told::ticket, ticket_for(serial));
   if (roster() == nullptr || !guest.ledger) return;
   const std::optional<int> generation = roster()->generation;
+  if (on_enrolled_) on_enrolled_(serial);
   give(Told::outcome, Enrolled{guest.member, guest.is_applicant ? generation : std::nullopt});
 }
 
@@ -295,6 +313,8 @@ void Agent::listen_to(Guest& guest, Time now, bool checks_life) {
         tell(*guest.channel, StartFailure{*objection});
     } else if (const auto* const said = std::get_if<FromProcess>(&*message);
                said != nullptr && guest.ledger) {
+      if (std::holds_alternative<RegroupRequest>(*said))
+        guest.regrouped_from = core_->standing(guest.member.incarnation).generation;
       core_->hear(guest.member.incarnation, *said, now);
       is_leaving |= std::holds_alternative<Leave>(*said);
     }

@@ -4,6 +4,7 @@
 
 #include "bootstrap/launch.hpp"
 #include "job/process.hpp"
+#include "os/lifeline.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -20,6 +21,8 @@ Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generatio
     : process_(std::move(process)), generation_(std::move(generation)) {}
 
 Job Job::join(const JobOptions& options) {
+  // A wrapper may hide from `relay run` that what follows has failed.
+  if (bootstrap::Ticket::from_environment()) os::Lifeline::tug();
   auto process = std::make_shared<Process>(options);
   auto generation = process->join();
   return {std::move(process), std::move(generation)};
@@ -69,6 +72,14 @@ int Job::generation() const {
 
 int Job::first_generation() const {
   return process_->first_generation();
+}
+
+std::uint64_t Job::run_key() const {
+  return process_->agent().run_id();
+}
+
+std::vector<std::uint64_t>& Job::claims_heard() {
+  return process_->claims_heard();
 }
 
 Rank Job::launch_rank(Rank rank) const {

@@ -35,6 +35,7 @@ class SharedLedger final : public LedgerMemory {
   int descriptor() const { return memory_.number(); }
   Header& header() override { return front().header; }
   const Conduct& conduct() const { return front().header.conduct; }
+  const Attendance& attendance() const { return front().header.attendance; }
   Row& row(ConveyorId conveyor) override;
 
   /// Whether a thread has died during its Vigil. It never waits, whatever the memory holds.

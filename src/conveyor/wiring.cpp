@@ -45,7 +45,7 @@ std::vector<bool> find_cold_hops(const Process& process, const Generation& gener
 
 Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, const Plan& plan,
                const Routes& routes, const TreePosition& tree, std::unique_ptr<Adapter>& adapter,
-               const std::function<bool()>& meanwhile)
+               const std::function<void()>& meanwhile)
     : process_(process),
       generation_(generation),
       plan_(plan),
@@ -118,6 +118,7 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
       const std::size_t planned_bytes =
           plan_.gateway_bytes_of(generation_.self, settings.sizes.links);
       unplanned_bytes_ += std::max(settings.sizes.footprint(), planned_bytes) - planned_bytes;
+      packet_bytes_ = std::min(packet_bytes_, settings.sizes.packet_bytes);
     }
     set.gateway = std::make_unique<Gateway>(settings);
     credit_bytes = settings.sizes.link_credit() * settings.sizes.block_bytes;

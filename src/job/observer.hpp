@@ -35,8 +35,9 @@ class Observer {
   void look_for_failure();
   /// Call while the control thread still answers. With RELAY_STATS it waits for other processes,
   /// for a bounded time. Trouble is logged, and never thrown. It calls `resign` before it waits for
-  /// any, so that a paused one does not hold back the news that this one has left.
-  void close(const std::function<void()>& resign);
+  /// any, so that a paused one does not hold back the news that this one has left. A process
+  /// `has_finished` if it has no epoch under way, and has been told of no failure.
+  void close(bool has_finished, const std::function<void()>& resign);
 
   /// For the control thread. Nothing if the bytes are not an enquiry.
   std::optional<wire::Bytes> answer(std::span<const std::byte> bytes, Time now);
@@ -49,8 +50,8 @@ class Observer {
   std::vector<insight::Addressee> yet_to_report(const RankSet& absent);
 
   /// Returns whether the current generation has failed, with a verdict or without.
-  bool await_verdict();
-  void see_to_statistics(const std::function<void()>& resign);
+  bool await_verdict(bool has_finished);
+  void see_to_statistics(bool has_finished, const std::function<void()>& resign);
   /// Returns false if it falls to this process to write the file. It adds those that it has waited
   /// for in vain to `absent`, which starts as the lost.
   bool leave_it_to_a_lower_rank(const insight::Edition& edition, RankSet& absent);
@@ -74,6 +75,8 @@ class Observer {
   std::condition_variable account_arrived_;
   /// The latest stage of the job for which a writer has taken this process's account.
   std::optional<std::uint64_t> collected_stage_;
+  /// It began to leave with its work finished and no verdict.
+  bool overlooks_exits_ = false;
   bool is_written_as_done_ = false;
 };
 

@@ -127,8 +127,10 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
 
 void Process::leave() {
   if (!control_ || is_inherited()) return;
+  const bool has_finished =
+      conduct().unfinished == 0 && last_failure_reported_ < latest_generation_;
   conduct().has_chosen_to_end = true;
-  observer_.close([this] {
+  observer_.close(has_finished, [this] {
     control_->run([](ControlPlane& plane, Time) {
       plane.resign();
       return true;
@@ -139,7 +141,7 @@ void Process::leave() {
 
 std::optional<std::map<LinkId, LinkParts>> Process::connect_links(
     Generation& generation, ConveyorId conveyor, std::uint64_t plan,
-    const std::vector<LinkOrder>& links, const std::function<bool()>& meanwhile) {
+    const std::vector<LinkOrder>& links, const std::function<void()>& meanwhile) {
   std::optional<std::map<LinkId, LinkParts>> parts;
   // That covers a generation that this process has left or regrouped from.
   if (generation.ledger.is_halted()) return parts;

@@ -6,8 +6,9 @@
 // lowest agent that has reported proposes it, and Paxos fixes it. Once every agent that stays is
 // ready, a second instance fixes the succession.
 //
-// An agent that finds no quorum gives its processes its own ruling. If the others then decide on
-// one that contradicts it, that agent is out of the job.
+// Those that stay and are a quorum tell their processes only what has been decided, however long
+// that takes. An agent that finds no quorum gives them the ruling that another on its side has
+// given, or else its own. It goes on only with those that were told the same.
 #pragma once
 
 #include "membership/blame.hpp"
@@ -32,6 +33,9 @@ class Membership {
   Report& own_report() { return own_; }
   /// One that is not well formed is ignored.
   void hear(int from, const PeerMessage::Body& message, Time now);
+  /// Whether that agent is going on with a minority that has no say over this one, since the rest
+  /// are a quorum.
+  bool is_secession(int from, const Succession& succession) const;
   /// Sends that agent everything that it may have missed.
   void repeat_to(int agent, Time now);
   void send(int agent, PeerMessage::Body message, Time now);
@@ -66,7 +70,8 @@ class Membership {
   const std::optional<Ruling>& ruling() const { return told_; }
   /// The agents that were not named when the reports were last judged.
   const AgentSet& staying() const { return staying_; }
-  /// Not if it is out of the job, nor if the others wait for its launcher to be started again.
+  /// Not if it is out of the job, nor if the others wait for its launcher to be started again and
+  /// are a quorum without it.
   bool needs_own_vote() const;
   /// Whether that rank can't be in the next generation.
   bool is_excluded(Rank rank) const;
@@ -93,6 +98,7 @@ class Membership {
   void publish(Time now);
 
   void update_doubts(Time now);
+  bool awaits_word_of_a_dead_link() const;
   /// The others wait for an agent with doubts only while it shows that it is running.
   Duration reminder_interval() const { return mesh_.timeout() / 8; }
   /// Whether the reports can be judged. If so, assessment_ is up to date.
@@ -101,7 +107,14 @@ class Membership {
   /// Their kernels, at least.
   bool have_answered(const AgentSet& agents, Time since) const;
   bool are_most_paused(Time now);
+  bool are_paused(const AgentSet& agents, Time since, Time now);
+  /// What an agent that stays has told its processes without a decision, if this one can too.
+  std::optional<Ruling> precedent() const;
+  bool may_rule_alone(Time now);
+  /// The most that a slow network adds to a round trip with any that stay.
+  Duration latency() const;
   void take_ruling(const Ruling& ruling, Time now);
+  void let_the_named_leave(Time now);
   void seek_succession(const Wishes& wishes, Time now);
   Succession draw_succession(const Wishes& wishes) const;
   /// If not, the next step is due then.
@@ -143,8 +156,6 @@ class Membership {
   /// Since when this agent has had a ruling to propose, and a succession.
   Time ruling_ready_at_ = never;
   Time succession_ready_at_ = never;
-  /// When the kernels of all that stay had this agent's proposal.
-  Time reached_at_ = never;
   Time deadline_ = never;
   /// Those that have spoken since this agent last asked them all to.
   AgentSet awake_;
@@ -155,6 +166,8 @@ class Membership {
   Paxos<Succession> regrouping_;
   /// To send at the next step, and to whom.
   std::vector<std::pair<int, PeerMessage::Body>> votes_;
+  /// Of those that left because they were out of the job.
+  std::map<int, Vote<Succession>> last_votes_;
   std::optional<Ruling> told_;
   bool has_taken_decision_ = false;
   std::optional<int> minority_;

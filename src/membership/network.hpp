@@ -34,14 +34,16 @@ class Connection {
   virtual void send(std::span<const std::byte> message) = 0;
   /// Whether this host's kernel has taken all that was sent.
   virtual bool is_flushed() const = 0;
-  /// Whether the peer's kernel has.
-  virtual bool is_acknowledged() const = 0;
+  /// How many of the last messages the peer's kernel is not known to have.
+  virtual std::size_t count_unacknowledged() = 0;
 
   /// Has the kernel probe the peer after each such time in which nothing arrived. Zero stops that.
   virtual void keep_alive(std::chrono::seconds interval) = 0;
   /// When the peer's kernel last answered. Nothing if data came last, since that does not show
   /// that the path works in both directions.
   virtual std::optional<Time> last_answer(Time now) const = 0;
+  /// When data last came, whether or not it has been received.
+  virtual Time last_data(Time now) const = 0;
 };
 
 class Network {

@@ -119,13 +119,18 @@ class Socket {
   /// The same, unless the peer or the path is known to allow less.
   std::size_t full_packet_bytes() const;
   std::size_t unacknowledged_bytes() const;
+  /// Packets with data that have come, repeated ones too. Zero before Linux 4.6.
+  std::uint32_t data_packets_received() const;
   /// Whether a TCP peer's kernel has acknowledged all that was sent.
   bool is_acknowledged() const;
 
   bool is_local() const { return is_local_; }
   Address own_address() const;
-  /// Equal for all connections from one IP address or, if they are local, from one user.
+  /// Equal for all connections from one IP address or, if they are local, from one user. The
+  /// loopback addresses other than 127.0.0.1 count as one, since any user may call from them all.
   std::string peer_source() const;
+  /// Of a TCP listener: whether the kernel's queue of calls is less than half full.
+  bool has_room_for_calls() const;
   const Descriptor& descriptor() const { return descriptor_; }
 
  private:

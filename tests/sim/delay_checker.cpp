@@ -1,6 +1,7 @@
 #include "delay_checker.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace relay::sim {
 namespace {
@@ -8,19 +9,25 @@ namespace {
 constexpr Duration news_of_a_crash = 1s;
 /// The others give a paused agent time to report, and to lead.
 constexpr Duration news_despite_a_paused_agent = 3s;
-/// If most are paused, the others first wait for them to vote.
+/// If most are paused, one that is to go first waits for them to vote.
 constexpr Duration news_without_a_majority = 5s;
-constexpr Duration news_of_a_cut = timeout + 2s;
 /// Each of the half dozen rounds of messages may wait for two retransmissions.
 constexpr Duration news_under_loss = 6 * 600ms;
-constexpr Duration keepalive_round = 2500ms;
+/// On a slow network: the reports, a ballot or two, and calls that were needed for those.
+constexpr int round_trips_for_news = 16;
 /// How far past its time a long wait may go unlogged, and a pause unpunished.
 constexpr Duration pause_review = 3s;
 
 class DelayChecker {
  public:
   DelayChecker(Stage& stage, const Cohort& cohort, const Troubles& troubles)
-      : stage_(stage), cohort_(cohort), troubles_(troubles) {}
+      : stage_(stage), cohort_(cohort), troubles_(troubles) {
+    for (const MemberRecord& record : cohort_.records) {
+      for (const Thread* const thread : {&record.body->application, &record.body->agent.thread}) {
+        for (const Interval& pause : thread->pauses()) wakings_.insert(pause.end);
+      }
+    }
+  }
 
   void check() {
     std::vector<bool> is_checked(cohort_.agents.size());
@@ -43,6 +50,7 @@ class DelayChecker {
   /// Each new trouble starts the clock again, for as long as that kind of trouble may take.
   void check_news(Rank rank) {
     const MemberRecord& record = cohort_.records[rank];
+    const Duration news_of_a_cut = timeout + 2s;
     for (const auto& [epoch, outcome] : record.outcomes) {
       const Time time = outcome.ended_at;
       if (time < record.told_at) continue;
@@ -62,19 +70,21 @@ class DelayChecker {
       if (witnesses) {
         if (!witnesses->are_a_quorum) allowed = news_without_a_majority;
         // What a paused agent has no room for, its kernel does not acknowledge.
-        if (stage_.scenario.has_tiny_sockets()) allowed += keepalive_round;
+        if (stage_.scenario.has_tiny_sockets()) allowed += keepalive_interval() * 5 / 2;
       }
       Time due = start + allowed;
       for (const Cut& cut : stage_.paths.cuts()) {
         if (cut.start > time || noticed_until(cut) < cohort_.founded_at - timeout) continue;
         const Time onset = std::max(cut.start, cohort_.founded_at);
         due = std::max(due, onset + news_of_a_cut + allowed - news_of_a_crash);
-        // Trouble in the middle of a cut may be found only by another that times out.
-        const bool is_simple =
-            stage_.paths.cuts().size() == 1 && start <= onset && cut.end == never;
+        // Trouble in the middle of a cut may be found only by another that times out. And an agent
+        // can't call while it is paused, so it must have a timeout of its own to try.
+        const bool is_simple = stage_.paths.cuts().size() == 1 && cut.end == never &&
+                               !record.body->agent.thread.was_paused_in({onset, time});
         if (!is_simple) due = std::max(due, std::max(start, onset) + news_of_a_cut + allowed);
       }
       if (stage_.paths.was_lossy_by(time)) due += news_under_loss;
+      due += round_trips_for_news * stage_.scenario.round_trip;
       if (time <= due) continue;
       return stage_.report("P4", "rank {} got the news {:.3f} s late", rank,
                            to_seconds(time - due));
@@ -115,13 +125,14 @@ class DelayChecker {
     for (const auto& link : cohort_.unmade_links) note(std::get<2>(link));
     if (last) return *last;
     return stage_.paths.cuts().empty() || told.verdict.value_or(Verdict{}).lost.empty()
-               ? troubles_.first_alarm()
+               ? std::min(troubles_.first_alarm(), time)
                : dawn;
   }
 
   /// The agents that were running and within reach while a process waited for its news.
   struct Witnesses {
     bool are_a_quorum = false;
+    bool are_a_quorum_with_the_paused = false;
     Time first_alarm = never;
     /// All had voted for an epoch that none had done.
     bool are_in_doubt = false;
@@ -134,12 +145,16 @@ class DelayChecker {
     EpochByConveyor done;
     AgentSet running;
     AgentSet left;
+    AgentSet paused;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       const AgentRecord& record = cohort_.agents[agent];
-      if ((record.body->thread.was_paused_in(wait) && agent != told.agent) ||
-          record.body->had_died_by(wait.end) ||
+      if (record.body->had_died_by(wait.end) ||
           !troubles_.outages_between(agent, told.agent).empty())
         continue;
+      if (record.body->thread.was_paused_in(wait) && agent != told.agent) {
+        paused.insert(agent);
+        continue;
+      }
       (record.body->left_at <= wait.end ? left : running).insert(agent);
       if (record.halted_at > wait.end) continue;
       witnesses.first_alarm = std::min(witnesses.first_alarm, record.halted_at);
@@ -148,6 +163,7 @@ class DelayChecker {
       raise_to(done, record.reading.done);
     }
     witnesses.are_a_quorum = troubles_.is_quorum(running, left);
+    witnesses.are_a_quorum_with_the_paused = troubles_.is_quorum(running | paused, left);
     // Without a majority, an agent can't tell its own processes more than it knows itself.
     if (!witnesses.are_a_quorum) done = cohort_.agents[told.agent].reading.done;
     witnesses.are_in_doubt = possible && raise_to(done, *possible);
@@ -159,6 +175,7 @@ class DelayChecker {
   bool may_wait_for(const Interval& pause, const Witnesses& witnesses,
                     const MemberRecord& told) const {
     if (witnesses.are_in_doubt || pause.end <= witnesses.first_alarm) return true;
+    if (!witnesses.are_a_quorum && needs_the_decision(witnesses, told)) return true;
     const auto was_found_by_a_sleeper = [&](const auto& link) {
       return cohort_.body_of(std::get<0>(link)).agent.thread.was_paused_in(pause);
     };
@@ -173,18 +190,15 @@ class DelayChecker {
     return !told.verdict || std::ranges::none_of(told.verdict->lost.ranks(), was_known_before);
   }
 
-  /// The one that wakes may take over the watch, and starts its clock afresh.
-  Time last_waking(Time time) const {
-    Time last{};
-    for (const MemberRecord& record : cohort_.records) {
-      for (const Thread* const thread : {&record.body->application, &record.body->agent.thread}) {
-        for (const Interval& pause : thread->pauses()) {
-          if (pause.end < time) last = std::max(last, pause.end);
-        }
-      }
-    }
-    return last;
+  /// Those that stay and are a quorum must hold one list, so it takes the votes of a quorum.
+  bool needs_the_decision(const Witnesses& witnesses, const MemberRecord& told) const {
+    return witnesses.are_a_quorum_with_the_paused ||
+           (told.verdict && cohort_.decision &&
+            told.verdict->lost == cohort_.decision->verdict.lost);
   }
+
+  /// The one that wakes may take over the watch, and starts its clock afresh.
+  Time last_waking(Time time) const { return *std::prev(wakings_.lower_bound(time)); }
 
   /// P5: a long wait is logged, and the pause limit ends it.
   void check_long_wait(Rank sleeper) {
@@ -203,6 +217,7 @@ class DelayChecker {
         }
       }
     }
+    longest -= 4 * stage_.scenario.round_trip;
     if (longest > timeout + pause_review && !cohort_.was_wait_logged) {
       stage_.report("P5", "nobody logged a wait of {} s for rank {}", longest / 1s, sleeper);
     }
@@ -215,6 +230,7 @@ class DelayChecker {
   Stage& stage_;
   const Cohort& cohort_;
   const Troubles& troubles_;
+  std::set<Time> wakings_{Time{}};
 };
 
 }  // namespace

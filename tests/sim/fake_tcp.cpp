@@ -37,6 +37,7 @@ void Socket::connect(Listeners& listeners, std::uint16_t port) {
   auto& [owner, backlog] = listener->second;
   peer_ = backlog.emplace_back(std::make_shared<Socket>(stage_, owner, peer_host_, host_)).get();
   peer_->peer_ = this;
+  peer_->caller_host_ = host_;
   peer_->established_at_ = arrival;
   established_at_ = answer_at_ = answer_at;
   retries_ = 0;
@@ -79,7 +80,8 @@ void Socket::write(wire::Bytes message) {
 void Socket::reset() {
   const Time now = stage_.now();
   // It is sent only once.
-  if (peer_ != nullptr && stage_.paths.fate_of(host_, peer_host_, now) == Fate::passes) {
+  if (peer_ != nullptr &&
+      stage_.paths.fate_of(host_, peer_host_, caller_host_, now) == Fate::passes) {
     peer_->fail_at(std::max(now + stage_.paths.draw_transit(), peer_->data_at_));
   }
   owner_ = nullptr;
@@ -97,6 +99,14 @@ bool Socket::has_taken_all() const {
   return std::ssize(unsent_) <= stage_.scenario.messages_per_socket;
 }
 
+std::size_t Socket::count_unacknowledged() {
+  // An acknowledgement stands for all the messages before it too.
+  const auto has_come = [&](Time time) { return time <= stage_.now(); };
+  const auto last = std::find_if(acknowledgements_.rbegin(), acknowledgements_.rend(), has_come);
+  acknowledgements_.erase(acknowledgements_.begin(), last.base());
+  return unsent_.size() + acknowledgements_.size();
+}
+
 void Socket::keep_alive(Duration interval) {
   keepalive_ = interval;
   schedule_probe(stage_.now());
@@ -110,8 +120,8 @@ std::optional<Time> Socket::last_answer() {
 
 Fate Socket::exchange(Time time, bool is_call, bool& has_arrived) {
   const Paths& paths = stage_.paths;
-  Fate there = paths.fate_of(host_, peer_host_, time, is_call);
-  bool is_answered = paths.fate_of(peer_host_, host_, time) == Fate::passes;
+  Fate there = paths.fate_of(host_, peer_host_, caller_host_, time, is_call);
+  bool is_answered = paths.fate_of(peer_host_, host_, caller_host_, time) == Fate::passes;
   const bool is_lost = paths.is_lossy(host_, peer_host_, time) &&
                        losses_in_a_row_ < (is_call ? 1 : most_losses_in_a_row) &&
                        stage_.random.one_in(packets_per_loss);
@@ -149,6 +159,7 @@ void Socket::transmit() {
   if (!is_retrying_) retries_ = 0;
   acknowledged_at_ = std::max(now, peer_->data_at_) + stage_.paths.draw_transit() +
                      stage_.random.skewed_up_to(longest_acknowledgement_delay);
+  std::ranges::replace(acknowledgements_, never, acknowledged_at_);
   schedule_probe(acknowledged_at_);
 }
 
@@ -162,6 +173,7 @@ void Socket::deliver() {
     peer_->data_at_ = arrival;
     peer_->schedule_probe(arrival);
   }
+  acknowledgements_.insert(acknowledgements_.end(), sent.size(), never);
   unsent_.erase(unsent_.begin(), unsent_.begin() + std::ssize(sent));
   if (is_closing_ && unsent_.empty()) peer_->finished_at_ = std::min(peer_->finished_at_, arrival);
   // Nobody else holds on to it.
