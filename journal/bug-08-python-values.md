@@ -19,3 +19,6 @@ keyword's original, now gets an error even where no harm would have come of it.
 **Attempt to break it.** One list in two places of `values` gave another answer after a restart, and changes to a list that was given as a keyword were never
 committed. A commit now raises `TypeError` for the first and `MisuseError` for the second. Keeping the caller's own list would not do: a retry before the first commit would start
 from what the failed try had left in it. `test_a_list_that_a_restore_would_cut_loose_is_refused` shows both.
+
+A second attempt found right programs that were refused: a keyword's list that is filled before the restore, or is also stored in `values`. Those work again
+(`test_a_keyword_may_change_if_nothing_is_cut_loose`). A list that is in two places and never changes is still refused, since nothing shows that it never will.

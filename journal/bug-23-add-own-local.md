@@ -13,3 +13,5 @@ covers another array's too, since a call serves them all.
 
 **Attempt to break it.** Reversed views, memoryviews, `frombuffer` and views of another dtype were all right, and had been wrong before. So is
 `a.add(a.local, n)`, with the counters as keys, which the outside check found by itself.
+
+A second attempt found the same in `stream`, whose loop may add to the counters that it is sending. Its batches are now copied too (`test_a_stream_sends_counters_as_they_were`).

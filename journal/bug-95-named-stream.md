@@ -17,3 +17,5 @@ was tried, and stopped programs that were right: see below. A wrapper that has a
 
 **Attempt to break it.** At first, dropping any iterator gave the epoch up. So `next(iter(stream))` or `islice(stream, 2)`, and then a loop over the rest, failed a job that
 had been right. Both work again. It also found the hang that is still open.
+
+A second attempt found a cost that stays: `next()` of a generator expression over a stream looks like a loop that was left, so another call of Relay before reading on fails the job.

@@ -9,3 +9,5 @@
 **Test.** `python.test_state`: `test_counters_of_another_sign_are_refused`.
 
 **Cost.** The module holds four more containers' code. Signed counters have other labels than before, on the wire and in a commit.
+
+**Attempt to break it.** It held, and signed adds are as fast as before.

@@ -10,3 +10,5 @@
 **Test.** `c.relay.a_large_push_after_coming_to_rest_is_misuse`.
 
 **Cost.** One test in each elastic push, and a store in each pull.
+
+**Attempt to break it.** Random quiet epochs with small and large items and `unpull`, on 1 to 4 processes, met no false misuse and lost nothing.

@@ -9,3 +9,5 @@
 **Test.** `c.convey.items_that_outgrow_only_one_conveyor_are_misuse`.
 
 **Cost.** One more empty epoch whenever the connections are made again.
+
+**Attempt to break it.** Plain and elastic conveyors whose items grew and shrank alike in all processes worked, with and without a limit on memory.

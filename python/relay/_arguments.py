@@ -115,12 +115,16 @@ def _require_fit(exact, dtype):
     elif dtype.kind in "fc":
         with np.errstate(all="ignore"):
             converted = exact.astype(dtype)
-        for value, result in zip(exact.flat, converted.flat):
+        # A plain float that is still finite has only been rounded.
+        is_float = np.fromiter((type(value) is float for value in exact.flat), bool, exact.size)
+        is_suspect = ~(is_float.reshape(exact.shape) & np.isfinite(converted))
+        for value, result in zip(exact[is_suspect], converted[is_suspect]):
             if not _is_nearest(value, result):
                 raise ValueError(f"{value!r} does not fit in {dtype}")
     elif dtype.kind in "mM":
         for value in exact.flat:
-            if value is not None and not isinstance(value, (int, np.integer)):
+            is_count = isinstance(value, (int, np.integer)) and type(value) is not np.timedelta64
+            if value is not None and not is_count:
                 given = np.array([value], dtype.kind + "8")
                 _require_unaltered(given, given.astype(dtype))
     elif dtype.kind == "b":
@@ -135,12 +139,14 @@ def _require_fit(exact, dtype):
 
 def _is_nearest(value, result):
     """An integer must stay exact. A fraction such as 0.1 is exact in no float, so it may be
-    rounded, but not to zero or to infinity.
+    rounded, but not to infinity.
     """
+    if isinstance(value, np.ndarray):
+        value = value[()]
     if isinstance(value, (numbers.Integral, np.bool_)):
         return np.isfinite(result) and int(result.real) == int(value)
     return isinstance(value, numbers.Number) and all(
-        (old == 0) == (new == 0) and (abs(old) == np.inf) == (abs(new) == np.inf)
+        (abs(old) == np.inf) == (abs(new) == np.inf)
         for old, new in [(value.real, result.real), (value.imag, result.imag)])
 
 

@@ -158,7 +158,9 @@ class Conveyor:
         Once the loop over this ends, every process has dealt with all its arrivals. Leaving the
         loop early fails the job. Raises JobFailed.
         """
-        batches = (self._batch(targets, items) for targets, items in batches)
+        # The loop's body may add to the counters that are being sent.
+        batches = (_Batch(*map(_arguments.steady, self._batch(targets, items)))
+                   for targets, items in batches)
         epoch = self._run_epoch(batches, lambda: _room_for(self._batch_items, self.dtype))
         return _Stream(epoch, self._give_up)
 

@@ -68,9 +68,16 @@ class State:
 
     def _encoded_values(self):
         for name, (value, text) in self._keywords.items():
-            if _encode(value, name) != text:
+            now = _encode(value, name)
+            if now == text:
+                continue
+            kept = _encode(self.values.get(name), name)
+            if kept == text and not self._was_restored:
+                self.values[name] = _refill(self.values[name], _decode(now))
+            elif kept != now:
                 raise MisuseError(f"what was given to State as {name} has changed, but only its "
                                   f"copy is kept. Change values[{name!r}] instead")
+            self._keywords[name] = (value, now)
         return _encode(self.values, "values", paths={})
 
 

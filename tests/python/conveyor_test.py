@@ -165,15 +165,17 @@ class Misuse(unittest.TestCase):
             for dtype, items in [
                     ("f8", np.array([2**53 + 1])), ("c16", np.array([2**64 - 1], "u8")),
                     ([("x", "f8", 2)], np.array([([1, 2**63 - 1],)], [("x", "i8", 2)])),
-                    ("f4", [2**24 + 1]), ("f4", [10**60]), ("f4", [1e60]), ("f4", [1e-60]),
+                    ("f4", [2**24 + 1]), ("f4", [10**60]), ("f4", [1e60]),
                     ("f8", [None]), ("f8", [np.int64(2**53 + 1)]), ("c8", [1e60j]), ("?", [2]),
                     ("V4", [b"abcdefg"]), (edge, swapped), (edge, list(swapped)),
                     ("M8[ns]", late), ("M8[ns]", list(late)), ("M8[ns]", ["3000-01-01"]),
-                    ("M8[D]", [datetime.datetime(2000, 1, 1, 12)]), ("m8[s]", [1.5])]:
+                    ("M8[D]", [datetime.datetime(2000, 1, 1, 12)]), ("m8[s]", [1.5]),
+                    ("m8[ns]", [np.timedelta64(10**6, "D")])]:
                 raises((TypeError, ValueError, OverflowError), "",
                        relay.Conveyor(job, dtype).exchange, 0, items)
             for dtype, items in [
                     ("f8", np.array([2**53, -2**63])), ("f4", [2**30, 0.1, 0.0, np.inf, np.nan]),
+                    ("f4", [1e-60, np.array(1.5)]),
                     ("c8", [1, 2.5j]), ("?", [0, 1, True, np.True_]), ("V4", [b"abcd"]),
                     (edge, np.array([(1, 2)], "u4,u4")), (edge, list(np.array([(1, 2)], edge))),
                     ("M8[s]", late), ("M8[ns]", np.array(["NaT"], "M8[D]")), (("f4", 2), [[1, 2]]),

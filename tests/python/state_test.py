@@ -140,6 +140,20 @@ class State(unittest.TestCase):
 
         self.assertEqual(run_alone(program), 1)
 
+    def test_a_keyword_may_change_if_nothing_is_cut_loose(self):
+        def program():
+            todo, diary = [], []
+            state = relay.State(relay.Checkpoints(), relay.Updates(relay.Job.join()),
+                                todo=todo, diary=diary)
+            todo.append("filled before the restore")
+            for phase in state.phases(2):
+                diary.append(phase)
+                state.values["diary"] = diary
+            return state.values
+
+        self.assertEqual(run_alone(program),
+                         {"todo": ["filled before the restore"], "diary": [0, 1]})
+
     def test_counters_of_another_sign_are_refused(self):
         def program(directory, kind, dtype):
             updates = relay.Updates(relay.Job.join())
