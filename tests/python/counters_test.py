@@ -133,6 +133,22 @@ class Counters(unittest.TestCase):
 
         self.assertEqual(run_alone(program), [True] * 3)
 
+    def test_a_stream_sends_counters_as_they_were(self):
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.Array(updates, 2_000_000)
+            counts.local[:] = 1
+            total = 0
+            for items, _ in relay.Conveyor(job, np.int64).stream([(0, counts.local)]):
+                total += int(items.sum())
+                counts.add(np.arange(counts.size))
+                updates.progress()
+            updates.finish()
+            return total
+
+        self.assertEqual(run_alone(program), 2_000_000)
+
     def test_reserving_keeps_the_entries_and_refuses_the_impossible(self):
         def program():
             job = relay.Job.join()
