@@ -24,3 +24,7 @@ the agent has had time to notice a cut, a fifth of the timeout or 3 s, and only 
 - By reading: Relay can't see the retries of UCX's own transports. If only they fail, each cut starts that wait afresh, until UCX or the kernel gives up.
 
 Stopping the clock during a cut would not do: the gaps between cuts would add up, although no retry fell into any of them.
+
+**Attempt to break it.** A deaf link beside short cuts was told after 63, 63 and 25 s (UCX), as before 64's fix. As is
+known, it took 43 s instead of 17 at a timeout of 4 s, and 85 instead of 61 if idle at first. Seven other cases were
+within 1 s of the times before that fix.

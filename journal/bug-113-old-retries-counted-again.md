@@ -10,3 +10,6 @@ the cuts forgotten, but its kernel kept the count of retries, and the next was 2
 **Test.** `Watched.RetriesFromBeforeThePeerWasLastHeardDoNotCount`, which fails without the fix.
 
 **Cost.** A link that goes deaf in just that state is told after those three retries.
+
+**Attempt to break it.** All ten runs of repeated cuts were done, three of them beside a stopped agent, and so were two
+single cuts. Each case was run once.

@@ -14,3 +14,6 @@ that another BGZF file was appended to leaves no trace, and can't be noticed.
 
 **Attempt to break it.** Cut BGZF was refused in 15 of 15 random files, and whole, joined and mixed files were right. A
 cut passed if the last range started in the last member; the lead's check mends that.
+
+**A further attempt to break it.** Of 110 random gzip and BGZF files on 2 to 8 processes, all sound ones were right and
+all cut ones refused. The split that was missed is refused now.

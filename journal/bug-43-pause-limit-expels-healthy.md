@@ -21,3 +21,5 @@ tried. `known_bugs.43-slow_commit_is_a_pause` shows it.
 
 **Attempt to break it.** Three large runs with a limit of 1 s lost nobody. An `fsync` that never returned held the job
 for ever, which the bound of five limits mends. A slow sync in a checkpoint still expels.
+
+**A further attempt to break it.** With an `fsync` that never returns, the others now expel that rank and publish.

@@ -16,3 +16,5 @@ only the rights that both the umask and the older file allow.
 **Attempt to break it.** Modes were kept, also for read-only parts and without root. But a file that another user had
 planted in a folder such as `/tmp` passed on its owner and mode, and so got root's result. Such a file now only takes
 rights away, in `relay-kmer` and for the statistics.
+
+**A further attempt to break it.** A planted file now gives a result of root's, with mode 600.

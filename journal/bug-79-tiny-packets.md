@@ -18,3 +18,11 @@ Throughput there was not measured.
 items of 200 KB at an MTU of 576. It is now a `MisuseError` that says how much would do for that process, so such a job needs a
 higher limit to start. Only in a job of over 4,096 processes that sets neither limit nor hops, where the default grows anyway,
 does `memory_bound_bytes` report the larger bound. `cluster.small_packets.TooSmallPackets` fails without this.
+
+**A further attempt to break it.** An MTU of 576 with large items now gives the error. So do some jobs that ran before
+and could fit, which is a cost of the fix: the plan is chosen for packets of 1,448 bytes, and not chosen again. With the
+default memory, items of 350,000 bytes are refused on 8 nodes at an MTU of 1,450, and items of 100,000 on 16 nodes at
+1,280, though 200,000 runs. There, with items of 8,192, a bound of 1M is refused while 700K runs. With the defaults and
+MTUs of 1,280 to 1,460, none of 92 shapes is refused for items of up to 8 KiB, and 1 of 77 at 64 KiB. The error now says
+that the bound is too small for the buffers that were chosen. The full remedy, to agree on the smallest packet and plan
+with it, was not tried.

@@ -16,3 +16,6 @@ descriptor itself is written to, so that later output follows the statistics.
 descriptor, and later output overwrote the statistics. A redirected file was no longer JSON, since `relay-kmer` joined a
 job of one before it started itself, and that wrote an edition too. It now does so only under a launcher. The rest is
 mended as above.
+
+**A further attempt to break it.** Logs on descriptors 1, 2, 3 and a parent's are kept, and a redirected file was JSON
+in 30 runs of 30.

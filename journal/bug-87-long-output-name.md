@@ -14,3 +14,6 @@ such as an immutable file, still comes after other files are published.
 
 **Attempt to break it.** Long names held. A long path, a mounted file and another user's file in a sticky folder still
 failed after the dump was published. They now fail before the work.
+
+**A further attempt to break it.** A mounted file, a long path and another user's file in a sticky folder are refused
+with the older dump kept. Four ways to name one hard-linked output twice are still refused.

@@ -116,11 +116,11 @@ void refuse_small_packets(const Plan& plan, const Shape& shape, std::size_t max_
     const Plan larger{shape, max_item_bytes, options};
     if (larger.memory_bytes_of(shape, rank, packet_bytes) <= larger.bound_bytes()) break;
   }
-  throw MisuseError(concat("A memory bound of ", plan.bound_bytes(),
-                           " bytes is too small for a network whose packets hold only ",
-                           packet_bytes,
-                           " bytes. Raise its MTU, or raise memory_bytes (RELAY_MEMORY_BYTES) to ",
-                           *options.memory_bytes, " bytes"));
+  throw MisuseError(
+      concat("With the buffers that were chosen for it, a memory bound of ", plan.bound_bytes(),
+             " bytes is too small for a network whose packets hold only ", packet_bytes,
+             " bytes. Raise its MTU, or raise memory_bytes (RELAY_MEMORY_BYTES) to ",
+             *options.memory_bytes, " bytes"));
 }
 
 }  // namespace relay

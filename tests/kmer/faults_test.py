@@ -182,6 +182,42 @@ class ChangingInput(FaultTest):
             self.assertEqual(result.returncode, 0, result.stderr)
             self.assert_same_lines(self.read("dump"), self.read("right"))
 
+    def count_beside_a_loss(self, command, script, *flags, options=(), then=signal.SIGCONT):
+        """Runs the script while a process is stopped, and `then` signals that process."""
+        self.write("reads.fa", fasta(["A" * 150] * 20_000))
+        for note in self.notes.iterdir():
+            note.unlink()
+        with self.started([*launcher(3), *options, *command, "count", "reads.fa", "--dump", "dump",
+                           *flags]) as job:
+            stopped = self.stopped_process()
+            self.succeed(["sh", "-c", script])
+            os.kill(stopped, then)
+            return finish(job)
+
+    def assert_all_is_counted(self, result):
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual(self.read("dump"), f"{'A' * 31} {20_000 * 120}\n")
+
+    def test_a_newcomer_does_not_take_a_touched_file_for_a_copy(self):
+        self.assert_all_is_counted(self.count_beside_a_loss(
+            self.faulty("stop-at-death"), "touch reads.fa", "--kill", "2@counting",
+            options=("--spares", 1), then=signal.SIGKILL))
+
+    def test_a_new_mode_after_a_loss_does_no_harm_if_nothing_was_kept(self):
+        for flags in ((), ("--updates",)):
+            with self.subTest(flags):
+                self.assert_all_is_counted(self.count_beside_a_loss(
+                    self.faulty("die-in-share,stop-at-pass", **{"pass": 2}), "chmod u+x reads.fa",
+                    *flags))
+
+    def test_a_new_time_after_a_loss_is_an_error_if_something_was_kept(self):
+        """It may be of a write to what only the lost process had read."""
+        result = self.count_beside_a_loss(self.faulty("stop-at-pass", **{"pass": 3}),
+                                          "touch reads.fa", "--kill", "2@counting")
+        self.assertNotEqual(result.returncode, 0)
+        self.assertRegex(result.stderr, "reads.fa on .* changed during the run")
+        self.assertNotIn("dump", self.files())
+
     def test_a_copy_must_keep_its_time(self):
         for copy in ("0", "1"):
             (self.directory / copy).mkdir()

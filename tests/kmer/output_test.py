@@ -145,13 +145,18 @@ class SeparateDisks(KmerTest):
                  for rank, part in enumerate(parts)]
         self.assertTrue("".join(texts) == self.read("whole.fa"))
 
-    def test_an_older_manifest_on_another_disk_than_the_leads_goes(self):
+    def test_an_older_manifest_on_another_disk_than_the_leads_stays_with_all_its_parts(self):
         self.succeed([*self.command, "--parts", "--kill", "0@writing", "--kill", "1@writing"])
-        self.assertIn("out.fa.manifest", os.listdir(self.directory / "node1"))
-        self.succeed([*self.command, "--parts"])
-        parts = json.loads(self.read("node0/out.fa.manifest"))["parts"]
-        self.assertEqual(set(os.listdir(self.directory / "node1")),
-                         {"reads.gz", parts[2]["file"], parts[3]["file"]})
+        older = {path: path.read_bytes() for path in self.directory.glob("node*/out.fa.*")}
+        self.assertIn(self.directory / "node1/out.fa.manifest", older)
+        for _ in range(2):
+            self.succeed([*self.command, "--parts"])
+            parts = json.loads(self.read("node0/out.fa.manifest"))["parts"]
+            newer = {self.directory / f"node{rank // 2}" / part["file"]
+                     for rank, part in enumerate(parts)}
+            self.assertEqual(set(self.directory.glob("node*/out.fa.*")),
+                             {*older, *newer, self.directory / "node0/out.fa.manifest"})
+            self.assertEqual({path: path.read_bytes() for path in older}, older)
 
     def test_a_single_file_lands_on_the_first_node(self):
         self.kmer("unitigs", REAL_READS, "-o", "whole.fa")

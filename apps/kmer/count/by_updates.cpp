@@ -122,10 +122,11 @@ Intake count_updates(Team& team, Reads& reads, relay::Checkpoints* checkpoints,
   relay::Updates updates{team.job()};
   Counters<Word> counters{updates};
   // Where a gzipped file can be entered depends on the job's size, and a slice must not.
-  const Intake intake = checkpoints == nullptr || reads.has_gzipped() || !reads.may_resume()
-                            ? count_in_one_go<Word>(team, reads, updates, counters)
-                            : count_resumably<Word>(team, reads, *checkpoints, updates, counters);
-  reads.verify_unchanged();
+  const bool is_resumable = checkpoints != nullptr && !reads.has_gzipped() && reads.may_resume();
+  const Intake intake = is_resumable
+                            ? count_resumably<Word>(team, reads, *checkpoints, updates, counters)
+                            : count_in_one_go<Word>(team, reads, updates, counters);
+  reads.verify_unchanged(/*may_have_kept=*/is_resumable);
   team.move_to(Step::counting);
   hand_over(team, counters, take);
   return intake;

@@ -50,9 +50,10 @@ void compare_fingerprints(Team& team, std::span<const InputFile> inputs) {
 }
 
 /// By rank, and only at the lead.
-std::vector<Viewer> find_viewers(Team& team, std::span<const InputFile> inputs) {
+std::vector<Viewer> find_viewers(Team& team, std::span<const InputFile> inputs,
+                                 std::uint64_t InputFile::*identity_of) {
   std::uint64_t own_identity = 0;
-  for (const InputFile& input : inputs) own_identity = hash_of(own_identity + input.identity);
+  for (const InputFile& input : inputs) own_identity = hash_of(own_identity + input.*identity_of);
   const std::vector<std::uint64_t> identities = gather(team, own_identity);
 
   std::map<std::uint64_t, std::vector<relay::Rank>> ranks_by_identity;
@@ -93,9 +94,13 @@ void send_digests(auto& epoch, std::span<const InputFile> inputs, const Viewer& 
 
 std::uint64_t compare_copies(Team& team, std::span<const InputFile> inputs, bool needs_digest) {
   compare_fingerprints(team, inputs);
-  const std::vector<Viewer> viewers = find_viewers(team, inputs);
+  const std::vector<Viewer> viewers = find_viewers(team, inputs, &InputFile::identity);
   const Viewer own = scatter(team, viewers);
-  for (const InputFile& input : inputs) input.log->is_of_a_copy |= own.viewers < team.size();
+  // A newcomer that finds other times than the survivors did has no copy for that.
+  const bool has_copies =
+      own.viewers < team.size() &&
+      scatter(team, find_viewers(team, inputs, &InputFile::lasting_identity)).viewers < team.size();
+  for (const InputFile& input : inputs) input.log->is_of_a_copy |= has_copies;
   if (own.viewers == team.size() && !needs_digest) return 0;
 
   team.move_to(Step::indexing);

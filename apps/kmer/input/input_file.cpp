@@ -48,6 +48,7 @@ InputFile examine_input(const std::string& path, bool holds_it_open) {
   file.pin_to(input.log);
   input.bytes = file.size();
   input.identity = hash_text(input.log->version.name_for_all_hosts(file.descriptor()));
+  input.lasting_identity = hash_text(input.log->version.lasting_name(file.descriptor()));
   const std::string head = sample_at(file, 0);
   const std::string tail = sample_at(file, input.bytes - head.size());
   input.is_gzipped = head.starts_with("\x1f\x8b");

@@ -21,6 +21,8 @@ struct InputFile {
   std::shared_ptr<const File> held;
   /// The same in processes that see one file, and not copies of it.
   std::uint64_t identity = 0;
+  /// Also the same if its times had moved before one of them examined it, where that can be told.
+  std::uint64_t lasting_identity = 0;
 
   /// This and every read throw if the file is no longer the one that was examined.
   File open() const;

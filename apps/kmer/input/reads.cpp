@@ -90,7 +90,7 @@ void Reads::verify_gzipped() const {
   barrier(team_);
 }
 
-void Reads::verify_unchanged() const {
+void Reads::verify_unchanged(bool may_have_kept) const {
   std::vector<char> room;
   for (const InputFile& input : inputs_) {
     const auto file = input.held ? input.held : std::make_shared<const File>(input.open());
@@ -100,7 +100,7 @@ void Reads::verify_unchanged() const {
       file->read_at(offset, room);
       team_.attend();
     }
-    const bool has_resumed = team_.job().generation() > 0 && may_resume_;
+    const bool has_resumed = team_.job().generation() > 0 && may_have_kept;
     if (has_resumed && !file->version().is_untouched_since(input.log->version)) {
       throw_changed(input.path);
     }

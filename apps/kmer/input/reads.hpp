@@ -65,8 +65,8 @@ class Reads {
 
   /// Once all processes have finished their scans. It makes every read again, and throws unless
   /// each gives the same bytes. If it passes everywhere, all have read what the files held at one
-  /// moment.
-  void verify_unchanged() const;
+  /// moment. If this attempt `may_have_kept` what an earlier one had read, the times must hold too.
+  void verify_unchanged(bool may_have_kept) const;
 
   /// Collective, after the scans. The lead gets the sum of all processes' parts.
   Intake conclude(const Intake& own) const;

@@ -1,13 +1,11 @@
 // A joint output in parts, with a manifest that is written last.
 //
 // Whenever a manifest exists, the parts that it lists are whole and belong together. No part takes
-// the name of another, a manifest goes only once a newer one stands, and a part only once no
-// manifest can list it. So neither a failure nor a process that was named lost, but still runs, can
-// harm a result.
+// the name of another, no manifest is removed, and a part goes only once no manifest can list it.
+// So neither a failure nor a process that was named lost, but still runs, can harm a result.
 #include <unistd.h>
 
 #include <array>
-#include <cerrno>
 #include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -31,8 +29,6 @@ struct Edition {
     text.copy(tag.data(), tag.size() - 1);
   }
 
-  bool operator==(const Edition&) const = default;
-
   std::array<char, 32> tag{};
   int parts = 0;
 };
@@ -55,13 +51,6 @@ Edition listed_edition(const std::string& path) {
   }
 }
 
-bool is_first_on_its_node(const relay::Job& job) {
-  for (relay::Rank lower = 0; lower < job.rank(); ++lower) {
-    if (job.node_of(lower) == job.node_of(job.rank())) return false;
-  }
-  return true;
-}
-
 class Parts : public JointOutput {
  public:
   Parts(Team& team, const std::string& path, Protection protection)
@@ -72,8 +61,7 @@ class Parts : public JointOutput {
         part_(path_of(edition_, team.rank()), protection) {
     // It must lie beside its parts. What a link leads to belongs with the parts over there.
     if (team.is_lead()) manifest_.emplace(manifest_name(path), protection, Link::replaced);
-    if (is_first_on_its_node(team.job())) older_here_ = listed_edition(path);
-    older_ = broadcast(team, older_here_);
+    older_ = broadcast(team, team.is_lead() ? listed_edition(path) : Edition{});
     keep_access();
   }
 
@@ -102,19 +90,11 @@ class Parts : public JointOutput {
     return manifest_name(path_);
   }
 
-  void remove_replaced() override {
-    remove_parts(older_, team_.rank(), team_.size());
-    if (has_stale_manifest() && ::unlink(manifest_name(path_).c_str()) == 0) {
-      remove_parts(older_here_, 0, 1);
-    }
-  }
-
- private:
   /// The result stands, so an older part that can't be removed is no error.
-  void remove_parts(const Edition& edition, relay::Rank first, int step) const {
-    for (relay::Rank rank = first; rank < edition.parts; rank += step) {
+  void remove_replaced() override {
+    for (relay::Rank rank = team_.rank(); rank < older_.parts; rank += team_.size()) {
       try {
-        const std::string part = path_of(edition, rank);
+        const std::string part = path_of(older_, rank);
         if (!is_protected(part, protection_)) ::unlink(part.c_str());
       } catch (const std::exception&) {
         continue;
@@ -122,14 +102,7 @@ class Parts : public JointOutput {
     }
   }
 
-  /// On another disk than the lead's, where an older run had its lead. A shared disk may show the
-  /// older manifest for a while, but it has the lead's part, whose name is in no cache.
-  bool has_stale_manifest() const {
-    if (older_here_.parts == 0) return false;
-    const bool is_apart = ::access(path_of(edition_, lead).c_str(), F_OK) != 0 && errno == ENOENT;
-    return is_apart && listed_edition(path_) == older_here_;
-  }
-
+ private:
   std::string path_of(const Edition& edition, relay::Rank rank) const {
     return part_name(path_, edition.tag.data(), rank);
   }
@@ -163,8 +136,6 @@ class Parts : public JointOutput {
   std::optional<StagedFile> manifest_;
   /// What the manifest listed when this attempt began.
   Edition older_;
-  /// The same, as the first process of each node saw it.
-  Edition older_here_;
 };
 
 }  // namespace

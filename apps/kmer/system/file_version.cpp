@@ -26,6 +26,15 @@ std::string name_of_kernel() {
   return std::to_string(std::random_device{}());
 }
 
+std::uint32_t file_system_of(int descriptor) {
+  struct statfs system {};
+  return ::fstatfs(descriptor, &system) == 0 ? std::uint32_t(system.f_type) : 0;
+}
+
+bool is_shared(std::uint32_t file_system) {
+  return std::ranges::count(shared_file_systems, file_system) > 0;
+}
+
 }  // namespace
 
 FileVersion::FileVersion(const struct stat& status)
@@ -57,12 +66,15 @@ bool FileVersion::is_untouched_since(const FileVersion& earlier) const {
 }
 
 std::string FileVersion::name_for_all_hosts(int descriptor) const {
-  struct statfs system {};
-  const auto type = ::fstatfs(descriptor, &system) == 0 ? std::uint32_t(system.f_type) : 0;
-  const std::string place = std::ranges::count(shared_file_systems, type) > 0
-                                ? std::to_string(type)
-                                : fmt::format("{} {}", name_of_kernel(), device_);
+  const std::uint32_t type = file_system_of(descriptor);
+  const std::string place =
+      is_shared(type) ? std::to_string(type) : fmt::format("{} {}", name_of_kernel(), device_);
   return fmt::format("{} {} {} {} {}", place, inode_, bytes_, modified_ns_, changed_ns_);
+}
+
+std::string FileVersion::lasting_name(int descriptor) const {
+  if (is_shared(file_system_of(descriptor))) return name_for_all_hosts(descriptor);
+  return fmt::format("{} {} {} {}", name_of_kernel(), device_, inode_, bytes_);
 }
 
 }  // namespace kmer

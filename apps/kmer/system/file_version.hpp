@@ -27,6 +27,9 @@ class FileVersion {
   /// Equal in two processes, on any hosts, only if they see the same version of the same file.
   /// `descriptor` is of that file.
   std::string name_for_all_hosts(int descriptor) const;
+  /// The same for any times of the file, except on a shared file system: there only the times tell
+  /// apart two servers' files of one inode number.
+  std::string lasting_name(int descriptor) const;
 
  private:
   std::uint64_t device_ = 0;
