@@ -4,3 +4,5 @@ The mesh waited a twentieth of the timeout from its last call, and took the host
 It now keeps the time at which the next call may be made, which starts in the past.
 
 Test: `Mesh.CallsAtOnceOnAHostThatHasJustBooted`. The fix costs nothing.
+
+**Attempt to break it.** Both scripts pass. Nothing else was tried.

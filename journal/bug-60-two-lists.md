@@ -26,3 +26,9 @@ off and the lowest is paused. `agent-stopped-beside-cut` keeps the prompt news, 
 **Tests.** `sim.crashes-in-a-glitch_4` and `_30`, `sim.crashes-beside-a-paused-majority_4` and `_30`.
 
 **Left.** A list that is decided beside a paused minority still lacks exits on the paused nodes, which only their agents can know: that is bug 77.
+
+**Attempt to break it.** Both scripts pass, and so did the plan for differing reasons, twice. 64 drawn jobs (1,140 faults) and over 150,000 simulated runs gave no wrong list.
+
+**Review of the changed tests.** The three scenarios of `relay-chaos` were found to be changed no more than the fix needs. The simulator's allowance for a wait was needed but too wide,
+and now covers only a side that needs agents that were paused after the first alarm. The cost is wider than it sounds: in a job of two launchers, a stopped first launcher holds back
+all news until it wakes or passes the pause limit.

@@ -8,3 +8,5 @@ for it, and gives those agents up. Such a succession is also sent before any lat
 **Test.** `sim.minority-comes-back_4`. The rule that a majority which was never parted is not refused no longer has an exception for a generation that has a successor.
 
 **Cost.** A succession has one more field.
+
+**Attempt to break it.** The script passes, as do 2,000 seeds of its story on a slow network. It was not attacked on real sockets.

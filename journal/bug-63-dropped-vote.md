@@ -9,3 +9,5 @@ In a job of three nodes or more, `relay run` stays for its vote after a dismissa
 
 **Still open.** An agent that has made way does not count in a cut that comes later. To keep it would keep its launcher from being started again, which is what the others are waiting for.
 Under Slurm an agent still leaves at once: if it stayed and were killed, it would count against the survivors.
+
+**Attempt to break it.** The three scripts without Slurm pass, and no drawn job refused a rightful side. The one with Slurm still shows.

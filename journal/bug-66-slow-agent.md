@@ -9,3 +9,5 @@ others have accused is waited for one second, in which it may still hear from th
 It still does for several cuts, and for one that heals.
 
 **Cost.** A report has one more field.
+
+**Attempt to break it.** Both scripts pass. With the slow agent needed for the quorum, news came after 5.9 s, where 149963b took 27.5 s. The simulator finds two rare twins at T = 30.

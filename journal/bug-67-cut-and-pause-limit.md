@@ -5,3 +5,5 @@ After a cut, a call that a paused agent's kernel had taken was read as a sign th
 **Fix.** The limit runs from when the question was with the peer's kernel, or a call was waiting there, and afresh after any trouble on the path.
 
 **Tests.** `sim.pause-after-a-cut_4` and `_30`. **Cost.** After a lost packet, the limit strikes later.
+
+**Attempt to break it.** The script passes, as do its three seeds and 600 of its story on a slow network.

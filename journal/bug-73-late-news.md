@@ -7,3 +7,5 @@
 **Test.** `sim.timeout_30` covers the vouching. The repeats were checked on real sockets only: the simulator's TCP has none. **Cost.** One more system call for each look at a peer.
 
 The late news of a deaf data link has another cause, in the data links' clocks.
+
+**Attempt to break it.** The one-way cut is told after 29.2 s. The deaf data link still shows.

@@ -70,8 +70,6 @@ std::vector<Interval> Troubles::outages_between(int agent, int other) const {
         (one.thread.was_paused_in(outage) || two.thread.was_paused_in(outage));
     if (!cut.stops_connections() && !may_be_jammed) continue;
     if (cut.manner == Cut::Manner::resets) outage.end = mended_at(outage.end, one, two);
-    // No answer can come sooner than a call and its handshake take.
-    outage.end = later_by(outage.end, 3 * stage_.scenario.round_trip);
     // The packets just before it, and just after, may be among those that are lost.
     if (stage_.paths.is_lossy(one.host, two.host, outage.start)) outage.start -= keepalive_gap();
     for (const Duration delay : {0ms, 600ms, 1200ms}) {
