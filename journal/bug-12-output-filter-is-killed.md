@@ -27,3 +27,6 @@ which looks like a monitor. To fail for them would fail finished jobs. `known_bu
 ended pipe for its input held the launcher for ever, and one that wrote a log failed the job. A filter that
 had closed its input, read a FIFO or ran under `timeout`, and a fork that wrote a file, lost output with exit
 code 0. The look at enrolment and the limit mend all of those cases, and have had no second attack.
+
+A second attempt found every lost output and hang of the first gone, and no filter or monitor mistaken in 932 jobs under load. But a filter in a process group of its own, which used to outlive
+the launcher and finish, was killed after 30 s. It is now left running, and still fails the job (`test_one_in_a_group_of_its_own_fails_it_too_but_may_finish`). It also found bug 136.

@@ -12,3 +12,5 @@ different id is still another job, and node rank 0's timeout says how the surviv
 
 **Cost.** A new job outside the scheduler, with the command, folder, secret and rendezvous of one that is still running
 inside it, is taken for a restart.
+
+**Attempt to break it.** Node ranks 0 and 1 both rejoined without the scheduler's id.

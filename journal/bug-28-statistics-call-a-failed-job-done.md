@@ -16,3 +16,5 @@ beside a paused agent.
 "done". But the fix called a finished job failed, in 25 runs of 30, if a rank ended with `exit(0)`. Now a process that
 began to leave with its work finished overlooks a later verdict that only says that some process exited, and
 the writer overlooks that in others' accounts. `Statistics` has a test. What is left is bug 134.
+
+A second attempt found that a rank's `exit(0)` still made 9 to 16% of finished jobs `failed`. That is mended (`test_so_it_is_if_the_writer_has_heard_of_that_exit`); bug 134 has the price.

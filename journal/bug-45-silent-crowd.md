@@ -23,3 +23,6 @@ however fast it is emptied, still looks like a cut.
 
 **Attempt to break it.** 300 launchers in one rush, and 300 processes at one launcher, started as fast as before. A small
 crowd from many addresses starved a caller with a long round trip, which is [bug 137](bug-137-crowd-starves-slow-caller.md).
+
+**Still open.** After the fix of bug 137, a crowd of 7,000 that shared two cores with the job had healthy ranks named in 1 run of 7. Perhaps the kernel's queue, which may now stand half full, overflows.
+`known_bugs.45-silent_crowd` is expected to fail, though it seldom does.

@@ -148,7 +148,7 @@ Summary& Observer::summary() {
 /// The verdict follows the alarm by a moment, and one that aborts may be leaving by then.
 bool Observer::await_verdict(bool has_finished) {
   const Ledger& ledger = current_->ledger;
-  if (has_finished && !ledger.verdict()) {
+  if (has_finished) {
     const std::scoped_lock lock{mutex_};
     overlooks_exits_ = true;
   }

@@ -75,7 +75,7 @@ class Observer {
   std::condition_variable account_arrived_;
   /// The latest stage of the job for which a writer has taken this process's account.
   std::optional<std::uint64_t> collected_stage_;
-  /// It began to leave with its work finished and no verdict.
+  /// It began to leave with its work finished, and had been told of no failure.
   bool overlooks_exits_ = false;
   bool is_written_as_done_ = false;
 };

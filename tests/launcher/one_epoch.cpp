@@ -46,7 +46,7 @@ int main(int argc, char** argv) {
   while (conveyor.advance(true) == relay::Status::working) continue;
   if (conveyor.failure()) {
     if (std::getenv("REGROUP") == nullptr) return 3;
-    job = job.regroup({.allow_minority = true});
+    job = job.regroup({.allow_minority = std::getenv("REGROUP") == std::string{"minority"}});
   }
   std::puts("done");
   std::fflush(stdout);
@@ -55,6 +55,7 @@ int main(int argc, char** argv) {
     ::sleep(4);
     std::_Exit(::write(file, "done\n", 5) < 0);
   }
+  if (is_told("linger-after")) ::sleep(3);
   if (is_told("crash-after")) std::raise(SIGKILL);
   if (is_told("exit-after")) std::exit(0);
   if (is_told("quit-after")) std::_Exit(0);

@@ -5,6 +5,7 @@ import signal
 import unittest
 
 from harness import ONE_EPOCH, PUPPET, LauncherTest
+from programs import wait_until
 
 PIPED = ["sh", "-c", '"$@" | cat', "sh"]
 
@@ -104,6 +105,14 @@ class Output(LauncherTest):
         self.assertEqual(launcher.finish(), 1)
         self.assertIn("the job is not complete", launcher.errors)
 
+    def test_one_in_a_group_of_its_own_fails_it_too_but_may_finish(self):
+        launcher = self.start_script(
+            '"$0" > >(exec timeout 200 sh -c "cat >part; until [ -e go ]; do sleep 0.1; done; '
+            'mv part whole" 2>/dev/null >/dev/null)')
+        self.assertEqual(launcher.finish(), 1)
+        (self.folder / "go").touch()
+        wait_until((self.folder / "whole").exists, "the filter has finished", patience_s=30)
+
     def test_so_does_a_file_that_is_still_being_written(self):
         launcher = self.start_script('"$0"; sleep 1000 >out &')
         self.assertEqual(launcher.finish(), 1)
@@ -132,14 +141,18 @@ class Statistics(LauncherTest):
 
     def test_a_job_whose_rank_calls_exit_after_its_work_is_done(self):
         path = self.folder / "stats.json"
-        outcomes = []
         for _ in range(9):
             launcher = self.start("-n", 6, "--emulate-nodes", 3, "--stats", path, ONE_EPOCH,
                                   "exit-after", 1)
             self.assertEqual(launcher.finish(), 0)
-            outcomes.append(json.loads(path.read_text())["outcome"])
-        # A writer that is kept from running until the verdict has come meets bug 134.
-        self.assertGreaterEqual(outcomes.count("done"), 7, outcomes)
+            self.assertEqual(json.loads(path.read_text())["outcome"], "done")
+
+    def test_so_it_is_if_the_writer_has_heard_of_that_exit(self):
+        path = self.folder / "stats.json"
+        script = '[ $RELAY_RANK = 1 ] && exec "$0" exit-after; exec "$0" linger-after'
+        launcher = self.start("-n", 2, "--stats", path, "sh", "-c", script, ONE_EPOCH)
+        self.assertEqual(launcher.finish(), 0)
+        self.assertEqual(json.loads(path.read_text())["outcome"], "done")
 
 
 class SlowRank(LauncherTest):
@@ -158,7 +171,7 @@ class HungProcesses(LauncherTest):
         command = ["--pause-limit", 5, ONE_EPOCH, "hang", 2]
         regrouping = self.start("-n", 3, *command, REGROUP="1")
         giving_up = self.start("-n", 3, *command)
-        others, alone = [self.start_node(node, 2, "-n", 2 - node, *command, REGROUP="1")
+        others, alone = [self.start_node(node, 2, "-n", 2 - node, *command, REGROUP="minority")
                          for node in range(2)]
         self.assertEqual([each.finish() for each in (regrouping, giving_up, others, alone)],
                          [0, 3, 0, 128 + signal.SIGTERM])

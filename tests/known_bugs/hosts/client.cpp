@@ -1,6 +1,7 @@
 // Runs epochs until one fails, and prints each outcome with its time. SIGUSR1 is a crash.
 //   ITEMS     how many each process pushes in an epoch; 3,000 by default
 //   REGROUPS  if set, it regroups after a failure and goes on
+//   NEW_CONVEYORS  if set, each epoch has its own
 //   AWAITS    a file that must exist before it makes its conveyor
 #include <unistd.h>
 
@@ -20,6 +21,7 @@ void run_until_failure(relay::Job& job) {
   const long items = std::getenv("ITEMS") ? std::atol(std::getenv("ITEMS")) : 3000;
   relay::Conveyor<long> conveyor{job};
   for (; !conveyor.failure(); ::usleep(50'000)) {
+    if (std::getenv("NEW_CONVEYORS")) conveyor = relay::Conveyor<long>{job};
     conveyor.begin();
     for (long next = 0; conveyor.advance(next == items) == relay::Status::working;) {
       while (next < items && conveyor.push(next % job.size(), next * 0x9e3779b97f4a7c15ul)) ++next;

@@ -352,7 +352,9 @@ bool Launcher::give_up_on_leftovers() {
       late = serial;
   }
   const std::vector<Leftover> leftovers = children_.leftovers();
-  kill_leftovers(leftovers);
+  std::vector<Leftover> tied = leftovers;
+  std::erase_if(tied, [](const Leftover& leftover) { return leftover.has_strayed; });
+  kill_leftovers(tied);
   if (late) return complain(*late, "a process running before it had joined");
   for (const Leftover& leftover : leftovers) {
     if (leftover.may_hold_output && !is_forgiven(leftover.serial))

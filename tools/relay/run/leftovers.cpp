@@ -271,9 +271,9 @@ std::vector<Leftover> Census::find_leftovers(const std::map<pid_t, int>& groups)
       if (has_all_its_input || writes_for_the_program) role = Role::receiver;
     }
     entries_[pid].role = role;
-    leftovers.push_back(
-        {entries_[pid].serial, pid, os::program_of(pid), role,
-         role == Role::receiver || (role == Role::unknown && holds_any && !is_fork)});
+    leftovers.push_back({entries_[pid].serial, pid, os::program_of(pid), role,
+                         role == Role::receiver || (role == Role::unknown && holds_any && !is_fork),
+                         !groups.contains(::getpgid(pid))});
   }
   return leftovers;
 }

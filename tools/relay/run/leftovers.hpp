@@ -33,6 +33,8 @@ struct Leftover {
   /// not get from the launcher. A fork of the program has all of that one's files whether it uses
   /// them or not, so they don't count.
   bool may_hold_output = false;
+  /// It is in a process group of its own, so it can outlive the launcher.
+  bool has_strayed = false;
 };
 
 /// Each function takes process groups, with the serial of each.
