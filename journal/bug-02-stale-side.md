@@ -29,3 +29,6 @@ its own run that it never heard of. A read-only directory could no longer be res
 without a claim until it has to write. And a job that was overtaken while it read called the directory damaged, and
 advised emptying it: it now says that it was overtaken. `state.cases.Fence` has the first two, and `CommitDirectory` the
 third.
+
+A second attempt found that a stray file in a `relay-claim` without a claim kept every job out, as "taken over". The
+first claim now removes files there whose names are no numbers (`CommitDirectory`).

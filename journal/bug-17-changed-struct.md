@@ -14,9 +14,16 @@ padding is found too.
 as it is.
 
 **Attempt to break it.** 12 kinds of struct were edited, and 16 built with GCC and Clang. Values with a `_Float16`, a
-wide vector or a forwarding constructor no longer built, even without a `State`. They do again: the probe never chooses
-a constructor template. An edit after a `char[64]` went unnoticed, since there were only 64 probes. There are now 1,024,
+wide vector or a forwarding constructor no longer built, even without a `State`. They do again: the probe stops at
+a constructor that takes anything. An edit after a `char[64]` went unnoticed, since there were only 64 probes. There are now 1,024,
 and a `std::array` of any size needs none. The units `Layout` have these.
+
+A second attempt, with 49 types, found two more faults. A field whose class has an explicit constructor template, or one
+that takes an lvalue, did not build: the probe gives a reference that is not const, which the template matches better
+than the copy constructor. The probing now stops at such a field too. A const reference was tried first, but GCC and
+Clang then gave different labels. A template that is constrained to accept its own class and not an empty struct is
+still chosen. And a built-in array of 200 optionals took minutes to compile, so the probing now stops at a struct's
+ninth optional. An edit from there on is missed if it keeps the size. The units `Layout` have both faults.
 
 **Still open.** An edit that keeps the size and the alignment is missed in a class with a constructor or private fields,
 in the width of a bit-field, in a struct over 16 KiB, after the 1,024th field, and from a field on whose class has a

@@ -53,6 +53,14 @@ bool ClaimFolder::make_first(Claim claim, const fs::path& draft) const {
   os::make_folder(draft);
   os::write_synced_file(draft / std::to_string(claim), {});
   if (os::try_rename(draft, path_) || has(claim)) return true;
+  // A stray file keeps the folder from being replaced. What is not a number is nobody's claim.
+  bool had_strays = false;
+  for (const std::string& name : os::list_folder(path_)) {
+    if (name.find_first_not_of("0123456789") == std::string::npos) continue;
+    fs::remove(path_ / name);
+    had_strays = true;
+  }
+  if (had_strays && (os::try_rename(draft, path_) || has(claim))) return true;
   fs::remove_all(draft);
   return false;
 }

@@ -116,6 +116,7 @@ void Keeper::restore() {
   Reader reader{orders};
   const auto choice = reader.take<RestorePlan::Choice>();
   next_serial_ = choice.next_serial;
+  store_.first_state = choice.first_state;
 
   // Those that are newer are not whole, and never will be.
   store_.commits.erase(store_.commits.upper_bound(choice.manifest.serial), store_.commits.end());
@@ -425,6 +426,7 @@ void Keeper::confirm(HeldCommit& commit) {
   sent_at_last_commit_.clear();
   for (const auto* part : parts_) sent_at_last_commit_.push_back(part->updates_sent());
   store_.confirmed_phases = phases_ = commit.manifest.phases;
+  if (phases_ == 0) store_.first_state = commit.manifest;
   receipts_.drop_those_before(phases_);
   store_.spares.clear();
   while (store_.commits.begin()->first != commit.manifest.serial) {

@@ -80,6 +80,10 @@ void take_first_values(RestorePlan& plan, const Candidates& candidates) {
     plan.choice.manifest.attempts.clear();
     return;
   }
+  if (plan.choice.first_state.serial == 0) return;
+  plan.choice.source = Source::first_values;
+  plan.choice.manifest = plan.choice.first_state;
+  plan.choice.manifest.attempts.clear();
 }
 
 void take_from_disk(RestorePlan& plan, const WrittenCommit& commit) {
@@ -104,6 +108,7 @@ void take_from_disk(RestorePlan& plan, const WrittenCommit& commit) {
 
 Inventory take_inventory(const Store& store, const Setup& setup) {
   Inventory inventory{{}, store.confirmed_phases, store.claims, setup};
+  inventory.first_state = store.first_state;
   for (const auto& [serial, held] : store.commits) {
     inventory.commits.push_back({held.manifest, held.origin, {}, held.salvaged, held.is_confirmed});
     for (const auto& [shard, bytes] : held.shards) inventory.commits.back().shards.push_back(shard);
@@ -137,6 +142,10 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   const std::uint64_t serial_on_disk = directory ? directory->highest_serial() : 0;
   plan.choice.next_serial =
       1 + std::max(candidates.empty() ? 0 : candidates.begin()->first, serial_on_disk);
+  for (const Inventory& held : by_rank) {
+    Manifest& first = plan.choice.first_state;
+    if (held.first_state.serial > first.serial) first = held.first_state;
+  }
 
   std::optional<std::uint64_t> confirmed;
   for (const Inventory& held : by_rank) confirmed = std::max(confirmed, held.confirmed_phases);

@@ -45,10 +45,11 @@ struct Inventory {
   /// that its side of the job has made, on any directory.
   bool knows_all_claims = false;
   std::vector<Claim> all_claims = {};
+  Manifest first_state = {};
 
   static auto fields(auto& self) {
     return std::tie(self.commits, self.confirmed_phases, self.claims, self.setup,
-                    self.knows_all_claims, self.all_claims);
+                    self.knows_all_claims, self.all_claims, self.first_state);
   }
 };
 
@@ -60,7 +61,7 @@ void require_same_setup(std::span<const Inventory> by_rank);
 enum class Source : std::uint8_t {
   nothing,
   /// Of a first state that is not whole. The program has made its containers again, but a value may
-  /// have outlived the attempt, and be as the first phase left it.
+  /// have outlived the attempt, and be as a phase left it.
   first_values,
   memory,
   disk
@@ -79,9 +80,11 @@ struct RestorePlan {
     Claim writer = 0;  ///< If it is on disk.
     /// For the commits of this job.
     std::uint64_t next_serial = 0;
+    /// Passed on, since the processes that saw it may all be replaced.
+    Manifest first_state = {};
 
     static auto fields(auto& self) {
-      return std::tie(self.source, self.manifest, self.writer, self.next_serial);
+      return std::tie(self.source, self.manifest, self.writer, self.next_serial, self.first_state);
     }
   };
 

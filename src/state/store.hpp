@@ -96,6 +96,9 @@ struct Store {
   /// No restore may go back to fewer phases. Empty in a process that was not in the job from its
   /// start, until it has seen a commit done.
   std::optional<std::uint64_t> confirmed_phases;
+  /// Of the last commit of no phases. A fresh start takes its values, when the commit is long gone.
+  /// Its serial is 0 if none is known.
+  Manifest first_state;
   SpareBuffers spares;
   /// The directory's claim is one of these, unless another job or side has taken it.
   std::vector<Claim> claims;

@@ -201,6 +201,12 @@ class Restores(CaseTest):
                 lines = lines_of(3, "outer-value", self.folder / f"{copies}{phase}", copies, phase)
                 self.assertEqual(lines, ["total 50"])
 
+    def test_a_fresh_start_takes_the_first_values(self):
+        self.assertEqual(lines_of(3, "afresh"), ["total 45"])
+
+    def test_even_if_only_replacements_are_left(self):
+        self.assertEqual(lines_of(2, "afresh", flags=["--restart"]), ["total 45"])
+
     def test_commits_are_found_whatever_the_locale(self):
         self.phases(3, GROUP_DIGITS="1")
         self.assertEqual(self.phases(0, GROUP_DIGITS="1"), ["restored 3"])

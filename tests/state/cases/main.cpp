@@ -114,6 +114,26 @@ int keep_an_outer_value(const Arguments& arguments) {
   });
 }
 
+/// There are no copies, so each of the two losses takes a part along. The value outlives the
+/// attempts.
+int start_afresh(const Arguments& /*arguments*/) {
+  relay::Checkpoints checkpoints{{.copies = 0, .may_start_afresh = true}};
+  int total = 5;
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    relay::Array<int> counts{updates, 10};
+    const Status status =
+        relay::State{checkpoints, updates, total}.run(4, [&](std::uint64_t phase) {
+          total += 10;
+          if (updates.finish() == Status::failed || phase != 2) return;
+          kill_in(job, 0, 1);
+          kill_in(job, 1, 0);
+        });
+    if (status == Status::done) say(job, fmt::format("total {}", total));
+    return status;
+  });
+}
+
 /// Arguments: DIRECTORY, and whose claim the survivors of a loss find there when they hold nothing:
 /// their "own", or that of "another-side" of their job, or of "another-job".
 int hold_nothing(const Arguments& arguments) {
@@ -267,6 +287,7 @@ int main(int argc, char** argv) {
       {"older-state", commit_with_the_older_state},
       {"seed", keep_a_seed},
       {"outer-value", keep_an_outer_value},
+      {"afresh", start_afresh},
       {"hold-nothing", hold_nothing},
       {"prefill", prefill_a_map},
       {"differ", differ},

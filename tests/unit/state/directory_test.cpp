@@ -44,6 +44,13 @@ TEST_F(CommitDirectory, OnlyOneSuccessorOfAClaimGetsIt) {
   EXPECT_EQ(directory_.current_claim(), second);
 }
 
+TEST_F(CommitDirectory, AStrayFileDoesNotKeepOutTheFirstClaim) {
+  const fs::path folder = directory_.path() / "relay-claim";
+  fs::rename(folder / "1", folder / ".keep");
+  directory_.take_over(second, std::vector{no_claim});
+  EXPECT_EQ(directory_.current_claim(), second);
+}
+
 TEST_F(CommitDirectory, AClaimThatWasReplacedNeitherPublishesNorRemoves) {
   directory_.publish(write(1, first));
   const WrittenCommit late = write(9, first);

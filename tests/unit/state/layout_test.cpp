@@ -112,6 +112,37 @@ TEST(Layout, BuildsWithConstructorTemplatesAndUnusualNumbers) {
 #endif
 }
 
+/// None of these constructors would compile with its own class.
+struct ExplicitForwarding {
+  ExplicitForwarding() = default;
+  explicit ExplicitForwarding(auto&& whole) : raw(whole * 1000) {}
+  long raw;
+};
+struct ExplicitVariadic {
+  ExplicitVariadic() = default;
+  constexpr explicit ExplicitVariadic(auto&&... factors) : raw((factors * ... * 1000)) {}
+  long raw;
+};
+struct FromText {
+  FromText() = default;
+  FromText(auto& text) { text.copy(letters, sizeof letters); }  // NOLINT
+  char letters[8];
+};
+
+TEST(Layout, BuildsWithConstructorTemplatesThatWouldBeatTheCopyConstructor) {
+  EXPECT_NE((layout_of<Pair<int, ExplicitForwarding>>()),
+            (layout_of<Pair<float, ExplicitForwarding>>()));
+  EXPECT_NE((layout_of<Pair<int, ExplicitVariadic>>()),
+            (layout_of<Pair<float, ExplicitVariadic>>()));
+  EXPECT_NE((layout_of<Pair<int, FromText>>()), (layout_of<Pair<float, FromText>>()));
+}
+
+/// A probe for each would take minutes to compile.
+TEST(Layout, BuildsWithManyOptionals) {
+  using Slots = std::optional<int>[1000];
+  EXPECT_NE((layout_of<Pair<int, Slots>>()), (layout_of<Pair<float, Slots>>()));
+}
+
 TEST(Layout, TakesAnyPlainType) {
   EXPECT_NE(layout_of<Odd>(), layout_of<Empty>());
   EXPECT_NE(layout_of<Padded<Greedy>>(), layout_of<Padded<std::optional<int>>>());

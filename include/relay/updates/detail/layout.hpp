@@ -44,9 +44,15 @@ struct AnyScalar {
   operator Scalar() const;  // NOLINT(google-explicit-constructor)
 };
 
+struct Unrelated {};
+
+/// Even if it is explicit, it would beat the copy constructor for the reference that a probe gives.
+template <typename Field>
+concept TakesAnyLvalue = !std::is_aggregate_v<Field> && std::is_constructible_v<Field, Unrelated&>;
+
 template <typename Field>
 concept HasConstructorTemplate =
-    !std::is_scalar_v<Field> && std::is_convertible_v<AnyScalar, Field>;
+    !std::is_scalar_v<Field> && (std::is_convertible_v<AnyScalar, Field> || TakesAnyLvalue<Field>);
 
 enum class Way { by_reference, by_value, refused };
 
@@ -100,16 +106,16 @@ using NumberedProbe = FieldProbe;
 
 /// Gives a plain struct as many probes as it takes. Each element of a built-in array takes one, so
 /// they are added in runs where that is possible.
-template <typename T, typename... Probes, std::size_t... Run>
+template <typename T, int OptionalsLeft, typename... Probes, std::size_t... Run>
 void probe_fields(std::uint64_t& layout, std::index_sequence<Run...> run) {
   constexpr std::size_t most_fields = 1024;
   constexpr std::size_t room = most_fields - sizeof...(Probes);
   if constexpr (room >= sizeof...(Run) && Takes<T, Probes..., NumberedProbe<Run>...>) {
-    probe_fields<T, Probes..., NumberedProbe<Run>...>(layout, run);
+    probe_fields<T, OptionalsLeft, Probes..., NumberedProbe<Run>...>(layout, run);
   } else if constexpr (room > 0 && Takes<T, Probes..., FieldProbe>) {
-    probe_fields<T, Probes..., FieldProbe>(layout, run);
-  } else if constexpr (room > 0 && Takes<T, Probes..., OptionalProbe>) {
-    probe_fields<T, Probes..., OptionalProbe>(layout, run);
+    probe_fields<T, OptionalsLeft, Probes..., FieldProbe>(layout, run);
+  } else if constexpr (room > 0 && OptionalsLeft > 0 && Takes<T, Probes..., OptionalProbe>) {
+    probe_fields<T, OptionalsLeft - 1, Probes..., OptionalProbe>(layout, run);
   } else if constexpr (sizeof...(Probes) > 0) {
     [[maybe_unused]] const T probed{Probes{&layout}...};
   }
@@ -127,6 +133,8 @@ template <typename T>
 void mix_in_fields(std::uint64_t& layout) {
   // The probing takes room on the stack.
   constexpr std::size_t most_bytes = 1 << 14;
+  // Their probes are added one by one, and each makes every later try slower to compile.
+  constexpr int most_optionals = 8;
   if constexpr (std::is_enum_v<T>) {
     mix_in_fields<std::underlying_type_t<T>>(layout);
   } else if constexpr (is_optional<T> || is_std_array<T>) {
@@ -135,7 +143,7 @@ void mix_in_fields(std::uint64_t& layout) {
   } else if constexpr (!std::is_aggregate_v<T>) {
     layout = labelled<Named<T>>({}, {layout, sizeof(T)}).conveyor.label;
   } else if constexpr (sizeof(T) <= most_bytes) {
-    probe_fields<T>(layout, std::make_index_sequence<32>{});
+    probe_fields<T, most_optionals>(layout, std::make_index_sequence<32>{});
   }
 }
 

@@ -1,0 +1,17 @@
+# Bug 126: a fresh start kept the values of later phases
+
+**How it showed.** With `may_start_afresh`, two nodes were lost after two commits. `phase()` and the containers went
+back to 0, but a kept value that was declared outside the attempt did not: the job was done with a total of 75 for 45.
+
+**Cause.** The first values were in the commit of no phases, which is dropped once a later one is done.
+
+**Fix.** Each process keeps that commit's manifest, and a fresh start loads its values. Every restore passes it on, so
+replacements have it too.
+
+**Test.** `state.cases.Restores`.
+
+**Cost.** One more copy of the kept values in each process, and in two of a restore's messages. A value that the program
+computes anew in each attempt is also set back by a fresh start, as it is by any other restore.
+
+**Not covered.** A job that began from a directory's commit never had a first state. If the directory is emptied while
+it runs and it then starts afresh, its values stay as they are.
