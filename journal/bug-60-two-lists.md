@@ -29,6 +29,8 @@ off and the lowest is paused. `agent-stopped-beside-cut` keeps the prompt news, 
 
 **Attempt to break it.** Both scripts pass, and so did the plan for differing reasons, twice. 64 drawn jobs (1,140 faults) and over 150,000 simulated runs gave no wrong list.
 
-**Review of the changed tests.** The three scenarios of `relay-chaos` were found to be changed no more than the fix needs. The simulator's allowance for a wait was needed but too wide,
-and now covers only a side that needs agents that were paused after the first alarm. The cost is wider than it sounds: in a job of two launchers, a stopped first launcher holds back
+**Review of the changed tests.** The three scenarios of `relay-chaos` were found to be changed no more than the fix needs. The simulator's allowance for a wait was needed, but a little too wide.
+To narrow it was tried and undone: the checker counts no agent that is ever cut off from the teller, so it then faulted right waits, as in seed 74 of `sim.crash_at_every_step`,
+where the cut came after the news. It should count those, and can then be narrowed.
+The cost is wider than it sounds: in a job of two launchers, a stopped first launcher holds back
 all news until it wakes or passes the pause limit.

@@ -132,8 +132,7 @@ class DelayChecker {
   /// The agents that were running and within reach while a process waited for its news.
   struct Witnesses {
     bool are_a_quorum = false;
-    /// They are a quorum only with agents that were paused after the first alarm.
-    bool need_the_paused = false;
+    bool are_a_quorum_with_the_paused = false;
     Time first_alarm = never;
     /// All had voted for an epoch that none had done.
     bool are_in_doubt = false;
@@ -147,7 +146,6 @@ class DelayChecker {
     AgentSet running;
     AgentSet left;
     AgentSet paused;
-    AgentSet awake_since_the_alarm;
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       const AgentRecord& record = cohort_.agents[agent];
       if (record.body->had_died_by(wait.end) ||
@@ -155,9 +153,6 @@ class DelayChecker {
         continue;
       if (record.body->thread.was_paused_in(wait) && agent != told.agent) {
         paused.insert(agent);
-        const Interval since_the_alarm{std::min(troubles_.first_alarm(), wait.end), wait.end};
-        if (!record.body->thread.was_paused_in(since_the_alarm) && record.body->left_at > wait.end)
-          awake_since_the_alarm.insert(agent);
         continue;
       }
       (record.body->left_at <= wait.end ? left : running).insert(agent);
@@ -168,8 +163,7 @@ class DelayChecker {
       raise_to(done, record.reading.done);
     }
     witnesses.are_a_quorum = troubles_.is_quorum(running, left);
-    witnesses.need_the_paused = troubles_.is_quorum(running | paused, left) &&
-                                !troubles_.is_quorum(running | awake_since_the_alarm, left);
+    witnesses.are_a_quorum_with_the_paused = troubles_.is_quorum(running | paused, left);
     // Without a majority, an agent can't tell its own processes more than it knows itself.
     if (!witnesses.are_a_quorum) done = cohort_.agents[told.agent].reading.done;
     witnesses.are_in_doubt = possible && raise_to(done, *possible);
@@ -181,8 +175,7 @@ class DelayChecker {
   bool may_wait_for(const Interval& pause, const Witnesses& witnesses,
                     const MemberRecord& told) const {
     if (witnesses.are_in_doubt || pause.end <= witnesses.first_alarm) return true;
-    // Those that stay and are a quorum must hold one list, so it takes the votes of a quorum.
-    if (witnesses.need_the_paused) return true;
+    if (!witnesses.are_a_quorum && needs_the_decision(witnesses, told)) return true;
     const auto was_found_by_a_sleeper = [&](const auto& link) {
       return cohort_.body_of(std::get<0>(link)).agent.thread.was_paused_in(pause);
     };
@@ -195,6 +188,13 @@ class DelayChecker {
       return !body.agent.thread.was_paused_in({body.ended_at, body.ended_at + news_of_a_crash});
     };
     return !told.verdict || std::ranges::none_of(told.verdict->lost.ranks(), was_known_before);
+  }
+
+  /// Those that stay and are a quorum must hold one list, so it takes the votes of a quorum.
+  bool needs_the_decision(const Witnesses& witnesses, const MemberRecord& told) const {
+    return witnesses.are_a_quorum_with_the_paused ||
+           (told.verdict && cohort_.decision &&
+            told.verdict->lost == cohort_.decision->verdict.lost);
   }
 
   /// The one that wakes may take over the watch, and starts its clock afresh.
