@@ -7,3 +7,5 @@
 **No fix of its own has been tried.** Those of bugs 59 and 60 let the timers follow the round trip.
 
 **Test.** `known_bugs.65-many_agents_told_late`, which is expected to fail.
+
+Since those, that test has been told after 1.3 s. It has not been run often enough, nor with 1,000 agents, to call the bug fixed.

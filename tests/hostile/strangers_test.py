@@ -167,7 +167,8 @@ class Forging(Siege):
         with attacks.call(address) as caller:
             transcript, _, verdict = attacks.shake_hands(caller, self.key(), *callee)
             self.assertEqual(verdict, attacks.sign(self.key(), b"A", transcript))
-            caller.sendall(forge(transcript, verdict))
+            # In one packet with the close, or the real agent's next call may take this one's place.
+            caller.sendall(forge(transcript, verdict), socket.MSG_MORE)
             with contextlib.suppress(OSError):
                 caller.shutdown(socket.SHUT_WR)
             return attacks.read(caller, 4096)
