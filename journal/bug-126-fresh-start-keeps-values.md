@@ -15,3 +15,5 @@ computes anew in each attempt is also set back by a fresh start, as it is by any
 
 **Not covered.** A job that began from a directory's commit never had a first state. If the directory is emptied while
 it runs and it then starts afresh, its values stay as they are.
+
+**Attempt to break it.** A Python fresh start gave the right total. One cost was found: a fresh start is now `misuse` if an array's size follows the job's, which `docs/state.md` already forbids.

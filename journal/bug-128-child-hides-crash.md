@@ -22,3 +22,5 @@ is told by the channel alone, as is any crash where robust futexes are forbidden
 pause and Python's `multiprocessing` did it no harm. But a process that closed a copy of the ledger's descriptor,
 made by `dup()` or through `/proc/self/fd`, dropped the lock and was named lost while healthy. The mutex replaced it,
 and also covers a child that shares its parent's descriptors (`CLONE_FILES`). The test has a case for each.
+
+The mutex was attacked in turn: joining from a thread that ends, the main thread ending first, forks, `vfork`, `exec` after leaving and a refused second join had nobody taken for dead.

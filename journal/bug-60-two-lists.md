@@ -34,3 +34,5 @@ To narrow it was tried and undone: the checker counts no agent that is ever cut 
 where the cut came after the news. It should count those, and can then be narrowed.
 The cost is wider than it sounds: in a job of two launchers, a stopped first launcher holds back
 all news until it wakes or passes the pause limit.
+
+A second review traced seeds 74, 759 and 4979, and agreed that those waits are right. It also found that, as it stands, late news beside both a cut and a paused minority goes unchecked.
