@@ -280,13 +280,13 @@ bool Membership::has_settled(Time now) {
   // will know within the timeout, unless it has been paused, and may yet clear itself or another.
   // But its pauses stop its clock, which must not keep the others from naming whom they accuse.
   const Time cleared_by = accused_.empty() ? never : accused_at_ + time_to_clear + 2 * latency();
-  const Duration slack = 2 * latency();
+  const Duration patience = 3 * reminder_interval() + 2 * latency();
   return std::ranges::all_of((electorate_.everyone() - timed_out_ - gone_).ranks(), [&](int agent) {
     return (status_of(agent).answered_at >= alarmed_at_ || !staying().contains(agent)) &&
            (!reports_[agent].has_doubts ||
             (reports_[agent].doubts_only_the_accused && !accused_.contains(agent) &&
              has_come(cleared_by, now)) ||
-            has_come(heard_at_[agent] + 3 * reminder_interval() + slack, now));
+            has_come(heard_at_[agent] + patience, now));
   });
 }
 

@@ -100,8 +100,10 @@ class Membership {
   void update_doubts(Time now);
   bool awaits_word_of_a_dead_link() const;
   /// The others wait for an agent with doubts only while it shows that it is running. The news is
-  /// due 2 s after the timeout, however long that is.
-  Duration reminder_interval() const { return std::min<Duration>(mesh_.timeout() / 8, 500ms); }
+  /// due 2 s after the timeout, however long that is, but signs must not fill a slow link.
+  Duration reminder_interval() const {
+    return std::min<Duration>(mesh_.timeout() / 8, 500ms + 2 * latency());
+  }
   /// Whether the reports can be judged. If so, assessment_ is up to date.
   bool has_settled(Time now);
   void seek_ruling(Time now);

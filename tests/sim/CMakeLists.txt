@@ -78,6 +78,9 @@ endforeach()
 add_sim_test(named_node_leaves sim --seed 27170 --story troubled-ballots)
 add_sim_test(blocked_ports sim --seed 1 --runs 4000 --scale mixed --blocked-ports)
 add_sim_test(long_round_trips sim --seed 1 --runs 2000 --scale mixed --round-trip 0.1)
+add_sim_test(doubts_on_a_slow_link sim --seed 88202763 --scale small --round-trip 0.1 --timeout 30)
+add_sim_test(doubts_in_slow_ballots sim
+             --seed 88100403 --story troubled-ballots --round-trip 0.1 --timeout 30)
 
 foreach(timeout 2 4 10 30)
   add_sim_test(slow_network_${timeout} sim
