@@ -65,6 +65,8 @@ class Agent {
   Program program(int serial) const;
   /// What it started has ended. `how` is such as "exited with code 3".
   void note_exit(int serial, const std::string& how);
+  /// After that, if its program was not killed but called _exit() or abort().
+  void note_own_end(int serial);
 
   /// Whether any process has come, and whether any is still there.
   bool has_had_processes() const { return !guests_.empty(); }

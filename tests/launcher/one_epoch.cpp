@@ -48,6 +48,8 @@ int main(int argc, char** argv) {
   while (conveyor.advance(true) == relay::Status::working) continue;
   if (conveyor.failure()) {
     if (is_told("crash-when-told")) std::raise(SIGKILL);
+    if (is_told("abort-when-told")) std::abort();
+    if (is_told("quit-when-told")) std::_Exit(3);
     if (std::getenv("REGROUP") == nullptr) return 3;
     job = job.regroup({.allow_minority = std::getenv("REGROUP") == std::string{"minority"}});
   }

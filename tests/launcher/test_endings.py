@@ -354,6 +354,19 @@ class HungProcesses(LauncherTest):
             for launcher in launchers[1:]:
                 self.assertIn("sending SIGTERM to rank", launcher.errors)
 
+    def test_and_whether_or_not_those_that_gave_up_called_exit(self):
+        jobs = []
+        for end in ('exec "$0" abort-when-told', '"$0" abort-when-told; exit',
+                    'exec "$0" quit-when-told'):
+            script = ('ulimit -c 0; [ $RELAY_RANK = 0 ] && exec "$0" crash-within; '
+                      f'[ $RELAY_RANK = 2 ] && exec "$0" hang; {end}')
+            self.port = reserve_port(self)
+            jobs.append([self.start_node(node, 2, "-n", 2 - node, "--pause-limit", 5, "sh", "-c",
+                                         script, ONE_EPOCH) for node in (0, 1)])
+        for first, second in jobs:
+            self.assertEqual(second.finish(), 128 + signal.SIGTERM)
+            self.assertNotEqual(first.finish(), 0)
+
 
 class BusySurvivor(LauncherTest):
     def stopped(self, launcher, count):

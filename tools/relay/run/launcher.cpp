@@ -169,6 +169,10 @@ void Launcher::take_census(int serial) {
 void Launcher::reap_children() {
   while (const auto exit = children_.reap()) {
     agent_.note_exit(exit->serial, exit->describe());
+    // An uncaught exception ends in SIGABRT. A wrapper's other codes may hide a kill.
+    const bool has_exited =
+        exit->signal == 0 && exit->pid == agent_.program(exit->serial).process_id;
+    if (has_exited || exit->code == 128 + SIGABRT) agent_.note_own_end(exit->serial);
     is_running_[exit->serial] = false;
     exits_.push_back(*exit);
     if (!is_dismissing_) {
