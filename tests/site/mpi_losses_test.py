@@ -1,11 +1,19 @@
 """The flags of docs/launchers.md keep survivors alive under mpirun and mpiexec."""
 
+import shlex
+
 from losses import ENDLESS, RANK_0_AND_A_NODE, RECOVERING, AgentFaults, LossTest, kill
 from mpi import MPIEXEC, MPIRUN
-from site_harness import main
+from site_harness import BENCH, main
 
 # The shell turns a death by a signal into an exit code.
 IN_A_SHELL = ["sh", "-c", '"$@"; exit', "-"]
+# Open MPI either ends the job for a rank's exit code or forgets it, so the codes go to a file.
+NOTING = '"$@" || { code=$?; test -e "$0" && echo "a rank exited with $code" >>"$0"; }'
+MPIRUN_AND_A_FILE = [
+    "sh", "-c", f"""failures=$(mktemp -p ~)
+    {shlex.join(map(str, MPIRUN))} sh -c '{NOTING}' "$failures" "$@" &&
+      diff /dev/null "$failures" """, "-"]
 
 
 class OpenMpi(AgentFaults, LossTest):
@@ -17,6 +25,17 @@ class OpenMpi(AgentFaults, LossTest):
         run = self.start(*MPIRUN, *flag, *IN_A_SHELL, *RECOVERING)
         self.kill_ranks(RANK_0_AND_A_NODE)
         self.check_recovered(run, RANK_0_AND_A_NODE, exit_code=0)
+
+    def test_so_they_do_with_a_file_for_the_exit_codes(self):
+        run = self.start(*MPIRUN_AND_A_FILE, *RECOVERING)
+        self.kill_ranks(RANK_0_AND_A_NODE)
+        self.check_recovered(run, RANK_0_AND_A_NODE, exit_code=1)
+
+    def test_with_that_only_a_job_that_finished_exits_with_0(self):
+        self.succeed(self.start(*MPIRUN_AND_A_FILE, BENCH, "--items", 1000))
+        run = self.start(*MPIRUN_AND_A_FILE, *(word for word in ENDLESS if word != "--recover"))
+        self.kill_ranks([3])
+        self.check_ended_by_launcher(run)
 
     def test_a_host_whose_processes_have_died_keeps_its_vote(self):
         # Had the first host left, the last would be half of the rest, and not the lower half.
