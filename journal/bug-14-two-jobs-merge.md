@@ -32,7 +32,16 @@ node rank, with the last job that it was placed in. The next one announces what 
 - *A host times out on the first sample, or on one that has a part for each host.* That is, byte for byte, a false start that is then put right.
 - *The jobs have one name.* A name is the user's word that launchers are one job, and the way out of every refusal.
 
-To demand a name of every job would refuse all of the documents' recipes, and a constant name in a script would bring the bug back.
+**Given up.** Each of these has a twin that is promised to work, and that shows every launcher the same bytes. The twin of the first two and the last is a launcher
+that is started again with the same command, as by `until relay run ...`. The twin of the third and fourth is a job whose hosts have different shards. These do not part them:
+
+- *That the last launcher ended by itself, and was not killed.* A launcher whose ranks have crashed ends so too, and is then started again.
+- *To count launchers or jobs on each host.* That was built, and refused legal jobs; see below.
+- *To wait for a slow pipe.* One that stays idle, as from `ssh`, would never start its job, and two samples may begin alike.
+- *To compare the files that the programs open.* Hosts of one job open different ones, and a replacement may find a checkpoint that its predecessor did not.
+- *To demand a name of every job.* That refuses all of the documents' recipes, and a constant name in a script brings the bug back.
+
+The same holds for a new job that meets the survivors of an old one with its identity: it is a restart of those hosts in all that can be seen.
 
 **Test.** `launcher.test_two_jobs`.
 

@@ -26,6 +26,9 @@ namespace with its first process.
 
 `launcher.test_containers` fails with the wait, and with the heir's silence.
 
+**Given up.** Three fixes were built, and each did more harm than the bug, which is a prompt error and loses nothing. No process can start another outside its own namespace, so
+any agent dies with some rank, and only an heir can help. The rest of this page is why a sound heir is a new protocol and no mend.
+
 **What it would take.** All of a host's ledgers, and the agent's votes before each is sent, in memory that every process there holds, so that an heir can read
 what the ended knew, and leave word for the paused. On several hosts the processes must also keep the agent's connections open, or the others count it gone for good
 before an heir can call. A host whose other processes are paused would then hide its agent's death. That changes the detector and the regroup protocol.
