@@ -1,4 +1,4 @@
-# Bug 12: an output filter was killed in silence, with exit code 0
+# Bug 12: an output filter was killed in silence, with exit code 0 (partly open)
 
 **Cause.** The launcher gave whatever the ranks left running 2 s, and then ended, which killed it.
 
@@ -13,8 +13,19 @@ A fork that has yet to write looks like an idle one, and a helper that is fed by
 do next tells, so after a finished job they all get 10 s more. A fork that writes in that time is a receiver. What is mostly running, or waiting
 for a disk, gets up to 30 s, and fails the job if it is still at work then.
 
+A helper that kept forking and ending slipped through the looks, and was killed in silence with exit code 0. So a group in which a look finds nothing but `sleep`
+is stopped for a moment and looked at again, and what turns up then counts as at work. The last look, which names what is killed, stops every group.
+`test_so_is_one_that_keeps_forking_and_ending` shows it. Beside a monitor in its own rank such a helper is named, but may be taken for idle after 12 s:
+to stop that group at each look would wake the monitor, and make it seem at work.
+
 **Tries that failed.** To fail for every fork of the program broke `fault.crash-leaving-a-child`. To judge only
-by what is open at the end was wrong both ways; see below.
+by what is open at the end was wrong both ways; see below. Two more were built and undone:
+
+- To wait 30 s for all leftovers alike, and fail the job for any that had to be killed. The slow helper then failed its job, but so did a plain idle monitor,
+  which is common and legal and had always given 0.
+- To leave a sleeping fork running, as a shell does, with a small process to hold its lifeline. The fork's late line arrived. But each run of
+  `fault.crash-leaving-a-child` left 22 forks and 4 such processes behind, though nothing may outlive a run, and a reader of the job's output had to wait for them all.
+  Nor is the output there when the launcher returns 0, and a container or a scheduler that ends with the launcher kills the fork anyway.
 
 **Test.** `launcher.test_endings`, `Output`. `test_what_a_child_leaves_running_ends_with_the_job` expected 0
 for a rank that never joined and left a process running, which is also how `PROGRAM &` looks when it starts
@@ -25,9 +36,12 @@ slowly. It now expects 1 for that, 0 after a join, and a line for both.
 and one that leaves a process that spins ends 30 s later and fails.
 
 **Still open.** A fork or helper that is mostly asleep for those 12 s, and would have written later, or a helper that is writing slowly, is killed and named, with exit code 0.
-Until it acts it is the same as a monitor, and a helper that adds a line now and then is the same as one with a log, so any limit leaves such a case. To wait without one hangs jobs with monitors, to fail breaks
-the promise of 0 for them, and to leave them running breaks the promise that the launcher takes its processes along.
 `known_bugs.12-fork_loses_output` and `12-helper_is_cut_off` show it.
+
+**Given up.** A monitor with a log, such as `while :; do date; sleep 1; done >log &`, and a helper that writes its results slowly make the same calls for as long as any launcher can wait.
+The first needs 0 and the second must not get it. Likewise a fork that would have written later is, until it wakes, the fault test's fork, which must give 0 and must not outlive the job.
+To wait without a limit hangs jobs with monitors, to fail breaks the promise of 0 for them, and to leave them running breaks the promise that the launcher takes its processes along.
+What is killed is always named, so nothing is dropped in silence.
 
 **Attempt to break it.** The first fix looked only at the end, and waited without limit. A monitor with an
 ended pipe for its input held the launcher for ever, and one that wrote a log failed the job. A filter that

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <ctime>
 #include <relay/relay.hpp>
 #include <string>
 
@@ -62,6 +63,12 @@ int main(int argc, char** argv) {
   }
   if (is_told("fork-sleeper") && ::fork() == 0) {
     ::sleep(5);
+    std::_Exit(::write(STDOUT_FILENO, "late\n", 5) < 0);
+  }
+  if (is_told("fork-hopper") && ::fork() == 0) {
+    for (const auto end = ::time(nullptr) + 6; ::time(nullptr) < end; ::usleep(1500)) {
+      if (::fork() > 0) std::_Exit(0);
+    }
     std::_Exit(::write(STDOUT_FILENO, "late\n", 5) < 0);
   }
   if (is_told("fork-dribbler") && ::fork() == 0) {

@@ -110,6 +110,11 @@ class Output(LauncherTest):
         self.assertEqual((late.finish(), late.remaining_lines()), (0, ["done", "late"]))
         self.assertEqual((slow.finish(), slow.remaining_lines()), (0, ["done"] + ["more"] * 15))
 
+    def test_so_is_one_that_keeps_forking_and_ending(self):
+        launcher = self.start("-n", 1, ONE_EPOCH, "fork-hopper")
+        self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["done", "late"]),
+                         launcher.errors)
+
     def test_so_is_a_helper_that_gets_the_output_through_a_file(self):
         self.assert_all_write_their_output(
             '(until [ -s tmp$R ]; do sleep 0.1; done; sleep 4; mv tmp$R out.$R) & "$0" >tmp$R')

@@ -144,6 +144,18 @@ std::vector<Leftover> Children::leftovers() {
   return census_.find_leftovers(tied);
 }
 
+std::vector<Leftover> Children::all_leftovers(const std::set<int>& spared) {
+  std::vector<pid_t> stopped;
+  for (const auto& [serial, group] : groups_) {
+    if (!spared.contains(serial) && group.lifeline.is_held() && ::kill(-group.leader, SIGSTOP) == 0)
+      stopped.push_back(group.leader);
+  }
+  std::vector<Leftover> found = leftovers();
+  for (const pid_t leader : stopped) ::kill(-leader, SIGCONT);
+  std::erase_if(found, [&](const Leftover& each) { return spared.contains(each.serial); });
+  return found;
+}
+
 void Children::take_census(const std::vector<int>& serials) {
   std::map<pid_t, int> groups;
   for (const int serial : serials) {

@@ -69,6 +69,9 @@ class Children {
   bool has_descendants(int serial) const;
   /// Those of them that would die with the launcher, or may have a program's output.
   std::vector<Leftover> leftovers();
+  /// The same, but none is missed for being forked during the look: it stops the groups for a
+  /// moment. Those of the children in `spared` are neither stopped nor reported.
+  std::vector<Leftover> all_leftovers(const std::set<int>& spared = {});
   /// Notes what runs beside the programs of these children, which have just enrolled.
   void take_census(const std::vector<int>& serials);
   /// Whether a program of that child's has called Job::join(), whatever came of it.

@@ -6,6 +6,7 @@
 
 #include "os/cores.hpp"
 #include "os/log.hpp"
+#include "os/process_status.hpp"
 
 namespace relay::tool {
 namespace {
@@ -343,13 +344,22 @@ std::vector<Leftover> Launcher::await_helpers() {
   for (bool has_said_so = false;; has_said_so = true) {
     const bool may_begin = Clock::now() < start + time_to_begin_work;
     std::vector<Leftover> helpers = children_.leftovers();
+    std::erase_if(helpers, [](const Leftover& each) { return os::has_ended(each.pid); });
+    // One that keeps forking and ending slips through that look. The next stops a group, which
+    // wakes its sleepers, so it is only for those that seem to have nothing left to do.
+    std::set<int> seen;
+    for (const Leftover& each : helpers) {
+      if (each.program != "sleep") seen.insert(each.serial);
+    }
+    std::ranges::copy(children_.all_leftovers(seen), std::back_inserter(helpers));
     // Whatever comes after a `sleep` is up to its script, which is a leftover too.
     std::erase_if(helpers, [&](const Leftover& each) {
       return each.role == Role::receiver || each.program == "sleep" ||
              !agent_.program(each.serial).has_joined || is_forgiven(each.serial);
     });
     std::map<int, bool> is_awake;
-    for (const Leftover& helper : helpers) is_awake[helper.serial] |= is_at_work(helper);
+    for (const Leftover& helper : helpers)
+      is_awake[helper.serial] |= !seen.contains(helper.serial) || is_at_work(helper);
     for (const auto& [serial, awake] : is_awake) {
       int& level = wakefulness[serial];
       if (may_begin || level > 0) level = std::clamp(level + (awake ? 1 : -1), 0, looks_asleep);
@@ -419,7 +429,7 @@ bool Launcher::give_up_on_leftovers(const std::vector<Leftover>& unfinished, boo
   }
   std::vector<Leftover> tied;
   std::vector<Leftover> holders = unfinished;
-  for (const Leftover& leftover : children_.leftovers()) {
+  for (const Leftover& leftover : children_.all_leftovers()) {
     if (!leftover.has_strayed) tied.push_back(leftover);
     if (leftover.may_hold_output && !is_forgiven(leftover.serial)) holders.push_back(leftover);
   }
