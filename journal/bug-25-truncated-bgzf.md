@@ -15,22 +15,31 @@ that another BGZF file was appended to leaves no trace, and can't be noticed.
 empty block. Its header does not differ from `bgzip`'s. Users meet this in statgen/fastQValidator issue 5, and htslib
 softened its warning for such writers in pull request 1323.
 
-So FASTQ that ends with a record may lack the end block, but only on evidence that `bcl2fastq` wrote it: one of its last 32
-blocks has 65,281 to 65,494 bytes of text. htslib's have at most 65,280. As far as we know their sources, the full blocks of
-htsjdk (65,498), noodles (65,495) and early samtools (65,536) lie above that range; none of those three was run. The blocks are
+So FASTQ may lack the end block, but only on evidence that `bcl2fastq` wrote it (`input/bcl2fastq.cpp`). Its last 32 blocks must
+each be whole records with that program's form of header. And one block of the same sequencing run, among the last 1,024,
+must end where htslib can't have ended it. htslib puts up to 65,280 bytes into a block, and ends it only when the next record does
+not fit. `bcl2fastq` goes up to 65,494, and also ends a block after each batch of up to 16,384 clusters, so there is a
+short one at the end of the file and of every batch. After the last block, the next record is taken to be of at most 2 KiB. The blocks are
 found by walking back through the file, so the answer is the same for any split. No file of a real sequencer was at hand; the
 tests build them after that source.
 
-**A try that failed.** Excusing every last block that was over 512 bytes short of 65,280 let the output of a killed
-`samtools fastq` pass for whole. It ends its blocks with records, so they are short by up to a read of any length.
+Of 150 such files, of 1 to 4 batches with reads of 76 to 301 bases, the rule before refused 104 and this one none. Of 130 cuts of
+real output of `bgzip` and `samtools` 1.16 with Illumina's headers, it passed only three that had lost nothing but the end block.
+
+**Tries that failed.** Excusing every last block that was over 512 bytes short of 65,280 let the output of a killed
+`samtools fastq` pass for whole. It ends its blocks with records, so they are short by up to a read of any length; now the headers
+show that the reads are short. Going only by a block of 65,281 to 65,494 bytes refused every small file of `bcl2fastq`, and about four in ten large
+ones. The deflate stream was looked at but not tried: `bcl2fastq` sets zlib's `memLevel` to 9, but can be built with a zlib-ng of its own,
+so no reader could make its bytes again.
 
 **Cost.** Whole BGZF without the end block and without that evidence is refused, with a message that says how to compress it
-again. That goes for all FASTA, and for output of `bcl2fastq` that is small, or whose records are of a size that leaves every block
-at 65,280 bytes or less. With reads of 150 bases that may be four files in ten. Their bytes are those that a killed `samtools` leaves.
+again. That goes for all FASTA. Of `bcl2fastq`'s files it goes for about one in 80 of those that have a single batch, by
+arithmetic: the last block is within 2 KiB of full, and none is over 65,280. Those blocks are just what a killed `samtools fastq -i` leaves. A wrong count
+would be worse than this refusal, so the fix stays.
 
-**Still open.** A killed `bcl2fastq` that stops after a block leaves just what a finished one leaves for fewer reads, so
-no fix is possible for those but to refuse them all. The same goes for up to 31 blocks of another killed writer that were appended
-to such a file. `known_bugs.25-cut_bgzf_of_whole_records` shows it.
+**Given up.** `bcl2fastq` writes each batch at once. Killed between two, it leaves byte for byte what it leaves when it
+finishes with fewer tiles, so no fix is possible but to refuse all its files. The same goes for a cut at the end of a block, and for
+cut output of `samtools fastq -i` that was appended to such a file of the same sequencing run. `known_bugs.25-cut_bgzf_of_whole_records` shows it.
 
 **Attempt to break it.** Cut BGZF was refused in 15 of 15 random files, and whole, joined and mixed files were right. A
 cut passed if the last range started in the last member; the lead's check mends that.
@@ -39,7 +48,7 @@ cut passed if the last range started in the last member; the lead's check mends 
 all cut ones refused. The split that was missed is refused now.
 
 **A third attempt to break it.** Cuts of real `bgzip` 1.16 output were all refused, and whole files passed. Output of a killed
-`samtools fastq` with long reads passed for whole, which led to the present rule. With that, all 290 cuts of both programs' output,
+`samtools fastq` with long reads passed for whole, which led to the rule that went by large blocks. With that, all 290 cuts of both programs' output,
 with reads of 250 bases to 90 kb, were refused.
 
-**A further attempt to break it.** No cut of real `samtools` or `bgzip` output passed, nor did tiny files or cuts shared by up to 8 processes. A cut file that is joined to whole output of `bcl2fastq` passes.
+**A further attempt to break it.** No cut of real `samtools` or `bgzip` output passed, nor did tiny files or cuts shared by up to 8 processes. A cut file that is joined to whole output of `bcl2fastq` passed, which the look at the headers has since mended.

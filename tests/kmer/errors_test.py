@@ -12,7 +12,8 @@ import zipfile
 
 from harness import KMER, KmerTest
 from programs import launcher, skip_case
-from reads import REAL_READS, bgzf, bgzf_block, bgzf_of_pieces, fasta, fastq, random_bases
+from reads import (REAL_READS, bgzf, bgzf_block, bgzf_of_pieces, fasta, fastq, illumina_record,
+                   random_bases)
 
 
 class ErrorTest(KmerTest):
@@ -115,33 +116,52 @@ class BadInput(ErrorTest):
         for count in range(1, len(blocks)):
             self.refuses_content(b"".join(blocks[:count]), r"end block.*zcat FILE \| gzip")
 
-    def test_only_the_blocks_of_bcl2fastq_excuse_the_end_block(self):
-        def block_of(size):
-            return bgzf_block(b"@" + b"r" * (size - 8) + b"\nA\n+\nI\n")
+    def illumina_block(self, size, run=45):
+        """Its first record takes 400 bytes."""
+        count, rest = divmod(size, 400)
+        sizes = [400] * (count - 1) + [400 + rest]
+        text = "".join(illumina_record(read, run, own) for read, own in zip(self.reads, sizes))
+        return bgzf_block(text.encode())
 
-        short = block_of(100)
-        for before in (block_of(65280), block_of(65495), block_of(65498), block_of(65536),
-                       block_of(65400) + bgzf_block(b""), block_of(65400) + short * 31,
-                       block_of(65400) + gzip.compress(b"@r\nA\n+\nI\n")):
-            self.refuses_content(before + short, "end block")
-        for before in (block_of(65281), block_of(65494) + short * 30):
-            self.kmer("count", "-k", 1, self.write("in.gz", before + short + bytes(9)))
+    def test_every_cut_of_bgzf_with_illumina_records(self):
+        """As `samtools fastq -i` leaves them, and as a bgzip that ends its blocks with lines."""
+        records = [illumina_record(read[:30 + at % 70]) for at, read in enumerate(self.reads)]
+        blocks = bgzf_of_pieces(records, 65280)
+        for count in range(1, len(blocks)):
+            self.refuses_content(b"".join(blocks[:count]), "end block")
+        header, rest = records[0].split("\n", 1)
+        pieces = [header + "\n", rest, *records[1:4]]
+        self.refuses_content(b"".join(bgzf_block(piece.encode()) for piece in pieces), "end block")
+
+    def test_only_the_blocks_of_bcl2fastq_excuse_the_end_block(self):
+        block_of, full = self.illumina_block, self.illumina_block(65000)
+        for before in (block_of(65280), block_of(64881), block_of(65495), block_of(65498),
+                       block_of(65536), block_of(65400) + bgzf_block(b""), block_of(65400, run=44),
+                       block_of(400, run=44), block_of(65400) + gzip.compress(b"@r\nA\n+\nI\n")):
+            self.refuses_content(before + full, "end block")
+        for before in (block_of(65281), block_of(65494) + full * 30):
+            self.kmer("count", "-k", 1, self.write("in.gz", before + full + bytes(9)))
         self.refuses_content(bgzf_block(b">r\n" + b"A" * 65400 + b"\n"), "end block")
+
+    def test_bcl2fastq_with_no_block_larger_than_those_of_htslib(self):
+        """Its last block has room for another record, or that of an earlier batch has."""
+        block_of, full = self.illumina_block, self.illumina_block(65200)
+        for packed in (block_of(400), full * 3 + block_of(63232), block_of(64880) + full * 100,
+                       full + bgzf_block(b"") + block_of(400), block_of(400, run=44) + block_of(400)):
+            self.kmer("count", "-k", 1, self.write("in.gz", packed))
+
+    def test_cut_bgzf_that_was_joined_to_that_of_bcl2fastq(self):
+        cut = bgzf_of_pieces([fastq([read]) for read in self.reads], 65280)[0]
+        self.refuses_content(self.illumina_block(65400) + cut, "end block")
 
     def test_a_block_of_bcl2fastq_counts_in_any_range(self):
         """The last large block lies before the last range."""
-        rng = random.Random(6)
-        records = [fastq([random_bases(rng, 100)]) for _ in range(400)]
-        packed = b"".join(bgzf_of_pieces(records, 65494)[:1] * 200)
-        noise = bytes(range(65, 105)) * 7
-        for _ in range(31):
-            qualities = rng.randbytes(32000).translate(noise[:256]).decode()
-            packed += bgzf_block(fastq([random_bases(rng, 32000)], quality=qualities).encode())
+        packed = self.illumina_block(65494) * 200 + self.illumina_block(65200) * 200
         self.kmer("count", "-k", 1, self.write("in.gz", packed), shape=(6, 1))
 
     def test_bcl2fastq_writes_no_end_block(self):
         """Its blocks have whole records, and the last may be of any size."""
-        records = [fastq([read]) for read in self.reads]
+        records = [illumina_record(read, size=300) for read in self.reads]
         blocks = bgzf_of_pieces(records, 65494)
         as_full_as_bgzip = bgzf_of_pieces(records, 65280)[:1]
         for some in (blocks, blocks[:3], blocks[:1], blocks + as_full_as_bgzip, blocks * 30,

@@ -18,6 +18,12 @@ def fastq(reads, width=None, quality="I"):
         for n, read in enumerate(reads))
 
 
+def illumina_record(read, run=45, size=None):
+    """With the header that bcl2fastq gives it, whose barcode is drawn out to reach `size`."""
+    header, rest = f"@A00123:{run}:HXXXXDSXX:1:1101:1000:2000 1:N:0:", f"\n{read}\n+\n{'F' * len(read)}\n"
+    return header + "A" * (size - len(header + rest) if size else 8) + rest
+
+
 def bgzf_block(text, level=1):
     """An empty one is the end block."""
     packer = zlib.compressobj(level, zlib.DEFLATED, -15)

@@ -4,8 +4,9 @@
 
 #include <algorithm>
 #include <new>
-#include <string_view>
 #include <utility>
+
+#include "input/bcl2fastq.hpp"
 
 namespace kmer {
 namespace {
@@ -16,55 +17,12 @@ constexpr const char* lacks_end_block =
     "the BGZF data lacks its end block, so the file is truncated. If you know that it is whole, "
     "compress it again, as with `zcat FILE | gzip > NEW.gz`";
 
-/// htslib puts no more text into a block than the first, and bcl2fastq no more than the second. The
-/// full blocks of htsjdk, noodles and early versions of samtools are larger still.
-constexpr std::uint64_t htslib_text_bytes = 65280;
-constexpr std::uint64_t bcl2fastq_text_bytes = 65494;
-/// Files may have been joined, so only this many blocks tell who wrote the last.
-constexpr int telling_blocks = 32;
-
 // zlib's ways to ask for data with and without gzip's header and trailer.
 constexpr int with_wrapper = MAX_WBITS + 16;
 constexpr int without_wrapper = -MAX_WBITS;
 // What inflate() leaves in z_stream::data_type.
 constexpr int unused_bits_mask = 7;
 constexpr int between_blocks = 128;
-
-struct BgzfBlock {
-  std::uint64_t begin;
-  std::uint64_t text_bytes;
-};
-
-/// Only one with the usual header, whose last two bytes give the block's size less one.
-std::optional<BgzfBlock> bgzf_block_before(const File& file, std::uint64_t end) {
-  using namespace std::string_view_literals;
-  constexpr std::size_t least_bytes = 28;
-  constexpr std::uint64_t most_bytes = 0x10000;
-  std::string bytes(std::min(end, most_bytes), '\0');
-  if (file.read_at(end - bytes.size(), bytes) != bytes.size()) return std::nullopt;
-  for (std::size_t size = least_bytes; size <= bytes.size(); ++size) {
-    const std::string_view block = std::string_view{bytes}.substr(bytes.size() - size);
-    const auto two_bytes_at = [&](std::size_t at) -> std::uint64_t {
-      return static_cast<std::uint8_t>(block[at]) + 256 * static_cast<std::uint8_t>(block[at + 1]);
-    };
-    if (block.starts_with("\x1f\x8b\x08\x04") && block.substr(10, 6) == "\6\0BC\2\0"sv &&
-        two_bytes_at(16) == size - 1) {
-      return BgzfBlock{end - size, two_bytes_at(size - 4) + (two_bytes_at(size - 2) << 16)};
-    }
-  }
-  return std::nullopt;
-}
-
-/// It looks at the file, so that the answer does not depend on where a share begins.
-bool has_bcl2fastq_written_up_to(const File& file, std::uint64_t end) {
-  for (int seen = 0; seen < telling_blocks; ++seen) {
-    const auto block = bgzf_block_before(file, end);
-    if (!block || block->text_bytes == 0 || block->text_bytes > bcl2fastq_text_bytes) return false;
-    if (block->text_bytes > htslib_text_bytes) return true;
-    end = block->begin;
-  }
-  return false;
-}
 
 }  // namespace
 
@@ -165,8 +123,7 @@ bool Inflater::is_bgzf_member() const {
   return false;
 }
 
-/// An empty block marks the end, but Illumina's bcl2fastq writes none. The parser sees to it that
-/// its output ends with a record.
+/// An empty block marks the end, but Illumina's bcl2fastq writes none.
 bool Inflater::may_lack_end_block() const {
   return !format_ || (format_ == Format::fastq && has_bcl2fastq_written_up_to(file_, member_end_));
 }

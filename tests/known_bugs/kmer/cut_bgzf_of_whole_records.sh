@@ -5,7 +5,8 @@ source "$(dirname "$0")/common.bash"
 
 python3 - <<'END' || exit 2
 import struct, zlib
-text = (b"@r\n" + b"A" * 100 + b"\n+\n" + b"I" * 100 + b"\n") * 316
+header = b"@A00123:45:HXXXXDSXX:1:1101:1000:2000 1:N:0:ACGT\n"
+text = (header + b"A" * 100 + b"\n+\n" + b"I" * 100 + b"\n") * 200
 packer = zlib.compressobj(4, zlib.DEFLATED, -15)
 body = packer.compress(text) + packer.flush()
 block = (b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0" + struct.pack("<H", len(body) + 25) + body +
