@@ -29,14 +29,20 @@ struct with a `float` went unnoticed, since the whole argument was left out. Now
 (`state.cases.ChangedSlices`, and the units `Digest`). Equal words with other unused bytes were taken for a breach. No
 digest can tell that from one, so the message and the documents now speak of bytes.
 
-**Still open.** A struct that has padding or floating-point numbers is left out if the compiler won't cast it in a
-constant: if it has a union, an optional, a pointer or a `long double`, or no `constexpr` constructor. Clang 14 also
-leaves out bit-fields and vectors, and the padded parts of a large struct. Its key and its place in the order still count.
-Nothing in the bytes of a union says which are in use, so a digest of them would end sound jobs, such as one that sends
-empty optionals. `__builtin_clear_padding` keeps all bytes that any member uses, so it is safe only where the cast has
-shown that there is no union, and a cast that fails does not say why. Reaching an optional inside a struct needs
-structured bindings, whose errors can't be caught, so sound programs would no longer build.
-`known_bugs.33-change_inside_an_optional` shows it.
+**Structs with an optional, a union or a pointer** were left out altogether, since the compiler won't cast them in a constant.
+With GCC, the fields of a plain struct are now found by making it with chosen bytes in one field at a time (`fields.hpp`). Its numbers are
+digested through a mask, and each other field by its own rule at its offset. Of 134 odd types, at `-O0` and `-O3`, none gave a new false alarm
+with other garbage in its unused bytes. That costs a call for each such field, in resumable phases only. Half a phase with such arguments from the
+version before has another method, so only its keys are compared.
+
+**Given up.** Nothing in the bytes of a union says which are in use. A program that sends the same short member with other garbage
+behind it, and one that sends another long member, give the same two sets of bytes, and only the first is sound. So a change in a union is
+missed. So is one in a class with a constructor that the compiler won't cast, for it may hold a union, and a cast that fails does not say
+why. Its fields can't be found: initialising needs an aggregate, and the errors of structured bindings can't be caught, so sound programs
+would no longer build. Keys and their order still count. `known_bugs.33-change_inside_an_optional` shows it.
+
+**Left to try.** Clang 14 can't clear padding, so it still leaves out the plain structs above, and bit-fields, vectors and the padded parts of
+a large struct. Making the samples in zeroed memory would work only as long as the compiler leaves padding alone, which it does not promise.
 
 **A further attempt to break it.** 16 kinds of argument (padding, bit-fields, vectors, `long double`, optionals, variants, unions,
 4.8 KB) with other garbage after the loss gave no false alarm with GCC, Clang or two mixes of them. Of 57 odd types, only variants

@@ -24,7 +24,7 @@ team's" and "the other team's", it is right, and must keep working. The two are 
 which it means. Demanding a name for every container would do, and would stop every existing program that has two alike.
 
 **What was done.** A program can say so: containers whose `ConveyorOptions::label` differ fail as `misuse` when swapped. Python had no way to set it, and now has `label=`.
-A label is no part of a commit, so adding one keeps checkpoints valid.
+Adding or changing a label keeps checkpoints valid, but [labels that trade places](bug-260-swapped-across-a-commit.md) are refused.
 
 **What can't be told apart.** Containers of one `Updates` with the same kind, types, operation type, size, buffer options and label.
 

@@ -29,6 +29,10 @@ for each large allocation, and a run may be refused within the unused part of on
 right message. Pages become resident without any call that could refuse them. Only a control group limits them exactly, and that
 kills. A check against a lower figure would refuse runs that fit. `known_bugs.53-gradual_filling_passes_the_limit` shows it.
 
+**Left to try.** No check can be exact, since a run that will touch one more page and one that will not look the same at the last check. Only
+a handler of page faults could be, through `userfaultfd`. That was not built: it would stop at every new page, and
+containers and unprivileged users are often denied it.
+
 **Attempt to break it.** Ten limits from 100M to 520M, in counts, commits and unitigs, each gave one message, at most
 12% over the limit.
 

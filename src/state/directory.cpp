@@ -115,6 +115,7 @@ WrittenCommit read_manifest(const fs::path& folder) {
     detail::Reader reader{body};
     commit = reader.take<WrittenCommit>();
     if (!reader.empty()) commit.outlines = reader.take<std::vector<detail::Outline>>();
+    if (!reader.empty()) commit.marks = reader.take<std::vector<detail::Marks>>();
   } catch (const Error&) {
     reject(path);
   }
@@ -214,7 +215,8 @@ void Directory::publish(const WrittenCommit& commit) const {
       throw Error(concat(file.string(), " is not there as rank ", origin,
                          " wrote it. Every process must see the same directory"));
     }
-    const Bytes body = detail::encode(commit) + detail::encode(commit.outlines);
+    const Bytes body =
+        detail::encode(commit) + detail::encode(commit.outlines) + detail::encode(commit.marks);
     const Bytes sum = detail::encode(checksum_of(body));
     os::write_synced_file(unfinished / "manifest",
                           std::vector<std::string_view>{format_line, sum, body});

@@ -94,6 +94,31 @@ void Keeper::require_types_of(const WrittenCommit& written) const {
     if (parts_[index]->outline.contradicts(written.outlines[index]))
       throw MisuseError(has_other_types);
   }
+  require_same_order(written.marks);
+  const std::vector<detail::Marks> own = marks();
+  for (std::size_t index = 0; index < std::min(own.size(), written.marks.size()); ++index) {
+    if (own[index].contradicts(written.marks[index])) throw MisuseError(has_other_types);
+  }
+}
+
+std::vector<detail::Marks> Keeper::marks() const {
+  std::vector<detail::Marks> all;
+  for (const detail::KeptPart* const part : parts_) all.push_back(part->marks);
+  all.push_back(values_.marks);
+  return all;
+}
+
+/// A label may be added or changed between two jobs, so only labels that have moved count.
+void Keeper::require_same_order(std::span<const detail::Marks> saved) const {
+  const std::vector<detail::Marks> own = marks();
+  constexpr auto name = &detail::Marks::name;
+  if (std::ranges::equal(own, saved, {}, name, name) ||
+      !std::ranges::is_permutation(own, saved, {}, name, name)) {
+    return;
+  }
+  throw MisuseError(
+      "the containers are made in another order than for the last commit, as their labels show. "
+      "Make them in the same order, or use another directory");
 }
 
 void Keeper::restore() {
@@ -104,6 +129,7 @@ void Keeper::run_restore() {
   restore_number_ = ++store_.restores;
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   list_parts();
+  for (const auto& [serial, held] : store_.commits) require_same_order(held.marks);
   const Setup setup{label_, digest_of_places(parts_by_number_), store_.options.copies,
                     directory_.has_value(), store_.options.may_start_afresh};
   Inventory own = take_inventory(store_, setup);
@@ -367,13 +393,12 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
   std::vector<Bytes> by_owner(job_.size());
   std::size_t batched_bytes = 0;
   for (std::size_t index = 0; index < tasks.size(); ++index) {
-    const auto& [id, extent] = tasks[index];
-    const bool is_on_disk = choice.source == Source::disk;
+    const auto& [id, is_on_disk, extent] = tasks[index];
     Bytes read;
-    if (is_on_disk) {
+    if (is_on_disk != 0) {
       read = directory_->read_shard(manifest.serial, choice.writer, manifest.origin_of(id), extent);
     }
-    const Bytes& shard = is_on_disk ? read : store_.commits.at(manifest.serial).shards.at(id);
+    const Bytes& shard = is_on_disk != 0 ? read : store_.commits.at(manifest.serial).shards.at(id);
     const std::size_t container = manifest.container_of(id);
     if (!shard.empty()) parts_[container]->deal(Reader{shard}, by_owner);
     batched_bytes += shard.size();
@@ -402,6 +427,8 @@ HeldCommit& Keeper::save(std::uint64_t phases, std::vector<Attempt> attempts) {
                     job_.rank(),
                     {},
                     {}};
+  commit.writer = claim_;
+  commit.marks = marks();
   values_.save(commit.manifest.values);
   for (const detail::KeptPart* const part : parts_)
     save_part(commit.manifest, *part, commit.shards);
@@ -461,6 +488,7 @@ void Keeper::write_to_disk(const HeldCommit& commit) {
     std::ranges::copy(decode<std::vector<Extent>>(bytes), std::back_inserter(written.extents));
   }
   for (const detail::KeptPart* const part : parts_) written.outlines.push_back(part->outline);
+  written.marks = commit.marks;
   if (job_.rank() == 0) directory_->publish(written);
   exchange_.barrier();
   // Only now, or a rank 0 that was left behind could remove what the survivors are reading.

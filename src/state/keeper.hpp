@@ -36,6 +36,8 @@ class Keeper {
   void require_unchanged() const;
   void require_label_of(const Manifest& manifest) const;
   void require_types_of(const WrittenCommit& written) const;
+  std::vector<detail::Marks> marks() const;
+  void require_same_order(std::span<const detail::Marks> saved) const;
   /// Only rank 0 has the inventories.
   void claim_directory(std::span<const Inventory> by_rank);
   std::vector<Claim> find_predecessors(std::span<const Inventory> by_rank) const;

@@ -18,6 +18,7 @@ struct Candidate {
   /// By origin.
   std::map<Rank, Progress> salvaged;
   bool is_confirmed = false;
+  Claim writer = no_claim;
 
   bool is_whole() const { return std::ranges::count(dealers, nobody) == 0; }
 };
@@ -32,6 +33,7 @@ Candidates find_candidates(std::span<const Inventory> by_rank) {
       Candidate& candidate = candidates[held.manifest.serial];
       candidate.manifest = held.manifest;
       candidate.dealers.resize(held.manifest.shard_count(), nobody);
+      candidate.writer = held.writer;
       candidate.is_confirmed |= held.is_confirmed;
       if (held.salvaged) candidate.salvaged[held.origin] = *held.salvaged;
       for (const ShardId shard : held.shards) {
@@ -68,7 +70,8 @@ void take_from_memory(RestorePlan& plan, const Candidate& candidate) {
   if (!candidate.salvaged.empty()) plan.choice.manifest.attempts.push_back(attempt_of(candidate));
   plan.choice.source = Source::memory;
   for (ShardId shard = 0; shard < candidate.dealers.size(); ++shard) {
-    plan.tasks_by_rank[candidate.dealers[shard]].push_back({shard, {}});
+    const Rank dealer = candidate.dealers[shard];
+    if (dealer != nobody) plan.tasks_by_rank[dealer].push_back({shard});
   }
 }
 
@@ -86,16 +89,27 @@ void take_first_values(RestorePlan& plan, const Candidates& candidates) {
   plan.choice.manifest.attempts.clear();
 }
 
-void take_from_disk(RestorePlan& plan, const WrittenCommit& commit) {
-  plan.choice.source = Source::disk;
-  plan.choice.manifest = commit.manifest;
+void read_shard(RestorePlan& plan, const WrittenCommit& commit, ShardId shard) {
   plan.choice.writer = commit.writer;
   // In runs, so that a file has few readers. Containers differ in size, so each is shared out.
   const Manifest& manifest = commit.manifest;
+  const std::size_t place = manifest.origin_of(shard) * shards_per_part + shard % shards_per_part;
+  const std::size_t rank = place * plan.tasks_by_rank.size() / (manifest.ranks * shards_per_part);
+  plan.tasks_by_rank[rank].push_back({shard, /*is_on_disk=*/1, commit.extents[shard]});
+}
+
+void take_from_disk(RestorePlan& plan, const WrittenCommit& commit) {
+  plan.choice.source = Source::disk;
+  plan.choice.manifest = commit.manifest;
+  for (ShardId shard = 0; shard < commit.extents.size(); ++shard) read_shard(plan, commit, shard);
+}
+
+/// A shard on disk is what its copies were. Only those that are gone are read, so that damage to
+/// the others costs nothing.
+void take_from_both(RestorePlan& plan, const Candidate& candidate, const WrittenCommit& commit) {
+  take_from_memory(plan, candidate);
   for (ShardId shard = 0; shard < commit.extents.size(); ++shard) {
-    const std::size_t place = manifest.origin_of(shard) * shards_per_part + shard % shards_per_part;
-    const std::size_t rank = place * plan.tasks_by_rank.size() / (manifest.ranks * shards_per_part);
-    plan.tasks_by_rank[rank].push_back({shard, commit.extents[shard]});
+    if (candidate.dealers.at(shard) == nobody) read_shard(plan, commit, shard);
   }
 }
 
@@ -110,7 +124,8 @@ Inventory take_inventory(const Store& store, const Setup& setup) {
   Inventory inventory{{}, store.confirmed_phases, store.claims, setup};
   inventory.first_state = store.first_state;
   for (const auto& [serial, held] : store.commits) {
-    inventory.commits.push_back({held.manifest, held.origin, {}, held.salvaged, held.is_confirmed});
+    inventory.commits.push_back(
+        {held.manifest, held.origin, {}, held.salvaged, held.is_confirmed, held.writer});
     for (const auto& [shard, bytes] : held.shards) inventory.commits.back().shards.push_back(shard);
   }
   return inventory;
@@ -157,7 +172,12 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
     return plan;
   }
   if (const auto written = directory ? directory->newest() : std::nullopt) {
-    take_from_disk(plan, *written);
+    const auto held = candidates.find(written->manifest.serial);
+    if (held != candidates.end() && held->second.writer == written->writer) {
+      take_from_both(plan, held->second, *written);
+    } else {
+      take_from_disk(plan, *written);
+    }
   } else {
     take_first_values(plan, candidates);
   }

@@ -31,9 +31,11 @@ struct Inventory {
     std::vector<ShardId> shards;
     std::optional<Progress> salvaged;
     bool is_confirmed = false;
+    Claim writer = no_claim;
 
     static auto fields(auto& self) {
-      return std::tie(self.manifest, self.origin, self.shards, self.salvaged, self.is_confirmed);
+      return std::tie(self.manifest, self.origin, self.shards, self.salvaged, self.is_confirmed,
+                      self.writer);
     }
   };
 
@@ -63,6 +65,7 @@ enum class Source : std::uint8_t {
   /// Of a first state that is not whole. The program has made its containers again, but a value may
   /// have outlived the attempt, and be as a phase left it.
   first_values,
+  /// Shards that no process holds any more come from the disk.
   memory,
   disk
 };
@@ -70,14 +73,15 @@ enum class Source : std::uint8_t {
 struct RestorePlan {
   struct Task {
     ShardId shard = 0;
-    Extent extent;  ///< If it is on disk.
+    std::uint64_t is_on_disk = 0;
+    Extent extent = {};  ///< If so.
   };
 
   /// What all are told.
   struct Choice {
     Source source = Source::nothing;
     Manifest manifest;
-    Claim writer = 0;  ///< If it is on disk.
+    Claim writer = 0;  ///< If any of it is on disk.
     /// For the commits of this job.
     std::uint64_t next_serial = 0;
     /// Passed on, since the processes that saw it may all be replaced.

@@ -12,6 +12,7 @@
 #include "relay/base/rank.hpp"
 #include "relay/state/checkpoints.hpp"
 #include "relay/updates/detail/encoding.hpp"
+#include "relay/updates/detail/outline.hpp"
 #include "state/claim.hpp"
 #include "state/spare_buffers.hpp"
 
@@ -87,6 +88,10 @@ struct HeldCommit {
   std::optional<Progress> salvaged;
   /// It was done for this process, so the program may have gone on from it.
   bool is_confirmed = false;
+  /// With the serial, it names the commit's folder, if there is one.
+  Claim writer = no_claim;
+  /// By container, and then one for the values.
+  std::vector<detail::Marks> marks = {};
 };
 
 struct Store {

@@ -98,6 +98,16 @@ class Fence(CaseTest):
         self.assertEqual(self.contents(), left)
         self.assertEqual(self.phases(0), ["restored 10"])
 
+    def test_a_damaged_file_costs_nothing_while_its_part_is_in_memory(self):
+        with self.held_job(3, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", NO_COPIES="1") as later:
+            (self.commits()[0] / "rank-0").write_bytes(b"damaged")
+        self.assertEqual(later, ["restored 3", "committed 4"])
+
+    def test_but_one_that_was_the_last_copy_stops_the_job(self):
+        with self.held_job(3, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", NO_COPIES="1") as later:
+            (self.commits()[0] / "rank-2").write_bytes(b"damaged")
+        self.assert_all_fail(later, 2, "aborted: .*rank-2 is damaged")
+
     def test_a_commit_that_a_restore_has_ruled_out_is_never_published(self):
         self.phases(3)
         with self.held_job(1, 4, "WAIT_TO_PUBLISH") as later:
@@ -192,6 +202,26 @@ class Strangers(CaseTest):
                     self.assertEqual(lines_of(2, "narrow", self.folder / place, place), [])
                 lines = lines_of(2, "wide", self.folder / place, place)
                 self.assert_all_fail(lines, 2, "misuse: .*other containers or values")
+
+    def test_a_struct_whose_bit_field_was_widened_is_refused(self):
+        for place in ["container", "value"]:
+            with self.subTest(place):
+                for _ in range(2):
+                    self.assertEqual(lines_of(2, "narrow-bits", self.folder / place, place), [])
+                lines = lines_of(2, "wide-bits", self.folder / place, place)
+                self.assert_all_fail(lines, 2, "misuse: .*other containers or values")
+
+    def test_like_containers_whose_labels_have_traded_places_are_refused(self):
+        self.assertEqual(lines_of(2, "labels", self.directory, "12"), [])
+        lines = lines_of(2, "labels", self.directory, "21")
+        self.assert_all_fail(lines, 2, "misuse: .*made in another order")
+        lines = lines_of(3, "labels", self.folder / "other", "01", "10")
+        self.assert_all_fail(lines, 2, "misuse: .*made in another order")
+
+    def test_labels_may_be_added_and_changed(self):
+        self.assertEqual(lines_of(2, "labels", self.directory, "00"), [])
+        self.assertEqual(lines_of(3, "labels", self.directory, "12", "23"), [])
+        self.assertEqual(lines_of(2, "labels", self.directory, "00"), [])
 
 
 class Restores(CaseTest):

@@ -147,8 +147,7 @@ class Array : public Container<ArrayPart<Value>, Operation, Argument> {
   /// `size` counts the elements of the whole job.
   Array(Updates& updates, std::uint64_t size, const UpdateOptions& options = {},
         Operation operation = {})
-      : Array::Container(updates, std::move(operation), detail::labelled<Array>(options, {size}),
-                         size) {}
+      : Array::Container(updates, std::move(operation), options, size) {}
 };
 
 /// append(index, element) adds to the end of a list, in each sender's order.

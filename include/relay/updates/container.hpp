@@ -107,7 +107,7 @@ class Container {
   /// `extent` is an array's size, and nothing for a hash map.
   Container(Updates& updates, Operation operation, const UpdateOptions& options, auto... extent)
       : part_(updates.job(), extent...),
-        chute_(updates, detail::Reach::nowhere, detail::labelled<Container>(options),
+        chute_(updates, detail::Reach::nowhere, detail::labelled<Container>(options, {extent...}),
                detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
                  const Arrivals<Update> batch = conveyor.pull_batch();
                  if (applied_by_sender_.empty()) {
@@ -118,6 +118,7 @@ class Container {
                  return !batch.empty();
                }}) {
     part_.walk_guard().attach(chute_);
+    kept_.marks.name = options.conveyor.label;
     if (!options.is_scratch) chute_.set_kept_part(&kept_);
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {

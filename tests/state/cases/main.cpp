@@ -206,6 +206,26 @@ int prefill_a_map(const Arguments& arguments) {
   });
 }
 
+/// Arguments: DIRECTORY, and for each attempt two digits, which are the labels of two like arrays.
+/// Rank 1 is lost in all but the last.
+int label_arrays(const Arguments& arguments) {
+  relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+  return recover([&](relay::Job& job) {
+    const auto options = [&](std::size_t index) {
+      relay::UpdateOptions labelled;
+      labelled.conveyor.label = arguments.at(1 + job.generation()).at(index) - '0';
+      return labelled;
+    };
+    relay::Updates updates{job};
+    relay::Array<int> first{updates, 4, options(0)};
+    relay::Array<int> second{updates, 4, options(1)};
+    const Status status = relay::State{checkpoints, updates}.run(1, [](std::uint64_t) {});
+    if (status == Status::failed || updates.finish() == Status::failed) return Status::failed;
+    if (job.generation() + 2 < std::ssize(arguments)) kill_in(job, job.generation(), 1);
+    return updates.finish();
+  });
+}
+
 /// Arguments: DIRECTORY, and that in which the odd ranks differ.
 int differ(const Arguments& arguments) {
   const bool is_odd = relay::Job::rank_from_launcher().value() % 2 == 1;
@@ -346,6 +366,8 @@ int main(int argc, char** argv) {
       {"phases", run_phases},
       {"narrow", keep_narrow_nodes},
       {"wide", keep_wide_nodes},
+      {"narrow-bits", keep_narrow_bits},
+      {"wide-bits", keep_wide_bits},
       {"whole-samples", keep_whole_samples},
       {"real-samples", keep_real_samples},
       {"replace-everyone", replace_everyone},
@@ -357,6 +379,7 @@ int main(int argc, char** argv) {
       {"afresh-from-directory", start_afresh_from_a_directory},
       {"hold-nothing", hold_nothing},
       {"prefill", prefill_a_map},
+      {"labels", label_arrays},
       {"differ", differ},
       {"change-a-slice", change_a_slice<int>},
       {"change-a-slice-of-edges", change_a_slice<Edge>},

@@ -7,6 +7,11 @@ struct Node {
   std::uint32_t count;
 };
 
+struct Packed {
+  std::uint64_t count : 24;
+  std::uint64_t position : 40;
+};
+
 class Sample {
  public:
   Sample() = default;
@@ -17,6 +22,10 @@ class Sample {
 };
 
 }  // namespace
+
+int keep_narrow_bits(const Arguments& arguments) {
+  return keep_nodes<Packed>(arguments);
+}
 
 int keep_narrow_nodes(const Arguments& arguments) {
   return keep_nodes<Node>(arguments);

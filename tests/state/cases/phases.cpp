@@ -4,6 +4,7 @@
 // Variables:
 //   WAIT_IN_PHASE_3  A file for which all wait there.
 //   LOSE_ONE         If set, the last rank dies after that wait.
+//   NO_COPIES        If set, that loss takes a part along.
 //   WAIT_TO_PUBLISH  A file for which rank 0 waits just before the rename that publishes a commit.
 //   INTERRUPT        If set, every other fsync() fails with EINTR.
 //   GROUP_DIGITS     If set, the global locale does that.
@@ -51,7 +52,8 @@ int run_phases(const Arguments& arguments) {
   if (directory.ends_with('-')) {
     directory += std::to_string(relay::Job::rank_from_launcher().value() % 2);
   }
-  relay::Checkpoints checkpoints{{.directory = directory}};
+  relay::Checkpoints checkpoints{
+      {.copies = std::getenv("NO_COPIES") != nullptr ? 0 : 1, .directory = directory}};
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
     relay::Array<std::uint64_t> counts{updates, 4};

@@ -102,6 +102,50 @@ TEST(Digest, HasBitFields) {
   };
   EXPECT_NE(of(1), of(2));
 }
+
+struct Mixed : Edge {
+  enum Side { left, right } side : 2;
+  unsigned few : 3;
+  const char* pointer;
+  union {
+    long whole;
+    char letter;
+  };
+  struct {
+    char kind;
+    std::optional<int> maybe;
+  } inner[2];
+  long double wide;
+};
+
+TEST(Digest, HasTheFieldsOfAStructWithAnOptionalAUnionOrAPointer) {
+  const auto of = [](int filling, void (*change)(Mixed&)) {
+    return digest_of<Mixed>(filling, [&](Mixed& mixed) {
+      mixed.to = mixed.letter = 1;
+      mixed.weight = 1;
+      mixed.is_marked = false;
+      mixed.side = Mixed::left;
+      mixed.few = 1;
+      for (auto& inner : mixed.inner) {
+        inner.kind = 1;
+        inner.maybe.reset();
+      }
+      mixed.inner[1].maybe = 1;
+      mixed.wide = 1;
+      change(mixed);
+    });
+  };
+  const auto keep = [](Mixed& /*mixed*/) {};
+  EXPECT_EQ(of(0, keep), of(1, keep));
+  for (const auto change : std::initializer_list<void (*)(Mixed&)>{
+           [](Mixed& mixed) { mixed.weight = 2; }, [](Mixed& mixed) { mixed.is_marked = true; },
+           [](Mixed& mixed) { mixed.side = Mixed::right; }, [](Mixed& mixed) { mixed.few = 5; },
+           [](Mixed& mixed) { mixed.inner[0].maybe = 0; },
+           [](Mixed& mixed) { mixed.inner[1].maybe = 2; },
+           [](Mixed& mixed) { mixed.inner[1].kind = 2; }, [](Mixed& mixed) { mixed.wide = 2; }}) {
+    EXPECT_NE(of(0, keep), of(0, change));
+  }
+}
 #endif
 
 }  // namespace

@@ -1,0 +1,15 @@
+# Bug 260: like containers got each other's contents in a restore, even with labels
+
+**How it showed.** A program made two like arrays in the other order than the job, or the attempt, that had committed them. Each was restored with the
+other's contents. Labels, which keep [processes from doing that to each other](bug-34-like-containers.md), made no difference.
+
+**Cause.** A commit did not record the labels.
+
+**Fix.** It does, in memory and in the manifest. A restore fails as `misuse` if it has the same labels in another order. Any other difference is
+allowed, so that labels can be added to a program that has a checkpoint.
+
+**Test.** `state.cases.Strangers`.
+
+**Cost.** A manifest has 24 more bytes for each container, at its end. Older manifests are read as before.
+
+Without labels, this is bug 34: the two programs make the same calls.
