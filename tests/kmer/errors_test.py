@@ -185,6 +185,12 @@ class BadInput(ErrorTest):
         packed = gzip.compress("".join(self.lines).encode())
         self.refuses_content(packed + bytes(99) + packed, "damaged")
 
+    def test_zeros_that_begin_in_a_header(self):
+        for text, start in ((fasta(self.reads), ">read"), (fastq(self.reads), "@read"),
+                            (fastq(self.reads), "\n+")):
+            begin, end = (text.index(start, at) + 2 for at in (50_000, 150_000))
+            self.refuses_content(text[:begin] + "\0" * (end - begin) + text[end:], "0x00.*damaged")
+
     def test_other_formats(self):
         self.refuses_content("ACGT\n", "bad, record 1: .*Give FASTA or FASTQ")
 

@@ -33,12 +33,21 @@ void check_letters(std::string_view text) {
   if (stray != text.end()) throw Malformed("its sequence holds " + describe(*stray));
 }
 
+/// A crash or a broken download leaves zeros where text should be. Those that begin in a header
+/// would make all the records that they cover a part of it.
+void check_title(std::string_view text) {
+  if (text.find('\0') != std::string_view::npos) {
+    throw Malformed("its header holds byte 0x00, so the file is damaged");
+  }
+}
+
 }  // namespace
 
 std::string_view RecordParser::take(const LinePiece& piece) {
   if (piece.starts_line && format_ == Format::fasta) start_fasta_line(piece.text);
   if (piece.starts_line && format_ == Format::fastq) start_fastq_line(piece.text);
   if (part_ == Part::quality) take_quality(piece);
+  if (part_ == Part::header || part_ == Part::separator) check_title(piece.text);
   if (part_ != Part::sequence) return {};
   check_letters(piece.text);
   letters_ += piece.text.size();
