@@ -32,7 +32,12 @@ enum class CallerKind {
 
 /// Whether a container can set more of its arrivals aside.
 enum class Room { left, not_within_the_allowance, none };
-using Keeper = std::function<Room(std::size_t allowance_bytes)>;
+struct Allowance {
+  std::size_t memory_bytes = 0;
+  /// With what is in a file.
+  std::size_t all_bytes = 0;
+};
+using Keeper = std::function<Room(Allowance allowance)>;
 }  // namespace detail
 
 class ConveyorBase {
@@ -155,6 +160,8 @@ class ConveyorBase {
   static void set_making_container(const Job& job, bool is_making);
   static void set_in_handler(const Job& job, bool is_in_handler);
   void set_keeper(const detail::Keeper& keeper);
+  /// Has the keeper do that now.
+  void call_keeper();
   /// While `pull_it` runs, pulls return this one record, which must be followed by the slack of a
   /// window.
   void replay(const std::byte* record, std::size_t item_bytes, Rank from,

@@ -1,4 +1,7 @@
 // The module relay._native, and how the library's exceptions become those of relay.errors.
+#include <dlfcn.h>
+
+#include <cstdint>
 #include <exception>
 
 #include "bindings.hpp"
@@ -41,6 +44,14 @@ void translate(std::exception_ptr exception) {
   }
 }
 
+/// The path of the library whose code or data is there, or nothing.
+py::bytes library_at(std::uintptr_t address) {
+  Dl_info place{};
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const bool is_found = ::dladdr(reinterpret_cast<const void*>(address), &place) != 0;
+  return {is_found && place.dli_fname != nullptr ? place.dli_fname : ""};
+}
+
 }  // namespace
 }  // namespace relay::python
 
@@ -49,6 +60,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("version") = RELAY_VERSION_TEXT;
   pybind11::register_local_exception_translator(translate);
   module.def("leave_all", Session::leave_all);
+  module.def("library_at", library_at);
   bind_job(module);
   bind_conveyor(module);
   bind_counters(module);

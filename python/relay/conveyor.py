@@ -2,9 +2,10 @@
 
 import copy
 import dis
-import gc
 import inspect
-import sys
+import pathlib
+import re
+import signal
 import threading
 from typing import NamedTuple
 
@@ -15,6 +16,8 @@ from relay.errors import MisuseError
 
 # With its senders, such a batch fits in a core's own cache.
 _BATCH_BYTES = 512 * 1024
+
+_FAULTS = (signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGABRT)
 
 
 def _keep_freed_batches():
@@ -143,6 +146,7 @@ class Conveyor:
             raise TypeError(f"items travel as bytes, so they can't be of dtype {self.dtype}. "
                             "Use one of a fixed size, without Python objects")
         self._batch_items = max(1, _BATCH_BYTES // self.dtype.itemsize)
+        self._stood_still = False
         self._native = _native.Conveyor(job._native, self.dtype.itemsize,
                                         _arguments.conveyor_options(**options))
 
@@ -217,10 +221,13 @@ class Conveyor:
             f"rank {rank} (on {self.job.host_of(rank)}) gave up an epoch: it {how}")
 
     def _drive(self, batch, next_item, room, caller):
-        if _has_other_threads():
+        # The second look is dear, and only a wait of many calls can be taken for a deadlock.
+        if threading.active_count() > 1 or (self._stood_still and _may_be_entered_otherwise()):
             caller = _native.CallerKind.has_other_threads
         progress = self._native.drive(*batch, next_item, _arguments.as_bytes(room.items),
                                       room.senders, caller)
+        has_moved = progress.next > next_item or progress.pulled > 0
+        self._stood_still = progress.is_working and not has_moved
         if progress.pulled > 0:
             yield _slice(room, 0, progress.pulled)
         return progress
@@ -234,15 +241,34 @@ class Conveyor:
                       _arguments.as_bytes(items))
 
 
-def _has_other_threads():
-    """Also those that `threading` does not know."""
-    if threading.active_count() > 1:
+def _never_calls_back(thread):
+    """True of Relay's control thread, and of NumPy's workers, which sleep on OpenBLAS's own data."""
+    if (thread / "comm").read_bytes() == b"relay-control\n":
         return True
-    # A collection inside that call can deadlock the interpreter, if it frees a threading.local.
-    was_enabled = gc.isenabled()
-    gc.disable()
+    call = (thread / "syscall").read_bytes().split()
+    library = _native.library_at(int(call[1], 16)) if len(call) > 3 else b""
+    return b"openblas" in library.rpartition(b"/")[2]
+
+
+def _may_be_entered_otherwise():
+    """Whether a signal handler or another thread could call Relay while this thread waits.
+
+    Nothing shows whether a C library's thread will call back, so it counts unless it is known.
+    """
     try:
-        return len(sys._current_frames()) > 1
-    finally:
-        if was_enabled:
-            gc.enable()
+        status = pathlib.Path("/proc/self/status").read_bytes()
+        threads = pathlib.Path("/proc/self/task").iterdir()
+        own = str(threading.get_native_id())
+        if not all(thread.name == own or _never_calls_back(thread) for thread in threads):
+            return True
+    except OSError:
+        return True
+    caught = re.search(rb"^SigCgt:\s*(\w+)", status, re.MULTILINE)
+    if not caught:
+        return True
+    # Handlers in C for faults only report crashes, and KeyboardInterrupt gives the epoch up.
+    harmless = {number for number in _FAULTS if not callable(signal.getsignal(number))}
+    if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+        harmless.add(signal.SIGINT)
+    mask = int(caught[1], 16)
+    return any(mask >> (number - 1) & 1 for number in signal.valid_signals() - harmless)

@@ -42,7 +42,10 @@ class Updates:
         self._native.finish()
 
     def progress(self):
-        """Passes on and applies what has arrived, for a process that computes for long."""
+        """Passes on and applies what has arrived, for a process that computes for long.
+
+        From finish() to this process's next add it changes no counter, and sets arrivals aside.
+        """
         self._native.progress()
 
 

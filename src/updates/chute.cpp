@@ -13,6 +13,9 @@ std::size_t default_overflow_bytes(Reach reach) {
   return reach == Reach::own_and_earlier ? std::size_t{4} << 20 : std::size_t{64} << 10;
 }
 
+/// With the block that is being filled, this is less than the first allowance.
+constexpr std::size_t spool_memory_bytes = std::size_t{6} << 20;
+
 constexpr const char* advice_on_walks = "Update another container, or walk a copy of local()";
 
 }  // namespace
@@ -21,7 +24,9 @@ Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
     : updates_(updates),
       reach_(reach),
       backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach)),
-               /*may_grow=*/!options.overflow_bytes) {
+               /*may_grow=*/!options.overflow_bytes),
+      set_aside_(
+          std::min(options.overflow_bytes.value_or(spool_memory_bytes), spool_memory_bytes)) {
   updates_.add(*this);
   ConveyorBase::set_making_container(updates_.job(), true);
 }
@@ -34,12 +39,12 @@ Chute::~Chute() {
 
 void Chute::note_connected() {
   ConveyorBase::set_making_container(updates_.job(), false);
-  conveyor().set_keeper([this](std::size_t allowance_bytes) { return keep_up(allowance_bytes); });
+  conveyor().set_keeper([this](Allowance allowance) { return keep_up(allowance); });
 }
 
-Room Chute::keep_up(std::size_t allowance_bytes) {
+Room Chute::keep_up(Allowance allowance) {
   if (updates_.has_given_up_) return Room::none;
-  allowance_bytes_ = allowance_bytes;
+  allowance_ = allowance;
   try {
     set_arrivals_aside();
     // An item that is half sent holds room at its target, for which others may wait.
@@ -49,24 +54,33 @@ Room Chute::keep_up(std::size_t allowance_bytes) {
     throw;
   }
   if (may_set_aside()) return Room::left;
-  return backlog_.may_grow() ? Room::not_within_the_allowance : Room::none;
+  return backlog_.may_grow() || is_kept_still() ? Room::not_within_the_allowance : Room::none;
+}
+
+bool Chute::is_kept_still() const {
+  return has_part_ && updates_.are_parts_still_ && status_ == Status::working;
 }
 
 bool Chute::may_set_aside() const {
-  const std::size_t limit = backlog_.may_grow() ? allowance_bytes_ : backlog_.capacity_bytes();
-  return !updates_.has_given_up_ && set_aside_.used_bytes() < limit;
+  if (updates_.has_given_up_) return false;
+  const bool has_memory =
+      !set_aside_.lacks_disk() || set_aside_.memory_bytes() < allowance_.memory_bytes;
+  // A program that calls progress() has asked that nobody be held up.
+  if (is_kept_still()) return has_memory;
+  if (!backlog_.may_grow()) return set_aside_.used_bytes() < backlog_.capacity_bytes();
+  return has_memory && set_aside_.used_bytes() < allowance_.all_bytes;
 }
 
 void Chute::set_aside(Rank from, std::span<const std::byte> item) {
   if (set_aside_.push(from, item)) return;
   const std::size_t used_bytes = set_aside_.used_bytes();
   // First, since the message takes memory too.
-  while (!set_aside_.empty()) set_aside_.pop();
+  set_aside_.clear();
   updates_.give_up(Reason::overflow,
                    "has too little memory: the system refused more than " +
                        std::to_string(used_bytes) +
-                       " bytes for updates that came while it waited for a plain conveyor. Call "
-                       "progress() meanwhile, or finish() first");
+                       " bytes for updates that it had to set aside. Call finish() before a plain "
+                       "epoch, or make an update and then call progress() meanwhile");
 }
 
 bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle) {
@@ -102,6 +116,11 @@ void Chute::reject_if_walked() const {
                     advice_on_walks);
 }
 
+void Chute::note_refused_update() {
+  reject_if_walked();
+  updates_.end_stillness();
+}
+
 void Chute::reject_reserve_if_in_use() const {
   if (!is_walked() && updates_.handling_ != this) return;
   throw MisuseError("reserve: rank " + std::to_string(updates_.job().rank()) +
@@ -135,6 +154,7 @@ void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
 void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
   reject_if_walked();
   updates_.begin_phase_if_needed();
+  updates_.end_stillness();
   if (updates_.failure()) return;
   waiting_ = {.entry = {target, item}, .entries_ahead = backlog_.size()};
   try {
@@ -215,7 +235,8 @@ void Chute::drain_backlog() {
 
 void Chute::update_clearance() {
   is_clear_ = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
-              !waiting_ && !is_walked() && updates_.may_send_on(*this);
+              !waiting_ && !is_walked() && updates_.may_send_on(*this) &&
+              updates_.state_ != Updates::State::before_first_update;
 }
 
 }  // namespace relay::detail

@@ -159,6 +159,8 @@ add_scenarios(heavy SHAPES 256:16:3 SCENARIOS
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.ProgressAloneDeliversBeforeTheFinish
   Containers.ProgressServesForAProcessThatMakesNoUpdate
+  Containers.ProgressLeavesAPartStillUntilTheNextUpdate
+  Containers.AnUpdateThatIsCombinedEndsTheStillnessToo
   Containers.MisuseIsRejectedAndThePhaseGoesOn
   Containers.TryUpdateOfASecondUpdatesTakesNothing
   Containers.ACombiningMapRejectsAnUpdateInsideItsOwnForEach

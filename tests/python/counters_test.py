@@ -1,5 +1,7 @@
 """Arrays and hash maps add up what every process sends them."""
 
+import os
+import subprocess
 import unittest
 
 from harness import run, run_alone, run_cleanly
@@ -134,6 +136,39 @@ class BesideAConveyor(unittest.TestCase):
 
         run_cleanly(program, processes=2, nodes=1)
 
+    def test_nor_a_signal_handler_or_a_thread_of_a_c_library(self):
+        def program(caller):
+            import ctypes
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            relay.Array(updates, 2)
+            conveyor = relay.Conveyor(job, np.int64)
+            finish = ctypes.CFUNCTYPE(None, ctypes.c_void_p)(lambda _: updates.finish())
+            libc, thread = ctypes.CDLL(None), ctypes.c_ulong()
+            if job.rank == 1:
+                updates.finish()
+            elif caller == "handler":
+                signal.signal(signal.SIGALRM, lambda *_: updates.finish())
+                signal.alarm(7)
+            else:
+                # As the thread ends, the first destructor sleeps in C, and the second calls back.
+                keys = ctypes.c_uint(), ctypes.c_uint()
+                for key, destructor in zip(keys, (libc.sleep, finish)):
+                    libc.pthread_key_create(ctypes.byref(key), destructor)
+
+                @ctypes.CFUNCTYPE(None, ctypes.c_void_p)
+                def start(_):
+                    for key in keys:
+                        libc.pthread_setspecific(key, ctypes.c_void_p(7))
+
+                libc.pthread_create(ctypes.byref(thread), None, start, None)
+            conveyor.exchange(0, [1])
+            if thread:
+                libc.pthread_join(thread, None)
+
+        for caller in "handler", "thread":
+            run_cleanly(program, caller, processes=2, nodes=1)
+
     def test_the_look_for_threads_may_meet_a_garbage_collection(self):
         def program():
             conveyor = relay.Conveyor(relay.Job.join(), np.int64)
@@ -146,6 +181,65 @@ class BesideAConveyor(unittest.TestCase):
                 conveyor.exchange(0, [1])
 
         run_cleanly(program, processes=1, nodes=1)
+
+
+def has_scratch_disk():
+    folders = [os.environ["TMPDIR"]] if os.environ.get("TMPDIR") else ["/tmp", "/var/tmp"]
+    kinds = subprocess.run(["stat", "-f", "-c", "%T", *folders], capture_output=True, text=True)
+    return bool(set(kinds.stdout.split()) - {"tmpfs", "ramfs"})
+
+
+@unittest.skipUnless(has_scratch_disk(), "no folder for scratch files is on a disk")
+class SetAside(unittest.TestCase):
+    def test_a_target_in_an_epoch_takes_little_memory(self):
+        def program():
+            import resource
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.Array(updates, 2)
+            conveyor = relay.Conveyor(job, np.int64)
+            before = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+            if job.rank == 0:
+                counts.add(np.ones(5_000_000, int))
+            conveyor.begin()
+            while conveyor.advance(True):
+                pass
+            updates.finish()
+            grown_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before
+            return int(counts.local[0]), grown_kib >> 10
+
+        count, grown_mib = run_cleanly(program, processes=2, nodes=1)[1]
+        self.assertEqual(count, 5_000_000)
+        self.assertLess(grown_mib, 40)
+
+    def test_a_conveyor_feeds_counters_beside_a_process_that_keeps_its_epoch_open(self):
+        """At the rate for memory, this would take over two minutes."""
+        def program():
+            total = 3_500_000
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.Array(updates, 3)
+            conveyor = relay.Conveyor(job, np.int64)
+            signal.alarm(60)
+            conveyor.begin()
+            pulled = pushed = 0
+            is_closed = False
+            while conveyor.advance(is_closed):
+                items = conveyor.pull().items
+                pulled += len(items)
+                if job.rank == 0:
+                    counts.add(items)
+                    if pulled == total and not is_closed:
+                        is_closed = conveyor.push(2, [0]) == 1
+                elif job.rank == 1 and not is_closed:
+                    pushed += conveyor.push(0, np.ones(min(total - pushed, 50_000), int))
+                    is_closed = pushed == total
+                elif pulled:
+                    is_closed = True
+            updates.finish()
+            return int(counts.local[0])
+
+        self.assertEqual(run_cleanly(program, processes=3, nodes=1), [0, 3_500_000, 0])
 
 
 class OpenHangs(unittest.TestCase):
@@ -191,6 +285,26 @@ class Counters(unittest.TestCase):
                 assert array.statistics().pushed == 200_000
 
         run_cleanly(program)
+
+    def test_progress_changes_no_counter_until_the_next_add(self):
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.Array(updates, 2)
+            updates.finish()
+            if job.rank == 0:
+                counts.add(np.ones(380_000, int))
+                announce("sent")
+            while not (folder / "sent").exists():
+                updates.progress()
+            before = int(counts.local[0])
+            counts.add(0, 0)
+            while job.rank == 1 and counts.local[0] == 0:
+                updates.progress()
+            updates.finish()
+            return before, int(counts.local[0])
+
+        self.assertEqual(run_cleanly(program, processes=2, nodes=1)[1], [0, 380_000])
 
     def test_a_hash_map_counts_each_key_at_its_owner_over_two_phases(self):
         def program():

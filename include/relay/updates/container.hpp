@@ -73,7 +73,7 @@ class Container {
     if (chute_.try_send(place.owner, {place.local_key, argument})) [[likely]] {
       return true;
     }
-    chute_.reject_if_walked();
+    chute_.note_refused_update();
     return false;
   }
 
@@ -89,7 +89,8 @@ class Container {
 
   Rank owner(const Key& key) const { return part_.place_of(key).owner; }
 
-  /// This process's part. It changes only inside this process's own calls during a phase.
+  /// This process's part. It changes only inside this process's own calls, and not between
+  /// Updates::finish() and this process's next update.
   Part& local() { return part_; }
   const Part& local() const { return part_; }
 
@@ -118,6 +119,7 @@ class Container {
                  return !batch.empty();
                }}) {
     part_.walk_guard().attach(chute_);
+    chute_.note_has_part();
     if (!options.is_scratch) chute_.set_kept_part(&kept_);
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {

@@ -1,4 +1,9 @@
-"""A conveyor may feed counters while a third process keeps its epoch open."""
+"""A conveyor may feed counters while a third process keeps its epoch open.
+
+The target has no disk for a scratch file.
+"""
+
+import os
 
 import jobs
 
@@ -29,4 +34,5 @@ def work(mode):
     updates.finish()
 
 
+os.environ["TMPDIR"] = "/dev/shm"
 jobs.main(work, ranks=3, modes=["open"])

@@ -1,5 +1,9 @@
-"""U9: a target whose wait ends by itself holds its senders back, and takes no more memory."""
+"""U9: a target whose wait ends by itself holds its senders back, and takes no more memory.
 
+It has no disk for a scratch file.
+"""
+
+import os
 import sys
 
 import jobs
@@ -28,6 +32,7 @@ def work(mode):
     return job.rank == 1 and peak > 90 << 20
 
 
+os.environ["TMPDIR"] = "/dev/shm"
 if len(sys.argv) > 1:
     sys.exit(1 if work(sys.argv[1]) else 0)
 if jobs.run(2, "control", seconds=40) != "ended":

@@ -11,6 +11,7 @@
 
 #include "relay/conveyor_base.hpp"
 #include "relay/updates/detail/backlog.hpp"
+#include "relay/updates/detail/spool.hpp"
 #include "relay/updates/options.hpp"
 #include "relay/updates/updates.hpp"
 
@@ -37,6 +38,11 @@ class Chute {
 
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
+
+  /// Its arrivals change a container's part, which is still from finish() to the next update.
+  void note_has_part() { has_part_ = true; }
+  /// The program has tried to update, which ends that stillness. Throws as reject_if_walked() does.
+  void note_refused_update();
 
   /// Between these, the program may not send, and an arrival fails the phase. Walks may nest.
   void begin_walk();
@@ -100,7 +106,9 @@ class Chute {
   /// Whether a handler's item may leave before the one for which the program waits.
   bool may_pass_program(Rank target) const;
   /// See ConveyorBase::set_keeper().
-  Room keep_up(std::size_t allowance_bytes);
+  Room keep_up(Allowance allowance);
+  /// Whether progress() may only set its arrivals aside.
+  bool is_kept_still() const;
   void drain_backlog();
   void update_clearance();
 
@@ -109,9 +117,10 @@ class Chute {
   Reach reach_;
   Backlog backlog_;
   /// Its entries name senders. They come before all that the conveyor still has.
-  Backlog set_aside_{0, /*may_grow=*/true};
+  Spool set_aside_;
   /// Limits those if overflow memory has no cap.
-  std::size_t allowance_bytes_ = 0;
+  Allowance allowance_;
+  bool has_part_ = false;
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
   Status status_ = Status::done;

@@ -1,0 +1,78 @@
+#include "os/scratch_file.hpp"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/resource.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <string>
+
+#include "os/environment.hpp"
+
+namespace relay::os {
+namespace {
+
+/// A file holds at most this fraction of what is still free, since a host's processes and their
+/// containers may each have one, and the program needs the disk too.
+constexpr std::uint64_t shares_of_the_disk = 16;
+
+std::unique_ptr<ScratchFile> try_make_in(const std::string& folder) {
+  struct statfs system {};
+  if (::statfs(folder.c_str(), &system) != 0) return nullptr;
+  if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) return nullptr;
+  // Many file systems lack O_TMPFILE.
+  std::string path = folder + "/relay-scratch-XXXXXX";
+  Descriptor file{::mkostemp(path.data(), O_CLOEXEC)};
+  if (!file || ::unlink(path.c_str()) != 0) return nullptr;
+  return std::make_unique<ScratchFile>(std::move(file));
+}
+
+}  // namespace
+
+std::unique_ptr<ScratchFile> ScratchFile::try_make() {
+  if (const auto folder = text_from_environment("TMPDIR")) return try_make_in(*folder);
+  auto file = try_make_in("/tmp");
+  return file ? std::move(file) : try_make_in("/var/tmp");
+}
+
+bool ScratchFile::has_room_for(std::size_t bytes) const {
+  // A write past this limit would end the process with SIGXFSZ.
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_FSIZE, &limit) != 0 || size_ + bytes > limit.rlim_cur) return false;
+  struct statfs system {};
+  if (::fstatfs(file_.number(), &system) != 0) return false;
+  const std::uint64_t free_bytes = std::uint64_t{system.f_bavail} * system.f_frsize;
+  return size_ - freed_bytes_ + bytes <= free_bytes / shares_of_the_disk;
+}
+
+std::optional<std::uint64_t> ScratchFile::try_append(std::span<const std::byte> bytes) {
+  if (!has_room_for(bytes.size())) return std::nullopt;
+  for (std::size_t done = 0; done < bytes.size();) {
+    const ssize_t count = ::pwrite(file_.number(), bytes.data() + done, bytes.size() - done,
+                                   static_cast<off_t>(size_ + done));
+    if (count < 0 && errno == EINTR) continue;
+    if (count <= 0) return std::nullopt;
+    done += count;
+  }
+  return std::exchange(size_, size_ + bytes.size());
+}
+
+void ScratchFile::take(std::uint64_t offset, std::span<std::byte> room) {
+  for (std::size_t done = 0; done < room.size();) {
+    const ssize_t count = ::pread(file_.number(), room.data() + done, room.size() - done,
+                                  static_cast<off_t>(offset + done));
+    if (count < 0 && errno == EINTR) continue;
+    if (count == 0) errno = EIO;
+    if (count <= 0) throw_system_error("read a scratch file back");
+    done += count;
+  }
+  if (::fallocate(file_.number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(offset), std::ssize(room)) == 0) {
+    freed_bytes_ += room.size();
+  }
+}
+
+}  // namespace relay::os

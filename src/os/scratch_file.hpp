@@ -1,0 +1,36 @@
+// A file without a name, which goes with the process. It takes what would otherwise be memory.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "os/descriptor.hpp"
+
+namespace relay::os {
+
+class ScratchFile {
+ public:
+  /// In TMPDIR, or without that in /tmp or /var/tmp. Null unless one can be made on a disk.
+  static std::unique_ptr<ScratchFile> try_make();
+
+  explicit ScratchFile(Descriptor file) : file_(std::move(file)) {}
+
+  /// Returns the offset, or nothing if the system refuses or the file has had its share of the
+  /// disk.
+  std::optional<std::uint64_t> try_append(std::span<const std::byte> bytes);
+  /// Reads those bytes and frees their room. Throws Error if it can't read them.
+  void take(std::uint64_t offset, std::span<std::byte> room);
+
+ private:
+  bool has_room_for(std::size_t bytes) const;
+
+  Descriptor file_;
+  std::uint64_t size_ = 0;
+  std::uint64_t freed_bytes_ = 0;
+};
+
+}  // namespace relay::os

@@ -1,0 +1,95 @@
+#include "relay/updates/detail/spool.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <new>
+#include <utility>
+
+#include "link/checksum.hpp"
+#include "os/scratch_file.hpp"
+
+namespace relay::detail {
+namespace {
+
+struct Header {
+  Rank from;
+  std::uint32_t item_bytes;
+};
+
+constexpr std::size_t block_bytes = std::size_t{1} << 20;
+
+}  // namespace
+
+Spool::Spool(std::size_t memory_bytes) : most_memory_bytes_(memory_bytes) {}
+
+Spool::~Spool() = default;
+
+bool Spool::push(Rank from, std::span<const std::byte> item) {
+  const std::size_t entry_bytes = sizeof(Header) + item.size();
+  if (empty() || blocks_.back().bytes.size() + entry_bytes > block_bytes) {
+    try {
+      Block next;
+      next.bytes.reserve(std::max(block_bytes, entry_bytes));
+      blocks_.push_back(std::move(next));
+      // The first may be half read.
+      if (blocks_.size() > 2 && memory_bytes() > most_memory_bytes_)
+        try_to_file(*std::prev(blocks_.end(), 2));
+    } catch (const std::bad_alloc&) {
+      if (!empty() && blocks_.back().bytes.empty()) blocks_.pop_back();
+      return false;
+    }
+  }
+  const Header header{from, static_cast<std::uint32_t>(item.size())};
+  const auto header_bytes = std::as_bytes(std::span{&header, 1});
+  std::vector<std::byte>& bytes = blocks_.back().bytes;
+  bytes.insert(bytes.end(), header_bytes.begin(), header_bytes.end());
+  bytes.insert(bytes.end(), item.begin(), item.end());
+  used_bytes_ += entry_bytes;
+  return true;
+}
+
+Backlog::Entry Spool::front() {
+  Block& block = blocks_.front();
+  if (block.bytes.empty()) read_back(block);
+  Header header;
+  std::memcpy(&header, block.bytes.data() + front_, sizeof header);
+  return {header.from, {block.bytes.data() + front_ + sizeof header, header.item_bytes}};
+}
+
+void Spool::pop() {
+  const std::size_t entry_bytes = sizeof(Header) + front().item.size();
+  used_bytes_ -= entry_bytes;
+  front_ += entry_bytes;
+  if (front_ < blocks_.front().bytes.size()) return;
+  blocks_.pop_front();
+  front_ = 0;
+}
+
+void Spool::clear() {
+  blocks_.clear();
+  file_.reset();
+  front_ = used_bytes_ = filed_bytes_ = 0;
+}
+
+void Spool::try_to_file(Block& block) {
+  if (!file_) file_ = os::ScratchFile::try_make();
+  const auto offset = file_ ? file_->try_append(block.bytes) : std::nullopt;
+  lacks_disk_ = !offset;
+  if (filed_bytes_ == 0 && !offset) file_.reset();
+  if (!offset) return;
+  block = {{}, *offset, block.bytes.size(), checksum(block.bytes, *offset)};
+  filed_bytes_ += block.size;
+}
+
+void Spool::read_back(Block& block) {
+  std::vector<std::byte> bytes(block.size);
+  file_->take(block.offset, bytes);
+  // A disk may fail a write long after the call has returned.
+  if (checksum(bytes, block.offset) != block.checksum)
+    throw Error("updates that were set aside in a scratch file came back damaged. Check TMPDIR");
+  block.bytes = std::move(bytes);
+  filed_bytes_ -= block.size;
+  if (filed_bytes_ == 0) file_.reset();
+}
+
+}  // namespace relay::detail
