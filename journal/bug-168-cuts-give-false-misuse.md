@@ -9,4 +9,4 @@ That goes for a stream, and for `finish()`, which runs handlers. A wait for room
 
 **Tests.** `FindDeadlock.*`. The cuts that showed it end well again.
 
-**Cost.** Some deadlocks hang again: [bug 171](bug-171-deadlocks-that-are-not-certain.md). A `WaitReport` has the counts.
+**Cost.** Some deadlocks hung again, until [bug 171](bug-171-deadlocks-that-are-not-certain.md) brought counts of bytes. A `WaitReport` has the counts.

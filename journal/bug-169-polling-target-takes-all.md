@@ -14,9 +14,16 @@ Then it grows by only 1 MiB in 2 s, without which a loop that polls for its send
 If all went through one process, so that the others set aside 350 MiB each, they took 11 s in place of 3 in Python, and 16 s in place of 7 in C++. A loop that polls for its sender's word
 takes only about 20,000 adds a second beyond the allowance. `AskWait` carries the relief.
 
-**Still open, and undecidable.** A loop that has closed its epoch and waits for a clock makes the same calls as one that waits for the epoch's end, which only more memory brings about.
-So while all others wait for it, it takes up to about 60 MiB a second. Likewise a loop that polls may be waiting for the sender or not, so the slow growth has no end.
-Either may be slow to finish or quick to grow, and the rates are a compromise. `known_bugs.169-closed_loop_sets_updates_aside` shows the first.
+**Attempt to break it.** The rates were for each container, and had no end: five took 715 MiB in 6 s. And one process that is free to push spoils every roll call, which left only the slow rate: 1.5 million adds took 58 s,
+against 1.8 s once it closes.
 
-**Attempt to break it.** The rates are for each container: five took 715 MiB in 6 s. And one process that is free to push spoils every roll call, which leaves only the slow rate: 1.5 million adds took 58 s,
-against 1.8 s once it closes. That job hung before. `known_bugs.169-bystander_slows_the_loop` shows it.
+**Fixed where there is a disk.** No rate can be right, so the items no longer stay in memory. Past 6 MiB they go to a scratch file (`updates/spool.cpp`), in blocks of 1 MiB with a checksum each. That makes a wrong guess cheap,
+so the allowance now doubles every 2 s where it grew by 1 MiB. With 30 million items through one of three processes, the others took about 60 MiB in place of 280, and no more time.
+The tests are `SpoolTest.*`, and `SetAside` in `python.test_counters`.
+
+**What that cost.** Relay may now write to `TMPDIR`, `/tmp` or `/var/tmp`, up to a sixteenth of the free room for each container. A process that polls for long takes more of its senders' updates than before, though on disk.
+Beside one that polls, the senders stall for 2 s at each doubling.
+
+**Given up where there is none.** If that folder is in memory, or the file has had its share, the old rates apply to memory. A loop that waits for a clock makes the same calls as one that waits for its sender's word.
+The first needs nothing to be kept, the second all, and there is nowhere else to keep it: a plain call may not run handlers or change a part, as the first fix of bug 38 showed. So a limit hangs the second,
+and without one the first grows. The fix of bug 38 stays, because the documented loop hung without it. `known_bugs.169-closed_loop_sets_updates_aside` and `169-bystander_slows_the_loop` show this, with `TMPDIR` in memory.

@@ -10,8 +10,12 @@
 
 **Cost.** Wrong programs with loops of their own hang again: [bug 171](bug-171-deadlocks-that-are-not-certain.md). The tests that expected `misuse` of such loops now wait in `exchange` or a constructor.
 
-**Attempt to break it.** Only the threads of the module `threading` were counted, so a script whose missing call came from another still got `misuse`. Every thread that is in Python code now counts
-(`python.test_counters`, `test_nor_is_a_thread_overlooked...`). That look could deadlock Python 3.11 in a garbage collection, which is now held off meanwhile (`test_the_look_for_threads...`).
+**Attempt to break it.** Only the threads of the module `threading` were counted, so a script whose missing call came from another still got `misuse`. Counting every thread that was in Python code
+could deadlock Python 3.11 in a garbage collection (`test_the_look_for_threads...`), and still missed signal handlers, and a C library's thread that had yet to call back.
 
-**Still open.** A signal handler, and a C library's thread that has yet to call back, are not seen. To count all threads would count NumPy's, and bring back the hangs of bugs 56 and 95 for nearly every script.
-Signal handlers could be looked for; that was not tried. `known_bugs.170-signal_handler_gets_misuse` shows it.
+**Fixed.** A script that stands still in `exchange` or `stream` now asks the kernel, in `/proc/self`. It counts as waiting only if it has no other thread and catches no signal. The exceptions can't make a call:
+Relay's control thread, a thread that sleeps on OpenBLAS's own data, Python's own handler of Ctrl-C, and handlers in C for faults. If the kernel does not say, the script does not count.
+`finish()` and the constructors need no such look, since they keep the job's turn. The tests are `test_nor_is_a_thread_overlooked...` and `test_nor_a_signal_handler...` in `python.test_counters`.
+NumPy's workers were tried by hand, with OpenBLAS 0.3.21.
+
+**What that cost.** A wrong script with a signal handler, or with any other library's threads, hangs in place of `misuse`. So it does over UCX, which has a thread. The look takes about 0.5 ms, once in 50 ms of standing still.

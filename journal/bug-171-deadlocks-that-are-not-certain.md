@@ -1,11 +1,19 @@
 # Bug 171: deadlocks that are not certain hang
 
 **How it shows.** Processes that wait for each other hang in silence if one is in a loop of its own: two epochs in differing order, or `try_update` and `progress()` against a capped target in an epoch.
-On several nodes they also do if one waits for room, or is in a stream or `finish()` while items of that conveyor have not been pulled.
+On several nodes they also did if one waited for room, or was in a stream or `finish()` while items of that conveyor had not been pulled.
 
 **Tried, and undone.** Such waits counted once they had stood still for the job's timeout. That failed right programs: bugs [168](bug-168-cuts-give-false-misuse.md) and [170](bug-170-own-loops-give-false-misuse.md).
 
-**Why it is open.** For a loop, no fix is possible. Up to any moment, a right program that leaves its loop a moment later has made the same calls.
-For the network, counts of pushes and pulls can't tell an item that is late from one that has arrived and is not being pulled. Counts of frames and grants at both ends of every link could. That has not been tried.
+**Fixed for the network.** Counts of pushes and pulls can't tell an item that is late from one that has arrived and is not being pulled, but counts of bytes can. A process that has stood still for 0.9 s reports, for each conveyor,
+the bytes that it has sent less those that have reached it, read or not. If every sum is zero for 3 s, and no link has anything that could leave by itself, the network holds nothing, and the rule for one node applies.
+Single and double cuts of up to 14 s, across a word or a stream, gave no `misuse`. The tests are `FindDeadlock.OnceEveryByteHasReachedItsHost`, `cluster.Standstill.MoreThanACapForATargetOnAnotherNode`,
+and `test_so_it_does_on_several_nodes...` in `python.test_failures`.
 
-**Test.** `known_bugs.171-deadlocks_that_are_not_certain` is expected to fail, for both.
+**Cost.** A `WaitReport` has one more field for each conveyor. Every deadlock is found about a second later. A process that is blocked makes a system call for each link, ten times a second.
+
+**Given up for loops.** No fix is possible. Up to any moment, a right program that leaves its loop a moment later has made the same calls.
+
+**Left to try.** Bytes that UCX holds for a conveyor that nobody advances are not counted, nor those that a very small `tcp_rmem` keeps out. Such a deadlock still hangs.
+
+**Test.** `known_bugs.171-deadlocks_that_are_not_certain` is expected to fail, for a loop.

@@ -32,3 +32,6 @@ A label is no part of a commit, so adding one keeps checkpoints valid.
 
 **Attempt to break it.** A review found the argument sound, with one limit: it shows that no fix keeps every right program working, and not that there is none.
 Demanding labels on containers that are alike would close the bug.
+
+**Given up.** The two programs above make the same calls with the same arguments, and one needs `done` where the other needs `misuse`. Demanding labels would answer `misuse` to both,
+and to every right program with two arrays alike that are made in one order. That trades a wrong answer to a program that breaks the documented rule for the failure of many that keep it.

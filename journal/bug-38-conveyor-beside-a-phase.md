@@ -16,7 +16,7 @@ It starts after 2 ms if the caller has closed or can't push, after 0.1 s if it m
 epoch may already be done elsewhere. An epoch that never stands still tends once in 0.1 s.
 
 `finish()` can't pull for the program, which may have a batch on loan. If that leaves all waiting for each other, and that is certain, the job fails as `misuse`: see
-[bug 56](bug-56-extra-container.md). So does a target that has set aside all that `overflow_bytes` allows, on one node.
+[bug 56](bug-56-extra-container.md). So does a target that has set aside all that `overflow_bytes` allows.
 
 **Tests.** `cluster.BesideAPhase.*`, `cluster.Standstill.MoreThanACap...`, and `BesideAConveyor` in `python.test_counters`.
 
@@ -27,7 +27,9 @@ would have done, as by a target that polls or waits for a third process: see [bu
 resumable phases with two kills, and Python threads were all exact and in order, and no handler ran in a plain call. But a target that polled a plain conveyor took 3.4 GiB
 where it had taken 6 MiB. That is bug 169. Not tried: UCX, and a plain conveyor of `relay.h` beside containers.
 
-**Still open.** A deadlock of `finish()` is not found while any process waits in a loop of its own, or is a script with several threads, for the reason that [bug 171](bug-171-deadlocks-that-are-not-certain.md) gives.
-`known_bugs.38-finish_inside_a_slow_loop` shows it. And by reading, a conveyor of one job does not tend the containers of another, which another thread may be using.
+**Given up for the rest.** A deadlock of `finish()` is not found while any process waits in a loop of its own, or is a script with several threads or a signal handler. A right program that leaves that loop
+a moment later, and calls `finish()`, has made the same calls. Nor can `finish()` end the epoch for the program, which has not said that it has pushed all. `known_bugs.38-finish_inside_a_slow_loop` shows it.
 
-**A further attempt to break it.** Its script and the case of 3bbd24f no longer hang. The documented loop was exact with 16 to 100 million items, on 3 to 8 processes, 1 to 4 emulated nodes and 1 to 3 hops, with two cuts, at 100 Mbit/s, with `max_nap` of 0 and 20 s, and with closed loops that sleep for up to 1 s a turn. Numbered items and items of up to 3 MB, far past the allowance, came in order to targets in an epoch or a constructor, with a pause of 4 s. The random programs were exact again, also with two kills. If all items go through one process it is about four times as slow as adding afterwards (40 million in 16 s against 4; 100 million in 37 s, after one run on a busy machine was cut off at 25 s). A C++ run that sent 40 million adds to one counter on 3 hops was cut off at 40 s on a busy machine, and not repeated. One process that keeps its epoch open slows the loop to 20,000 adds a second. Memory grows by row 169's rates for each container, and at the fast rate also if pushes are refused. Not tried: UCX, delay, `relay.h`, and resumable phases again.
+**Left to try.** By reading, a conveyor of one job does not tend the containers of another, which another thread may be using. That would need a lock around each job's calls, `push` included.
+
+**A further attempt to break it.** Its script and the case of 3bbd24f no longer hang. The documented loop was exact with 16 to 100 million items, on 3 to 8 processes, 1 to 4 emulated nodes and 1 to 3 hops, with two cuts, at 100 Mbit/s, with `max_nap` of 0 and 20 s, and with closed loops that sleep for up to 1 s a turn. Numbered items and items of up to 3 MB, far past the allowance, came in order to targets in an epoch or a constructor, with a pause of 4 s. The random programs were exact again, also with two kills. If all items go through one process it is about four times as slow as adding afterwards (40 million in 16 s against 4; 100 million in 37 s, after one run on a busy machine was cut off at 25 s). A C++ run that sent 40 million adds to one counter on 3 hops was cut off at 40 s on a busy machine, and not repeated. One process that kept its epoch open slowed the loop to 20,000 adds a second, and memory grew for each container: see bug 169. Not tried: UCX, delay, `relay.h`, and resumable phases again.

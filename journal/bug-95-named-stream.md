@@ -12,10 +12,11 @@ takes it back; after it, that raises `MisuseError`.
 **Cost.** To tell a `for` from `iter()`, a stream looks at its caller's bytecode. If it does not know what it finds, it takes it for `iter()`.
 
 **Wrappers.** A `break` out of a loop over a wrapper, such as `enumerate(stream)`, shows nothing if the stream or the wrapper has a name. Giving up when the wrapper is dropped
-stopped programs that were right: see below. So the job fails as `misuse` once the script waits in another call that can't end, by the second fix of [bug 56](bug-56-extra-container.md). That takes about 4 s.
-On several nodes, all the stream's items must have been pulled: see [bug 171](bug-171-deadlocks-that-are-not-certain.md). `test_leaving_a_wrapped_stream_fails_the_job_once_nobody_can_go_on` shows it.
+stopped programs that were right: see below. So the job fails as `misuse` once the script waits in another call that can't end, by the second fix of [bug 56](bug-56-extra-container.md). That takes about 5 s,
+and since [bug 171](bug-171-deadlocks-that-are-not-certain.md) it works on several nodes too. `test_leaving_a_wrapped_stream_fails_the_job_once_nobody_can_go_on` shows it.
 
-**Still open.** A script that waits in a stream or an exchange, and has other threads that are running Python, is never taken for stuck: any of them may yet make the call that the others wait for.
+**Given up for the rest.** A script that waits in a stream or an exchange, and has other threads or a signal handler, is never taken for stuck. A right script whose other thread reads on from the wrapper
+a moment later has made the same calls up to that moment, and any limit would fail it, as [bug 170](bug-170-own-loops-give-false-misuse.md) did.
 `known_bugs.95-break_out_of_a_wrapped_stream` is expected to fail.
 
 **Attempt to break it.** At first, dropping any iterator gave the epoch up. So `next(iter(stream))` or `islice(stream, 2)`, and then a loop over the rest, failed a job that
@@ -25,4 +26,4 @@ A second attempt found a cost that stays: `next()` of a generator expression ove
 
 In a third, a stream whose batches came two timeouts late was not taken for stuck. By reading, one whose items were late on the network could be: see [bug 168](bug-168-cuts-give-false-misuse.md).
 
-**A further attempt to break it.** The case of 3bbd24f no longer hangs, and a stream whose batches come late ends well. A stream beside a C library's thread can get the false `misuse` of 56.
+**A further attempt to break it.** The case of 3bbd24f no longer hangs, and a stream whose batches come late ends well. A stream beside a C library's thread could get the false `misuse` of bug 170, which is fixed.

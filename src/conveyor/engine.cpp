@@ -236,6 +236,17 @@ std::vector<Link*> Engine::links() const {
   return links;
 }
 
+Transit Engine::transit() const {
+  Transit sum;
+  for (const Porter& porter : porters_) {
+    for (const auto& link : porter.links()) {
+      const Transit transit = link->transit();
+      sum = {sum.balance + transit.balance, sum.may_send || transit.may_send};
+    }
+  }
+  return sum;
+}
+
 std::uint64_t Engine::pulled() const {
   return porters_.back().passed_on() + porters_.back().pulled_from(*pull_);
 }

@@ -71,6 +71,8 @@ class Engine {
   /// The counts that the engine keeps; the rest is left zero.
   Statistics statistics() const;
   std::vector<Link*> links() const;
+  /// Of the links that carry items.
+  Transit transit() const;
   std::span<Porter> porters() { return porters_; }
 
  private:

@@ -15,6 +15,8 @@ constexpr Duration idle_poll = 200ms;
 constexpr Duration busy_poll = 100us;
 /// Beyond a nap, a longer gap between two reviews was this process's own pause.
 constexpr Duration longest_gap = 1s;
+/// The first look changes the wait, so it comes after any roll call that would bring relief.
+constexpr Duration time_before_a_network_look = 900ms;
 
 Duration patience_of(Lookout::Manner manner) {
   if (manner == Lookout::Manner::held_up) return look_interval;
@@ -81,11 +83,13 @@ void Lookout::review(Time now, bool is_making) {
             .is_making = is_making,
             .is_blocked = is_blocked,
             .awaits_items = !is_making && caller == awaits_items};
+  const Activity before = std::exchange(activity_reviewed_, activity());
+  if (activity_reviewed_ != before) unmoved_since_ = now;
+  const bool looks_at_network = is_blocked && now >= unmoved_since_ + time_before_a_network_look;
   for (Station* const station : generation_.stations)
-    wait.stances.push_back(station->take_stance());
+    wait.stances.push_back(station->take_stance(looks_at_network));
   const Duration gap = now - last_review;
   const bool was_running = gap < std::exchange(longest_nap_, {}) + longest_gap;
-  const Activity before = std::exchange(activity_reviewed_, activity());
   const bool is_waiting = is_making || std::ranges::any_of(wait.stances, &Stance::is_awaited);
   const bool is_still = activity_reviewed_ == before && wait == wait_;
   if (!(is_waiting && was_running && is_still)) still_since_ = now;

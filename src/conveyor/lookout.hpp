@@ -79,6 +79,7 @@ class Lookout {
   /// The least certain kind that has called.
   std::optional<detail::CallerKind> caller_;
   Activity activity_reviewed_;
+  Time unmoved_since_{};
   Time reviewed_at_{};
   Wait wait_;
   Time still_since_{};

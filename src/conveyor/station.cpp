@@ -185,7 +185,7 @@ void Station::set_aside(Time now, Relief relief) {
       stance_.is_at_allowance ? std::optional{at_allowance_since_.value_or(now)} : std::nullopt;
 }
 
-Stance Station::take_stance() {
+Stance Station::take_stance(bool looks_at_network) {
   Stance stance = std::exchange(stance_, {});
   stance.conveyor = id_;
   stance.epochs_done = engine_->epochs_done();
@@ -194,6 +194,11 @@ Stance Station::take_stance() {
   const Statistics counts = engine_->statistics();
   stance.pushed = counts.pushed;
   stance.pulled = counts.pulled;
+  if (looks_at_network) {
+    const Transit transit = engine_->transit();
+    const bool is_served = stance.is_advanced || is_containers_;
+    if (!(is_served && transit.may_send)) stance.network_balance = transit.balance;
+  }
   return stance;
 }
 

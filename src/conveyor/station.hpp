@@ -39,8 +39,8 @@ class Station final : private Waiter::Client {
   /// The two halves of tending, which do nothing to a plain conveyor.
   void pass_on(Time now);
   void set_aside(Time now, Relief relief);
-  /// Of the time since the last call.
-  Stance take_stance();
+  /// Of the time since the last call. A look at the network costs a system call for each link.
+  Stance take_stance(bool looks_at_network);
 
   std::optional<Failure> failure() const;
   Statistics statistics() const;

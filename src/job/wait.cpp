@@ -48,7 +48,20 @@ std::optional<Need> need_of(const Wait& wait, std::span<const Wait> waits) {
   return awaits_phase ? of_phase : of_epoch;
 }
 
+/// Every byte that was sent has reached its host, and no link will send more by itself.
+bool is_network_empty(std::span<const Wait> waits) {
+  std::map<ConveyorId, std::uint64_t> balances;
+  for (const Wait& wait : waits) {
+    for (const Stance& stance : wait.stances) {
+      if (!stance.network_balance) return false;
+      balances[stance.conveyor] += *stance.network_balance;
+    }
+  }
+  return std::ranges::all_of(balances, [](const auto& entry) { return entry.second == 0; });
+}
+
 bool may_network_wake_any(std::span<const Wait> waits) {
+  if (is_network_empty(waits)) return false;
   std::map<ConveyorId, std::uint64_t> on_their_way;
   for (const Wait& wait : waits) {
     for (const Stance& stance : wait.stances)
@@ -57,7 +70,7 @@ bool may_network_wake_any(std::span<const Wait> waits) {
   for (const Wait& wait : waits) {
     for (const Stance& stance : wait.stances) {
       if (!stance.is_awaited) continue;
-      // No count shows whether word of more room is on its way.
+      // Word of more room may be on its way.
       if (wait.awaits_items && !stance.is_closed) return true;
       // A container's handler may do anything.
       const bool heeds_items = wait.awaits_items || stance.is_containers;

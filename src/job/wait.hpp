@@ -30,12 +30,14 @@ struct Stance {
   bool has_voted = false;
   std::uint64_t pushed = 0;
   std::uint64_t pulled = 0;
+  /// See Transit. Nothing if it was not looked at, or if more may leave by itself.
+  std::optional<std::uint64_t> network_balance;
 
   bool operator==(const Stance&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.conveyor, self.epochs_done, self.is_containers, self.is_advanced,
                     self.is_awaited, self.is_closed, self.is_tended, self.is_at_allowance,
-                    self.has_voted, self.pushed, self.pulled);
+                    self.has_voted, self.pushed, self.pulled, self.network_balance);
   }
 };
 

@@ -84,6 +84,14 @@ struct LinkTraffic {
   std::uint64_t wire_bytes = 0;
 };
 
+/// One end's part in the question whether a network holds anything up.
+struct Transit {
+  /// Bytes sent less bytes arrived, modulo 2^64. Over all ends, that is what is on the network.
+  std::uint64_t balance = 0;
+  /// It has something that may yet leave without a word from its peer.
+  bool may_send = false;
+};
+
 /// Every span holds whole records of one form, and is followed by detail::window_slack_bytes that
 /// may be touched. A link with a fault gives only empty spans.
 class Link {
@@ -126,6 +134,9 @@ class Link {
 
   /// A costly look for a connection that has gone silent by itself, to be made now and then.
   virtual void examine(Duration /*patience*/) {}
+
+  /// May cost a system call.
+  virtual Transit transit() { return {}; }
 
   /// For a reader who finds that the records make no sense, and will not read past that point.
   void note_damage() { fault_ = LinkFault::damaged; }

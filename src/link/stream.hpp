@@ -30,6 +30,9 @@ class Stream {
   /// About how many had to be sent again, in all. It falls when that proves to have been needless.
   virtual std::uint64_t lost_bytes() { return 0; }
 
+  /// Bytes that have certainly arrived, and that read() has not moved yet.
+  virtual std::size_t unread_bytes() { return 0; }
+
   /// Has the kernel acknowledge what has arrived, if it is still waiting to.
   virtual void acknowledge() {}
 

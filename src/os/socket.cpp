@@ -396,6 +396,12 @@ std::size_t Socket::unacknowledged_bytes() const {
   return static_cast<std::size_t>(waiting);
 }
 
+std::size_t Socket::unread_bytes() const {
+  int waiting = 0;
+  ::ioctl(descriptor_.number(), SIOCINQ, &waiting);
+  return static_cast<std::size_t>(waiting);
+}
+
 bool Socket::is_acknowledged() const {
   return is_local_ || unacknowledged_bytes() == 0;
 }

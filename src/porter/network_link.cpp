@@ -343,6 +343,7 @@ bool NetworkLink::read_parts() {
   const std::size_t bytes = stream_->read(unread_);
   if (bytes == 0) return false;
   unread_ = skip(unread_, bytes);
+  read_bytes_ += bytes;
   gateway_.note_activity();
   return true;
 }
@@ -414,6 +415,13 @@ void NetworkLink::examine(Duration patience) {
   stream_->examine(patience);
   // What has arrived may never be pulled, and a broken connection must be reported all the same.
   if (fault_ == LinkFault::none && stream_->fault() == LinkFault::reset) fault_ = LinkFault::reset;
+}
+
+Transit NetworkLink::transit() {
+  const bool has_blocks = !chain_.empty() || (tail_ != nullptr && !tail_->payload.empty());
+  const bool may_yet_ask = blocks_held_back() > 0 && told_backlog_ == 0;
+  return {.balance = traffic_.wire_bytes - read_bytes_ - stream_->unread_bytes(),
+          .may_send = is_writing() || (has_blocks && credit_ > 0) || may_yet_ask};
 }
 
 /// The end of a stream comes after the items that came before it.

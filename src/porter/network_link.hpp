@@ -32,6 +32,7 @@ class NetworkLink final : public Link {
   bool has_more() const override { return peer_has_more_; }
   void release(std::size_t bytes) override;
   void examine(Duration patience) override;
+  Transit transit() override;
 
  private:
   friend class Gateway;
@@ -126,6 +127,7 @@ class NetworkLink final : public Link {
   std::array<std::span<std::byte>, FrameHeader::max_blocks + 1> parts_to_read_;
   std::span<std::span<std::byte>> unread_;
 
+  std::uint64_t read_bytes_ = 0;
   BlockChain arrived_;
   /// What is left of the first of those.
   std::span<const std::byte> records_;

@@ -240,6 +240,7 @@ foreach(scenario AnExtraConveyorBeforeAFinish NotWhileOneSpinsUntilAClockRunsOut
   add_standstill(${scenario} 2)
 endforeach()
 add_standstill(MoreThanACapForATargetInAConstructor 1)
+add_standstill(MoreThanACapForATargetOnAnotherNode 2)
 
 # On one hop, room appears while the sender rests. On more, it may have to forward to itself first.
 add_scenarios(light SHAPES 2:1:1 SCENARIOS Handlers.NoSendOvertakesOverflowMemoryWhenRoomAppears)

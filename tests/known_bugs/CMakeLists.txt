@@ -51,6 +51,7 @@ add_known_bug_script(186 hosts/second_crash_in_no_list.sh)
 add_known_bug_script(189 routes/flush_beyond_the_credit.sh)
 add_known_bug_script(190 hosts/cut_just_under_the_timeout.sh)
 add_known_bug_script(200 hosts/short_cuts_name_a_crowded_host.sh)
+add_known_bug_script(249 routes/pause_fills_overflow_memory.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON)
 

@@ -220,6 +220,20 @@ class OtherFailures(unittest.TestCase):
 
         self.assertEqual(run(program, nodes=1).results, dict.fromkeys(range(4), "misuse"))
 
+    def test_so_it_does_on_several_nodes_with_items_that_nobody_pulls(self):
+        def program():
+            job = relay.Job.join()
+            first, second = relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)
+            signal.alarm(60)
+            numbered = enumerate(first.stream([(1, np.arange(5_000_000))]))
+            with raises(relay.JobFailed, "waits for rank 1 in an epoch of conveyor 0") as caught:
+                for _ in numbered:
+                    break
+                second.exchange(0, [1])
+            return caught.exception.reason
+
+        self.assertEqual(run(program, nodes=2).results, dict.fromkeys(range(4), "misuse"))
+
     def test_an_abort_carries_its_message_to_all(self):
         def program():
             job = relay.Job.join()

@@ -181,7 +181,8 @@ TEST_F(Containers, ProgressLeavesAPartStillUntilTheNextUpdate) {
       for (Word step = 0; step < count; ++step) gather.ask(1);
       inbox.send(1, 0);
     } else if (self == 1) {
-      for (has_heard = false; !has_heard;) updates.progress();
+      has_heard = false;
+      while (!has_heard) updates.progress();
       for (int turn = 0; turn < 10; ++turn) updates.progress();
       EXPECT_EQ(counts.local().values()[0], round * count);
       EXPECT_EQ(words.local().values()[0], round);

@@ -48,6 +48,14 @@ TEST_F(Standstill, MoreThanACapForATargetInAConstructor) {
   expect_misuse("overflow_bytes");
 }
 
+TEST_F(Standstill, MoreThanACapForATargetOnAnotherNode) {
+  relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
+  for (Word step = 0; self == 0 && step < 200'000; ++step) counts.add(ranks - 1, 1);
+  const relay::Conveyor<Word> second{job};
+  EXPECT_EQ(updates.finish(), relay::Status::failed);
+  expect_misuse("overflow_bytes");
+}
+
 TEST_F(Standstill, NotWhileOneSpinsUntilAClockRunsOut) {
   const relay::Array<Word> counts{updates, ranks};
   plain.begin();

@@ -1,4 +1,4 @@
-"""Processes that wait for each other fail as misuse, in their own loops and across hosts too."""
+"""Processes that wait for each other fail as misuse, in their own loops too."""
 
 import jobs
 
@@ -10,10 +10,6 @@ def work(mode):
     updates = relay.Updates(job)
     relay.Array(updates, 2)
     conveyors = [relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)]
-    numbered = enumerate(relay.Conveyor(job, np.int64).stream([(1, np.arange(5_000_000))]))
-    for _ in numbered:
-        if mode == "break":
-            break
     updates.finish()
     for conveyor in reversed(conveyors) if job.rank == 0 and mode == "order" else conveyors:
         conveyor.begin()
@@ -21,4 +17,4 @@ def work(mode):
             pass
 
 
-jobs.main(work, ranks=2, modes=["order", "break"], nodes=2)
+jobs.main(work, ranks=2, modes=["order"], nodes=2)

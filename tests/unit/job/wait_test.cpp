@@ -52,6 +52,21 @@ TEST_F(FindDeadlock, NotWhileWordOfRoomMayBeOnTheNetwork) {
   EXPECT_TRUE(is_found(false));
 }
 
+TEST_F(FindDeadlock, OnceEveryByteHasReachedItsHost) {
+  waits[1].awaits_items = true;
+  waits[1].stances[1].is_closed = false;
+  waits[0].stances[1].pushed = 1;
+  for (Wait& wait : waits) {
+    for (Stance& stance : wait.stances) stance.network_balance = 0;
+  }
+  waits[0].stances[1].network_balance = 64;
+  EXPECT_FALSE(is_found(true));
+  waits[1].stances[1].network_balance = std::uint64_t{0} - 64;
+  EXPECT_TRUE(is_found(true));
+  waits[1].stances[0].network_balance.reset();
+  EXPECT_FALSE(is_found(true));
+}
+
 TEST_F(FindDeadlock, NotIfTheOneThatLeftTheEpochHadVoted) {
   waits[0].stances[1].has_voted = true;
   EXPECT_FALSE(is_found(true));
