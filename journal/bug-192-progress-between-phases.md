@@ -1,15 +1,16 @@
-# Bug 192: `progress()` between phases changed the part
+# Bug 192: `progress()` between phases changes the part (open)
 
-**How it showed.** After `finish()` a process called `progress()`, and its part changed, though it had made no update. Promise U4 says that it is still until the next update.
+**How it showed.** After `finish()` a process called `progress()`, and its part changed, though it had made no update. The page said that it is still until the next update.
 
-**Cause.** `progress()` began the next phase, and applied what others had sent in it.
+**Why no fix is possible.** `progress()` is the request to apply what has arrived, as its header has always said. Relay can't tell a call
+"between phases" from one by a process that has no update to make yet, and that may be waiting for a flag in its part, or be answering a gather. Were the call to do nothing, or only
+to set arrivals aside, such programs would hang. The first `try_update` of a phase also returns false until `progress()` has started it.
+Nor does a program need the call while it reads results: the others then wait for it, and nothing is lost.
 
-**Fixed.** From `finish()` until the program's next update, `progress()` applies nothing to arrays and hash maps. It [sets their arrivals aside](bug-169-polling-target-takes-all.md), so the senders go on.
-It still runs mailboxes' handlers and answers gathers. A `send`, an `ask` and a refused `try_update` count as updates; what a handler sends does not. Before the first `finish()` nothing has changed.
+**A try that failed.** From `finish()` to the next update, `progress()` was made to set the updates of arrays and maps aside, and still serve mailboxes and gathers. The case then passed.
+But a loop that waits around `progress()` for a value in its part hung for ever, as did `AnUpdateThatArrivesInsideForEachFailsThePhase`. And a process that only receives in a later phase, and calls `progress()` as the page
+tells it to, kept all that it was sent, whatever `overflow_bytes` said. Both are documented uses, so it is undone.
 
-This was once held to be impossible, since Relay can't tell a process that reads its results from one that waits for a flag in its part. That is so, but the second waits for what U4 says will not happen.
+**Given up.** Promise U4, as it is worded, stays broken. [The page](../docs/updates.md#phases) and the header now say what happens.
 
-**Tests.** `cluster.Containers.ProgressLeavesAPartStillUntilTheNextUpdate`, `AnUpdateThatIsCombinedEndsTheStillnessToo`, and `test_progress_changes_no_counter_until_the_next_add` in `python.test_counters`.
-
-**Cost.** A loop that waits for such a flag used to end, and now needs an update before it. Without one it waits for ever, and says why after 30 s. That is the lesser evil: the old behaviour gave wrong answers in silence.
-A process that only calls `progress()` in a later phase keeps all that it is sent, mostly in a scratch file, whatever `overflow_bytes` says. Without a disk its senders crawl after 8 MiB, as in bug 169.
+**Tests.** `known_bugs.192-progress_between_phases` is expected to fail. `cluster.Containers.ProgressServesForAProcessThatMakesNoUpdate` is a program that a fix would hang.

@@ -160,8 +160,6 @@ class ConveyorBase {
   static void set_making_container(const Job& job, bool is_making);
   static void set_in_handler(const Job& job, bool is_in_handler);
   void set_keeper(const detail::Keeper& keeper);
-  /// Has the keeper do that now.
-  void call_keeper();
   /// While `pull_it` runs, pulls return this one record, which must be followed by the slack of a
   /// window.
   void replay(const std::byte* record, std::size_t item_bytes, Rank from,

@@ -42,10 +42,7 @@ class Updates:
         self._native.finish()
 
     def progress(self):
-        """Passes on and applies what has arrived, for a process that computes for long.
-
-        From finish() to this process's next add it changes no counter, and sets arrivals aside.
-        """
+        """Passes on and applies what has arrived, for a process that computes for long."""
         self._native.progress()
 
 

@@ -99,10 +99,6 @@ void ConveyorBase::set_keeper(const detail::Keeper& keeper) {
   usable(station_).set_keeper(keeper);
 }
 
-void ConveyorBase::call_keeper() {
-  usable(station_).set_aside(Clock::now(), Relief::none);
-}
-
 void ConveyorBase::replay(const std::byte* record, std::size_t item_bytes, Rank from,
                           const std::function<void()>& pull_it) {
   // The engine goes on seeing its own state, since a handler may ask for statistics.

@@ -54,19 +54,13 @@ Room Chute::keep_up(Allowance allowance) {
     throw;
   }
   if (may_set_aside()) return Room::left;
-  return backlog_.may_grow() || is_kept_still() ? Room::not_within_the_allowance : Room::none;
-}
-
-bool Chute::is_kept_still() const {
-  return has_part_ && updates_.are_parts_still_ && status_ == Status::working;
+  return backlog_.may_grow() ? Room::not_within_the_allowance : Room::none;
 }
 
 bool Chute::may_set_aside() const {
   if (updates_.has_given_up_) return false;
   const bool has_memory =
       !set_aside_.lacks_disk() || set_aside_.memory_bytes() < allowance_.memory_bytes;
-  // A program that calls progress() has asked that nobody be held up.
-  if (is_kept_still()) return has_memory;
   if (!backlog_.may_grow()) return set_aside_.used_bytes() < backlog_.capacity_bytes();
   return has_memory && set_aside_.used_bytes() < allowance_.all_bytes;
 }
@@ -79,8 +73,8 @@ void Chute::set_aside(Rank from, std::span<const std::byte> item) {
   updates_.give_up(Reason::overflow,
                    "has too little memory: the system refused more than " +
                        std::to_string(used_bytes) +
-                       " bytes for updates that it had to set aside. Call finish() before a plain "
-                       "epoch, or make an update and then call progress() meanwhile");
+                       " bytes for updates that came while it waited for a plain conveyor. Call "
+                       "progress() meanwhile, or finish() first");
 }
 
 bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle) {
@@ -116,11 +110,6 @@ void Chute::reject_if_walked() const {
                     advice_on_walks);
 }
 
-void Chute::note_refused_update() {
-  reject_if_walked();
-  updates_.end_stillness();
-}
-
 void Chute::reject_reserve_if_in_use() const {
   if (!is_walked() && updates_.handling_ != this) return;
   throw MisuseError("reserve: rank " + std::to_string(updates_.job().rank()) +
@@ -154,7 +143,6 @@ void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
 void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
   reject_if_walked();
   updates_.begin_phase_if_needed();
-  updates_.end_stillness();
   if (updates_.failure()) return;
   waiting_ = {.entry = {target, item}, .entries_ahead = backlog_.size()};
   try {
@@ -235,8 +223,7 @@ void Chute::drain_backlog() {
 
 void Chute::update_clearance() {
   is_clear_ = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
-              !waiting_ && !is_walked() && updates_.may_send_on(*this) &&
-              updates_.state_ != Updates::State::before_first_update;
+              !waiting_ && !is_walked() && updates_.may_send_on(*this);
 }
 
 }  // namespace relay::detail

@@ -6,8 +6,6 @@
 #include <exception>
 #include <new>
 
-#include "os/clock.hpp"
-#include "os/log.hpp"
 #include "os/text.hpp"
 #include "relay/conveyor_base.hpp"
 #include "relay/updates/detail/chute.hpp"
@@ -42,12 +40,10 @@ Status Updates::finish() {
     throw MisuseError("finish: a combiner's send function can't call this");
   }
   begin_phase_if_needed();
-  end_stillness();
   release_holders();
   while (take_turn(/*is_finishing=*/true)) {
   }
   end_phase();
-  are_parts_still_ = true;
   // Without a container there is no epoch to bring the news.
   if (!failure_ && chutes_.empty()) failure_ = job_.failure();
   return failure_ ? Status::failed : Status::done;
@@ -120,16 +116,10 @@ void Updates::begin_phase_if_needed() {
   set_handling(nullptr);
 }
 
-void Updates::end_stillness() {
-  if (state_ == State::in_handler) return;
-  are_parts_still_ = false;
-  warning_due_.reset();
-  if (state_ == State::before_first_update) enter(State::in_phase);
-}
-
 /// What one holder lets go of may end up in another, which has already had its turn. That can go on
 /// for ever, as handlers can, so the others are served meanwhile and a failure ends it.
 void Updates::release_holders() {
+  using Clock = std::chrono::steady_clock;
   // A turn in every round would look like a loop with nothing to do, and take naps.
   constexpr std::chrono::milliseconds turn_interval{1};
   Clock::time_point next_turn;
@@ -205,30 +195,12 @@ bool Updates::serve_chutes(bool is_finishing) {
     may_close = may_close && chute.reach_ == Reach::nowhere;
     if (has_given_up_) continue;
     chute.drain_backlog();
-    if (chute.is_kept_still()) {
-      keep_still(chute);
-    } else {
-      run_handler_of(chute);
-    }
+    run_handler_of(chute);
   }
   set_handling(nullptr);
   // With all its chutes gone, a phase that was given up has only the job to ask.
   if (has_given_up_ && !is_any_working) failure_ = job_.failure();
   return is_any_working || (has_given_up_ && !failure_);
-}
-
-void Updates::keep_still(Chute& chute) {
-  set_handling(nullptr);
-  chute.conveyor().call_keeper();
-  if (has_warned_ || !chute.has_set_aside()) return;
-  constexpr std::chrono::seconds patience{30};
-  const Time now = Clock::now();
-  if (!warning_due_) warning_due_ = now + patience;
-  if (now < *warning_due_) return;
-  has_warned_ = true;
-  os::log(os::LogLevel::warn, "rank ", job_.rank(), " has set updates aside for ", patience.count(),
-          " s, since its part is still from finish() to its own next update. If it waits for them "
-          "in a loop around progress(), make an update first");
 }
 
 void Updates::run_handler_of(Chute& chute) {
@@ -264,8 +236,7 @@ void Updates::run_handler_of(Chute& chute) {
 
 void Updates::set_handling(const Chute* chute) {
   handling_ = chute;
-  const State outside = are_parts_still_ ? State::before_first_update : State::in_phase;
-  enter(chute == nullptr ? outside : State::in_handler);
+  enter(chute == nullptr ? State::in_phase : State::in_handler);
 }
 
 void Updates::enter(State state) {

@@ -159,8 +159,6 @@ add_scenarios(heavy SHAPES 256:16:3 SCENARIOS
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Containers.ProgressAloneDeliversBeforeTheFinish
   Containers.ProgressServesForAProcessThatMakesNoUpdate
-  Containers.ProgressLeavesAPartStillUntilTheNextUpdate
-  Containers.AnUpdateThatIsCombinedEndsTheStillnessToo
   Containers.MisuseIsRejectedAndThePhaseGoesOn
   Containers.TryUpdateOfASecondUpdatesTakesNothing
   Containers.ACombiningMapRejectsAnUpdateInsideItsOwnForEach

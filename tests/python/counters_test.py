@@ -286,26 +286,6 @@ class Counters(unittest.TestCase):
 
         run_cleanly(program)
 
-    def test_progress_changes_no_counter_until_the_next_add(self):
-        def program():
-            job = relay.Job.join()
-            updates = relay.Updates(job)
-            counts = relay.Array(updates, 2)
-            updates.finish()
-            if job.rank == 0:
-                counts.add(np.ones(380_000, int))
-                announce("sent")
-            while not (folder / "sent").exists():
-                updates.progress()
-            before = int(counts.local[0])
-            counts.add(0, 0)
-            while job.rank == 1 and counts.local[0] == 0:
-                updates.progress()
-            updates.finish()
-            return before, int(counts.local[0])
-
-        self.assertEqual(run_cleanly(program, processes=2, nodes=1)[1], [0, 380_000])
-
     def test_a_hash_map_counts_each_key_at_its_owner_over_two_phases(self):
         def program():
             job = relay.Job.join()

@@ -73,7 +73,7 @@ class Container {
     if (chute_.try_send(place.owner, {place.local_key, argument})) [[likely]] {
       return true;
     }
-    chute_.note_refused_update();
+    chute_.reject_if_walked();
     return false;
   }
 
@@ -89,8 +89,7 @@ class Container {
 
   Rank owner(const Key& key) const { return part_.place_of(key).owner; }
 
-  /// This process's part. It changes only inside this process's own calls, and not between
-  /// Updates::finish() and this process's next update.
+  /// This process's part. It changes only inside this process's own calls during a phase.
   Part& local() { return part_; }
   const Part& local() const { return part_; }
 
@@ -120,7 +119,6 @@ class Container {
                }}) {
     part_.walk_guard().attach(chute_);
     kept_.marks.name = options.conveyor.label;
-    chute_.note_has_part();
     if (!options.is_scratch) chute_.set_kept_part(&kept_);
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {

@@ -9,7 +9,6 @@
 // of them, so no order of calls can deadlock. docs/updates.md has the rest.
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -46,8 +45,7 @@ class Updates {
 
   /// Passes on and applies what has arrived. Updates do that themselves when they have to wait, so
   /// this is only for a process that computes for long between them while others are sending.
-  /// Between phases it starts the next. But from finish() to this process's next update it changes
-  /// no array or hash map: their updates are set aside. Mailboxes and gathers are served.
+  /// Between phases it starts the next, as an update does.
   void progress();
 
   /// Set once a phase is known to have failed, which may be before finish(). From then on updates
@@ -68,12 +66,7 @@ class Updates {
   friend class detail::Holder;
   friend class state::Keeper;
 
-  enum class State {
-    between_phases,
-    before_first_update,  ///< progress() has begun the phase. No update takes a fast path yet.
-    in_phase,
-    in_handler,
-  };
+  enum class State { between_phases, in_phase, in_handler };
 
   /// Of the containers that are not scratch, by the numbers of their chutes.
   std::map<std::size_t, const detail::KeptPart*> kept_parts() const;
@@ -81,8 +74,6 @@ class Updates {
   void add(detail::Chute& chute);
   void remove(detail::Chute& chute);
   void begin_phase_if_needed();
-  /// The program has made an update, or tried to. Those of handlers do not count.
-  void end_stillness();
   void release_holders();
   void end_phase();
   void reject_if_in_handler(const char* call) const;
@@ -93,7 +84,6 @@ class Updates {
   /// Keeps the streams of the other chutes open for one more turn.
   void note_wait_for(const detail::Chute& full);
   void run_handler_of(detail::Chute& chute);
-  void keep_still(detail::Chute& chute);
   void set_handling(const detail::Chute* chute);
   void enter(State state);
   bool may_send_on(const detail::Chute& chute) const;
@@ -108,11 +98,6 @@ class Updates {
   std::uint16_t revision_ = 0;
 
   State state_ = State::between_phases;
-  /// From finish() to the program's next update.
-  bool are_parts_still_ = false;
-  /// When to say that updates have waited long for that. It is said only once.
-  std::optional<std::chrono::steady_clock::time_point> warning_due_;
-  bool has_warned_ = false;
   /// The chute whose handler is running, if any.
   const detail::Chute* handling_ = nullptr;
   /// The running handler has had to leave items in overflow memory, and should get no more for now.

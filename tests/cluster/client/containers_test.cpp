@@ -156,51 +156,10 @@ TEST_F(Containers, ProgressAloneDeliversBeforeTheFinish) {
 
 TEST_F(Containers, ProgressServesForAProcessThatMakesNoUpdate) {
   relay::Array<Word> flags{updates, ranks};
+  finish();
   if (self == 0) {
     for (Word rank = 0; rank < ranks; ++rank) flags.add(rank, 1);
   }
-  while (flags.local().values()[0] == 0) updates.progress();
-  finish();
-}
-
-// The word comes behind more updates than buffers and the cap hold, and after a gather's answer.
-TEST_F(Containers, ProgressLeavesAPartStillUntilTheNextUpdate) {
-  constexpr Word count = 20'000;
-  relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 1024}};
-  relay::Array<Word> words{updates, ranks};
-  relay::Gather gather{updates, counts};
-  bool has_heard = false;
-  relay::Mailbox<Word> inbox{updates, [&](Word /*item*/, relay::Rank /*from*/) {
-                               words.add(self, 1);
-                               has_heard = true;
-                             }};
-  finish();
-  for (Word round = 0; round < 2; ++round) {
-    if (self == 0) {
-      for (Word step = 0; step < count; ++step) counts.add(1, 1);
-      for (Word step = 0; step < count; ++step) gather.ask(1);
-      inbox.send(1, 0);
-    } else if (self == 1) {
-      has_heard = false;
-      while (!has_heard) updates.progress();
-      for (int turn = 0; turn < 10; ++turn) updates.progress();
-      EXPECT_EQ(counts.local().values()[0], round * count);
-      EXPECT_EQ(words.local().values()[0], round);
-      if (round == 0) words.add(0, 0);
-      while (round == 1 && !words.try_update(0, 0)) updates.progress();
-      while (counts.local().values()[0] < (round + 1) * count) updates.progress();
-    }
-    finish();
-  }
-}
-
-TEST_F(Containers, AnUpdateThatIsCombinedEndsTheStillnessToo) {
-  relay::Array<Word, relay::Combining<relay::Add>> combined{updates, ranks};
-  relay::Array<Word> flags{updates, ranks};
-  finish();
-  updates.progress();
-  for (Word rank = 0; self == 0 && rank < ranks; ++rank) flags.add(rank, 1);
-  combined.add(0, 1);
   while (flags.local().values()[0] == 0) updates.progress();
   finish();
 }
@@ -221,7 +180,6 @@ TEST_F(Containers, ACombiningMapRejectsAnUpdateInsideItsOwnForEach) {
   relay::HashMap<Word, Word, relay::Combining<relay::Add>> map{updates};
   for (Word key = self; key < 1000; key += ranks) map.add(key, 1);
   finish();
-  map.add(self, 0);
   updates.progress();
   const auto add = [&](Word key, Word /*count*/) { map.add(key, 1); };
   EXPECT_THROW(map.local().for_each(add), relay::MisuseError);
@@ -257,7 +215,6 @@ TEST_F(Containers, AnUpdateInsideItsOwnForEachIsRejectedAndThePhaseGoesOn) {
 
   // Both before the phase has begun, and once updates take the fast path.
   for (const bool has_begun : {false, true}) {
-    if (has_begun) map.add(self, 0);
     if (has_begun) updates.progress();
     const auto add = [&](Word key, Word /*count*/) { map.add(key + 1000, 1); };
     const auto try_to_add = [&](Word key, Word /*count*/) { (void)map.try_update(key, 1); };
@@ -288,13 +245,11 @@ TEST_F(Containers, ACopyOfAMapAndAPlainArrayMayBeWalkedWhileTheyAreUpdated) {
 
 TEST_F(Containers, AnUpdateThatArrivesInsideForEachFailsThePhase) {
   relay::HashMap<Word, Word> map{updates};
-  relay::Array<Word> other{updates, ranks};
   for (Word key = self; key < 100; key += ranks) map.add(key, 1);
   finish();
   const std::size_t size = map.local().size();
   if (self == 0) {
     map.local().for_each([&](Word /*key*/, Word /*count*/) {
-      other.add(0, 1);
       while (!updates.failure() && map.local().size() == size) updates.progress();
     });
     EXPECT_EQ(map.local().size(), size);

@@ -260,7 +260,6 @@ void ConveyorBase::note_caller(detail::CallerKind /*kind*/) {}
 void ConveyorBase::set_making_container(const Job& /*job*/, bool /*is_making*/) {}
 void ConveyorBase::set_in_handler(const Job& /*job*/, bool /*is_in_handler*/) {}
 void ConveyorBase::set_keeper(const detail::Keeper& /*keeper*/) {}
-void ConveyorBase::call_keeper() {}
 void ConveyorBase::replay(const std::byte* /*record*/, std::size_t /*item_bytes*/, Rank /*from*/,
                           const std::function<void()>& /*pull_it*/) {}
 void ConveyorBase::note_work() {}

@@ -39,11 +39,6 @@ class Chute {
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
 
-  /// Its arrivals change a container's part, which is still from finish() to the next update.
-  void note_has_part() { has_part_ = true; }
-  /// The program has tried to update, which ends that stillness. Throws as reject_if_walked() does.
-  void note_refused_update();
-
   /// Between these, the program may not send, and an arrival fails the phase. Walks may nest.
   void begin_walk();
   void end_walk() { --walks_; }
@@ -107,8 +102,6 @@ class Chute {
   bool may_pass_program(Rank target) const;
   /// See ConveyorBase::set_keeper().
   Room keep_up(Allowance allowance);
-  /// Whether progress() may only set its arrivals aside.
-  bool is_kept_still() const;
   void drain_backlog();
   void update_clearance();
 
@@ -120,7 +113,6 @@ class Chute {
   Spool set_aside_;
   /// Limits those if overflow memory has no cap.
   Allowance allowance_;
-  bool has_part_ = false;
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
   Status status_ = Status::done;
