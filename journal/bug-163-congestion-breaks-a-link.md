@@ -10,4 +10,8 @@ With queues of two packets at 500 kbit/s and a timeout of 2 s, new calls and the
 packets, as its host is ([bug 165](bug-165-congestion-named-hosts.md)). But that is also what one deaf connection among sound ones looks like, and it would then hang a job that must be told.
 A mend needs the links of a host to share the path fairly, which they leave to TCP. No item is lost.
 
+**Left to try.** Where others' traffic fills the queue, no fix is possible: a starved link and a deaf one both lose every packet while their neighbours' pass, and only one of them must be told.
+Where the job's own does, all its processes could hold their sends for a few retries before a link is given up. That takes a new message among all agents and a check in `advance`, lets one
+deaf link stop every other, and would have to be repeated for as long as the congestion lasts. It was not built.
+
 **Test.** `known_bugs.163-congestion_breaks_a_link`, which is expected to fail.

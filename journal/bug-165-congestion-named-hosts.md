@@ -11,7 +11,7 @@ Large is half a full packet, and at most 1,500 bytes. Over UCX it is a piece of 
 
 **Tests.** `cluster.cuts.OnlySmallPackets.test_on_starved_links`, `DeafLinksTest.ALargePacketClearsAPairForThatGeneration` and `Watched.ReportsNoSilenceOfSmallPackets` fail without the fix.
 
-**Cost.** A new message, `ProvenLink`, at most once for each peer in a generation. Part of bug 72 is open again. Congestion that lets no large packet
+**Cost.** A new message, `ProvenLink`, at most once for each peer in a generation. Part of bug 72 was open again, and a smaller part still is. Congestion that lets no large packet
 from one host to another in a whole generation is still taken for a dead path.
 
 **Attempt to break the mend.** Ten congested jobs had nobody named for deaf links. Two lost hosts by the agents' timeout, as in bug 163.

@@ -15,13 +15,18 @@
 **Tests.** `TurnedAway.*`.
 
 **Cost.** The new verdict: one more packet to each caller that makes way. It is not signed, so a stranger in the path can hold a call up with it, as it can with silence.
-Where a proxy passes the challenge on, and acknowledges and swallows the caller's bytes, an attempt looks like one to a paused peer until it ends, which takes 30 s or more. Such a link is told only after four or five of those.
 
-**Still open.** If calls connect, no challenge ever comes, and each stands for a second or an eighth of the timeout, whichever is longer, nobody is told. A port forward to a listener that says nothing does that,
-and so does a firewall that drops only the callee's bytes. The caller sees exactly what it sees of a paused peer. To count such attempts was tried, and named paused processes (bug 199).
-Only the callee or its agent could tell the two apart, by saying that the process runs and has had no such call. That takes a new message, and has not been tried.
-`known_bugs.183-silent_listener_hangs_a_call` shows it, and is expected to fail.
+**Calls that connect and hear nothing** are fixed too. A port forward to a silent listener does that, and so does a firewall that drops only the callee's bytes. The caller sees exactly what it
+sees of a paused peer, so to count such attempts named paused processes (bug 199). Now the callee's agent passes each question about the queue on to the process, one at a time. Its control thread
+says `QueueEmptied` once it has taken every waiting call and sent each a challenge, and the agent's answers carry the count. If that has grown while an attempt waited for its challenge, or for the verdict, the fault is in the path.
+Only then does a third clock move, by that attempt's time and at most a quarter of the timeout or a second, and a fresh attempt is made, beside the first if that has had no challenge. The link is dead once that has been shown of an attempt
+made after the timeout. A paused process, a paused agent, a crowd and a want of descriptors all keep the count still. A process that computes has a control thread, which answers the call itself.
+
+`cluster.cuts.FaultFromTheStart.test_calls_that_connect_and_hear_nothing` and the `TurnedAway.InSilence*` that expect news fail without that. It was told after 3.1, 5.3 and 31.4 s at timeouts of 2, 4 and 30 s.
+Faults that healed 0.4 s before the timeout, and pauses of the process or the host before, during and after one, only delayed.
+The cost: a new message, `QueueEmptied`, and a field in `QueueState`. Each caller that waits for a paused process asks about it up to sixteen times in a timeout, and more often in its first half.
+Behind such a fault, a process is not named while it is paused or a crowd keeps its queue from emptying.
 
 **Attempt to break it.** The first script passes, and is told in 5.4 to 6.3 s. Pauses of 35 to 93 s of a process, a caller or a host, full queues, crowds, 80 descriptors, 15% loss, 400 ms of delay and short silent cuts
-named nobody wrongly. Resets during a pause did, which was bug 199 and is fixed. A silent listener still hangs the job. Where only the callee's bytes were dropped, the news took 218 s at a timeout of 4 s;
-since the fix of bug 199 that counts as a pause, and hangs as it did at first.
+named nobody wrongly. Resets during a pause did, which was bug 199 and is fixed. A silent listener hung the job. Where only the callee's bytes were dropped, the news took 218 s at a timeout of 4 s;
+since the fix of bug 199 that counted as a pause. Both led to the third clock.

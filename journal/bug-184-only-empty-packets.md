@@ -17,9 +17,13 @@ guards the other side. The simulator runs the rule, but has no such fault.
 **What is left** is of the kind of bug 142. The clock starts with the first call that fails, so the news came after 6.1 s at a timeout of 4 s, and after 36.1 s at 30 s.
 Where only the host's own payload was dropped, it took 9.8 s at 4 s. Until then the host counts as paused, so another host's crash may be told without it, as in bug 186.
 
-**Still open.** If a host's path passes packets of up to about 130 bytes and no larger ones, nobody is told, not even of a crash on another host: not in 100 s, with or without signing.
-With 200 or 576 bytes that crash is told in 1.4 s. Probably the handshake fits, which counts as data taken, and the messages don't. A cure would have each new call carry as much as a message
-before it counts as a sign of life. That changes the handshake, and has not been tried. `known_bugs.184-small_packets_hide_a_crash` shows it, and is expected to fail.
+**A path that passes only packets of up to about 130 bytes** is fixed too. Nobody was told, not even of a crash on another host. The handshake fitted and the messages did not, so each new connection
+opened, counted as an answer, stuck and was replaced. A further clock could have named healthy hosts on a lossy network. Instead the messages now get through: after two connections in a row that did not
+carry their first messages, the next sends all in packets of 32 bytes (`MSG_EOR`), which is no more than its handshake needed. The host is then treated like any other with a wrong MTU ([bug 72](bug-72-only-small-packets.md)).
+
+`MeshOnLoopback.NewsGetsThroughAPathThatPassesNothingLargerThanTheHandshake` fails without that. At 130 bytes and a timeout of 4 s, the crash is told after 3.1 s. Without a crash, the host was named
+at the second failure, at 130 and 160 bytes, and after 7 s at 100 bytes. The cost: congestion can bring such a connection about too, and it sends more packets for as long as it lasts. So only every
+other one of a run of failures does. The bytes on the wire are the same. Before Linux 4.7 the kernel may join the packets again.
 
 **Attempt to break it.** The first script passes (6.2 s), as do one-way and unsigned variants (6.1 to 10.4 s). Paused hosts under 25% loss, delay, crowds, cuts and forgotten connections were not named
 through this fix. It found the path that passes only small packets, and [bug 200](bug-200-crowded-host-named.md), which is older.

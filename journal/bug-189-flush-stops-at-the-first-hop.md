@@ -15,3 +15,7 @@ is left of its own, as far as there is room. Like `advance`, it forwards nothing
 
 **Still open.** What exceeds a link's credit needs a grant, and the sender must be there to take it. `flush()` never waits, and to send without a grant would break the memory bound.
 `known_bugs.189-flush_beyond_the_credit` shows it.
+
+**Left to try.** No small fix exists. Let the target be paused while the sender pushes more than its credit, flushes and goes away. `flush()` may not wait for a paused process, and the target has
+set no room aside for the rest. So those bytes can leave only after the target wakes, when no thread of the sender is in Relay. Either `push` refuses all that has no credit yet, which ends the
+buffering that credit on demand relies on, or a thread of Relay's own drives the links, which puts a lock into `push`, `pull` and `advance`. Neither was built.

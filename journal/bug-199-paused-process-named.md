@@ -10,7 +10,7 @@ A shorter wait is counted when it is over, or a firewall that resets each call a
 
 **Tests.** `TurnedAway.ForAWhileInTheMiddleOfAPauseIsNoDeadLink` and `TurnedAway.NowAndThenDuringAPauseIsNoDeadLink` fail without the fix.
 
-**Cost.** A fault that lets each call wait that long for its challenge passes for a pause, and is never told: see bug 183. A paused process is still named if for the whole timeout
+**Cost.** A fault that lets each call wait that long for its challenge passes for a pause, until the callee itself says otherwise: see bug 183. A paused process is still named if for the whole timeout
 no call to it stands that long, as one that runs would be.
 
 **Attempt to break the mend.** At a timeout of 8 s, a paused process outlasted three spells of resets of 5 s. A running one behind lasting resets was named after 9.5 s.

@@ -21,6 +21,9 @@ The agent looks at the queue only about four times in a timeout, so a crowd that
 **A try that was undone.** About 170 more calls for each unanswered link found a place more often, but flooded slow networks: that was
 [bug 164](bug-164-hasty-calls.md). They did not end the stall either. The kernel fills the queue before Relay can tell a stranger from a peer.
 
+**Left to try.** Only the kernel can keep strangers out of its queue. A second port for each process, with signed packets as the agents have ([bug 69](bug-69-paused-host-named.md)), would do that
+where the path passes them. It changes the roster and the ports that a site must open, and signing would have to end after the handshake, since it turns off the offloads that links depend on. It was not built.
+
 **Test.** `ReceptionTest.ACrowdThatStaysIsTakenAsFastAsItComes`, `ReceptionOnTcp.ACrowdFromOneAddressDisplacesOnlyItsOwn`,
 `ReceptionTest.ACallerThatHasProvedItselfMakesWayForNobody` and `Dialer.ANeighbourWhoseQueueIsFullHasAnswered`.
 

@@ -32,6 +32,10 @@ that meets every retry for twice the timeout still looks like a deaf link. Nothi
 data is unacknowledged, and the window of one packet lets nothing new out. To wait for more retries would tell of every deaf link minutes late.
 `known_bugs.64-unseen_cuts_on_an_old_kernel` shows it.
 
+**Given up.** Take one run in which a connection is deaf, and one in which cuts meet just the packets of that connection and none of the agents'. In both, every packet of that connection is lost and every other
+arrives, so no process or agent sees a difference. The first must be told after twice the timeout plus 2 s, and the second not at all. Only more packets on that very connection make the second unlikely,
+and those kernels send none. Another connection would prove nothing, since it works in both runs.
+
 **Attempt to break it.** Six cuts of 20 s only delay. Cuts beside a paused agent broke a link, until the agent wrote when it ran. At first any
 lateness started the whole wait afresh, so that a short cut each minute hid a deaf link for 796 s: that is bug 112. Mending it
 brought [bug 113](bug-113-old-retries-counted-again.md) to light.

@@ -33,3 +33,6 @@ with none; with a `TCP_TX_DELAY` of 1 s, after 8.9 s.
 send them again it would have to keep them until the peer confirms them, which takes the sockets' share of P9 a second time, or stalls a sender
 behind a paused peer's confirmations. Both ends would have to agree on a byte at which to resume, across a call that a paused peer can't take. A slip there
 delivers an item twice or not at all. As it is, the epoch fails as `broken_link`, nobody is named, and a regroup cures it. So that was not built.
+
+**Given up.** The eleven options above were each tried behind such a queue, and failed. The kernel's count belongs to the host's settings, which a library may not change. What remains is no mend of this
+connection but a protocol that resumes a link on another, which would put P1 at risk to spare one regroup.

@@ -20,9 +20,14 @@
 **Cost.** The host is named after two waits of twice the timeout plus 2 s. Where only one link shows the fault, one healthy host may go
 first. Processes have two new messages for their agent, `SilentLink` and `ProvenLink`. Links that are reset again and again, and not silent, still name nobody.
 
-**What is left.** A packet counts as large from half the full size on, because the kernel gives only an average, and that of a congested link includes small
-frames. If a path's limit is above that, and the job sends such packets after each regroup, nobody is named. To count only full packets would name
-healthy hosts again, which is worse. `known_bugs.72-middling_packets_hide_a_bad_path` shows it.
+**A limit just under the full size,** as behind a tunnel, had nobody named if the job sent packets of over half that size after each regroup. A packet counts as large from there on, because the kernel
+gives only an average, and that of a congested link includes small frames. That is fixed: a TCP link now notes where its first write of a full packet begins. If that is acknowledged, the path carries full packets,
+whatever the average. If the link falls silent with all before it acknowledged, only a full packet on another link clears the pair. `cluster.cuts.FaultFromTheStart.test_a_limit_just_under_the_full_size` fails without that.
+It costs a comparison in each write to a socket, and a flag in both messages. Congestion that lets no full packet between two hosts, while one is at the front of a link, now counts as a dead path if the pair has been silent before.
+In the congested jobs that were tried, with large, middling and mixed packets, nobody was named.
+
+**Left to try.** If the first packet that is too large is not a full one, and large ones have got through, nobody is named. Nor over UCX, if pieces of 1,500 bytes pass. `known_bugs.72-middling_packets_hide_a_bad_path` shows the first.
+Links could report the size of the write that is stuck, and of the largest that has passed. But a full queue also favours small packets, so in congestion the largest write is the likeliest to starve, and healthy hosts might be named again.
 
 **Attempt to break it.** Its script names the right host. Congestion alone had healthy hosts named and the regroup refused, and a host that had blamed
 rightly gave itself up for another's wrong MTU. Those were bugs 165 and 166, and are mended.

@@ -28,6 +28,9 @@ Telling senders to stop comes too late: room must be kept for all that is under 
   bounded memory, so a fix is not impossible. But it needs a sequence number and acknowledgements for each pair, and a second copy in `push`.
   It replaces the reason why P1 and P2 hold today, that no hop ever drops or overtakes, to mend a delay that ends with the pause.
 
+**Given up.** The one attempt that keeps the design, more room, was run and failed, and no forwarder can do better. The first cure breaks the brief's bound on memory. The second is another
+protocol for every item, and would put P1 and P2 at risk for a delay that the brief allows: "a paused process only delays the epoch".
+
 On one hop no link is shared between targets, and the bug can't show.
 
 `known_bugs.78-bystander_holds_item` shows it.

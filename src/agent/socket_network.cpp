@@ -50,6 +50,7 @@ class SocketConnection final : public Connection {
     sent_bytes_ += message_header_bytes + message.size();
     message_ends_.push_back(sent_bytes_);
   }
+  void use_small_packets() override { channel_->use_small_packets(); }
   bool is_flushed() const override { return channel_->is_flushed(); }
   std::size_t count_unacknowledged() override {
     if (is_flushed() && !message_ends_.empty()) {

@@ -1,5 +1,7 @@
 #include "job/control_plane.hpp"
 
+#include <algorithm>
+
 #include "membership/electorate.hpp"
 #include "os/log.hpp"
 
@@ -72,6 +74,9 @@ void ControlPlane::hear(const ToProcess& message) {
     os::log(os::LogLevel::warn, warning->line);
   } else if (const auto* const queue = std::get_if<QueueState>(&message)) {
     if (link_broker_) link_broker_->hear(*queue);
+  } else if (std::holds_alternative<QueueQuery>(message)) {
+    is_asked_about_queue_ = true;
+    for (Reception& reception : receptions_) reception.recheck();
   } else if (const auto* const leavers = std::get_if<Leavers>(&message);
              leavers != nullptr && generation_) {
     generation_->ledger.note_leavers(leavers->done, leavers->done_by_all, leavers->made_by_all);
@@ -106,8 +111,13 @@ void ControlPlane::report_trouble() {
   for (const Rank peer : link_broker_->take_dead_links()) tell_agent(DeadLink{peer});
   const std::optional<Cause> cause = ledger.take_cause();
   // Taken after the cause and sent before it, so that the agent knows of the link that it is about.
-  for (const Rank peer : ledger.take_silent_links().ranks()) tell_agent(SilentLink{peer});
-  for (const Rank peer : ledger.take_proven_links().ranks()) tell_agent(ProvenLink{peer});
+  for (const Packet packet : {Packet::large, Packet::full}) {
+    const bool is_full = packet == Packet::full;
+    for (const Rank peer : ledger.take_silent_links(packet).ranks())
+      tell_agent(SilentLink{peer, is_full});
+    for (const Rank peer : ledger.take_proven_links(packet).ranks())
+      tell_agent(ProvenLink{peer, is_full});
+  }
   if (!cause || ledger.verdict()) return;
   if (!parts_.agent.channel) ledger.rule({*cause}, {});
   tell_agent(*cause);
@@ -158,6 +168,10 @@ void ControlPlane::answer_callers(Time now) {
       switchboard_.shortage = error.what();
       switchboard_.wake_by(now + retry_after_shortage);
     }
+  }
+  if (is_asked_about_queue_ && std::ranges::all_of(receptions_, &Reception::has_taken_all)) {
+    is_asked_about_queue_ = false;
+    tell_agent(QueueEmptied{});
   }
 }
 

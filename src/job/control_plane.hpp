@@ -63,6 +63,7 @@ class ControlPlane {
   std::optional<DeadlockWatch> deadlock_watch_;
   std::optional<std::string> refusal_;
   bool has_resigned_ = false;
+  bool is_asked_about_queue_ = false;
   /// Once it leaves: how long it may wait for its agent.
   std::optional<Time> leave_by_;
 };

@@ -19,6 +19,12 @@ bool has_connected(const Channel& attempt) {
          attempt.state() != refused;
 }
 
+/// Nothing is sent before the challenge has come. The kernel counts the SYN as a byte.
+bool awaits_challenge(const Channel& attempt) {
+  return attempt.state() == Channel::State::greeting && attempt.socket().is_acknowledged() &&
+         attempt.socket().peer_signs().delivered_bytes <= 1;
+}
+
 }  // namespace
 
 Dialer::Dialer(Switchboard& switchboard, const os::Address& address, const Hello& hello,
@@ -53,11 +59,22 @@ std::unique_ptr<Channel> Dialer::step(Time now) {
   return nullptr;
 }
 
-/// Nothing is sent before the challenge has come. The kernel counts the SYN as a byte.
 bool Dialer::is_held() const {
-  return !address_.is_local() && channel_ && channel_->state() == Channel::State::greeting &&
-         channel_->socket().is_acknowledged() &&
-         channel_->socket().peer_signs().delivered_bytes <= 1;
+  return !address_.is_local() && channel_ && awaits_challenge(*channel_);
+}
+
+std::optional<Dialer::Awaited> Dialer::awaited() const {
+  if (address_.is_local() || !channel_ || channel_->state() != Channel::State::greeting ||
+      !channel_->socket().is_acknowledged())
+    return std::nullopt;
+  return is_held() ? Awaited::challenge : Awaited::verdict;
+}
+
+void Dialer::try_again(Time now) {
+  if (is_held()) keep_if_needed(now);
+  channel_.reset();
+  next_dial_ = now;
+  switchboard_.wake_by(now);
 }
 
 /// The kernel's own retries grow ever further apart, so a fresh attempt finds a healed path sooner.
@@ -82,11 +99,12 @@ void Dialer::dial(Time now) {
 
 void Dialer::follow_patient_attempt() {
   // Nothing is said before the peer has spoken, so the attempt that loses leaves no trace there.
-  const bool has_lost = is_answered();
+  const bool has_lost = is_answered() && !(is_patient_attempt_held_ && is_held());
   if (!has_lost) patient_attempt_->receive();
   if (has_lost || patient_attempt_->is_closed()) {
     patient_attempt_.reset();
-  } else if (patient_attempt_->state() != Channel::State::connecting) {
+  } else if (is_patient_attempt_held_ ? !awaits_challenge(*patient_attempt_)
+                                      : patient_attempt_->state() != Channel::State::connecting) {
     channel_ = std::move(patient_attempt_);
   }
 }
@@ -116,14 +134,20 @@ void Dialer::drop(Time now) {
   if (!is_connecting()) {
     if (channel_) channel_->socket().reset_on_close();
     patient_attempt_.reset();
-  } else if (!patient_attempt_ || now >= patient_until_) {
-    patient_attempt_ = std::move(channel_);
-    patient_until_ = now + switchboard_.timeouts.timeout;
+  } else {
+    keep_if_needed(now);
   }
   channel_.reset();
   next_dial_ = now + back_off_;
   back_off_ = std::clamp(2 * back_off_, shortest_back_off,
                          was_queue_full_ ? longest_back_off_in_a_crowd : longest_back_off);
+}
+
+void Dialer::keep_if_needed(Time now) {
+  if (patient_attempt_ && now < patient_until_) return;
+  is_patient_attempt_held_ = !is_connecting();
+  patient_attempt_ = std::move(channel_);
+  patient_until_ = now + switchboard_.timeouts.timeout;
 }
 
 }  // namespace relay

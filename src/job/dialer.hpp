@@ -19,6 +19,9 @@ class Dialer {
     cut_off,  ///< Without a word from the peer.
   };
 
+  /// What an attempt over TCP waits for in its handshake, once the peer's kernel has all its bytes.
+  enum class Awaited { challenge, verdict };
+
   /// The descriptors go with every Hello, and must outlive it.
   Dialer(Switchboard& switchboard, const os::Address& address, const Hello& hello,
          std::vector<int> descriptors);
@@ -30,6 +33,10 @@ class Dialer {
   bool is_answered() const { return channel_ ? !is_connecting() : was_queue_full_; }
   /// Whether the peer's kernel has taken the current attempt over TCP, and no challenge has come.
   bool is_held() const;
+  std::optional<Awaited> awaited() const;
+  bool is_past_handshake() const { return channel_ && channel_->state() == Channel::State::open; }
+  /// For one that waits: makes a fresh attempt, since the peer's kernel may have backed off.
+  void try_again(Time now);
   /// Each is given once, after the step in which it came about.
   std::optional<Ending> take_ending() { return std::exchange(ending_, std::nullopt); }
 
@@ -41,6 +48,7 @@ class Dialer {
   bool has_handshake_died(Time now);
   bool is_greeting_stuck(Time now);
   void drop(Time now);
+  void keep_if_needed(Time now);
 
   Switchboard& switchboard_;
   os::Address address_;
@@ -52,6 +60,8 @@ class Dialer {
   /// soon.
   std::unique_ptr<Channel> patient_attempt_;
   Time patient_until_{};
+  /// It has connected, and what it lacks is the challenge.
+  bool is_patient_attempt_held_ = false;
   Time dialled_at_{};
   Time next_dial_{};
   /// Of a handshake that is late.

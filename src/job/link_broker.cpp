@@ -15,6 +15,8 @@ constexpr Duration longest_gap = 500ms;
 constexpr Duration time_for_a_last_attempt = 1s;
 /// A peer that runs sends its challenge sooner.
 constexpr Duration shortest_pause = 1s;
+/// For a peer that runs to answer its agent.
+constexpr Duration time_to_empty_a_queue = 250ms;
 
 /// Within a node, each end sends its doorbell's two descriptors, and its pool.
 LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
@@ -94,7 +96,9 @@ void LinkBroker::step(Time now) {
   const bool is_halted = generation_.ledger.is_halted();
   const Duration limit = timeout() + (is_halted ? 0s : time_for_a_last_attempt);
   for (auto& [id, call] : calls_) {
-    if (std::max(call.unanswered, call.rebuffs.total()) >= limit &&
+    const bool is_neglected =
+        call.neglect.is_final || (is_halted && total_of(call.neglect) >= limit);
+    if ((is_neglected || std::max(call.unanswered, call.rebuffs.total()) >= limit) &&
         !std::exchange(call.is_reported, true))
       dead_links_.push_back(id.peer);
   }
@@ -125,7 +129,9 @@ bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
   const Duration waited = std::min(now - std::exchange(call.last_look, now), longest_gap);
   count_silence(id.peer, call, waited);
   count_rebuffs(id.peer, call, waited);
-  const Duration failing = std::max(call.unanswered, call.rebuffs.total());
+  count_neglect(id.peer, call, waited, now);
+  const Duration failing =
+      std::max({call.unanswered, call.rebuffs.total(), total_of(call.neglect)});
   switchboard_.wake_by(now + (failing + longest_gap < timeout() ? longest_gap / 2 : look_interval));
   return false;
 }
@@ -158,6 +164,7 @@ void LinkBroker::count_rebuffs(Rank peer, Call& call, Duration waited) {
   if (was_pause) rebuffs = {};
   if (ending == Dialer::Ending::put_off) {
     rebuffs = {};
+    call.neglect = {};
     call.unanswered = call.unexplained = 0s;
     return;
   }
@@ -182,12 +189,50 @@ void LinkBroker::count_rebuffs(Rank peer, Call& call, Duration waited) {
   rebuffs.has_begun = true;
 }
 
+/// To the caller, a paused peer looks just like a path that passes no challenge. So the peer's
+/// agent is asked twice, and the peer must have emptied its queue in between.
+void LinkBroker::count_neglect(Rank peer, Call& call, Duration waited, Time now) {
+  Neglect& neglect = call.neglect;
+  const std::optional<Dialer::Awaited> awaited = call.dialer.awaited();
+  if (!awaited) {
+    if (call.dialer.is_past_handshake()) neglect = {};
+    if (neglect.shown > 0s) neglect.pending += waited;
+    return;
+  }
+  // A peer that runs only for moments may need one for each of the two.
+  if (std::exchange(neglect.awaited, awaited) != awaited) neglect.first_count.reset();
+  neglect.pending += waited;
+  if (neglect.first_count && neglect.last_count > *neglect.first_count) {
+    neglect = {.shown = total_of(neglect), .is_final = neglect.shown >= timeout()};
+    return call.dialer.try_again(now);
+  }
+  neglect.since_query += waited;
+  // Attempts follow each other closely only as the timeout draws near. In a pause, questions grow
+  // rare.
+  const Duration wanted =
+      neglect.first_count ? neglect.pending / 8 : (timeout() - neglect.shown) / 2;
+  if (neglect.since_query < std::max(time_to_empty_a_queue, std::min(wanted, timeout() / 16)) ||
+      std::exchange(call.awaits_queue_state, true))
+    return;
+  queue_queries_.push_back(peer);
+  neglect.since_query = 0s;
+}
+
+/// The peer may have been paused for most of a long wait.
+Duration LinkBroker::total_of(const Neglect& neglect) const {
+  return neglect.shown + std::min(neglect.pending, std::max(timeout() / 4, shortest_pause));
+}
+
 void LinkBroker::hear(const QueueState& state) {
   for (auto& [id, call] : calls_) {
     if (id.peer != state.rank || !std::exchange(call.awaits_queue_state, false)) continue;
     if (state.is_full) {
       call.unanswered = 0s;
       call.rebuffs = {};
+      call.neglect = {};
+    } else if (call.neglect.awaited && call.neglect.awaited == call.dialer.awaited()) {
+      call.neglect.first_count = call.neglect.first_count.value_or(state.times_emptied);
+      call.neglect.last_count = state.times_emptied;
     }
     call.unexplained = call.unanswered;
   }

@@ -64,6 +64,21 @@ class LinkBroker {
     Duration total() const { return past + std::min(standing, allowance); }
   };
 
+  /// The clock of a call whose attempts get no challenge or no verdict, though the peer runs and
+  /// has none of them waiting. It moves only when that has been shown of an attempt.
+  struct Neglect {
+    Duration shown{};
+    /// Since then, or since the first attempt connected.
+    Duration pending{};
+    Duration since_query{};
+    std::optional<Dialer::Awaited> awaited;
+    /// What the peer's agent first said while that was awaited, and what it said last.
+    std::optional<std::uint64_t> first_count;
+    std::uint64_t last_count = 0;
+    /// It has been shown of an attempt that was made after the timeout.
+    bool is_final = false;
+  };
+
   struct Call {
     Dialer dialer;
     Time last_look;
@@ -72,6 +87,7 @@ class LinkBroker {
     /// How much of that is known not to be the work of a full queue.
     Duration unexplained{};
     Rebuffs rebuffs{};
+    Neglect neglect{};
     /// For how long the current attempt has waited for its challenge.
     Duration held{};
     bool awaits_queue_state = false;
@@ -95,6 +111,9 @@ class LinkBroker {
   bool continue_visit(ConveyorId conveyor, LinkId id, Visit& visit, Time now);
   void count_silence(Rank peer, Call& call, Duration waited);
   void count_rebuffs(Rank peer, Call& call, Duration waited);
+  void count_neglect(Rank peer, Call& call, Duration waited, Time now);
+  /// With the current attempt, as far as that could count.
+  Duration total_of(const Neglect& neglect) const;
 
   Switchboard& switchboard_;
   Generation& generation_;

@@ -7,6 +7,8 @@ namespace {
 
 /// Room for the roster of a million processes.
 constexpr std::size_t max_message_bytes = 128 << 20;
+/// The size of a dialler's request, and of the verdict.
+constexpr std::size_t small_packet_bytes = sizeof(Secret::Digest);
 
 using Result = os::Transfer::Result;
 
@@ -86,8 +88,11 @@ bool Channel::flush() {
   needs_retry_ = false;
   while (!outgoing_.empty() && readiness_->writable && !needs_retry_) {
     Outgoing& first = outgoing_.front();
+    const auto rest = std::span{first.bytes}.subspan(sent_bytes_);
     const os::Transfer transfer =
-        socket_.send(std::span{first.bytes}.subspan(sent_bytes_), first.descriptors);
+        uses_small_packets_
+            ? socket_.send_apart(rest.first(std::min(rest.size(), small_packet_bytes)))
+            : socket_.send(rest, first.descriptors);
     if (transfer.result == Result::moved) {
       first.descriptors.clear();
       sent_bytes_ += transfer.bytes;

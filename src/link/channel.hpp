@@ -80,6 +80,8 @@ class Channel {
 
   /// Has a dialler that is greeting send something without waiting for the challenge.
   void speak_first();
+  /// From now on it sends no larger TCP packets than every handshake needs.
+  void use_small_packets() { uses_small_packets_ = true; }
   /// Sends what is queued without reading. Returns is_flushed().
   bool flush();
   /// Whether the kernel has taken everything sent.
@@ -131,6 +133,7 @@ class Channel {
   std::size_t sent_bytes_ = 0;
   bool needs_retry_ = false;
   bool is_send_broken_ = false;
+  bool uses_small_packets_ = false;
 
   wire::Bytes incoming_;
   std::size_t received_bytes_ = 0;

@@ -64,12 +64,31 @@ void DeafnessWatch::report_proof() {
   if (on_proof_) std::exchange(on_proof_, nullptr)();
 }
 
-/// The kernel keeps only totals, so this goes by the average since the look before.
+void DeafnessWatch::note_write(const os::PeerSigns& signs, std::size_t bytes) {
+  packet_bytes_ = signs.packet_bytes;
+  const std::uint64_t end = signs.delivered_bytes + signs.backlog_bytes;
+  if (!full_packet_at_ && bytes >= packet_bytes_ && bytes <= end) full_packet_at_ = end - bytes;
+}
+
+/// Small writes pile up behind any lost packet, so a full one counts only if all before it arrived.
+void DeafnessWatch::report_silence(const os::PeerSigns& signs) const {
+  report_silence();
+  if (on_full_silence_ && full_packet_at_ && signs.delivered_bytes >= *full_packet_at_)
+    on_full_silence_();
+}
+
+/// The kernel keeps only totals, so this goes by the average since the look before. That seldom
+/// shows a full packet, but the end of a write that filled one does.
 void DeafnessWatch::look_for_proof(const os::PeerSigns& signs) {
   const auto bytes = signs.delivered_bytes - std::exchange(delivered_bytes_, signs.delivered_bytes);
   const auto packets =
       signs.delivered_packets - std::exchange(delivered_packets_, signs.delivered_packets);
-  if (bytes / std::max<std::uint32_t>(packets, 1) >= large_packet_bytes(signs)) report_proof();
+  const std::uint64_t average_bytes = bytes / std::max<std::uint32_t>(packets, 1);
+  if (average_bytes >= large_packet_bytes(signs)) report_proof();
+  const bool has_carried_full_packet =
+      average_bytes >= std::max<std::size_t>(signs.packet_bytes, 1) ||
+      (full_packet_at_ && signs.delivered_bytes >= *full_packet_at_ + packet_bytes_);
+  if (has_carried_full_packet && on_full_proof_) std::exchange(on_full_proof_, nullptr)();
 }
 
 bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now) {
@@ -110,7 +129,7 @@ bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now
   const bool had_its_chance = !needs_fair_tries_ || fair_tries_ >= fair_tries_to_fail;
   if (had_its_chance && waited >= patience / 2 && signs.unanswered >= fair_tries_to_fail &&
       signs.backlog_bytes >= large_packet_bytes(signs))
-    report_silence();
+    report_silence(signs);
   if (!signs.is_deaf(patience) || waited < patience) return false;
   if (signs.is_resending && waited < time_for_slowing_retries(signs, patience)) return false;
   return had_its_chance ||

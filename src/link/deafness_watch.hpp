@@ -9,6 +9,7 @@
 
 #include <atomic>
 #include <functional>
+#include <optional>
 #include <utility>
 
 #include "os/socket.hpp"
@@ -34,6 +35,18 @@ class DeafnessWatch {
         on_silence_(std::move(on_silence)),
         on_proof_(std::move(on_proof)) {}
 
+  /// The same two for packets of the full size, since a path's limit may be just below that.
+  void watch_full_packets(std::function<void()> on_silence, std::function<void()> on_proof) {
+    on_full_silence_ = std::move(on_silence);
+    on_full_proof_ = std::move(on_proof);
+  }
+  /// The kernel has just taken so many bytes at once.
+  void note_write(const os::Socket& socket, std::size_t bytes) {
+    if (!full_packet_at_ && bytes >= packet_bytes_) note_write(socket.peer_signs(), bytes);
+  }
+  /// The same without I/O.
+  void note_write(const os::PeerSigns& signs, std::size_t bytes);
+
   /// How far apart a link's retries may grow while nobody watches. The kernel's own limits on
   /// probes of a full peer shrink with this one, so it is no shorter.
   static Duration longest_back_off(Duration patience);
@@ -52,11 +65,17 @@ class DeafnessWatch {
 
  private:
   void look_for_proof(const os::PeerSigns& signs);
+  void report_silence(const os::PeerSigns& signs) const;
 
   const std::atomic<Time>* host_late_at_ = nullptr;
   const std::atomic<Time>* agent_ran_at_ = nullptr;
   std::function<void()> on_silence_;
   std::function<void()> on_proof_;
+  std::function<void()> on_full_silence_;
+  std::function<void()> on_full_proof_;
+  std::size_t packet_bytes_ = 1;
+  /// Where in the stream the first write begins that filled a packet.
+  std::optional<std::uint64_t> full_packet_at_;
   std::uint64_t delivered_bytes_ = 0;
   std::uint32_t delivered_packets_ = 0;
   /// Half way from the peer's last acknowledgement to the last look.

@@ -32,6 +32,11 @@ class Reception {
   /// os::Exhausted.
   void tolerate_shortage() { tolerates_shortage_ = true; }
 
+  /// Has the next step() ask the kernel for calls, whatever the poller has said.
+  void recheck() { readiness_.readable = true; }
+  /// Whether it has found the kernel's queue empty since then.
+  bool has_taken_all() const { return !readiness_.readable; }
+
   os::Address address() const { return listener_.own_address(); }
 
  private:

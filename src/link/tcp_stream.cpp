@@ -21,6 +21,7 @@ std::size_t TcpStream::write(std::span<const std::span<std::byte>> parts) {
   const os::Transfer transfer = socket_.send_parts(parts);
   if (transfer.result == Result::would_block) readiness_.writable = false;
   if (transfer.result == Result::broken) fault_ = LinkFault::reset;
+  watch_.note_write(socket_, transfer.bytes);
   return transfer.bytes;
 }
 

@@ -62,12 +62,14 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
       report_dead_link(*process.rank, link->peer);
   } else if (const auto* const query = std::get_if<QueueQuery>(&message)) {
     if (process.rank) ask_about_queue(incarnation, query->rank, now);
+  } else if (std::holds_alternative<QueueEmptied>(message)) {
+    if (std::exchange(process.is_asked_about_queue, false)) ++process.times_emptied;
   } else if (const auto* const silent = std::get_if<SilentLink>(&message)) {
     if (process.rank && !has_judged_links_ && silent->peer >= 0 && silent->peer < roster_->size())
-      deaf_links_.note_silence(roster_->members[silent->peer].agent, now);
+      deaf_links_.note_silence(roster_->members[silent->peer].agent, now, silent->is_full);
   } else if (const auto* const proven = std::get_if<ProvenLink>(&message)) {
     if (process.rank && !has_judged_links_ && proven->peer >= 0 && proven->peer < roster_->size())
-      deaf_links_.note_proof(roster_->members[proven->peer].agent);
+      deaf_links_.note_proof(roster_->members[proven->peer].agent, proven->is_full);
   } else if (const auto* const request = std::get_if<RegroupRequest>(&message)) {
     process.request = *request;
     process.asked_at = now;
@@ -149,8 +151,16 @@ void AgentCore::repeat_about_queues(AgentId peer, Time now) {
   for (const Rank rank : queues_asked_by_.at(peer).ranks()) send(peer, queue_state(rank), now);
 }
 
-QueueState AgentCore::queue_state(Rank rank) const {
-  return {rank, is_queue_full_ && is_queue_full_(roster_->members[rank])};
+QueueState AgentCore::queue_state(Rank rank) {
+  const Member& member = roster_->members[rank];
+  QueueState state{rank, is_queue_full_ && is_queue_full_(member)};
+  const auto found = processes_.find(member.incarnation);
+  if (found == processes_.end()) return state;
+  Process& process = found->second;
+  if (process.is_present && !std::exchange(process.is_asked_about_queue, true))
+    notices_.push_back({{member.incarnation}, QueueQuery{rank}});
+  state.times_emptied = process.times_emptied;
+  return state;
 }
 
 void AgentCore::pass_on(const QueueState& state) {

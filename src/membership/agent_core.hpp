@@ -90,6 +90,9 @@ class AgentCore {
     /// While it waits in regroup().
     std::optional<RegroupRequest> request;
     Time asked_at{};
+    /// One question at a time, so that none pile up in front of a paused process.
+    bool is_asked_about_queue = false;
+    std::uint64_t times_emptied = 0;
 
     bool is_waiting_to_join() const { return is_present && is_new; }
     bool is_member() const { return is_present && rank; }
@@ -120,7 +123,7 @@ class AgentCore {
   void ask_about_queue(std::uint64_t process, Rank rank, Time now);
   void hear_about_queue(AgentId from, const PeerMessage::Body& message, Time now);
   void repeat_about_queues(AgentId peer, Time now);
-  QueueState queue_state(Rank rank) const;
+  QueueState queue_state(Rank rank);
   void pass_on(const QueueState& state);
   void answer_for_the_gone();
 

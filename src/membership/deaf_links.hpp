@@ -19,9 +19,9 @@ namespace relay {
 class DeafLinks {
  public:
   /// A process here has a silent link with one of that agent's.
-  void note_silence(AgentId peer, Time now) { silent_at_[peer] = now; }
-  /// One has carried a large packet in this generation.
-  void note_proof(AgentId peer) { proven_.insert(peer); }
+  void note_silence(AgentId peer, Time now, bool is_full_packet = false);
+  /// One has carried a large packet in this generation. Only a full one makes up for a full one.
+  void note_proof(AgentId peer, bool is_full_packet = false);
   /// Call once in each generation, as it fails. Returns the agents whose links count as dead: all
   /// that are silent and unproven, if any has been silent before, since the node that has the most
   /// should be the one to go.
@@ -37,6 +37,8 @@ class DeafLinks {
  private:
   std::map<AgentId, Time> silent_at_;
   std::set<AgentId> proven_;
+  std::map<AgentId, Time> full_packet_waited_at_;
+  std::set<AgentId> proven_in_full_;
   /// The last generation that failed while a link with that agent was silent.
   std::map<AgentId, int> silent_in_;
   std::optional<int> blamed_in_;

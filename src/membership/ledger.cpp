@@ -105,14 +105,14 @@ void Ledger::raise_alarm(Cause cause) {
   record_cause(std::move(cause));
 }
 
-void Ledger::note_silent_link(Rank peer) {
+void Ledger::note_silent_link(Rank peer, Packet packet) {
   const std::scoped_lock lock{mutex_};
-  if (!is_halted() && silent_links_.insert(peer)) on_cause_();
+  if (!is_halted() && silent_links_[packet].insert(peer)) on_cause_();
 }
 
-void Ledger::note_proven_link(Rank peer) {
+void Ledger::note_proven_link(Rank peer, Packet packet) {
   const std::scoped_lock lock{mutex_};
-  if (proven_links_.insert(peer) && newly_proven_links_.insert(peer)) on_cause_();
+  if (proven_links_[packet].insert(peer) && newly_proven_links_[packet].insert(peer)) on_cause_();
 }
 
 Status Ledger::status(ConveyorId conveyor, Epoch epoch) const {
@@ -131,14 +131,14 @@ std::optional<Cause> Ledger::take_cause() {
   return std::exchange(cause_, std::nullopt);
 }
 
-RankSet Ledger::take_silent_links() {
+RankSet Ledger::take_silent_links(Packet packet) {
   const std::scoped_lock lock{mutex_};
-  return std::exchange(silent_links_, {});
+  return std::exchange(silent_links_[packet], {});
 }
 
-RankSet Ledger::take_proven_links() {
+RankSet Ledger::take_proven_links(Packet packet) {
   const std::scoped_lock lock{mutex_};
-  return std::exchange(newly_proven_links_, {});
+  return std::exchange(newly_proven_links_[packet], {});
 }
 
 void Ledger::note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all,

@@ -11,6 +11,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -31,6 +32,9 @@ using EpochByConveyor = std::vector<Epoch>;
 // Both return whether `epochs` changed.
 bool raise_to(EpochByConveyor& epochs, const EpochByConveyor& floor);
 bool lower_to(EpochByConveyor& epochs, const EpochByConveyor& ceiling);
+
+/// The size of a packet that a link has carried, or can't. Large is from half the full size on.
+enum class Packet { large, full };
 
 /// What the application's thread is up to.
 struct Attendance {
@@ -126,9 +130,9 @@ class Ledger {
   /// Halts, and has the whole job fail.
   void raise_alarm(Cause cause);
   /// A link with that rank has carried nothing for the timeout, though its host answers.
-  void note_silent_link(Rank peer);
+  void note_silent_link(Rank peer, Packet packet = Packet::large);
   /// A link with that rank has carried a large packet. Only the first time is news.
-  void note_proven_link(Rank peer);
+  void note_proven_link(Rank peer, Packet packet = Packet::large);
 
   bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
   bool has_heard_of_crash() const { return memory_.header().has_heard_of_crash; }
@@ -140,8 +144,8 @@ class Ledger {
   // For the thread that speaks with the agent.
 
   std::optional<Cause> take_cause();
-  RankSet take_silent_links();
-  RankSet take_proven_links();
+  RankSet take_silent_links(Packet packet = Packet::large);
+  RankSet take_proven_links(Packet packet = Packet::large);
   /// Processes have left. All knew `done_by_all` to be done, so any later epoch raises the alarm.
   /// So does a conveyor that is not `made_by_all`.
   void note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all,
@@ -169,9 +173,9 @@ class Ledger {
   std::optional<EpochByConveyor> done_by_all_leavers_;
   EpochByConveyor made_by_all_leavers_;
   std::optional<Cause> cause_;
-  RankSet silent_links_;
-  RankSet proven_links_;
-  RankSet newly_proven_links_;
+  std::map<Packet, RankSet> silent_links_;
+  std::map<Packet, RankSet> proven_links_;
+  std::map<Packet, RankSet> newly_proven_links_;
   std::optional<Verdict> verdict_;
 };
 

@@ -214,6 +214,16 @@ void Mesh::read(Peer& peer, std::vector<Event>& events, Duration pause, Time now
   }
 }
 
+/// A path may pass each handshake and no message, and a peer that can be called is never named. So
+/// the news must get through as the handshake did. Congestion is the likelier cause, and there more
+/// packets do harm, so only every other connection tries that.
+void Mesh::choose_packet_size(Peer& peer, Time now) {
+  const Time opened_at = std::exchange(peer.opened_at, now);
+  const bool was_false_start = !peer.writes.empty() && peer.writes.front() <= opened_at;
+  peer.false_starts = was_false_start ? peer.false_starts + 1 : 0;
+  if (was_false_start && peer.false_starts % 2 == 0) peer.outgoing->use_small_packets();
+}
+
 void Mesh::read_replies(Peer& peer, Time now) {
   if (!peer.outgoing) return;
   while (const auto bytes = peer.outgoing->receive()) {
@@ -239,6 +249,7 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
   if (is_in(peer.call.connection, Connection::State::open)) {
     peer.outgoing = std::move(peer.call.connection);
     peer.outgoing->keep_alive(0s);
+    choose_packet_size(peer, now);
     if (peer.call.made_at >= peer.closed_at) peer.closed_at = never;
     peer.status.answered_at = std::max(peer.status.answered_at, peer.call.made_at);
     peer.status.troubled_at = peer.silent_since = now;

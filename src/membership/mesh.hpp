@@ -111,6 +111,9 @@ class Mesh {
     PeerStatus status;
     std::unique_ptr<Connection> incoming;
     std::unique_ptr<Connection> outgoing;
+    Time opened_at{};
+    /// How many connections in a row have opened, and not carried their first messages.
+    unsigned false_starts = 0;
     /// Takes the place of `outgoing` once it is open.
     Call call;
     /// One that was made again in haste, and may only be slow.
@@ -172,6 +175,7 @@ class Mesh {
   void accept(Time now);
   void read(Peer& peer, std::vector<Event>& events, Duration pause, Time now);
   void keep_calling(Peer& peer, std::vector<Event>& events, Time now);
+  void choose_packet_size(Peer& peer, Time now);
   void read_replies(Peer& peer, Time now);
   void review_calls(Peer& peer, Time now);
   void try_signing(Peer& peer, Time now);

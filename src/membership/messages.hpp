@@ -157,7 +157,8 @@ struct HeldUp {
   static auto fields(auto& self) { return std::tie(self.has_timed_out); }
 };
 
-/// Calls to that rank go unanswered. A process asks its agent why, and that asks the rank's.
+/// Calls to that rank go unanswered. A process asks its agent why, and that asks the rank's, which
+/// also passes the question on to the rank.
 struct QueueQuery {
   Rank rank = 0;
 
@@ -169,8 +170,10 @@ struct QueueQuery {
 struct QueueState {
   Rank rank = 0;
   bool is_full = false;
+  /// How often the process has said QueueEmptied. It grows only while that runs, and is asked.
+  std::uint64_t times_emptied = 0;
 
-  static auto fields(auto& self) { return std::tie(self.rank, self.is_full); }
+  static auto fields(auto& self) { return std::tie(self.rank, self.is_full, self.times_emptied); }
 };
 
 /// Every connection opens with the dialler's AgentAddress. After that it carries these.
@@ -209,24 +212,30 @@ struct DeadLink {
 /// about once a second for as long as it holds.
 struct SilentLink {
   Rank peer = 0;
+  /// This is about a packet of the full size.
+  bool is_full = false;
 
-  static auto fields(auto& self) { return std::tie(self.peer); }
+  static auto fields(auto& self) { return std::tie(self.peer, self.is_full); }
 };
 
 /// A link with that rank has carried a large packet in this generation.
 struct ProvenLink {
   Rank peer = 0;
+  /// This is about a packet of the full size.
+  bool is_full = false;
 
-  static auto fields(auto& self) { return std::tie(self.peer); }
+  static auto fields(auto& self) { return std::tie(self.peer, self.is_full); }
 };
 
 using Leave = Signal<3>;
 /// The application has been told that the generation failed.
 using FailureSeen = Signal<4>;
+/// In reply to a QueueQuery: it has sent a challenge on every call that had reached it by then.
+using QueueEmptied = Signal<9>;
 
 /// A Cause raises the alarm.
 using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery,
-                                 SilentLink, ProvenLink>;
+                                 SilentLink, ProvenLink, QueueEmptied>;
 
 // From an agent to one of its processes.
 
@@ -254,7 +263,8 @@ struct Warning {
 };
 
 /// A roster is that of a new generation, with this process in it.
-using ToProcess = std::variant<PackedRoster, Leavers, Ruling, Refusal, Warning, QueueState>;
+using ToProcess =
+    std::variant<PackedRoster, Leavers, Ruling, Refusal, Warning, QueueState, QueueQuery>;
 
 /// The verdict as that rank gets it.
 Verdict verdict_for(Rank rank, const Ruling& ruling);

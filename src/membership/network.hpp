@@ -32,6 +32,8 @@ class Connection {
   virtual std::optional<wire::Bytes> receive() = 0;
   /// Queues a message, which leaves once the connection is open.
   virtual void send(std::span<const std::byte> message) = 0;
+  /// From now on it sends no larger packets than it took to open it.
+  virtual void use_small_packets() {}
   /// Whether this host's kernel has taken all that was sent.
   virtual bool is_flushed() const = 0;
   /// How many of the last messages the peer's kernel is not known to have.

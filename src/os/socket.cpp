@@ -187,6 +187,11 @@ Transfer Socket::send(std::span<const std::byte> bytes, std::span<const int> des
   return transfer_of(::sendmsg(descriptor_.number(), &message, MSG_NOSIGNAL));
 }
 
+Transfer Socket::send_apart(std::span<const std::byte> bytes) {
+  return transfer_of(
+      ::send(descriptor_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_EOR));
+}
+
 Transfer Socket::receive(std::span<std::byte> room) {
   if (exposure_ == Exposure::as_connection) return receive_unless_descriptors(room);
   return transfer_of(::recv(descriptor_.number(), room.data(), room.size(), 0));

@@ -89,6 +89,8 @@ class Socket {
 
   /// Descriptors travel only over local sockets, with the first byte.
   Transfer send(std::span<const std::byte> bytes, std::span<const int> descriptors = {});
+  /// In a TCP packet that the kernel joins with no later one, from Linux 4.7.
+  Transfer send_apart(std::span<const std::byte> bytes);
   Transfer receive(std::span<std::byte> room);
   Transfer receive(std::span<std::byte> room, std::vector<Descriptor>& descriptors);
   /// Gather and scatter. Each may stop short of the last parts, if there are very many.

@@ -192,6 +192,34 @@ class OnlySmallPackets(LargePacketsLost):
             self.assertEqual(lines, 2 * 3 * ["failed: broken_link, 0 named"])
 
 
+class FaultFromTheStart(unittest.TestCase):
+    def run_job(self, hosts, scenario, dropped):
+        """Returns each host's lines. The process of host N listens at port 9100 + N."""
+        shell("ip link set lo up mtu 1500 gso_max_segs 1 && nft add table inet small && "
+              "nft add chain inet small arrivals '{ type filter hook input priority 0; }' && "
+              f"nft add rule inet small arrivals {dropped} drop")
+        self.addCleanup(shell, "nft flush ruleset")
+        variables = {"RELAY_SECRET": os.urandom(16).hex(), "RELAY_HOPS": "1",
+                     "RELAY_JOB_NAME": "faulty"}
+        launchers = [self.enterContext(programs.started(
+            [programs.program("relay"), "run", "-n", "1", "--nodes", str(hosts),
+             "--node-rank", str(node), "--rendezvous", "127.0.0.1:7000", "--timeout", "2",
+             "env", f"RELAY_PORT_RANGE={9100 + node}-{9100 + node}",
+             programs.program("cluster-client"), f"DeafLinks.{scenario}"], variables))
+            for node in range(hosts)]
+        return [programs.finish(launcher).stdout.splitlines() for launcher in launchers]
+
+    def test_calls_that_connect_and_hear_nothing(self):
+        lines = self.run_job(3, "AllToAll", "tcp sport 9102 meta length gt 70")
+        self.assertEqual(lines[:2], 2 * [["failed: lost, 1 named", "went on"]])
+        self.assertNotIn("went on", lines[2])
+
+    def test_a_limit_just_under_the_full_size(self):
+        lines = self.run_job(2, "MiddlingPacketsFirst", "meta length gt 1400")
+        self.assertEqual(lines[0][-2:], ["failed: lost, 1 named", "went on"])
+        self.assertNotIn("went on", lines[1])
+
+
 class DeafLink(TwoHosts):
     def test_fails_the_epoch(self):
         self.start_load(timeout_s=6)

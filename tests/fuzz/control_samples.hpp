@@ -33,6 +33,8 @@ inline std::vector<FromProcess> samples_from_a_process() {
           QueueQuery{2},
           SilentLink{2},
           ProvenLink{2},
+          SilentLink{2, true},
+          QueueEmptied{},
           Leave{}};
 }
 

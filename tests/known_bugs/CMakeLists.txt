@@ -44,8 +44,6 @@ add_known_bug_script(142 hosts/dead_link_after_waking.sh)
 add_known_bug_script(142 hosts/only_empty_packets.sh)
 add_known_bug_script(163 hosts/congestion_breaks_a_link.sh)
 add_known_bug_script(178 launcher/restart_with_a_counter.sh)
-add_known_bug_script(183 hosts/silent_listener_hangs_a_call.sh)
-add_known_bug_script(184 hosts/small_packets_hide_a_crash.sh)
 add_known_bug_script(185 hosts/crash_beside_paused_launcher.sh)
 add_known_bug_script(186 hosts/second_crash_in_no_list.sh)
 add_known_bug_script(189 routes/flush_beyond_the_credit.sh)
@@ -53,6 +51,9 @@ add_known_bug_script(190 hosts/cut_just_under_the_timeout.sh)
 add_known_bug_script(200 hosts/short_cuts_name_a_crowded_host.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON)
+
+add_known_bug(233 falling_mtu_passes_the_bound env RELAY_BIN=${bin}
+              ${CMAKE_CURRENT_SOURCE_DIR}/hosts/falling_mtu_passes_the_bound.sh)
 
 if(TARGET relay_python)
   find_package(Python REQUIRED COMPONENTS Interpreter)

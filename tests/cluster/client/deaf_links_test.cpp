@@ -4,10 +4,12 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <chrono>
 #include <cstdint>
 #include <cstdlib>
 #include <iostream>
 #include <set>
+#include <thread>
 
 #include "loop.hpp"
 #include "relay/relay.hpp"
@@ -16,9 +18,8 @@ namespace cluster {
 namespace {
 
 /// Sends a few packets' worth that can't be packed to each process, or only to rank 0.
-relay::Status exchange(const relay::Job& job, bool is_gather) {
-  constexpr std::uint64_t items = 6000;
-  relay::Conveyor<std::uint64_t> conveyor{job};
+relay::Status exchange(const relay::Job& job, relay::Conveyor<std::uint64_t>& conveyor,
+                       bool is_gather, std::uint64_t items = 6000) {
   conveyor.begin();
   relay::Status status = relay::Status::working;
   for (std::uint64_t next = 0;
@@ -32,6 +33,11 @@ relay::Status exchange(const relay::Job& job, bool is_gather) {
               << conveyor.failure()->lost.size() << " named" << std::endl;
   }
   return status;
+}
+
+relay::Status exchange(const relay::Job& job, bool is_gather) {
+  relay::Conveyor<std::uint64_t> conveyor{job};
+  return exchange(job, conveyor, is_gather);
 }
 
 /// Until an epoch is done without some process.
@@ -53,6 +59,21 @@ TEST(DeafLinks, AllToAll) {
 
 TEST(DeafLinks, Gather) {
   recover_without_someone(/*is_gather=*/true);
+}
+
+// For two processes. Each generation begins with packets of about 1,300 bytes.
+TEST(DeafLinks, MiddlingPacketsFirst) {
+  relay::Job job = relay::Job::join();
+  const auto phase = [](relay::Job& current) {
+    if (current.size() == 1) return relay::Status::done;
+    relay::Conveyor<std::uint64_t> conveyor{current};
+    for (int epoch = 0; exchange(current, conveyor, /*is_gather=*/false, epoch < 40 ? 310 : 6000) ==
+                        relay::Status::done;
+         ++epoch)
+      std::this_thread::sleep_for(std::chrono::milliseconds{50});
+    return relay::Status::failed;
+  };
+  if (!job.run_with_recovery(phase, {.max_regroups = 3})) std::cout << "went on" << std::endl;
 }
 
 TEST(DeafLinks, TwoRegroups) {

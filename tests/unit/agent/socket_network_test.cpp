@@ -44,17 +44,25 @@ void deafen(const std::vector<int>& sockets) {
   for (const int socket : sockets) test::hear_only(socket, test::no_port);
 }
 
-/// Drops the packets that are longer than their TCP header. A listener hands that on.
-void take_no_data(const std::vector<int>& sockets) {
+/// Drops the packets that have more than that after their TCP header. A listener hands that on.
+void take_at_most(std::uint32_t bytes, const std::vector<int>& sockets) {
   ASSERT_FALSE(sockets.empty());
-  sock_filter code[] = {
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 12), BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 4),
-      BPF_STMT(BPF_ALU | BPF_LSH | BPF_K, 2), BPF_STMT(BPF_MISC | BPF_TAX, 0),
-      BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),  BPF_JUMP(BPF_JMP | BPF_JGT | BPF_X, 0, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, 0),           BPF_STMT(BPF_RET | BPF_K, 0xffff)};
+  sock_filter code[] = {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 12),
+                        BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 4),
+                        BPF_STMT(BPF_ALU | BPF_LSH | BPF_K, 2),
+                        BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, bytes),
+                        BPF_STMT(BPF_MISC | BPF_TAX, 0),
+                        BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+                        BPF_JUMP(BPF_JMP | BPF_JGT | BPF_X, 0, 0, 1),
+                        BPF_STMT(BPF_RET | BPF_K, 0),
+                        BPF_STMT(BPF_RET | BPF_K, 0xffff)};
   const sock_fprog program{std::size(code), code};
   for (const int socket : sockets)
     ASSERT_EQ(::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+}
+
+void take_no_data(const std::vector<int>& sockets) {
+  take_at_most(0, sockets);
 }
 
 void reset(int socket) {
@@ -79,8 +87,10 @@ struct Node {
   }
 
   void step() {
-    for (const Mesh::Event& event : mesh.step(encode(Ping{}), Clock::now())) {
+    const Time now = Clock::now();
+    for (const Mesh::Event& event : mesh.step(encode(Ping{}), now)) {
       if (!event.message) ++repeats_asked;
+      if (!event.message && news) mesh.send(event.peer, *news, now);
       if (event.message && std::holds_alternative<Report>(event.message->body)) ++reports_heard;
     }
   }
@@ -88,6 +98,8 @@ struct Node {
   AgentAddress address;
   SocketNetwork network;
   Mesh mesh;
+  /// What it says again on each new connection.
+  std::optional<wire::Bytes> news;
   int repeats_asked = 0;
   int reports_heard = 0;
 };
@@ -277,6 +289,16 @@ TEST_F(MeshOnLoopback, APathThatPassesOnlyEmptyPacketsIsNoPause) {
       run_until([&] { return status.is_unreachable || Clock::now() > start + 4 * timeout; }));
   EXPECT_TRUE(status.is_unreachable);
   EXPECT_GE(Clock::now() - start, timeout);
+}
+
+TEST_F(MeshOnLoopback, NewsGetsThroughAPathThatPassesNothingLargerThanTheHandshake) {
+  constexpr std::uint32_t answer_to_a_challenge_bytes = 48;
+  take_at_most(answer_to_a_challenge_bytes, sockets(End::listener, peer->address.port));
+  take_at_most(answer_to_a_challenge_bytes, sockets(End::listener, self.address.port));
+  take_at_most(answer_to_a_challenge_bytes, sockets(End::any_connection));
+  self.news = encode(Report{.cause = Cause{.detail = std::string(2000, 'x')}});
+  self.mesh.send(2, *self.news, Clock::now());
+  EXPECT_TRUE(run_until([&] { return peer->reports_heard > 0; }));
 }
 
 TEST_F(MeshOnLoopback, APausedPeerTakesDataOnANewCallThoughTheOldConnectionTakesNone) {

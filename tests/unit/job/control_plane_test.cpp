@@ -55,8 +55,9 @@ class ControlPlaneTest : public testing::Test {
         if (query == nullptr) {
           told_to_agent.push_back(message);
         } else if (is_queue_full) {
-          agent->send(wire::encode(
-              bootstrap::FromAgent{ToProcess{QueueState{query->rank, *is_queue_full}}}));
+          const QueueState state{query->rank, *is_queue_full, times_emptied};
+          agent->send(wire::encode(bootstrap::FromAgent{ToProcess{state}}));
+          if (is_peer_running) ++times_emptied;
         }
       }
     }
@@ -88,6 +89,9 @@ class ControlPlaneTest : public testing::Test {
   std::vector<FromProcess> told_to_agent;
   /// What the agent says if it is asked. Nothing, if rank 1's is paused.
   std::optional<bool> is_queue_full = false;
+  /// Whether rank 1 answers that agent.
+  bool is_peer_running = false;
+  std::uint64_t times_emptied = 0;
   ControlPlane plane{switchboard, parts(), [] {}};
   Time now = Clock::now();
   /// What the last step left for an errand to be thrown.
@@ -240,6 +244,88 @@ TEST_F(TurnedAway, NowAndThenDuringAPauseIsNoDeadLink) {
   }
 }
 
+TEST_F(TurnedAway, InSilenceThoughThePeerRunsIsADeadLinkAfterTheTimeout) {
+  is_peer_running = true;
+  EXPECT_FALSE(is_reported_within(timeout, [] {}));
+  EXPECT_TRUE(is_reported_within(2s, [] {}));
+}
+
+TEST_F(TurnedAway, InSilenceAndThenByAResetIsADeadLinkToo) {
+  is_peer_running = true;
+  Time next_reset = now;
+  EXPECT_TRUE(is_reported_within(timeout + 2s, [&] {
+    if (now < next_reset) return;
+    next_reset = now + 1500ms;
+    while (auto connection = listener.accept()) connection->reset_on_close();
+  }));
+}
+
+TEST_F(TurnedAway, InSilenceAfterTheChallengeIsADeadLinkToo) {
+  is_peer_running = true;
+  std::vector<std::unique_ptr<Channel>> unread;
+  const auto challenge = [&] {
+    while (auto connection = listener.accept())
+      unread.push_back(Channel::accept(poller, std::move(*connection), switchboard.secret, {}));
+    for (const auto& channel : unread) channel->socket().acknowledge_now();
+  };
+  EXPECT_FALSE(is_reported_within(timeout, challenge));
+  EXPECT_TRUE(is_reported_within(timeout, challenge));
+}
+
+TEST_F(TurnedAway, InSilenceByAPeerThatRunsOnlyForMomentsOnlyDelays) {
+  Reception peer = open_reception(roster.members[1].incarnation);
+  std::vector<Caller> callers;
+  for (int moment = 0; moment < 5; ++moment) {
+    EXPECT_FALSE(is_reported_within(2 * timeout, [] {}));
+    for (Caller& caller : peer.step(Time{})) callers.push_back(std::move(caller));
+    ++times_emptied;
+  }
+  EXPECT_EQ(callers.size(), 1U);
+}
+
+TEST_F(TurnedAway, InSilenceCountsNoPauseOfThePeerOrOfItsAgent) {
+  is_peer_running = true;
+  EXPECT_FALSE(is_reported_within(timeout / 4, [] {}));
+  is_peer_running = false;
+  EXPECT_FALSE(is_reported_within(10 * timeout, [] {}));
+  is_peer_running = true;
+  is_queue_full.reset();
+  EXPECT_FALSE(is_reported_within(10 * timeout, [] {}));
+  is_queue_full = false;
+  hear(QueueState{1, false, ++times_emptied});
+  EXPECT_FALSE(is_reported_within(timeout / 4, [] {}));
+  EXPECT_TRUE(is_reported_within(timeout, [] {}));
+}
+
+TEST_F(TurnedAway, InSilenceForLessThanTheTimeoutOnlyDelays) {
+  is_peer_running = true;
+  std::vector<os::Socket> swallowed;
+  EXPECT_FALSE(is_reported_within(timeout - 200ms, [&] {
+    while (auto connection = listener.accept()) swallowed.push_back(std::move(*connection));
+  }));
+  Reception peer = open_reception(roster.members[1].incarnation);
+  std::vector<Caller> callers;
+  EXPECT_FALSE(is_reported_within(2 * timeout, [&] {
+    for (Caller& caller : peer.step(now)) {
+      tell(*caller.channel, Accepted{});
+      callers.push_back(std::move(caller));
+    }
+  }));
+  EXPECT_EQ(callers.size(), 1U);
+  EXPECT_TRUE(plane.link_broker().collect());
+}
+
+TEST_F(TurnedAway, InSilenceTheFirstAttemptMayStillBeAnswered) {
+  is_peer_running = true;
+  EXPECT_FALSE(is_reported_within(timeout - 1s, [] {}));
+  const auto first = Channel::accept(poller, listener.accept().value(), switchboard.secret,
+                                     callees_of_process(roster.members[1].incarnation));
+  EXPECT_FALSE(is_reported_within(2 * timeout, [&] {
+    if (first->receive()) tell(*first, Accepted{});
+  }));
+  EXPECT_TRUE(plane.link_broker().collect());
+}
+
 TEST_F(TurnedAway, ByWhatMayBeAFullQueueIsNoDeadLink) {
   for (const std::optional<bool> answer : {std::optional{true}, std::optional<bool>{}}) {
     is_queue_full = answer;
@@ -283,6 +369,19 @@ TEST_F(TurnedAway, ByACrowdIsNoDeadLink) {
     }
     while (::poll(&queue, 1, 0) == 1) peer.step(peers_now += 300ms);
   }));
+}
+
+TEST_F(ControlPlaneTest, SaysThatItsQueueIsEmptyOnlyOnceItHasTakenEveryCall) {
+  hear(PackedRoster{roster});
+  const os::Socket caller = test::connect_to(address);
+  {
+    const test::LoweredLimit limit{RLIMIT_NOFILE, 0};
+    hear(QueueQuery{0});
+  }
+  EXPECT_TRUE(told_to_agent.empty());
+  run();
+  ASSERT_EQ(told_to_agent.size(), 1U);
+  EXPECT_TRUE(std::holds_alternative<QueueEmptied>(told_to_agent[0]));
 }
 
 TEST_F(ControlPlaneTest, AConnectionServesOnlyThePurposeThatItWasMadeFor) {

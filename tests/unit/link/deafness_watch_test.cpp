@@ -209,6 +209,30 @@ TEST_F(Watched, OnlyLargePacketsProveThePath) {
   EXPECT_EQ(proofs, 1);
 }
 
+TEST_F(Watched, AFullPacketIsSilentOnlyAtTheFrontAndProvesThePathAmongSmallOnes) {
+  int full_reports = 0;
+  int full_proofs = 0;
+  watch.watch_full_packets([&] { ++full_reports; }, [&] { ++full_proofs; });
+  send();
+  signs.delivered_packets = 100;
+  signs.delivered_bytes = 100'000;
+  watch.note_write(signs, signs.backlog_bytes = 1000);
+  signs.backlog_bytes += 1448;
+  watch.note_write(signs, 1448);
+  EXPECT_FALSE(is_deaf_within(patience - 5s));
+  EXPECT_GT(reports, 0);
+  EXPECT_EQ(full_reports, 0);
+  signs.delivered_bytes += 1000;
+  signs.backlog_bytes -= 1000;
+  EXPECT_FALSE(is_deaf_within(1s));
+  EXPECT_EQ(full_reports, 1);
+  EXPECT_EQ(full_proofs, 0);
+  signs.delivered_bytes += 1448;
+  signs.delivered_packets += 50;
+  EXPECT_FALSE(is_deaf_within(1s));
+  EXPECT_EQ(full_proofs, 1);
+}
+
 TEST_F(Watched, HurriedRetriesGetAsLongAsSlowingOnes) {
   constexpr Duration short_patience = 6s;
   signs = {.is_waiting = true, .is_resending = true, .first_retry = 200ms};

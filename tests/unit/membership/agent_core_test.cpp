@@ -83,6 +83,24 @@ class AgentAmongPeers : public testing::Test {
 const Report death_of_agent_3{
     .version = 1, .cause = crash_cause(), .gone = set_of({3}), .dead = set_of({3})};
 
+TEST_F(AgentAmongPeers, PassesOnOneQuestionAboutAQueueAtATimeAndCountsTheAnswers) {
+  const auto ask = [&] {
+    say(1, QueueQuery{0});
+    run_for(100ms);
+    return out[1]->all<QueueState>().back().times_emptied;
+  };
+  const auto count_questions = [&] {
+    return std::ranges::count_if(
+        notices, [](const ToProcess& each) { return std::holds_alternative<QueueQuery>(each); });
+  };
+  EXPECT_EQ(ask(), 0U);
+  EXPECT_EQ(ask(), 0U);
+  EXPECT_EQ(count_questions(), 1);
+  core.hear(process, QueueEmptied{}, now);
+  EXPECT_EQ(ask(), 1U);
+  EXPECT_EQ(count_questions(), 2);
+}
+
 TEST_F(AgentAmongPeers, HasNoDoubtsOfOneThatAnotherSawDie) {
   reset_connections_with(3);
   say(1, death_of_agent_3);
