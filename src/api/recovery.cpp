@@ -54,7 +54,9 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
   while (phase(*this) != Status::done) {
     Failure failure = await_failure();
     const bool speaks = speaks_of(failure, rank());
-    auto ending = why_not_retry(failure.reason, generation(), options.max_regroups);
+    // A second regroup that was needed only to name more of the lost is not counted.
+    const int regroups = generation() - generation_->roster.interim_count;
+    auto ending = why_not_retry(failure.reason, regroups, options.max_regroups);
     if (!ending) {
       if (speaks) report(options, failure.message + ". Regrouping to start again");
       try {

@@ -77,17 +77,31 @@ void ControlPlane::hear(const ToProcess& message) {
     generation_->ledger.note_leavers(leavers->done, leavers->done_by_all, leavers->made_by_all);
   } else if (const auto* const ruling = std::get_if<Ruling>(&message);
              ruling != nullptr && generation_) {
-    if (!ruling->verdict.lost.fits(generation_->roster.size())) return;
-    generation_->ledger.rule(verdict_for(generation_->self, *ruling), ruling->done);
+    take_ruling(*ruling);
   }
 }
 
+void ControlPlane::take_ruling(Ruling ruling) {
+  Verdict& verdict = ruling.verdict;
+  if (!verdict.lost.fits((interim_roster_ ? *interim_roster_ : generation_->roster).size())) return;
+  if (interim_roster_) {
+    verdict.cause = std::min(verdict.cause, interim_cause());
+    verdict.lost = interim_roster_->shown_ranks(verdict.lost) | interim_roster_->interim->seats;
+  }
+  generation_->ledger.rule(verdict_for(generation_->self, ruling), ruling.done);
+}
+
 void ControlPlane::enter(Roster roster) {
+  interim_roster_.reset();
+  if (roster.interim) interim_roster_ = std::exchange(roster, roster.shown());
   const Rank rank = roster.rank_of(parts_.self.incarnation);
   deadlock_watch_.reset();
   link_broker_.reset();
   generation_ =
       std::make_shared<Generation>(std::move(roster), rank, parts_.ledger_memory, on_cause_);
+  // The agents know of no loss in it, and would look for one if they were given that as the reason.
+  if (interim_roster_)
+    generation_->ledger.raise_alarm({Reason::regrouping, interim_cause().detail});
   link_broker_.emplace(switchboard_, *generation_, parts_.doorbell);
   deadlock_watch_.emplace(switchboard_, *generation_, *link_broker_,
                           parts_.ledger_memory->header().attendance);

@@ -49,6 +49,7 @@ class ControlPlane {
   void hear_agent();
   void hear(const ToProcess& message);
   void enter(Roster roster);
+  void take_ruling(Ruling ruling);
   void report_trouble();
   void answer_callers(Time now);
   void answer(Caller caller, Time now);
@@ -59,6 +60,8 @@ class ControlPlane {
   std::list<Reception> receptions_;
 
   std::shared_ptr<Generation> generation_;
+  /// The agents' roster, if the generation is an interim and so shows the application another.
+  std::optional<Roster> interim_roster_;
   std::optional<LinkBroker> link_broker_;
   std::optional<DeadlockWatch> deadlock_watch_;
   std::optional<std::string> refusal_;

@@ -99,6 +99,7 @@ void AgentCore::report_exit(const Process& process) {
   report.exited.insert(*process.rank);
   if (!process.has_left)
     return raise_alarm(process.has_exited_in_order ? exit_cause() : crash_cause());
+  if (!process.was_refused) report.left.insert(*process.rank);
   if (has_told_ruling_) report.dismissed.insert(*process.rank);
   if (report.cause) return;
   auto [done, possible, made] = process.ledger->read();
@@ -451,6 +452,7 @@ void AgentCore::admit(const RanksByIncarnation& ranks) {
                         .generation = roster_->generation,
                         .is_carrying_on = is_waiting};
     process.is_new = false;
+    process.was_refused &= !is_waiting;
     process.ledger->reset();
     if (!is_waiting) absent.push_back(&process);
   }
@@ -665,6 +667,7 @@ bool AgentCore::has_left() const {
 
 void AgentCore::refuse(Process& process, std::string why) {
   process.request.reset();
+  process.was_refused = true;
   process.standing.is_carrying_on = false;
   notices_.push_back({{process.standing.member.incarnation}, Refusal{std::move(why)}});
 }

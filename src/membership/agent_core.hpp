@@ -83,6 +83,7 @@ class AgentCore {
     std::optional<Rank> rank;
     bool is_present = true;
     bool has_left = false;
+    bool was_refused = false;
     /// See exit_cause().
     bool has_exited_in_order = false;
     /// It has yet to be given a generation.

@@ -474,7 +474,7 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
       RankSet expelled = electorate_.ranks_of(accused_ - staying());
       for (const Report& report : reports_)
         expelled.merge(report.expelled | electorate_.ranks_of(report.given_up));
-      return roster_.after(*succession).size() >= roster_.size() - expelled.count();
+      return roster_.after(*succession).full_size() >= roster_.full_size() - expelled.count();
     };
     own_.is_ready =
         !wishes.replacements_due || has_come(*wishes.replacements_due, now) || is_complete();
@@ -510,6 +510,9 @@ Succession Membership::draw_succession(const Wishes& wishes) const {
     const std::vector<Member>& applicants = reports_[agent].applicants;
     succession.applicants.insert(succession.applicants.end(), applicants.begin(), applicants.end());
   }
+  if (model == nullptr) model = judging_.decision() ? &*judging_.decision() : &*told_;
+  succession.unlisted = succession.lost - model->verdict.lost - own_.left;
+  for (const Report& report : reports_) succession.unlisted = succession.unlisted - report.left;
   return succession;
 }
 

@@ -47,7 +47,9 @@ struct Report {
 
   /// Its own processes that have crashed or left.
   RankSet exited;
-  /// Of those, the ones that left in good order once they had a ruling.
+  /// Of those, the ones that left in good order, and not for being refused a regroup.
+  RankSet left;
+  /// Of those that exited, the ones that left in good order once they had a ruling.
   RankSet dismissed;
   /// One of those that exited had seen the failure, or aborted, and chose to end, not to regroup.
   bool has_quitter = false;
@@ -87,7 +89,8 @@ struct Report {
                     self.exited, self.dismissed, self.expelled, self.gone, self.dead, self.given_up,
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
                     self.told, self.is_ready, self.awaits_replacements, self.applicants,
-                    self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect);
+                    self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
+                    self.left);
   }
 };
 

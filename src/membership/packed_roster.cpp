@@ -12,7 +12,9 @@ PackedRoster::PackedRoster(const Roster& roster)
                .generation = roster.generation,
                .launch_size = roster.launch_size,
                .previous_id = roster.previous_id,
-               .agents = roster.agents} {
+               .agents = roster.agents,
+               .interim = roster.interim,
+               .interim_count = roster.interim_count} {
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];
     if (runs_.empty() || !runs_.back().can_hold(member)) {

@@ -41,7 +41,7 @@ std::optional<std::string> PauseMonitor::review(const Presence& own, Time now) {
   if (awaited_.empty()) next_warning_ = long_wait_;
   if (longest_absence_ < next_warning_) return std::nullopt;
   next_warning_ = 2 * longest_absence_;
-  return concat("waiting for ", name_ranks(roster_, awaited_.ranks()),
+  return concat("waiting for ", name_ranks(roster_.shown(), roster_.shown_ranks(awaited_).ranks()),
                 ": stopped, cut off or busy outside Relay for ", longest_absence_ / 1s, " s");
 }
 

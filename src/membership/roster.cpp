@@ -4,6 +4,7 @@
 #include <limits>
 #include <set>
 #include <unordered_map>
+#include <utility>
 
 #include "link/checksum.hpp"
 
@@ -36,12 +37,14 @@ Roster Roster::after(const Succession& succession) const {
   struct Seat {
     const Member* member;
     Rank previous_rank;
+    bool is_lost = false;
   };
   std::vector<Seat> seats;
   std::set<Rank> launch_ranks;
   for (Rank rank = 0; rank < size(); ++rank) {
-    if (succession.lost.contains(rank)) continue;
-    seats.push_back({&members[rank], rank});
+    const bool is_unlisted = succession.unlisted.contains(rank);
+    if (succession.lost.contains(rank) && !is_unlisted) continue;
+    seats.push_back({&members[rank], shown_rank(rank), is_unlisted});
     launch_ranks.insert(members[rank].launch_rank);
   }
 
@@ -58,12 +61,19 @@ Roster Roster::after(const Succession& succession) const {
   Roster next{.generation = generation + 1, .launch_size = launch_size, .previous_id = id};
   std::vector<std::uint64_t> incarnations;
   std::set<AgentId> staying;
+  Interim held;
   for (const Seat& seat : seats) {
-    next.members.push_back(*seat.member);
-    next.previous_ranks.push_back(seat.previous_rank);
-    incarnations.push_back(seat.member->incarnation);
-    staying.insert(seat.member->agent);
+    if (seat.is_lost) held.seats.insert(static_cast<Rank>(incarnations.size()));
+    (seat.is_lost ? held.members : next.members).push_back(*seat.member);
+    (seat.is_lost ? held.previous_ranks : next.previous_ranks).push_back(seat.previous_rank);
+    incarnations.push_back(seat.is_lost ? ~seat.member->incarnation : seat.member->incarnation);
+    if (!seat.is_lost) staying.insert(seat.member->agent);
   }
+  if (!held.seats.empty()) {
+    held.awaited = after({succession.lost, succession.applicants}).size() - next.size();
+    next.interim = std::move(held);
+  }
+  next.interim_count = interim_count + (next.interim ? 1 : 0);
   next.id = checksum(std::as_bytes(std::span{incarnations}), id);
   for (const auto* const known : {&agents, &succession.agents}) {
     for (const AgentAddress& agent : *known) {
@@ -73,8 +83,40 @@ Roster Roster::after(const Succession& succession) const {
   return next;
 }
 
+Roster Roster::shown() const {
+  Roster roster = *this;
+  if (!std::exchange(roster.interim, std::nullopt)) return roster;
+  std::size_t index = 0;
+  for (const Rank seat : interim->seats.ranks()) {
+    roster.members.insert(roster.members.begin() + seat, interim->members[index]);
+    roster.previous_ranks.insert(roster.previous_ranks.begin() + seat,
+                                 interim->previous_ranks[index]);
+    ++index;
+  }
+  return roster;
+}
+
+Rank Roster::shown_rank(Rank rank) const {
+  if (!interim) return rank;
+  for (const Rank seat : interim->seats.ranks()) rank += seat <= rank ? 1 : 0;
+  return rank;
+}
+
+RankSet Roster::shown_ranks(const RankSet& ranks) const {
+  RankSet shown;
+  for (const Rank rank : ranks.ranks()) shown.insert(shown_rank(rank));
+  return shown;
+}
+
 bool Roster::is_well_formed() const {
+  if (interim) {
+    const int count = interim->seats.count();
+    if (std::ssize(interim->members) != count || std::ssize(interim->previous_ranks) != count ||
+        !interim->seats.fits(size() + count))
+      return false;
+  }
   return !members.empty() && previous_ranks.size() == members.size() && generation >= 0 &&
+         interim_count >= 0 && interim_count <= generation &&
          generation < std::numeric_limits<int>::max() && launch_size > 0;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -55,14 +56,33 @@ struct Succession {
   std::vector<AgentAddress> agents;
   /// If it is made without a quorum: all the agents but those that were out of reach.
   AgentSet minority;
+  /// Those of the lost that are not in the survivors' list, and did not leave in good order.
+  RankSet unlisted;
 
   /// Whether it can follow a generation of that size, of which somebody must be left.
   bool fits(int size) const {
-    return lost.fits(size) && lost.count() < size && minority.fits(size);
+    return lost.fits(size) && lost.count() < size && minority.fits(size) && lost.includes(unlisted);
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.lost, self.applicants, self.agents, self.minority);
+    return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted);
+  }
+};
+
+/// A list can't grow once a process has it. So those that are lost between the list and the regroup
+/// keep their seats for one generation, as programs see it, which fails at once and names them.
+/// To the agents they are no members: they have no vote, and nobody waits for them.
+struct Interim {
+  /// The ranks that programs know them by. The next two are in the same order.
+  RankSet seats;
+  std::vector<Member> members;
+  std::vector<Rank> previous_ranks;
+  /// How many applicants are left waiting for those seats.
+  std::uint32_t awaited = 0;
+
+  bool operator==(const Interim&) const = default;
+  static auto fields(auto& self) {
+    return std::tie(self.seats, self.members, self.previous_ranks, self.awaited);
   }
 };
 
@@ -74,11 +94,14 @@ struct Roster {
   int launch_size = 0;
   /// By rank.
   std::vector<Member> members;
-  /// The generation before, and each member's rank in it or `newcomer`.
+  /// The generation before, and each member's shown rank in it or `newcomer`.
   std::uint64_t previous_id = 0;
   std::vector<Rank> previous_ranks;
   /// Those that have members.
   std::vector<AgentAddress> agents;
+  std::optional<Interim> interim;
+  /// Among the generations so far.
+  int interim_count = 0;
 
   static constexpr Rank newcomer = -1;
 
@@ -87,17 +110,23 @@ struct Roster {
                       std::vector<AgentAddress> agents = {});
 
   int size() const { return static_cast<int>(members.size()); }
+  /// With the applicants that an interim keeps waiting.
+  std::int64_t full_size() const { return std::ssize(members) + (interim ? interim->awaited : 0); }
   /// Nodes are numbered in the order of their lowest ranks.
   Shape shape() const;
   /// `newcomer` if that process is not a member.
   Rank rank_of(std::uint64_t incarnation) const;
   Roster after(const Succession& succession) const;
+  /// As programs see it, with an interim's seats among the rest.
+  Roster shown() const;
+  Rank shown_rank(Rank rank) const;
+  RankSet shown_ranks(const RankSet& ranks) const;
   /// Check this of any roster that was received.
   bool is_well_formed() const;
 
   static auto fields(auto& self) {
     return std::tie(self.id, self.generation, self.launch_size, self.members, self.previous_id,
-                    self.previous_ranks, self.agents);
+                    self.previous_ranks, self.agents, self.interim, self.interim_count);
   }
 };
 

@@ -33,6 +33,10 @@ inline Cause exit_cause() {
   return {Reason::lost, crash_cause().detail + ", but did not crash"};
 }
 
+inline Cause interim_cause() {
+  return {Reason::lost, "dropped out between the last failure and the regroup"};
+}
+
 inline Cause deafness_cause() {
   return {Reason::lost,
           "had links that went deaf again after a regroup. Check the MTU and the fabric"};

@@ -313,6 +313,13 @@ TEST_F(PlantedInFailure, BothHalvesGoOn) {
   EXPECT_THAT(report, Finds("regroup", "two sides"));
 }
 
+TEST_F(PlantedInFailure, MinorityThatKeepsSeatsForTheMajority) {
+  job.log_fault("cut 0-1", PretendJob::timeout);
+  job.tell_failed({2, 3}, {0, 1});
+  job.regroup_by_an_interim({2, 3});
+  EXPECT_THAT(job.check_after_leaving(everyone), Finds("regroup", "the minority 2-3"));
+}
+
 TEST_F(PlantedInFailure, MajorityThatIsRefused) {
   job.log_fault("cut 3", PretendJob::timeout);
   job.tell_failed({0, 1, 2}, {3});

@@ -71,15 +71,26 @@ void PretendJob::tell_failed(const Ranks& ranks, const Ranks& lost, relay::Reaso
   for (const Rank rank : ranks) (*this)[rank].note_failure({reason, {lost.begin(), lost.end()}});
 }
 
-void PretendJob::regroup(const Ranks& survivors) {
+void PretendJob::regroup(const Ranks& survivors, int generation) {
   let_time_pass();
   Rank new_rank = 0;
   for (const Rank rank : survivors) {
-    (*this)[rank].note_joined(lineup_of(1, survivors), new_rank++);
+    (*this)[rank].note_joined(lineup_of(generation, survivors), new_rank++);
     (*this)[rank].begin_epoch();
   }
   advance(survivors);
   tell_done(survivors);
+}
+
+void PretendJob::regroup_by_an_interim(const Ranks& survivors) {
+  const Ranks everyone{0, 1, 2, 3};
+  let_time_pass();
+  for (const Rank rank : survivors) {
+    (*this)[rank].note_joined(lineup_of(1, everyone), rank);
+    (*this)[rank].begin_epoch();
+  }
+  tell_failed(survivors, everyone - survivors);
+  regroup(survivors, 2);
 }
 
 void PretendJob::replace_all_but_rank_0(bool does_last_join_a_rival) {

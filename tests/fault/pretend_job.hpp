@@ -29,8 +29,11 @@ class PretendJob {
   void tell_done(const Ranks& ranks);
   void tell_failed(const Ranks& ranks, const Ranks& lost,
                    relay::Reason reason = relay::Reason::lost);
-  /// `survivors` form generation 1, and finish an epoch in it.
-  void regroup(const Ranks& survivors);
+  /// `survivors` form that generation, and finish an epoch in it.
+  void regroup(const Ranks& survivors, int generation = 1);
+  /// `survivors` form generation 1 with seats for everyone, are told of the rest, and form the
+  /// next.
+  void regroup_by_an_interim(const Ranks& survivors);
 
   /// Rank 0 forms generation 1 with replacements for the other three, and begins an epoch in it.
   void replace_all_but_rank_0(bool does_last_join_a_rival = false);

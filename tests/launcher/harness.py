@@ -117,7 +117,8 @@ class LauncherTest(unittest.TestCase):
             with open(self.folder / str(puppet["pid"]), "a") as orders:
                 orders.write(line + "\n")
         if not line.startswith(("exit", "regroup")):
-            launcher.events("obeyed", len(puppets))
+            return launcher.events("obeyed", len(puppets))
+        return None
 
     def regroup(self, nodes, generation, newcomers=(), wait_s=PATIENCE_S, allow_minority=False):
         """`nodes` has each launcher's puppets. One regroup must make a generation of just those."""

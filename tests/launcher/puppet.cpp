@@ -67,7 +67,9 @@ class Puppet {
     while (verb == "await-failure" && !latest().ledger.verdict()) std::this_thread::sleep_for(10ms);
     if (verb == "fail") process_.note_failure(*generations_.at(number));
     if (verb == "leave") process_.leave();
-    print({{"event", "obeyed"}});
+    nlohmann::json event{{"event", "obeyed"}};
+    if (verb == "await-failure") event["lost"] = latest().ledger.verdict()->lost.ranks();
+    print(event);
   }
 
   int exit_with(int code) {

@@ -76,6 +76,68 @@ class ExitCode(RecoveryTest):
         self.assert_ends(launcher, [survivor], KILLED)
 
 
+class LateLosses(RecoveryTest):
+    """A process goes after the list of an earlier loss is out, and before the regroup."""
+
+    def start_and_lose_the_first(self, count, *flags):
+        launcher, (dead, *rest) = self.start_job(count, *flags)
+        self.kill([dead])
+        replacements = launcher.events("joined", 1) if "--restart" in flags else []
+        self.order(launcher, rest, "await-failure")
+        return launcher, replacements + rest
+
+    def assert_next_list(self, nodes, members, lost, newcomers=()):
+        """`nodes` has each launcher's living puppets."""
+        for launcher, puppets in nodes.items():
+            veterans = [puppet for puppet in puppets if puppet not in newcomers]
+            self.order(launcher, veterans, f"regroup {60 if newcomers else 0} 0")
+        for launcher, puppets in nodes.items():
+            self.assertEqual(values(launcher.events("regrouped", len(puppets)), "members"),
+                             [values(members, "incarnation")] * len(puppets))
+            self.assertEqual(values(self.order(launcher, puppets, "await-failure"), "lost"),
+                             [lost] * len(puppets))
+
+    def test_a_crash_is_in_the_next_list(self):
+        launcher, (late, *survivors) = self.start_and_lose_the_first(4)
+        self.kill([late])
+        self.assert_next_list({launcher: survivors}, [late, *survivors], [0])
+        self.order(launcher, survivors, "fail 1")
+        self.regroup({launcher: survivors}, 2)
+        self.assert_ends(launcher, survivors, 0)
+
+    def test_so_is_one_after_that_list(self):
+        launcher, (late, later, *survivors) = self.start_and_lose_the_first(5)
+        self.kill([late])
+        self.assert_next_list({launcher: [later, *survivors]}, [late, later, *survivors], [0])
+        self.kill([later])
+        self.assert_next_list({launcher: survivors}, [later, *survivors], [0])
+
+    def test_newcomers_are_told_the_same_and_its_replacement_comes_after(self):
+        launcher, (first, late, *survivors) = self.start_and_lose_the_first(4, "--restart")
+        self.kill([late])
+        [second] = launcher.events("joined", 1)
+        self.assert_next_list({launcher: [first, *survivors]}, [first, late, *survivors], [1],
+                              newcomers=[first])
+        self.regroup({launcher: [first, second, *survivors]}, 2, [second])
+
+    def test_dead_launchers_are_named_and_cost_no_votes_a_second_time(self):
+        launchers = [self.start_pair_on(node, 5) for node in range(5)]
+        pairs = [launcher.events("joined", 2) for launcher in launchers]
+        for dead in pairs[2] + pairs[3]:
+            os.kill(dead["pid"], signal.SIGKILL)
+        nodes = {launchers[4]: pairs[4]}
+        self.order(launchers[4], pairs[4], "await-failure")
+        for launcher in launchers[:2]:
+            launcher.process.kill()
+        self.assert_next_list(nodes, pairs[0] + pairs[1] + pairs[4], [0, 1, 2, 3])
+        self.regroup(nodes, 2)
+
+    def test_one_that_leaves_instead_of_regrouping_fails_nothing(self):
+        launcher, (leaver, *survivors) = self.start_and_lose_the_first(4)
+        self.order(launcher, [leaver], "leave")
+        self.regroup({launcher: survivors}, 1)
+
+
 class Replacements(RecoveryTest):
     def test_a_replacement_takes_the_rank_and_node_and_applies_to_the_latest_roster(self):
         launcher, members = self.start_job(3, "--restart", "--emulate-nodes", 3)

@@ -32,6 +32,27 @@ class Recovery(unittest.TestCase):
         self.assertEqual(outcome.results, {rank: [3, 3, 1] for rank in (0, 2, 3)})
         self.assertEqual(outcome.stderr.count("Regrouping to start again"), 1)
 
+    def test_a_crash_after_the_first_list_is_named_too_and_uses_up_no_regroup(self):
+        def program():
+            named = []
+
+            def phase(job):
+                if launch_rank == 0:
+                    os.kill(os.getpid(), signal.SIGKILL)
+                try:
+                    relay.Conveyor(job, np.int64).exchange(targets=0, items=[1])
+                except relay.JobFailed as failure:
+                    if launch_rank == 2:
+                        os.kill(os.getpid(), signal.SIGKILL)
+                    named.append([job.launch_rank(rank) for rank in failure.lost])
+                    raise
+
+            job = relay.Job.join()
+            job.run_with_recovery(phase, max_regroups=1)
+            return named, job.size
+
+        self.assertEqual(run(program).results, {rank: [[[0], [2]], 2] for rank in (1, 3)})
+
     def test_an_abort_is_not_retried(self):
         def program():
             def phase(job):

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -40,6 +41,7 @@ struct MemberRecord {
   Time told_at = never;
   /// When it ended its last epoch before the others' last.
   Time quit_at = never;
+  bool has_chosen_to_leave = false;
   Time asked_to_regroup_at = never;
   Time refused_at = never;
 };
@@ -66,6 +68,16 @@ struct Cohort {
       : roster(std::move(members)), shape(roster.shape()), records(roster.members.size()) {}
 
   Body& body_of(Rank rank) const { return *records[rank].body; }
+  /// The ranks that those members have here, if any.
+  RankSet ranks_of(const std::vector<Member>& members) const {
+    std::set<std::uint64_t> incarnations;
+    for (const Member& member : members) incarnations.insert(member.incarnation);
+    RankSet ranks;
+    for (Rank rank = 0; rank < roster.size(); ++rank) {
+      if (incarnations.contains(roster.members[rank].incarnation)) ranks.insert(rank);
+    }
+    return ranks;
+  }
 
   const Roster roster;
   const Shape shape;

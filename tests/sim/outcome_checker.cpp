@@ -175,8 +175,8 @@ class OutcomeChecker {
   /// P4: those that go on together hold one list and one reason, whatever has happened.
   void check_same_verdict(const Roster& next) {
     std::optional<Told> model;
-    for (const Rank rank : next.previous_ranks) {
-      if (rank == Roster::newcomer || !cohort_.records[rank].verdict) continue;
+    for (const Rank rank : cohort_.ranks_of(next.members).ranks()) {
+      if (!cohort_.records[rank].verdict) continue;
       const Told told{rank, cohort_.records[rank]};
       if (!model) model.emplace(told);
       if (told.named() == model->named() && told.reason() == model->reason()) continue;
@@ -213,8 +213,7 @@ class OutcomeChecker {
   void check_same_outcome(EpochId epoch, const Roster& next) {
     std::optional<Rank> done;
     std::optional<Rank> failed;
-    for (const Rank rank : next.previous_ranks) {
-      if (rank == Roster::newcomer) continue;
+    for (const Rank rank : cohort_.ranks_of(next.members).ranks()) {
       const auto& outcomes = cohort_.records[rank].outcomes;
       if (!outcomes.contains(epoch)) continue;
       (outcomes.at(epoch).status == Status::done ? done : failed) = rank;

@@ -93,6 +93,7 @@ void Process::end_program(Status outcome) {
   const bool regroups = outcome == Status::failed && !body_.must_leave && !has_lost_agent_ &&
                         stage_.random.below(100) < scenario.regrouping_percent;
   phase_ = regroups ? Phase::regrouping : Phase::leaving;
+  record.has_chosen_to_leave = !regroups;
   if (!regroups) return send(Leave{});
   record.asked_to_regroup_at = stage_.now();
   send(RegroupRequest{static_cast<std::uint64_t>(scenario.replacement_wait() / 1ms),

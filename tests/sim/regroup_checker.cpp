@@ -21,6 +21,7 @@ class RegroupChecker {
       if (next.roster.previous_id != cohort_.roster.id) continue;
       check_seats(next.roster);
       check_survivors(next);
+      check_lists(next.roster);
       check_applicants(next);
       if (!stage_.scenario.allows_minority) check_quorum(next);
       for (const Cohort* const rival : successors_) check_rivals(*rival, next);
@@ -33,11 +34,12 @@ class RegroupChecker {
  private:
   /// Ranks are dense and mapped from the old ones, and the job does not outgrow its launch.
   void check_seats(const Roster& roster) {
-    if (roster.size() > roster.launch_size)
+    if (roster.shown().size() > roster.launch_size)
       stage_.report("regroup", "the job has outgrown its launch");
     std::map<std::uint64_t, Rank> old_ranks;
     for (const Member& member : cohort_.roster.members) {
-      old_ranks.emplace(member.incarnation, old_ranks.size());
+      old_ranks.emplace(member.incarnation,
+                        cohort_.roster.shown_rank(static_cast<Rank>(old_ranks.size())));
     }
     for (Rank rank = 0; rank < roster.size(); ++rank) {
       const Member& member = roster.members[rank];
@@ -58,10 +60,7 @@ class RegroupChecker {
 
   /// Nobody healthy is left behind, and nobody is taken along who had not asked, or was named.
   void check_survivors(const Cohort& next) {
-    RankSet taken;
-    for (const Rank rank : next.roster.previous_ranks) {
-      if (rank != Roster::newcomer) taken.insert(rank);
-    }
+    const RankSet taken = cohort_.ranks_of(next.roster.members);
     for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
       const MemberRecord& record = cohort_.records[rank];
       const int id = record.body->id;
@@ -79,9 +78,29 @@ class RegroupChecker {
     }
   }
 
+  /// Whoever is dropped, unless by choice, is named once to each that goes on.
+  void check_lists(const Roster& next) {
+    RankSet unnamed;
+    for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
+      if (!cohort_.records[rank].has_chosen_to_leave) unnamed.insert(rank);
+    }
+    const RankSet taken = cohort_.ranks_of(next.members);
+    const RankSet in_interim = next.interim ? cohort_.ranks_of(next.interim->members) : RankSet{};
+    unnamed = unnamed - taken - in_interim;
+    for (const Rank rank : taken.ranks()) {
+      const MemberRecord& record = cohort_.records[rank];
+      if (!record.verdict) continue;
+      if (!record.verdict->lost.includes(unnamed))
+        return stage_.report("P4", "process {} is told of a loss in no list", record.body->id);
+      if (in_interim - record.verdict->lost != in_interim)
+        return stage_.report("P4", "process {} is told of a loss twice", record.body->id);
+    }
+  }
+
   /// No seat stays empty while a spare or a replacement could have had it.
   void check_applicants(const Cohort& next) {
-    if (next.roster.size() == next.roster.launch_size || !stage_.paths.cuts().empty()) return;
+    const Roster shown = next.roster.shown();
+    if (shown.size() == shown.launch_size || !stage_.paths.cuts().empty()) return;
     const auto was_paused = [](const auto& agent) {
       return !agent->body().thread.pauses().empty();
     };
@@ -93,7 +112,7 @@ class RegroupChecker {
           body.started_at + time_to_apply + 10 * stage_.scenario.round_trip < next.founded_at &&
           body.agent.ended_at > next.founded_at && !stage_.scenario.pause_limit &&
           cohort_.unmade_links.empty();
-      if (!is_waiting || std::ranges::count(next.roster.members, process->member().launch_rank,
+      if (!is_waiting || std::ranges::count(shown.members, process->member().launch_rank,
                                             &Member::launch_rank) > 0) {
         continue;
       }

@@ -71,7 +71,6 @@ def check_lineup(view):
 
 
 def check_majority(world, view):
-    """A host whose processes are all gone may have voted, unless it was dead or cut off."""
     parent, kept = view.parent, set(view.kept)
     dropped = set(range(parent.size)) - kept
     hosts = sorted({world.history.host_of(parent, rank) for rank in kept})
@@ -79,6 +78,34 @@ def check_majority(world, view):
     reasons = world.losses_in_company(dropped, view.entered, next(by_host), by_host)
     if healthy := dropped - set(reasons):
         yield f"the healthy ranks {as_ranges(healthy)} of the generation before were left out"
+    voters, electorate, left = votes_for(world, view, kept)
+    if not has_majority(voters, electorate, left) and not has_one_without_absentees(world, view):
+        yield f"a minority regrouped: hosts {as_ranges(voters)} of {as_ranges(electorate)}"
+
+
+def has_majority(voters, electorate, left):
+    return is_quorum(voters, electorate) or is_quorum(voters, electorate - left)
+
+
+def has_one_without_absentees(world, view):
+    """Those that were lost before the last regroup, and kept their seats only to be named, do not
+    count in this one. But then that regroup must have had a majority without them."""
+    parent = view.parent
+    absent = set(parent.previous_ranks) - set(parent.by_rank)
+    present = {before for rank, before in parent.previous_ranks.items() if rank not in absent}
+    if not absent or not present or not parent.parent:
+        return False
+    voters, _, left = votes_for(world, view, set(view.kept))
+    electorate = world.history.hosts_of(parent, set(range(parent.size)) - absent)
+    return (has_majority(voters & electorate, electorate, left)
+            and has_majority(*votes_for(world, parent, present)))
+
+
+def votes_for(world, view, kept):
+    """A host whose processes are all gone may have voted, unless it was dead or cut off."""
+    parent = view.parent
+    dropped = set(range(parent.size)) - kept
+    hosts = sorted({world.history.host_of(parent, rank) for rank in kept})
     losses = without_refusals(world.losses(parent, hosts[0], view.entered))
     running = {rank for rank in dropped if world.occupants(parent, rank)
                and not any(loss.kind in ("crash", "exit", "power_loss", "destroy")
@@ -89,9 +116,7 @@ def check_majority(world, view):
             if latest < view.conceived}
     electorate = world.history.hosts_of(parent, range(parent.size))
     voters = set(hosts) | electorate - dead - world.history.hosts_of(parent, running | cut_off)
-    left = hosts_that_left(world, parent, view.entered) - set(hosts)
-    if not is_quorum(voters, electorate) and not is_quorum(voters, electorate - left):
-        yield f"a minority regrouped: hosts {as_ranges(voters)} of {as_ranges(electorate)}"
+    return voters, electorate, hosts_that_left(world, parent, view.entered) - set(hosts)
 
 
 def hosts_that_left(world, view, time):

@@ -95,10 +95,16 @@ class RegroupCheck {
     if (!kept.empty()) add(old, "went on with the lost " + to_text(kept));
   }
 
-  /// A node that has no process left may have voted, unless its agent was dead or out of reach. One
-  /// that was left out with a running process had no vote. A node that left may yet have counted.
   void check_majority(const Stint& old, const Stint& next) {
     const Ranks veterans = veterans_of(*next.lineup);
+    if (has_majority(old, next, veterans) || has_majority_without_absentees(old, next)) return;
+    add(old, "went on with the minority " + to_text(veterans));
+  }
+
+  /// A node that has no process left may have voted, unless its agent was dead or out of reach. One
+  /// that was left out with a running process had no vote. A node that left may yet have counted.
+  bool has_majority(const Stint& old, const Stint& next, const Ranks& veterans,
+                    const Nodes& uncounted = {}) const {
     const Seconds time = next.joined_at;
     const Ranks running = everyone_ - losses_.killed_by(time) - losses_.past_pause_limit(time) -
                           (losses_.left_before(any_epoch, time) - refused_);
@@ -106,9 +112,39 @@ class RegroupCheck {
     const Ranks without_vote = running | losses_.surely_without_agent(old.rank, asked_at, time);
     const Nodes voters =
         quorum_.nodes_of(veterans) | (quorum_.nodes() - quorum_.nodes_of(without_vote));
-    if (!quorum_.is_met(voters) && !quorum_.is_met(voters, quorum_.left_by(time))) {
-      add(old, "went on with the minority " + to_text(veterans));
+    return quorum_.is_met(voters, uncounted) ||
+           quorum_.is_met(voters, uncounted | quorum_.left_by(time));
+  }
+
+  /// Those that were lost before the last regroup, and kept their seats only to be named, do not
+  /// count in this one. But then that regroup must have had a majority without them.
+  bool has_majority_without_absentees(const Stint& old, const Stint& next) const {
+    const std::vector<Stint>& stints = generation_.members[old.rank].process->stints;
+    const Ranks absent = absentees();
+    if (absent.empty() ||
+        !has_majority(old, next, veterans_of(*next.lineup), nodes_with_only(absent)))
+      return false;
+    // A newcomer can't show that, and the veterans do.
+    if (&old == &stints.front()) return true;
+    Ranks present;
+    for (const Rank rank : veterans() - absent)
+      present.insert(generation_.lineup.previous_ranks[rank]);
+    const Stint& before = *(&old - 1);
+    return RegroupCheck{history_, history_.generation_of(before), report_}.has_majority(before, old,
+                                                                                        present);
+  }
+
+  /// The veterans that never joined.
+  Ranks absentees() const {
+    Ranks ranks;
+    for (const Rank rank : veterans()) {
+      if (generation_.members[rank].stint == nullptr) ranks.insert(rank);
     }
+    return ranks;
+  }
+
+  Nodes nodes_with_only(const Ranks& ranks) const {
+    return quorum_.nodes() - quorum_.nodes_of(everyone_ - ranks);
   }
 
   void check_agreement(const Stint& old, const Stint& next) {
@@ -129,7 +165,8 @@ class RegroupCheck {
     const Nodes left = quorum_.left_by(time);
     // A node that left behind a cut can't have said so.
     if (losses_.is_any_cut_long(time) && !quorum_.is_met(voters - left)) return;
-    if (quorum_.is_met(voters, left)) {
+    if (quorum_.is_met(voters, left) &&
+        quorum_.is_met(voters, left | nodes_with_only(absentees()))) {
       add(refused, fmt::format("was refused (\"{}\"), but its nodes {} had the right to go on",
                                refused.refusal->message, to_text(voters - left)));
     }
