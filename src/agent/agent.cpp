@@ -312,6 +312,7 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   if (enrolment.pause_limit_ms)
     timeouts.pause_limit = std::max(*enrolment.pause_limit_ms, 1U) * 1ms;
   guest.pause_limit = timeouts.pause_limit;
+  if (enrolment.stats_path) stats_paths_.insert(*enrolment.stats_path);
   core_->enrol(member, guest.is_applicant, timeouts, *guest.ledger);
   if (!enrolments_) enrolments_.emplace();
   if (!guest.is_applicant) enrolments_->members.push_back(member);

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "agent/socket_network.hpp"
 #include "bootstrap/rendezvous_client.hpp"
@@ -63,6 +64,8 @@ class Agent {
   bootstrap::Ticket expect(Rank launch_rank, std::uint64_t node_key, bool is_applicant);
   Standing standing(int serial) const;
   Program program(int serial) const;
+  /// Where the processes here would write the statistics.
+  const std::set<std::string>& stats_paths() const { return stats_paths_; }
   /// What it started has ended. `how` is such as "exited with code 3".
   void note_exit(int serial, const std::string& how);
 
@@ -74,6 +77,7 @@ class Agent {
     return roster() != nullptr && core_->is_needed(/*can_be_replaced=*/!is_side_process_);
   }
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
+  RankSet crashed() const { return core_->crashed(); }
   bool is_hung(int serial, Time now) const;
   /// It is hung, and not just because it was named lost: nobody would have it named.
   bool is_abandoned(int serial, Time now) const;
@@ -135,6 +139,7 @@ class Agent {
   /// By serial.
   std::deque<Guest> guests_;
   std::unordered_map<std::uint64_t, Guest*> guest_of_;
+  std::set<std::string> stats_paths_;
   /// Yet to be sent to the rendezvous.
   std::optional<bootstrap::Enrolments> enrolments_;
   bool has_said_connected_ = false;

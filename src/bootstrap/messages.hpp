@@ -160,10 +160,12 @@ struct Enrolment {
   std::uint16_t port = 0;
   std::uint32_t timeout_ms = 0;
   std::optional<std::uint32_t> pause_limit_ms;
+  /// Where it would write the statistics, if anywhere.
+  std::optional<std::string> stats_path;
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.incarnation, self.ip, self.port, self.timeout_ms,
-                    self.pause_limit_ms);
+                    self.pause_limit_ms, self.stats_path);
   }
 };
 

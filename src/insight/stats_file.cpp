@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <charconv>
 #include <cstdlib>
 #include <fstream>
 #include <iomanip>
@@ -19,6 +20,7 @@
 
 #include "link/handshake.hpp"
 #include "os/descriptor.hpp"
+#include "os/environment.hpp"
 #include "os/text.hpp"
 
 namespace relay::insight {
@@ -259,7 +261,42 @@ void inherit_access(const os::Descriptor& draft, const fs::path& path) {
   ::fchmod(draft.number(), has_group && !has_list ? mode : for_another_group(mode));
 }
 
+/// The text from its message on, as StatsWriter has it.
+std::string ending_of_incident(const std::string& message, const std::vector<Rank>& lost) {
+  std::string ranks;
+  for (const Rank rank : lost) ranks += (ranks.empty() ? "" : ",") + std::to_string(rank);
+  return concat(R"("message": )", as_json(message), R"(, "lost": [)", ranks, "]}");
+}
+
+/// No string in the text can be taken for one of these marks, since its quotes are escaped.
+std::optional<std::string> with_crash(std::string text, const Incident& crash) {
+  const std::string ending = ending_of_incident(crash.message, crash.lost);
+  const std::string unnamed = ending_of_incident(unnamed_crash, {});
+  if (const auto at = text.find(unnamed); at != std::string::npos)
+    return text.replace(at, unnamed.size(), ending);
+
+  constexpr std::string_view done = R"("outcome": "done")";
+  constexpr std::string_view start = R"("start_unix_s": )";
+  const auto done_at = text.find(done);
+  const auto start_at = text.find(start, done_at);
+  const auto end_of_failures = text.find("],\n\"absences\": ", start_at);
+  if (end_of_failures == std::string::npos) return std::nullopt;
+  double start_s = 0;
+  std::from_chars(&text[start_at + start.size()], &text[end_of_failures], start_s);
+  text.insert(end_of_failures, concat(text[end_of_failures - 1] == '[' ? "" : ",\n ",
+                                      R"({"generation": )", crash.generation, R"(, "at_s": )",
+                                      in_seconds(crash.noticed) - start_s, ", ", ending));
+  return text.replace(done_at, done.size(), R"("outcome": "failed")");
+}
+
 }  // namespace
+
+std::optional<fs::path> stats_path_from_environment() {
+  const auto path = os::text_from_environment("RELAY_STATS");
+  if (!path) return std::nullopt;
+  // The program may change its directory before it ends.
+  return fs::absolute(*path);
+}
 
 void write_stats(std::ostream& out, const Edition& edition, const Summary& summary) {
   StatsWriter{out, summary}.write(edition);
@@ -283,6 +320,40 @@ void save_stats(const fs::path& path, const Edition& edition, const Summary& sum
     throw;
   }
   fs::remove(draft);
+}
+
+void add_crash_to_stats(const fs::path& path, const std::string& job, const Incident& crash) {
+  std::error_code absent;
+  if (!fs::is_regular_file(path, absent) || stream_behind(path) || writes_to(STDOUT_FILENO, path) ||
+      writes_to(STDERR_FILENO, path))
+    return;
+  const fs::path target = fs::canonical(path);
+  std::ifstream old{target};
+  const std::string expected = opening_of({job});
+  std::string opening(expected.size(), ' ');
+  if (!old.read(opening.data(), std::ssize(opening)) || opening != expected) return;
+  // The job may have gone on without this launcher, and recovered.
+  std::uint64_t stage = 0;
+  old.imbue(std::locale::classic());
+  if (!(old >> stage) ||
+      stage > Edition{.generation = crash.generation, .has_failed = true}.stage())
+    return;
+  const auto text = with_crash(concat(opening, std::to_string(stage), old.rdbuf()), crash);
+  if (!text) return;
+
+  const fs::path draft = concat(target.string(), '.', std::hex, random_number());
+  const os::Descriptor descriptor = create_draft(draft, target);
+  try {
+    std::ofstream file{draft};
+    file << *text;
+    file.close();
+    if (!file) os::throw_system_error(concat("write ", draft));
+    inherit_access(descriptor, target);
+    fs::rename(draft, target);
+  } catch (const std::exception&) {
+    fs::remove(draft);
+    throw;
+  }
 }
 
 }  // namespace relay::insight

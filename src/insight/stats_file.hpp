@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <ostream>
 #include <string>
 
@@ -22,10 +23,21 @@ struct Edition {
   }
 };
 
+std::optional<std::filesystem::path> stats_path_from_environment();
+
 void write_stats(std::ostream& out, const Edition& edition, const Summary& summary);
 
 /// Replaces the file in one step, unless it already tells more of the same job. Throws if it can't,
 /// or if the file holds anything but statistics.
 void save_stats(const std::filesystem::path& path, const Edition& edition, const Summary& summary);
+
+/// The message of a writer that has heard of a crash, and not whose.
+constexpr const char* unnamed_crash = "a process that has not reported crashed as the others left";
+
+/// For a launcher, which outlives the writer. Makes a file of that job tell of the crash, if it
+/// says `done` or names nobody. Any other file, one of a later generation and a stream are left
+/// alone. Throws if it can't.
+void add_crash_to_stats(const std::filesystem::path& path, const std::string& job,
+                        const Incident& crash);
 
 }  // namespace relay::insight

@@ -40,13 +40,6 @@ void Summary::add(const Account& account) {
   keep_longest(absences_, max_absences);
 }
 
-void Summary::restate(int generation, std::string message, std::vector<Rank> lost) {
-  const auto found = incidents_.find(generation);
-  if (found == incidents_.end()) return;
-  found->second.message = std::move(message);
-  found->second.lost = std::move(lost);
-}
-
 bool Summary::has_account_of(const Member& member) const {
   const auto found = row_of_incarnation_.find(member.incarnation);
   return found != row_of_incarnation_.end() && rows_[found->second].has_reported;

@@ -32,8 +32,6 @@ class Summary {
   void admit(const Roster& roster);
   /// Ignores one that is malformed, a stranger's, or a process's second.
   void add(const Account& account);
-  /// Corrects what the accounts say of that generation's failure.
-  void restate(int generation, std::string message, std::vector<Rank> lost);
   bool has_account_of(const Member& member) const;
 
   /// In the order of admission.

@@ -6,6 +6,7 @@
 
 #include "bootstrap/launch.hpp"
 #include "bootstrap/listening.hpp"
+#include "insight/stats_file.hpp"
 #include "job/agent_launch.hpp"
 #include "os/cores.hpp"
 #include "os/lifeline.hpp"
@@ -129,6 +130,7 @@ Enrolled AgentClient::enrol(std::uint64_t incarnation, const std::string& ip, st
 
   Enrolment enrolment{ticket_.serial, incarnation, ip, port, in_milliseconds(timeouts.timeout)};
   if (timeouts.pause_limit) enrolment.pause_limit_ms = in_milliseconds(*timeouts.pause_limit);
+  if (const auto path = insight::stats_path_from_environment()) enrolment.stats_path = *path;
   for (Duration interval = first_call_interval;;
        interval = std::min(2 * interval, last_call_interval)) {
     if (!is_side_process_)

@@ -83,8 +83,11 @@ void ControlPlane::hear(const ToProcess& message) {
 
 void ControlPlane::take_ruling(Ruling ruling) {
   Verdict& verdict = ruling.verdict;
-  if (!verdict.lost.fits((interim_roster_ ? *interim_roster_ : generation_->roster).size())) return;
+  if (!verdict.lost.fits((interim_roster_ ? *interim_roster_ : generation_->roster).size()) ||
+      !verdict.lost.includes(verdict.left))
+    return;
   if (interim_roster_) {
+    verdict.left = interim_roster_->shown_ranks(verdict.left);
     verdict.cause = std::min(verdict.cause, interim_cause());
     verdict.lost = interim_roster_->shown_ranks(verdict.lost) | interim_roster_->interim->seats;
   }

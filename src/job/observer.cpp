@@ -8,7 +8,6 @@
 
 #include "insight/card.hpp"
 #include "job/messages.hpp"
-#include "os/environment.hpp"
 #include "os/log.hpp"
 
 namespace relay {
@@ -36,14 +35,10 @@ Duration patience_in(const Roster& roster) {
   return 5s + roster.size() * 5ms;
 }
 
-std::optional<std::filesystem::path> stats_path_from_environment() {
-  const auto path = os::text_from_environment("RELAY_STATS");
-  if (!path) return std::nullopt;
-  // The program may change its directory before it ends.
-  return std::filesystem::absolute(*path);
-}
-
-Failure explain_by_launch_ranks(const Verdict& verdict, const Roster& roster) {
+Failure explain_by_launch_ranks(Verdict verdict, const Roster& roster) {
+  // The verdict on a crash also has those that had left in good order.
+  if (verdict.cause == crash_cause() && verdict.lost != verdict.left)
+    verdict.lost = verdict.lost - verdict.left;
   Failure failure = explain(verdict, roster);
   for (Rank& rank : failure.lost) rank = roster.members[rank].launch_rank;
   return failure;
@@ -145,17 +140,6 @@ void Observer::record_failure(Time now, bool overlooks_exits) {
       {current_->roster.generation, 0, std::move(failure.message), std::move(failure.lost)}, now);
 }
 
-void Observer::acquit_those_that_reported(const Verdict& verdict) {
-  const Roster& roster = current_->roster;
-  Verdict narrowed{verdict.cause};
-  for (const Rank rank : verdict.lost.ranks()) {
-    if (!summary().has_account_of(roster.members[rank])) narrowed.lost.insert(rank);
-  }
-  if (narrowed.lost.empty() || narrowed == verdict) return;
-  Failure failure = explain_by_launch_ranks(narrowed, roster);
-  summary().restate(roster.generation, std::move(failure.message), std::move(failure.lost));
-}
-
 Summary& Observer::summary() {
   if (!summary_) summary_.emplace(first_->roster).admit(current_->roster);
   return *summary_;
@@ -164,7 +148,9 @@ Summary& Observer::summary() {
 void Observer::hold(const Account& account) {
   const auto verdict = current_->ledger.verdict();
   Rank lowest = 0;
-  while (verdict && verdict->cause != exit_cause() && verdict->lost.contains(lowest)) ++lowest;
+  while (verdict && verdict->cause != exit_cause() && verdict->lost.contains(lowest) &&
+         !verdict->left.contains(lowest))
+    ++lowest;
   if (lowest >= current_->self) return;
   const auto known = std::ranges::find(held_, account.incarnation, &Account::incarnation);
   if (known != held_.end()) {
@@ -204,8 +190,8 @@ void Observer::see_to_statistics(bool has_finished, const std::function<void()>&
 
   Edition edition{job_name(*secret_), program_invocation_short_name, current_->roster.generation,
                   has_failed};
-  // The verdict on an exit also has those that are leaving, and have yet to hand in or to write.
-  RankSet absent = has_failed ? lost : RankSet{};
+  // A verdict also has those that are leaving, and have yet to hand in or to write.
+  RankSet absent = has_failed && verdict ? lost - verdict->left : RankSet{};
   if (leave_it_to_a_lower_rank(edition, absent)) return;
   collect_accounts(edition, absent);
 
@@ -213,12 +199,9 @@ void Observer::see_to_statistics(bool has_finished, const std::function<void()>&
   std::unique_lock lock{mutex_};
   // The writer has waited a second for the account of any that crashed, so its agent knows by now.
   if (!has_failed && current_->ledger.has_heard_of_crash() && !yet_to_report({}).empty()) {
-    logbook_.record(
-        {edition.generation, 0, "a process that has not reported crashed as the others left"},
-        Clock::now());
+    logbook_.record({edition.generation, 0, unnamed_crash}, Clock::now());
     summary().add(logbook_.account(current_->own_entry()));
   }
-  if (verdict && verdict->cause == crash_cause()) acquit_those_that_reported(*verdict);
   const Summary finished = std::move(summary());
   summary_.reset();
   // Another process may have failed the job while this one was collecting.

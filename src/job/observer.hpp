@@ -50,8 +50,6 @@ class Observer {
   insight::Reply reply_to(const insight::Question& question, Time now);
   /// A program may end with exit(). That is no failure until a process needs the job again.
   void record_failure(Time now, bool overlooks_exits = false);
-  /// The verdict on a crash also has those that had left in good order.
-  void acquit_those_that_reported(const Verdict& verdict);
   insight::Summary& summary();
   void hold(const insight::Account& account);
   std::vector<insight::Addressee> yet_to_report(const RankSet& absent);

@@ -62,6 +62,8 @@ class AgentCore {
   bool is_hung(std::uint64_t process, Time now) const;
   /// Whether some process anywhere has seen this generation fail, and ended instead of going on.
   bool has_any_given_up() const;
+  /// In this generation. See Membership.
+  RankSet crashed() const { return membership_ ? membership_->crashed() : RankSet{}; }
   /// Anywhere that answers.
   bool has_members_left() const;
 

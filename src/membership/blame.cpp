@@ -109,10 +109,12 @@ Assessment assess(std::span<const Report> reports, const Electorate& electorate,
   EpochByConveyor done;
   RankSet lost = electorate.ranks_of(named);
   RankSet dismissed;
+  RankSet left;
   AgentSet accused;
   for (const Report& report : reports) {
     lost.merge(report.exited | report.expelled);
     if (named.includes(report.unreachable)) dismissed.merge(report.dismissed - report.expelled);
+    left.merge(report.left);
     accused.merge(report.unreachable | report.given_up);
     raise_to(done, report.done);
     if (report.cause && (!cause || *report.cause < *cause)) cause = report.cause;
@@ -124,7 +126,8 @@ Assessment assess(std::span<const Report> reports, const Electorate& electorate,
   lost = lost - (dismissed - electorate.ranks_of(accused));
   // One that leaves lets go of its links too, and only that is cause for alarm.
   if (!lost.empty() && cause.value().reason > Reason::lost) cause = leaving_cause();
-  return {{{cause.value(), lost}, std::move(named), std::move(done)}, possible.value()};
+  return {{{cause.value(), lost, left - (left - lost)}, std::move(named), std::move(done)},
+          possible.value()};
 }
 
 Verdict verdict_for(Rank rank, const Ruling& ruling) {

@@ -118,13 +118,15 @@ bool Membership::is_well_formed(const Report& report) const {
   const auto are_agents = [&](const auto&... sets) {
     return (sets.fits(electorate_.size()) && ...);
   };
-  return report.exited.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
-         report.expelled.fits(roster_.size()) && (!report.told || is_well_formed(*report.told)) &&
+  return report.exited.fits(roster_.size()) && report.left.fits(roster_.size()) &&
+         report.dismissed.fits(roster_.size()) && report.expelled.fits(roster_.size()) &&
+         (!report.told || is_well_formed(*report.told)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched);
 }
 
 bool Membership::is_well_formed(const Ruling& ruling) const {
-  return ruling.verdict.lost.fits(roster_.size()) && ruling.named.fits(electorate_.size());
+  return ruling.verdict.lost.fits(roster_.size()) && ruling.verdict.left.fits(roster_.size()) &&
+         ruling.named.fits(electorate_.size());
 }
 
 void Membership::repeat_to(int agent, Time now) {
@@ -576,6 +578,16 @@ std::optional<Leavers> Membership::leavers() const {
 
 bool Membership::has_quitter() const {
   return std::ranges::any_of(reports_, &Report::has_quitter);
+}
+
+RankSet Membership::crashed() const {
+  if (own_.cause != crash_cause() &&
+      std::ranges::count(reports_, crash_cause(), &Report::cause) == 0)
+    return {};
+  RankSet ended = own_.exited | electorate_.ranks_of(dead_);
+  for (const Report& report : reports_) ended.merge(report.exited);
+  for (const Report& report : reports_) ended = ended - report.left;
+  return ended - own_.left;
 }
 
 bool Membership::needs_own_vote(bool can_be_replaced) const {

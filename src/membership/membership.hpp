@@ -76,6 +76,8 @@ class Membership {
   const RankSet& lost() const { return lost_; }
   /// In any agent's Report.
   bool has_quitter() const;
+  /// Those that are known to have ended without leaving the job, if any of them crashed.
+  RankSet crashed() const;
   /// The agents that any report has seen end without a farewell.
   const AgentSet& dead() const { return dead_; }
   /// What to tell this agent's processes.

@@ -45,9 +45,11 @@ inline Cause deafness_cause() {
 struct Verdict {
   Cause cause;
   RankSet lost;
+  /// Those of them that had left in good order.
+  RankSet left;
 
   bool operator==(const Verdict&) const = default;
-  static auto fields(auto& self) { return std::tie(self.cause, self.lost); }
+  static auto fields(auto& self) { return std::tie(self.cause, self.lost, self.left); }
 };
 
 /// "ranks 4-7 (on alpha, beta)".

@@ -13,6 +13,7 @@
 #include <string>
 
 int main(int argc, char** argv) {
+  if (argc > 1 && argv[1] == std::string{"crash-at-exit"}) std::atexit([] { std::raise(SIGKILL); });
   auto job = relay::Job::join();
   const auto is_told = [&](const std::string& word) {
     return argc > 1 && argv[1] == word && (argc < 3 || std::stoi(argv[2]) == job.rank());
@@ -76,7 +77,8 @@ int main(int argc, char** argv) {
   }
   while (is_told("hang-after")) ::pause();
   if (is_told("crash-after")) std::raise(SIGKILL);
-  if (is_told("exit-after") || is_told("exit-on-cue")) std::exit(0);
+  if (is_told("leave-and-crash")) job.leave(), std::raise(SIGKILL);
+  if (is_told("crash-at-exit") || is_told("exit-after") || is_told("exit-on-cue")) std::exit(0);
   if (is_told("quit-after")) std::_Exit(0);
   if (is_told("abort-after")) return job.abort("bad input"), 1;
 }

@@ -4,11 +4,12 @@ import contextlib
 import json
 import os
 import signal
+import subprocess
 import sys
 import time
 import unittest
 
-from harness import ONE_EPOCH, PUPPET, LauncherTest
+from harness import ONE_EPOCH, PUPPET, RELAY, LauncherTest
 from programs import is_alive, reserve_port, state_of, wait_until
 
 PIPED = ["sh", "-c", '"$@" | cat', "sh"]
@@ -224,6 +225,30 @@ class Statistics(LauncherTest):
         stats = self.statistics_after("crash-after", 128 + signal.SIGKILL)
         self.assertEqual((stats["outcome"], stats["failures"][0]["lost"]), ("failed", [1]))
 
+    def test_so_is_one_in_an_exit_handler_or_after_leaving(self):
+        for how in ("crash-at-exit", "leave-and-crash"):
+            stats = self.statistics_after(how, 128 + signal.SIGKILL)
+            self.assertEqual((stats["outcome"], stats["failures"][0]["lost"]), ("failed", [1]))
+
+    def test_so_is_one_after_the_file_was_written(self):
+        launcher, pids = self.start_on_cue("leave-on-cue")
+        path = self.folder / "stats.json"
+        (self.folder / "leave0").touch()
+        wait_until(path.exists, "the statistics are written")
+        os.kill(pids[1], signal.SIGKILL)
+        os.kill(pids[2], signal.SIGKILL)
+        launcher.finish()
+        stats = json.loads(path.read_text())
+        self.assertEqual((stats["outcome"], stats["failures"][0]["lost"]), ("failed", [1, 2]))
+        subprocess.run([RELAY, "report", path], check=True, stdout=subprocess.DEVNULL)
+
+    def test_a_crash_leaves_the_file_of_an_earlier_job_alone(self):
+        path = self.folder / "stats.json"
+        self.start("-n", 1, "--stats", path, ONE_EPOCH).finish()
+        before = path.read_text()
+        self.start("-n", 1, "--stats", path, ONE_EPOCH, "crash-after").finish()
+        self.assertEqual(path.read_text(), before)
+
     def test_so_is_one_on_another_host_after_the_writer_has_left_the_job(self):
         launchers = [self.start_node(node, 2, "-n", 2 - node, "--stats", "stats.json", ONE_EPOCH,
                                      "leave-on-cue", prefix=["env", "--chdir", self.folder])
@@ -238,6 +263,10 @@ class Statistics(LauncherTest):
         os.kill(pids[2], signal.SIGKILL)
         wait_until((self.folder / "stats.json").exists, "the statistics are written")
         self.assertEqual(json.loads((self.folder / "stats.json").read_text())["outcome"], "failed")
+        os.kill(pids[1], signal.SIGCONT)
+        launchers[0].finish()
+        failure = json.loads((self.folder / "stats.json").read_text())["failures"][0]
+        self.assertEqual(failure["lost"], [2])
 
     def start_on_cue(self, how):
         """Rank 1 ends so, and the rest leave."""
@@ -259,6 +288,23 @@ class Statistics(LauncherTest):
         failure = json.loads((self.folder / "stats.json").read_text())["failures"][0]
         self.assertEqual(failure["lost"], [1])
         self.assertIn("lost rank 1 ", failure["message"])
+
+    def test_a_crash_while_the_writer_collects_costs_no_other_account(self):
+        launcher, pids = self.start_on_cue("leave-on-cue")
+        (self.folder / "leave0").touch()
+        time.sleep(0.3)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pids[0], signal.SIGSTOP)
+        os.kill(pids[1], signal.SIGKILL)
+        for step in (lambda: (self.folder / "leave2").touch(),
+                     lambda: os.kill(pids[0], signal.SIGCONT)):
+            time.sleep(0.7)
+            with contextlib.suppress(ProcessLookupError):
+                step()
+        launcher.finish()
+        stats = json.loads((self.folder / "stats.json").read_text())
+        self.assertEqual([stats["processes"][rank]["reported"] for rank in (0, 2)], [True, True])
+        self.assertEqual(stats["failures"][0]["lost"], [1])
 
     def test_an_exit_while_the_writer_collects_costs_no_other_account(self):
         launcher, pids = self.start_on_cue("exit-on-cue")

@@ -4,6 +4,9 @@
 #include <map>
 #include <set>
 
+#include "insight/card.hpp"
+#include "insight/logbook.hpp"
+#include "insight/stats_file.hpp"
 #include "os/cores.hpp"
 #include "os/log.hpp"
 
@@ -59,6 +62,7 @@ int Launcher::run() {
   // by itself once this one has left.
   const bool may_go = is_dismissing_ && options_.node_count <= 2;
   while (agent_.is_needed() && !ending_signal_ && !may_go) wait_and_step(never);
+  add_crashes_to_statistics();
   leave(code == 0);
   const std::vector<Leftover> unfinished = code == 0 ? await_helpers() : std::vector<Leftover>{};
   // They may keep a filter's input from ending.
@@ -318,6 +322,30 @@ void Launcher::report_dismissal(const Patience& patience) const {
 void Launcher::let_descendants_finish() {
   const Time limit = Clock::now() + time_to_clean_up;
   while (Clock::now() < limit && children_.has_descendants()) wait_and_step(Clock::now() + 5ms);
+}
+
+/// The writer can't know of a crash that comes after it has left, nor how an exit() ends.
+void Launcher::add_crashes_to_statistics() const {
+  const Roster* const roster = agent_.roster();
+  if (agent_.stats_paths().empty() || roster == nullptr) return;
+  RankSet crashed = agent_.crashed();
+  for (const Exit& exit : exits_) {
+    const Rank rank = roster->rank_of(agent_.standing(exit.serial).member.incarnation);
+    if (exit.signal != 0 && rank != Roster::newcomer) crashed.insert(rank);
+  }
+  if (crashed.empty()) return;
+  Failure failure = explain({{Reason::lost, "crashed as the job ended"}, crashed}, *roster);
+  for (Rank& rank : failure.lost) rank = roster->members[rank].launch_rank;
+  const auto now = insight::in_microseconds(std::chrono::system_clock::now().time_since_epoch());
+  try {
+    const Secret secret = Secret{options_.secret}.narrowed(agent_.placement()->run_id);
+    for (const std::string& path : agent_.stats_paths()) {
+      insight::add_crash_to_stats(path, insight::job_name(secret),
+                                  {roster->generation, now, failure.message, failure.lost});
+    }
+  } catch (const std::exception& error) {
+    os::write_log_line(concat("the statistics do not tell of a crash: ", error.what()));
+  }
 }
 
 /// The other launchers may not have heard the last word yet, which the poller does not report.

@@ -59,6 +59,7 @@ class Launcher {
   std::optional<Patience> patience_with_stragglers() const;
   void report_dismissal(const Patience& patience) const;
   void let_descendants_finish();
+  void add_crashes_to_statistics() const;
   void leave(bool ended_well);
   std::vector<Leftover> await_helpers();
   void await_filters();
