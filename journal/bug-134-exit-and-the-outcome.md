@@ -9,19 +9,25 @@ After an `exit(0)` there, `failures` could list a loss, and name ranks that had 
 under way, either gives a cause of its own, which any crash outranks. That is recorded only by a process that is told of it, or whose epoch it fails.
 An agent also marks the ledgers of processes that have left when it hears of a crash, and the writer looks there if an account is missing.
 
+No process can know of a crash after it has written the file, or how another's `exit()` ends. `relay run` can: it outlives its processes and has their exit status.
+So as it ends, it adds to this job's file the members that died of a signal there, and those elsewhere that its agent has heard of, if the file says `done` or names nobody. And a verdict
+now says which of its ranks had left in good order, so `lost` no longer rests on whose accounts the writer has.
+
 **Tries that failed.** To count every alarm (the first fix of bug 28) failed most finished jobs in which a rank called `exit(0)`. To count a verdict that came
 before the writer began to leave still failed 9 to 16% of them.
 
-**Test.** `launcher.test_endings`, `Statistics`.
+**Test.** `launcher.test_endings`, `Statistics`, and `Summary.ALauncherNamesTheCrashedUnlessTheJobHasGoneOnWithoutIt`.
 
 **Cost.** The ledger's header has a new flag. Behind a wrapper or under another launcher, `_exit(0)` can't be told from a crash, and may make the outcome `failed`.
-The file still ends where its writer does: a crash is not in it if the writer has that process's account already, or if the writer's side agent has left.
+Reports, verdicts and enrolments have a new field. The time of a crash that the launcher adds is that of its own end.
 
-**Still open.** A crash in an exit handler that was registered before the join counts as `exit()`. An agent could wait for the exit code only of its own child, and a handler may run for any time, so
-every such exit would be told late. And if a rank crashes just as the others leave, `lost` may be empty or name some of them: a verdict does not tell those that left from those that died, and only a writer
-that has both the verdict and their accounts can. That needs a new field in the agents' reports, which has not been tried. `known_bugs.134-crash_in_an_exit_handler` shows the first.
+**Given up,** under other launchers. Only a parent learns how a process ended, and there that is `mpirun` or Slurm, which may kill the agent with the last process. To Relay, an `exit()` whose
+handlers finish and one whose last handler crashes are the same run, and so are a return and a crash after `leave()`. A stream can't be corrected either.
+
+**Left to try,** for `relay run` on several hosts: such a crash on a host that does not have the file, or any crash after the file's launcher has ended. That launcher would have to stay until every other has sent its exit
+statuses, and so wait for the slowest host, or a paused one. `known_bugs.134-crash_in_an_exit_handler` shows it. Under other launchers, the agent could put the crashed ranks in the writer's ledger, where it now only sets a flag.
 
 **Attempt to break it.** In some 220 jobs with ten ways to end, the outcome was right, but for a crash in an exit handler, or long after the writer had the account. After a crash, `lost` was often empty or named
-ranks that had left. The writer now strikes out those whose accounts it has (`test_a_crash_is_not_blamed_on_those_that_had_left`).
+ranks that had left. That was mended (`test_a_crash_is_not_blamed_on_those_that_had_left`).
 
-**A further attempt to break it.** The outcomes are as before. Of 32 crashes just as the others left, none named a healthy rank, but 30 had an empty `lost`, as the README says.
+**A further attempt to break it.** The outcomes are as before. Of 32 crashes just as the others left, none named a healthy rank, but 30 had an empty `lost`. The launcher's part in the fix came after that.

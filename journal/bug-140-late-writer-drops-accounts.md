@@ -14,11 +14,15 @@ once more, for half a second each. The roll call is shorter by as much, so leavi
 
 **Cost.** Such a deputy needs memory for the accounts, some 20 KB each, and a call for each to pass them on. The usual writer keeps none. `AskAccount` has a new field.
 
-**Still open.** Accounts that were handed in are lost if their holder crashes or calls `exit()`, and there is no file if nobody else is left. Their owners have exited by then, and to keep them until the file is written would make every rank wait for the slowest.
-A crash as the others leave can also cost an account in the way that an exit did, below: to call the ranks of such a verdict would cost 5 s for each that is dead. `known_bugs.140-writer_takes_accounts_along` shows the first.
+A crash as the others left could cost an account too, since its verdict also named those that were leaving, and they were passed over. A verdict now says which had left in good order, and those are
+still called (`test_a_crash_while_the_writer_collects_costs_no_other_account`). That can add a second's wait for the account of one that left long before.
+
+**Left to try.** Accounts that were handed in are lost if their holder crashes or calls `exit()`, and there is no file if nobody else is left (`known_bugs.140-writer_takes_accounts_along`). Their owners have exited by then, and to keep them until the
+file is written would make every rank wait for the slowest. No other process is sure to outlast the holder, but its launcher is. The exact way is for the holder to keep the accounts in memory that it shares with `relay run`, and for
+that to write the file, or merge them into a later writer's. It was not built. It can't help if the holder's whole host is lost, or where the launcher kills the agent with the last process.
 
 **Attempt to break it.** In 16 schedules of pauses, wakings and kills, no account of a healthy rank was dropped, unless its holder was killed. But one was missing in 30% of jobs in which a rank called `exit(0)`
 just as the others left. The verdict on that exit also named those that were leaving, so they passed each other over. After an exit that fails nothing, nobody is passed over now
 (`test_an_exit_while_the_writer_collects_costs_no_other_account`). The writer then waits a second for the account of the one that exited.
 
-**A further attempt to break it.** No healthy rank was missing in 64 jobs in which another called `exit(0)` as it left (it was in 19). Beside a crash, one was missing in 4 of 32, as the README says.
+**A further attempt to break it.** No healthy rank was missing in 64 jobs in which another called `exit(0)` as it left (it was in 19). Beside a crash, one was missing in 4 of 32, which was mended after that.

@@ -1,11 +1,23 @@
-# Bug 186: a second crash can be in no list (open)
+# Bug 186: a second crash could be in no list
 
-**How it shows.** A process is killed 1.1 s after another. No survivor is told its rank: it is just missing from the next generation, which runs to `done`.
-A program that hands out the work of `failure().lost` would lose that rank's.
+**How it showed.** A process was killed 1.1 s after another. No survivor was told its rank: it was just missing from the next generation, which ran to `done`.
+A program that hands out the work of `failure().lost` lost that rank's. So it was with a host that was cut off, or a process that passed the pause limit, in that time.
 
-**Cause.** A generation has one list, which is agreed about 0.3 s after the first loss and may be with some survivors at once. The regroup then seats whoever is still there.
+**Cause.** A generation has one list, which is agreed about 0.3 s after the first loss and may be with some survivors at once. It can't grow, or they would hold
+different ones. The regroup then seated whoever was still there.
 
-**Why it stands.** The list can't grow, or survivors would hold different ones. To seat the dead in the next generation and fail that at once would name them, but changes
-who counts for its quorum and which seats spares get. That has not been tried.
+**Fixed.** The succession also says who is dropped that is in no list and did not leave in good order. Those keep their seats in the next generation as programs see it, an *interim*.
+Every process halts it as it enters, and adds them to its list. To the agents they are no members: nobody waits for them, and they count for no quorum, so a job that went on before still does.
+Their replacements are admitted at the following regroup, which `run_with_recovery` does not count. The reference always allowed that a new job has a dead process and fails at once.
 
-**Test.** `known_bugs.186-second_crash_in_no_list`, which is expected to fail.
+A process that leaves in good order instead of regrouping is still in no list. It is not lost, "every survivor must call it or leave" is how a job shrinks, and `rank_of_previous` tells of it.
+
+**A try that failed.** At first the interim was only in the processes, and the agents went straight on. That named the lost too, but the second `regroup()` waited for nobody and ignored its options,
+so a fast process could be at work while a slow one still had its old rank.
+
+**Tests.** `LateLosses` in `launcher.test_recovery`, `test_a_crash_after_the_first_list_is_named_too_and_uses_up_no_regroup` in `python.test_failures`, and `check_lists` in every run of the simulator, whose processes do not themselves fail an interim.
+
+The checkers of `relay-chaos` and of the soak took the regroup after an interim for a minority's, if the nodes that it names would have tipped the count. They now leave those out, and then demand a majority
+without them in the regroup before (`fault.PlantedInFailure.MinorityThatKeepsSeatsForTheMajority`).
+
+**Cost.** After such a loss, one more failure and regroup, about 0.3 s, and a wait for replacements may come twice. A program that regroups by hand a fixed number of times uses one more. Reports, successions and rosters have new fields.

@@ -9,7 +9,7 @@ An agent beside the processes never makes way, since nobody can start it again. 
 **Tests.** `Membership.AnAgentMakesWayForItsReplacementOnlyIfTheRestAreAQuorumWithoutIt`, `Membership.AnAgentThatNobodyCanStartAgainMakesNoWay`, `SideProcess.*`,
 `test_a_node_keeps_its_vote_when_its_replacements_are_ended` in `launcher.test_recovery`, and `test_a_host_whose_processes_died_still_votes` in `tests/site/slurm_losses_test.py`.
 
-**Still open,** in two cases where the agent must end, and so can cast no vote. `known_bugs.63-replaced_node_drops_its_vote` shows the second.
+**Given up,** in two cases where the agent must end, and so can cast no vote. `known_bugs.63-replaced_node_drops_its_vote` shows the second.
 
 - In a step's control group, Slurm kills it with the host's last task. To leave is the best that it can do, since one that is killed counts against the survivors.
 - A launcher that has made way does not count in a later cut. To stay would keep it from being started again, which is what the others are waiting for.
@@ -17,6 +17,11 @@ An agent beside the processes never makes way, since nobody can start it again. 
 
 Nor can the others count a vote for one that has gone. After a cut neither side knows what the other counts, so the vote would have to be given to one of them beforehand, and the cut may isolate just that one.
 That is what the rule for a tie already does for the lowest.
+Take three nodes, of which the first has left, and the third hears nothing more from the second. In one run the second is dead, and in the other it is behind a cut and, being the lower, goes on.
+The third would have to go on in the first run, and must not in the second.
+
+**Left to try.** The third can tell those runs apart if the second's agent was killed on a host that still answers, as in the case here, since it sees the connection close. A killed agent could then stop counting, like one that left.
+But it may have voted for a succession before it died that the survivor has not heard of, so that is safe only if every other agent is heard from or has said farewell. It changes the rule for a quorum, and was not built.
 
 **Attempt to break it.** Of the first fix: the three scripts without Slurm pass, and no drawn job refused a rightful side.
 

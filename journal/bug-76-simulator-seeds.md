@@ -14,6 +14,9 @@ A seed replays only on one commit, so the causes were mended and not the seeds.
 The process may be dead, which only its agent can tell, so to name its node might name a host for a pause alone. To name just that process was tried, once its agent ignores a roll call.
 The seed then passed. But if the process is alive, its neighbours are told that it alone is lost, which broke the simulator's rule of accuracy in 60 of 100 runs of a story made for this.
 
+**Given up,** after that attempt. Behind a paused agent, a dead process and a live one that a firewall hides refuse a call alike. The first needs a list with just that process, and the second one with a whole end of the link.
+What could tell them apart is [bug 77](bug-77-crash-under-a-paused-agent.md)'s watcher on the same host.
+
 **Attempt to break it.** Of the 15 known seeds, 12 pass, 69's two failed until that was mended, and 2409596513 did not end within 20 s.
 
 The checker now holds a cut to be harmless for the documents' five sixths of the timeout, or 2 s less than it if that is shorter, and never for less than half.

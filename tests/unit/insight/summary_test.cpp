@@ -1,14 +1,19 @@
 // The sum of the processes' accounts counts each once, and stays small.
 #include "insight/summary.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
 
+#include <fstream>
 #include <sstream>
 
 #include "insight/stats_file.hpp"
+#include "os/text.hpp"
 
 namespace relay::insight {
 namespace {
+
+using testing::HasSubstr;
 
 Roster roster_of(int size, int node_width) {
   std::vector<Member> members;
@@ -40,6 +45,24 @@ TEST(Summary, TheFileOfThousandsOfNodesStaysSmall) {
   std::ostringstream file;
   write_stats(file, {}, summary);
   EXPECT_LT(file.str().size(), 2U << 20);
+}
+
+TEST(Summary, ALauncherNamesTheCrashedUnlessTheJobHasGoneOnWithoutIt) {
+  const std::string path = concat(testing::TempDir(), "relay-stats-", ::getpid());
+  const auto amended = [&](const Edition& edition, const Summary& summary) {
+    std::filesystem::remove(path);
+    save_stats(path, edition, summary);
+    add_crash_to_stats(path, edition.job, {0, 0, "crashed", {2, 3}});
+    const std::string text = concat(std::ifstream{path}.rdbuf());
+    std::filesystem::remove(path);
+    return text;
+  };
+  Summary summary{roster_of(4, 2)};
+  EXPECT_THAT(amended({"job", "program", 0}, summary), HasSubstr(R"("outcome": "failed")"));
+  EXPECT_THAT(amended({"job", "program", 1}, summary), HasSubstr(R"("outcome": "done")"));
+  summary.add({.incarnation = 1, .incidents = {{0, 0, unnamed_crash}}});
+  EXPECT_THAT(amended({"job", "program", 0, true}, summary),
+              HasSubstr(R"("message": "crashed", "lost": [2,3]}])"));
 }
 
 }  // namespace
