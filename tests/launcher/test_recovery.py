@@ -123,8 +123,12 @@ class LateLosses(RecoveryTest):
     def test_dead_launchers_are_named_and_cost_no_votes_a_second_time(self):
         launchers = [self.start_pair_on(node, 5) for node in range(5)]
         pairs = [launcher.events("joined", 2) for launcher in launchers]
-        for dead in pairs[2] + pairs[3]:
-            os.kill(dead["pid"], signal.SIGKILL)
+        # However slowly these die, they must make one list.
+        for launcher in launchers:
+            os.kill(launcher.pid, signal.SIGSTOP)
+        self.kill(pairs[2] + pairs[3])
+        for launcher in launchers:
+            os.kill(launcher.pid, signal.SIGCONT)
         nodes = {launchers[4]: pairs[4]}
         self.order(launchers[4], pairs[4], "await-failure")
         for launcher in launchers[:2]:
