@@ -64,6 +64,8 @@ class AgentCore {
   bool is_hung(std::uint64_t process, Time now) const;
   /// Whether some process anywhere has seen this generation fail, and ended instead of going on.
   bool has_any_given_up() const;
+  /// In this generation. See Membership.
+  RankSet crashed() const { return membership_ ? membership_->crashed() : RankSet{}; }
   /// Anywhere that answers.
   bool has_members_left() const;
 
@@ -85,6 +87,7 @@ class AgentCore {
     std::optional<Rank> rank;
     bool is_present = true;
     bool has_left = false;
+    bool was_refused = false;
     /// See exit_cause().
     bool has_exited_in_order = false;
     /// It has yet to be given a generation.

@@ -33,6 +33,10 @@ inline Cause exit_cause() {
   return {Reason::lost, crash_cause().detail + ", but did not crash"};
 }
 
+inline Cause interim_cause() {
+  return {Reason::lost, "dropped out between the last failure and the regroup"};
+}
+
 inline Cause deafness_cause() {
   return {Reason::lost,
           "had links that went deaf again after a regroup. Check the MTU and the fabric"};
@@ -41,9 +45,11 @@ inline Cause deafness_cause() {
 struct Verdict {
   Cause cause;
   RankSet lost;
+  /// Those of them that had left in good order.
+  RankSet left;
 
   bool operator==(const Verdict&) const = default;
-  static auto fields(auto& self) { return std::tie(self.cause, self.lost); }
+  static auto fields(auto& self) { return std::tie(self.cause, self.lost, self.left); }
 };
 
 /// "ranks 4-7 (on alpha, beta)".
