@@ -21,5 +21,5 @@ add_kmer_tests("kmer;sanitize" errors BadInput BadArguments Replacing)
 add_kmer_tests(kmer errors Exhaustion Mounts)
 add_kmer_tests(kmer output Parts Access Presentation SeparateDisks)
 add_kmer_tests(kmer recovery Drills Checkpoints Resuming Outside)
-add_kmer_tests(kmer faults Publishing ChangingInput ErrorsBehindLosses PauseLimit
+add_kmer_tests(kmer faults Publishing LateLead ChangingInput ErrorsBehindLosses PauseLimit
                AllocationsInCount AllocationsInUpdates AllocationsInUnitigs)

@@ -115,6 +115,13 @@ void stop_rank_2_at_the_result(const char* path) {
   }
 }
 
+/// With "and-launcher" it is as if the whole host froze.
+void stop_rank_0_at(const char* fault) {
+  if (!wants(fault) || !is_rank(0) || !leave_note("stopped")) return;
+  if (wants("and-launcher")) ::kill(::getppid(), SIGSTOP);
+  std::raise(SIGSTOP);
+}
+
 }  // namespace
 
 extern "C" {
@@ -194,7 +201,13 @@ int remove(const char* path) noexcept {
   return ::unlinkat(AT_FDCWD, path, 0);
 }
 
+int linkat(int from_folder, const char* from, int to_folder, const char* to, int flags) noexcept {
+  stop_rank_0_at("stop-at-link");
+  return static_cast<int>(::syscall(SYS_linkat, from_folder, from, to_folder, to, flags));
+}
+
 int rename(const char* from, const char* to) noexcept {
+  if (!has(to, ".part0") && !has(to, "/.counts")) stop_rank_0_at("stop-at-rename");
   stop_rank_2_at_the_result(to);
   if (wants("refuse-later-parts") && has(to, ".g1.part")) return fail_with(EIO);
   const int result = ::renameat(AT_FDCWD, from, AT_FDCWD, to);

@@ -9,6 +9,7 @@ import pathlib
 import random
 import signal
 import tempfile
+import time
 import unittest
 import zlib
 
@@ -100,6 +101,83 @@ class Publishing(FaultTest):
         self.assert_one_error(self.attempt([*launcher(2), *self.faulty("folder-fails"), *count]),
                               "cannot sync the folder of histo.*Input/output error")
         self.succeed([*launcher(2), *self.faulty("folder-cannot-sync"), *count])
+
+
+class LateLead(FaultTest):
+    """The lead stops as it publishes, and wakes once a newer result has taken the same names."""
+
+    COUNT = ("count", "reads.fa", "--dump", "counts", "--histo", "histo")
+
+    def contents(self):
+        return {name: self.read(name) for name in self.files() if not name.startswith(".")}
+
+    def check_that_a_lost_lead_replaces_nothing(self, fault, *flags):
+        meeting = f"127.0.0.1:{reserve_port(self)}"
+
+        def host(rank):
+            return self.started(
+                [program("relay"), "run", "-n", 1, "--no-pin", "--nodes", 3, "--node-rank", rank,
+                 "--rendezvous", meeting, "--timeout", 5, "--pause-limit", 5,
+                 *self.faulty(f"{fault} and-launcher"), *self.COUNT, *flags],
+                variables={"RELAY_SECRET": "0123456789abcdef" * 2})
+
+        with host(0) as frozen, host(1) as second, host(2) as third:
+            sleeper = self.stopped_process()
+            for survivor in (second, third):
+                result = finish(survivor)
+                self.assertEqual(result.returncode, 0, result.stderr)
+            self.kmer(*self.COUNT, *flags, "-k", 3)
+            newer = self.contents()
+            # The launcher sleeps on, so that nothing tells the lead that it is lost.
+            os.kill(sleeper, signal.SIGCONT)
+            time.sleep(1)
+            os.kill(frozen.pid, signal.SIGCONT)
+            finish(frozen)
+        self.assertTrue(self.contents() == newer, "the newer result has changed")
+
+    def test_a_lost_lead_that_has_not_named_its_files(self):
+        self.check_that_a_lost_lead_replaces_nothing("stop-at-link")
+
+    def test_a_lost_lead_that_is_about_to_rename(self):
+        self.check_that_a_lost_lead_replaces_nothing("stop-at-rename")
+
+    def test_a_lost_lead_that_is_about_to_rename_a_manifest(self):
+        self.check_that_a_lost_lead_replaces_nothing("stop-at-rename", "--parts")
+
+    def overtake(self, name, others):
+        """Returns how a job ends that is stopped before its rename while `others` runs."""
+        (self.notes / "stopped").unlink(missing_ok=True)
+        with self.started([*launcher(2), *self.faulty("stop-at-rename"), "count", "reads.fa",
+                           "--dump", name]) as job:
+            sleeper = self.stopped_process()
+            others()
+            os.kill(sleeper, signal.SIGCONT)
+            return finish(job)
+
+    def test_a_job_that_is_overtaken_says_so(self):
+        result = self.overtake("counts", lambda: self.kmer(*self.COUNT, "-k", 3))
+        self.assert_one_error(result, "another run has written counts")
+        self.assert_same_lines(self.read("counts"), reference.dump(reference.count(self.reads, 3)))
+        self.assertEqual(self.files(), {"reads.fa", "counts", "histo"})
+
+    def test_a_job_with_other_outputs_takes_nothing_away(self):
+        bystanders = {self.write(name, "mine") for name in
+                      (".out.0123abcd.unfinished", ".out.my-notes.kmer-ready", ".out.0123abcd")}
+        for name, other in (("out.0123abcd", "out"), ("n" * 200 + "1", "n" * 200 + "2")):
+            result = self.overtake(name, lambda: self.kmer("count", "reads.fa", "--dump", other))
+            self.assertEqual(result.returncode, 0, result.stderr)
+            self.assert_same_lines(self.read(name), self.dump)
+        self.assertLessEqual(bystanders, self.files())
+
+    def test_a_job_that_fails_takes_nothing_away(self):
+        def fail():
+            self.write("bad.fq", "@r\nACGT\n+\nI\n")
+            result = self.attempt([*launcher(2), KMER, "count", "bad.fq", "--dump", "counts"])
+            self.assertEqual(result.returncode, 1, result.stderr)
+
+        result = self.overtake("counts", fail)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assert_same_lines(self.read("counts"), self.dump)
 
 
 class ChangingInput(FaultTest):

@@ -11,7 +11,7 @@
 namespace kmer {
 
 /// Write it with one call of write_in_rank_order(), or with any number of append_lines(). Then all
-/// processes call finish() and publish().
+/// processes call finish(), announce() and publish().
 class JointOutput {
  public:
   virtual ~JointOutput() = default;
@@ -24,6 +24,8 @@ class JointOutput {
 
   /// Collective. This process's writes are on the disk when it returns, but under no name yet.
   virtual void finish() = 0;
+  /// See StagedFile::announce().
+  virtual void announce() = 0;
   /// Collective, once all processes have finished. At the lead, returns the name to look for.
   virtual std::string publish() = 0;
   /// Once all know that it is published: removes the files of the result that it has replaced.

@@ -37,6 +37,13 @@ std::vector<std::string> Outputs::publish(const Spectrum& spectrum) {
     team_.attend_during([&] { plot_->sync(); });
     plot_->require_replaceable();
   }
+  if (result_) result_->announce();
+  if (histogram_) team_.attend_during([&] { histogram_->announce(); });
+  if (plot_) team_.attend_during([&] { plot_->announce(); });
+  // A lead that was lost can still see one barrier end, by what the others sent before. They enter
+  // the second only if the lead has announced before their next attempt. So that attempt will find
+  // these files, and this one has found none of that attempt's.
+  barrier(team_);
   barrier(team_);
 
   std::vector<std::string> names;

@@ -81,6 +81,11 @@ class Parts : public JointOutput {
     if (manifest_) write_manifest(sizes);
   }
 
+  /// A part needs no fence, since nobody else writes its name.
+  void announce() override {
+    if (manifest_) team_.attend_during([&] { manifest_->announce(); });
+  }
+
   /// From here on the part stays, whatever happens: a lead that is then lost may have seen the
   /// barrier end, though nobody else has.
   std::string publish() override {

@@ -49,6 +49,10 @@ class SingleFile : public JointOutput {
     if (file_) team_.attend_during([&] { file_->sync(); });
   }
 
+  void announce() override {
+    if (file_) team_.attend_during([&] { file_->announce(); });
+  }
+
   std::string publish() override {
     if (file_) team_.attend_during([&] { file_->publish(); });
     return path_;

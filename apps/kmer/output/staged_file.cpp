@@ -9,6 +9,7 @@
 #include <random>
 #include <stdexcept>
 
+#include "dna/hash.hpp"
 #include "output/destination.hpp"
 
 namespace kmer {
@@ -21,12 +22,43 @@ bool is_link(const fs::path& path) {
   return fs::is_symlink(path, unreachable);
 }
 
-fs::path staging_path_for(const fs::path& path) {
+constexpr std::size_t tag_digits = 8;
+constexpr std::string_view staging_suffix = ".unfinished";
+constexpr std::string_view announced_suffix = ".kmer-ready";
+static_assert(announced_suffix.size() <= staging_suffix.size(), "Only one length is checked");
+
+/// How the hidden names for this path begin, and those for no other.
+std::string hidden_prefix_for(const fs::path& path) {
   // The name may be as long as a name can be.
   constexpr std::size_t most_kept_bytes = 100;
-  std::string name = path.filename().string();
-  if (name.size() > most_kept_bytes) name = "relay-kmer";
-  return path.parent_path() / fmt::format(".{}.{:08x}.unfinished", name, std::random_device{}());
+  const std::string name = path.filename().string();
+  if (name.size() > most_kept_bytes) return fmt::format(".relay-kmer.{:016x}-", hash_text(name));
+  return fmt::format(".{}.", name);
+}
+
+fs::path hidden_path_for(const fs::path& path, std::string_view suffix) {
+  return path.parent_path() / fmt::format("{}{:0{}x}{}", hidden_prefix_for(path),
+                                          std::random_device{}(), tag_digits, suffix);
+}
+
+std::vector<fs::path> announced_for(const fs::path& path, const std::string& name) {
+  const std::string prefix = hidden_prefix_for(path);
+  std::vector<fs::path> found;
+  std::error_code error;
+  fs::directory_iterator entry{path.parent_path(), fs::directory_options::skip_permission_denied,
+                               error};
+  for (; !error && entry != fs::directory_iterator{}; entry.increment(error)) {
+    const std::string hidden = entry->path().filename().string();
+    const std::size_t tag_end = prefix.size() + tag_digits;
+    if (hidden.starts_with(prefix) &&
+        hidden.find_first_not_of("0123456789abcdef", prefix.size()) == tag_end &&
+        hidden.substr(tag_end) == announced_suffix) {
+      found.push_back(entry->path());
+    }
+  }
+  errno = error.value();
+  if (error) throw_file_error("read the folder of", name);
+  return found;
 }
 
 /// Not every folder may be read, and not every file system can sync one.
@@ -45,7 +77,7 @@ void sync_folder(const fs::path& folder, const std::string& name) {
 
 StagedFile::StagedFile(const std::string& path, Protection protection, Link link)
     : path_(link == Link::replaced && is_link(path) ? fs::absolute(path) : destination_of(path)),
-      staging_path_(staging_path_for(path_)),
+      staging_path_(hidden_path_for(path_, staging_suffix)),
       protection_(protection),
       file_(open_staging_file(path)) {}
 
@@ -89,16 +121,47 @@ void StagedFile::require_replaceable() const {
   require_renamable_onto(path_, file_.name());
 }
 
+void StagedFile::link_as(const fs::path& hidden) {
+  const std::string handle = fmt::format("/proc/self/fd/{}", file_.descriptor());
+  if (::linkat(AT_FDCWD, handle.c_str(), AT_FDCWD, hidden.c_str(), AT_SYMLINK_FOLLOW) != 0)
+    throw_file_error("create", file_.name());
+  has_staging_name_ = true;
+}
+
+/// Looking comes first, so two writers never fence each other. The name is another than that of a
+/// file that is still being written, whose writer needs no fence yet.
+void StagedFile::announce() {
+  earlier_writers_ = announced_for(path_, file_.name());
+  fs::path announced = hidden_path_for(path_, announced_suffix);
+  if (!has_staging_name_) {
+    link_as(announced);
+  } else if (::rename(staging_path_.c_str(), announced.c_str()) != 0) {
+    throw_file_error("create", file_.name());
+  }
+  staging_path_ = std::move(announced);
+  is_announced_ = true;
+}
+
+/// In a sticky folder, another user's file can't be removed, but nor can that user replace ours.
+void StagedFile::fence_earlier_writers() const {
+  for (const fs::path& hidden : earlier_writers_) {
+    if (::unlink(hidden.c_str()) == 0 || errno == ENOENT || errno == EPERM || errno == EISDIR)
+      continue;
+    throw_file_error("remove", hidden.string());
+  }
+}
+
 void StagedFile::publish() {
   require_replaceable();
-  if (!has_staging_name_) {
-    const std::string handle = fmt::format("/proc/self/fd/{}", file_.descriptor());
-    const int result =
-        ::linkat(AT_FDCWD, handle.c_str(), AT_FDCWD, staging_path_.c_str(), AT_SYMLINK_FOLLOW);
-    if (result != 0) throw_file_error("create", file_.name());
-    has_staging_name_ = true;
+  if (!has_staging_name_) link_as(staging_path_);
+  fence_earlier_writers();
+  if (::rename(staging_path_.c_str(), path_.c_str()) != 0) {
+    if (errno != ENOENT || !is_announced_) throw_file_error("create", file_.name());
+    throw std::runtime_error(
+        fmt::format("another run has written {} meanwhile, or its hidden file was removed. Give "
+                    "runs that overlap outputs of their own",
+                    file_.name()));
   }
-  if (::rename(staging_path_.c_str(), path_.c_str()) != 0) throw_file_error("create", file_.name());
   has_staging_name_ = false;
 
   // A manifest must not reach the disk before the names that it lists.

@@ -1,10 +1,14 @@
 // A file that appears under its name whole, or not at all.
+//
+// A writer may be paused just before its rename, be named lost, and wake much later. No check can
+// be one step with a rename, so later writers fence it: they remove the name that it renames from.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "output/protection.hpp"
 #include "system/file.hpp"
@@ -32,11 +36,17 @@ class StagedFile {
   void sync() const;
   /// Throws if what has that name by now may not be replaced.
   void require_replaceable() const;
-  /// After sync(). Replaces an older file of that name in one step, unless it is protected.
+  /// After sync(), for a name that others may write too. Notes who else is about to publish under
+  /// it, and then gives this file a hidden name by which later writers find it.
+  void announce();
+  /// After sync(). Replaces an older file of that name in one step, unless it is protected. Fences
+  /// the writers that announce() has noted, and throws if a later one has fenced this one.
   void publish();
 
  private:
   File open_staging_file(const std::string& name);
+  void link_as(const std::filesystem::path& hidden);
+  void fence_earlier_writers() const;
 
   std::filesystem::path path_;
   std::filesystem::path staging_path_;
@@ -44,6 +54,8 @@ class StagedFile {
   bool has_staging_name_ = false;
   File file_;
   std::uint64_t size_ = 0;
+  bool is_announced_ = false;
+  std::vector<std::filesystem::path> earlier_writers_;
 };
 
 }  // namespace kmer

@@ -1,0 +1,25 @@
+# Bug 265: A lead that was named lost replaced a newer result
+
+**How it showed.** Rank 0's host froze as `relay-kmer` published. The others finished without it, and a second job wrote
+the same files. The host woke, and the first job's dump and histogram replaced the second's. With `--parts`, its manifest did.
+
+**Cause.** Nothing stood between the last barrier and the rename, and no check can be one step with a rename.
+
+**Fix.** A later writer takes away the name that the earlier one renames from, as [a restore does](bug-32-late-publish.md).
+For each output the lead lists the files `.NAME.*.kmer-ready`, gives its own such a name, passes two barriers, removes
+those that it listed, and renames.
+
+- One barrier would not do: a lost lead can see it end by what the others sent before. They enter the second only if it had
+  named its files before their next attempt, which therefore finds them.
+- The list is made before the barriers, so a lost lead removes nothing of a later attempt. It is made before the naming, so
+  two runs never fence each other.
+- Only hidden files of the very same output are removed, and only by a run whose files are all on the disk. A long name is
+  told by its hash. A file that is still being written on NFS has another suffix, and stays.
+
+It is fixed, but for the two cases of [bug 267](bug-267-late-lead-without-a-fence.md).
+
+**Test.** `kmer.faults.LateLead`.
+
+**Cost.** One more barrier, and a listing of the folder for each output. If two healthy runs publish one name at the same
+moment, the earlier can fail with a message, where both used to exit with 0. A lead that is killed while it publishes leaves
+its hidden files until that name is next written on that disk.
