@@ -20,6 +20,7 @@ function(add_python_test name script)
 endfunction()
 
 add_subdirectory(unit)
+add_subdirectory(old_kernel)
 add_subdirectory(model)
 if(RELAY_BUILD_PROGRAMS)
   find_package(Python3 REQUIRED COMPONENTS Interpreter)

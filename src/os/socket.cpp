@@ -349,7 +349,6 @@ PeerSigns Socket::peer_signs() const {
   std::memcpy(&peers_window, &bytes[peers_window_offset], sizeof peers_window);
   const std::chrono::microseconds round_trip{info.tcpi_rtt};
   const std::chrono::microseconds deviation{info.tcpi_rttvar};
-  const std::uint64_t sent_bytes = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
   // Steady retries come so fast that their number says little.
   const auto slowing_retries = std::min(info.tcpi_retransmits, info.tcpi_backoff);
   return {.silence = std::chrono::milliseconds{info.tcpi_last_ack_recv},
@@ -362,8 +361,8 @@ PeerSigns Socket::peer_signs() const {
           .first_retry = round_trip + std::max<Duration>(4 * deviation, 200ms),
           .delivered_bytes = info.tcpi_bytes_acked,
           .delivered_packets = info.tcpi_delivered,
-          .backlog_bytes = sent_bytes - std::min<std::uint64_t>(info.tcpi_bytes_acked, sent_bytes) +
-                           info.tcpi_notsent_bytes,
+          // The record of Linux 4.18 does not count the bytes that are on their way.
+          .backlog_bytes = info.tcpi_unacked > 0 ? unacknowledged_bytes() : info.tcpi_notsent_bytes,
           .packet_bytes = info.tcpi_snd_mss};
 }
 
