@@ -280,14 +280,17 @@ void Mesh::try_signing(Peer& peer, Time now) {
     has_signed_ |= trial->state() == greeting || trial->state() == open;
     if (trial->state() == open) {
       peer.signs = true;
+      signed_at_ = now;
       peer.call = std::exchange(peer.trial, {});
       peer.earlier_call = {};
       return;
     }
     if (was_connecting && trial->state() == greeting && made_at >= peer.woken_at)
       note_round_trip(peer, now - made_at);
-    const Time answered_at = trial->last_answer(now).value_or(made_at);
-    if (is_closed(*trial) || now >= answered_at + timeout_) trial.reset();
+    // The kernel is not asked at each step, since every message from any peer brings one.
+    const bool is_dead = now >= std::max(made_at + timeout_, peer.next_look) &&
+                         now >= trial->last_answer(now).value_or(made_at) + timeout_;
+    if (is_closed(*trial) || is_dead) trial.reset();
   }
   if (is_in(trial, greeting) || now < peer.next_trial) return;
   const bool is_new = peer.trial_interval == 0s && peer.call.made_at == Time{};
@@ -309,10 +312,14 @@ void Mesh::try_signing(Peer& peer, Time now) {
 /// A path may pass a signed SYN, and nothing signed after it.
 bool Mesh::awaits_trial(Peer& peer, Time now) const {
   if (!is_in(peer.trial.connection, Connection::State::greeting)) return false;
-  const Duration age = now - peer.trial.made_at;
-  if (age >= patience(peer)) return false;
-  return age < fast_round_trip || peer.trial.connection->carries_data() ||
-         age < time_to_answer + 3 * peer.status.latency;
+  Call& trial = peer.trial;
+  // While others are still opening, this one may only be waiting for its turn. Plain calls would
+  // double the work that holds it up.
+  if (now >= std::max(trial.made_at, signed_at_) + patience(peer)) return false;
+  const Duration age = now - trial.made_at;
+  if (age < fast_round_trip) return true;
+  trial.has_carried_data = trial.has_carried_data || trial.connection->carries_data();
+  return trial.has_carried_data || age < time_to_answer + 3 * peer.status.latency;
 }
 
 bool Mesh::take_scouts_turn(Time now) {

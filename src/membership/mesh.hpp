@@ -97,6 +97,7 @@ class Mesh {
     Time made_at{};
     /// When it was first asked whether it carries data.
     Time tried_at = never;
+    bool has_carried_data = false;
   };
 
   struct Inquiry {
@@ -215,6 +216,8 @@ class Mesh {
   Time deadline_ = never;
   /// Some peer's kernel has answered a signed call.
   bool has_signed_ = false;
+  /// When the first signed call to some peer last opened.
+  Time signed_at_{};
   Time next_scout_{};
   bool is_leaving_ = false;
 };
