@@ -45,6 +45,10 @@ class SocketConnection final : public Connection {
     }
     return message;
   }
+  bool report_to(bool& is_stirred) override {
+    channel_->report_to(is_stirred);
+    return true;
+  }
   void send(std::span<const std::byte> message) override {
     channel_->send(message);
     sent_bytes_ += message_header_bytes + message.size();

@@ -88,6 +88,8 @@ class Channel {
   bool needs_retry() const { return needs_retry_; }
   /// Makes the next receive() ask the kernel, whatever the poller has said.
   void recheck() { readiness_->readable = true; }
+  /// Has the poller set that flag whenever there may be something for receive() to do.
+  void report_to(bool& is_stirred) { readiness_->any = &is_stirred; }
 
   os::Socket& socket() { return socket_; }
   const os::Socket& socket() const { return socket_; }

@@ -98,6 +98,11 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
   deadline_ = never;
   std::vector<Event> events;
   for (auto& [id, peer] : peers_) {
+    if (!peer.is_stirred && now < peer.next_look && pause < own_pause) {
+      deadline_ = std::min(deadline_, peer.next_look);
+      continue;
+    }
+    peer.is_stirred = true;
     read(peer, events, pause, now);
     if (peer.status.is_gone) continue;
     // It may have been stopped just before the write.
@@ -124,12 +129,22 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
     if (peer.status.is_gone) continue;
     if (now >= peer.next_look) look(peer, ping, now);
     peer.status.is_connected = peer.incoming && peer.outgoing;
+    peer.is_stirred = !put_to_rest(peer);
     deadline_ = std::min(deadline_, peer.next_look);
   }
   // What was missed goes before any answer to what has come.
   std::stable_partition(events.begin(), events.end(),
                         [](const Event& event) { return !event.message; });
   return events;
+}
+
+bool Mesh::put_to_rest(Peer& peer) const {
+  const bool may_come_to_sign =
+      !peer.signs && peer.address.signed_port != 0 && self_.signed_port != 0;
+  return peer.status.is_connected && !may_come_to_sign && !peer.call.connection &&
+         !peer.earlier_call.connection && peer.writes.empty() && peer.closed_at == never &&
+         !peer.is_full && !peer.has_missed_messages && peer.incoming->is_flushed() &&
+         peer.incoming->report_to(peer.is_stirred) && peer.outgoing->report_to(peer.is_stirred);
 }
 
 void Mesh::send(AgentId id, const wire::Bytes& message, Time now) {
@@ -167,6 +182,7 @@ void Mesh::accept(Time now) {
       peer.status = {.answered_at = now};
       peer.callable_at = peer.silent_since = now;
     }
+    peer.is_stirred = true;
     peer.incoming = std::move(call.connection);
     peer.incoming->keep_alive(keepalive_);
     peer.inbound_at = peer.accepted_at = now;
@@ -316,10 +332,12 @@ bool Mesh::awaits_trial(Peer& peer, Time now) const {
   // While others are still opening, this one may only be waiting for its turn. Plain calls would
   // double the work that holds it up.
   if (now >= std::max(trial.made_at, signed_at_) + patience(peer)) return false;
-  const Duration age = now - trial.made_at;
-  if (age < fast_round_trip) return true;
+  if (now < trial.made_at + fast_round_trip) return true;
+  // To ask may be to send the first bytes, and a busy agent asks late.
+  trial.asked_at = std::min(trial.asked_at, now);
   trial.has_carried_data = trial.has_carried_data || trial.connection->carries_data();
-  return trial.has_carried_data || age < time_to_answer + 3 * peer.status.latency;
+  return trial.has_carried_data ||
+         now < trial.asked_at + time_to_answer - fast_round_trip + 3 * peer.status.latency;
 }
 
 bool Mesh::take_scouts_turn(Time now) {
@@ -645,6 +663,7 @@ void Mesh::answer_the_roll(Peer& peer, Time now) {
 
 void Mesh::write(Peer& peer, const wire::Bytes& message, Time now) {
   peer.outgoing->send(message);
+  peer.is_stirred = true;
   peer.writes.push_back(now);
   peer.unacknowledged_since = std::min(peer.unacknowledged_since, now);
   look_soon(peer, now);

@@ -97,6 +97,8 @@ class Mesh {
     Time made_at{};
     /// When it was first asked whether it carries data.
     Time tried_at = never;
+    /// The same for awaits_trial(), and the answer.
+    Time asked_at = never;
     bool has_carried_data = false;
   };
 
@@ -108,6 +110,10 @@ class Mesh {
   };
 
   struct Peer {
+    /// Without this, a step has nothing to do for the peer before `next_look`. Any message brings
+    /// a step, and among a thousand peers most of the agent's time would go into visiting them.
+    bool is_stirred = true;
+    Time next_look{};
     AgentAddress address;
     PeerStatus status;
     std::unique_ptr<Connection> incoming;
@@ -165,7 +171,6 @@ class Mesh {
     bool is_urgent = false;
     bool is_full = false;
     bool has_missed_messages = false;
-    Time next_look{};
 
     Time seen_at() const { return std::max(heard_at, status.answered_at); }
   };
@@ -173,6 +178,8 @@ class Mesh {
   void accept(Time now);
   void read(Peer& peer, std::vector<Event>& events, Duration pause, Time now);
   void keep_calling(Peer& peer, std::vector<Event>& events, Time now);
+  /// Whether only a packet or the next look can bring any change, and a packet would stir it.
+  bool put_to_rest(Peer& peer) const;
   void read_replies(Peer& peer, Time now);
   void review_calls(Peer& peer, Time now);
   void try_signing(Peer& peer, Time now);

@@ -30,6 +30,9 @@ class Connection {
   virtual State state() const = 0;
   /// Makes what progress it can. All that has arrived is returned before it finishes or fails.
   virtual std::optional<wire::Bytes> receive() = 0;
+  /// From now on that flag is set, between steps, whenever receive() may have something to do.
+  /// False if it can't be, and receive() has to be called at every step.
+  virtual bool report_to(bool& /*is_stirred*/) { return false; }
   /// Queues a message, which leaves once the connection is open.
   virtual void send(std::span<const std::byte> message) = 0;
   /// Whether this host's kernel has taken all that was sent.

@@ -68,6 +68,7 @@ int Poller::take_events(Duration limit) {
     readiness.hung_up |= ended;
     readiness.readable |= ended || (event.events & EPOLLIN) != 0;
     readiness.writable |= ended || (event.events & EPOLLOUT) != 0;
+    if (readiness.any != nullptr) *readiness.any = true;
   }
   return std::max(count, 0);
 }

@@ -46,6 +46,8 @@ class Readiness {
   bool writable = false;
   /// The peer has closed, so a short read does not mean that there is nothing more to learn.
   bool hung_up = false;
+  /// Is set with any of them, for an owner of too many descriptors to look at each.
+  bool* any = nullptr;
 
  private:
   Poller& poller_;
