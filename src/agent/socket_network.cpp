@@ -68,6 +68,11 @@ class SocketConnection final : public Connection {
     return channel_->socket().is_acknowledged();
   }
   bool is_signed() const override { return is_signed_; }
+  void limit_back_off(Duration interval) override {
+    channel_->socket().limit_back_off(interval);
+    // The kernel would give up so much the sooner.
+    channel_->socket().retry_for(Duration::max());
+  }
   void keep_alive(std::chrono::seconds interval) override {
     interval > 0s ? channel_->socket().keep_alive(interval)
                   : channel_->socket().stop_keeping_alive();

@@ -28,6 +28,8 @@ constexpr Duration head_start = 2ms;
 /// Until one signed call has been answered, so many are made at once, and then one each so often.
 constexpr int first_scouts = 8;
 constexpr Duration scout_interval = 200ms;
+/// Among more, pings and their replies can keep the agents too busy to reply in time.
+constexpr std::size_t most_peers_to_ping_freely = 256;
 
 template <typename Body>
 wire::Bytes encode(Body body) {
@@ -62,6 +64,7 @@ void Mesh::set_timeout(Duration timeout) {
   // Lateness brings more reports and calls, which must not feed the congestion that caused it.
   least_allowance_ = std::max<Duration>(timeout_ / 20, 250ms);
   for (auto& [id, peer] : peers_) {
+    if (peer.signs && peer.outgoing) peer.outgoing->limit_back_off(keepalive_);
     if (peer.incoming) peer.incoming->keep_alive(keepalive_);
     peer.next_look = peer.next_call = {};
     peer.is_urgent = false;
@@ -255,6 +258,9 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
   if (is_in(peer.call.connection, Connection::State::open)) {
     peer.outgoing = std::move(peer.call.connection);
     peer.outgoing->keep_alive(0s);
+    // Signed packets have no timestamps, so the kernel's back-off carries over from cut to cut. A
+    // new call is no way round that if a paused peer's queue is full.
+    if (peer.signs) peer.outgoing->limit_back_off(keepalive_);
     if (peer.call.made_at >= peer.closed_at) peer.closed_at = never;
     peer.status.answered_at = std::max(peer.status.answered_at, peer.call.made_at);
     peer.status.troubled_at = peer.silent_since = now;
@@ -525,6 +531,22 @@ void Mesh::note_answers(Peer& peer, Time now) {
   }
 }
 
+/// Data puts off the kernel's next probe. So the late reply to one ping would call for another, and
+/// so on for ever. A probe needs no reply, and wakes nobody.
+bool Mesh::probe_early(Peer& peer, bool is_ping_due, Time now) const {
+  if (std::exchange(peer.is_probed_early, false)) {
+    if (peer.incoming && !peer.is_urgent) peer.incoming->keep_alive(keepalive_);
+    return false;
+  }
+  if (!is_ping_due || peers_.size() <= most_peers_to_ping_freely || !peer.incoming ||
+      !peer.writes.empty())
+    return false;
+  const Duration quiet = now - peer.incoming->last_data(now);
+  peer.is_probed_early = quiet >= 1s && quiet < Duration{keepalive_} * 5 / 4;
+  if (peer.is_probed_early) peer.incoming->keep_alive(1s);
+  return peer.is_probed_early;
+}
+
 void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   PeerStatus& status = peer.status;
   note_answers(peer, now);
@@ -555,7 +577,8 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   const bool may_be_faster = time_to_mend(peer) > 0s && now >= peer.received_at + timeout_ / 2;
   // The answer to a probe can be recorded and sent again, signed or not. That to a ping can't.
   const bool may_be_replayed = peer.signs && now >= peer.moved_at + timeout_;
-  if (peer.outgoing && peer.writes.empty()) {
+  const bool awaits_probe = probe_early(peer, now >= ping_at, now);
+  if (peer.outgoing && peer.writes.empty() && !awaits_probe) {
     if (is_one_way && (now >= ping_at || now >= peer.roll_called_at + keepalive_)) {
       call_the_roll(peer, now);
     } else if (now >= ping_at || may_be_faster || may_be_replayed) {
@@ -574,6 +597,7 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
 
   judge(peer, now);
   answer_the_roll(peer, now);
+  if (awaits_probe) return void(peer.next_look = rounded_up(now + look_interval, look_interval));
   const bool is_inquiring = peer.inquiry && !peer.inquiry->is_ignored;
   peer.next_look = status.is_told && peer.writes.empty() && !is_inquiring
                        ? rounded_up(ping_at, std::min(grace, timeout_ / 16))

@@ -162,6 +162,7 @@ class Mesh {
     std::optional<Inquiry> inquiry;
     Time roll_called_at{};
     bool has_called_the_roll = false;
+    bool is_probed_early = false;
     /// The peer has found its own connection dead for the timeout, and it has been told the same.
     bool has_timed_out = false;
     bool knows_of_timeout = false;
@@ -195,6 +196,8 @@ class Mesh {
   bool has_no_room(Peer& peer, Time now) const;
   void try_data(Peer& peer, Time now);
   void look(Peer& peer, const wire::Bytes& ping, Time now);
+  /// Whether a probe has just been brought forward, and may spare a ping.
+  bool probe_early(Peer& peer, bool is_ping_due, Time now) const;
   void note_answers(Peer& peer, Time now);
   void note_round_trip(Peer& peer, Duration round_trip) const;
   void inquire(Peer& peer, Time now);

@@ -48,6 +48,8 @@ class Connection {
   /// No stranger can then answer the call, acknowledge anything new, close it or reset it.
   virtual bool is_signed() const { return false; }
 
+  /// Has the kernel send again at least that often, if it can: Linux can from 6.15.
+  virtual void limit_back_off(Duration /*interval*/) {}
   /// Has the kernel probe the peer after each such time in which nothing arrived. Zero stops that.
   virtual void keep_alive(std::chrono::seconds interval) = 0;
   /// When the peer's kernel last answered. Nothing if data came last, since that does not show
