@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "../sockets.hpp"
 #include "membership/mesh.hpp"
@@ -372,6 +373,27 @@ TEST_F(SignedMesh, AndConnectionsThatAreDroppedInSilence) {
     return status.is_told && theirs.is_told && theirs.answered_at > Clock::now() - 1s;
   }));
   EXPECT_FALSE(is_accused);
+}
+
+// If the peer's queue is full, the kernel's next retry is the only way to reach it.
+TEST_F(SignedMesh, RetriesOnTheOldConnectionNeverGrowFarApart) {
+  const std::vector<int> dialled = sockets(End::dialled_to, peer->address.signed_port);
+  ASSERT_EQ(dialled.size(), 1U);
+  constexpr int longest_retry_ms = 44;
+  tcp_info facts{};
+  socklen_t size = sizeof(int);
+  if (::getsockopt(dialled[0], IPPROTO_TCP, longest_retry_ms, &facts, &size) != 0)
+    GTEST_SKIP() << "this needs Linux 6.15";
+  is_peer_paused = true;
+  deafen(sockets(End::listener, peer->address.signed_port));
+  deafen(dialled);
+  self.mesh.send(2, encode(Ping{}), Clock::now());
+  const Time end = Clock::now() + 4s;
+  ASSERT_TRUE(run_until([&] { return Clock::now() >= end; }));
+  size = sizeof facts;
+  ASSERT_EQ(::getsockopt(dialled[0], IPPROTO_TCP, TCP_INFO, &facts, &size), 0);
+  EXPECT_GT(facts.tcpi_retransmits, 0);
+  EXPECT_LE(std::chrono::microseconds{facts.tcpi_rto}, 1100ms);
 }
 
 TEST_F(SignedMesh, AnOrderlyCloseShowsThatThePeerHasGone) {

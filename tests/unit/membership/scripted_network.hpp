@@ -21,6 +21,11 @@ struct Line {
   Time data_at{};
   bool is_hung_up = false;
   bool carries_data = true;
+  std::chrono::seconds probe_interval{};
+  int reads = 0;
+  /// If so, the test must set `is_stirred` when it changes anything.
+  bool can_report = false;
+  bool* is_stirred = nullptr;
 
   void acknowledge() { acknowledged = sent.size(); }
 
@@ -66,6 +71,7 @@ class ScriptedNetwork : public Network {
 
     State state() const override { return state_; }
     std::optional<wire::Bytes> receive() override {
+      ++line_.reads;
       if (line_.inbox.empty()) {
         state_ = line_.state;
         return std::nullopt;
@@ -74,13 +80,17 @@ class ScriptedNetwork : public Network {
       line_.inbox.pop_front();
       return bytes;
     }
+    bool report_to(bool& is_stirred) override {
+      line_.is_stirred = &is_stirred;
+      return line_.can_report;
+    }
     void send(std::span<const std::byte> message) override {
       line_.sent.emplace_back(message.begin(), message.end());
     }
     bool is_flushed() const override { return line_.is_flushed; }
     std::size_t count_unacknowledged() override { return line_.sent.size() - line_.acknowledged; }
     bool carries_data() override { return line_.carries_data; }
-    void keep_alive(std::chrono::seconds) override {}
+    void keep_alive(std::chrono::seconds interval) override { line_.probe_interval = interval; }
     std::optional<Time> last_answer(Time) const override { return line_.answered_at; }
     Time last_data(Time) const override { return line_.data_at; }
 
