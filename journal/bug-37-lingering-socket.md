@@ -17,6 +17,8 @@ ranks that have their own `/tmp` or run as another user, all of which work with 
 **What is left.** Where both `unshare` and `close_range` are refused, the thread closes the socket itself. The job runs
 on, but each such socket holds a thread. The old kernels were emulated with seccomp, not run.
 
+**Left to try.** A task made by `clone` without `CLONE_FILES` has its own table from the start, and needs neither call. It would be a child of the user's process, which something must reap. It was not built.
+
 **Test.** `hostile.OnAnOldKernel`, `hostile.WithoutUnshare` and `hostile.LeftInAListener`.
 
 **Cost.** On old kernels, a few system calls for each local connection, and a thread for a moment for each that is

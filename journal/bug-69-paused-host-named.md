@@ -29,6 +29,9 @@ before, 7.1 to 10.8 s with signing, and 6.9 to 8.8 s on a network that drops sig
 **Tries that failed.** To try every peer both ways at once made that start twice as slow. So only a few signed calls are made until one has
 been answered. One listener with a key for each address that can sign would break as soon as two agents share an address.
 
+**Given up** where agents can't sign. In one run a firewall resets a paused host's connections. In another the host's agent dies behind that firewall, and a stranger listens at its port and
+says nothing. The packets are the same for ever. The first run must name nobody, and the second must name the host.
+
 **Open where agents can't sign.** A kernel that takes a plain call proves nothing, so either the paused are named or a stranger keeps the
 dead alive. `known_bugs.69-paused_host_reset` shows it. And a paused agent's queue must have room for a call from each peer: see bug 71.
 Signing has been tried on one recent kernel only.

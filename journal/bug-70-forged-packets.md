@@ -28,5 +28,11 @@ exchanges a ping each timeout.
 (`known_bugs.70-forged_acknowledgements`), and a forger who ends both connections and the new call has a healthy node named. Where they can, a paused
 host that has lost or filled its connections answers only probes, so replays could hide its death. To call it afresh each time would fill its queue.
 
+**Given up** where agents can't sign. Whoever sees the packets can send exactly those that a paused host's kernel would send, or a dead one's, since none of them depends on a secret.
+So a pause can't be told from a forged life, nor an exit from a forged one by someone who also drops the host's own packets.
+
+**Left to try** against replays. A paused kernel says something new only by taking a call or a byte, and has room for only so many, so no fix covers a pause of any length. But one byte of padding each timeout
+on the call that is kept would last for weeks. That needs a handshake which allows padding.
+
 **Attempt to break it.** A forged FIN named nobody, signed or plain, and forged acknowledgements did not keep a signed host alive. But on plain connections
 a crash was told a timeout late if the other connection was deaf. That is bug 204, and is mended.

@@ -68,6 +68,8 @@ class SocketConnection final : public Connection {
     return channel_->socket().is_acknowledged();
   }
   bool is_signed() const override { return is_signed_; }
+  /// Signed packets have no timestamps, so the answer to a retry gives no round trip.
+  bool keeps_back_off() const override { return is_signed_; }
   void limit_back_off(Duration interval) override {
     channel_->socket().limit_back_off(interval);
     // The kernel would give up so much the sooner.

@@ -258,8 +258,7 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
   if (is_in(peer.call.connection, Connection::State::open)) {
     peer.outgoing = std::move(peer.call.connection);
     peer.outgoing->keep_alive(0s);
-    // Signed packets have no timestamps, so the kernel's back-off carries over from cut to cut. A
-    // new call is no way round that if a paused peer's queue is full.
+    // A new call is no way round the back-off if a paused peer's queue is full.
     if (peer.signs) peer.outgoing->limit_back_off(keepalive_);
     if (peer.call.made_at >= peer.closed_at) peer.closed_at = never;
     peer.status.answered_at = std::max(peer.status.answered_at, peer.call.made_at);
@@ -512,6 +511,9 @@ void Mesh::note_answers(Peer& peer, Time now) {
     // There is no telling when in a pause the answer came.
     if (peer.received_at >= peer.woken_at)
       note_round_trip(peer, now - std::max(peer.received_at, peer.unacknowledged_since));
+    peer.is_backed_off = peer.outgoing->keeps_back_off() && peer.heard_at < peer.received_at &&
+                         now - peer.received_at > allowance(peer) &&
+                         peers_.size() <= most_peers_to_ping_freely;
     status.answered_at = std::max(status.answered_at, peer.received_at);
     peer.callable_at = peer.moved_at = now;
     peer.unheard_since = never;
@@ -581,7 +583,7 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   if (peer.outgoing && peer.writes.empty() && !awaits_probe) {
     if (is_one_way && (now >= ping_at || now >= peer.roll_called_at + keepalive_)) {
       call_the_roll(peer, now);
-    } else if (now >= ping_at || may_be_faster || may_be_replayed) {
+    } else if (now >= ping_at || may_be_faster || may_be_replayed || peer.is_backed_off) {
       write(peer, ping, now);
     }
   }
@@ -688,6 +690,7 @@ void Mesh::answer_the_roll(Peer& peer, Time now) {
 void Mesh::write(Peer& peer, const wire::Bytes& message, Time now) {
   peer.outgoing->send(message);
   peer.is_stirred = true;
+  peer.is_backed_off = false;
   peer.writes.push_back(now);
   peer.unacknowledged_since = std::min(peer.unacknowledged_since, now);
   look_soon(peer, now);

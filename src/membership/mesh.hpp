@@ -163,6 +163,8 @@ class Mesh {
     Time roll_called_at{};
     bool has_called_the_roll = false;
     bool is_probed_early = false;
+    /// The last write probably took retries, and only another will end the kernel's back-off.
+    bool is_backed_off = false;
     /// The peer has found its own connection dead for the timeout, and it has been told the same.
     bool has_timed_out = false;
     bool knows_of_timeout = false;

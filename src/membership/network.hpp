@@ -48,6 +48,8 @@ class Connection {
   /// No stranger can then answer the call, acknowledge anything new, close it or reset it.
   virtual bool is_signed() const { return false; }
 
+  /// Whether the kernel's back-off lasts until something is acknowledged at the first try.
+  virtual bool keeps_back_off() const { return false; }
   /// Has the kernel send again at least that often, if it can: Linux can from 6.15.
   virtual void limit_back_off(Duration /*interval*/) {}
   /// Has the kernel probe the peer after each such time in which nothing arrived. Zero stops that.

@@ -3,6 +3,7 @@
 //   FIRST_ITEMS  how many instead in the first 40 epochs of each generation
 //   REGROUPS  if set, it regroups after a failure and goes on
 //   NEW_CONVEYORS  if set, each epoch has its own
+//   LINGERS   if set, it stays for a minute after a failure
 //   AWAITS    a file that must exist before it makes its conveyor
 #include <unistd.h>
 
@@ -49,6 +50,7 @@ int main() try {
     while (::access(file, F_OK) != 0) ::usleep(50'000);
   }
   for (run_until_failure(job); std::getenv("REGROUPS"); run_until_failure(job)) job = job.regroup();
+  if (std::getenv("LINGERS")) ::sleep(60);
   return 1;
 } catch (const relay::RegroupRefused& error) {
   std::printf("refused %s\n", error.what());

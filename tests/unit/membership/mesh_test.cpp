@@ -97,6 +97,21 @@ TEST(Mesh, LeavesAQuietPeerAloneUntilItStirs) {
   EXPECT_EQ(crowd.network.calls_to(2).back().all<Ping>().size(), 1U);
 }
 
+TEST(Mesh, EndsTheKernelsBackOffWithOnePingAsSoonAsACutHasHealed) {
+  Crowd crowd{1, /*signed_port=*/0};
+  crowd.connect_plainly();
+  Line& outgoing = crowd.network.calls_to(2).back();
+  outgoing.keeps_back_off = true;
+  crowd.mesh.send(2, wire::encode(PeerMessage{.body = Pong{}}), crowd.now);
+  crowd.run_for(2s);
+  ASSERT_TRUE(outgoing.all<Ping>().empty());
+  for (int turn = 0; turn < 3; ++turn) {
+    outgoing.acknowledge();
+    crowd.run_for(100ms);
+    EXPECT_EQ(outgoing.all<Ping>().size(), 1U);
+  }
+}
+
 TEST(Mesh, AmongManyALateReplyBringsAProbeAndNoPingUnlessThatFails) {
   for (const bool is_answered : {true, false}) {
     Crowd crowd{300, /*signed_port=*/0};
