@@ -1,14 +1,13 @@
 #!/bin/bash
 # B8: "A paused process only delays the epoch." Strangers fill the queues of host 2, which is then paused, and is cut off
-# eight times for 2 s, at a timeout of 4 s, as before Linux 6.15. It must not be named. With CONTROL=1 the kernel is as it is.
+# once or twice for 2.9 s, at a timeout of 4 s. It must not be named. With CONTROL=1 there are no strangers.
 source "$(dirname "$0")/common.bash"
 export AWAITS=$work/go
 SETTING=net.core.somaxconn=8
-[ "$CONTROL" ] || as_before_linux_6_15
 
 start 3 --timeout 4
 ip addr add 10.77.0.200/24 dev hub
-python3 - $(ip netns exec h2 ss -Hltn | awk '{ sub(/.*:/, "", $4); print $4 }') <<'END' & disown
+[ "$CONTROL" ] || { python3 - $(ip netns exec h2 ss -Hltn | awk '{ sub(/.*:/, "", $4); print $4 }') <<'END' & disown; }
 import collections, socket, sys, time
 held = collections.deque(maxlen=900)
 while True:
@@ -21,9 +20,8 @@ END
 sleep 1
 kill -STOP ${launcher[2]} $(cat /proc/${launcher[2]}/task/${launcher[2]}/children)
 touch go
-sleep 4
-for _ in {1..8}; do
-  cut_off 2; sleep 2; heal; sleep 5.2
+for gap in 2.5 4.2; do
+  sleep $gap; cut_off 2; sleep 2.9; heal; sleep 1
   grep -qE '^failed .* [1-9] named' out0 &&
     { echo "BUG: a paused host was taken for lost: $(grep -h ^failed out0 | cut -d' ' -f3-)"; exit 1; }
 done
