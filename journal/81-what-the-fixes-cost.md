@@ -41,7 +41,7 @@ Commits 149963b and 67dfb3d ran in turn, four times each, on a machine of the sa
 | An array's restore | 0.52 (0.47 to 0.57) | 0.54 (0.48 to 0.65) |
 | A hash map's restore | 0.42 (0.40 to 0.45) | 0.96 (0.92 to 1.03) |
 
-The main job is within the noise, and `--resume` is 3% slower. **A job of 4,096 processes on one machine takes about 2 s longer to start and end.** Which fix costs that was not traced.
+The main job is within the noise, and `--resume` is 3% slower. **A job of 4,096 processes on one machine takes about 2 s longer to start and end.** Which fix costs that was not traced. It shows at 1,024 on four cores too (1.6 s for 1.25), mostly as time in the kernel, with no one function that stands out. Such a job has one agent, and no mesh.
 
 **Signed connections double the start of 1,000 launchers on one machine, and put off the news of a crash there**: see [bug 65](bug-65-many-agents.md).
 

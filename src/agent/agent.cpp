@@ -128,7 +128,7 @@ void Agent::join_the_mesh(Time now) {
     address = {id_, own.is_wildcard() ? client_.own_ip() : own.ip(), own.port()};
     // Until a signed call has opened, there may be two connections each way with every agent.
     const long descriptors = 4L * (placement()->agent_count + count_own_processes()) + 32;
-    if (descriptors <= ::sysconf(_SC_OPEN_MAX))
+    if (descriptors <= ::sysconf(_SC_OPEN_MAX) && placement()->can_afford_signing())
       signed_listener = listen_if_room(own.with_port(0), count_needed_ports());
   }
   network_.emplace(poller_, secret, id_, std::move(listener));

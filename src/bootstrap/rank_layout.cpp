@@ -1,11 +1,20 @@
 #include "bootstrap/rank_layout.hpp"
 
+#include <algorithm>
 #include <unordered_map>
 
 #include "os/address.hpp"
 #include "os/cores.hpp"
 
 namespace relay::bootstrap {
+
+bool Placement::can_afford_signing() const {
+  constexpr std::int64_t most_calls = 512L * 512;
+  // Each has two ports, and at least one process.
+  const std::int64_t most_launchers_on_host =
+      std::min({agent_count, (ports_on_host - core_sharers) / 2, ports_on_host / 3});
+  return most_launchers_on_host * agent_count <= most_calls;
+}
 
 bool RankLayout::Share::is_well_formed() const {
   return process_count > 0 && process_count <= max_processes && spare_count >= 0 &&

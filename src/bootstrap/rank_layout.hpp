@@ -32,6 +32,10 @@ struct Placement {
   /// What the launchers on this host take if all sign: one for each process or spare, and two each.
   int ports_on_host = 0;
 
+  /// Whether this host's kernel has few enough connections between agents to sign them all. With
+  /// twice as many launchers, their probes take so much of 32 cores that no news gets through.
+  bool can_afford_signing() const;
+
   static auto fields(auto& self) {
     return std::tie(self.run_id, self.job_size, self.agent_count, self.first_rank,
                     self.first_spare_rank, self.ranks_on_node_zero, self.core_sharers,
