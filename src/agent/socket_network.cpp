@@ -45,6 +45,10 @@ class SocketConnection final : public Connection {
     }
     return message;
   }
+  bool report_to(bool& is_stirred) override {
+    channel_->report_to(is_stirred);
+    return true;
+  }
   void send(std::span<const std::byte> message) override {
     channel_->send(message);
     sent_bytes_ += message_header_bytes + message.size();
@@ -65,6 +69,13 @@ class SocketConnection final : public Connection {
     return channel_->socket().is_acknowledged();
   }
   bool is_signed() const override { return is_signed_; }
+  /// Signed packets have no timestamps, so the answer to a retry gives no round trip.
+  bool keeps_back_off() const override { return is_signed_; }
+  void limit_back_off(Duration interval) override {
+    channel_->socket().limit_back_off(interval);
+    // The kernel would give up so much the sooner.
+    channel_->socket().retry_for(Duration::max());
+  }
   void keep_alive(std::chrono::seconds interval) override {
     interval > 0s ? channel_->socket().keep_alive(interval)
                   : channel_->socket().stop_keeping_alive();

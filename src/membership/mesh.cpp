@@ -28,6 +28,8 @@ constexpr Duration head_start = 2ms;
 /// Until one signed call has been answered, so many are made at once, and then one each so often.
 constexpr int first_scouts = 8;
 constexpr Duration scout_interval = 200ms;
+/// Among more, pings and their replies can keep the agents too busy to reply in time.
+constexpr std::size_t most_peers_to_ping_freely = 256;
 
 template <typename Body>
 wire::Bytes encode(Body body) {
@@ -62,6 +64,7 @@ void Mesh::set_timeout(Duration timeout) {
   // Lateness brings more reports and calls, which must not feed the congestion that caused it.
   least_allowance_ = std::max<Duration>(timeout_ / 20, 250ms);
   for (auto& [id, peer] : peers_) {
+    if (peer.signs && peer.outgoing) peer.outgoing->limit_back_off(keepalive_);
     if (peer.incoming) peer.incoming->keep_alive(keepalive_);
     peer.next_look = peer.next_call = {};
     peer.is_urgent = false;
@@ -98,6 +101,11 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
   deadline_ = never;
   std::vector<Event> events;
   for (auto& [id, peer] : peers_) {
+    if (!peer.is_stirred && now < peer.next_look && pause < own_pause) {
+      deadline_ = std::min(deadline_, peer.next_look);
+      continue;
+    }
+    peer.is_stirred = true;
     read(peer, events, pause, now);
     if (peer.status.is_gone) continue;
     // It may have been stopped just before the write.
@@ -124,12 +132,22 @@ std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
     if (peer.status.is_gone) continue;
     if (now >= peer.next_look) look(peer, ping, now);
     peer.status.is_connected = peer.incoming && peer.outgoing;
+    peer.is_stirred = !put_to_rest(peer);
     deadline_ = std::min(deadline_, peer.next_look);
   }
   // What was missed goes before any answer to what has come.
   std::stable_partition(events.begin(), events.end(),
                         [](const Event& event) { return !event.message; });
   return events;
+}
+
+bool Mesh::put_to_rest(Peer& peer) const {
+  const bool may_come_to_sign =
+      !peer.signs && peer.address.signed_port != 0 && self_.signed_port != 0;
+  return peer.status.is_connected && !may_come_to_sign && !peer.call.connection &&
+         !peer.earlier_call.connection && peer.writes.empty() && peer.closed_at == never &&
+         !peer.is_full && !peer.has_missed_messages && peer.incoming->is_flushed() &&
+         peer.incoming->report_to(peer.is_stirred) && peer.outgoing->report_to(peer.is_stirred);
 }
 
 void Mesh::send(AgentId id, const wire::Bytes& message, Time now) {
@@ -167,6 +185,7 @@ void Mesh::accept(Time now) {
       peer.status = {.answered_at = now};
       peer.callable_at = peer.silent_since = now;
     }
+    peer.is_stirred = true;
     peer.incoming = std::move(call.connection);
     peer.incoming->keep_alive(keepalive_);
     peer.inbound_at = peer.accepted_at = now;
@@ -250,6 +269,8 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     peer.outgoing = std::move(peer.call.connection);
     peer.outgoing->keep_alive(0s);
     choose_packet_size(peer, now);
+    // A new call is no way round the back-off if a paused peer's queue is full.
+    if (peer.signs) peer.outgoing->limit_back_off(keepalive_);
     if (peer.call.made_at >= peer.closed_at) peer.closed_at = never;
     peer.status.answered_at = std::max(peer.status.answered_at, peer.call.made_at);
     peer.status.troubled_at = peer.silent_since = now;
@@ -291,14 +312,17 @@ void Mesh::try_signing(Peer& peer, Time now) {
     has_signed_ |= trial->state() == greeting || trial->state() == open;
     if (trial->state() == open) {
       peer.signs = true;
+      signed_at_ = now;
       peer.call = std::exchange(peer.trial, {});
       peer.earlier_call = {};
       return;
     }
     if (was_connecting && trial->state() == greeting && made_at >= peer.woken_at)
       note_round_trip(peer, now - made_at);
-    const Time answered_at = trial->last_answer(now).value_or(made_at);
-    if (is_closed(*trial) || now >= answered_at + timeout_) trial.reset();
+    // The kernel is not asked at each step, since every message from any peer brings one.
+    const bool is_dead = now >= std::max(made_at + timeout_, peer.next_look) &&
+                         now >= trial->last_answer(now).value_or(made_at) + timeout_;
+    if (is_closed(*trial) || is_dead) trial.reset();
   }
   if (is_in(trial, greeting) || now < peer.next_trial) return;
   const bool is_new = peer.trial_interval == 0s && peer.call.made_at == Time{};
@@ -320,10 +344,16 @@ void Mesh::try_signing(Peer& peer, Time now) {
 /// A path may pass a signed SYN, and nothing signed after it.
 bool Mesh::awaits_trial(Peer& peer, Time now) const {
   if (!is_in(peer.trial.connection, Connection::State::greeting)) return false;
-  const Duration age = now - peer.trial.made_at;
-  if (age >= patience(peer)) return false;
-  return age < fast_round_trip || peer.trial.connection->carries_data() ||
-         age < time_to_answer + 3 * peer.status.latency;
+  Call& trial = peer.trial;
+  // While others are still opening, this one may only be waiting for its turn. Plain calls would
+  // double the work that holds it up.
+  if (now >= std::max(trial.made_at, signed_at_) + patience(peer)) return false;
+  if (now < trial.made_at + fast_round_trip) return true;
+  // To ask may be to send the first bytes, and a busy agent asks late.
+  trial.asked_at = std::min(trial.asked_at, now);
+  trial.has_carried_data = trial.has_carried_data || trial.connection->carries_data();
+  return trial.has_carried_data ||
+         now < trial.asked_at + time_to_answer - fast_round_trip + 3 * peer.status.latency;
 }
 
 bool Mesh::take_scouts_turn(Time now) {
@@ -492,6 +522,9 @@ void Mesh::note_answers(Peer& peer, Time now) {
     // There is no telling when in a pause the answer came.
     if (peer.received_at >= peer.woken_at)
       note_round_trip(peer, now - std::max(peer.received_at, peer.unacknowledged_since));
+    peer.is_backed_off = peer.outgoing->keeps_back_off() && peer.heard_at < peer.received_at &&
+                         now - peer.received_at > allowance(peer) &&
+                         peers_.size() <= most_peers_to_ping_freely;
     status.answered_at = std::max(status.answered_at, peer.received_at);
     peer.callable_at = peer.moved_at = now;
     peer.unheard_since = never;
@@ -509,6 +542,22 @@ void Mesh::note_answers(Peer& peer, Time now) {
         call->connection->last_answer(now).value_or(is_on_waking ? call->made_at : Time{});
     status.answered_at = std::max(status.answered_at, answer);
   }
+}
+
+/// Data puts off the kernel's next probe. So the late reply to one ping would call for another, and
+/// so on for ever. A probe needs no reply, and wakes nobody.
+bool Mesh::probe_early(Peer& peer, bool is_ping_due, Time now) const {
+  if (std::exchange(peer.is_probed_early, false)) {
+    if (peer.incoming && !peer.is_urgent) peer.incoming->keep_alive(keepalive_);
+    return false;
+  }
+  if (!is_ping_due || peers_.size() <= most_peers_to_ping_freely || !peer.incoming ||
+      !peer.writes.empty())
+    return false;
+  const Duration quiet = now - peer.incoming->last_data(now);
+  peer.is_probed_early = quiet >= 1s && quiet < Duration{keepalive_} * 5 / 4;
+  if (peer.is_probed_early) peer.incoming->keep_alive(1s);
+  return peer.is_probed_early;
 }
 
 void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
@@ -541,10 +590,11 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   const bool may_be_faster = time_to_mend(peer) > 0s && now >= peer.received_at + timeout_ / 2;
   // The answer to a probe can be recorded and sent again, signed or not. That to a ping can't.
   const bool may_be_replayed = peer.signs && now >= peer.moved_at + timeout_;
-  if (peer.outgoing && peer.writes.empty()) {
+  const bool awaits_probe = probe_early(peer, now >= ping_at, now);
+  if (peer.outgoing && peer.writes.empty() && !awaits_probe) {
     if (is_one_way && (now >= ping_at || now >= peer.roll_called_at + keepalive_)) {
       call_the_roll(peer, now);
-    } else if (now >= ping_at || may_be_faster || may_be_replayed) {
+    } else if (now >= ping_at || may_be_faster || may_be_replayed || peer.is_backed_off) {
       write(peer, ping, now);
     }
   }
@@ -560,6 +610,7 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
 
   judge(peer, now);
   answer_the_roll(peer, now);
+  if (awaits_probe) return void(peer.next_look = rounded_up(now + look_interval, look_interval));
   const bool is_inquiring = peer.inquiry && !peer.inquiry->is_ignored;
   peer.next_look = status.is_told && peer.writes.empty() && !is_inquiring
                        ? rounded_up(ping_at, std::min(grace, timeout_ / 16))
@@ -649,6 +700,8 @@ void Mesh::answer_the_roll(Peer& peer, Time now) {
 
 void Mesh::write(Peer& peer, const wire::Bytes& message, Time now) {
   peer.outgoing->send(message);
+  peer.is_stirred = true;
+  peer.is_backed_off = false;
   peer.writes.push_back(now);
   peer.unacknowledged_since = std::min(peer.unacknowledged_since, now);
   look_soon(peer, now);

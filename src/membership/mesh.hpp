@@ -97,6 +97,9 @@ class Mesh {
     Time made_at{};
     /// When it was first asked whether it carries data.
     Time tried_at = never;
+    /// The same for awaits_trial(), and the answer.
+    Time asked_at = never;
+    bool has_carried_data = false;
   };
 
   struct Inquiry {
@@ -107,6 +110,10 @@ class Mesh {
   };
 
   struct Peer {
+    /// Without this, a step has nothing to do for the peer before `next_look`. Any message brings
+    /// a step, and among a thousand peers most of the agent's time would go into visiting them.
+    bool is_stirred = true;
+    Time next_look{};
     AgentAddress address;
     PeerStatus status;
     std::unique_ptr<Connection> incoming;
@@ -158,6 +165,9 @@ class Mesh {
     std::optional<Inquiry> inquiry;
     Time roll_called_at{};
     bool has_called_the_roll = false;
+    bool is_probed_early = false;
+    /// The last write probably took retries, and only another will end the kernel's back-off.
+    bool is_backed_off = false;
     /// The peer has found its own connection dead for the timeout, and it has been told the same.
     bool has_timed_out = false;
     bool knows_of_timeout = false;
@@ -167,7 +177,6 @@ class Mesh {
     bool is_urgent = false;
     bool is_full = false;
     bool has_missed_messages = false;
-    Time next_look{};
 
     Time seen_at() const { return std::max(heard_at, status.answered_at); }
   };
@@ -176,6 +185,8 @@ class Mesh {
   void read(Peer& peer, std::vector<Event>& events, Duration pause, Time now);
   void keep_calling(Peer& peer, std::vector<Event>& events, Time now);
   void choose_packet_size(Peer& peer, Time now);
+  /// Whether only a packet or the next look can bring any change, and a packet would stir it.
+  bool put_to_rest(Peer& peer) const;
   void read_replies(Peer& peer, Time now);
   void review_calls(Peer& peer, Time now);
   void try_signing(Peer& peer, Time now);
@@ -191,6 +202,8 @@ class Mesh {
   bool has_no_room(Peer& peer, Time now) const;
   void try_data(Peer& peer, Time now);
   void look(Peer& peer, const wire::Bytes& ping, Time now);
+  /// Whether a probe has just been brought forward, and may spare a ping.
+  bool probe_early(Peer& peer, bool is_ping_due, Time now) const;
   void note_answers(Peer& peer, Time now);
   void note_round_trip(Peer& peer, Duration round_trip) const;
   void inquire(Peer& peer, Time now);
@@ -219,6 +232,8 @@ class Mesh {
   Time deadline_ = never;
   /// Some peer's kernel has answered a signed call.
   bool has_signed_ = false;
+  /// When the first signed call to some peer last opened.
+  Time signed_at_{};
   Time next_scout_{};
   bool is_leaving_ = false;
 };

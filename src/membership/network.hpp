@@ -30,6 +30,9 @@ class Connection {
   virtual State state() const = 0;
   /// Makes what progress it can. All that has arrived is returned before it finishes or fails.
   virtual std::optional<wire::Bytes> receive() = 0;
+  /// From now on that flag is set, between steps, whenever receive() may have something to do.
+  /// False if it can't be, and receive() has to be called at every step.
+  virtual bool report_to(bool& /*is_stirred*/) { return false; }
   /// Queues a message, which leaves once the connection is open.
   virtual void send(std::span<const std::byte> message) = 0;
   /// From now on it sends no larger packets than it took to open it.
@@ -47,6 +50,10 @@ class Connection {
   /// No stranger can then answer the call, acknowledge anything new, close it or reset it.
   virtual bool is_signed() const { return false; }
 
+  /// Whether the kernel's back-off lasts until something is acknowledged at the first try.
+  virtual bool keeps_back_off() const { return false; }
+  /// Has the kernel send again at least that often, if it can: Linux can from 6.15.
+  virtual void limit_back_off(Duration /*interval*/) {}
   /// Has the kernel probe the peer after each such time in which nothing arrived. Zero stops that.
   virtual void keep_alive(std::chrono::seconds interval) = 0;
   /// When the peer's kernel last answered. Nothing if data came last, since that does not show
