@@ -17,13 +17,18 @@ takes only about 20,000 adds a second beyond the allowance. `AskWait` carries th
 **Attempt to break it.** The rates were for each container, and had no end: five took 715 MiB in 6 s. And one process that is free to push spoils every roll call, which left only the slow rate: 1.5 million adds took 58 s,
 against 1.8 s once it closes.
 
-**Fixed where there is a disk.** No rate can be right, so the items no longer stay in memory. Past 6 MiB they go to a scratch file (`updates/spool.cpp`), in blocks of 1 MiB with a checksum each. That makes a wrong guess cheap,
-so the allowance now doubles every 2 s where it grew by 1 MiB. With 30 million items through one of three processes, the others took about 60 MiB in place of 280, and no more time.
-The tests are `SpoolTest.*`, and `SetAside` in `python.test_counters`.
+**The memory is fixed where there is a disk.** Past 6 MiB, what is set aside goes to a scratch file (`updates/spool.cpp`), in blocks of 1 MiB with a checksum each. The allowance counts it all the same.
+With 30 million items through one of three processes, the others took about 60 MiB in place of 280. The tests are `SpoolTest.*`, `DiskUse.*`, and `SetAside` in `python.test_counters`.
 
-**What that cost.** Relay may now write to `TMPDIR`, `/tmp` or `/var/tmp`, up to a sixteenth of the free room for each container. A process that polls for long takes more of its senders' updates than before, though on disk.
-Beside one that polls, the senders stall for 2 s at each doubling.
+**What that cost.** Relay may now write to `TMPDIR`, `/tmp` or `/var/tmp`, until that disk is half full. Processes that write at the same moment can each pass that by a block. A disk that damages the file fails the phase.
 
-**Given up where there is none.** If that folder is in memory, or the file has had its share, the old rates apply to memory. A loop that waits for a clock makes the same calls as one that waits for its sender's word.
-The first needs nothing to be kept, the second all, and there is nowhere else to keep it: a plain call may not run handlers or change a part, as the first fix of bug 38 showed. So a limit hangs the second,
-and without one the first grows. The fix of bug 38 stays, because the documented loop hung without it. `known_bugs.169-closed_loop_sets_updates_aside` and `169-bystander_slows_the_loop` show this, with `TMPDIR` in memory.
+**Tried, and undone.** With a disk, the allowance doubled every 2 s where it had grown by 1 MiB. That ended the crawl beside an idle process, but a target that only polled for 20 s wrote 2,041 MiB. It now writes 11.
+
+**Attempt to break it.** Numbered items of 16 bytes and 40 KB went through the file over two phases, on one and two nodes, with a cap, a fork, a limit on file size and a missing `TMPDIR`. Adds went through it with a small disk,
+and with two kills and regroups. All were exact, and in order. Besides the doubling, three faults were found and mended. Each file could take a sixteenth of the free room, and 96 of them took 82% of a small disk.
+A forked child kept the file open. And a damaged file was blamed on a handler, and made the call throw. Resumable phases were not tried.
+
+**Given up: the crawl, and the memory where no disk has room.** A loop that waits for a clock makes the same calls as one that waits for its sender's word.
+The first needs nothing to be kept, the second all, and a plain call may not run handlers or change a part, as the first fix of bug 38 showed. So a slow rate makes the second crawl,
+and a fast one makes the first fill the memory or the disk. The fix of bug 38 stays, because the documented loop hung without it. `known_bugs.169-bystander_slows_the_loop` shows the crawl,
+and `169-closed_loop_sets_updates_aside` the memory, with `TMPDIR` in memory.

@@ -13,9 +13,14 @@
 **Attempt to break it.** Only the threads of the module `threading` were counted, so a script whose missing call came from another still got `misuse`. Counting every thread that was in Python code
 could deadlock Python 3.11 in a garbage collection (`test_the_look_for_threads...`), and still missed signal handlers, and a C library's thread that had yet to call back.
 
-**Fixed.** A script that stands still in `exchange` or `stream` now asks the kernel, in `/proc/self`. It counts as waiting only if it has no other thread and catches no signal. The exceptions can't make a call:
-Relay's control thread, a thread that sleeps on OpenBLAS's own data, Python's own handler of Ctrl-C, and handlers in C for faults. If the kernel does not say, the script does not count.
+**Fixed.** A script that stands still in `exchange` or `stream` now asks the kernel (`python/native/ways_in.cpp`). It counts as waiting only if it has no other thread and catches no signal. The exceptions can't make a call:
+Relay's control thread, a thread that sleeps on OpenBLAS's own data, Python's own handler of Ctrl-C, handlers in C for faults, and those of `faulthandler` and `readline`, which are known by where their code lies. If the kernel does not say, the script does not count.
 `finish()` and the constructors need no such look, since they keep the job's turn. The tests are `test_nor_is_a_thread_overlooked...` and `test_nor_a_signal_handler...` in `python.test_counters`.
 NumPy's workers were tried by hand, with OpenBLAS 0.3.21.
 
-**What that cost.** A wrong script with a signal handler, or with any other library's threads, hangs in place of `misuse`. So it does over UCX, which has a thread. The look takes about 0.5 ms, once in 50 ms of standing still.
+**What that cost.** A wrong script with any other signal handler or thread hangs in place of `misuse`. So it does over UCX, which has a thread. The old bug was worse: it failed right programs.
+The look is made once in 50 ms of standing still.
+
+**Attempt to break it.** Handlers that call `finish()` during `exchange` or `stream` worked. One that calls `exchange` during `finish()` gets `misuse`, rightly, since `finish()` keeps the turn. Two faults were found and mended.
+The look was Python code that caught `OSError`, so it could swallow a handler's `TimeoutError` and wait on. It is now native (`test_a_wait_swallows_no_exception...`). And `import readline` or `faulthandler.register`
+made a real deadlock hang (`test_a_deadlock_is_found_despite...`). A handler in Python to which those two pass the signal on still counts. One in C can't be seen, but nor may it call Relay.

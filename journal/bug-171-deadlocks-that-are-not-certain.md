@@ -12,6 +12,9 @@ and `test_so_it_does_on_several_nodes...` in `python.test_failures`.
 
 **Cost.** A `WaitReport` has one more field for each conveyor. Every deadlock is found about a second later. A process that is blocked makes a system call for each link, ten times a second.
 
+**Attempt to break it.** In twelve right jobs, one rank waited in a constructor with a full cap while the rest streamed to each other through handlers, on 1 to 3 hops, with items of 16 bytes to 1.6 MB.
+They met cuts of 12 s, one way or both, of some or all connections or of large packets only, 30% loss, and a pause. None got `misuse`. Added delay and UCX were not tried.
+
 **Given up for loops.** No fix is possible. Up to any moment, a right program that leaves its loop a moment later has made the same calls.
 
 **Left to try.** Bytes that UCX holds for a conveyor that nobody advances are not counted, nor those that a very small `tcp_rmem` keeps out. Such a deadlock still hangs.

@@ -32,12 +32,7 @@ enum class CallerKind {
 
 /// Whether a container can set more of its arrivals aside.
 enum class Room { left, not_within_the_allowance, none };
-struct Allowance {
-  std::size_t memory_bytes = 0;
-  /// With what is in a file.
-  std::size_t all_bytes = 0;
-};
-using Keeper = std::function<Room(Allowance allowance)>;
+using Keeper = std::function<Room(std::size_t allowance_bytes)>;
 }  // namespace detail
 
 class ConveyorBase {

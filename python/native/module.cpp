@@ -1,11 +1,9 @@
 // The module relay._native, and how the library's exceptions become those of relay.errors.
-#include <dlfcn.h>
-
-#include <cstdint>
 #include <exception>
 
 #include "bindings.hpp"
 #include "session.hpp"
+#include "ways_in.hpp"
 
 namespace relay::python {
 namespace {
@@ -44,14 +42,6 @@ void translate(std::exception_ptr exception) {
   }
 }
 
-/// The path of the library whose code or data is there, or nothing.
-py::bytes library_at(std::uintptr_t address) {
-  Dl_info place{};
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  const bool is_found = ::dladdr(reinterpret_cast<const void*>(address), &place) != 0;
-  return {is_found && place.dli_fname != nullptr ? place.dli_fname : ""};
-}
-
 }  // namespace
 }  // namespace relay::python
 
@@ -60,7 +50,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("version") = RELAY_VERSION_TEXT;
   pybind11::register_local_exception_translator(translate);
   module.def("leave_all", Session::leave_all);
-  module.def("library_at", library_at);
+  module.def("may_be_entered_otherwise", may_be_entered_otherwise);
   bind_job(module);
   bind_conveyor(module);
   bind_counters(module);

@@ -3,10 +3,6 @@
 import copy
 import dis
 import inspect
-import pathlib
-import re
-import signal
-import threading
 from typing import NamedTuple
 
 import numpy as np
@@ -16,8 +12,6 @@ from relay.errors import MisuseError
 
 # With its senders, such a batch fits in a core's own cache.
 _BATCH_BYTES = 512 * 1024
-
-_FAULTS = (signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGABRT)
 
 
 def _keep_freed_batches():
@@ -221,8 +215,8 @@ class Conveyor:
             f"rank {rank} (on {self.job.host_of(rank)}) gave up an epoch: it {how}")
 
     def _drive(self, batch, next_item, room, caller):
-        # The second look is dear, and only a wait of many calls can be taken for a deadlock.
-        if threading.active_count() > 1 or (self._stood_still and _may_be_entered_otherwise()):
+        # The look is dear, and only a wait of many calls can be taken for a deadlock.
+        if self._stood_still and _native.may_be_entered_otherwise():
             caller = _native.CallerKind.has_other_threads
         progress = self._native.drive(*batch, next_item, _arguments.as_bytes(room.items),
                                       room.senders, caller)
@@ -239,36 +233,3 @@ class Conveyor:
         targets = _arguments.integers(targets, "targets", widths=(4, 8))
         return _Batch(_arguments.one_for_each(targets, len(items), "targets"),
                       _arguments.as_bytes(items))
-
-
-def _never_calls_back(thread):
-    """True of Relay's control thread, and of NumPy's workers, which sleep on OpenBLAS's own data."""
-    if (thread / "comm").read_bytes() == b"relay-control\n":
-        return True
-    call = (thread / "syscall").read_bytes().split()
-    library = _native.library_at(int(call[1], 16)) if len(call) > 3 else b""
-    return b"openblas" in library.rpartition(b"/")[2]
-
-
-def _may_be_entered_otherwise():
-    """Whether a signal handler or another thread could call Relay while this thread waits.
-
-    Nothing shows whether a C library's thread will call back, so it counts unless it is known.
-    """
-    try:
-        status = pathlib.Path("/proc/self/status").read_bytes()
-        threads = pathlib.Path("/proc/self/task").iterdir()
-        own = str(threading.get_native_id())
-        if not all(thread.name == own or _never_calls_back(thread) for thread in threads):
-            return True
-    except OSError:
-        return True
-    caught = re.search(rb"^SigCgt:\s*(\w+)", status, re.MULTILINE)
-    if not caught:
-        return True
-    # Handlers in C for faults only report crashes, and KeyboardInterrupt gives the epoch up.
-    harmless = {number for number in _FAULTS if not callable(signal.getsignal(number))}
-    if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
-        harmless.add(signal.SIGINT)
-    mask = int(caught[1], 16)
-    return any(mask >> (number - 1) & 1 for number in signal.valid_signals() - harmless)

@@ -20,18 +20,6 @@ constexpr std::size_t relief_bytes = 32 << 20;
 constexpr std::size_t trickle_bytes = 1 << 20;
 constexpr Duration trickle_interval = 2s;
 
-/// What may go to a file doubles in any long wait, so that a short one holds the senders back and
-/// none crawls.
-detail::Allowance raised(detail::Allowance allowance, Relief relief) {
-  const auto doubled = [](std::size_t bytes) {
-    return std::min(bytes + std::max(bytes, relief_bytes), std::size_t{1} << 60);
-  };
-  const auto [memory_bytes, all_bytes] = allowance;
-  if (relief == Relief::doubling) return {doubled(memory_bytes), doubled(all_bytes)};
-  if (relief == Relief::a_step) return {memory_bytes + relief_bytes, all_bytes + relief_bytes};
-  return {memory_bytes + trickle_bytes, std::min(2 * all_bytes, doubled(all_bytes))};
-}
-
 }  // namespace
 
 Station::Station(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation,
@@ -123,7 +111,7 @@ Status Station::advance(bool no_more_pushes) {
     probe_->observe({now, status, no_more_pushes});
     if (status == Status::done && std::exchange(is_unfinished_, false)) {
       process_->count_unfinished(*generation_, -1);
-      allowance_ = first_allowance;
+      allowance_bytes_ = first_allowance_bytes;
       at_allowance_since_.reset();
     }
     if (status == Status::failed) process_->note_failure(*generation_);
@@ -175,10 +163,12 @@ void Station::set_aside(Time now, Relief relief) {
   if (!is_containers_ || generation_->is_in_handler) return;
   if (at_allowance_since_ &&
       (relief != Relief::none || now >= *at_allowance_since_ + trickle_interval)) {
-    allowance_ = raised(allowance_, relief);
+    allowance_bytes_ += relief == Relief::none     ? trickle_bytes
+                        : relief == Relief::a_step ? relief_bytes
+                                                   : std::max(relief_bytes, allowance_bytes_);
     at_allowance_since_.reset();
   }
-  const detail::Room room = keeper_ ? keeper_(allowance_) : detail::Room::left;
+  const detail::Room room = keeper_ ? keeper_(allowance_bytes_) : detail::Room::left;
   stance_.is_tended = room == detail::Room::left;
   stance_.is_at_allowance = room == detail::Room::not_within_the_allowance;
   at_allowance_since_ =

@@ -46,7 +46,7 @@ class Station final : private Waiter::Client {
   Statistics statistics() const;
 
  private:
-  static constexpr detail::Allowance first_allowance{8 << 20, 8 << 20};
+  static constexpr std::size_t first_allowance_bytes = 8 << 20;
 
   std::uint64_t activity() const override { return engine_->activity(); }
   Time deadline() const override { return engine_->deadline(); }
@@ -62,7 +62,7 @@ class Station final : private Waiter::Client {
   bool is_containers_;
   detail::Keeper keeper_;
   /// How much the keeper may set aside in this phase, and since when that has not been enough.
-  detail::Allowance allowance_ = first_allowance;
+  std::size_t allowance_bytes_ = first_allowance_bytes;
   std::optional<Time> at_allowance_since_;
   /// Null unless some of the engine's links need it.
   std::unique_ptr<Adapter> adapter_;

@@ -15,18 +15,22 @@
 namespace relay::os {
 namespace {
 
-/// A file holds at most this fraction of what is still free, since a host's processes and their
-/// containers may each have one, and the program needs the disk too.
-constexpr std::uint64_t shares_of_the_disk = 16;
+DiskUse use_of(const struct statfs& system) {
+  const auto block_bytes = static_cast<std::uint64_t>(system.f_frsize);
+  return {.used_bytes = (system.f_blocks - system.f_bfree) * block_bytes,
+          .free_bytes = system.f_bavail * block_bytes};
+}
 
 std::unique_ptr<ScratchFile> try_make_in(const std::string& folder) {
   struct statfs system {};
   if (::statfs(folder.c_str(), &system) != 0) return nullptr;
   if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) return nullptr;
+  if (!use_of(system).can_spare(1)) return nullptr;
   // Many file systems lack O_TMPFILE.
   std::string path = folder + "/relay-scratch-XXXXXX";
   Descriptor file{::mkostemp(path.data(), O_CLOEXEC)};
   if (!file || ::unlink(path.c_str()) != 0) return nullptr;
+  file.withhold_from_children();
   return std::make_unique<ScratchFile>(std::move(file));
 }
 
@@ -43,9 +47,7 @@ bool ScratchFile::has_room_for(std::size_t bytes) const {
   rlimit limit{};
   if (::getrlimit(RLIMIT_FSIZE, &limit) != 0 || size_ + bytes > limit.rlim_cur) return false;
   struct statfs system {};
-  if (::fstatfs(file_.number(), &system) != 0) return false;
-  const std::uint64_t free_bytes = std::uint64_t{system.f_bavail} * system.f_frsize;
-  return size_ - freed_bytes_ + bytes <= free_bytes / shares_of_the_disk;
+  return ::fstatfs(file_.number(), &system) == 0 && use_of(system).can_spare(bytes);
 }
 
 std::optional<std::uint64_t> ScratchFile::try_append(std::span<const std::byte> bytes) {
@@ -69,10 +71,9 @@ void ScratchFile::take(std::uint64_t offset, std::span<std::byte> room) {
     if (count <= 0) throw_system_error("read a scratch file back");
     done += count;
   }
-  if (::fallocate(file_.number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                  static_cast<off_t>(offset), std::ssize(room)) == 0) {
-    freed_bytes_ += room.size();
-  }
+  // Where this fails, the room comes back with the file's end.
+  ::fallocate(file_.number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+              static_cast<off_t>(offset), std::ssize(room));
 }
 
 }  // namespace relay::os

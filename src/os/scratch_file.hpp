@@ -12,15 +12,25 @@
 
 namespace relay::os {
 
+/// As `df` shows it.
+struct DiskUse {
+  std::uint64_t used_bytes = 0;
+  std::uint64_t free_bytes = 0;
+
+  /// Half of the disk stays free for the program. A rule about the disk, unlike one about a file,
+  /// holds for the files of all processes together.
+  bool can_spare(std::uint64_t bytes) const { return used_bytes + 2 * bytes <= free_bytes; }
+};
+
 class ScratchFile {
  public:
-  /// In TMPDIR, or without that in /tmp or /var/tmp. Null unless one can be made on a disk.
+  /// In TMPDIR, or without that in /tmp or /var/tmp. Null unless one can be made on a disk that
+  /// has room to spare.
   static std::unique_ptr<ScratchFile> try_make();
 
   explicit ScratchFile(Descriptor file) : file_(std::move(file)) {}
 
-  /// Returns the offset, or nothing if the system refuses or the file has had its share of the
-  /// disk.
+  /// Returns the offset, or nothing if the system refuses or the disk can't spare the room.
   std::optional<std::uint64_t> try_append(std::span<const std::byte> bytes);
   /// Reads those bytes and frees their room. Throws Error if it can't read them.
   void take(std::uint64_t offset, std::span<std::byte> room);
@@ -30,7 +40,6 @@ class ScratchFile {
 
   Descriptor file_;
   std::uint64_t size_ = 0;
-  std::uint64_t freed_bytes_ = 0;
 };
 
 }  // namespace relay::os

@@ -39,12 +39,12 @@ Chute::~Chute() {
 
 void Chute::note_connected() {
   ConveyorBase::set_making_container(updates_.job(), false);
-  conveyor().set_keeper([this](Allowance allowance) { return keep_up(allowance); });
+  conveyor().set_keeper([this](std::size_t allowance_bytes) { return keep_up(allowance_bytes); });
 }
 
-Room Chute::keep_up(Allowance allowance) {
+Room Chute::keep_up(std::size_t allowance_bytes) {
   if (updates_.has_given_up_) return Room::none;
-  allowance_ = allowance;
+  allowance_bytes_ = allowance_bytes;
   try {
     set_arrivals_aside();
     // An item that is half sent holds room at its target, for which others may wait.
@@ -58,11 +58,8 @@ Room Chute::keep_up(Allowance allowance) {
 }
 
 bool Chute::may_set_aside() const {
-  if (updates_.has_given_up_) return false;
-  const bool has_memory =
-      !set_aside_.lacks_disk() || set_aside_.memory_bytes() < allowance_.memory_bytes;
-  if (!backlog_.may_grow()) return set_aside_.used_bytes() < backlog_.capacity_bytes();
-  return has_memory && set_aside_.used_bytes() < allowance_.all_bytes;
+  const std::size_t limit = backlog_.may_grow() ? allowance_bytes_ : backlog_.capacity_bytes();
+  return !updates_.has_given_up_ && set_aside_.used_bytes() < limit;
 }
 
 void Chute::set_aside(Rank from, std::span<const std::byte> item) {
@@ -77,18 +74,33 @@ void Chute::set_aside(Rank from, std::span<const std::byte> item) {
                        "progress() meanwhile, or finish() first");
 }
 
+std::optional<Backlog::Entry> Chute::oldest_set_aside() {
+  try {
+    return set_aside_.front();
+  } catch (const Error& error) {
+    set_aside_.clear();
+    updates_.give_up(Reason::aborted,
+                     std::string{"lost updates that it had set aside: "} + error.what());
+    return std::nullopt;
+  }
+}
+
 bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle) {
   constexpr int most_in_a_turn = 16384;
   conveyor().note_work();
   for (int count = 0; count < most_in_a_turn && has_set_aside() && !should_yield(); ++count) {
-    handle(set_aside_.front());
+    const std::optional<Backlog::Entry> entry = oldest_set_aside();
+    if (!entry) return false;
+    handle(*entry);
     set_aside_.pop();
   }
   return !has_set_aside() && !should_yield();
 }
 
 bool Chute::replay_set_aside(const std::function<void()>& pull_one) {
-  std::vector<std::byte> record(set_aside_.front().item.size() + window_slack_bytes);
+  const std::optional<Backlog::Entry> oldest = oldest_set_aside();
+  if (!oldest) return false;
+  std::vector<std::byte> record(oldest->item.size() + window_slack_bytes);
   return deliver_set_aside([&](Backlog::Entry entry) {
     std::ranges::copy(entry.item, record.begin());
     conveyor().replay(record.data(), entry.item.size(), entry.target, pull_one);

@@ -74,7 +74,6 @@ void Spool::clear() {
 void Spool::try_to_file(Block& block) {
   if (!file_) file_ = os::ScratchFile::try_make();
   const auto offset = file_ ? file_->try_append(block.bytes) : std::nullopt;
-  lacks_disk_ = !offset;
   if (filed_bytes_ == 0 && !offset) file_.reset();
   if (!offset) return;
   block = {{}, *offset, block.bytes.size(), checksum(block.bytes, *offset)};
@@ -86,7 +85,7 @@ void Spool::read_back(Block& block) {
   file_->take(block.offset, bytes);
   // A disk may fail a write long after the call has returned.
   if (checksum(bytes, block.offset) != block.checksum)
-    throw Error("updates that were set aside in a scratch file came back damaged. Check TMPDIR");
+    throw Error("a scratch file came back damaged. Check TMPDIR");
   block.bytes = std::move(bytes);
   filed_bytes_ -= block.size;
   if (filed_bytes_ == 0) file_.reset();

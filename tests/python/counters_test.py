@@ -1,6 +1,7 @@
 """Arrays and hash maps add up what every process sends them."""
 
 import os
+import shutil
 import subprocess
 import unittest
 
@@ -169,6 +170,62 @@ class BesideAConveyor(unittest.TestCase):
         for caller in "handler", "thread":
             run_cleanly(program, caller, processes=2, nodes=1)
 
+    def test_a_deadlock_is_found_despite_handlers_in_c_and_a_thread_that_has_ended(self):
+        def program():
+            import _thread
+            import faulthandler
+            with contextlib.suppress(ImportError):
+                import readline
+            faulthandler.register(signal.SIGUSR1)
+            # `threading` counts a thread that has asked for itself, even after its end.
+            _thread.start_new_thread(threading.current_thread, ())
+            signal.alarm(40)
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            relay.Array(updates, 2)
+            conveyor = relay.Conveyor(job, np.int64)
+            with raises(relay.JobFailed, "wait for each other") as caught:
+                updates.finish() if job.rank == 0 else conveyor.exchange(0, [1])
+            return caught.exception.reason
+
+        self.assertEqual(run(program, processes=2, nodes=1).results, {0: "misuse", 1: "misuse"})
+
+    def test_a_wait_swallows_no_exception_of_a_signal_handler(self):
+        """A handler can run at any call. This raises at each in turn, as it would."""
+        def program():
+            conveyor = relay.Conveyor(relay.Job.join(), np.int64)
+            conveyor.begin()
+            nothing = conveyor._batch(0, np.empty(0, np.int64))
+            room = relay.conveyor._room_for(1, np.int64)
+
+            class Still:
+                drive = staticmethod(lambda *_: Still)
+                next, pulled, is_working = 0, 0, True
+
+            def raise_at_call(frame, event, _):
+                if event == "c_call" and next(calls) == place:
+                    raised.append(place)
+                    raise TimeoutError
+
+            native, conveyor._native = conveyor._native, Still
+            raised, caught = [], []
+            for place in range(300):
+                calls = iter(range(1 << 30))
+                conveyor._stood_still = True
+                try:
+                    sys.setprofile(raise_at_call)
+                    list(conveyor._drive(nothing, 0, room, None))
+                    sys.setprofile(None)
+                except TimeoutError:
+                    caught.append(place)
+            while native.advance(True):
+                pass
+            return raised, caught
+
+        raised, caught = run_alone(program)
+        self.assertTrue(raised)
+        self.assertEqual(caught, raised)
+
     def test_the_look_for_threads_may_meet_a_garbage_collection(self):
         def program():
             conveyor = relay.Conveyor(relay.Job.join(), np.int64)
@@ -184,12 +241,18 @@ class BesideAConveyor(unittest.TestCase):
 
 
 def has_scratch_disk():
+    def can_spare_room(folder):
+        kind = subprocess.run(["stat", "-f", "-c", "%T", folder], capture_output=True, text=True)
+        if kind.stdout.strip() in ("", "tmpfs", "ramfs"):
+            return False
+        disk = shutil.disk_usage(folder)
+        return disk.free > disk.used + (1 << 30)
+
     folders = [os.environ["TMPDIR"]] if os.environ.get("TMPDIR") else ["/tmp", "/var/tmp"]
-    kinds = subprocess.run(["stat", "-f", "-c", "%T", *folders], capture_output=True, text=True)
-    return bool(set(kinds.stdout.split()) - {"tmpfs", "ramfs"})
+    return any(map(can_spare_room, folders))
 
 
-@unittest.skipUnless(has_scratch_disk(), "no folder for scratch files is on a disk")
+@unittest.skipUnless(has_scratch_disk(), "no disk has room for scratch files")
 class SetAside(unittest.TestCase):
     def test_a_target_in_an_epoch_takes_little_memory(self):
         def program():
@@ -212,34 +275,55 @@ class SetAside(unittest.TestCase):
         self.assertEqual(count, 5_000_000)
         self.assertLess(grown_mib, 40)
 
-    def test_a_conveyor_feeds_counters_beside_a_process_that_keeps_its_epoch_open(self):
-        """At the rate for memory, this would take over two minutes."""
+    def test_a_target_that_polls_holds_its_sender_back_though_it_has_a_disk(self):
         def program():
-            total = 3_500_000
+            import glob
             job = relay.Job.join()
             updates = relay.Updates(job)
-            counts = relay.Array(updates, 3)
+            counts = relay.Array(updates, 2)
             conveyor = relay.Conveyor(job, np.int64)
-            signal.alarm(60)
+            start = time.monotonic()
             conveyor.begin()
-            pulled = pushed = 0
-            is_closed = False
-            while conveyor.advance(is_closed):
-                items = conveyor.pull().items
-                pulled += len(items)
-                if job.rank == 0:
-                    counts.add(items)
-                    if pulled == total and not is_closed:
-                        is_closed = conveyor.push(2, [0]) == 1
-                elif job.rank == 1 and not is_closed:
-                    pushed += conveyor.push(0, np.ones(min(total - pushed, 50_000), int))
-                    is_closed = pushed == total
-                elif pulled:
-                    is_closed = True
+            if job.rank == 0:
+                counts.add(np.ones(3_000_000, int))
+            while job.rank == 1 and time.monotonic() < start + 6:
+                conveyor.advance(False)
+            filed = sum(os.stat(path).st_size for path in glob.glob("/proc/self/fd/*")
+                        if "relay-scratch-" in os.path.realpath(path))
+            allowed_mib = 8 + (time.monotonic() - start) / 2
             updates.finish()
-            return int(counts.local[0])
+            while conveyor.advance(True):
+                pass
+            return filed >> 20, allowed_mib
 
-        self.assertEqual(run_cleanly(program, processes=3, nodes=1), [0, 3_500_000, 0])
+        self.assertLessEqual(*run_cleanly(program, processes=2, nodes=1)[1])
+
+    def test_a_child_does_not_keep_the_file_and_damage_is_not_blamed_on_a_handler(self):
+        def program():
+            import glob
+
+            def scratch_files():
+                return [path for path in glob.glob("/proc/self/fd/*")
+                        if "relay-scratch-" in os.path.realpath(path)]
+
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.Array(updates, 2)
+            conveyor = relay.Conveyor(job, np.int64)
+            if job.rank == 0:
+                counts.add(np.ones(2_000_000, int))
+            conveyor.exchange(0, [1])
+            kept_by_child = 0
+            if job.rank == 1:
+                if (child := os.fork()) == 0:
+                    os._exit(len(scratch_files()))
+                kept_by_child = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+                os.truncate(scratch_files()[0], 1000)
+            with raises(relay.JobFailed, "rank 1 .* lost updates that it had set aside"):
+                updates.finish()
+            return kept_by_child
+
+        self.assertEqual(run(program, processes=2, nodes=1).results, {0: 0, 1: 0})
 
 
 class OpenHangs(unittest.TestCase):

@@ -1,9 +1,4 @@
-"""A conveyor may feed counters while a third process keeps its epoch open.
-
-The target has no disk for a scratch file.
-"""
-
-import os
+"""A conveyor may feed counters while a third process keeps its epoch open."""
 
 import jobs
 
@@ -34,5 +29,4 @@ def work(mode):
     updates.finish()
 
 
-os.environ["TMPDIR"] = "/dev/shm"
 jobs.main(work, ranks=3, modes=["open"])

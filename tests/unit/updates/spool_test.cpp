@@ -19,7 +19,7 @@ constexpr std::size_t mebibyte = 1 << 20;
 class SpoolTest : public testing::Test {
  protected:
   void SetUp() override {
-    if (!os::ScratchFile::try_make()) GTEST_SKIP() << "no folder for scratch files is on a disk";
+    if (!os::ScratchFile::try_make()) GTEST_SKIP() << "no disk has room for scratch files";
   }
 
   static std::vector<std::byte> item(Rank number) {
@@ -49,7 +49,6 @@ TEST_F(SpoolTest, KeepsOrderThroughItsFile) {
     push(6000);
     EXPECT_GT(spool.used_bytes(), 16 * mebibyte);
     EXPECT_LT(spool.memory_bytes(), 6 * mebibyte);
-    EXPECT_FALSE(spool.lacks_disk());
     pop(pushed - popped - left);
   }
   EXPECT_TRUE(spool.empty());
@@ -63,7 +62,6 @@ TEST_F(SpoolTest, KeepsInMemoryWhatTheFileMayNotTake) {
   ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &low), 0);
   push(6000);
   ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &before), 0);
-  EXPECT_TRUE(spool.lacks_disk());
   EXPECT_GE(spool.memory_bytes(), spool.used_bytes() - low.rlim_cur);
   push(3000);
   pop(9000);
@@ -76,6 +74,12 @@ TEST_F(SpoolTest, DoesNotHandOutWhatTheDiskDamaged) {
       std::fstream{open.path()}.seekp(1000) << "damage";
   }
   EXPECT_THROW(pop(6000), Error);
+}
+
+TEST(DiskUse, AnyNumberOfWritersLeaveHalfOfTheDiskFree) {
+  os::DiskUse disk{.used_bytes = 100 * mebibyte, .free_bytes = 300 * mebibyte};
+  while (disk.can_spare(mebibyte)) disk = {disk.used_bytes + mebibyte, disk.free_bytes - mebibyte};
+  EXPECT_EQ(disk.free_bytes, 200 * mebibyte);
 }
 
 }  // namespace

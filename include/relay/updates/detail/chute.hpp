@@ -101,7 +101,9 @@ class Chute {
   /// Whether a handler's item may leave before the one for which the program waits.
   bool may_pass_program(Rank target) const;
   /// See ConveyorBase::set_keeper().
-  Room keep_up(Allowance allowance);
+  Room keep_up(std::size_t allowance_bytes);
+  /// Nothing, and the phase fails, if the scratch file does not give it back.
+  std::optional<Backlog::Entry> oldest_set_aside();
   void drain_backlog();
   void update_clearance();
 
@@ -112,7 +114,7 @@ class Chute {
   /// Its entries name senders. They come before all that the conveyor still has.
   Spool set_aside_;
   /// Limits those if overflow memory has no cap.
-  Allowance allowance_;
+  std::size_t allowance_bytes_ = 0;
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
   Status status_ = Status::done;

@@ -27,8 +27,6 @@ class Spool {
   /// Each item counts with its size and 8 bytes, wherever it is.
   std::size_t used_bytes() const { return used_bytes_; }
   std::size_t memory_bytes() const { return used_bytes_ - filed_bytes_; }
-  /// The last block that should have gone to the file is in memory.
-  bool lacks_disk() const { return lacks_disk_ && !empty(); }
 
   /// False if the system refuses memory.
   [[nodiscard]] bool push(Rank from, std::span<const std::byte> item);
@@ -58,7 +56,6 @@ class Spool {
   std::size_t front_ = 0;
   std::size_t used_bytes_ = 0;
   std::size_t filed_bytes_ = 0;
-  bool lacks_disk_ = false;
   std::unique_ptr<os::ScratchFile> file_;
 };
 
