@@ -16,7 +16,7 @@ could deadlock Python 3.11 in a garbage collection (`test_the_look_for_threads..
 **Fixed.** A script that stands still in `exchange` or `stream` now asks the kernel (`python/native/ways_in.cpp`). It counts as waiting only if it has no other thread and catches no signal. The exceptions can't make a call:
 Relay's control thread, a thread that sleeps on OpenBLAS's own data, Python's own handler of Ctrl-C, handlers in C for faults, and those of `faulthandler` and `readline`, which are known by where their code lies. If the kernel does not say, the script does not count.
 `finish()` and the constructors need no such look, since they keep the job's turn. The tests are `test_nor_is_a_thread_overlooked...` and `test_nor_a_signal_handler...` in `python.test_counters`.
-NumPy's workers were tried by hand, with OpenBLAS 0.3.21.
+The rule for NumPy's workers was tried by hand with OpenBLAS 0.3.21, and in its native form only with a stand-in.
 
 **What that cost.** A wrong script with any other signal handler or thread hangs in place of `misuse`. So it does over UCX, which has a thread. The old bug was worse: it failed right programs.
 The look is made once in 50 ms of standing still.

@@ -38,8 +38,8 @@ std::unique_ptr<ScratchFile> try_make_in(const std::string& folder) {
 
 std::unique_ptr<ScratchFile> ScratchFile::try_make() {
   if (const auto folder = text_from_environment("TMPDIR")) return try_make_in(*folder);
-  auto file = try_make_in("/tmp");
-  return file ? std::move(file) : try_make_in("/var/tmp");
+  if (auto file = try_make_in("/tmp")) return file;
+  return try_make_in("/var/tmp");
 }
 
 bool ScratchFile::has_room_for(std::size_t bytes) const {
