@@ -55,3 +55,7 @@ A third found that a `cat` that was blocked on a socket or an inherited pipe los
 It also found the helper that writes slowly. To fail for a file that a bystander opened after the join would fail jobs by chance, for monitors that reopen their logs or start slowly, so that was not done.
 
 **A further attempt to break it.** A blocked `cat` fails the job again, on a socket and on a pipe. A helper that writes slowly is still cut off with exit code 0, as the README says. No new way to lose output was tried.
+
+**An attempt on the helper that keeps forking.** Those that sleep were awaited, no monitor failed its job, and nothing was left stopped. It found two gaps, both mended. One that computed all the time was killed with exit code 0,
+if each fork ended between the look that saw it and the look at its state. One that has ended no longer counts as asleep (`test_also_if_it_computes_and_each_fork_ends_just_after_it_was_seen`). One that had its output file open
+was failed after 3 s, since the wait for filters did not stop the groups to look. It does now, before it concludes that none is left (`test_also_if_it_has_a_file_open`). The attempt also found [bug 242](bug-242-stranger-with-a-ranks-id.md).

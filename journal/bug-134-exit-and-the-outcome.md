@@ -31,3 +31,6 @@ statuses, and so wait for the slowest host, or a paused one. `known_bugs.134-cra
 ranks that had left. That was mended (`test_a_crash_is_not_blamed_on_those_that_had_left`).
 
 **A further attempt to break it.** The outcomes are as before. Of 32 crashes just as the others left, none named a healthy rank, but 30 had an empty `lost`. The launcher's part in the fix came after that.
+
+**An abort after the last epoch.** An outside check found that the file said `done` if a rank called `abort()` as or after the others left, and then exited without leaving. `relay run` now adds that too, for a member of its own that
+had aborted or seen the failure (`test_so_is_an_abort_by_one_that_then_exits_without_leaving`). The abort's message is not in the file. On another host than the file, or under another launcher, it is open as told above for a crash.

@@ -4,13 +4,11 @@
 a crash first, the hung one stayed a member, and its launcher took the job to be running. Bug 40's fix saw only those that gave up on the same host.
 
 **Fix.** A process that has passed the pause limit in a failed epoch counts as abandoned once any process anywhere has seen the failure, or aborted, and has then left or called `exit()`.
-So it does if the launcher sees that process end by `_exit()`, or by `abort()`, as an uncaught exception does. A wrapper's code of 134 counts as that.
 Its launcher ends it 10 s later, unless survivors have had it named meanwhile. That takes no vote from survivors that are yet to regroup, since the launcher then stays as after any crash.
 
-**Test.** `launcher.test_endings`, `test_so_are_those_on_other_hosts_whatever_failed_the_job`, `test_and_whether_or_not_those_that_gave_up_called_exit`, and `BusySurvivor`.
+**Test.** `launcher.test_endings`, `test_so_are_those_on_other_hosts_whatever_failed_the_job`, and `BusySurvivor`.
 
 **Cost.** `Report` has a field more. Once a process on another host has given up, one that is past the pause limit may be ended although it is only busy, as was already so on the same host.
-A failed assertion between the news and `regroup()` counts as giving up.
 If every survivor of a crash hangs, nobody has given up, and the launchers wait as they do for any job that is paused as a whole.
 
 **Attempt to break it.** The first fix took any loss after the ruling for giving up. Two crashes 1.5 s apart, while all ranks worked inside an epoch and nobody waited,
@@ -19,6 +17,9 @@ Nor does one count that crashes while it waits to regroup, on any host: the olde
 
 A second attempt found that a rank that was killed between the news and `regroup()` still had busy survivors on other hosts ended. Now only an end that the process chose counts there (`BusySurvivor`).
 
-**Given up.** If all the others are killed or crash, or a wrapper hides how they ended, the hung rank's launcher waits. Up to any moment that is the same run as one
+A third try also counted `abort()`, as by an uncaught exception, and `_exit()`. It did end the hung rank. But a failed assertion, a heap check and a crash handler end in the same ways, and a paused survivor on another host was then ended,
+even with `--restart`, in a job that used to finish. To lose such a job is worse than a launcher that outstays a failed one, so that try is undone (`test_nor_if_that_is_by_a_failed_assertion_or_a_handler_that_quits`).
+
+**Given up.** If all the others end by a signal, an uncaught exception or `_exit()`, the hung rank's launcher waits. Up to any moment that is the same run as one
 whose last survivor is busy, and will wake, regroup and finish. It keeps nobody waiting, so the pause limit does not make it lost, and a pause may only delay.
-To end it was tried twice, as told above, and killed such survivors both times. `known_bugs.135-hung_rank_beside_a_crash` shows it.
+To end it was tried three times, as told above, and killed such survivors each time. `known_bugs.135-hung_rank_beside_a_crash` shows it.

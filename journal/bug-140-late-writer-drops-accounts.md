@@ -26,3 +26,7 @@ just as the others left. The verdict on that exit also named those that were lea
 (`test_an_exit_while_the_writer_collects_costs_no_other_account`). The writer then waits a second for the account of the one that exited.
 
 **A further attempt to break it.** No healthy rank was missing in 64 jobs in which another called `exit(0)` as it left (it was in 19). Beside a crash, one was missing in 4 of 32, which was mended after that.
+
+**Left to try,** for a writer that leaves early. An outside check found that the file lacks rank 0's own figures if it leaves in good order, writes the file and ends, and the others fail only then for want of it
+(`known_bugs.140-early_writer_is_left_out`). The next writer's edition tells of the failure, and so replaces the first, but rank 0 is no longer there to give its account. Rank 0 could hand its account to the next rank as it leaves,
+or the launcher could keep it, as above. Neither was built.

@@ -9,3 +9,5 @@
 **Test.** `AgentAmongPeers.GetsTheSuccessionThroughALinkThatIsFullWheneverThePeerAsks`. **Cost.** A peer may get a succession or a roster once more.
 
 **Attempt to break it.** The fix was read, and sweeps of the simulator had no hang. No attack was aimed at it.
+
+**A look at the last fix.** It was read, and its test passed five times. Nothing was found, but no new case was run against it.

@@ -10,3 +10,5 @@ So a one-way cut could be told up to a keepalive interval late.
 **Test.** `MeshOnLoopback.ADeafPeerThatRepeatsItselfDoesNotAnswer`. **Cost.** One more system call each time that an agent has read all that a peer sent.
 
 **Attempt to break it.** The fix was read, and its test passed twice on a loaded machine. No attack was aimed at it.
+
+**An attempt on the last fix.** One-way cuts in each direction were told after 4.2 and 4.3 s at a timeout of 4 s. Nothing was found.

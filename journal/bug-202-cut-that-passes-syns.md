@@ -15,3 +15,6 @@ its timeout may have run out already, and it would name a peer that is paused to
 **What is left** is listed under bug 142. If connections are reset and the path then passes empty packets too, only the rule of bug 184 tells it from a pause.
 That takes 6.6 s at a timeout of 4 s, and it took 4.3 s before bug 69 was fixed. To undo that fix would name healthy hosts, which is worse than late news.
 `known_bugs.142-only_empty_packets` shows such a path.
+
+**Attempt to break it.** Such a cut was told after 4.6 s, with the host paused or not, and short ones named nobody. Watchers that are paused again and again tell it later than a full cut: 18 s against 6 s, when they ran for 0.3 s in every 0.9 s.
+By reading, the exception holds at each waking. It never hung, and a pause may delay news, so that stays.

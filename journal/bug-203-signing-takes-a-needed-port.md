@@ -8,5 +8,8 @@
 
 **Tests.** The three cases of `hostile.StartsAnyway` that start on one host fail without the fix.
 
-**Cost.** A placement has one more field, and half of the key of a launcher's cores now stands for its machine. Launchers with one host name on one kernel count as
-sharing the range even if each has its own address, so in a tight range they don't sign.
+**Cost.** A placement has one more field, and half of the key of a launcher's cores now stands for its kernel and network namespace. Launchers that have both in common count as
+sharing the range even if each has its own address, so in a tight range they don't sign. So do machines that were cloned while running, since they have one boot id.
+
+**Attempt to break it.** One host name started in the smallest range. Two host names on one network, as with containers that use their host's, still took a port that a process needed.
+The host name is now no part of that half of the key (`test_if_a_neighbour_with_another_host_name_does`).

@@ -10,3 +10,5 @@ The news takes 0.7 s. A forger gains nothing: one who can forge the close and th
 **Tests.** `Detector.ACloseAndARefusalShowAnExitThoughTheOtherConnectionIsDeaf` fails without the fix. The two that follow it guard the other side.
 
 **Cost.** One more call after such a close. If that is not refused, as when a stranger has the port, the close can't be told from a forged one in a cut, and the news takes the timeout.
+
+**Attempt to break it.** Without signing, a kill behind forgotten connections was told after 0.7 s, or after the timeout if all were forgotten. Routes that were unreachable for 1.5 s named nobody. No close was forged.

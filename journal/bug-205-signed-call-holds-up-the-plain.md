@@ -10,3 +10,5 @@ The fix of bug 69 caused it.
 **Test.** `Detector.APlainCallWaitsOnlyForASignedOneThatCarriesData` fails without the fix.
 
 **Cost.** The early bytes of bug 184 may leave after 0.1 s. On a slow network, a plain call may be made that the signed one then replaces.
+
+**Attempt to break it.** On a path that passes only the SYNs of signed calls the job started, a pause of 10 s only delayed it, and a crash was told after 0.3 s. Nothing was found.

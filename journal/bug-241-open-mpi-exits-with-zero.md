@@ -12,3 +12,6 @@ A script that keeps the old flag still gets 0: that is `mpirun`'s own code, whic
 
 **The loss of a host.** That is no part of this fix. With the new recipe `mpirun` kills the survivors, and exits with 9. With `--enable-recovery`, `--mca routed direct` and `--mca plm_rsh_no_tree_spawn 1`,
 the survivors named the two lost ranks, regrouped and verified their result, but `mpirun` had not ended after 40 s. A library can't keep its launcher from killing it, or make it end. `relay run` and Slurm outlive a host.
+
+**Attempt to break it.** Kills, aborts, a missing program and a time limit all gave a code other than 0, a good job gave 0, and survivors regrouped. But `set -e` overlooks a command left of `&&`, so a script went on after `mpirun` itself had failed.
+That failure now goes to the file too (`test_nor_does_a_script_under_set_e_go_on_if_mpirun_itself_fails`), and the recipe then exits with 1. Ranks that all exit with 0 inside an epoch give 0, as under any launcher but `relay run`.

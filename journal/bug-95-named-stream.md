@@ -27,3 +27,6 @@ A second attempt found a cost that stays: `next()` of a generator expression ove
 In a third, a stream whose batches came two timeouts late was not taken for stuck. By reading, one whose items were late on the network could be: see [bug 168](bug-168-cuts-give-false-misuse.md).
 
 **A further attempt to break it.** The case of 3bbd24f no longer hangs, and a stream whose batches come late ends well. A stream beside a C library's thread could get the false `misuse` of bug 170, which is fixed.
+
+**An attempt on the look for threads.** Python 3.11 counts a foreign thread for ever once it has used `threading`, as by logging. After that, a script with one thread hung where it had been told of the deadlock.
+Such threads now count only while the kernel lists them (`test_so_it_does_after_a_foreign_thread_has_come_and_gone`).

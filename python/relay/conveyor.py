@@ -222,7 +222,7 @@ class Conveyor:
 
     def _drive(self, batch, next_item, room, caller):
         # The second look is dear, and only a wait of many calls can be taken for a deadlock.
-        if threading.active_count() > 1 or (self._stood_still and _may_be_entered_otherwise()):
+        if _has_started_threads() or (self._stood_still and _may_be_entered_otherwise()):
             caller = _native.CallerKind.has_other_threads
         progress = self._native.drive(*batch, next_item, _arguments.as_bytes(room.items),
                                       room.senders, caller)
@@ -239,6 +239,14 @@ class Conveyor:
         targets = _arguments.integers(targets, "targets", widths=(4, 8))
         return _Batch(_arguments.one_for_each(targets, len(items), "targets"),
                       _arguments.as_bytes(items))
+
+
+def _has_started_threads():
+    """Foreign threads don't count here, since `threading` may remember them after their end."""
+    if threading.active_count() == 1:
+        return False
+    return any(each.ident != threading.get_ident() and not isinstance(each, threading._DummyThread)
+               for each in threading.enumerate())
 
 
 def _never_calls_back(thread):

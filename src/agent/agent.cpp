@@ -232,12 +232,6 @@ void Agent::note_exit(int serial, const std::string& how) {
   listen_to(guest, Clock::now(), /*checks_life=*/true);
 }
 
-void Agent::note_own_end(int serial) {
-  const Guest& guest = guests_[serial];
-  if (guest.ledger && guest.regrouped_from != standing(serial).generation)
-    core_->note_own_end(guest.member.incarnation);
-}
-
 bool Agent::has_processes() const {
   return std::ranges::any_of(guests_, [](const Guest& guest) { return !guest.has_gone; });
 }

@@ -68,8 +68,6 @@ class Agent {
   const std::set<std::string>& stats_paths() const { return stats_paths_; }
   /// What it started has ended. `how` is such as "exited with code 3".
   void note_exit(int serial, const std::string& how);
-  /// After that, if its program was not killed but called _exit() or abort().
-  void note_own_end(int serial);
 
   /// Whether any process has come, and whether any is still there.
   bool has_had_processes() const { return !guests_.empty(); }

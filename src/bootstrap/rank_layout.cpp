@@ -31,19 +31,19 @@ std::vector<Placement> RankLayout::placements() const {
   std::unordered_map<std::uint64_t, int> ports;
   for (const Share& share : shares) {
     next.job_size += share.process_count;
-    core_sharers[share.cores_key] += share.process_count;
-    ports[os::machine_of(share.cores_key)] += share.process_count + share.spare_count + 2;
+    core_sharers[os::cores_of(share.cores_key)] += share.process_count;
+    ports[os::ports_of(share.cores_key)] += share.process_count + share.spare_count + 2;
   }
   next.first_spare_rank = next.job_size;
 
   std::vector<Placement> placements;
   std::unordered_map<std::uint64_t, int> earlier_core_sharers;
   for (const Share& share : shares) {
-    next.core_sharers = core_sharers[share.cores_key];
-    next.earlier_core_sharers = earlier_core_sharers[share.cores_key];
-    next.ports_on_host = ports[os::machine_of(share.cores_key)];
+    next.core_sharers = core_sharers[os::cores_of(share.cores_key)];
+    next.earlier_core_sharers = earlier_core_sharers[os::cores_of(share.cores_key)];
+    next.ports_on_host = ports[os::ports_of(share.cores_key)];
     placements.push_back(next);
-    earlier_core_sharers[share.cores_key] += share.process_count;
+    earlier_core_sharers[os::cores_of(share.cores_key)] += share.process_count;
     next.first_rank += share.process_count;
     next.first_spare_rank += share.spare_count;
   }

@@ -305,16 +305,19 @@ void Observer::collect_accounts(const Edition& edition, const RankSet& absent) {
   summary().add(logbook_.account(current_->own_entry()));
   const std::size_t expected = summary().reported() + yet_to_report(absent).size();
   const auto are_all_in = [&] { return summary().reported() >= expected; };
+  Duration waited = 0s;
   for (std::size_t seen = 0; !are_all_in() && summary().reported() > seen;) {
     seen = summary().reported();
     account_arrived_.wait_for(lock, quiet_before_asking, are_all_in);
+    waited += quiet_before_asking;
   }
   const std::size_t most_held = summary().rows().size();
   std::vector<Addressee> stragglers = yet_to_report(absent);
   lock.unlock();
 
-  // They have been silent for that long already.
-  const Duration patience = patience_in(current_->roster) - quiet_before_asking;
+  // They have been silent for that long already, but need some time to answer.
+  const Duration patience =
+      patience_in(current_->roster) - std::min(waited, 2 * quiet_before_asking);
   for (std::uint64_t position = 0; !stragglers.empty() && position <= most_held; ++position) {
     std::vector<Addressee> holders;
     canvass(*secret_, stragglers, AskAccount{edition.stage(), position}, patience,

@@ -96,12 +96,6 @@ void AgentCore::note_exit(std::uint64_t incarnation, bool is_orderly) {
   if (process.rank) report_exit(process);
 }
 
-void AgentCore::note_own_end(std::uint64_t incarnation) {
-  const Process& process = processes_.at(incarnation);
-  if (membership_ && process.rank && process.standing.has_failed)
-    membership_->own_report().has_quitter = true;
-}
-
 void AgentCore::report_exit(const Process& process) {
   Report& report = membership_->own_report();
   report.exited.insert(*process.rank);

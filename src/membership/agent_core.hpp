@@ -55,8 +55,6 @@ class AgentCore {
              LedgerMemory& ledger);
   void hear(std::uint64_t process, const FromProcess& message, Time now);
   void note_exit(std::uint64_t process, bool is_orderly = false);
-  /// It had not asked to regroup, and its parent has seen that it ended by its own act.
-  void note_own_end(std::uint64_t process);
   const Standing& standing(std::uint64_t process) const { return processes_.at(process).standing; }
   /// Whether some process here goes on with the job.
   bool is_carrying_on() const;

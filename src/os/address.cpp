@@ -132,17 +132,33 @@ std::string host_name() {
   return name.data();
 }
 
+namespace {
+
+std::string boot_id() {
+  std::string id;
+  std::getline(std::ifstream{"/proc/sys/kernel/random/boot_id"}, id);
+  return id;
+}
+
+std::string network_namespace() {
+  std::error_code without_proc;
+  return std::filesystem::read_symlink("/proc/thread-self/ns/net", without_proc).string();
+}
+
+}  // namespace
+
 std::string machine_name() {
   // Machines may share a name, and those cloned from one snapshot share a boot id.
-  std::string boot_id;
-  std::getline(std::ifstream{"/proc/sys/kernel/random/boot_id"}, boot_id);
-  return host_name() + boot_id;
+  return host_name() + boot_id();
+}
+
+std::string name_of_ports() {
+  const std::string kernel = boot_id();
+  return (kernel.empty() ? host_name() : kernel) + network_namespace();
 }
 
 std::uint64_t network_key() {
-  std::error_code without_proc;
-  const auto network = std::filesystem::read_symlink("/proc/thread-self/ns/net", without_proc);
-  return std::hash<std::string>{}(machine_name() + network.string());
+  return std::hash<std::string>{}(machine_name() + network_namespace());
 }
 
 }  // namespace relay::os

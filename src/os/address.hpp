@@ -43,6 +43,8 @@ class Address {
 std::string host_name();
 /// Tells this machine from every other, and this run of it from earlier ones.
 std::string machine_name();
+/// Equal in processes that draw on the same ports, whatever their host names.
+std::string name_of_ports();
 /// Equal in processes that have the same local addresses: one network namespace of one machine.
 std::uint64_t network_key();
 

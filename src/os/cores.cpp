@@ -52,8 +52,7 @@ std::uint64_t cores_key() {
   const auto hash = [](const std::string& text) -> std::uint64_t {
     return static_cast<std::uint32_t>(std::hash<std::string>{}(text));
   };
-  const std::string machine = machine_name();
-  return hash(machine) << 32 | hash(concat(machine, list_numbers(allowed_cores())));
+  return hash(name_of_ports()) << 32 | hash(concat(machine_name(), list_numbers(allowed_cores())));
 }
 
 }  // namespace relay::os

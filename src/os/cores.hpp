@@ -15,10 +15,14 @@ int online_cores();
 std::size_t largest_cache_bytes();
 /// Does nothing if the system refuses.
 void pin_to_core(int core);
-/// Equal in processes that are allowed the same cores of the same machine.
+/// Equal in processes that are allowed the same cores of the same machine, and share its ports.
 std::uint64_t cores_key();
-/// Equal for all such keys of one machine.
-constexpr std::uint64_t machine_of(std::uint64_t key) {
+/// Equal for such keys if the cores are the same.
+constexpr std::uint64_t cores_of(std::uint64_t key) {
+  return static_cast<std::uint32_t>(key);
+}
+/// Equal for such keys if the ports are the same.
+constexpr std::uint64_t ports_of(std::uint64_t key) {
   return key >> 32;
 }
 

@@ -97,6 +97,14 @@ class StartsAnyway(Pair):
         self.start_on_one_host(4, [], prefixes=pinned)
         self.assert_unharmed()
 
+    def test_if_a_neighbour_with_another_host_name_does(self):
+        if subprocess.run(["unshare", "--uts", "true"], stderr=subprocess.DEVNULL).returncode != 0:
+            self.skipTest("it needs host names of its own")
+        named = [["unshare", "--uts", "sh", "-c", 'hostname $0 && exec "$@"', name]
+                 for name in ("first", "second")]
+        self.start_on_one_host(4, [], prefixes=named)
+        self.assert_unharmed()
+
     def test_and_signs_within_a_range_that_has(self):
         self.start_in_range(21109)
         listeners_of(self.agents[1:], 2, signed=1)

@@ -3,9 +3,11 @@
 // exits with 3, or with REGROUP set regroups and ends well.
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/inotify.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -72,18 +74,43 @@ int main(int argc, char** argv) {
     }
     std::_Exit(::write(STDOUT_FILENO, "late\n", 5) < 0);
   }
+  if (is_told("fork-hopping-writer") && ::fork() == 0) {
+    const int file = ::creat(("out." + std::to_string(job.rank())).c_str(), 0600);
+    for (const auto end = ::time(nullptr) + 8; ::time(nullptr) < end; ::usleep(1500)) {
+      if (::fork() > 0) std::_Exit(0);
+    }
+    std::_Exit(::write(file, "done\n", 5) < 0);
+  }
+  if (is_told("fork-busy-hopper") && ::fork() == 0) {
+    using Clock = std::chrono::steady_clock;
+    // Many files make each look at it slow, and it hands on just after one.
+    for (int copy = 0; copy < 800 && ::dup(STDOUT_FILENO) >= 0;) ++copy;
+    const int looks = ::inotify_init1(IN_NONBLOCK);
+    for (const auto end = ::time(nullptr) + 16; ::time(nullptr) < end;) {
+      const int watch = ::inotify_add_watch(looks, "/proc/self/io", IN_OPEN);
+      inotify_event event{};
+      while (::time(nullptr) < end &&
+             (::read(looks, &event, sizeof event) < 0 || event.wd != watch))
+        continue;
+      for (const auto next = Clock::now() + std::chrono::milliseconds{2}; Clock::now() < next;)
+        continue;
+      if (::fork() > 0) std::_Exit(0);
+    }
+    std::_Exit(::write(STDOUT_FILENO, "late\n", 5) < 0);
+  }
   if (is_told("fork-dribbler") && ::fork() == 0) {
     for (int line = 0; line < 15 && ::write(STDOUT_FILENO, "more\n", 5) > 0; ++line) ::sleep(1);
     std::_Exit(0);
   }
   if (is_told("linger-after")) ::sleep(3);
-  if (is_told("leave-on-cue") || is_told("exit-on-cue")) {
+  if (is_told("leave-on-cue") || is_told("exit-on-cue") || is_told("abort-on-cue")) {
     // The cue is a file in the working folder.
     const std::string cue = "leave" + std::to_string(job.rank());
     std::printf("%d %d\n", job.rank(), ::getpid());
     std::fflush(stdout);
     while (::access(cue.c_str(), F_OK) != 0) ::usleep(10000);
   }
+  if (is_told("abort-on-cue")) job.abort("bad result"), std::exit(1);
   while (is_told("hang-after")) ::pause();
   if (is_told("crash-after")) std::raise(SIGKILL);
   if (is_told("leave-and-crash")) job.leave(), std::raise(SIGKILL);

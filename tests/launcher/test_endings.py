@@ -116,6 +116,14 @@ class Output(LauncherTest):
         self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["done", "late"]),
                          launcher.errors)
 
+    def test_also_if_it_computes_and_each_fork_ends_just_after_it_was_seen(self):
+        launcher = self.start("-n", 1, "--no-pin", ONE_EPOCH, "fork-busy-hopper")
+        self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["done", "late"]),
+                         launcher.errors)
+
+    def test_also_if_it_has_a_file_open(self):
+        self.assert_all_write_their_output('"$0" fork-hopping-writer')
+
     def test_so_is_a_helper_that_gets_the_output_through_a_file(self):
         self.assert_all_write_their_output(
             '(until [ -s tmp$R ]; do sleep 0.1; done; sleep 4; mv tmp$R out.$R) & "$0" >tmp$R')
@@ -247,6 +255,17 @@ class Statistics(LauncherTest):
         self.assertEqual((stats["outcome"], stats["failures"][0]["lost"]), ("failed", [1, 2]))
         subprocess.run([RELAY, "report", path], check=True, stdout=subprocess.DEVNULL)
 
+    def test_so_is_an_abort_by_one_that_then_exits_without_leaving(self):
+        launcher, _ = self.start_on_cue("abort-on-cue")
+        path = self.folder / "stats.json"
+        (self.folder / "leave0").touch()
+        wait_until(path.exists, "the statistics are written")
+        (self.folder / "leave2").touch()
+        wait_until(lambda: len(launcher.children()) == 1, "only rank 1 is left")
+        (self.folder / "leave1").touch()
+        self.assertEqual(launcher.finish(), 1)
+        self.assertEqual(json.loads(path.read_text())["outcome"], "failed")
+
     def test_a_crash_leaves_the_file_of_an_earlier_job_alone(self):
         path = self.folder / "stats.json"
         self.start("-n", 1, "--stats", path, ONE_EPOCH).finish()
@@ -279,6 +298,25 @@ class Statistics(LauncherTest):
         launcher = self.start("-n", 3, "--stats", "stats.json", "sh", "-c", script, ONE_EPOCH,
                               self.folder)
         return launcher, pids_on_cue(launcher.lines(6))
+
+    def wait_of_the_writer_beside_a_paused_rank(self):
+        for file in self.folder.iterdir():
+            file.unlink()
+        launcher, pids = self.start_on_cue("leave-on-cue")
+        os.kill(pids[2], signal.SIGSTOP)
+        start = time.monotonic()
+        for rank in range(3):
+            (self.folder / f"leave{rank}").touch()
+            time.sleep(0.3)
+        wait_until((self.folder / "stats.json").exists, "the statistics are written")
+        wait = time.monotonic() - start
+        os.kill(pids[2], signal.SIGCONT)
+        self.assertEqual(launcher.finish(), 0)
+        return wait
+
+    def test_a_paused_rank_is_given_up_in_time_if_another_has_handed_in(self):
+        # Load can only add to the 5 s, so the shortest wait tells.
+        self.assertTrue(any(self.wait_of_the_writer_beside_a_paused_rank() < 6 for _ in range(8)))
 
     def test_a_crash_is_not_blamed_on_those_that_had_left(self):
         launcher, pids = self.start_on_cue("leave-on-cue")
@@ -405,19 +443,6 @@ class HungProcesses(LauncherTest):
             for launcher in launchers[1:]:
                 self.assertIn("sending SIGTERM to rank", launcher.errors)
 
-    def test_and_whether_or_not_those_that_gave_up_called_exit(self):
-        jobs = []
-        for end in ('exec "$0" abort-when-told', '"$0" abort-when-told; exit',
-                    'exec "$0" quit-when-told'):
-            script = ('ulimit -c 0; [ $RELAY_RANK = 0 ] && exec "$0" crash-within; '
-                      f'[ $RELAY_RANK = 2 ] && exec "$0" hang; {end}')
-            self.port = reserve_port(self)
-            jobs.append([self.start_node(node, 2, "-n", 2 - node, "--pause-limit", 5, "sh", "-c",
-                                         script, ONE_EPOCH) for node in (0, 1)])
-        for first, second in jobs:
-            self.assertEqual(second.finish(), 128 + signal.SIGTERM)
-            self.assertNotEqual(first.finish(), 0)
-
 
 class BusySurvivor(LauncherTest):
     def stopped(self, launcher, count):
@@ -461,6 +486,42 @@ class BusySurvivor(LauncherTest):
         os.kill(*self.stopped(launchers[1], 1), signal.SIGKILL)
         time.sleep(22)
         self.check_that_it_finishes(launchers[0], survivor)
+
+    def test_nor_if_that_is_by_a_failed_assertion_or_a_handler_that_quits(self):
+        script = 'ulimit -c 0; [ $RELAY_RANK = 2 ] && exec "$0" $1; exec "$0" stop-within'
+        jobs = []
+        for end in ("abort-when-told", "quit-when-told"):
+            self.port = reserve_port(self)
+            first, second = [self.start_node(node, 2, "-n", 1 + node, "--pause-limit", 10, "sh",
+                                             "-c", script, ONE_EPOCH, end, REGROUP="1")
+                             for node in (0, 1)]
+            jobs.append((first, *self.stopped(first, 1)))
+            os.kill(*self.stopped(second, 1), signal.SIGKILL)
+        time.sleep(22)
+        for launcher, survivor in jobs:
+            self.check_that_it_finishes(launcher, survivor)
+
+
+class ReusedId(LauncherTest):
+    def test_a_stranger_with_the_id_of_a_rank_that_left_a_daemon_is_left_alone(self):
+        alone = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        if subprocess.run([*alone, "sh", "-c", "echo 9 >/proc/sys/kernel/ns_last_pid"],
+                          stderr=subprocess.DEVNULL).returncode != 0:
+            self.skipTest("it needs a PID namespace of its own")
+        rank = """"$0"; if [ $RELAY_RANK = 0 ]; then read line <cue; else
+                  setsid sleep 99 >/dev/null 2>&1 & echo $$ $! >ids; fi"""
+        script = """mkfifo cue ids; "$@" & launcher=$!
+            read rank daemon <ids
+            while kill -0 $rank || kill -0 -$rank; do sleep 0.1; done 2>/dev/null
+            echo $((rank - 1)) >/proc/sys/kernel/ns_last_pid
+            setsid tail -f /dev/null & stranger=$!
+            until kill -0 -$stranger; do sleep 0.1; done 2>/dev/null
+            echo >cue; wait $launcher; code=$?
+            kill $stranger; wait $stranger; echo $code $? $((stranger - rank))"""
+        launcher = self.start("-n", 2, "sh", "-c", rank, ONE_EPOCH,
+                              prefix=["env", "--chdir", self.folder, *alone, "sh", "-c", script, "-"])
+        launcher.finish()
+        self.assertEqual(launcher.remaining_lines(), ["done", "done", "0 143 0"], launcher.errors)
 
 
 class UnusedSpares(LauncherTest):

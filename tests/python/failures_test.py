@@ -241,6 +241,24 @@ class OtherFailures(unittest.TestCase):
 
         self.assertEqual(run(program, nodes=1).results, dict.fromkeys(range(4), "misuse"))
 
+    def test_so_it_does_after_a_foreign_thread_has_come_and_gone(self):
+        def program():
+            job = relay.Job.join()
+            first, second = relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)
+            signal.alarm(60)
+            has_come = threading.Event()
+            import _thread
+            _thread.start_new_thread(lambda: threading.current_thread() and has_come.set(), ())
+            has_come.wait()
+            numbered = enumerate(first.stream([(1, [1])]))
+            with raises(relay.JobFailed, "waits for rank 1 in an epoch of conveyor 0") as caught:
+                for _ in numbered:
+                    break
+                second.exchange(0, [1])
+            return caught.exception.reason
+
+        self.assertEqual(run(program, nodes=1).results, dict.fromkeys(range(4), "misuse"))
+
     def test_so_it_does_on_several_nodes_with_items_that_nobody_pulls(self):
         def program():
             job = relay.Job.join()

@@ -1,6 +1,9 @@
 """The flags of docs/launchers.md keep survivors alive under mpirun and mpiexec."""
 
+import os
 import shlex
+import subprocess
+import tempfile
 
 from losses import ENDLESS, RANK_0_AND_A_NODE, RECOVERING, AgentFaults, LossTest, kill
 from mpi import MPIEXEC, MPIRUN
@@ -12,8 +15,9 @@ IN_A_SHELL = ["sh", "-c", '"$@"; exit', "-"]
 NOTING = '"$@" || { code=$?; test -e "$0" && echo "a rank exited with $code" >>"$0"; }'
 MPIRUN_AND_A_FILE = [
     "sh", "-c", f"""failures=$(mktemp -p ~)
-    {shlex.join(map(str, MPIRUN))} sh -c '{NOTING}' "$failures" "$@" &&
-      diff /dev/null "$failures" """, "-"]
+    {shlex.join(map(str, MPIRUN))} sh -c '{NOTING}' "$failures" "$@" ||
+      echo "mpirun failed" >>"$failures"
+    diff /dev/null "$failures" """, "-"]
 
 
 class OpenMpi(AgentFaults, LossTest):
@@ -36,6 +40,13 @@ class OpenMpi(AgentFaults, LossTest):
         run = self.start(*MPIRUN_AND_A_FILE, *(word for word in ENDLESS if word != "--recover"))
         self.kill_ranks([3])
         self.check_ended_by_launcher(run)
+
+    def test_nor_does_a_script_under_set_e_go_on_if_mpirun_itself_fails(self):
+        recipe = MPIRUN_AND_A_FILE[2].replace(shlex.join(map(str, MPIRUN)), "false")
+        with tempfile.TemporaryDirectory() as home:
+            script = subprocess.run(["sh", "-ec", recipe + "\ntrue"], stdout=subprocess.DEVNULL,
+                                    env={**os.environ, "HOME": home})
+        self.assertEqual(script.returncode, 1)
 
     def test_a_host_whose_processes_have_died_keeps_its_vote(self):
         # Had the first host left, the last would be half of the rest, and not the lower half.

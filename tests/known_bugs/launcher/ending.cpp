@@ -18,6 +18,13 @@ int main(int argc, char** argv) {
   while (conveyor.advance(true) == relay::Status::working) continue;
   if (conveyor.failure()) return 3;
   if (how.starts_with("linger")) std::fclose(std::fopen("joined", "w")), ::sleep(3);
+  if (how == "go-on-later") {
+    while (::access("stats.json", F_OK) != 0) ::usleep(10000);
+    ::sleep(1);
+    conveyor.begin();
+    while (conveyor.advance(true) == relay::Status::working) continue;
+    return conveyor.failure() ? 3 : 0;
+  }
   while (how == "linger-for-ever") ::pause();
   if (how == "crash-at-exit") std::exit(0);
   if (how == "crash-late") ::sleep(1), std::raise(SIGKILL);

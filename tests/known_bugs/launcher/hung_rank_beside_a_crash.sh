@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# G35: a launcher ends once its job has. Rank 0 crashes, rank 1 is told and is killed too, and
-# rank 2 hangs on another host.
+# G35: a launcher ends once its job has. Rank 0 crashes, rank 1 is told and dies of a signal, as by an
+# uncaught exception, and rank 2 hangs on another host.
 source "$(dirname "$0")/common.bash"
 build told_and_dies
 for node in 0 1; do

@@ -99,12 +99,24 @@ std::optional<Exit> Children::reap() {
     if (!has_descendants(child.mapped())) {
       if (has_tried_to_join(child.mapped())) tried_to_join_.insert(child.mapped());
       groups_.erase(child.mapped());
+    } else {
+      leaderless_.insert(child.mapped());
     }
     reaped_with_zero_ = status == 0 ? pid : 0;
     const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
     return Exit{child.mapped(), pid, signal, signal != 0 ? 128 + signal : WEXITSTATUS(status)};
   }
   return std::nullopt;
+}
+
+void Children::forget_empty_groups() {
+  std::erase_if(leaderless_, [this](int serial) {
+    const auto exists = [](pid_t id) { return ::kill(id, 0) == 0 || errno != ESRCH; };
+    Group& group = groups_.at(serial);
+    // The kernel gives the id to no new process while anything is left in the group.
+    group.is_empty = !exists(-group.leader) || exists(group.leader);
+    return group.is_empty;
+  });
 }
 
 bool Children::is_ending_with_zero(pid_t pid) const {
@@ -137,17 +149,19 @@ std::vector<Leftover> Children::kill_remains(const Exit& exit) {
 }
 
 std::vector<Leftover> Children::leftovers() {
+  forget_empty_groups();
   std::map<pid_t, int> tied;
   for (const auto& [serial, group] : groups_) {
-    if (group.lifeline.is_held()) tied[group.leader] = serial;
+    if (group.is_tied()) tied[group.leader] = serial;
   }
   return census_.find_leftovers(tied);
 }
 
 std::vector<Leftover> Children::all_leftovers(const std::set<int>& spared) {
+  forget_empty_groups();
   std::vector<pid_t> stopped;
   for (const auto& [serial, group] : groups_) {
-    if (!spared.contains(serial) && group.lifeline.is_held() && ::kill(-group.leader, SIGSTOP) == 0)
+    if (!spared.contains(serial) && group.is_tied() && ::kill(-group.leader, SIGSTOP) == 0)
       stopped.push_back(group.leader);
   }
   std::vector<Leftover> found = leftovers();
@@ -159,7 +173,8 @@ std::vector<Leftover> Children::all_leftovers(const std::set<int>& spared) {
 void Children::take_census(const std::vector<int>& serials) {
   std::map<pid_t, int> groups;
   for (const int serial : serials) {
-    if (groups_.contains(serial)) groups[groups_.at(serial).leader] = serial;
+    if (groups_.contains(serial) && !groups_.at(serial).is_empty)
+      groups[groups_.at(serial).leader] = serial;
   }
   census_.take(groups);
 }

@@ -57,6 +57,8 @@ class Children {
   void spawn(const bootstrap::Ticket& ticket, std::optional<int> core);
   /// One that has ended, if any has. A stopped child has not.
   std::optional<Exit> reap();
+  /// Call this often: the id of a group that has emptied may go to a stranger.
+  void forget_empty_groups();
   /// For a process that has closed its files as it ends, or that reap() has just returned.
   bool is_ending_with_zero(pid_t pid) const;
   bool is_empty() const { return serial_of_.empty(); }
@@ -81,6 +83,10 @@ class Children {
   struct Group {
     pid_t leader = 0;
     os::Lifeline lifeline;
+    /// A daemon that has left it may still hold the lifeline.
+    bool is_empty = false;
+
+    bool is_tied() const { return !is_empty && lifeline.is_held(); }
   };
 
   [[noreturn]] void become_child(const bootstrap::Ticket& ticket, std::optional<int> core,
@@ -92,6 +98,8 @@ class Children {
   std::unordered_map<pid_t, int> serial_of_;
   /// By serial. One may outlast its leader.
   std::map<int, Group> groups_;
+  /// The serials of those that have, and are not known to be empty.
+  std::set<int> leaderless_;
   /// Of the groups that have gone.
   std::set<int> tried_to_join_;
   /// The last to be reaped, if its code was 0.

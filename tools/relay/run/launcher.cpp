@@ -110,6 +110,7 @@ void Launcher::wait_and_step(Time limit) {
     if (*signal != SIGCHLD) pass_on(*signal);
   }
   if (has_exits) reap_children();
+  children_.forget_empty_groups();
   agent_.step(now);
   if (agent_.failure() && !std::exchange(has_reported_failure_, true)) {
     os::write_log_line(agent_.failure()->message);
@@ -174,10 +175,6 @@ void Launcher::take_census(int serial) {
 void Launcher::reap_children() {
   while (const auto exit = children_.reap()) {
     agent_.note_exit(exit->serial, exit->describe());
-    // An uncaught exception ends in SIGABRT. A wrapper's other codes may hide a kill.
-    const bool has_exited =
-        exit->signal == 0 && exit->pid == agent_.program(exit->serial).process_id;
-    if (has_exited || exit->code == 128 + SIGABRT) agent_.note_own_end(exit->serial);
     is_running_[exit->serial] = false;
     exits_.push_back(*exit);
     if (!is_dismissing_) {
@@ -329,17 +326,25 @@ void Launcher::let_descendants_finish() {
   while (Clock::now() < limit && children_.has_descendants()) wait_and_step(Clock::now() + 5ms);
 }
 
-/// The writer can't know of a crash that comes after it has left, nor how an exit() ends.
+/// The writer can't know of a crash or an abort that comes after it has left, nor how an exit()
+/// ends.
 void Launcher::add_crashes_to_statistics() const {
   const Roster* const roster = agent_.roster();
   if (agent_.stats_paths().empty() || roster == nullptr) return;
   RankSet crashed = agent_.crashed();
+  RankSet failed;
   for (const Exit& exit : exits_) {
     const Rank rank = roster->rank_of(agent_.standing(exit.serial).member.incarnation);
-    if (exit.signal != 0 && rank != Roster::newcomer) crashed.insert(rank);
+    if (rank == Roster::newcomer) continue;
+    if (exit.signal != 0) crashed.insert(rank);
+    if (agent_.standing(exit.serial).has_failed) failed.insert(rank);
   }
-  if (crashed.empty()) return;
+  if (crashed.empty() && failed.empty()) return;
   Failure failure = explain({{Reason::lost, "crashed as the job ended"}, crashed}, *roster);
+  if (crashed.empty()) {
+    failure.message =
+        name_ranks(*roster, failed.ranks()) + " aborted the job, or saw it fail, as it ended";
+  }
   for (Rank& rank : failure.lost) rank = roster->members[rank].launch_rank;
   const auto now = insight::in_microseconds(std::chrono::system_clock::now().time_since_epoch());
   try {
@@ -372,7 +377,13 @@ std::vector<Leftover> Launcher::await_helpers() {
   for (bool has_said_so = false;; has_said_so = true) {
     const bool may_begin = Clock::now() < start + time_to_begin_work;
     std::vector<Leftover> helpers = children_.leftovers();
-    std::erase_if(helpers, [](const Leftover& each) { return os::has_ended(each.pid); });
+    // One that has ended meanwhile must not pass for asleep.
+    std::set<pid_t> at_work;
+    std::erase_if(helpers, [&](const Leftover& each) {
+      if (!is_at_work(each)) return os::has_ended(each.pid);
+      at_work.insert(each.pid);
+      return false;
+    });
     // One that keeps forking and ending slips through that look. The next stops a group, which
     // wakes its sleepers, so it is only for those that seem to have nothing left to do.
     std::set<int> seen;
@@ -387,7 +398,7 @@ std::vector<Leftover> Launcher::await_helpers() {
     });
     std::map<int, bool> is_awake;
     for (const Leftover& helper : helpers)
-      is_awake[helper.serial] |= !seen.contains(helper.serial) || is_at_work(helper);
+      is_awake[helper.serial] |= !seen.contains(helper.serial) || at_work.contains(helper.pid);
     for (const auto& [serial, awake] : is_awake) {
       int& level = wakefulness[serial];
       if (may_begin || level > 0) level = std::clamp(level + (awake ? 1 : -1), 0, looks_asleep);
@@ -421,7 +432,9 @@ void Launcher::await_filters() {
   // One look may fall between a filter's end and the moment that the next one's input closes.
   for (int looks_in_vain = 0; looks_in_vain < 2 && !ending_signal_;) {
     if (Clock::now() >= limit) return;
-    const std::vector<Leftover> filters = those_in(Role::receiver, children_.leftovers());
+    std::vector<Leftover> filters = those_in(Role::receiver, children_.leftovers());
+    // One that keeps forking and ending slips through that look.
+    if (filters.empty()) filters = those_in(Role::receiver, children_.all_leftovers());
     if (!filters.empty() && !std::exchange(has_said_so, true)) {
       os::write_log_line(concat("the ranks on ", os::host_name(), " have ended. Waiting for ",
                                 describe(filters), " to finish with their output, for up to ",
