@@ -12,12 +12,6 @@ A manifest also has an outline of each container's values (`outline.hpp`): wheth
 padding is. Compilers tell that of any class, but not alike, so it is no part of the label, and counts only if one compiler
 built both programs. It finds a private `int` that became a `float`, or a bit-field that grew into padding.
 
-It also has marks of each container's keys and values, and of the `State`'s own (`fields.hpp`). A plain struct is made on the heap
-with 1 in each integer field, and its bytes show at which bit each begins. That finds a border between two bit-fields that has
-moved, and the types of the fields of a struct over 16 KiB. Padding must be cleared for it, which Clang can't do, so there the
-bits count only in a struct without padding or floating-point numbers. Marks too count only under one compiler. They follow the
-other fields of the manifest, so older commits are still read, without this check.
-
 **Test.** `state.cases.Strangers`, and the units `Layout`.
 
 **Cost.** Commits are in format 2. One of format 1 has no sizes to compare, so it is refused with a clear error and left
@@ -35,13 +29,18 @@ Clang then gave different labels. A template that is constrained to accept its o
 still chosen. And a built-in array of 200 optionals took minutes to compile, so the probing now stops at a struct's
 ninth optional. An edit from there on is missed if it keeps the size. The units `Layout` have both faults.
 
-**Given up.** An edit that keeps the size, the alignment, the outline and the marks is missed in a class with a constructor or private fields,
-after the eighth optional or the 1,024th field, and from a field on whose class has a
+**A try that failed.** A plain struct was made on the heap with 1 in each integer field, and a digest of its bytes went into the manifest. That found
+a border between bit-fields that had moved, and edits in a struct over 16 KiB. But it failed sound programs, so it was undone. A field that no probe can
+fill keeps its default initializer, and with `Id maker = getpid()` a binary refused its own directory. A struct with a flexible array member no
+longer compiled, even without a `State`. And a struct of 8 MB took 7 s for each container that was made.
+
+**Given up.** An edit that keeps the size, the alignment and the outline is missed in a class with a constructor or private fields,
+in the width of a bit-field, in a struct over 16 KiB, after the 1,024th field, and from a field on whose class has a
 constructor template that takes anything. So is a swap of two fields of one type. C++20 shows fields in only two ways.
 Initialising needs an aggregate, and can't get past such a template without compiling its body, which is what broke
 sound programs. Structured bindings need public fields and their number, and where they don't apply, the error can't be
-caught. Neither shows names. The two limits could be raised but not removed, since every container pays for
-them in time to compile. A digest of the program's file would see every edit, but would refuse every
+caught. Neither shows names or widths. The two limits could be raised but not removed, since every container pays for
+them in stack and in time to compile. A digest of the program's file would see every edit, but would refuse every
 program that was built again, as after the fix of a crash. For a class whose private `int` and `float` trade places, every trait
 and every constant that can be asked for without a field's name is the same before and after, and so may be the saved
 bytes. No check in the library can tell those two programs apart. `known_bugs.17-edit_inside_a_class` shows that edit.
@@ -49,3 +48,7 @@ bytes. No check in the library can tell those two programs apart. `known_bugs.17
 **A further attempt to break it.** The script's commit is not misread, and the outline compiles for 57 odd types with both
 compilers. By reading, only one compiler's outlines are compared, and no false refusal was found; resuming under other flags
 was not run.
+
+**A third attempt to break it.** The script's commit is not misread, and about 700 random structs kept their labels. All that it found were the
+faults of the try above. The outlines of some classes of 65 to 256 bytes have changed with [bug 33](bug-33-changed-slice.md), so for those sizes the outline in an older manifest is
+not compared.

@@ -37,9 +37,15 @@ again. That goes for all FASTA. Of `bcl2fastq`'s files it goes for about one in 
 arithmetic: the last block is within 2 KiB of full, and none is over 65,280. Those blocks are just what a killed `samtools fastq -i` leaves. A wrong count
 would be worse than this refusal, so the fix stays.
 
+Going by short blocks has a cost too. Cut BGZF of Illumina reads passes if its writer ends blocks early, as after each batch or each 100 reads, and the rule
+before refused that. We know of no such writer, while the rule before refused most files of `bcl2fastq`, which must be read. So this rule stays.
+
 **Given up.** `bcl2fastq` writes each batch at once. Killed between two, it leaves byte for byte what it leaves when it
 finishes with fewer tiles, so no fix is possible but to refuse all its files. The same goes for a cut at the end of a block, and for
-cut output of `samtools fastq -i` that was appended to such a file of the same sequencing run. `known_bugs.25-cut_bgzf_of_whole_records` shows it.
+cut output of `samtools fastq -i` that was appended to such a file of the same sequencing run.
+It also goes for a writer that ends its blocks early. Its first block of 100 reads is, byte for byte, the whole file that `bcl2fastq` writes for a sample with
+those 100 reads. And since a sample may have any number of a batch's clusters, any row of blocks of whole records is a whole file with one batch for each block. The header
+is the same, and the level of compression is an option, so no sign is left. `known_bugs.25-cut_bgzf_of_whole_records` shows both kinds of cut.
 
 **Attempt to break it.** Cut BGZF was refused in 15 of 15 random files, and whole, joined and mixed files were right. A
 cut passed if the last range started in the last member; the lead's check mends that.
@@ -52,3 +58,7 @@ all cut ones refused. The split that was missed is refused now.
 with reads of 250 bases to 90 kb, were refused.
 
 **A further attempt to break it.** No cut of real `samtools` or `bgzip` output passed, nor did tiny files or cuts shared by up to 8 processes. A cut file that is joined to whole output of `bcl2fastq` passed, which the look at the headers has since mended.
+
+**A fifth attempt to break it.** Files built like those of `bcl2fastq`, with UMIs, empty reads or odd names, or joined to gzip or whole BGZF, passed. So did cut output of a writer
+that ends a block after each batch: see above. The test of that rule had become less strict. Its files with other headers are refused again in
+`kmer.errors.BadInput`, which also has the limits of 32 and 1,024 blocks. Only a short block of Illumina records must now pass where it was refused.

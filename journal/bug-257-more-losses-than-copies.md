@@ -8,5 +8,5 @@ file's path (`state.directory.BadFiles`). In none of these is anything restored 
 **Given up.** Once every place that held some bytes is gone, two runs that differed only in those bytes leave the same survivors, so nothing
 can bring them back. More copies or a code only move the number of losses at which that happens: memory is gone when all nodes
 are, and a directory when its disk is. `copies` and `directory` let the program choose that number. A second copy by default would take half as much
-memory again, and leave this bug for three nodes. What could be saved now is: see [bug 259](bug-259-damaged-file-beside-a-copy.md).
+memory again, and leave this bug for three nodes. Where a copy is left, see [bug 259](bug-259-damaged-file-beside-a-copy.md).
 `known_bugs.257-more_losses_than_copies` shows it.

@@ -9,9 +9,15 @@ on disk, but the job was aborted.
 nobody holds. Like any restore from memory, it then writes the commit again, which replaces the damaged one. It also keeps what survivors
 have salvaged of a resumable phase.
 
-**Test.** `state.cases.Fence`. The simulator's runs with a directory take this path too.
+The manifest alone says where a shard lies, and no process holds it, so it is written twice, and either will do. A job that has read a directory
+and not yet committed holds other shards than the files. So a restore from the directory writes the commit again too. If that fails,
+as on a full disk, the old files stay and the job goes on, since a job that only reads must not need room. Until its first commit it then depends on all of them.
 
-**Cost.** Such a restore writes the commit, where it used to read all of it. The messages of a restore have two more fields.
+**Test.** `state.cases.Fence` and `state.directory.BadFiles`. The simulator's runs with a directory take this path too.
 
-**Left to try.** The manifest is still needed, for only it says where a shard lies in its file; every process could keep that too. And a job that has read a
-directory and not yet committed holds the state cut up in another way than the files, so after too many losses it reads them all.
+**Cost.** Such a restore writes the commit, where it used to read all of it. The messages of a restore have more fields. Rank 0 writes and syncs one more
+file in each commit, `manifest-copy`. Folders without it are read as before. A job that goes on from a directory writes its state once more, at its
+start, and the commit's folder gets a new name. In a read-only directory nothing is written, as before.
+
+**Attempt to break it.** 84 random jobs with 2 to 6 kills all ended with the right contents. A damaged manifest still lost the commit, and so did a damaged
+file in a job that had only read the directory. Both are mended. A first try at the second failed a job that only read from a full disk, which is why that write may fail.

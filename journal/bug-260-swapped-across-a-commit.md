@@ -5,11 +5,15 @@ other's contents. Labels, which keep [processes from doing that to each other](b
 
 **Cause.** A commit did not record the labels.
 
-**Fix.** It does, in memory and in the manifest. A restore fails as `misuse` if it has the same labels in another order. Any other difference is
+**Fix.** It does, in memory and in the manifest. A restore fails as `misuse` if a container has a label that another had in the commit. Any other difference is
 allowed, so that labels can be added to a program that has a checkpoint.
 
 **Test.** `state.cases.Strangers`.
 
-**Cost.** A manifest has 24 more bytes for each container, at its end. Older manifests are read as before.
+**Cost.** A manifest has 8 more bytes for each container, at its end. Older manifests are read as before. A program can't renumber its
+labels from 1, 2 to 2, 3 and keep its checkpoint, for that is also what a swap and one new label look like.
 
 Without labels, this is bug 34: the two programs make the same calls.
+
+**Attempt to break it.** A plain swap was refused, but not one together with a label that was added or changed elsewhere, since the check
+wanted the same labels in another order. It now looks at each label (`state.cases.Strangers`).

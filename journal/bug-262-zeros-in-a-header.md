@@ -10,3 +10,6 @@ had to begin in a header, and in FASTQ also to end in one.
 **Test.** `kmer.errors.BadInput`.
 
 **Cost.** A `memchr` for each such line.
+
+**Attempt to break it.** Zeros from a header over a third of a file were refused by 1, 4 and 7 processes, as were zeros from the start of a line, at the end of
+FASTA, or from qualities into later lines. Headers with control characters and UTF-8 passed. Nothing was found.

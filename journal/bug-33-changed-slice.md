@@ -29,22 +29,30 @@ struct with a `float` went unnoticed, since the whole argument was left out. Now
 (`state.cases.ChangedSlices`, and the units `Digest`). Equal words with other unused bytes were taken for a breach. No
 digest can tell that from one, so the message and the documents now speak of bytes.
 
-**Structs with an optional, a union or a pointer** were left out altogether, since the compiler won't cast them in a constant.
-With GCC, the fields of a plain struct are now found by making it with chosen bytes in one field at a time (`fields.hpp`). Its numbers are
-digested through a mask, and each other field by its own rule at its offset. Of 134 odd types, at `-O0` and `-O3`, none gave a new false alarm
-with other garbage in its unused bytes. That costs a call for each such field, in resumable phases only. Half a phase with such arguments from the
-version before has another method, so only its keys are compared.
+**False alarms that the fix caused.** GCC 12 clears the padding of an array of over 64 bytes in a loop, and then clears the wrong bytes for the
+fields behind it. So equal slices of `{Point p[8]; int; char; double;}` failed as `misuse`, and some changes passed. In a union GCC makes no
+such loop, so the argument is now cleared as the only member of one (the units `Digest`). That costs a store in the program's code for each piece of padding, and
+above 1 KiB those are not optimised, which would take long. Half a phase with such arguments from the version before has another method, so only its keys are compared.
 
-**Given up.** Nothing in the bytes of a union says which are in use. A program that sends the same short member with other garbage
-behind it, and one that sends another long member, give the same two sets of bytes, and only the first is sound. So a change in a union is
-missed. So is one in a class with a constructor that the compiler won't cast, for it may hold a union, and a cast that fails does not say
-why. Its fields can't be found: initialising needs an aggregate, and the errors of structured bindings can't be caught, so sound programs
-would no longer build. Keys and their order still count. `known_bugs.33-change_inside_an_optional` shows it.
+**A try that failed.** The fields of a plain struct with an optional, a union or a pointer were found by making it with chosen bytes in one
+field at a time, and each was digested by its own rule. That noticed the change of the case below. But it read offsets from bytes whose padding
+GCC had cleared, and equal slices of a struct with nine optionals failed as `misuse`: 10 of 572 random structs did, against 3 before. It shared
+its samples with the try at [bug 17](bug-17-changed-struct.md), which failed other sound programs, and Clang can't make them at all. A false alarm ends a sound
+job, while a missed change needs a wrong program, so it was undone. It was not run again with the union above.
 
-**Left to try.** Clang 14 can't clear padding, so it still leaves out the plain structs above, and bit-fields, vectors and the padded parts of
-a large struct. Making the samples in zeroed memory would work only as long as the compiler leaves padding alone, which it does not promise.
+**Given up.** A struct that has padding or floating-point numbers is left out if the compiler won't cast it in a
+constant: if it has a union, an optional, a pointer or a `long double`, or no `constexpr` constructor. Clang 14 also
+leaves out bit-fields and vectors, and the padded parts of a large struct. Its key and its place in the order still count.
+Nothing in the bytes of a union says which are in use, so a digest of them would end sound jobs, such as one that sends
+empty optionals. `__builtin_clear_padding` keeps all bytes that any member uses, so it is safe only where the cast has
+shown that there is no union, and a cast that fails does not say why. Reaching an optional inside a struct needs
+structured bindings, whose errors can't be caught, so sound programs would no longer build.
+`known_bugs.33-change_inside_an_optional` shows it.
 
 **A further attempt to break it.** 16 kinds of argument (padding, bit-fields, vectors, `long double`, optionals, variants, unions,
 4.8 KB) with other garbage after the loss gave no false alarm with GCC, Clang or two mixes of them. Of 57 odd types, only variants
 with a volatile member no longer compiled. They do again, and their contents are left out like a union's. Half a phase from the
 version before failed as `misuse`, and now gets a message of its own (`state.cases.ChangedSlices`).
+
+**A third attempt to break it.** Structs with a padded array of over 64 bytes gave false alarms or hid a change, most of them through the try above, and
+some before it. Both are mended as described.

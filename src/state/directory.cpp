@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cinttypes>
 #include <cstdio>
+#include <exception>
 
 #include "link/checksum.hpp"
 #include "os/file.hpp"
@@ -17,6 +18,9 @@ namespace fs = std::filesystem;
 constexpr std::string_view format_line = "Relay commit, format 2\n";
 /// Its labels do not stand for the sizes of types, so it could be misread.
 constexpr std::string_view older_format_line = "Relay commit, format 1\n";
+constexpr const char* manifest_name = "manifest";
+/// No process holds what a manifest says, and without that no shard can be read.
+constexpr const char* spare_manifest_name = "manifest-copy";
 constexpr const char* unfinished_suffix = ".partial";
 constexpr const char* discarded_suffix = ".discarded";
 
@@ -98,8 +102,8 @@ bool is_sound(const WrittenCommit& commit) {
          std::ranges::all_of(manifest.attempts, fits);
 }
 
-WrittenCommit read_manifest(const fs::path& folder) {
-  const fs::path path = folder / "manifest";
+WrittenCommit read_manifest(const fs::path& folder, const char* name) {
+  const fs::path path = folder / name;
   const Bytes bytes = read_bytes(path, 0, os::size_of_file(path).value_or(0));
   if (bytes.starts_with(older_format_line)) {
     throw Error(concat(path.string(),
@@ -115,13 +119,27 @@ WrittenCommit read_manifest(const fs::path& folder) {
     detail::Reader reader{body};
     commit = reader.take<WrittenCommit>();
     if (!reader.empty()) commit.outlines = reader.take<std::vector<detail::Outline>>();
-    if (!reader.empty()) commit.marks = reader.take<std::vector<detail::Marks>>();
+    if (!reader.empty()) commit.names = reader.take<std::vector<std::uint64_t>>();
   } catch (const Error&) {
     reject(path);
   }
   const bool has_its_name = folder.filename() == folder_name(commit.manifest.serial, commit.writer);
   if (!has_its_name || !is_sound(commit)) reject(path);
   return commit;
+}
+
+WrittenCommit read_either_manifest(const fs::path& folder) {
+  os::require_own(folder / manifest_name);
+  try {
+    return read_manifest(folder, manifest_name);
+  } catch (const Error&) {
+    const std::exception_ptr first_error = std::current_exception();
+    try {
+      return read_manifest(folder, spare_manifest_name);
+    } catch (const Error&) {
+      std::rethrow_exception(first_error);
+    }
+  }
 }
 
 void remove_if_possible(const fs::path& folder) {
@@ -216,10 +234,12 @@ void Directory::publish(const WrittenCommit& commit) const {
                          " wrote it. Every process must see the same directory"));
     }
     const Bytes body =
-        detail::encode(commit) + detail::encode(commit.outlines) + detail::encode(commit.marks);
+        detail::encode(commit) + detail::encode(commit.outlines) + detail::encode(commit.names);
     const Bytes sum = detail::encode(checksum_of(body));
-    os::write_synced_file(unfinished / "manifest",
-                          std::vector<std::string_view>{format_line, sum, body});
+    for (const char* const file : {manifest_name, spare_manifest_name}) {
+      os::write_synced_file(unfinished / file,
+                            std::vector<std::string_view>{format_line, sum, body});
+    }
   } catch (const Error&) {
     require_claim(commit.writer);  // A successor discards the folder, which is the better reason.
     throw;
@@ -245,7 +265,7 @@ std::uint64_t Directory::highest_serial() const {
 std::optional<WrittenCommit> Directory::newest() const {
   while (const std::optional<Folder> folder = newest_among(list_folders(path_))) {
     try {
-      return read_manifest(folder->path);
+      return read_either_manifest(folder->path);
     } catch (const Error&) {
       // Until the claim has been replaced, its holder may go on, and remove this one.
       if (highest_serial() <= folder->serial) throw;

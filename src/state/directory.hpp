@@ -38,8 +38,8 @@ struct WrittenCommit {
   std::vector<Extent> extents;
   /// By container, as rank 0 had them. They follow the fields, and a manifest may end without them.
   std::vector<detail::Outline> outlines{};
-  /// The same, and then one for the values. They follow the outlines, and may be missing too.
-  std::vector<detail::Marks> marks{};
+  /// The program's own labels, by container. They follow the outlines, and may be missing too.
+  std::vector<std::uint64_t> names{};
 
   static auto fields(auto& self) { return std::tie(self.manifest, self.writer, self.extents); }
 };

@@ -94,28 +94,19 @@ void Keeper::require_types_of(const WrittenCommit& written) const {
     if (parts_[index]->outline.contradicts(written.outlines[index]))
       throw MisuseError(has_other_types);
   }
-  require_same_order(written.marks);
-  const std::vector<detail::Marks> own = marks();
-  for (std::size_t index = 0; index < std::min(own.size(), written.marks.size()); ++index) {
-    if (own[index].contradicts(written.marks[index])) throw MisuseError(has_other_types);
-  }
+  require_same_order(written.names);
 }
 
-std::vector<detail::Marks> Keeper::marks() const {
-  std::vector<detail::Marks> all;
-  for (const detail::KeptPart* const part : parts_) all.push_back(part->marks);
-  all.push_back(values_.marks);
-  return all;
-}
-
-/// A label may be added or changed between two jobs, so only labels that have moved count.
-void Keeper::require_same_order(std::span<const detail::Marks> saved) const {
-  const std::vector<detail::Marks> own = marks();
-  constexpr auto name = &detail::Marks::name;
-  if (std::ranges::equal(own, saved, {}, name, name) ||
-      !std::ranges::is_permutation(own, saved, {}, name, name)) {
-    return;
+/// A label may be added or changed between two jobs, but not go to another container.
+void Keeper::require_same_order(std::span<const std::uint64_t> saved_names) const {
+  if (saved_names.size() != parts_.size()) return;
+  bool has_moved = false;
+  for (std::size_t index = 0; index < parts_.size(); ++index) {
+    const std::uint64_t name = parts_[index]->name;
+    if (name != 0 && name != saved_names[index])
+      has_moved |= std::ranges::count(saved_names, name) > 0;
   }
+  if (!has_moved) return;
   throw MisuseError(
       "the containers are made in another order than for the last commit, as their labels show. "
       "Make them in the same order, or use another directory");
@@ -129,7 +120,7 @@ void Keeper::run_restore() {
   restore_number_ = ++store_.restores;
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   list_parts();
-  for (const auto& [serial, held] : store_.commits) require_same_order(held.marks);
+  for (const auto& [serial, held] : store_.commits) require_same_order(held.names);
   const Setup setup{label_, digest_of_places(parts_by_number_), store_.options.copies,
                     directory_.has_value(), store_.options.may_start_afresh};
   Inventory own = take_inventory(store_, setup);
@@ -180,6 +171,7 @@ void Keeper::run_restore() {
   HeldCommit& commit = save(choice.manifest.phases, choice.manifest.attempts);
   send_copies(commit);
   if (choice.source == Source::memory && !commit.manifest.is_untouched()) write_to_disk(commit);
+  if (choice.source == Source::disk && claim_ != no_claim) write_again_if_possible(commit);
   confirm(commit);
 }
 
@@ -428,7 +420,7 @@ HeldCommit& Keeper::save(std::uint64_t phases, std::vector<Attempt> attempts) {
                     {},
                     {}};
   commit.writer = claim_;
-  commit.marks = marks();
+  for (const detail::KeptPart* const part : parts_) commit.names.push_back(part->name);
   values_.save(commit.manifest.values);
   for (const detail::KeptPart* const part : parts_)
     save_part(commit.manifest, *part, commit.shards);
@@ -474,25 +466,57 @@ void Keeper::send_copies(HeldCommit& commit) {
   exchange_.finish();
 }
 
-void Keeper::write_to_disk(const HeldCommit& commit) {
-  if (!directory_) return;
-  const Manifest& manifest = commit.manifest;
+std::vector<Extent> Keeper::write_own_shards(const HeldCommit& commit) const {
   std::vector<std::string_view> own;
   for (const auto& [id, shard] : commit.shards) {
-    if (manifest.origin_of(id) == job_.rank()) own.push_back(shard);
+    if (commit.manifest.origin_of(id) == job_.rank()) own.push_back(shard);
   }
-  const auto extents = directory_->write_shards(manifest.serial, claim_, job_.rank(), own);
+  return directory_->write_shards(commit.manifest.serial, claim_, job_.rank(), own);
+}
 
-  WrittenCommit written{manifest, claim_, {}};
+WrittenCommit Keeper::gather_written(const HeldCommit& commit, const std::vector<Extent>& extents) {
+  WrittenCommit written{commit.manifest, claim_, {}};
   for (const Bytes& bytes : exchange_.gather(encode(extents))) {
     std::ranges::copy(decode<std::vector<Extent>>(bytes), std::back_inserter(written.extents));
   }
   for (const detail::KeptPart* const part : parts_) written.outlines.push_back(part->outline);
-  written.marks = commit.marks;
+  written.names = commit.names;
+  return written;
+}
+
+void Keeper::write_to_disk(const HeldCommit& commit) {
+  if (!directory_) return;
+  const WrittenCommit written = gather_written(commit, write_own_shards(commit));
   if (job_.rank() == 0) directory_->publish(written);
   exchange_.barrier();
   // Only now, or a rank 0 that was left behind could remove what the survivors are reading.
   if (job_.rank() == 0) directory_->remove_older(claim_);
+}
+
+/// What was read is now cut into other shards, and only files of those can fill gaps in memory. But
+/// the commit is on disk already, so a job that only reads it must not fail for want of room.
+void Keeper::write_again_if_possible(const HeldCommit& commit) {
+  std::vector<Extent> extents;
+  try {
+    extents = write_own_shards(commit);
+  } catch (const Error&) {
+    // Rank 0 will find them missing.
+  }
+  const WrittenCommit written = gather_written(commit, extents);
+  bool is_published = false;
+  if (job_.rank() == 0) {
+    try {
+      if (written.extents.size() == commit.manifest.shard_count()) {
+        directory_->publish(written);
+        is_published = true;
+      }
+    } catch (const Error&) {
+      // If the trouble lasts, the next commit reports it.
+    }
+    if (!is_published) directory_->discard_unfinished(claim_);
+  }
+  exchange_.barrier();
+  if (is_published) directory_->remove_older(claim_);
 }
 
 void Keeper::confirm(HeldCommit& commit) {

@@ -36,8 +36,7 @@ class Keeper {
   void require_unchanged() const;
   void require_label_of(const Manifest& manifest) const;
   void require_types_of(const WrittenCommit& written) const;
-  std::vector<detail::Marks> marks() const;
-  void require_same_order(std::span<const detail::Marks> saved) const;
+  void require_same_order(std::span<const std::uint64_t> saved_names) const;
   /// Only rank 0 has the inventories.
   void claim_directory(std::span<const Inventory> by_rank);
   std::vector<Claim> find_predecessors(std::span<const Inventory> by_rank) const;
@@ -58,7 +57,11 @@ class Keeper {
   void save_part(const Manifest& manifest, const detail::KeptPart& part,
                  std::map<ShardId, Bytes>& shards) const;
   void send_copies(HeldCommit& commit);
+  std::vector<Extent> write_own_shards(const HeldCommit& commit) const;
+  /// Only rank 0 gets the extents.
+  WrittenCommit gather_written(const HeldCommit& commit, const std::vector<Extent>& extents);
   void write_to_disk(const HeldCommit& commit);
+  void write_again_if_possible(const HeldCommit& commit);
   void confirm(HeldCommit& commit);
 
   Store& store_;

@@ -12,7 +12,6 @@
 #include "relay/base/rank.hpp"
 #include "relay/state/checkpoints.hpp"
 #include "relay/updates/detail/encoding.hpp"
-#include "relay/updates/detail/outline.hpp"
 #include "state/claim.hpp"
 #include "state/spare_buffers.hpp"
 
@@ -90,8 +89,8 @@ struct HeldCommit {
   bool is_confirmed = false;
   /// With the serial, it names the commit's folder, if there is one.
   Claim writer = no_claim;
-  /// By container, and then one for the values.
-  std::vector<detail::Marks> marks = {};
+  /// The program's own labels, by container.
+  std::vector<std::uint64_t> names = {};
 };
 
 struct Store {

@@ -143,6 +143,26 @@ class BadInput(ErrorTest):
             self.kmer("count", "-k", 1, self.write("in.gz", before + full + bytes(9)))
         self.refuses_content(bgzf_block(b">r\n" + b"A" * 65400 + b"\n"), "end block")
 
+    def test_no_size_of_block_excuses_it_for_other_headers(self):
+        def block_of(size):
+            return bgzf_block(b"@" + b"r" * (size - 8) + b"\nA\n+\nI\n")
+
+        short = block_of(100)
+        for before in (block_of(65280), block_of(65495), block_of(65498), block_of(65536),
+                       block_of(65400) + bgzf_block(b""), block_of(65400) + short * 31,
+                       block_of(65400) + gzip.compress(b"@r\nA\n+\nI\n"),
+                       block_of(65281), block_of(65494) + short * 30):
+            self.refuses_content(before + short, "end block")
+
+    def test_the_limits_of_what_tells_of_bcl2fastq(self):
+        block_of, short, full = self.illumina_block, self.illumina_block(400), self.illumina_block(65000)
+        other = bgzf_block(b"@r\nA\n+\nI\n")
+        for packed in (block_of(65495) + short, block_of(65498) + short, block_of(65536) + short,
+                       block_of(63233), other + short * 31, short + full * 1024):
+            self.refuses_content(packed, "end block")
+        for packed in (other + short * 32, short + full * 1023):
+            self.kmer("count", "-k", 1, self.write("in.gz", packed))
+
     def test_bcl2fastq_with_no_block_larger_than_those_of_htslib(self):
         """Its last block has room for another record, or that of an earlier batch has."""
         block_of, full = self.illumina_block, self.illumina_block(65200)

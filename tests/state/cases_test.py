@@ -103,7 +103,24 @@ class Fence(CaseTest):
             (self.commits()[0] / "rank-0").write_bytes(b"damaged")
         self.assertEqual(later, ["restored 3", "committed 4"])
 
-    def test_but_one_that_was_the_last_copy_stops_the_job(self):
+    def test_nor_in_a_job_that_has_only_read_the_directory(self):
+        self.phases(3, processes=3)
+        with self.held_job(3, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", NO_COPIES="1") as later:
+            (self.commits()[0] / "rank-0").write_bytes(b"damaged")
+        self.assertEqual(later, ["restored 3", "committed 4"])
+
+    def test_nor_if_that_job_has_another_size(self):
+        self.phases(3, processes=2)
+        with self.held_job(4, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", NO_COPIES="1") as later:
+            (self.commits()[0] / "rank-0").write_bytes(b"damaged")
+        self.assertEqual(later, ["restored 3", "committed 4"])
+
+    def test_a_damaged_manifest_costs_survivors_nothing(self):
+        with self.held_job(3, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", NO_COPIES="1") as later:
+            (self.commits()[0] / "manifest").write_bytes(b"damaged")
+        self.assertEqual(later, ["restored 3", "committed 4"])
+
+    def test_but_a_file_that_was_the_last_copy_stops_the_job(self):
         with self.held_job(3, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", NO_COPIES="1") as later:
             (self.commits()[0] / "rank-2").write_bytes(b"damaged")
         self.assert_all_fail(later, 2, "aborted: .*rank-2 is damaged")
@@ -129,8 +146,19 @@ class Fence(CaseTest):
         last = self.commits()
         shutil.copytree(self.folder / "first", first)
         shutil.copytree(first, self.directory / "commit-99-1.partial")
-        self.assertEqual(self.phases(0), ["restored 2"])
-        self.assertEqual(self.commits(), last)
+        with self.held_job(1, 0, "WAIT_TO_REWRITE") as later:
+            (rewritten,) = self.directory.glob("commit-*.partial")
+            self.assertEqual(set(self.commits()), {*last, rewritten})
+        self.assertEqual(later, ["restored 2"])
+        self.assertEqual(self.commits(), [rewritten.with_suffix("")])
+
+    def test_a_restore_that_was_overtaken_puts_back_nothing(self):
+        self.phases(3)
+        with self.held_job(1, 4, "WAIT_TO_REWRITE") as later:
+            self.assertEqual(self.phases(10)[-1], "committed 10")
+            left = self.contents()
+        self.assert_all_fail(later, 1, "aborted: .*taken over by another job")
+        self.assertEqual(self.contents(), left)
 
     def test_processes_that_see_different_directories_are_refused_before_any_work(self):
         lines = lines_of(4, "phases", f"{self.directory}-", 5)
@@ -203,14 +231,6 @@ class Strangers(CaseTest):
                 lines = lines_of(2, "wide", self.folder / place, place)
                 self.assert_all_fail(lines, 2, "misuse: .*other containers or values")
 
-    def test_a_struct_whose_bit_field_was_widened_is_refused(self):
-        for place in ["container", "value"]:
-            with self.subTest(place):
-                for _ in range(2):
-                    self.assertEqual(lines_of(2, "narrow-bits", self.folder / place, place), [])
-                lines = lines_of(2, "wide-bits", self.folder / place, place)
-                self.assert_all_fail(lines, 2, "misuse: .*other containers or values")
-
     def test_like_containers_whose_labels_have_traded_places_are_refused(self):
         self.assertEqual(lines_of(2, "labels", self.directory, "12"), [])
         lines = lines_of(2, "labels", self.directory, "21")
@@ -218,9 +238,19 @@ class Strangers(CaseTest):
         lines = lines_of(3, "labels", self.folder / "other", "01", "10")
         self.assert_all_fail(lines, 2, "misuse: .*made in another order")
 
+    def test_a_label_that_has_moved_is_refused_whatever_else_has_changed(self):
+        for before, after in [("12", "23"), ("10", "21"), ("12", "01")]:
+            with self.subTest(before=before, after=after):
+                directory = self.folder / (before + after)
+                self.assertEqual(lines_of(2, "labels", directory, before), [])
+                lines = lines_of(2, "labels", directory, after)
+                self.assert_all_fail(lines, 2, "misuse: .*made in another order")
+        lines = lines_of(3, "labels", self.directory, "12", "23")
+        self.assert_all_fail(lines, 2, "misuse: .*made in another order")
+
     def test_labels_may_be_added_and_changed(self):
         self.assertEqual(lines_of(2, "labels", self.directory, "00"), [])
-        self.assertEqual(lines_of(3, "labels", self.directory, "12", "23"), [])
+        self.assertEqual(lines_of(3, "labels", self.directory, "12", "34"), [])
         self.assertEqual(lines_of(2, "labels", self.directory, "00"), [])
 
 

@@ -50,22 +50,36 @@ class BadFiles(DirectoryTest):
         self.stale = {path.name: path.read_bytes() for path in self.only_commit().iterdir()}
         self.run_job(3, 1, 2, flags=self.flags)
 
+    def harms_to(self, *names):
+        """Does each to all the files in turn, and then puts them back."""
+        good = {path: path.read_bytes() for path in (self.only_commit() / name for name in names)}
+        for harm in ["flipped", "torn", "empty", "stale", "missing"]:
+            for path, whole in good.items():
+                flipped = bytearray(whole)
+                flipped[self.random.randrange(len(whole))] ^= 1
+                content = {"flipped": flipped, "torn": whole[:-1], "empty": b"",
+                           "stale": self.stale[path.name], "missing": None}[harm]
+                path.unlink() if content is None else path.write_bytes(content)
+            yield harm
+        for path, whole in good.items():
+            path.write_bytes(whole)
+
     def test_each_kind_of_harm_to_each_kind_of_file(self):
-        for name in ["manifest", "rank-1"]:
-            path = self.only_commit() / name
-            good = path.read_bytes()
-            flipped = bytearray(good)
-            flipped[self.random.randrange(len(good))] ^= 1
-            harms = {"flipped": flipped, "torn": good[:-1], "empty": b"", "stale": self.stale[name],
-                     "missing": None}
-            for harm, content in harms.items():
-                with self.subTest(name=name, harm=harm):
-                    path.unlink() if content is None else path.write_bytes(content)
+        for names in [["manifest", "manifest-copy"], ["rank-1"]]:
+            path = self.only_commit() / names[0]
+            for harm in self.harms_to(*names):
+                with self.subTest(name=names[0], harm=harm):
                     record = self.run_job(4, 2, 3, flags=self.flags)
                     self.assert_all_fail(record, 4, str(path))
                     self.assertEqual(record.of("restored"), [])
-            path.write_bytes(good)
         self.assert_right(self.run_job(4, 2, 3, flags=self.flags), 3, 4, confirmed_before=2)
+
+    def test_one_sound_manifest_is_enough(self):
+        for harm in self.harms_to("manifest"):
+            with self.subTest(harm=harm):
+                copy = shutil.copytree(self.directory, temporary_folder(self) / "copy")
+                record = self.run_job(2, 1, 2, flags=["--directory", copy])
+                self.assert_right(record, 2, 2, confirmed_before=2)
 
     def test_an_unfinished_commit_is_ignored_and_then_removed(self):
         unfinished = shutil.copytree(self.only_commit(), self.directory / "commit-9-1.partial")
@@ -91,6 +105,20 @@ class FullDisk(DirectoryTest):
         self.assert_all_fail(record, 4, "could not write .*No space left.*room on that disk")
         self.assertGreater(record.confirmed(), 0)
         self.assert_right(self.run_job(3, 1, 8, flags=self.flags), 8, 3, record.confirmed())
+
+    def test_a_job_that_only_reads_needs_no_room(self):
+        small = temporary_folder(self)
+        mount = f"mount -t tmpfs -o size=5m none {small}"
+        if run(["unshare", "-rm", "sh", "-c", mount]).returncode != 0:
+            skip_case(self, "it can't mount a file system of its own")
+        self.run_job(2, 1, 1, flags=self.flags)
+        script = (f"{mount} && cp -r {self.directory} {small}/saved || exit; "
+                  f'cat /dev/zero >{small}/rest; "$@" && ls {small}/saved >{self.directory}/left')
+        record = self.run_job(3, 1, 1, flags=["--directory", small / "saved"],
+                              before=["unshare", "-rm", "sh", "-c", script, "sh"])
+        self.assert_right(record, 1, 3, confirmed_before=1)
+        self.assertEqual((self.directory / "left").read_text().split(),
+                         [self.only_commit().name, "relay-claim"])
 
 
 if __name__ == "__main__":

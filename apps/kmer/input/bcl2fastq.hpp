@@ -7,8 +7,9 @@
 
 namespace kmer {
 
-/// Whether the blocks before `end` are as bcl2fastq writes them, and as no killed writer of end
-/// blocks leaves them. It looks at the file, so the answer does not depend on where a share begins.
+/// Whether the blocks before `end` are as bcl2fastq writes them, and as htslib does not. A killed
+/// writer that ends blocks early can leave the same. It looks at the file, so the answer does not
+/// depend on where a share begins.
 bool has_bcl2fastq_written_up_to(const File& file, std::uint64_t end);
 
 }  // namespace kmer

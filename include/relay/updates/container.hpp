@@ -118,7 +118,7 @@ class Container {
                  return !batch.empty();
                }}) {
     part_.walk_guard().attach(chute_);
-    kept_.marks.name = options.conveyor.label;
+    kept_.name = options.conveyor.label;
     if (!options.is_scratch) chute_.set_kept_part(&kept_);
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {

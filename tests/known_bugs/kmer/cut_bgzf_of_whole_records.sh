@@ -1,6 +1,6 @@
 #!/bin/bash
 # K8: truncated input is an error. A killed bcl2fastq leaves whole blocks of whole records and no end
-# block, and so does one that has finished.
+# block, and so does one that has finished. So does any killed writer that ends its blocks early.
 source "$(dirname "$0")/common.bash"
 
 python3 - <<'END' || exit 2
@@ -13,8 +13,12 @@ block = (b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0" + struct.pack("<H", len
          struct.pack("<II", zlib.crc32(text), len(text)))
 open("whole.gz", "wb").write(block * 10)
 open("cut.gz", "wb").write(block * 4)
+# This writer has an end block, and puts 200 reads into each of the others.
+end_block = bytes.fromhex("1f8b08040000000000ff0600424302001b0003000000000000000000")
+open("cut_of_another.gz", "wb").write((block * 20 + end_block)[:10 * len(block)])
 END
 count() { timeout -k 2 40 relay run -n 2 --no-pin relay-kmer count -q "$1"; }
 count whole.gz || exit 2
-count cut.gz || { echo "ok: the cut was noticed"; exit 0; }
-echo "BUG: four blocks of ten passed for a whole file"; exit 1
+cmp whole.gz cut_of_another.gz && echo "half of the other writer's file is the whole of this one"
+count cut.gz || count cut_of_another.gz || { echo "ok: the cuts were noticed"; exit 0; }
+echo "BUG: some of the blocks passed for a whole file"; exit 1

@@ -1,7 +1,6 @@
 #!/bin/bash
 # docs/state.md: a slice that gives other updates after a loss fails the job. One whose argument is
-# a class with a constructor and a std::optional does not, and the result
-# mixes the two attempts.
+# a struct with a std::optional does not, and the result mixes the two attempts.
 work=$(mktemp -d) && cd "$work" && trap 'rm -rf "$work"' EXIT
 cat > case.cpp <<'END'
 #include <csignal>
@@ -10,7 +9,6 @@ cat > case.cpp <<'END'
 #include <relay/relay.hpp>
 
 struct Edge {
-  Edge(int target = 0, int cost = 0) : to(target), weight(cost) {}
   int to;
   std::optional<int> weight;
 };

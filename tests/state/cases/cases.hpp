@@ -25,9 +25,6 @@ int run_phases(const Arguments& arguments);
 /// Each has a struct Node of its own, under the same name.
 int keep_narrow_nodes(const Arguments& arguments);
 int keep_wide_nodes(const Arguments& arguments);
-/// The same for a struct Packed, in which the border between two bit-fields differs.
-int keep_narrow_bits(const Arguments& arguments);
-int keep_wide_bits(const Arguments& arguments);
 
 /// Arguments: DIRECTORY, and whether the nodes are in a "container" or a "value".
 template <typename Node>

@@ -366,8 +366,6 @@ int main(int argc, char** argv) {
       {"phases", run_phases},
       {"narrow", keep_narrow_nodes},
       {"wide", keep_wide_nodes},
-      {"narrow-bits", keep_narrow_bits},
-      {"wide-bits", keep_wide_bits},
       {"whole-samples", keep_whole_samples},
       {"real-samples", keep_real_samples},
       {"replace-everyone", replace_everyone},

@@ -7,11 +7,6 @@ struct Node {
   std::uint32_t count;
 };
 
-struct Packed {
-  std::uint64_t count : 24;
-  std::uint64_t position : 40;
-};
-
 class Sample {
  public:
   Sample() = default;
@@ -22,10 +17,6 @@ class Sample {
 };
 
 }  // namespace
-
-int keep_narrow_bits(const Arguments& arguments) {
-  return keep_nodes<Packed>(arguments);
-}
 
 int keep_narrow_nodes(const Arguments& arguments) {
   return keep_nodes<Node>(arguments);

@@ -6,6 +6,7 @@
 //   LOSE_ONE         If set, the last rank dies after that wait.
 //   NO_COPIES        If set, that loss takes a part along.
 //   WAIT_TO_PUBLISH  A file for which rank 0 waits just before the rename that publishes a commit.
+//   WAIT_TO_REWRITE  The same, for the commit that a restore writes.
 //   INTERRUPT        If set, every other fsync() fails with EINTR.
 //   GROUP_DIGITS     If set, the global locale does that.
 //   CHDIR            A folder to which all go after the first commit.
@@ -23,9 +24,15 @@
 
 #include "cases.hpp"
 
+namespace {
+
+bool has_restored = false;
+
+}  // namespace
+
 extern "C" int rename(const char* from, const char* to) noexcept {
   const std::string name = std::filesystem::path{to}.filename();
-  const char* const awaited = std::getenv("WAIT_TO_PUBLISH");
+  const char* const awaited = std::getenv(has_restored ? "WAIT_TO_PUBLISH" : "WAIT_TO_REWRITE");
   if (awaited != nullptr && name.starts_with("commit-") && name.find('.') == std::string::npos) {
     cases::wait_for_file(awaited);
   }
@@ -59,6 +66,7 @@ int run_phases(const Arguments& arguments) {
     relay::Array<std::uint64_t> counts{updates, 4};
     relay::State state{checkpoints, updates};
     if (state.restore() == relay::Status::failed) return relay::Status::failed;
+    has_restored = true;
     const auto is_right = [&](std::uint64_t count) { return count == state.phase(); };
     if (!std::ranges::all_of(counts.local().values(), is_right)) std::puts("wrong counts");
     say(job, "restored " + std::to_string(state.phase()));

@@ -7,11 +7,6 @@ struct Node {
   std::uint64_t count;
 };
 
-struct Packed {
-  std::uint64_t count : 28;
-  std::uint64_t position : 36;
-};
-
 class Sample {
  public:
   Sample() = default;
@@ -22,10 +17,6 @@ class Sample {
 };
 
 }  // namespace
-
-int keep_wide_bits(const Arguments& arguments) {
-  return keep_nodes<Packed>(arguments);
-}
 
 int keep_wide_nodes(const Arguments& arguments) {
   return keep_nodes<Node>(arguments);

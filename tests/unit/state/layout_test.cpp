@@ -9,8 +9,6 @@
 #include <optional>
 #include <variant>
 
-#include "relay/updates/detail/fields.hpp"
-
 namespace relay::detail {
 namespace {
 
@@ -149,38 +147,6 @@ TEST(Layout, TakesAnyPlainType) {
   EXPECT_NE(layout_of<Odd>(), layout_of<Empty>());
   EXPECT_NE(layout_of<Padded<Greedy>>(), layout_of<Padded<std::optional<int>>>());
   EXPECT_NE(layout_of<Padded<Constructed>>(), (layout_of<std::array<char, 1000>>()));
-}
-
-template <int Width>
-struct Split {
-  std::uint64_t low : Width;
-  std::uint64_t high : 64 - Width;
-};
-
-TEST(Layout, HasThePlacesOfBitFields) {
-  EXPECT_NE(places_of<Split<24>>(), places_of<Split<28>>());
-  EXPECT_NE((places_of<Pair<float, Split<24>[2]>>()), (places_of<Pair<float, Split<28>[2]>>()));
-  EXPECT_NE(places_of<std::vector<Split<24>>>(), places_of<std::vector<Split<28>>>());
-}
-
-TEST(Layout, HasTheFieldsOfALargeStruct) {
-  using Large = std::array<double, 100'000>;
-  EXPECT_NE((places_of<Pair<Large, int>>()), (places_of<Pair<Large, float>>()));
-  EXPECT_NE((places_of<Pair<int, char[100'000]>>()), (places_of<Pair<float, char[100'000]>>()));
-}
-
-struct Numbered {
-  static inline long made = 0;
-  long first;
-  Forwarding second = ++made;
-};
-
-TEST(Layout, HasPlacesThatAreTheSameEachTime) {
-  const auto of_all = [] {
-    return places_of<Odd, Numbered, Lanes, Padded<bool>, Padded<Either>, Padded<long double>,
-                     Padded<Constructed>, Pair<int, FromText>, Pair<const int&, long>>();
-  };
-  EXPECT_EQ(of_all(), of_all());
 }
 
 }  // namespace

@@ -95,56 +95,54 @@ TEST(Digest, HasTheFieldsOfALargeStruct) {
   EXPECT_NE(of(0, 1), of(0, 9));
 }
 
+template <std::size_t Count>
+struct Route {
+  Edge edges[Count];
+  int length;
+  char kind;
+  double cost;
+};
+
+template <std::size_t Count>
+std::uint64_t digest_of_route(int filling, double first_weight, double cost) {
+  return digest_of<Route<Count>>(filling, [&](Route<Count>& route) {
+    for (Edge& edge : route.edges) {
+      edge.to = 1;
+      edge.weight = 1;
+      edge.is_marked = true;
+    }
+    route.edges[0].weight = first_weight;
+    route.length = route.kind = 1;
+    route.cost = cost;
+  });
+}
+
+TEST(Digest, HasNoPaddingBehindALongArrayWithPadding) {
+  EXPECT_EQ(digest_of_route<3>(0, 1, 1), digest_of_route<3>(0xff, 1, 1));
+  EXPECT_EQ(digest_of_route<50>(0, 1, 1), digest_of_route<50>(0xff, 1, 1));
+  EXPECT_NE(digest_of_route<3>(0, 1, 1), digest_of_route<3>(0, 2, 1));
+  EXPECT_NE(digest_of_route<3>(0, 1, 1), digest_of_route<3>(0, 1, 2));
+}
+
+TEST(Digest, HasNoUnusedBytesOfAStructWithManyOptionals) {
+  struct Row {
+    double score;
+    char kind;
+    std::array<std::optional<int>, 9> cells;
+  };
+  const auto set = [](Row& row) {
+    row.score = row.kind = 1;
+    for (auto& cell : row.cells) cell = 7;
+  };
+  EXPECT_EQ(digest_of<Row>(0, set), digest_of<Row>(1, set));
+}
+
 #if __has_builtin(__builtin_clear_padding)
 TEST(Digest, HasBitFields) {
   const auto of = [](unsigned few) {
     return digest_of<Bits>(0, [&](Bits& bits) { bits.few = few & 7; });
   };
   EXPECT_NE(of(1), of(2));
-}
-
-struct Mixed : Edge {
-  enum Side { left, right } side : 2;
-  unsigned few : 3;
-  const char* pointer;
-  union {
-    long whole;
-    char letter;
-  };
-  struct {
-    char kind;
-    std::optional<int> maybe;
-  } inner[2];
-  long double wide;
-};
-
-TEST(Digest, HasTheFieldsOfAStructWithAnOptionalAUnionOrAPointer) {
-  const auto of = [](int filling, void (*change)(Mixed&)) {
-    return digest_of<Mixed>(filling, [&](Mixed& mixed) {
-      mixed.to = mixed.letter = 1;
-      mixed.weight = 1;
-      mixed.is_marked = false;
-      mixed.side = Mixed::left;
-      mixed.few = 1;
-      for (auto& inner : mixed.inner) {
-        inner.kind = 1;
-        inner.maybe.reset();
-      }
-      mixed.inner[1].maybe = 1;
-      mixed.wide = 1;
-      change(mixed);
-    });
-  };
-  const auto keep = [](Mixed& /*mixed*/) {};
-  EXPECT_EQ(of(0, keep), of(1, keep));
-  for (const auto change : std::initializer_list<void (*)(Mixed&)>{
-           [](Mixed& mixed) { mixed.weight = 2; }, [](Mixed& mixed) { mixed.is_marked = true; },
-           [](Mixed& mixed) { mixed.side = Mixed::right; }, [](Mixed& mixed) { mixed.few = 5; },
-           [](Mixed& mixed) { mixed.inner[0].maybe = 0; },
-           [](Mixed& mixed) { mixed.inner[1].maybe = 2; },
-           [](Mixed& mixed) { mixed.inner[1].kind = 2; }, [](Mixed& mixed) { mixed.wide = 2; }}) {
-    EXPECT_NE(of(0, keep), of(0, change));
-  }
 }
 #endif
 

@@ -8,7 +8,6 @@
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/layout.hpp"
-#include "relay/updates/detail/outline.hpp"
 
 namespace relay::detail {
 
@@ -27,15 +26,13 @@ struct KeptValues {
                   "State keeps the containers without being told");
     return {[&]([[maybe_unused]] Bytes& bytes) { (put(bytes, values), ...); },
             [&]([[maybe_unused]] Reader bytes) { ((values = bytes.take<Values>()), ...); },
-            labelled<KeptValues, Values...>({}, {layout_of<Values>()...}).conveyor.label,
-            marks_of<Values...>()};
+            labelled<KeptValues, Values...>({}, {layout_of<Values>()...}).conveyor.label};
   }
 
   std::function<void(Bytes&)> save;
   std::function<void(Reader)> load;
   /// Stands for their types and layouts.
   std::uint64_t label = 0;
-  Marks marks;
 };
 
 }  // namespace relay::detail

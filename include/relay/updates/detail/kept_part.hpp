@@ -28,8 +28,8 @@ struct KeptPart {
   std::uint64_t label = 0;
   /// Of its values.
   Outline outline;
-  /// Of its keys and values.
-  Marks marks;
+  /// The program's own label for the container, or 0.
+  std::uint64_t name = 0;
   /// Of all time, from this process.
   std::function<std::uint64_t()> updates_sent = [] { return 0; };
 };
@@ -61,7 +61,6 @@ KeptPart describe_part(Part& part, const auto& chute) {
     if constexpr (requires { part.array_size(); }) size = part.array_size();
     kept.label = labelled<Part>({}, {size, layout_of<Key>(), layout_of<Value>()}).conveyor.label;
     kept.outline = outline_of<Value>();
-    kept.marks = marks_of<Key, Value>();
   }
   kept.updates_sent = [&chute] { return chute.statistics().pushed; };
   return kept;

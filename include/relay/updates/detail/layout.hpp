@@ -8,7 +8,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <new>
 #include <optional>
 #include <type_traits>
 #include <utility>
@@ -31,17 +30,13 @@ inline constexpr bool is_std_array = false;
 template <typename T, std::size_t Size>
 inline constexpr bool is_std_array<std::array<T, Size>> = true;
 
-struct TypeNoter {
-  /// A reference, since compilers warn of returning a vector that is wider than the registers.
-  template <typename Field>
-  Field& give() {
-    mix_in_fields<std::remove_cv_t<Field>>(layout);
-    alignas(Field) static std::byte zeros[sizeof(Field)];
-    return *static_cast<Field*>(static_cast<void*>(zeros));
-  }
-
-  std::uint64_t& layout;
-};
+/// A reference, since compilers warn of returning a vector that is wider than the registers.
+template <typename Field>
+Field& note_field(std::uint64_t& layout) {
+  mix_in_fields<std::remove_cv_t<Field>>(layout);
+  alignas(Field) static std::byte zeros[sizeof(Field)];
+  return *static_cast<Field*>(static_cast<void*>(zeros));
+}
 
 struct AnyScalar {
   template <typename Scalar>
@@ -76,19 +71,16 @@ constexpr Way way_to(bool is_for_optional) {
 }
 
 /// Initialises a field of any type, and so learns which that is.
-template <bool IsForOptional, typename Visitor = TypeNoter>
+template <bool IsForOptional>
 struct Probe {
-  static constexpr bool is_for_optional = IsForOptional;
-  Visitor* visitor;
+  std::uint64_t* layout;
 
   // clang-format off
   template <typename Field> requires(way_to<Field>(IsForOptional) == Way::by_reference)
-  operator Field&() && { return visitor->template give<Field>(); }  // NOLINT
+  operator Field&() && { return note_field<Field>(*layout); }  // NOLINT
 
   template <typename Field> requires(way_to<Field>(IsForOptional) == Way::by_value)
-  operator Field() && {  // NOLINT
-    return __builtin_bit_cast(Field, visitor->template give<Field>());
-  }
+  operator Field() && { return __builtin_bit_cast(Field, note_field<Field>(*layout)); }  // NOLINT
 
   template <typename Field> requires(way_to<Field>(IsForOptional) == Way::refused)
   operator Field() && = delete;
@@ -109,52 +101,25 @@ concept Takes = requires {
   T{Probes{}...};
 };
 
-template <typename T, typename... Probes>
-concept TakesOneMore = requires {
-  T{Probes{}..., {}};
-};
-
-template <bool IsComplete, typename... Probes>
-struct ProbeList {
-  /// Whether they reach the last field.
-  static constexpr bool is_complete = IsComplete;
-
-  /// Makes a T in `room`, from what the visitor gives. That may be a number that no enum names.
-  template <typename T, typename Visitor>
-  __attribute__((no_sanitize("enum"))) static void build([[maybe_unused]] void* room,
-                                                         [[maybe_unused]] Visitor& visitor) {
-    if constexpr (sizeof...(Probes) > 0) {
-      ::new (room) T(T{Probe<Probes::is_for_optional, Visitor>{&visitor}...});
-    }
-  }
-};
-
 template <std::size_t>
 using NumberedProbe = FieldProbe;
 
 /// Gives a plain struct as many probes as it takes. Each element of a built-in array takes one, so
 /// they are added in runs where that is possible.
 template <typename T, int OptionalsLeft, typename... Probes, std::size_t... Run>
-auto find_probes(std::index_sequence<Run...> run) {
+void probe_fields(std::uint64_t& layout, std::index_sequence<Run...> run) {
   constexpr std::size_t most_fields = 1024;
   constexpr std::size_t room = most_fields - sizeof...(Probes);
   if constexpr (room >= sizeof...(Run) && Takes<T, Probes..., NumberedProbe<Run>...>) {
-    return find_probes<T, OptionalsLeft, Probes..., NumberedProbe<Run>...>(run);
+    probe_fields<T, OptionalsLeft, Probes..., NumberedProbe<Run>...>(layout, run);
   } else if constexpr (room > 0 && Takes<T, Probes..., FieldProbe>) {
-    return find_probes<T, OptionalsLeft, Probes..., FieldProbe>(run);
+    probe_fields<T, OptionalsLeft, Probes..., FieldProbe>(layout, run);
   } else if constexpr (room > 0 && OptionalsLeft > 0 && Takes<T, Probes..., OptionalProbe>) {
-    return find_probes<T, OptionalsLeft - 1, Probes..., OptionalProbe>(run);
-  } else {
-    constexpr bool is_complete = sizeof...(Probes) > 0 && !TakesOneMore<T, Probes...>;
-    return ProbeList<is_complete, Probes...>{};
+    probe_fields<T, OptionalsLeft - 1, Probes..., OptionalProbe>(layout, run);
+  } else if constexpr (sizeof...(Probes) > 0) {
+    [[maybe_unused]] const T probed{Probes{&layout}...};
   }
 }
-
-/// Their probes are added one by one, and each makes every later try slower to compile.
-inline constexpr int most_probed_optionals = 8;
-
-template <typename T>
-using ProbesOf = decltype(find_probes<T, most_probed_optionals>(std::make_index_sequence<32>{}));
 
 #pragma GCC diagnostic pop
 
@@ -168,6 +133,8 @@ template <typename T>
 void mix_in_fields(std::uint64_t& layout) {
   // The probing takes room on the stack.
   constexpr std::size_t most_bytes = 1 << 14;
+  // Their probes are added one by one, and each makes every later try slower to compile.
+  constexpr int most_optionals = 8;
   if constexpr (std::is_enum_v<T>) {
     mix_in_fields<std::underlying_type_t<T>>(layout);
   } else if constexpr (is_optional<T> || is_std_array<T>) {
@@ -176,9 +143,7 @@ void mix_in_fields(std::uint64_t& layout) {
   } else if constexpr (!std::is_aggregate_v<T>) {
     layout = labelled<Named<T>>({}, {layout, sizeof(T)}).conveyor.label;
   } else if constexpr (sizeof(T) <= most_bytes) {
-    TypeNoter noter{layout};
-    alignas(T) std::byte room[sizeof(T)];
-    ProbesOf<T>::template build<T>(room, noter);
+    probe_fields<T, most_optionals>(layout, std::make_index_sequence<32>{});
   }
 }
 

@@ -8,7 +8,6 @@
 #include <type_traits>
 
 #include "relay/updates/detail/encoding.hpp"
-#include "relay/updates/detail/fields.hpp"
 #include "relay/updates/detail/tally.hpp"
 #include "relay/updates/detail/value_bytes.hpp"
 
@@ -28,32 +27,6 @@ struct Outline {
   }
 };
 
-/// More of the same, which the manifests of an older Relay lack.
-struct Marks {
-  std::uint64_t compiler = 0;
-  /// See fields.hpp.
-  std::uint64_t places = 0;
-  /// The program's own label for the container.
-  std::uint64_t name = 0;
-
-  bool contradicts(const Marks& other) const {
-    return compiler == other.compiler && places != other.places;
-  }
-};
-
-/// One for each type, since a program may be built with two compilers.
-template <typename... Types>
-std::uint64_t digest_of_compiler() {
-  std::uint64_t digest = 0;
-  for (const char letter : std::string_view{__VERSION__}) digest_bytes(digest, letter);
-  return digest;
-}
-
-template <typename... Types>
-Marks marks_of() {
-  return {digest_of_compiler<Types...>(), places_of<Types...>()};
-}
-
 template <typename T>
 Outline outline_of() {
   // Every container pays for the search in time to compile.
@@ -61,9 +34,12 @@ Outline outline_of() {
   if constexpr (Sequence<T>) {
     return outline_of<typename T::value_type>();
   } else {
-    Outline outline{.compiler = digest_of_compiler<T>(), .is_all_integers = KeyType<T> ? 1U : 0U};
+    Outline outline{.is_all_integers = KeyType<T> ? 1U : 0U};
+    for (const char letter : std::string_view{__VERSION__}) digest_bytes(outline.compiler, letter);
     if constexpr (std::is_class_v<T> && !KeyType<T> && sizeof(T) <= most_searched_bytes) {
       if constexpr (IsFreeOfUnions<T>) outline.padding = digest_method<T>() | 1;
+      // An older Relay's outline of such a class may be wrong (see Alone), so it must not count.
+      if constexpr (sizeof(T) > 64) ++outline.compiler;
     }
     return outline;
   }

@@ -11,9 +11,7 @@
 #include <optional>
 #include <type_traits>
 #include <variant>
-#include <vector>
 
-#include "relay/updates/detail/fields.hpp"
 #include "relay/updates/detail/value_bytes.hpp"
 #include "relay/updates/key.hpp"
 
@@ -64,96 +62,6 @@ struct Digester {
 
  private:
   static constexpr bool has_bytes = std::is_trivially_copyable_v<T> && !std::is_empty_v<T>;
-};
-
-/// Its bytes can't be taken as a whole, but its fields can be found.
-template <typename T>
-concept IsDigestedByFields =
-    can_clear_padding && PlainStruct<T> && std::same_as<T, std::remove_cv_t<T>> && !KeyType<T> &&
-    !IsFreeOfUnions<T> && std::is_copy_assignable_v<T> && ProbesOf<T>::is_complete;
-
-template <IsDigestedByFields T>
-struct Digester<T> {
-  static void add(std::uint64_t& digest, const T& value) {
-    const Map& map = map_of_fields();
-    const auto* const bytes = reinterpret_cast<const unsigned char*>(std::addressof(value));
-    RawBytes<sizeof(T)> numbers;
-    for (std::size_t at = 0; at < sizeof(T); ++at) numbers.at[at] = bytes[at] & map.numbers[at];
-    digest_bytes(digest, numbers);
-    for (const Inner& inner : map.inners) inner.add(digest, bytes + inner.offset);
-  }
-
-  static void add_method(std::uint64_t& digest) {
-    const Map& map = map_of_fields();
-    for (const unsigned char mask : map.numbers) digest_word(digest, mask);
-    for (const Inner& inner : map.inners) {
-      digest_word(digest, inner.offset);
-      inner.add_method(digest);
-    }
-  }
-
- private:
-  /// A field that is no number or pointer.
-  struct Inner {
-    std::size_t offset;
-    void (*add)(std::uint64_t& digest, const unsigned char* bytes);
-    void (*add_method)(std::uint64_t& digest);
-  };
-  struct Map {
-    /// Has the bits of all fields that are numbers.
-    std::vector<unsigned char> numbers;
-    std::vector<Inner> inners;
-  };
-
-  template <typename Field>
-  static void add_field(std::uint64_t& digest, const unsigned char* bytes) {
-    // It is not aligned in a packed struct.
-    Storage<Field> room;
-    std::memcpy(&room.bytes, bytes, sizeof(Field));
-    Digester<Field>::add(digest, room.object());
-  }
-
-  static const Map& map_of_fields() {
-    static const Map map = [] {
-      Map made;
-      std::size_t fields = 0;
-      made.numbers = make_sample<T>([&]<typename Field>(Storage<Field>& room) {
-        ++fields;
-        if constexpr (std::is_arithmetic_v<Field> || std::is_enum_v<Field>) {
-          std::ranges::fill(room.bytes.at, std::same_as<Field, bool> ? 1 : 0xff);
-        }
-      });
-      for (std::size_t index = 0; index < fields; ++index) find_inner(index, made.inners);
-      return made;
-    }();
-    return map;
-  }
-
-  /// It begins as far before the first byte that it sets as it has padding at its front.
-  static void find_inner(std::size_t index, std::vector<Inner>& inners) {
-    const auto first_set = [](const auto& bytes) -> std::size_t {
-      return std::ranges::find(bytes, 1) - std::begin(bytes);
-    };
-    std::optional<Inner> inner;
-    std::size_t size_of_inner = 0;
-    std::size_t place = 0;
-    const auto sample = make_sample<T>([&]<typename Field>(Storage<Field>& room) {
-      if (place++ != index) return;
-      if constexpr (!std::is_scalar_v<Field> && !std::is_union_v<Field>) {
-        std::ranges::fill(room.bytes.at, 1);
-        clear_padding(room);
-        const std::size_t front = first_set(room.bytes.at);
-        if (front == sizeof(Field)) return;
-        inner = {front, add_field<Field>, Digester<Field>::add_method};
-        size_of_inner = sizeof(Field);
-      }
-    });
-    if (!inner) return;
-    inner->offset = first_set(sample) - inner->offset;
-    if (first_set(sample) < sizeof(T) && inner->offset <= sizeof(T) - size_of_inner) {
-      inners.push_back(*inner);
-    }
-  }
 };
 
 template <typename T>

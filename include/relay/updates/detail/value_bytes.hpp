@@ -57,6 +57,21 @@ inline constexpr auto mask_of_value = [] {
   return mask;
 }();
 
+/// GCC 12 clears the padding of an array of over 64 bytes in a loop, and then clears the wrong
+/// bytes for all that follows the array. In a union it makes no loops.
+template <typename T>
+union Alone {
+  std::remove_cv_t<T> value;
+};
+
+#if __has_builtin(__builtin_clear_padding)
+/// It has a store for each piece of padding, and it would take long to optimise thousands of them.
+template <typename T>
+[[gnu::noinline, gnu::optimize("O0")]] void clear_much_padding(void* bytes) {
+  __builtin_clear_padding(static_cast<Alone<T>*>(bytes));
+}
+#endif
+
 /// Makes zeros of all that may be no part of the value. Compilers differ in how much that is.
 template <typename T>
 [[gnu::always_inline]] inline void keep_only_value(RawBytes<sizeof(T)>& bytes) {
@@ -66,7 +81,11 @@ template <typename T>
     bytes = {};
   } else {
 #if __has_builtin(__builtin_clear_padding)
-    __builtin_clear_padding(static_cast<std::remove_cv_t<T>*>(static_cast<void*>(&bytes)));
+    if constexpr (sizeof(T) <= 1024) {
+      __builtin_clear_padding(static_cast<Alone<T>*>(static_cast<void*>(&bytes)));
+    } else {
+      clear_much_padding<T>(&bytes);
+    }
 #else
     for (std::size_t index = 0; index < sizeof(T); ++index) {
       bytes.at[index] &= mask_of_value<T>.at[index];
