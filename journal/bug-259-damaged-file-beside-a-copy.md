@@ -13,7 +13,7 @@ The manifest alone says where a shard lies, and no process holds it, so it is wr
 and not yet committed holds other shards than the files. So a restore from the directory writes the commit again too. If that fails,
 as on a full disk, the old files stay and the job goes on, since a job that only reads must not need room. Until its first commit it then depends on all of them.
 
-**Test.** `state.cases.Fence` and `state.directory.BadFiles`. The simulator's runs with a directory take this path too.
+**Test.** `state.cases.Fence`, `state.directory.BadFiles` and `FullDisk`. The simulator's runs with a directory take this path too.
 
 **Cost.** Such a restore writes the commit, where it used to read all of it. The messages of a restore have more fields. Rank 0 writes and syncs one more
 file in each commit, `manifest-copy`. Folders without it are read as before. A job that goes on from a directory writes its state once more, at its
