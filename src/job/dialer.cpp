@@ -25,6 +25,13 @@ bool awaits_challenge(const Channel& attempt) {
          attempt.socket().peer_signs().delivered_bytes <= 1;
 }
 
+std::optional<Dialer::Awaited> awaited_by(const std::unique_ptr<Channel>& attempt) {
+  if (!attempt || attempt->state() != Channel::State::greeting ||
+      !attempt->socket().is_acknowledged())
+    return std::nullopt;
+  return awaits_challenge(*attempt) ? Dialer::Awaited::challenge : Dialer::Awaited::verdict;
+}
+
 }  // namespace
 
 Dialer::Dialer(Switchboard& switchboard, const os::Address& address, const Hello& hello,
@@ -50,6 +57,7 @@ std::unique_ptr<Channel> Dialer::step(Time now) {
       drop(now);
     }
   }
+  if (probed_for_) follow_probe(now);
   if (!channel_) {
     switchboard_.wake_by(next_dial_);
   } else {
@@ -64,17 +72,46 @@ bool Dialer::is_held() const {
 }
 
 std::optional<Dialer::Awaited> Dialer::awaited() const {
-  if (address_.is_local() || !channel_ || channel_->state() != Channel::State::greeting ||
-      !channel_->socket().is_acknowledged())
-    return std::nullopt;
-  return is_held() ? Awaited::challenge : Awaited::verdict;
+  if (address_.is_local()) return std::nullopt;
+  return awaited_by(probed_for_ ? probe_ : channel_);
 }
 
-void Dialer::try_again(Time now) {
-  if (is_held()) keep_if_needed(now);
-  channel_.reset();
-  next_dial_ = now;
+void Dialer::probe(Time now) {
+  if (!probed_for_) probed_for_ = is_held() ? Awaited::challenge : Awaited::verdict;
+  probe_.reset();
+  probe_until_ = now + std::clamp<Duration>(switchboard_.timeouts.timeout / 10, 2s, 5s);
+  try {
+    probe_ = Channel::dial(switchboard_.poller, address_, switchboard_.secret,
+                           {Purpose::link, hello_.to});
+  } catch (const os::Exhausted&) {
+    // The call can do without one.
+  }
   switchboard_.wake_by(now);
+}
+
+/// A probe gets the Hello only once it has taken the attempt's place, so the peer never has two.
+void Dialer::follow_probe(Time now) {
+  using enum Channel::State;
+  const bool is_for_challenge = probed_for_ == Awaited::challenge;
+  if (channel_ && channel_->state() == greeting && (!is_for_challenge || is_held())) {
+    if (probe_) probe_->receive();
+    const bool is_ahead =
+        probe_ && (probe_->state() == open ||
+                   (is_for_challenge && probe_->state() == greeting && !awaits_challenge(*probe_)));
+    if (!is_ahead) {
+      if (probe_ && probe_->is_closed()) {
+        if (probe_->was_put_off()) ending_ = Ending::put_off;
+        probe_.reset();
+      }
+      if (now >= probe_until_ && !awaited()) probe(now);
+      return;
+    }
+    channel_ = std::move(probe_);
+    tell(*channel_, hello_, descriptors_);
+    switchboard_.wake_by(now);
+  }
+  probe_.reset();
+  probed_for_.reset();
 }
 
 /// The kernel's own retries grow ever further apart, so a fresh attempt finds a healed path sooner.
@@ -99,12 +136,11 @@ void Dialer::dial(Time now) {
 
 void Dialer::follow_patient_attempt() {
   // Nothing is said before the peer has spoken, so the attempt that loses leaves no trace there.
-  const bool has_lost = is_answered() && !(is_patient_attempt_held_ && is_held());
+  const bool has_lost = is_answered();
   if (!has_lost) patient_attempt_->receive();
   if (has_lost || patient_attempt_->is_closed()) {
     patient_attempt_.reset();
-  } else if (is_patient_attempt_held_ ? !awaits_challenge(*patient_attempt_)
-                                      : patient_attempt_->state() != Channel::State::connecting) {
+  } else if (patient_attempt_->state() != Channel::State::connecting) {
     channel_ = std::move(patient_attempt_);
   }
 }
@@ -134,20 +170,14 @@ void Dialer::drop(Time now) {
   if (!is_connecting()) {
     if (channel_) channel_->socket().reset_on_close();
     patient_attempt_.reset();
-  } else {
-    keep_if_needed(now);
+  } else if (!patient_attempt_ || now >= patient_until_) {
+    patient_attempt_ = std::move(channel_);
+    patient_until_ = now + switchboard_.timeouts.timeout;
   }
   channel_.reset();
   next_dial_ = now + back_off_;
   back_off_ = std::clamp(2 * back_off_, shortest_back_off,
                          was_queue_full_ ? longest_back_off_in_a_crowd : longest_back_off);
-}
-
-void Dialer::keep_if_needed(Time now) {
-  if (patient_attempt_ && now < patient_until_) return;
-  is_patient_attempt_held_ = !is_connecting();
-  patient_attempt_ = std::move(channel_);
-  patient_until_ = now + switchboard_.timeouts.timeout;
 }
 
 }  // namespace relay

@@ -33,10 +33,12 @@ class Dialer {
   bool is_answered() const { return channel_ ? !is_connecting() : was_queue_full_; }
   /// Whether the peer's kernel has taken the current attempt over TCP, and no challenge has come.
   bool is_held() const;
+  /// By the latest probe, if there has been one beside the current attempt.
   std::optional<Awaited> awaited() const;
   bool is_past_handshake() const { return channel_ && channel_->state() == Channel::State::open; }
-  /// For one that waits: makes a fresh attempt, since the peer's kernel may have backed off.
-  void try_again(Time now);
+  /// For an attempt that waits: makes a fresh one beside it, since the peer's kernel may have
+  /// backed off. That takes over only if it gets further, so a lossy path loses nothing by it.
+  void probe(Time now);
   /// Each is given once, after the step in which it came about.
   std::optional<Ending> take_ending() { return std::exchange(ending_, std::nullopt); }
 
@@ -45,10 +47,10 @@ class Dialer {
   Time attempt_deadline() const;
   void dial(Time now);
   void follow_patient_attempt();
+  void follow_probe(Time now);
   bool has_handshake_died(Time now);
   bool is_greeting_stuck(Time now);
   void drop(Time now);
-  void keep_if_needed(Time now);
 
   Switchboard& switchboard_;
   os::Address address_;
@@ -60,8 +62,10 @@ class Dialer {
   /// soon.
   std::unique_ptr<Channel> patient_attempt_;
   Time patient_until_{};
-  /// It has connected, and what it lacks is the challenge.
-  bool is_patient_attempt_held_ = false;
+  std::unique_ptr<Channel> probe_;
+  /// What the current attempt lacks, from the first probe beside it.
+  std::optional<Awaited> probed_for_;
+  Time probe_until_{};
   Time dialled_at_{};
   Time next_dial_{};
   /// Of a handshake that is late.

@@ -17,6 +17,7 @@ constexpr Duration time_for_a_last_attempt = 1s;
 constexpr Duration shortest_pause = 1s;
 /// For a peer that runs to answer its agent.
 constexpr Duration time_to_empty_a_queue = 250ms;
+constexpr Duration longest_wait_to_ask = 500ms;
 
 /// Within a node, each end sends its doorbell's two descriptors, and its pool.
 LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
@@ -96,8 +97,7 @@ void LinkBroker::step(Time now) {
   const bool is_halted = generation_.ledger.is_halted();
   const Duration limit = timeout() + (is_halted ? 0s : time_for_a_last_attempt);
   for (auto& [id, call] : calls_) {
-    const bool is_neglected =
-        call.neglect.is_final || (is_halted && total_of(call.neglect) >= limit);
+    const bool is_neglected = call.neglect.is_final || (is_halted && call.neglect.shown >= limit);
     if ((is_neglected || std::max(call.unanswered, call.rebuffs.total()) >= limit) &&
         !std::exchange(call.is_reported, true))
       dead_links_.push_back(id.peer);
@@ -130,9 +130,9 @@ bool LinkBroker::continue_call(LinkId id, Call& call, Time now) {
   count_silence(id.peer, call, waited);
   count_rebuffs(id.peer, call, waited);
   count_neglect(id.peer, call, waited, now);
-  const Duration failing =
-      std::max({call.unanswered, call.rebuffs.total(), total_of(call.neglect)});
-  switchboard_.wake_by(now + (failing + longest_gap < timeout() ? longest_gap / 2 : look_interval));
+  const Duration failing = std::max(call.unanswered, call.rebuffs.total());
+  const bool has_time = failing + longest_gap < timeout() && !call.neglect.shown_of;
+  switchboard_.wake_by(now + (has_time ? longest_gap / 2 : look_interval));
   return false;
 }
 
@@ -194,33 +194,40 @@ void LinkBroker::count_rebuffs(Rank peer, Call& call, Duration waited) {
 void LinkBroker::count_neglect(Rank peer, Call& call, Duration waited, Time now) {
   Neglect& neglect = call.neglect;
   const std::optional<Dialer::Awaited> awaited = call.dialer.awaited();
-  if (!awaited) {
-    if (call.dialer.is_past_handshake()) neglect = {};
-    if (neglect.shown > 0s) neglect.pending += waited;
-    return;
+  if (neglect.shown_of) {
+    const bool has_got_further = call.dialer.is_past_handshake() || awaited > neglect.shown_of;
+    // The fault may have ended while the peer was paused.
+    const bool is_stale = neglect.pending >= std::max<Duration>(timeout() / 8, 2 * shortest_pause);
+    if (has_got_further || is_stale) neglect = {};
   }
+  if (awaited || neglect.shown_of) neglect.pending += waited;
+  // An agent whose answer is late may be paused with its whole host.
+  const bool is_late = call.awaits_queue_state && neglect.since_query >= time_to_empty_a_queue;
+  if ((neglect.shown_of || neglect.first_count) && !is_late) neglect.countable += waited;
   // A peer that runs only for moments may need one for each of the two.
-  if (std::exchange(neglect.awaited, awaited) != awaited) neglect.first_count.reset();
-  neglect.pending += waited;
+  if (std::exchange(neglect.awaited, awaited) != awaited) {
+    neglect.first_count.reset();
+    if (!neglect.shown_of) neglect.countable = 0s;
+  }
+  if (!awaited) return;
   if (neglect.first_count && neglect.last_count > *neglect.first_count) {
-    neglect = {.shown = total_of(neglect), .is_final = neglect.shown >= timeout()};
-    return call.dialer.try_again(now);
+    Neglect next;
+    next.shown = neglect.shown + (neglect.may_have_paused ? 0s : neglect.countable);
+    next.shown_of = std::max(neglect.shown_of, awaited);
+    next.is_final = neglect.shown >= timeout();
+    neglect = next;
+    return call.dialer.probe(now);
   }
   neglect.since_query += waited;
-  // Attempts follow each other closely only as the timeout draws near. In a pause, questions grow
-  // rare.
-  const Duration wanted =
-      neglect.first_count ? neglect.pending / 8 : (timeout() - neglect.shown) / 2;
-  if (neglect.since_query < std::max(time_to_empty_a_queue, std::min(wanted, timeout() / 16)) ||
-      std::exchange(call.awaits_queue_state, true))
-    return;
+  // Most calls need no question, and in a pause questions grow rare.
+  Duration wanted = neglect.shown_of && !neglect.first_count ? 0s : time_to_empty_a_queue;
+  if (!neglect.shown_of) {
+    const Duration rare = neglect.first_count ? neglect.pending / 4 : longest_wait_to_ask;
+    wanted = std::max(wanted, std::min(rare, timeout() / 16));
+  }
+  if (neglect.since_query < wanted || std::exchange(call.awaits_queue_state, true)) return;
   queue_queries_.push_back(peer);
   neglect.since_query = 0s;
-}
-
-/// The peer may have been paused for most of a long wait.
-Duration LinkBroker::total_of(const Neglect& neglect) const {
-  return neglect.shown + std::min(neglect.pending, std::max(timeout() / 4, shortest_pause));
 }
 
 void LinkBroker::hear(const QueueState& state) {
@@ -231,6 +238,7 @@ void LinkBroker::hear(const QueueState& state) {
       call.rebuffs = {};
       call.neglect = {};
     } else if (call.neglect.awaited && call.neglect.awaited == call.dialer.awaited()) {
+      if (call.neglect.first_count == state.times_emptied) call.neglect.may_have_paused = true;
       call.neglect.first_count = call.neglect.first_count.value_or(state.times_emptied);
       call.neglect.last_count = state.times_emptied;
     }

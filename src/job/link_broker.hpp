@@ -68,13 +68,19 @@ class LinkBroker {
   /// has none of them waiting. It moves only when that has been shown of an attempt.
   struct Neglect {
     Duration shown{};
-    /// Since then, or since the first attempt connected.
+    /// Since it was last shown, or else since an attempt began to wait.
     Duration pending{};
+    /// The part of that in which the peer's agent was answering.
+    Duration countable{};
     Duration since_query{};
+    /// The furthest that an attempt had got, of those of which it has been shown.
+    std::optional<Dialer::Awaited> shown_of;
     std::optional<Dialer::Awaited> awaited;
     /// What the peer's agent first said while that was awaited, and what it said last.
     std::optional<std::uint64_t> first_count;
     std::uint64_t last_count = 0;
+    /// The count has stood still for some of the pending time.
+    bool may_have_paused = false;
     /// It has been shown of an attempt that was made after the timeout.
     bool is_final = false;
   };
@@ -112,8 +118,6 @@ class LinkBroker {
   void count_silence(Rank peer, Call& call, Duration waited);
   void count_rebuffs(Rank peer, Call& call, Duration waited);
   void count_neglect(Rank peer, Call& call, Duration waited, Time now);
-  /// With the current attempt, as far as that could count.
-  Duration total_of(const Neglect& neglect) const;
 
   Switchboard& switchboard_;
   Generation& generation_;

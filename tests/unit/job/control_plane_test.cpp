@@ -293,8 +293,43 @@ TEST_F(TurnedAway, InSilenceCountsNoPauseOfThePeerOrOfItsAgent) {
   EXPECT_FALSE(is_reported_within(10 * timeout, [] {}));
   is_queue_full = false;
   hear(QueueState{1, false, ++times_emptied});
-  EXPECT_FALSE(is_reported_within(timeout / 4, [] {}));
-  EXPECT_TRUE(is_reported_within(timeout, [] {}));
+  EXPECT_FALSE(is_reported_within(timeout, [] {}));
+  EXPECT_TRUE(is_reported_within(2s, [] {}));
+}
+
+TEST_F(TurnedAway, InSilenceFromTheEndOfAPauseHasTheWholeTimeout) {
+  EXPECT_FALSE(is_reported_within(timeout, [] {}));
+  is_peer_running = true;
+  EXPECT_FALSE(is_reported_within(timeout + 500ms, [] {}));
+  EXPECT_TRUE(is_reported_within(1500ms, [] {}));
+}
+
+TEST_F(TurnedAway, InSilenceBeforeAPauseIsNotHeldAgainstThePeerWhenTheJobHalts) {
+  is_peer_running = true;
+  EXPECT_FALSE(is_reported_within(timeout, [] {}));
+  is_peer_running = false;
+  EXPECT_FALSE(is_reported_within(timeout, [] {}));
+  plane.generation()->ledger.raise_alarm({Reason::broken_link, "elsewhere"});
+  run();
+  for (const FromProcess& message : told_to_agent)
+    EXPECT_FALSE(std::holds_alternative<DeadLink>(message));
+}
+
+TEST_F(TurnedAway, InSilenceAnAttemptThatHadItsChallengeMayStillBeAnswered) {
+  is_peer_running = true;
+  std::vector<std::unique_ptr<Channel>> unread;
+  EXPECT_FALSE(is_reported_within(timeout, [&] {
+    while (auto connection = listener.accept()) {
+      unread.push_back(Channel::accept(poller, std::move(*connection), switchboard.secret,
+                                       callees_of_process(roster.members[1].incarnation)));
+    }
+    for (const auto& channel : unread) channel->socket().acknowledge_now();
+  }));
+  Channel& first = *unread.at(0);
+  EXPECT_FALSE(is_reported_within(2 * timeout, [&] {
+    if (first.receive()) tell(first, Accepted{});
+  }));
+  EXPECT_TRUE(plane.link_broker().collect());
 }
 
 TEST_F(TurnedAway, InSilenceForLessThanTheTimeoutOnlyDelays) {
