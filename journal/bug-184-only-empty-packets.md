@@ -27,3 +27,6 @@ other one of a run of failures does. The bytes on the wire are the same. Before 
 
 **Attempt to break it.** The first script passes (6.2 s), as do one-way and unsigned variants (6.1 to 10.4 s). Paused hosts under 25% loss, delay, crowds, cuts and forgotten connections were not named
 through this fix. It found the path that passes only small packets, and [bug 200](bug-200-crowded-host-named.md), which is older.
+
+**An attempt to break the small packets** found nothing. With limits of 100 to 160 bytes, and 130 bytes in either direction alone, the crash was told in 1.9 to 3.8 s and only the crashed process was named.
+A long life of a connection in small packets was not tried.

@@ -40,3 +40,7 @@ rightly gave itself up for another's wrong MTU. Those were bugs 165 and 166, and
 
 With the first mend the test passed 300 runs of 300, and with both, it and six like it 30 of 30 each.
 An attempt to break the second found that it also held back the death of a third host. A loss that this agent sees, or an abort, now ends that wait (`Membership.APausedEndOfADeafLinkHoldsBackNoOtherNews`).
+
+**An attempt to break the rule for full packets** had the host named at the second failure with a limit of 1,490 bytes, with two processes a host, and over UCX's TCP. A jammed job with middling and then full packets named nobody.
+A connection that twice loses only its full packets now has a host named, where it gave `broken_link`. It found two older bugs: the named end may hear that the other was lost ([236](bug-236-named-end-is-not-told-so.md)),
+and a port that loses small answers has nobody named ([234](bug-234-dropped-answers-name-nobody.md)).

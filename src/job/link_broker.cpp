@@ -18,6 +18,8 @@ constexpr Duration shortest_pause = 1s;
 /// For a peer that runs to answer its agent.
 constexpr Duration time_to_empty_a_queue = 250ms;
 constexpr Duration longest_wait_to_ask = 500ms;
+/// On a lossy path a few attempts in a row fail by chance, and can take up a short timeout.
+constexpr int fewest_neglected_attempts = 6;
 
 /// Within a node, each end sends its doorbell's two descriptors, and its pool.
 LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
@@ -97,7 +99,7 @@ void LinkBroker::step(Time now) {
   const bool is_halted = generation_.ledger.is_halted();
   const Duration limit = timeout() + (is_halted ? 0s : time_for_a_last_attempt);
   for (auto& [id, call] : calls_) {
-    const bool is_neglected = call.neglect.is_final || (is_halted && call.neglect.shown >= limit);
+    const bool is_neglected = call.neglect.is_final || (is_halted && has_lasted(call.neglect));
     if ((is_neglected || std::max(call.unanswered, call.rebuffs.total()) >= limit) &&
         !std::exchange(call.is_reported, true))
       dead_links_.push_back(id.peer);
@@ -214,7 +216,8 @@ void LinkBroker::count_neglect(Rank peer, Call& call, Duration waited, Time now)
     Neglect next;
     next.shown = neglect.shown + (neglect.may_have_paused ? 0s : neglect.countable);
     next.shown_of = std::max(neglect.shown_of, awaited);
-    next.is_final = neglect.shown >= timeout();
+    next.attempts = neglect.attempts + 1;
+    next.is_final = has_lasted(neglect);
     neglect = next;
     return call.dialer.probe(now);
   }
@@ -228,6 +231,10 @@ void LinkBroker::count_neglect(Rank peer, Call& call, Duration waited, Time now)
   if (neglect.since_query < wanted || std::exchange(call.awaits_queue_state, true)) return;
   queue_queries_.push_back(peer);
   neglect.since_query = 0s;
+}
+
+bool LinkBroker::has_lasted(const Neglect& neglect) const {
+  return neglect.shown >= timeout() && neglect.attempts >= fewest_neglected_attempts;
 }
 
 void LinkBroker::hear(const QueueState& state) {

@@ -68,6 +68,7 @@ class LinkBroker {
   /// has none of them waiting. It moves only when that has been shown of an attempt.
   struct Neglect {
     Duration shown{};
+    int attempts = 0;
     /// Since it was last shown, or else since an attempt began to wait.
     Duration pending{};
     /// The part of that in which the peer's agent was answering.
@@ -118,6 +119,7 @@ class LinkBroker {
   void count_silence(Rank peer, Call& call, Duration waited);
   void count_rebuffs(Rank peer, Call& call, Duration waited);
   void count_neglect(Rank peer, Call& call, Duration waited, Time now);
+  bool has_lasted(const Neglect& neglect) const;
 
   Switchboard& switchboard_;
   Generation& generation_;

@@ -298,10 +298,12 @@ TEST_F(TurnedAway, InSilenceCountsNoPauseOfThePeerOrOfItsAgent) {
 }
 
 TEST_F(TurnedAway, InSilenceFromTheEndOfAPauseHasTheWholeTimeout) {
-  EXPECT_FALSE(is_reported_within(timeout, [] {}));
+  switchboard.timeouts.timeout = 30s;
+  EXPECT_FALSE(is_reported_within(9s, [] {}));
   is_peer_running = true;
-  EXPECT_FALSE(is_reported_within(timeout + 500ms, [] {}));
-  EXPECT_TRUE(is_reported_within(1500ms, [] {}));
+  ++times_emptied;
+  EXPECT_FALSE(is_reported_within(30s, [] {}));
+  EXPECT_TRUE(is_reported_within(4s, [] {}));
 }
 
 TEST_F(TurnedAway, InSilenceBeforeAPauseIsNotHeldAgainstThePeerWhenTheJobHalts) {
