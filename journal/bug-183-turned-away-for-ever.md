@@ -37,9 +37,9 @@ since the fix of bug 199 that counted as a pause. Both led to the third clock.
 **An attempt to break the third clock** named nobody with long pauses, processes and agents that ran only for moments, crowds, a round trip of 0.6 s or 30% loss at a timeout of 4 s. It found three faults of the first form, which are mended.
 
 - A short fault before a pause had the paused process named at any later halt, because the clock never aged. `TurnedAway.InSilenceBeforeAPauseIsNotHeldAgainstThePeerWhenTheJobHalts`.
-- Up to a quarter of the timeout of a pause was counted, so a fault of 24.5 s after one named a host at 30 s. `TurnedAway.InSilenceFromTheEndOfAPauseHasTheWholeTimeout`.
+- Up to a quarter of the timeout of a pause was counted, so a fault of 24.5 s after one named a host at 30 s. `TurnedAwayAt30s.InSilenceFromTheEndOfAPauseHasTheWholeTimeout`.
 - With 25% loss at a timeout of 2 s, a host was named in 7 of 12 runs, against 2 of 12 without the clock. Fresh attempts replaced the one that waited, and each could fail to connect.
   Hence the probes, and the six attempts. `TurnedAway.InSilenceAnAttemptThatHadItsChallengeMayStillBeAnswered`.
-  LOSS
+  Side by side, a host was then named in 14 of 30 runs both with the clock and without, and a third more epochs were done with it. What is left is calls that fail to connect for 3 s.
 
 Paths that pass the handshake and no more are older bugs, [234](bug-234-dropped-answers-name-nobody.md) and [235](bug-235-dropped-hello-told-late.md).

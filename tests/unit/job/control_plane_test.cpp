@@ -18,6 +18,9 @@ constexpr Duration timeout = 5s;
 /// Rank 0 of two on one node. Its agent and rank 1 say only what a test makes them say.
 class ControlPlaneTest : public testing::Test {
  protected:
+  explicit ControlPlaneTest(Duration jobs_timeout = timeout)
+      : switchboard{Secret{"sesame"}, {.timeout = jobs_timeout}} {}
+
   static Member member(Rank rank) { return {.incarnation = random_number(), .launch_rank = rank}; }
 
   ControlPlane::Parts parts() {
@@ -80,7 +83,7 @@ class ControlPlaneTest : public testing::Test {
 
   Roster roster = Roster::first(1, {member(0), member(1)});
   const os::Address address = local_address_of(roster.members[0].incarnation);
-  Switchboard switchboard{Secret{"sesame"}, {.timeout = timeout}};
+  Switchboard switchboard;
   os::Poller& poller = switchboard.poller;
   Doorbell doorbell;
   std::shared_ptr<SharedLedger> memory = std::make_shared<SharedLedger>();
@@ -155,6 +158,8 @@ TEST_F(ControlPlaneTest, ACallThatMayHaveMetAFullQueueIsNoDeadLink) {
 /// Rank 1 is on another node, and each test says what becomes of the calls that reach it.
 class TurnedAway : public ControlPlaneTest {
  protected:
+  explicit TurnedAway(Duration jobs_timeout = timeout) : ControlPlaneTest(jobs_timeout) {}
+
   void SetUp() override {
     roster.members[1].node_key = 1;
     roster.members[1].ip = "127.0.0.1";
@@ -297,8 +302,12 @@ TEST_F(TurnedAway, InSilenceCountsNoPauseOfThePeerOrOfItsAgent) {
   EXPECT_TRUE(is_reported_within(2s, [] {}));
 }
 
-TEST_F(TurnedAway, InSilenceFromTheEndOfAPauseHasTheWholeTimeout) {
-  switchboard.timeouts.timeout = 30s;
+class TurnedAwayAt30s : public TurnedAway {
+ protected:
+  TurnedAwayAt30s() : TurnedAway(30s) {}
+};
+
+TEST_F(TurnedAwayAt30s, InSilenceFromTheEndOfAPauseHasTheWholeTimeout) {
   EXPECT_FALSE(is_reported_within(9s, [] {}));
   is_peer_running = true;
   ++times_emptied;
