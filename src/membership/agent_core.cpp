@@ -283,8 +283,12 @@ bool AgentCore::is_from_a_rival(AgentId from, const PeerMessage& message) const 
     return false;
   const std::optional<int> agent = electorate_->number_of(from);
   const auto is_new = [&](Rank rank) { return roster_->previous_ranks[rank] == Roster::newcomer; };
-  return agent && roster_->generation > 0 &&
-         std::ranges::all_of(electorate_->ranks_of(*agent).ranks(), is_new);
+  if (!agent || roster_->generation == 0 ||
+      !std::ranges::all_of(electorate_->ranks_of(*agent).ranks(), is_new))
+    return false;
+  // It has joined this generation if it has gone on from there.
+  const std::optional<Roster> roster = std::get<PackedRoster>(message.body).unpack();
+  return !roster || roster->previous_id != roster_->id;
 }
 
 void AgentCore::hear_too_early(AgentId from, const PeerMessage& message, Time now) {
@@ -598,7 +602,9 @@ void AgentCore::look_after_applicants(Time now) {
   const bool is_roster_new = std::exchange(tidied_roster_, roster_->id) != roster_->id;
   for (const AgentId peer : mesh_.peers()) {
     if (!is_absent(mesh_.status_of(peer)) || electorate_->number_of(peer)) continue;
-    // One that has gone may yet be in the next roster.
+    // One that has gone or timed out may yet be in the next roster.
+    const bool is_regrouping = membership_ && membership_->own_report().cause && !is_roster_new;
+    if (is_regrouping && !mesh_.status_of(peer).is_gone) continue;
     if (!mesh_.status_of(peer).is_gone || is_roster_new) mesh_.forget(peer);
     join_requests_.erase(peer);
     std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });

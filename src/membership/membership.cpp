@@ -103,10 +103,13 @@ void Membership::merge(int from, const Report& report, Time now) {
   Report& known = reports_[from];
   if (report.version <= known.version) return;
   const RankSet ranks = report.exited | report.expelled;
-  const bool is_evidence = lost_.merge(ranks | electorate_.ranks_of(report.gone | report.given_up));
-  if (gone_.merge(report.gone) || is_evidence || report.unreachable != known.unreachable)
-    evidence_at_ = now;
+  // That one which has timed out is given up too is no news.
+  lost_.merge(electorate_.ranks_of(report.given_up - (report.given_up - timed_out_)));
+  const bool is_loss = lost_.merge(ranks | electorate_.ranks_of(report.gone | report.given_up));
+  if (gone_.merge(report.gone) || is_loss) evidence_at_ = loss_at_ = now;
+  if (report.unreachable != known.unreachable) evidence_at_ = now;
   dead_.merge(report.dead);
+  given_up_.merge(report.given_up);
   if (report.is_final() && reported_.insert(from)) reported_at_ = now;
   if (!alarm_) alarm_ = report.cause;
   if (accused_.merge(report.unreachable)) accused_at_ = now;
@@ -230,8 +233,8 @@ void Membership::update_doubts(Time now) {
   for (int agent = 0; agent < electorate_.size(); ++agent) {
     const PeerStatus& status = status_of(agent);
     if (status.is_gone || reports_[agent].has_left || timed_out_.contains(agent)) continue;
-    // Its close may not have reached this agent, but it is named in any case.
-    if (dead_.contains(agent)) continue;
+    // Whatever this agent may yet find out, it is named.
+    if (dead_.contains(agent) || given_up_.contains(agent)) continue;
     if (status.is_held_up ||
         (status.is_late && (status.answered_at < news_at || !status.is_callable))) {
       doubted_.insert(agent);
@@ -296,7 +299,11 @@ void Membership::publish(Time now) {
 }
 
 bool Membership::has_settled(Time now) {
-  const Time still_at = std::max(evidence_at_, alarmed_at_) + settling_time;
+  // Timeouts have waited out their margin, and doubts gather them in any case.
+  const bool is_pressed = !accused_.empty() && mesh_.margin() > 0s;
+  const Time still_at =
+      std::max(loss_at_ + settling_time,
+               std::max(evidence_at_, alarmed_at_) + settling_time / (is_pressed ? 2 : 1));
   if (!has_come(std::max(still_at, mended_at_ + time_to_report), now)) return false;
   // It judges by what it has sent, as the others do.
   const Report& sent = reports_[self_];
@@ -403,8 +410,10 @@ bool Membership::have_answered(const AgentSet& agents, Time since) const {
 
 /// Those whose kernels take a ping, and that say nothing.
 bool Membership::are_most_paused(Time now) {
-  const bool may_decide =
-      electorate_.is_quorum(reported_ - timed_out_ - assessment_->ruling.named, left_);
+  // Its own vote may be what makes the quorum, and it would leave with that once it has told.
+  AgentSet voters = reported_ - timed_out_ - assessment_->ruling.named;
+  voters.insert(self_);
+  const bool may_decide = electorate_.is_quorum(voters, left_);
   const bool is_quorum_awake =
       electorate_.is_quorum(awake_ - timed_out_ - assessment_->ruling.named, left_);
   if (pinged_at_ > std::max(evidence_at_, reported_at_) && !is_quorum_awake) {

@@ -141,6 +141,8 @@ using Ping = Signal<0>;
 /// Says nothing but the sender's generation.
 using Pong = Signal<1>;
 using PresenceQuery = Signal<2>;
+/// For a leaver that may have missed the acknowledgement, since that connection was reset.
+using FarewellHeard = Signal<3>;
 
 /// A ping that tells a paused peer from one that is running and can't get through.
 struct RollCall {
@@ -179,7 +181,7 @@ struct PeerMessage {
   using Body = std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling,
                             Proposal<Succession>, Vote<Succession>, Succession, Farewell,
                             PackedRoster, JoinRequest, OtherApplicants, PresenceQuery, Presence,
-                            RollCall, HeldUp, QueueQuery, QueueState>;
+                            RollCall, HeldUp, QueueQuery, QueueState, FarewellHeard>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;

@@ -70,8 +70,11 @@ bool PauseMonitor::judge(int agent, Time now) {
       limit_ && !status.is_late ? std::max(silent_since, peer.late_at) + *limit_ : never;
   // Only a kernel that still answers shows that this is a pause, and not a cut.
   // On a slow network, its answer may be held up for longer than the limit by a cut that is over.
-  const bool is_paused =
-      now >= due && (status.latency == 0s || membership_.is_paused(agent, due, now));
+  const bool is_slow = status.latency > 0s;
+  // So it may by losses. One that is running then says so at a roll call, which restarts its time.
+  if (!is_slow && due != never && now >= due - *limit_ * 3 / 4)
+    membership_.is_paused(agent, due - *limit_ * 3 / 4, now);
+  const bool is_paused = now >= due && (!is_slow || membership_.is_paused(agent, due, now));
   if (is_paused && status.answered_at >= due) {
     membership_.own_report().given_up.insert(agent);
   } else if (now >= due) {

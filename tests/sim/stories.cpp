@@ -487,6 +487,36 @@ Scenario cut_heals_in_time(std::uint64_t seed) {
   return scenario;
 }
 
+/// The same for all but an instant of the timeout. In one run of three, that host is paused.
+Scenario cut_just_under_the_timeout(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_of_pairs(seed, random);
+  scenario.longest_harmless_cut = timeout;
+  using enum Cut::Manner;
+  Fault cut = cut_around(1, random.pick({1, -1}), scenario,
+                         random.pick({silent, silent, refuses, resets, blocks_ports}));
+  if (cut.manner == silent) cut.is_one_way = random.one_in(3);
+  cut.delay = random.up_to(timeout);
+  cut.length = timeout - 1ms - random.skewed_up_to(timeout / 4);
+  scenario.faults = {cut, random.one_in(3)
+                              ? after_first_epoch(Kind::stop_launcher, 2, 4 * timeout)
+                              : after_first_epoch(Kind::stall, 0, random.up_to(3 * timeout))};
+  return scenario;
+}
+
+/// Nobody is paused, but losses hold up the answers that would show it.
+Scenario losses_under_a_pause_limit(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_of_pairs(seed, random);
+  scenario.pause_limit = 1s;
+  Fault losses = cut_around(1, 1, scenario, Cut::Manner::loses_packets);
+  losses.length = 10 * timeout;
+  // The rest wait in a regroup for its replacement.
+  scenario.launchers_return = true;
+  scenario.faults = {losses, after_first_epoch(Kind::crash, 0, 0s)};
+  return scenario;
+}
+
 /// For --round-trip: nobody is paused, but a cut holds up the answers that would show it.
 Scenario cut_under_a_pause_limit(std::uint64_t seed) {
   Random random{seed + 1};
@@ -540,6 +570,8 @@ const std::map<std::string, Story>& stories() {
   static const std::map<std::string, Story> by_name{
       {"sound-network", sound_network},
       {"cut-heals-in-time", cut_heals_in_time},
+      {"cut-just-under-the-timeout", cut_just_under_the_timeout},
+      {"losses-under-a-pause-limit", losses_under_a_pause_limit},
       {"pause-among-new-calls", pause_among_new_calls},
       {"cut-under-a-pause-limit", cut_under_a_pause_limit},
       {"one-way-firewall", one_way_firewall},
