@@ -275,14 +275,12 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     peer.has_missed_messages = false;
     events.push_back({peer.address.id});
   }
-  const bool is_due = now >= peer.next_call || is_last_call_due(peer, now);
+  const bool is_due = now >= peer.next_call || is_last_try_due(peer, peer.call.made_at, now);
   if (peer.call.connection || !is_due || !needs_call(peer, now)) return;
   if (awaits_trial(peer, now)) return;
   // The answer may have come since the last look.
   note_answers(peer, now);
   if (!needs_call(peer, now)) return;
-  // A paused peer that can't sign has no other way to answer.
-  if (peer.incoming && is_last_call_due(peer, now)) peer.incoming->keep_alive(1s);
   peer.next_call = now + allowance(peer);
   peer.call = {peer.signs ? network_.dial_signed(peer.address) : network_.dial(peer.address), now};
   if (peer.call.connection) peer.call.connection->keep_alive(keepalive_);
@@ -434,7 +432,7 @@ void Mesh::review_calls(Peer& peer, Time now) {
     // reach any moment now.
     const bool was_seen = peer.seen_at() + 2 * round_trip > made_at;
     const Duration wait = was_seen || peer.is_urgent ? round_trip : patience;
-    if (now < made_at + wait && !is_last_call_due(peer, now)) return;
+    if (now < made_at + wait && !is_last_try_due(peer, peer.call.made_at, now)) return;
     if (!earlier.connection) earlier = {std::move(call), made_at};
     call.reset();
     return;
@@ -510,14 +508,13 @@ bool Mesh::is_close_to_timeout(const Peer& peer, Time now) const {
   return std::chrono::abs(std::min(silent_at(peer), barred_at(peer)) - now) < margin();
 }
 
-bool Mesh::is_last_call_due(const Peer& peer, Time now) const {
+bool Mesh::is_last_try_due(const Peer& peer, Time tried_at, Time now) const {
   if (!watches_closely() || peer.status.latency > 0s) return false;
-  const Time due = std::min(silent_at(peer), barred_at(peer));
-  const Time made_at = peer.call.made_at;
-  if (made_at < due - time_for_a_last_call && now >= due - time_for_a_last_call) return true;
+  const Time last = std::min(silent_at(peer), barred_at(peer)) - time_for_a_last_call;
+  if (tried_at < last && now >= last) return true;
   // If it heals about now, there is little time left to mend the connections and agree on the news.
-  const bool has_called = peer.is_urgent && peer.accepted_at > made_at;
-  return (is_close_to_timeout(peer, now) || has_called) && now >= made_at + time_for_a_last_call;
+  const bool has_called = peer.is_urgent && peer.accepted_at > tried_at;
+  return (is_close_to_timeout(peer, now) || has_called) && now >= tried_at + time_for_a_last_call;
 }
 
 Duration Mesh::allowance(const Peer& peer) const {
@@ -666,6 +663,11 @@ void Mesh::judge(Peer& peer, Time now) {
   peer.is_urgent = status.is_late && !status.is_unreachable &&
                    now >= due - margin() - std::min(limit - timeout_ / 2, longest_urgency);
   set_probes(peer);
+  // A paused peer that can't sign has no other way to answer.
+  if (peer.incoming && status.is_late && is_last_try_due(peer, peer.probed_at, now)) {
+    peer.probed_at = now;
+    peer.incoming->keep_alive(peer.probe_interval);
+  }
 }
 
 /// The peer is paused if its kernel takes one question, and another when the first would have been

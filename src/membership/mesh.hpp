@@ -168,6 +168,8 @@ class Mesh {
     bool is_urgent = false;
     /// What the kernel was last told for `incoming`.
     std::chrono::seconds probe_interval{};
+    /// When it was last made to probe out of turn.
+    Time probed_at{};
     bool is_full = false;
     bool has_missed_messages = false;
     Time next_look{};
@@ -207,8 +209,8 @@ class Mesh {
   Time silent_at(const Peer& peer) const;
   Time barred_at(const Peer& peer) const;
   bool is_close_to_timeout(const Peer& peer, Time now) const;
-  /// A cut that is shorter than the timeout has healed by now, and no call has been made since.
-  bool is_last_call_due(const Peer& peer, Time now) const;
+  /// Whether to call or probe again at once, since the cut may have healed just in time.
+  bool is_last_try_due(const Peer& peer, Time tried_at, Time now) const;
   /// How long an acknowledgement or a call may take before the peer counts as late.
   Duration allowance(const Peer& peer) const;
   /// How long a call may go without an answer.

@@ -90,6 +90,13 @@ TEST_F(AgentAmongPeers, HasNoDoubtsOfOneThatAnotherSawDie) {
   EXPECT_FALSE(last_report().has_doubts);
 }
 
+TEST_F(AgentAmongPeers, NorOfOneThatAnotherHasGivenUp) {
+  reset_connections_with(3);
+  say(1, Report{.version = 1, .cause = crash_cause(), .given_up = set_of({3})});
+  run_for(1s);
+  EXPECT_FALSE(last_report().has_doubts);
+}
+
 TEST_F(AgentAmongPeers, ButWaitsForAFarewellThatAnotherHasHad) {
   reset_connections_with(3);
   say(1, Report{.version = 1, .cause = crash_cause(), .gone = set_of({3})});
@@ -105,6 +112,29 @@ TEST_F(AgentAmongPeers, RemembersADeathThatTheSuccessionHasMissed) {
   run_for(1s);
   ASSERT_EQ(core.roster()->generation, 1);
   EXPECT_TRUE(last_report().gone.contains(3));
+}
+
+TEST_F(AgentAmongPeers, RemembersATimeoutOfANewcomerThatTheSuccessionHasMissed) {
+  connect(8);
+  core.hear(process, RegroupRequest{}, now);
+  in[8]->state = out[8]->state = failed;
+  run_for(40s);
+  const Member newcomer{.incarnation = 9, .launch_rank = 3, .node_key = 9, .agent = id_of(8)};
+  say(1, Succession{.lost = set_of({3}), .applicants = {newcomer}, .agents = {{id_of(8)}}});
+  run_for(1s);
+  ASSERT_EQ(core.roster()->generation, 1);
+  EXPECT_EQ(last_report().unreachable, set_of({3}));
+}
+
+TEST_F(AgentAmongPeers, TakesNoNewcomerForARivalThatHasGoneOnFromThisGeneration) {
+  core.hear(process, RegroupRequest{}, now);
+  const Member restarted{.incarnation = 9, .launch_rank = 3, .node_key = 4, .agent = id_of(3)};
+  say(1, Succession{.lost = set_of({3}), .applicants = {restarted}});
+  run_for(100ms);
+  const Roster next = core.roster()->after({.lost = set_of({0})});
+  in[3]->inbox.push_back(wire::encode(PeerMessage{next.id, next.generation, PackedRoster{next}}));
+  run_for(100ms);
+  EXPECT_EQ(core.roster()->id, next.id);
 }
 
 TEST_F(AgentAmongPeers, RepeatsTheRulingWithItsFarewell) {

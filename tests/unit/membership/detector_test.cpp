@@ -89,7 +89,20 @@ TEST(Detector, ASlowNetworkAddsToTheTimeoutOnlyWhileItIsSlow) {
 
   Pair recovered{10s, 1s};
   ASSERT_FALSE(recovered.run_for(10s, [&] { recovered.answer_after(0s); }));
-  EXPECT_LT(recovered.run_for(1min).value(), 10s + 100ms);
+  // As long as on a network that was always fast.
+  const Duration usual = Pair{10s}.run_for(1min).value();
+  EXPECT_NEAR(recovered.run_for(1min).value() / 1ms, usual / 1ms, 100);
+}
+
+TEST(Detector, OutlastsTheTimeoutByTheGapBetweenProbesAndOneCall) {
+  for (const Duration timeout : {2s, 4s, 30s, 300s}) {
+    Pair pair{timeout};
+    // The last answer is seen only at a look.
+    const Time answered_at = *pair.incoming->answered_at;
+    ASSERT_TRUE(pair.run_for(2 * timeout));
+    EXPECT_GT(pair.now - answered_at, timeout + 1250ms);
+    EXPECT_LT(pair.now - answered_at, timeout + 1350ms);
+  }
 }
 
 TEST(Detector, WhatBrokeEarlyInALongPauseNeedsNoSecondTimeout) {
@@ -143,6 +156,49 @@ TEST(Detector, AStrangerThatTakesACallAtTheLastMomentBarelyDelaysTheNews) {
   Pair pair{30s};
   ASSERT_FALSE(pair.run_for(29s));
   EXPECT_LT(pair.run_for(1min, [&] { pair.set_new_calls(greeting); }).value(), 3s);
+}
+
+TEST(Detector, NorDoesOneBesideLastWordsThatComeLate) {
+  Pair pair{10s};
+  const auto take_calls = [&] { pair.set_new_calls(greeting); };
+  ASSERT_FALSE(pair.run_for(8s, take_calls));
+  pair.hear();
+  pair.incoming->state = finished;
+  EXPECT_LT(pair.run_for(1min, take_calls).value(), 4s);
+}
+
+TEST(Detector, NorDoesAKernelThatAnswersAgainForAnAgentThatDiedInTheCut) {
+  Pair pair{30s};
+  ASSERT_FALSE(pair.run_for(29s));
+  EXPECT_LT(pair.run_for(1min, [&] { pair.incoming->answered_at = pair.now; }).value(), 2500ms);
+}
+
+TEST(Detector, APeerThatWasHeldUpAndEndsJustAsItTimesOutNeedsNoSecondTimeout) {
+  Pair pair{10s};
+  const auto say_held_up = [&] {
+    pair.outgoing->acknowledge();
+    pair.outgoing->inbox.push_back(wire::encode(PeerMessage{.body = HeldUp{}}));
+  };
+  ASSERT_FALSE(pair.run_for(10s, say_held_up));
+  pair.outgoing->state = failed;
+  EXPECT_LT(pair.run_for(1min).value(), 1500ms);
+}
+
+TEST(Detector, TellsALeaverWhoseConnectionIsResetThatItsFarewellCame) {
+  Pair pair{30s};
+  pair.incoming->inbox.push_back(wire::encode(PeerMessage{.body = Farewell{}}));
+  pair.incoming->state = failed;
+  pair.step();
+  EXPECT_EQ(pair.outgoing->all<FarewellHeard>().size(), 1U);
+}
+
+TEST(Detector, AndTheLeaverThenWaitsForItNoLonger) {
+  Pair pair{30s};
+  pair.mesh.begin_to_leave();
+  pair.incoming->inbox.push_back(wire::encode(PeerMessage{.body = FarewellHeard{}}));
+  pair.incoming->state = pair.outgoing->state = failed;
+  pair.step();
+  EXPECT_TRUE(pair.status.is_gone);
 }
 
 // On a lossy network the connection backs off, and the peer's data keeps the kernel from probing.
