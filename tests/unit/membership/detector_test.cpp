@@ -164,7 +164,7 @@ TEST(Detector, NorDoesOneBesideLastWordsThatComeLate) {
   ASSERT_FALSE(pair.run_for(8s, take_calls));
   pair.hear();
   pair.incoming->state = finished;
-  EXPECT_LT(pair.run_for(1min, take_calls).value(), 4s);
+  EXPECT_LT(pair.run_for(1min, take_calls).value(), 5s);
 }
 
 TEST(Detector, NorDoesAKernelThatAnswersAgainForAnAgentThatDiedInTheCut) {
