@@ -275,7 +275,7 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     peer.has_missed_messages = false;
     events.push_back({peer.address.id});
   }
-  const bool is_due = now >= peer.next_call || is_last_try_due(peer, peer.call.made_at, now);
+  const bool is_due = now >= peer.next_call || is_last_call_due(peer, now);
   if (peer.call.connection || !is_due || !needs_call(peer, now)) return;
   if (awaits_trial(peer, now)) return;
   // The answer may have come since the last look.
@@ -432,7 +432,7 @@ void Mesh::review_calls(Peer& peer, Time now) {
     // reach any moment now.
     const bool was_seen = peer.seen_at() + 2 * round_trip > made_at;
     const Duration wait = was_seen || peer.is_urgent ? round_trip : patience;
-    if (now < made_at + wait && !is_last_try_due(peer, peer.call.made_at, now)) return;
+    if (now < made_at + wait && !is_last_call_due(peer, now)) return;
     if (!earlier.connection) earlier = {std::move(call), made_at};
     call.reset();
     return;
@@ -508,8 +508,13 @@ bool Mesh::is_close_to_timeout(const Peer& peer, Time now) const {
   return std::chrono::abs(std::min(silent_at(peer), barred_at(peer)) - now) < margin();
 }
 
+/// Not on a slow network, where a call needs its time.
+bool Mesh::is_last_call_due(const Peer& peer, Time now) const {
+  return peer.status.latency == 0s && is_last_try_due(peer, peer.call.made_at, now);
+}
+
 bool Mesh::is_last_try_due(const Peer& peer, Time tried_at, Time now) const {
-  if (!watches_closely() || peer.status.latency > 0s) return false;
+  if (!watches_closely()) return false;
   const Time last = std::min(silent_at(peer), barred_at(peer)) - time_for_a_last_call;
   if (tried_at < last && now >= last) return true;
   // If it heals about now, there is little time left to mend the connections and agree on the news.

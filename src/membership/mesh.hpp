@@ -211,6 +211,7 @@ class Mesh {
   bool is_close_to_timeout(const Peer& peer, Time now) const;
   /// Whether to call or probe again at once, since the cut may have healed just in time.
   bool is_last_try_due(const Peer& peer, Time tried_at, Time now) const;
+  bool is_last_call_due(const Peer& peer, Time now) const;
   /// How long an acknowledgement or a call may take before the peer counts as late.
   Duration allowance(const Peer& peer) const;
   /// How long a call may go without an answer.
