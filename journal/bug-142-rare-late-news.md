@@ -9,6 +9,12 @@
 | The same, if the others had ruled and left | A farewell that was repeated came without the ruling | `AgentAmongPeers.RepeatsTheRulingWithItsFarewell` |
 | At a timeout of 30 s, a peer that took no writes was found after 33 s | The clock began with the first new call, a keepalive interval after the write. It now begins a second after the write at the latest | `Detector.APeerThatTakesNoWritesIsFoundSoonAfterALongTimeout` |
 | ... and up to 9 s late, if a stranger took a call at the last moment | That call counts for 1.5 s, unless the peer has spoken within the timeout | `Detector.AStrangerThatTakesACallAtTheLastMomentBarelyDelaysTheNews` |
+| A machine that was frozen woke after its only peer had left, and was told 18 s later | The peer's last words came late, and a stranger had its port, which together passed for an answer. Not if a close came with them | `Detector.NorDoesOneBesideLastWordsThatComeLate` |
+| Behind a one-way firewall, a peer died just before it could say that it had timed out, and had a second timeout | One that said for half the timeout that it was held up, whose connection has been dead for all of it and whose other is lost, has timed out | `Detector.APeerThatWasHeldUpAndEndsJustAsItTimesOutNeedsNoSecondTimeout` |
+| A newcomer that had timed out was in the next generation, and had a second timeout | It had been forgotten. It is kept until the regroup is over | `AgentAmongPeers.RemembersATimeoutOfANewcomerThatTheSuccessionHasMissed` |
+| An agent woke during a split, and waited a timeout for the other side | Nobody doubts an agent that has been given up | `AgentAmongPeers.NorOfOneThatAnotherHasGivenUp` |
+| An agent died in a cut, and its kernel answered probes again after it | The time for which it could not be written to now runs from when it fell silent | `Detector.NorDoesAKernelThatAnswersAgainForAnAgentThatDiedInTheCut` |
+| The running end of a dead link left with the vote that the quorum needed beside the paused end | It counts its own vote, and so waits 1.5 s for the decision | None of its own |
 
 **Cost.** A report has one more field. A host that wakes into a new cut, with connections that have been broken for the timeout, names its peers after 1.5 s.
 
@@ -19,15 +25,16 @@ An agent that ends before its connections are mended has died in silence. And an
 that may be a paused peer's, and to name it sooner would end a job whose hosts wake a few seconds apart. The second is wider than that, since it does not ask whether the call was taken.
 With no allowance for it, about 1 seed in 5,000 was late at timeouts of 10 s and 30 s, before the last four fixes above.
 
-**Open.** At a timeout of 10 s, 2 of 15,000 seeds are still late, as they were before, and neither has been traced to its cause. In one, a machine that was frozen wakes after its only peer has left,
-and is told 18 s later. In the other, the pause limit strikes beside a stopped launcher, and the news is 3.7 s late. `known_bugs.142-seed_70008152` and `142-seed_70012560` are expected to fail.
-So is `142-seed_65001729`: where a firewall closes ports one way, and an agent also ends or is stopped, 4 of 25,000 seeds are told up to 2.3 s late, as before and not traced.
+**Given up.** These have been traced. Each has a case `known_bugs.142-seed_*`.
 
-`142-dead_link_after_waking` shows it on real sockets. All agents are paused while one host goes deaf to two others. That host is told 1.2 s after they wake, and the rest
-a timeout after. It has not been traced either. And a path that passes only empty packets is told a few seconds late: see bug 184.
+- 70012560, the commonest. A link breaks while an agent is paused, and the ruling waits for that agent, which may know of a crash: [bug 77](bug-77-crash-under-a-paused-agent.md). The checker allows that wait.
+  But if the pause limit strikes some other process meanwhile, the news comes then, and the checker counts it from the broken link. To tell sooner would give `broken_link` for a crash, and to tell later would only suit the checker.
+- 535002210. An agent raises the alarm for a timeout, and is paused before it says whose. The others have nobody to name until it wakes. The same holds for a crash whose report a cut held up until the pause.
+- 514020603. An agent dies in a cut that heals in time. Until its close is sent again, its kernel answers probes and a stranger takes calls at its port, which without signing is just what a paused agent looks like.
 
-`142-seed_3944992518` is 1 of 8,000 seeds with taken ports in which only some hosts can sign. A split beside a pause limit is told 2.6 s late. It has not been traced.
-In `142-seed_816740634`, 1 of 14,000 at a timeout of 30 s, a frozen machine wakes during a split and waits a whole timeout for the other side, which the rest had long given up.
+**Left to try.** In 534010918, the end of a dead link that is to go still leaves with a vote that was needed, since the ballot took over 2 s to find a paused agent with full sockets paused. It could stay until the decision, if its launcher may wait that long.
+`142-dead_link_after_waking` shows late news on real sockets, and has not been traced. All agents are paused while one host goes deaf to two others. That host is told 1.2 s after they wake, and the rest
+a timeout after. And a path that passes only empty packets is told a few seconds late: see bug 184.
 
 **Attempt to break it.** The two seeds that first showed it pass, as do 2,500 fresh ones of `troubled-ballots` at 30 s. On real sockets, a host whose peers died
 while it was paused kept every promise. It was broken no further than is said above.

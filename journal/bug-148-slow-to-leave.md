@@ -1,10 +1,12 @@
-# Bug 148: on a slow network, an agent can take a timeout to leave (open)
+# Bug 148: on a slow network, an agent could take a timeout to leave
 
-**How it shows.** In about 1 of 5,000 simulated jobs with a round trip of a tenth of the timeout, one agent ends a timeout and six round trips after the job. Nothing is lost.
+**How it showed.** In about 1 of 5,000 simulated jobs with a round trip of a tenth of the timeout, one agent ended a timeout and six round trips after the job. Nothing was lost.
 
-**Cause.** A call that was made before the round trip was known replaces the connection while the farewell is on its way. The peer has the farewell, takes the reset for the hang-up, resets its own
-connection and ends. The leaver has seen neither an acknowledgement nor an orderly close, and calls until the timeout.
+**Cause.** A call that was made before the round trip was known replaced the connection while the farewell was on its way. The peer had the farewell, took the reset for the hang-up, reset its own
+connection and ended. The leaver had seen neither an acknowledgement nor an orderly close. To it that was the same as a firewall that rejects, behind which the peer still needs the farewell.
 
-**Why it stands.** To the leaver that is the same as a firewall that rejects, behind which the peer still needs the farewell. To keep a connection that works again, and drop the new one, should make it rarer, and has not been tried.
+**Fixed.** A peer that has the farewell, and finds that connection reset, says so on its own connection before it lets go of that.
 
-**Test.** `known_bugs.148-seed_3870`, which is expected to fail.
+**Tests.** `Detector.TellsALeaverWhoseConnectionIsResetThatItsFarewellCame` and `Detector.AndTheLeaverThenWaitsForItNoLonger`. Seed 3870, which showed it, passes.
+
+**Cost.** The agents have one more message, `FarewellHeard`. It is sent only after a reset, and only once, so the leaver still waits if it is lost.

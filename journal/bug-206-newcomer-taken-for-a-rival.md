@@ -1,0 +1,13 @@
+# Bug 206: a node that woke named the survivors, and went on by itself
+
+**How it showed.** In the simulator, all processes of one node were restarted and admitted. The other node was then paused past the pause limit, and the first went on without it.
+When the paused one woke, it named the others lost, where it should have been told `excluded`. With `allow_minority` it carried on as a second job.
+
+**Cause.** A newcomer may be admitted by two sides, so a roster of another generation from an agent with only newcomers was taken to mean that it had joined the other side.
+But that roster was the successor of the sleeper's own.
+
+**Fixed.** The sender of a roster that follows this generation is no rival.
+
+**Test.** `AgentAmongPeers.TakesNoNewcomerForARivalThatHasGoneOnFromThisGeneration`. **Cost.** None.
+
+**Left to try.** By reading, a roster that is two or more generations ahead still passes for a rival's, since it names only the generation before it. It would have to carry its whole descent.
