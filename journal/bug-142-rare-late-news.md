@@ -33,8 +33,8 @@ With no allowance for it, about 1 seed in 5,000 was late at timeouts of 10 s and
 - 514020603. An agent dies in a cut that heals in time. Until its close is sent again, its kernel answers probes and a stranger takes calls at its port, which without signing is just what a paused agent looks like.
 
 **Left to try.** In 534010918, the end of a dead link that is to go still leaves with a vote that was needed, since the ballot took over 2 s to find a paused agent with full sockets paused. It could stay until the decision, if its launcher may wait that long.
-`142-dead_link_after_waking` shows late news on real sockets, and has not been traced. All agents are paused while one host goes deaf to two others. That host is told 1.2 s after they wake, and the rest
-a timeout after. And a path that passes only empty packets is told a few seconds late: see bug 184.
+`142-dead_link_after_waking` shows late news on real sockets, in 2 runs of 5. All agents are paused while one host goes deaf to two others. That host is told 1.2 s after they wake, and the rest
+a timeout after. By reading, the deaf host's first message overwrites the kernel's record of the last answer before the others have looked at it. They could take that host's own word that it has timed out. And a path that passes only empty packets is told a few seconds late: see bug 184.
 
 **Attempt to break it.** The two seeds that first showed it pass, as do 2,500 fresh ones of `troubled-ballots` at 30 s. On real sockets, a host whose peers died
 while it was paused kept every promise. It was broken no further than is said above.
