@@ -686,8 +686,13 @@ void Mesh::inquire(Peer& peer, Time now) {
   if (inquiry.taken_at == never && peer.received_at >= inquiry.since) inquiry.taken_at = now;
   // A call that it does not take is a question too.
   const bool is_taken = is_in(peer.call.connection, Connection::State::greeting);
-  const Time rung_at =
+  Time rung_at =
       std::max(inquiry.since, (is_taken ? peer.call.made_at : peer.moved_at) + 4 * status.latency);
+  // A first signed call may have been stalled by a cut, whose end is then the first answer.
+  if (status.answered_at >= inquiry.since)
+    inquiry.answered_at = std::min(inquiry.answered_at, status.answered_at);
+  if (!is_taken && !peer.outgoing && inquiry.answered_at != never)
+    rung_at = std::max(rung_at, inquiry.answered_at);
   inquiry.is_ignored = peer.received_at - time_to_answer >= inquiry.taken_at ||
                        (status.is_jammed && status.answered_at >= rung_at + time_to_answer);
   if (inquiry.is_ignored) {

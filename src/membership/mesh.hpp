@@ -107,6 +107,8 @@ class Mesh {
     /// When the peer's kernel was seen to have something that was written since then.
     Time taken_at = never;
     bool is_ignored = false;
+    /// The first answer of any kind.
+    Time answered_at = never;
   };
 
   struct Peer {

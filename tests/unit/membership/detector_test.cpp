@@ -301,6 +301,22 @@ TEST(Detector, ASignedCallThatIsTakenOnWakingIsAnAnswer) {
   EXPECT_FALSE(pair.status.is_unreachable);
 }
 
+TEST(Detector, TheFirstAnswerAfterACutThatStalledTheFirstSignedCallShowsNoPause) {
+  SigningPair pair;
+  Line& incoming = pair.network.call_from(2);
+  pair.run_for(100ms, true);
+  const Time asked_at = pair.now;
+  const auto is_paused_after_an_answer = [&] {
+    pair.run_for(1s, true);
+    incoming.answered_at = pair.now;
+    pair.run_for(100ms, true);
+    return pair.mesh.is_paused(2, asked_at, pair.now);
+  };
+  ASSERT_FALSE(pair.mesh.is_paused(2, asked_at, pair.now));
+  EXPECT_FALSE(is_paused_after_an_answer());
+  EXPECT_TRUE(is_paused_after_an_answer());
+}
+
 TEST(Detector, APlainCallWaitsOnlyForASignedOneThatCarriesData) {
   for (const bool carries_data : {false, true}) {
     SigningPair pair;
