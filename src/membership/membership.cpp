@@ -242,7 +242,9 @@ void Membership::update_doubts(Time now) {
     }
     if (doubted_before.contains(agent)) mended_at_ = now;
     if (agent == self_ || !accused_.contains(agent)) continue;
-    if (status.answered_at >= accused_at_ || vouched_before.contains(agent)) {
+    // What this agent knew before a long pause of its own says nothing of a later complaint.
+    const bool is_recent = status.answered_at > now - mesh_.timeout();
+    if (is_recent && (status.answered_at >= accused_at_ || vouched_before.contains(agent))) {
       own_.vouched.insert(agent);
     } else {
       // Its kernel's acknowledgement of this is an answer.

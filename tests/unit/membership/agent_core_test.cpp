@@ -97,6 +97,17 @@ TEST_F(AgentAmongPeers, NorOfOneThatAnotherHasGivenUp) {
   EXPECT_FALSE(last_report().has_doubts);
 }
 
+TEST_F(AgentAmongPeers, VouchesForNobodyFromBeforeALongPauseOfItsOwn) {
+  say(1, Report{.version = 1, .cause = crash_cause(), .unreachable = set_of({3})});
+  run_for(1s);
+  ASSERT_TRUE(last_report().vouched.contains(3));
+  in.erase(3);
+  out.erase(3);
+  now += 100s;
+  step();
+  EXPECT_FALSE(last_report().vouched.contains(3));
+}
+
 TEST_F(AgentAmongPeers, ButWaitsForAFarewellThatAnotherHasHad) {
   reset_connections_with(3);
   say(1, Report{.version = 1, .cause = crash_cause(), .gone = set_of({3})});
