@@ -32,6 +32,10 @@ With no allowance for it, about 1 seed in 5,000 was late at timeouts of 10 s and
 - 535002210. An agent raises the alarm for a timeout, and is paused before it says whose. The others have nobody to name until it wakes. The same holds for a crash whose report a cut held up until the pause.
 - 514020603. An agent dies in a cut that heals in time. Until its close is sent again, its kernel answers probes and a stranger takes calls at its port, which without signing is just what a paused agent looks like.
 
+Of 1,000,000 fresh mixed seeds, over the four timeouts and half of them signed, 8 broke a rule. Before the last six fixes and that of bug 190, 8 of 480,000 did. One of the 8 was bug 209, and seven are late news:
+542047099 and 543114132 at 4 s; 544124023, 545029301 and 545119344 at 10 s; 547083867 and 547124677 at 30 s. Those that begin with 543, 545 or 547 are signed. Two are of the first kind above, and the two at 4 s
+wait for a paused agent whose vote is needed, after a cut that healed in time. The rest have not been traced.
+
 **Left to try.** In 534010918, the end of a dead link that is to go still leaves with a vote that was needed, since the ballot took over 2 s to find a paused agent with full sockets paused. It could stay until the decision, if its launcher may wait that long.
 `142-dead_link_after_waking` shows late news on real sockets, in 2 runs of 5. All agents are paused while one host goes deaf to two others. That host is told 1.2 s after they wake, and the rest
 a timeout after. By reading, the deaf host's first message overwrites the kernel's record of the last answer before the others have looked at it. They could take that host's own word that it has timed out. And a path that passes only empty packets is told a few seconds late: see bug 184.
