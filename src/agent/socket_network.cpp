@@ -151,8 +151,6 @@ std::vector<Network::Call> SocketNetwork::accept(Time now) {
   for (const bool is_signed : {false, true}) {
     std::optional<Reception>& reception = is_signed ? signed_reception_ : reception_;
     for (Caller& caller : reception ? reception->step(now) : std::vector<Caller>{}) {
-      // It may be probed each second, and the kernel would give up after 127 probes.
-      caller.channel->socket().retry_for(Duration::max());
       calls.push_back(
           {std::make_unique<SocketConnection>(std::move(caller.channel), is_signed, is_dying_),
            std::move(caller.introduction)});

@@ -103,11 +103,9 @@ void Membership::merge(int from, const Report& report, Time now) {
   Report& known = reports_[from];
   if (report.version <= known.version) return;
   const RankSet ranks = report.exited | report.expelled;
-  // That one which has timed out is given up too is no news.
-  lost_.merge(electorate_.ranks_of(report.given_up - (report.given_up - timed_out_)));
-  const bool is_loss = lost_.merge(ranks | electorate_.ranks_of(report.gone | report.given_up));
-  if (gone_.merge(report.gone) || is_loss) evidence_at_ = loss_at_ = now;
-  if (report.unreachable != known.unreachable) evidence_at_ = now;
+  const bool is_evidence = lost_.merge(ranks | electorate_.ranks_of(report.gone | report.given_up));
+  if (gone_.merge(report.gone) || is_evidence || report.unreachable != known.unreachable)
+    evidence_at_ = now;
   dead_.merge(report.dead);
   given_up_.merge(report.given_up);
   if (report.is_final() && reported_.insert(from)) reported_at_ = now;
@@ -301,11 +299,7 @@ void Membership::publish(Time now) {
 }
 
 bool Membership::has_settled(Time now) {
-  // Timeouts have waited out their margin, and doubts gather them in any case.
-  const bool is_pressed = !accused_.empty() && mesh_.margin() > 0s;
-  const Time still_at =
-      std::max(loss_at_ + settling_time,
-               std::max(evidence_at_, alarmed_at_) + settling_time / (is_pressed ? 2 : 1));
+  const Time still_at = std::max(evidence_at_, alarmed_at_) + settling_time;
   if (!has_come(std::max(still_at, mended_at_ + time_to_report), now)) return false;
   // It judges by what it has sent, as the others do.
   const Report& sent = reports_[self_];

@@ -169,8 +169,6 @@ class Membership {
   Time evidence_at_{};
   Time reported_at_{};
   Time accused_at_{};
-  /// The last evidence that was more than a complaint.
-  Time loss_at_{};
   /// When a silent agent last answered again. What it had to say may take a moment longer.
   Time mended_at_{};
   Time published_at_{};

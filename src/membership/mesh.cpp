@@ -8,12 +8,6 @@ namespace {
 
 /// The kernel gives up after 127 probes, which must not come before the timeout.
 constexpr int probes_per_timeout = 10;
-/// Up to so many peers are probed each second, whatever the timeout.
-constexpr std::size_t most_closely_watched = 256;
-/// A cut may then begin this long after the last answer, since the kernel's timers may be late.
-constexpr Duration longest_gap = 1125ms;
-/// For the call that shows whether a cut has outlasted the timeout.
-constexpr Duration time_for_a_last_call = 150ms;
 /// Nothing wakes the agent when an acknowledgement comes.
 constexpr Duration look_interval = 50ms;
 /// A step that is this late follows a pause.
@@ -68,9 +62,9 @@ void Mesh::set_timeout(Duration timeout) {
   // Lateness brings more reports and calls, which must not feed the congestion that caused it.
   least_allowance_ = std::max<Duration>(timeout_ / 20, 250ms);
   for (auto& [id, peer] : peers_) {
+    if (peer.incoming) peer.incoming->keep_alive(keepalive_);
     peer.next_look = peer.next_call = {};
     peer.is_urgent = false;
-    set_probes(peer);
   }
 }
 
@@ -174,8 +168,7 @@ void Mesh::accept(Time now) {
       peer.callable_at = peer.silent_since = now;
     }
     peer.incoming = std::move(call.connection);
-    peer.probe_interval = 0s;
-    set_probes(peer);
+    peer.incoming->keep_alive(keepalive_);
     peer.inbound_at = peer.accepted_at = now;
     peer.broken_since = never;
   }
@@ -192,9 +185,8 @@ void Mesh::read(Peer& peer, std::vector<Event>& events, Duration pause, Time now
     if (std::exchange(peer.status.is_held_up, false)) peer.next_look = now;
     if (std::exchange(peer.has_timed_out, false)) peer.next_look = now;
     if (const auto* const roll_call = std::get_if<RollCall>(&message->body)) {
-      const Duration longest = timeout_ + margin();
       peer.unheard_since =
-          now - std::min<std::uint64_t>(roll_call->unheard_ms, longest / 1ms) * 1ms;
+          now - std::min<std::uint64_t>(roll_call->unheard_ms, timeout_ / 1ms) * 1ms;
       peer.has_called_the_roll = true;
       peer.next_look = now;
       message->body = Ping{};
@@ -244,11 +236,6 @@ void Mesh::read_replies(Peer& peer, Time now) {
   if (!is_closed(*peer.outgoing)) return;
   peer.outgoing.reset();
   peer.next_look = now;
-  // The last look may be older than the cut.
-  if (peer.status.is_callable && watches_closely()) {
-    note_answers(peer, now);
-    note_callable(peer, std::min(now, peer.unacknowledged_since) + time_for_a_last_call);
-  }
   if (peer.closed_at != never) peer.closed_at = peer.next_call = now;
 }
 
@@ -275,8 +262,7 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     peer.has_missed_messages = false;
     events.push_back({peer.address.id});
   }
-  const bool is_due = now >= peer.next_call || is_last_call_due(peer, now);
-  if (peer.call.connection || !is_due || !needs_call(peer, now)) return;
+  if (peer.call.connection || now < peer.next_call || !needs_call(peer, now)) return;
   if (awaits_trial(peer, now)) return;
   // The answer may have come since the last look.
   note_answers(peer, now);
@@ -431,8 +417,7 @@ void Mesh::review_calls(Peer& peer, Time now) {
     // The kernel's own retries grow too far apart. A peer that was seen lately should be within
     // reach any moment now.
     const bool was_seen = peer.seen_at() + 2 * round_trip > made_at;
-    const Duration wait = was_seen || peer.is_urgent ? round_trip : patience;
-    if (now < made_at + wait && !is_last_call_due(peer, now)) return;
+    if (now < made_at + (was_seen || peer.is_urgent ? round_trip : patience)) return;
     if (!earlier.connection) earlier = {std::move(call), made_at};
     call.reset();
     return;
@@ -468,58 +453,6 @@ bool Mesh::needs_call(const Peer& peer, Time now) const {
   if (is_deaf_since_close(peer, now)) return true;
   return !peer.outgoing || std::max(now - std::max<Duration>(keepalive_, round_trip),
                                     peer.seen_at() - 2 * round_trip) >= peer.unacknowledged_since;
-}
-
-bool Mesh::watches_closely() const {
-  return peers_.size() <= most_closely_watched;
-}
-
-void Mesh::set_probes(Peer& peer) const {
-  const std::chrono::seconds interval = peer.is_urgent || watches_closely() ? 1s : keepalive_;
-  if (peer.incoming && std::exchange(peer.probe_interval, interval) != interval)
-    peer.incoming->keep_alive(interval);
-}
-
-Duration Mesh::margin() const {
-  return watches_closely() ? longest_gap + time_for_a_last_call : 0s;
-}
-
-/// A kernel may answer again after a cut, on the connection of an agent that has died in it.
-void Mesh::note_callable(Peer& peer, Time time) const {
-  if (watches_closely())
-    time = std::min(time, std::max(peer.silent_since, peer.status.answered_at) + margin());
-  peer.callable_at = std::max(peer.callable_at, time);
-}
-
-Time Mesh::silent_at(const Peer& peer) const {
-  return peer.silent_since + timeout_ + time_to_mend(peer) + margin();
-}
-
-/// Only the end that accepted a connection knows when it last worked, and only this one can tell
-/// that new calls have failed too.
-Time Mesh::barred_at(const Peer& peer) const {
-  const Duration limit = timeout_ + time_to_mend(peer);
-  const Time due = peer.callable_at + limit;
-  if (peer.unheard_since == never) return due;
-  return std::clamp(peer.unheard_since + limit + margin(), due - timeout_ / 2, due);
-}
-
-bool Mesh::is_close_to_timeout(const Peer& peer, Time now) const {
-  return std::chrono::abs(std::min(silent_at(peer), barred_at(peer)) - now) < margin();
-}
-
-/// Not on a slow network, where a call needs its time.
-bool Mesh::is_last_call_due(const Peer& peer, Time now) const {
-  return peer.status.latency == 0s && is_last_try_due(peer, peer.call.made_at, now);
-}
-
-bool Mesh::is_last_try_due(const Peer& peer, Time tried_at, Time now) const {
-  if (!watches_closely()) return false;
-  const Time last = std::min(silent_at(peer), barred_at(peer)) - time_for_a_last_call;
-  if (tried_at < last && now >= last) return true;
-  // If it heals about now, there is little time left to mend the connections and agree on the news.
-  const bool has_called = peer.is_urgent && peer.accepted_at > tried_at;
-  return (is_close_to_timeout(peer, now) || has_called) && now >= tried_at + time_for_a_last_call;
 }
 
 Duration Mesh::allowance(const Peer& peer) const {
@@ -590,14 +523,14 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   status.is_jammed = (is_ringing && !peer.takes_no_data) ||
                      (now < overdue_at + status.latency && has_no_room(peer, now));
   status.is_callable = !needs_call(peer, now) || status.is_jammed;
-  if (status.is_jammed) {
-    const Call* const ringing = signed_call(peer, now);
-    const Time rung_at = (ringing != nullptr ? *ringing : peer.call).made_at;
-    peer.callable_at = std::max(peer.callable_at, std::min(now, rung_at + allowance(peer)));
-    note_callable(peer, now);
-  }
+  if (status.is_jammed) peer.callable_at = now;
   // A long timeout puts off the next call, but must not put off the news.
-  if (status.is_callable) note_callable(peer, std::min(now - 1s, peer.unacknowledged_since) + 1s);
+  // Nor may a kernel that answers again after a cut, for an agent that has died in it.
+  if (status.is_callable) {
+    const Time answered_at = std::max(peer.silent_since, status.answered_at);
+    peer.callable_at = std::max(peer.callable_at,
+                                std::min({now - 1s, peer.unacknowledged_since, answered_at}) + 1s);
+  }
   if (status.is_jammed) peer.unheard_since = never;
 
   // A short timeout can't wait for keepalive, and still leave time for a lossy network's tries.
@@ -628,13 +561,9 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   judge(peer, now);
   answer_the_roll(peer, now);
   const bool is_inquiring = peer.inquiry && !peer.inquiry->is_ignored;
-  const bool is_long_lost = status.is_unreachable && !is_close_to_timeout(peer, now);
   peer.next_look = status.is_told && peer.writes.empty() && !is_inquiring
                        ? rounded_up(ping_at, std::min(grace, timeout_ / 16))
-                       : rounded_up(now + 1ns, is_long_lost ? grace : look_interval);
-  // Data that comes later would hide the answer to a probe.
-  if (watches_closely() && now < status.answered_at + longest_gap)
-    peer.next_look = std::min(peer.next_look, rounded_up(status.answered_at + longest_gap, 250ms));
+                       : rounded_up(now + 1ns, status.is_unreachable ? grace : look_interval);
 }
 
 void Mesh::judge(Peer& peer, Time now) {
@@ -642,37 +571,37 @@ void Mesh::judge(Peer& peer, Time now) {
   peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
   const Time rung_at = peer.call.made_at;
   const Duration limit = timeout_ + time_to_mend(peer);
-  const Time due = silent_at(peer);
+  const Time due = peer.silent_since + limit;
   // Its connections may have been lost while this agent was paused, and could not call.
   const bool is_untried = peer.signs && now < peer.woken_at + look_interval + allowance(peer);
   // It may have been taken by a stranger, which is more likely if the peer has said nothing.
   const bool may_get_through =
       is_untried || (status.is_jammed && rung_at < due && now < rung_at + patience(peer) &&
-                     (peer.heard_at + timeout_ > now || now < due - margin() + time_to_call));
+                     (peer.heard_at + timeout_ > now || now < due + time_to_call));
   // However old the last answer that this agent saw, a ping must have failed too.
   const bool is_silent = status.is_late && now >= due && !may_get_through;
-  const bool is_barred = now >= barred_at(peer);
+  // Only the end that accepted a connection knows when it last worked, and only this one can tell
+  // that new calls have failed too.
+  const bool is_barred =
+      now >= peer.callable_at + limit ||
+      (now >= peer.callable_at + limit - timeout_ / 2 && now - limit >= peer.unheard_since);
   // What broke during a pause has been broken since then, unless a call shows that it has healed.
   if (status.answered_at >= peer.woken_at ||
       is_in(peer.call.connection, Connection::State::greeting) || signed_call(peer, now) != nullptr)
     peer.broken_since = never;
-  const bool is_broken = status.is_late && now - limit - margin() >= peer.broken_since &&
+  const bool is_broken = status.is_late && now - limit >= peer.broken_since &&
                          now >= peer.woken_at + time_to_call + time_to_mend(peer);
   // It would have said by now that it has timed out, had that connection lasted.
   const bool is_shut_out = status.is_held_up && !peer.outgoing &&
                            now >= peer.held_up_since + limit - timeout_ / 2 &&
-                           now >= peer.inbound_at + limit + margin();
+                           now >= peer.inbound_at + limit;
   status.is_unreachable = is_shut_out || is_silent || is_barred || is_broken ||
                           peer.takes_no_data || peer.has_timed_out;
 
-  peer.is_urgent = status.is_late && !status.is_unreachable &&
-                   now >= due - margin() - std::min(limit - timeout_ / 2, longest_urgency);
-  set_probes(peer);
-  // A paused peer that can't sign has no other way to answer.
-  if (peer.incoming && status.is_late && is_last_try_due(peer, peer.probed_at, now)) {
-    peer.probed_at = now;
-    peer.incoming->keep_alive(peer.probe_interval);
-  }
+  const bool is_urgent = status.is_late && !status.is_unreachable &&
+                         now >= due - std::min(limit - timeout_ / 2, longest_urgency);
+  if (std::exchange(peer.is_urgent, is_urgent) != is_urgent && peer.incoming && keepalive_ > 1s)
+    peer.incoming->keep_alive(is_urgent ? 1s : keepalive_);
 }
 
 /// The peer is paused if its kernel takes one question, and another when the first would have been

@@ -67,9 +67,6 @@ class Mesh {
 
   void set_timeout(Duration timeout);
   Duration timeout() const { return timeout_; }
-  /// What is added to the timeout, since a cut begins some time after the last answer, and it takes
-  /// a call to see that it has healed. A large job probes too seldom to afford it.
-  Duration margin() const;
   const AgentAddress& self() const { return self_; }
 
   /// Connects with that agent from now on, as it does with any that calls. The status lasts until
@@ -168,10 +165,6 @@ class Mesh {
     std::size_t writes_to_tell = 0;
     /// The timeout draws near, so it is probed and called as often as can be.
     bool is_urgent = false;
-    /// What the kernel was last told for `incoming`.
-    std::chrono::seconds probe_interval{};
-    /// When it was last made to probe out of turn.
-    Time probed_at{};
     bool is_full = false;
     bool has_missed_messages = false;
     Time next_look{};
@@ -202,18 +195,6 @@ class Mesh {
   void inquire(Peer& peer, Time now);
   void call_the_roll(Peer& peer, Time now);
   void answer_the_roll(Peer& peer, Time now);
-  /// Whether every peer is probed each second.
-  bool watches_closely() const;
-  void set_probes(Peer& peer) const;
-  /// It could be written to until then, unless it had fallen silent before.
-  void note_callable(Peer& peer, Time time) const;
-  /// When it will have given no answer for the timeout, and taken no write.
-  Time silent_at(const Peer& peer) const;
-  Time barred_at(const Peer& peer) const;
-  bool is_close_to_timeout(const Peer& peer, Time now) const;
-  /// Whether to call or probe again at once, since the cut may have healed just in time.
-  bool is_last_try_due(const Peer& peer, Time tried_at, Time now) const;
-  bool is_last_call_due(const Peer& peer, Time now) const;
   /// How long an acknowledgement or a call may take before the peer counts as late.
   Duration allowance(const Peer& peer) const;
   /// How long a call may go without an answer.

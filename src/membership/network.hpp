@@ -46,7 +46,6 @@ class Connection {
   virtual bool is_signed() const { return false; }
 
   /// Has the kernel probe the peer after each such time in which nothing arrived. Zero stops that.
-  /// If it probes already, and nothing has arrived for that long, it does so at once.
   virtual void keep_alive(std::chrono::seconds interval) = 0;
   /// When the peer's kernel last answered. Nothing if data came last, since that does not show
   /// that the path works in both directions.

@@ -128,15 +128,5 @@ foreach(timeout 11 21)
                  --seed 1 --runs 200 --story ${story} --signing all --timeout ${timeout})
   endforeach()
 endforeach()
-foreach(timeout 2 30)
-  foreach(signing none all)
-    add_sim_test(cut-just-under-the-timeout_${timeout}_${signing} sim --seed 1 --runs 200
-                 --story cut-just-under-the-timeout --signing ${signing} --timeout ${timeout})
-  endforeach()
-endforeach()
-add_sim_test(split-heals-at-the-margin sim
-             --seed 1 --runs 1000 --story split-heals-at-the-margin --timeout 30)
 add_sim_test(losses-under-a-pause-limit sim --seed 1 --runs 1000 --story losses-under-a-pause-limit)
-add_sim_test(reset_beside_a_paused_host sim
-             --seed 201 --runs 500 --story paused-host-loses-its-connections --signing all --timeout 2)
 add_subdirectory(state)

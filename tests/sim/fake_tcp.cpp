@@ -113,13 +113,8 @@ std::size_t Socket::count_unacknowledged() {
 }
 
 void Socket::keep_alive(Duration interval) {
-  catch_up_on_probes();
-  const bool was_on = std::exchange(keepalive_, interval) > 0s;
+  keepalive_ = interval;
   schedule_probe(stage_.now());
-  // As in Linux, where setting TCP_KEEPIDLE counts the time since the last arrival.
-  const Time arrived_at = std::max({answer_at_, data_at_, established_at_});
-  if (was_on && next_probe_at_ != never && arrived_at <= stage_.now() - interval)
-    next_probe_at_ = stage_.now();
 }
 
 std::optional<Time> Socket::last_answer() {

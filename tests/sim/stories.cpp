@@ -1,6 +1,5 @@
 #include "stories.hpp"
 
-#include <numeric>
 #include <utility>
 
 #include "random.hpp"
@@ -177,14 +176,6 @@ Fault cut_for_about_the_timeout(Random& random) {
   cut.length = timeout + random.pick<Duration>({random.up_to(3s) - 1500ms, random.up_to(700ms)});
   cut.healing_time = random.pick<Duration>({0s, 100ms, 1s});
   return cut;
-}
-
-/// The same where the margin that is added to the timeout runs out.
-Scenario split_heals_at_the_margin(std::uint64_t seed) {
-  Random random{seed + 1};
-  Fault cut = cut_for_about_the_timeout(random);
-  *cut.length += 1275ms;
-  return random_split(seed, random, cut);
 }
 
 Scenario split_heals_at_the_timeout(std::uint64_t seed) {
@@ -496,37 +487,6 @@ Scenario cut_heals_in_time(std::uint64_t seed) {
   return scenario;
 }
 
-/// The same for all but an instant of the timeout. In one run of three, that host is paused.
-Scenario cut_just_under_the_timeout(std::uint64_t seed) {
-  Random random{seed + 1};
-  Scenario scenario = job_of_pairs(seed, random);
-  scenario.longest_harmless_cut = timeout;
-  using enum Cut::Manner;
-  Fault cut = cut_around(1, random.pick({1, -1}), scenario,
-                         random.pick({silent, silent, refuses, resets, blocks_ports}));
-  if (cut.manner == silent) cut.is_one_way = random.one_in(3);
-  cut.delay = random.up_to(timeout);
-  cut.length = timeout - 1ms - random.skewed_up_to(timeout / 4);
-  scenario.faults = {cut, random.one_in(3)
-                              ? after_first_epoch(Kind::stop_launcher, 2, 4 * timeout)
-                              : after_first_epoch(Kind::stall, 0, random.up_to(3 * timeout))};
-  return scenario;
-}
-
-/// The same among so many agents that they can't be probed each second.
-Scenario wide_cut_just_under_the_timeout(std::uint64_t seed) {
-  std::vector<int> host_of_rank(260);
-  std::iota(host_of_rank.begin(), host_of_rank.end(), 0);
-  Scenario scenario = job_on(std::move(host_of_rank), seed);
-  scenario.is_light = true;
-  scenario.longest_harmless_cut = timeout;
-  Fault cut = cut_around(1, 1, scenario, Cut::Manner::silent);
-  cut.delay = 1800ms;
-  cut.length = timeout - 100ms;
-  scenario.faults = {cut, after_first_epoch(Kind::stall, 0, 2 * timeout)};
-  return scenario;
-}
-
 /// Nobody is paused, but losses hold up the answers that would show it.
 Scenario losses_under_a_pause_limit(std::uint64_t seed) {
   Random random{seed + 1};
@@ -593,9 +553,7 @@ const std::map<std::string, Story>& stories() {
   static const std::map<std::string, Story> by_name{
       {"sound-network", sound_network},
       {"cut-heals-in-time", cut_heals_in_time},
-      {"cut-just-under-the-timeout", cut_just_under_the_timeout},
       {"losses-under-a-pause-limit", losses_under_a_pause_limit},
-      {"wide-cut-just-under-the-timeout", wide_cut_just_under_the_timeout},
       {"pause-among-new-calls", pause_among_new_calls},
       {"cut-under-a-pause-limit", cut_under_a_pause_limit},
       {"one-way-firewall", one_way_firewall},
@@ -617,7 +575,6 @@ const std::map<std::string, Story>& stories() {
       {"dead-link-beside-newcomers", dead_link_beside_newcomers},
       {"two-dead-links-beside-sleepers", two_dead_links_beside_sleepers},
       {"one-way-cut-beside-a-sleeper", one_way_cut_beside_a_sleeper},
-      {"split-heals-at-the-margin", split_heals_at_the_margin},
       {"split-heals-at-the-timeout", split_heals_at_the_timeout},
       {"wide-split-heals-at-the-timeout", wide_split_heals_at_the_timeout},
       {"one-way-split", one_way_split},

@@ -89,20 +89,7 @@ TEST(Detector, ASlowNetworkAddsToTheTimeoutOnlyWhileItIsSlow) {
 
   Pair recovered{10s, 1s};
   ASSERT_FALSE(recovered.run_for(10s, [&] { recovered.answer_after(0s); }));
-  // As long as on a network that was always fast.
-  const Duration usual = Pair{10s}.run_for(1min).value();
-  EXPECT_NEAR(recovered.run_for(1min).value() / 1ms, usual / 1ms, 100);
-}
-
-TEST(Detector, OutlastsTheTimeoutByTheGapBetweenProbesAndOneCall) {
-  for (const Duration timeout : {2s, 4s, 30s, 300s}) {
-    Pair pair{timeout};
-    // The last answer is seen only at a look.
-    const Time answered_at = *pair.incoming->answered_at;
-    ASSERT_TRUE(pair.run_for(2 * timeout));
-    EXPECT_GT(pair.now - answered_at, timeout + 1250ms);
-    EXPECT_LT(pair.now - answered_at, timeout + 1350ms);
-  }
+  EXPECT_LT(recovered.run_for(1min).value(), 10s + 100ms);
 }
 
 TEST(Detector, WhatBrokeEarlyInALongPauseNeedsNoSecondTimeout) {

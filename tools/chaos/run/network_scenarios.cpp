@@ -161,8 +161,7 @@ void heal_after_timeout(Trial& trial) {
 
 void heal_as_it_is_settled(Trial& trial) {
   start_under_load(trial);
-  // A host is given 1.3 s beyond the timeout, from its last answer.
-  cut_briefly(trial, trial.timeout() + 1.4);
+  cut_briefly(trial, trial.timeout() + 0.1);
   trial.await_told(trial.members());
   trial.expect_job_of(trial.cluster().ranks_on({0, 1, 2}));
 }
