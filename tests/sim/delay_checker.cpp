@@ -63,8 +63,7 @@ class DelayChecker {
           if (!pause.overlaps({cohort_.founded_at, time})) continue;
           allowed = news_despite_a_paused_agent;
           if (!witnesses) witnesses = witnesses_of(record);
-          start = std::max(
-              start, may_wait_for(agent, pause, *witnesses, record) ? pause.end : pause.start);
+          start = std::max(start, end_of_wait_for(agent, pause, *witnesses, record));
         }
       }
       if (witnesses) {
@@ -199,22 +198,30 @@ class DelayChecker {
 
   /// A paused agent may hold back what it alone could know: that an epoch was done, or that there
   /// was an exit or an unmade link on its node. Only an exit would explain a link that broke.
-  bool may_wait_for(const AgentRecord& sleeper, const Interval& pause, const Witnesses& witnesses,
-                    const MemberRecord& told) const {
-    if (witnesses.are_in_doubt || pause.end <= witnesses.first_alarm) return true;
-    if (!witnesses.are_a_quorum && needs_the_decision(sleeper, pause, told)) return true;
+  Time end_of_wait_for(const AgentRecord& sleeper, const Interval& pause,
+                       const Witnesses& witnesses, const MemberRecord& told) const {
+    if (witnesses.are_in_doubt || pause.end <= witnesses.first_alarm) return pause.end;
+    if (!witnesses.are_a_quorum && needs_the_decision(sleeper, pause, told)) return pause.end;
     const auto was_found_by_a_sleeper = [&](const auto& link) {
       return cohort_.body_of(std::get<0>(link)).agent.thread.was_paused_in(pause);
     };
-    if (std::ranges::any_of(cohort_.unmade_links, was_found_by_a_sleeper)) return true;
-    // The list may have only what came to light when the pause was over.
-    const auto was_known_before = [&](Rank rank) {
+    if (std::ranges::any_of(cohort_.unmade_links, was_found_by_a_sleeper)) return pause.end;
+    if (!told.verdict) return pause.end;
+    // The list may have only what came to light when the wait was over.
+    Time end = pause.end;
+    for (const Rank rank : told.verdict->lost.ranks()) {
       const Body& body = cohort_.body_of(rank);
-      if (body.agent.had_died_by(std::min(pause.end, told.told_at))) return true;
-      if (body.ended_at > pause.end) return !body.agent.thread.was_paused_in(pause);
-      return !body.agent.thread.was_paused_in({body.ended_at, body.ended_at + news_of_a_crash});
-    };
-    return !told.verdict || std::ranges::none_of(told.verdict->lost.ranks(), was_known_before);
+      if (body.agent.had_died_by(std::min(pause.end, told.told_at))) return pause.start;
+      const Interval hidden = body.ended_at > pause.end
+                                  ? pause
+                                  : Interval{body.ended_at, body.ended_at + news_of_a_crash};
+      if (body.agent.thread.was_paused_in(hidden)) continue;
+      // One that is still there can't be named before it has passed the pause limit.
+      const Time limit_at = troubles_.passes_limit_at(body.application);
+      if (body.ended_at <= told.told_at || limit_at > told.told_at) return pause.start;
+      end = std::min(end, std::max(pause.start, limit_at));
+    }
+    return end;
   }
 
   /// Those that stay and are a quorum must hold one list, so it takes the votes of a quorum.

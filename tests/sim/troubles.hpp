@@ -18,6 +18,7 @@ class Troubles {
   bool may_name_agent(int agent, Time time) const { return nameable_from_[agent] <= time; }
   /// The same for a process, which may also have gone, or passed the limit by itself.
   bool may_name(Rank rank, Time time) const;
+  Time passes_limit_at(const Thread& thread) const;
   bool has_passed_pause_limit(const Thread& thread, Time time) const {
     return passes_limit_at(thread) <= time;
   }
@@ -35,7 +36,6 @@ class Troubles {
   Time first_alarm() const { return first_alarm_; }
 
  private:
-  Time passes_limit_at(const Thread& thread) const;
   /// A plain connection that was reset stays broken while either end is paused, or calls are
   /// refused.
   Time mended_at(Time time, const AgentBody& one, const AgentBody& other) const;
