@@ -64,7 +64,7 @@ void Mesh::set_timeout(Duration timeout) {
   for (auto& [id, peer] : peers_) {
     if (peer.incoming) peer.incoming->keep_alive(keepalive_);
     peer.next_look = peer.next_call = {};
-    peer.is_urgent = false;
+    peer.is_urgent = peer.is_probed_often = false;
   }
 }
 
@@ -177,6 +177,7 @@ void Mesh::accept(Time now) {
 void Mesh::read(Peer& peer, std::vector<Event>& events, Duration pause, Time now) {
   if (!peer.incoming) return;
   bool is_gone = false;
+  const Time inbound_at = peer.inbound_at;
   while (const auto bytes = peer.incoming->receive()) {
     auto message = wire::decode<PeerMessage>(*bytes);
     if (!message) continue;
@@ -209,7 +210,8 @@ void Mesh::read(Peer& peer, std::vector<Event>& events, Duration pause, Time now
   }
   if (is_closed(*peer.incoming)) {
     if (pause >= own_pause && peer.accepted_at < now) {
-      peer.inbound_at = std::max({peer.inbound_at, peer.incoming->last_data(now),
+      // What has just been read may have lain there for all of the pause.
+      peer.inbound_at = std::max({inbound_at, peer.incoming->last_data(now),
                                   peer.incoming->last_answer(now).value_or(Time{})});
     }
     // A leaver can't tell the reset of the other connection from a firewall's.
@@ -598,10 +600,12 @@ void Mesh::judge(Peer& peer, Time now) {
   status.is_unreachable = is_shut_out || is_silent || is_barred || is_broken ||
                           peer.takes_no_data || peer.has_timed_out;
 
-  const bool is_urgent = status.is_late && !status.is_unreachable &&
-                         now >= due - std::min(limit - timeout_ / 2, longest_urgency);
-  if (std::exchange(peer.is_urgent, is_urgent) != is_urgent && peer.incoming && keepalive_ > 1s)
-    peer.incoming->keep_alive(is_urgent ? 1s : keepalive_);
+  peer.is_urgent = status.is_late && !status.is_unreachable &&
+                   now >= due - std::min(limit - timeout_ / 2, longest_urgency);
+  // One that has no room for a ping can show only by a probe that it is paused, and not cut off.
+  const bool is_often = peer.is_urgent || (peer.inquiry && status.is_jammed && !status.is_late);
+  if (std::exchange(peer.is_probed_often, is_often) != is_often && peer.incoming && keepalive_ > 1s)
+    peer.incoming->keep_alive(is_often ? 1s : keepalive_);
 }
 
 /// The peer is paused if its kernel takes one question, and another when the first would have been

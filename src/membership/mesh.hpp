@@ -165,6 +165,7 @@ class Mesh {
     std::size_t writes_to_tell = 0;
     /// The timeout draws near, so it is probed and called as often as can be.
     bool is_urgent = false;
+    bool is_probed_often = false;
     bool is_full = false;
     bool has_missed_messages = false;
     Time next_look{};

@@ -101,6 +101,14 @@ TEST(Detector, WhatBrokeEarlyInALongPauseNeedsNoSecondTimeout) {
   EXPECT_LT(time, 2s);
 }
 
+TEST(Detector, NotEvenIfItsLastWordsAreReadOnWaking) {
+  Pair pair{30s};
+  pair.hear();
+  pair.incoming->state = pair.outgoing->state = failed;
+  pair.now += 100s;
+  EXPECT_LT(pair.run_for(1min, [&] { pair.set_new_calls(failed); }).value(), 2s);
+}
+
 TEST(Detector, ButItDoesIfThePeerMayStillBePaused) {
   Pair pair{30s};
   pair.incoming->state = pair.outgoing->state = failed;
