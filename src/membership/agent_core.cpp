@@ -251,11 +251,12 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
     if (succession == nullptr && !std::holds_alternative<PackedRoster>(body)) {
       bring_up_to_date(from, message.roster_id, now);
     }
-  } else if ((agent || !membership_) && succession != nullptr &&
-             succession->fits(roster_->size())) {
-    if (membership_ && membership_->is_secession(*agent, *succession))
+  } else if (succession != nullptr && succession->fits(roster_->size())) {
+    // A newcomer may be the only one awake that knows. What a quorum decided holds, whoever tells.
+    if (membership_ && !agent && !succession->minority.empty()) return;
+    if (membership_ && agent && membership_->is_secession(*agent, *succession))
       return give_up(succession->minority.ranks());
-    if (membership_) membership_->hear(*agent, body, now);
+    if (membership_) membership_->hear(agent.value_or(membership_->self()), body, now);
     succeed(*succession, now);
   } else if (agent && membership_) {
     if (std::holds_alternative<PresenceQuery>(body)) send(from, presence(now), now);

@@ -137,6 +137,21 @@ TEST_F(AgentAmongPeers, RemembersATimeoutOfANewcomerThatTheSuccessionHasMissed) 
   EXPECT_EQ(last_report().unreachable, set_of({3}));
 }
 
+TEST_F(AgentAmongPeers, LearnsFromANewcomerWhatAQuorumHasDecided) {
+  connect(8);
+  core.hear(process, RegroupRequest{}, now);
+  const Member newcomer{.incarnation = 9, .launch_rank = 3, .node_key = 9, .agent = id_of(8)};
+  Succession succession{.lost = set_of({3}), .applicants = {newcomer}, .agents = {{id_of(8)}}};
+  succession.minority = set_of({1});
+  say(8, succession);
+  run_for(100ms);
+  EXPECT_EQ(core.roster()->generation, 0);
+  succession.minority = {};
+  say(8, succession);
+  run_for(100ms);
+  EXPECT_EQ(core.roster()->generation, 1);
+}
+
 TEST_F(AgentAmongPeers, TakesNoNewcomerForARivalThatHasGoneOnFromThisGeneration) {
   core.hear(process, RegroupRequest{}, now);
   const Member restarted{.incarnation = 9, .launch_rank = 3, .node_key = 4, .agent = id_of(3)};
