@@ -130,7 +130,9 @@ std::vector<Network::Call> FakeNetwork::accept(Time now) {
 bool FakeNetwork::greet(Caller& caller, std::vector<Call>& calls) {
   Socket& socket = *caller.socket;
   bool is_a_wrong_number = false;
-  if (auto message = socket.read()) {
+  const bool is_overdue = stage_.now() >= caller.taken_at + timeout;
+  // As in Reception, one whose time has run out during a pause is turned away with no welcome.
+  if (auto message = is_overdue && !caller.is_welcome ? std::nullopt : socket.read()) {
     if (std::exchange(caller.is_welcome, true)) {
       calls.push_back(
           {std::make_unique<FakeConnection>(*this, caller.socket), std::move(*message)});
@@ -140,10 +142,8 @@ bool FakeNetwork::greet(Caller& caller, std::vector<Call>& calls) {
     if (!is_a_wrong_number) socket.write({});
   }
   // A caller that has not proved itself within the timeout is turned away.
-  if (!is_a_wrong_number && socket.poll() <= Socket::State::established &&
-      stage_.now() < caller.taken_at + timeout) {
+  if (!is_a_wrong_number && socket.poll() <= Socket::State::established && !is_overdue)
     return false;
-  }
   socket.reset();
   return true;
 }
