@@ -14,6 +14,8 @@ constexpr Duration look_interval = 50ms;
 constexpr Duration own_pause = 500ms;
 /// For so long before the timeout, at the most, the kernel has probes enough for one a second.
 constexpr Duration longest_urgency = 60s;
+/// And for so long after its last answer, if a peer has no room for a ping.
+constexpr Duration longest_probing = 10s;
 /// A look comes this long after a write on any network, since acknowledgements are delayed too.
 constexpr Duration fast_round_trip = 100ms;
 /// For a peer that is running to answer a roll call, with TCP's second try.
@@ -603,7 +605,8 @@ void Mesh::judge(Peer& peer, Time now) {
   peer.is_urgent = status.is_late && !status.is_unreachable &&
                    now >= due - std::min(limit - timeout_ / 2, longest_urgency);
   // One that has no room for a ping can show only by a probe that it is paused, and not cut off.
-  const bool is_often = peer.is_urgent || (peer.inquiry && status.is_jammed && !status.is_late);
+  const bool is_often = peer.is_urgent || (peer.inquiry && status.is_jammed &&
+                                           now < status.answered_at + longest_probing);
   if (std::exchange(peer.is_probed_often, is_often) != is_often && peer.incoming && keepalive_ > 1s)
     peer.incoming->keep_alive(is_often ? 1s : keepalive_);
 }
