@@ -9,11 +9,13 @@
 | The same, if the others had ruled and left | A farewell that was repeated came without the ruling | `AgentAmongPeers.RepeatsTheRulingWithItsFarewell` |
 | At a timeout of 30 s, a peer that took no writes was found after 33 s | The clock began with the first new call, a keepalive interval after the write. It now begins a second after the write at the latest | `Detector.APeerThatTakesNoWritesIsFoundSoonAfterALongTimeout` |
 | ... and up to 9 s late, if a stranger took a call at the last moment | That call counts for 1.5 s, unless the peer has spoken within the timeout | `Detector.AStrangerThatTakesACallAtTheLastMomentBarelyDelaysTheNews` |
-| A machine that was frozen woke after its only peer had left, and was told 18 s later | The peer's last words came late, and a stranger had its port, which together passed for an answer. Not if a close came with them | `Detector.NorDoesOneBesideLastWordsThatComeLate` |
+| A peer that had ended in a cut had a second timeout | The peer's last words came late, and a stranger had its port, which together passed for an answer. Not if a close came with them | `Detector.NorDoesOneBesideLastWordsThatComeLate` |
 | Behind a one-way firewall, a peer died just before it could say that it had timed out, and had a second timeout | One that said for half the timeout that it was held up, whose connection has been dead for all of it and whose other is lost, has timed out | `Detector.APeerThatWasHeldUpAndEndsJustAsItTimesOutNeedsNoSecondTimeout` |
 | A newcomer that had timed out was in the next generation, and had a second timeout | It had been forgotten. It is kept until the regroup is over | `AgentAmongPeers.RemembersATimeoutOfANewcomerThatTheSuccessionHasMissed` |
 | An agent woke during a split, and waited a timeout for the other side | Nobody doubts an agent that has been given up | `AgentAmongPeers.NorOfOneThatAnotherHasGivenUp` |
-| An agent died in a cut, and its kernel answered probes again after it | The time for which it could not be written to now runs from when it fell silent | `Detector.NorDoesAKernelThatAnswersAgainForAnAgentThatDiedInTheCut` |
+| An agent died in a cut, and its kernel answered probes again after it | The time for which it could not be written to now runs from a second after its last answer, at the latest | `Detector.NorDoesAKernelThatAnswersAgainForAnAgentThatDiedInTheCut` |
+| An agent woke to a broken connection in which a message had lain, and waited a whole timeout | To read the message counted as a sign of life. The kernel knows when it came | `Detector.NotEvenIfItsLastWordsAreReadOnWaking` |
+| The two agents that knew of a new generation were paused and dead, and the rest waited for the paused one's vote | A newcomer had told them the succession, but only members were believed. One that a quorum decided is now taken from anyone in the job | `AgentAmongPeers.LearnsFromANewcomerWhatAQuorumHasDecided` |
 | The running end of a dead link left with the vote that the quorum needed beside the paused end | It counts its own vote, and so waits 1.5 s for the decision | None of its own |
 
 **Cost.** A report has one more field. A host that wakes into a new cut, with connections that have been broken for the timeout, names its peers after 1.5 s.
@@ -23,20 +25,25 @@
 **The simulator's checker** allowed a second timeout after any trouble, for several cuts or one that heals. Now that is left for two cases, in which a timeout can't be spared.
 An agent that ends before its connections are mended has died in silence. And an agent that was paused in a cut may have to make a new call: if some kernel takes it,
 that may be a paused peer's, and to name it sooner would end a job whose hosts wake a few seconds apart. The second is wider than that, since it does not ask whether the call was taken.
-With no allowance for it, about 1 seed in 5,000 was late at timeouts of 10 s and 30 s, before the last four fixes above.
+With no allowance for it, about 1 seed in 5,000 was late at timeouts of 10 s and 30 s, before the fourth to seventh fixes above.
 
-**Given up.** These have been traced. Each has a case `known_bugs.142-seed_*`.
+**The checker was wrong** about seed 70012560 at a timeout of 10 s, as judged by a reader who had not proposed the change. A process crashed under a paused agent, and the ruling waited for that agent, as the checker allows
+([bug 77](bug-77-crash-under-a-paused-agent.md)). Then other processes passed the pause limit, which ended the wait sooner. The checker took them to have been lost at the first alarm, and so wanted them named before they could be.
+The first proposal allowed such a run the whole of the agent's pause. That was refused: with a planted delay of 10 s after the pause limit had struck, all three known seeds passed. Now the clock starts when the first of those processes passes the limit,
+as it does at a crash, and the planted delay is caught in all three. `sim.pause_limit_ends_a_wait` keeps the seed.
 
-- 70012560, the commonest. A link breaks while an agent is paused, and the ruling waits for that agent, which may know of a crash: [bug 77](bug-77-crash-under-a-paused-agent.md). The checker allows that wait.
-  But if the pause limit strikes some other process meanwhile, the news comes then, and the checker counts it from the broken link. To tell sooner would give `broken_link` for a crash, and to tell later would only suit the checker.
-- 535002210. An agent raises the alarm for a timeout, and is paused before it says whose. The others have nobody to name until it wakes. The same holds for a crash whose report a cut held up until the pause.
-- 514020603. An agent dies in a cut that heals in time. Until its close is sent again, its kernel answers probes and a stranger takes calls at its port, which without signing is just what a paused agent looks like.
+**The simulator's listener was wrong** too. On waking it welcomed a caller whose time had run out, and then dropped it. The caller gave up its sound connection for that one, and a firewall barred the next (615009141, signed, at 10 s).
+`Reception` puts such a caller off before it hears it, and the fake now does the same.
 
-Of 1,000,000 fresh mixed seeds, over the four timeouts and half of them signed, 8 broke a rule. Before the last six fixes and that of bug 190, 8 of 480,000 did. One of the 8 was bug 209, and seven are late news:
-542047099 and 543114132 at 4 s; 544124023, 545029301 and 545119344 at 10 s; 547083867 and 547124677 at 30 s. Those that begin with 543, 545 or 547 are signed. Two are of the first kind above, and the two at 4 s
-wait for a paused agent whose vote is needed, after a cut that healed in time. The rest have not been traced.
+**Given up.** These have been traced.
 
-**Left to try.** In 534010918, the end of a dead link that is to go still leaves with a vote that was needed, since the ballot took over 2 s to find a paused agent with full sockets paused. It could stay until the decision, if its launcher may wait that long.
+- An agent ends in a cut that heals. Until its close is sent again, its kernel answers probes and a stranger takes calls at its port, which without signing is just what a paused agent looks like. `known_bugs.142-seed_70008152` shows it, as does 544124023 at the same timeout.
+- An agent raises the alarm for a timeout, and is paused before it says whose. The others have nobody to name until it wakes. The same holds for a crash whose report a cut held up until the pause. No seed is known on this commit.
+
+Of 317,000 fresh seeds, 7 broke a rule, and each of those did so before these fixes too: 1 of 171,000 at a timeout of 4 s, 1 of 44,000 at 2 s, 2 of 42,000 at 10 s and 3 of 60,000 at 30 s. Four are [bug 211](bug-211-rare-wrong-names-and-refusals.md).
+Three mixed seeds are late news, and have not been traced: 625068817 with taken ports by 0.03 s, 633004479 at 10 s by 0.1 s, and 631007928 at 30 s by 19 s.
+
+**Left to try.** The end of a dead link that is to go may still leave with a vote that was needed, if the ballot takes over 2 s to find that an agent with full sockets is paused. That was seen once, on an earlier commit. It could stay until the decision, if its launcher may wait that long.
 `142-dead_link_after_waking` shows late news on real sockets, in 2 runs of 5. All agents are paused while one host goes deaf to two others. That host is told 1.2 s after they wake, and the rest
 a timeout after. By reading, the deaf host's first message overwrites the kernel's record of the last answer before the others have looked at it. They could take that host's own word that it has timed out. And a path that passes only empty packets is told a few seconds late: see bug 184.
 

@@ -6,7 +6,7 @@
 
 **Fixed.** After a quarter of the limit without an answer, the peer gets a roll call. One that is running answers that on the other connection, which starts its time afresh.
 
-**Test.** `sim.losses-under-a-pause-limit`. **Cost.** A few more small messages for a paused agent.
+**Test.** `sim.losses-under-a-pause-limit`. **Cost.** A few more small messages for a paused agent. They can fill a small socket: see [bug 210](bug-210-pause-limit-behind-a-full-socket.md).
 
 **A try that failed.** To start the roll call 0.6 s before the limit, and wait for it to be ignored, made the limit strike over 3 s late where sockets were full.
 

@@ -79,3 +79,7 @@ add_known_seed(69 Accuracy 336 --story paused-host-loses-its-connections --signi
 add_known_seed(76 P4 522013346 --scale mixed)
 add_known_seed(142 P4 70008152 --scale mixed --timeout 10)
 add_known_seed(190 Accuracy 611021265 --scale mixed --timeout 2)
+add_known_seed(211 Accuracy 631005659 --scale mixed --timeout 30)
+add_known_seed(211 Accuracy 631013049 --scale mixed --timeout 30)
+add_known_seed(211 Quorum 633024101 --scale mixed --timeout 10)
+add_known_seed(211 Quorum 634018928 --scale mixed --timeout 2 --signing all)
