@@ -262,11 +262,12 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
     if (succession == nullptr && !std::holds_alternative<PackedRoster>(body)) {
       bring_up_to_date(from, message.roster_id, now);
     }
-  } else if ((agent || !membership_) && succession != nullptr &&
-             succession->fits(roster_->size())) {
-    if (membership_ && membership_->is_secession(*agent, *succession))
+  } else if (succession != nullptr && succession->fits(roster_->size())) {
+    // A newcomer may be the only one awake that knows. What a quorum decided holds, whoever tells.
+    if (membership_ && !agent && !succession->minority.empty()) return;
+    if (membership_ && agent && membership_->is_secession(*agent, *succession))
       return give_up(succession->minority.ranks());
-    if (membership_) membership_->hear(*agent, body, now);
+    if (membership_) membership_->hear(agent.value_or(membership_->self()), body, now);
     succeed(*succession, now);
   } else if (agent && membership_) {
     if (std::holds_alternative<PresenceQuery>(body)) send(from, presence(now), now);
@@ -294,8 +295,12 @@ bool AgentCore::is_from_a_rival(AgentId from, const PeerMessage& message) const 
     return false;
   const std::optional<int> agent = electorate_->number_of(from);
   const auto is_new = [&](Rank rank) { return roster_->previous_ranks[rank] == Roster::newcomer; };
-  return agent && roster_->generation > 0 &&
-         std::ranges::all_of(electorate_->ranks_of(*agent).ranks(), is_new);
+  if (!agent || roster_->generation == 0 ||
+      !std::ranges::all_of(electorate_->ranks_of(*agent).ranks(), is_new))
+    return false;
+  // It has joined this generation if it has gone on from there.
+  const std::optional<Roster> roster = std::get<PackedRoster>(message.body).unpack();
+  return !roster || roster->previous_id != roster_->id;
 }
 
 void AgentCore::hear_too_early(AgentId from, const PeerMessage& message, Time now) {
@@ -610,7 +615,9 @@ void AgentCore::look_after_applicants(Time now) {
   const bool is_roster_new = std::exchange(tidied_roster_, roster_->id) != roster_->id;
   for (const AgentId peer : mesh_.peers()) {
     if (!is_absent(mesh_.status_of(peer)) || electorate_->number_of(peer)) continue;
-    // One that has gone may yet be in the next roster.
+    // One that has gone or timed out may yet be in the next roster.
+    const bool is_regrouping = membership_ && membership_->own_report().cause && !is_roster_new;
+    if (is_regrouping && !mesh_.status_of(peer).is_gone) continue;
     if (!mesh_.status_of(peer).is_gone || is_roster_new) mesh_.forget(peer);
     join_requests_.erase(peer);
     std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });

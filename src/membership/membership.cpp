@@ -107,6 +107,7 @@ void Membership::merge(int from, const Report& report, Time now) {
   if (gone_.merge(report.gone) || is_evidence || report.unreachable != known.unreachable)
     evidence_at_ = now;
   dead_.merge(report.dead);
+  given_up_.merge(report.given_up);
   if (report.is_final() && reported_.insert(from)) reported_at_ = now;
   if (!alarm_) alarm_ = report.cause;
   if (accused_.merge(report.unreachable)) accused_at_ = now;
@@ -232,8 +233,8 @@ void Membership::update_doubts(Time now) {
   for (int agent = 0; agent < electorate_.size(); ++agent) {
     const PeerStatus& status = status_of(agent);
     if (status.is_gone || reports_[agent].has_left || timed_out_.contains(agent)) continue;
-    // Its close may not have reached this agent, but it is named in any case.
-    if (dead_.contains(agent)) continue;
+    // Whatever this agent may yet find out, it is named.
+    if (dead_.contains(agent) || given_up_.contains(agent)) continue;
     if (status.is_held_up ||
         (status.is_late && (status.answered_at < news_at || !status.is_callable))) {
       doubted_.insert(agent);
@@ -241,7 +242,9 @@ void Membership::update_doubts(Time now) {
     }
     if (doubted_before.contains(agent)) mended_at_ = now;
     if (agent == self_ || !accused_.contains(agent)) continue;
-    if (status.answered_at >= accused_at_ || vouched_before.contains(agent)) {
+    // What this agent knew before a long pause of its own says nothing of a later complaint.
+    const bool is_recent = status.answered_at > now - mesh_.timeout();
+    if (is_recent && (status.answered_at >= accused_at_ || vouched_before.contains(agent))) {
       own_.vouched.insert(agent);
     } else {
       // Its kernel's acknowledgement of this is an answer.
@@ -405,8 +408,10 @@ bool Membership::have_answered(const AgentSet& agents, Time since) const {
 
 /// Those whose kernels take a ping, and that say nothing.
 bool Membership::are_most_paused(Time now) {
-  const bool may_decide =
-      electorate_.is_quorum(reported_ - timed_out_ - assessment_->ruling.named, left_);
+  // Its own vote may be what makes the quorum, and it would leave with that once it has told.
+  AgentSet voters = reported_ - timed_out_ - assessment_->ruling.named;
+  voters.insert(self_);
+  const bool may_decide = electorate_.is_quorum(voters, left_);
   const bool is_quorum_awake =
       electorate_.is_quorum(awake_ - timed_out_ - assessment_->ruling.named, left_);
   if (pinged_at_ > std::max(evidence_at_, reported_at_) && !is_quorum_awake) {

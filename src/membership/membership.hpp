@@ -160,6 +160,7 @@ class Membership {
   AgentSet left_;
   AgentSet gone_;
   AgentSet dead_;
+  AgentSet given_up_;
   AgentSet accused_;
   RankSet lost_;
   std::optional<Assessment> assessment_;

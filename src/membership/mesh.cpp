@@ -14,6 +14,8 @@ constexpr Duration look_interval = 50ms;
 constexpr Duration own_pause = 500ms;
 /// For so long before the timeout, at the most, the kernel has probes enough for one a second.
 constexpr Duration longest_urgency = 60s;
+/// And for so long after its last answer, if a peer has no room for a ping.
+constexpr Duration longest_probing = 10s;
 /// A look comes this long after a write on any network, since acknowledgements are delayed too.
 constexpr Duration fast_round_trip = 100ms;
 /// For a peer that is running to answer a roll call, with TCP's second try.
@@ -67,7 +69,7 @@ void Mesh::set_timeout(Duration timeout) {
     if (peer.signs && peer.outgoing) peer.outgoing->limit_back_off(keepalive_);
     if (peer.incoming) peer.incoming->keep_alive(keepalive_);
     peer.next_look = peer.next_call = {};
-    peer.is_urgent = false;
+    peer.is_urgent = peer.is_probed_often = false;
   }
 }
 
@@ -196,6 +198,7 @@ void Mesh::accept(Time now) {
 void Mesh::read(Peer& peer, std::vector<Event>& events, Duration pause, Time now) {
   if (!peer.incoming) return;
   bool is_gone = false;
+  const Time inbound_at = peer.inbound_at;
   while (const auto bytes = peer.incoming->receive()) {
     auto message = wire::decode<PeerMessage>(*bytes);
     if (!message) continue;
@@ -209,6 +212,10 @@ void Mesh::read(Peer& peer, std::vector<Event>& events, Duration pause, Time now
       peer.has_called_the_roll = true;
       peer.next_look = now;
       message->body = Ping{};
+    }
+    if (std::holds_alternative<FarewellHeard>(message->body)) {
+      is_gone |= is_leaving_;
+      continue;
     }
     is_gone |= std::holds_alternative<Farewell>(message->body);
     events.push_back({peer.address.id, std::move(message)});
@@ -224,9 +231,13 @@ void Mesh::read(Peer& peer, std::vector<Event>& events, Duration pause, Time now
   }
   if (is_closed(*peer.incoming)) {
     if (pause >= own_pause && peer.accepted_at < now) {
-      peer.inbound_at = std::max({peer.inbound_at, peer.incoming->last_data(now),
+      // What has just been read may have lain there for all of the pause.
+      peer.inbound_at = std::max({inbound_at, peer.incoming->last_data(now),
                                   peer.incoming->last_answer(now).value_or(Time{})});
     }
+    // A leaver can't tell the reset of the other connection from a firewall's.
+    if (peer.status.is_gone && !is_finished && peer.outgoing)
+      peer.outgoing->send(encode(FarewellHeard{}));
     peer.incoming.reset();
     if (peer.status.is_gone) peer = {.address = peer.address, .status = peer.status};
     peer.next_look = now;
@@ -249,7 +260,7 @@ void Mesh::read_replies(Peer& peer, Time now) {
     const auto message = wire::decode<PeerMessage>(*bytes);
     const auto* const held_up = message ? std::get_if<HeldUp>(&message->body) : nullptr;
     if (held_up == nullptr) continue;
-    peer.status.is_held_up = true;
+    if (!std::exchange(peer.status.is_held_up, true)) peer.held_up_since = now;
     peer.status.troubled_at = now;
     peer.has_timed_out = held_up->has_timed_out;
     peer.inquiry = {now};
@@ -459,7 +470,8 @@ void Mesh::review_calls(Peer& peer, Time now) {
   if (call->state() != greeting || now < peer.next_look) return;
   // A call that is taken at its address, and word from it after that, are an answer between them.
   const std::optional<Time> answer = call->last_answer(now);
-  if (peer.outgoing && peer.heard_at > made_at) {
+  // But last words may be late in coming, and a stranger may have the port by then.
+  if (peer.outgoing && peer.heard_at > made_at && peer.closed_at == never) {
     peer.silent_since =
         std::max(peer.silent_since, std::min(answer.value_or(made_at), peer.heard_at));
   }
@@ -577,9 +589,12 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
   status.is_callable = !needs_call(peer, now) || status.is_jammed;
   if (status.is_jammed) peer.callable_at = now;
   // A long timeout puts off the next call, but must not put off the news.
-  if (status.is_callable)
-    peer.callable_at =
-        std::max(peer.callable_at, std::min(now - 1s, peer.unacknowledged_since) + 1s);
+  // Nor may a kernel that answers again after a cut, for an agent that has died in it.
+  if (status.is_callable) {
+    const Time answered_at = std::max(peer.silent_since, status.answered_at);
+    peer.callable_at = std::max(peer.callable_at,
+                                std::min({now - 1s, peer.unacknowledged_since, answered_at}) + 1s);
+  }
   if (status.is_jammed) peer.unheard_since = never;
 
   // A short timeout can't wait for keepalive, and still leave time for a lossy network's tries.
@@ -642,13 +657,20 @@ void Mesh::judge(Peer& peer, Time now) {
     peer.broken_since = never;
   const bool is_broken = status.is_late && now - limit >= peer.broken_since &&
                          now >= peer.woken_at + time_to_call + time_to_mend(peer);
-  status.is_unreachable =
-      is_silent || is_barred || is_broken || peer.takes_no_data || peer.has_timed_out;
+  // It would have said by now that it has timed out, had that connection lasted.
+  const bool is_shut_out = status.is_held_up && !peer.outgoing &&
+                           now >= peer.held_up_since + limit - timeout_ / 2 &&
+                           now >= peer.inbound_at + limit;
+  status.is_unreachable = is_shut_out || is_silent || is_barred || is_broken ||
+                          peer.takes_no_data || peer.has_timed_out;
 
-  const bool is_urgent = status.is_late && !status.is_unreachable &&
-                         now >= due - std::min(limit - timeout_ / 2, longest_urgency);
-  if (std::exchange(peer.is_urgent, is_urgent) != is_urgent && peer.incoming && keepalive_ > 1s)
-    peer.incoming->keep_alive(is_urgent ? 1s : keepalive_);
+  peer.is_urgent = status.is_late && !status.is_unreachable &&
+                   now >= due - std::min(limit - timeout_ / 2, longest_urgency);
+  // One that has no room for a ping can show only by a probe that it is paused, and not cut off.
+  const bool is_often = peer.is_urgent || (peer.inquiry && status.is_jammed &&
+                                           now < status.answered_at + longest_probing);
+  if (std::exchange(peer.is_probed_often, is_often) != is_often && peer.incoming && keepalive_ > 1s)
+    peer.incoming->keep_alive(is_often ? 1s : keepalive_);
 }
 
 /// The peer is paused if its kernel takes one question, and another when the first would have been
@@ -662,8 +684,13 @@ void Mesh::inquire(Peer& peer, Time now) {
   if (inquiry.taken_at == never && peer.received_at >= inquiry.since) inquiry.taken_at = now;
   // A call that it does not take is a question too.
   const bool is_taken = is_in(peer.call.connection, Connection::State::greeting);
-  const Time rung_at =
+  Time rung_at =
       std::max(inquiry.since, (is_taken ? peer.call.made_at : peer.moved_at) + 4 * status.latency);
+  // A first signed call may have been stalled by a cut, whose end is then the first answer.
+  if (status.answered_at >= inquiry.since)
+    inquiry.answered_at = std::min(inquiry.answered_at, status.answered_at);
+  if (!is_taken && !peer.outgoing && inquiry.answered_at != never)
+    rung_at = std::max(rung_at, inquiry.answered_at);
   inquiry.is_ignored = peer.received_at - time_to_answer >= inquiry.taken_at ||
                        (status.is_jammed && status.answered_at >= rung_at + time_to_answer);
   if (inquiry.is_ignored) {

@@ -107,6 +107,8 @@ class Mesh {
     /// When the peer's kernel was seen to have something that was written since then.
     Time taken_at = never;
     bool is_ignored = false;
+    /// The first answer of any kind.
+    Time answered_at = never;
   };
 
   struct Peer {
@@ -164,6 +166,7 @@ class Mesh {
     Time unheard_since = never;
     std::optional<Inquiry> inquiry;
     Time roll_called_at{};
+    Time held_up_since{};
     bool has_called_the_roll = false;
     bool is_probed_early = false;
     /// The last write probably took retries, and only another will end the kernel's back-off.
@@ -175,6 +178,7 @@ class Mesh {
     std::size_t writes_to_tell = 0;
     /// The timeout draws near, so it is probed and called as often as can be.
     bool is_urgent = false;
+    bool is_probed_often = false;
     bool is_full = false;
     bool has_missed_messages = false;
 

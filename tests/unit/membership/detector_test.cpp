@@ -101,6 +101,14 @@ TEST(Detector, WhatBrokeEarlyInALongPauseNeedsNoSecondTimeout) {
   EXPECT_LT(time, 2s);
 }
 
+TEST(Detector, NotEvenIfItsLastWordsAreReadOnWaking) {
+  Pair pair{30s};
+  pair.hear();
+  pair.incoming->state = pair.outgoing->state = failed;
+  pair.now += 100s;
+  EXPECT_LT(pair.run_for(1min, [&] { pair.set_new_calls(failed); }).value(), 2s);
+}
+
 TEST(Detector, ButItDoesIfThePeerMayStillBePaused) {
   Pair pair{30s};
   pair.incoming->state = pair.outgoing->state = failed;
@@ -143,6 +151,49 @@ TEST(Detector, AStrangerThatTakesACallAtTheLastMomentBarelyDelaysTheNews) {
   Pair pair{30s};
   ASSERT_FALSE(pair.run_for(29s));
   EXPECT_LT(pair.run_for(1min, [&] { pair.set_new_calls(greeting); }).value(), 3s);
+}
+
+TEST(Detector, NorDoesOneBesideLastWordsThatComeLate) {
+  Pair pair{10s};
+  const auto take_calls = [&] { pair.set_new_calls(greeting); };
+  ASSERT_FALSE(pair.run_for(8s, take_calls));
+  pair.hear();
+  pair.incoming->state = finished;
+  EXPECT_LT(pair.run_for(1min, take_calls).value(), 5s);
+}
+
+TEST(Detector, NorDoesAKernelThatAnswersAgainForAnAgentThatDiedInTheCut) {
+  Pair pair{30s};
+  ASSERT_FALSE(pair.run_for(29s));
+  EXPECT_LT(pair.run_for(1min, [&] { pair.incoming->answered_at = pair.now; }).value(), 2500ms);
+}
+
+TEST(Detector, APeerThatWasHeldUpAndEndsJustAsItTimesOutNeedsNoSecondTimeout) {
+  Pair pair{10s};
+  const auto say_held_up = [&] {
+    pair.outgoing->acknowledge();
+    pair.outgoing->inbox.push_back(wire::encode(PeerMessage{.body = HeldUp{}}));
+  };
+  ASSERT_FALSE(pair.run_for(10s, say_held_up));
+  pair.outgoing->state = failed;
+  EXPECT_LT(pair.run_for(1min).value(), 1500ms);
+}
+
+TEST(Detector, TellsALeaverWhoseConnectionIsResetThatItsFarewellCame) {
+  Pair pair{30s};
+  pair.incoming->inbox.push_back(wire::encode(PeerMessage{.body = Farewell{}}));
+  pair.incoming->state = failed;
+  pair.step();
+  EXPECT_EQ(pair.outgoing->all<FarewellHeard>().size(), 1U);
+}
+
+TEST(Detector, AndTheLeaverThenWaitsForItNoLonger) {
+  Pair pair{30s};
+  pair.mesh.begin_to_leave();
+  pair.incoming->inbox.push_back(wire::encode(PeerMessage{.body = FarewellHeard{}}));
+  pair.incoming->state = pair.outgoing->state = failed;
+  pair.step();
+  EXPECT_TRUE(pair.status.is_gone);
 }
 
 // On a lossy network the connection backs off, and the peer's data keeps the kernel from probing.
@@ -243,6 +294,22 @@ TEST(Detector, ASignedCallThatIsTakenOnWakingIsAnAnswer) {
   pair.now += 100s;
   pair.run_for(5s, true);
   EXPECT_FALSE(pair.status.is_unreachable);
+}
+
+TEST(Detector, TheFirstAnswerAfterACutThatStalledTheFirstSignedCallShowsNoPause) {
+  SigningPair pair;
+  Line& incoming = pair.network.call_from(2);
+  pair.run_for(100ms, true);
+  const Time asked_at = pair.now;
+  const auto is_paused_after_an_answer = [&] {
+    pair.run_for(1s, true);
+    incoming.answered_at = pair.now;
+    pair.run_for(100ms, true);
+    return pair.mesh.is_paused(2, asked_at, pair.now);
+  };
+  ASSERT_FALSE(pair.mesh.is_paused(2, asked_at, pair.now));
+  EXPECT_FALSE(is_paused_after_an_answer());
+  EXPECT_TRUE(is_paused_after_an_answer());
 }
 
 TEST(Detector, APlainCallWaitsOnlyForASignedOneThatCarriesData) {
