@@ -31,3 +31,7 @@ statuses, and so wait for the slowest host, or a paused one. `known_bugs.134-cra
 ranks that had left. That was mended (`test_a_crash_is_not_blamed_on_those_that_had_left`).
 
 **A further attempt to break it.** The outcomes are as before. Of 32 crashes just as the others left, none named a healthy rank, but 30 had an empty `lost`. The launcher's part in the fix came after that.
+
+**An attempt to break the launcher's part.** Of twelve endings, crashes in an exit handler or after leaving were in the file, but not behind a wrapper. A rank that called `exit(0)` beside a crash was said to have crashed,
+and of two launchers that share the file only the first added its crash. All three are mended: a wrapper's code of 128 and a signal's number counts as that signal, reports say which ranks crashed, and each launcher adds,
+under a lock, an entry for the ranks that the others did not know of. A wrapper that hides the code still hides such a crash, from the launcher's exit code too.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <sys/xattr.h>
@@ -16,7 +17,9 @@
 #include <locale>
 #include <map>
 #include <optional>
+#include <set>
 #include <sstream>
+#include <thread>
 
 #include "link/handshake.hpp"
 #include "os/descriptor.hpp"
@@ -268,6 +271,20 @@ std::string ending_of_incident(const std::string& message, const std::vector<Ran
   return concat(R"("message": )", as_json(message), R"(, "lost": [)", ranks, "]}");
 }
 
+std::set<Rank> named_by_launchers(const std::string& text) {
+  const std::string mark = concat(late_crash, R"(", "lost": [)");
+  std::set<Rank> ranks;
+  for (auto at = text.find(mark); at != std::string::npos; at = text.find(mark, at + 1)) {
+    const char* next = text.data() + at + mark.size();
+    for (Rank rank = 0;; ++next) {
+      const auto [end, error] = std::from_chars(next, text.data() + text.size(), rank);
+      if (error == std::errc{}) ranks.insert(rank);
+      if (*(next = end) != ',') break;
+    }
+  }
+  return ranks;
+}
+
 /// No string in the text can be taken for one of these marks, since its quotes are escaped.
 std::optional<std::string> with_crash(std::string text, const Incident& crash) {
   const std::string ending = ending_of_incident(crash.message, crash.lost);
@@ -278,7 +295,11 @@ std::optional<std::string> with_crash(std::string text, const Incident& crash) {
   constexpr std::string_view done = R"("outcome": "done")";
   constexpr std::string_view start = R"("start_unix_s": )";
   const auto done_at = text.find(done);
-  const auto start_at = text.find(start, done_at);
+  const std::set<Rank> added = named_by_launchers(text);
+  const auto is_added = [&](Rank rank) { return added.contains(rank); };
+  if (done_at == std::string::npos && (added.empty() || std::ranges::all_of(crash.lost, is_added)))
+    return std::nullopt;
+  const auto start_at = text.find(start);
   const auto end_of_failures = text.find("],\n\"absences\": ", start_at);
   if (end_of_failures == std::string::npos) return std::nullopt;
   double start_s = 0;
@@ -286,7 +307,26 @@ std::optional<std::string> with_crash(std::string text, const Incident& crash) {
   text.insert(end_of_failures, concat(text[end_of_failures - 1] == '[' ? "" : ",\n ",
                                       R"({"generation": )", crash.generation, R"(, "at_s": )",
                                       in_seconds(crash.noticed) - start_s, ", ", ending));
-  return text.replace(done_at, done.size(), R"("outcome": "failed")");
+  if (done_at != std::string::npos) text.replace(done_at, done.size(), R"("outcome": "failed")");
+  return text;
+}
+
+/// Launchers that share the file end at about the same time. The lock is on whatever file has that
+/// name by the time that it is granted. One that can't be had in a second is done without.
+os::Descriptor lock_current(const fs::path& path) {
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    os::Descriptor file{::open(path.c_str(), O_RDWR | O_CLOEXEC)};
+    struct stat held {};
+    struct stat named {};
+    if (::fstat(file.number(), &held) != 0) break;
+    if (::flock(file.number(), LOCK_EX | LOCK_NB) != 0) {
+      if (errno != EWOULDBLOCK) break;
+      std::this_thread::sleep_for(std::chrono::milliseconds{10});
+    } else if (::stat(path.c_str(), &named) == 0 && named.st_ino == held.st_ino) {
+      return file;
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -328,6 +368,7 @@ void add_crash_to_stats(const fs::path& path, const std::string& job, const Inci
       writes_to(STDERR_FILENO, path))
     return;
   const fs::path target = fs::canonical(path);
+  const os::Descriptor lock = lock_current(target);
   std::ifstream old{target};
   const std::string expected = opening_of({job});
   std::string opening(expected.size(), ' ');

@@ -34,9 +34,12 @@ void save_stats(const std::filesystem::path& path, const Edition& edition, const
 /// The message of a writer that has heard of a crash, and not whose.
 constexpr const char* unnamed_crash = "a process that has not reported crashed as the others left";
 
+/// How the message of a crash that a launcher adds ends.
+constexpr const char* late_crash = "crashed as the job ended";
+
 /// For a launcher, which outlives the writer. Makes a file of that job tell of the crash, if it
-/// says `done` or names nobody. Any other file, one of a later generation and a stream are left
-/// alone. Throws if it can't.
+/// says `done`, names nobody, or has only other launchers' crashes. Any other file, one of a later
+/// generation and a stream are left alone. Throws if it can't.
 void add_crash_to_stats(const std::filesystem::path& path, const std::string& job,
                         const Incident& crash);
 

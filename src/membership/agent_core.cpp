@@ -105,6 +105,7 @@ void AgentCore::note_own_end(std::uint64_t incarnation) {
 void AgentCore::report_exit(const Process& process) {
   Report& report = membership_->own_report();
   report.exited.insert(*process.rank);
+  if (!process.has_left && !process.has_exited_in_order) report.crashed.insert(*process.rank);
   if (!process.has_left)
     return raise_alarm(process.has_exited_in_order ? exit_cause() : crash_cause());
   if (!process.was_refused) report.left.insert(*process.rank);
@@ -269,7 +270,7 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
       bring_up_to_date(from, message.roster_id, now);
     }
   } else if ((agent || !membership_) && succession != nullptr &&
-             succession->fits(roster_->size())) {
+             succession->fits(roster_->size(), electorate_->size())) {
     if (membership_ && membership_->is_secession(*agent, *succession))
       return give_up(succession->minority.ranks());
     if (membership_) membership_->hear(*agent, body, now);

@@ -1,20 +1,30 @@
 #include "membership/electorate.hpp"
 
+#include <span>
 #include <unordered_set>
 
 namespace relay {
 
 Electorate::Electorate(const Roster& roster) {
   std::unordered_set<std::uint64_t> nodes;
-  for (Rank rank = 0; rank < roster.size(); ++rank) {
-    const Member& member = roster.members[rank];
+  const auto enrol = [&](const Member& member) -> Entry& {
     const auto [entry, is_new] = numbers_.try_emplace(member.agent, size());
     if (is_new) agents_.push_back({member.agent});
     everyone_.insert(entry->second);
     Entry& agent = agents_[entry->second];
-    agent.ranks.insert(rank);
     agent.votes += nodes.insert(member.node_key).second ? 1 : 0;
+    return agent;
+  };
+  std::span<const Member> awaited;
+  if (roster.interim) awaited = roster.interim->awaited;
+  for (Rank rank = 0; rank < roster.size(); ++rank) {
+    const Member& member = roster.members[rank];
+    for (; !awaited.empty() && awaited.front().launch_rank < member.launch_rank;
+         awaited = awaited.subspan(1))
+      enrol(awaited.front());
+    enrol(member).ranks.insert(rank);
   }
+  for (const Member& member : awaited) enrol(member);
 }
 
 std::optional<int> Electorate::number_of(AgentId id) const {

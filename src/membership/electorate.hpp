@@ -1,5 +1,6 @@
 // The agents of one generation, numbered in the order of their lowest ranks, and the rule for a
 // quorum. An agent has one vote for each node that it serves: more than one only if it emulates.
+// In an interim, one may have no rank, but only an applicant that is waiting for a seat.
 #pragma once
 
 #include <optional>

@@ -119,8 +119,8 @@ bool Membership::is_well_formed(const Report& report) const {
     return (sets.fits(electorate_.size()) && ...);
   };
   return report.exited.fits(roster_.size()) && report.left.fits(roster_.size()) &&
-         report.dismissed.fits(roster_.size()) && report.expelled.fits(roster_.size()) &&
-         (!report.told || is_well_formed(*report.told)) &&
+         report.crashed.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
+         report.expelled.fits(roster_.size()) && (!report.told || is_well_formed(*report.told)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched);
 }
 
@@ -513,7 +513,16 @@ Succession Membership::draw_succession(const Wishes& wishes) const {
     succession.applicants.insert(succession.applicants.end(), applicants.begin(), applicants.end());
   }
   if (model == nullptr) model = judging_.decision() ? &*judging_.decision() : &*told_;
-  succession.unlisted = succession.lost - model->verdict.lost - own_.left;
+  succession.unlisted = succession.lost - model->verdict.lost;
+  // To leave instead of regrouping is how a healthy job shrinks. After a loss it may as well be an
+  // exception that ends the process, and the program is owed its name.
+  const auto tells_of_loss = [](const Report& report) {
+    return report.cause &&
+           (report.cause->reason == Reason::lost || report.cause->reason == Reason::broken_link);
+  };
+  if (roster_.interim || tells_of_loss(own_) || std::ranges::any_of(reports_, tells_of_loss))
+    return succession;
+  succession.unlisted = succession.unlisted - own_.left;
   for (const Report& report : reports_) succession.unlisted = succession.unlisted - report.left;
   return succession;
 }
@@ -581,13 +590,9 @@ bool Membership::has_quitter() const {
 }
 
 RankSet Membership::crashed() const {
-  if (own_.cause != crash_cause() &&
-      std::ranges::count(reports_, crash_cause(), &Report::cause) == 0)
-    return {};
-  RankSet ended = own_.exited | electorate_.ranks_of(dead_);
-  for (const Report& report : reports_) ended.merge(report.exited);
-  for (const Report& report : reports_) ended = ended - report.left;
-  return ended - own_.left;
+  RankSet ranks = electorate_.ranks_of(dead_);
+  for (const Report& report : reports_) ranks = (ranks - report.exited) | report.crashed;
+  return ranks | own_.crashed;
 }
 
 bool Membership::needs_own_vote(bool can_be_replaced) const {

@@ -76,7 +76,7 @@ class Membership {
   const RankSet& lost() const { return lost_; }
   /// In any agent's Report.
   bool has_quitter() const;
-  /// Those that are known to have ended without leaving the job, if any of them crashed.
+  /// Those that are known to have crashed, or whose agent has.
   RankSet crashed() const;
   /// The agents that any report has seen end without a farewell.
   const AgentSet& dead() const { return dead_; }
@@ -102,7 +102,7 @@ class Membership {
   bool is_well_formed(const Report& report) const;
   bool is_well_formed(const Ruling& ruling) const;
   bool is_well_formed(const Succession& succession) const {
-    return succession.fits(roster_.size());
+    return succession.fits(roster_.size(), electorate_.size());
   }
   template <typename Value>
   void hear_about(Paxos<Value>& paxos, int from, const PeerMessage::Body& message, Time now);

@@ -49,6 +49,8 @@ struct Report {
   RankSet exited;
   /// Of those, the ones that left in good order, and not for being refused a regroup.
   RankSet left;
+  /// And the ones that neither left nor ended in order.
+  RankSet crashed;
   /// Of those that exited, the ones that left in good order once they had a ruling.
   RankSet dismissed;
   /// One of those that exited had seen the failure, or aborted, and chose to end, not to regroup.
@@ -90,7 +92,7 @@ struct Report {
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
                     self.told, self.is_ready, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
-                    self.left);
+                    self.left, self.crashed);
   }
 };
 

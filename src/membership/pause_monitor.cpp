@@ -31,7 +31,8 @@ std::optional<std::string> PauseMonitor::review(const Presence& own, Time now) {
   bool is_covered = false;
   for (int step = 1; step < std::ssize(peers_) && !(is_covered && step == 2); ++step) {
     const int agent = (self + step) % static_cast<int>(peers_.size());
-    if (membership_.lost().includes(membership_.electorate().ranks_of(agent))) continue;
+    const RankSet& ranks = membership_.electorate().ranks_of(agent);
+    if (!ranks.empty() && membership_.lost().includes(ranks)) continue;
     is_covered = is_covered || judge(agent, now);
     if (peers_[agent].asked_at != never) continue;
     peers_[agent].asked_at = now;

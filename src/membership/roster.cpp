@@ -70,7 +70,12 @@ Roster Roster::after(const Succession& succession) const {
     if (!seat.is_lost) staying.insert(seat.member->agent);
   }
   if (!held.seats.empty()) {
-    held.awaited = after({succession.lost, succession.applicants}).size() - next.size();
+    for (const Member& member : after({succession.lost, succession.applicants}).members) {
+      if (std::ranges::binary_search(next.members, member.launch_rank, {}, &Member::launch_rank))
+        continue;
+      held.awaited.push_back(member);
+      staying.insert(member.agent);
+    }
     next.interim = std::move(held);
   }
   next.interim_count = interim_count + (next.interim ? 1 : 0);

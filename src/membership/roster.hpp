@@ -56,12 +56,13 @@ struct Succession {
   std::vector<AgentAddress> agents;
   /// If it is made without a quorum: all the agents but those that were out of reach.
   AgentSet minority;
-  /// Those of the lost that are not in the survivors' list, and did not leave in good order.
+  /// Those of the lost that are not in the survivors' list, but for any that left a healthy job.
   RankSet unlisted;
 
   /// Whether it can follow a generation of that size, of which somebody must be left.
-  bool fits(int size) const {
-    return lost.fits(size) && lost.count() < size && minority.fits(size) && lost.includes(unlisted);
+  bool fits(int size, int agent_count) const {
+    return lost.fits(size) && lost.count() < size && minority.fits(agent_count) &&
+           lost.includes(unlisted);
   }
 
   static auto fields(auto& self) {
@@ -77,8 +78,8 @@ struct Interim {
   RankSet seats;
   std::vector<Member> members;
   std::vector<Rank> previous_ranks;
-  /// How many applicants are left waiting for those seats.
-  std::uint32_t awaited = 0;
+  /// The applicants that are left waiting for those seats. Their nodes vote as if they were in.
+  std::vector<Member> awaited;
 
   bool operator==(const Interim&) const = default;
   static auto fields(auto& self) {
@@ -97,7 +98,7 @@ struct Roster {
   /// The generation before, and each member's shown rank in it or `newcomer`.
   std::uint64_t previous_id = 0;
   std::vector<Rank> previous_ranks;
-  /// Those that have members.
+  /// Those that have members, or applicants that an interim keeps waiting.
   std::vector<AgentAddress> agents;
   std::optional<Interim> interim;
   /// Among the generations so far.
@@ -111,7 +112,7 @@ struct Roster {
 
   int size() const { return static_cast<int>(members.size()); }
   /// With the applicants that an interim keeps waiting.
-  std::int64_t full_size() const { return std::ssize(members) + (interim ? interim->awaited : 0); }
+  std::int64_t full_size() const { return size() + (interim ? std::ssize(interim->awaited) : 0); }
   /// Nodes are numbered in the order of their lowest ranks.
   Shape shape() const;
   /// `newcomer` if that process is not a member.

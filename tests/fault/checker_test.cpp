@@ -1,6 +1,8 @@
 // Each broken promise is planted in a record, and the checker must catch it.
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "pretend_job.hpp"
 
 namespace chaos {
@@ -318,6 +320,50 @@ TEST_F(PlantedInFailure, MinorityThatKeepsSeatsForTheMajority) {
   job.tell_failed({2, 3}, {0, 1});
   job.regroup_by_an_interim({2, 3});
   EXPECT_THAT(job.check_after_leaving(everyone), Finds("regroup", "the minority 2-3"));
+}
+
+TEST_F(PlantedInFailure, MinorityThatEntersAnInterimAndEnds) {
+  job.log_fault("cut 0-1", PretendJob::timeout);
+  job.tell_failed({2, 3}, {}, relay::Reason::regrouping);
+  job.enter_with_seats({2, 3});
+  job.tell_failed({2, 3}, {0, 1});
+  EXPECT_THAT(job.check_after_leaving({2, 3}), Finds("regroup", "the minority 2-3"));
+}
+
+TEST_F(PlantedInFailure, OnlyThoseLostBeforeARegroupCeaseToCount) {
+  for (const bool is_before : {false, true}) {
+    PretendJob halved;
+    const auto strike = [&](const std::string& ranks) {
+      halved.log_fault("kill " + ranks);
+      halved.log_fault("kill-agent " + ranks);
+    };
+    halved.tell_failed(everyone, {}, relay::Reason::regrouping);
+    if (is_before) strike("0");
+    halved.enter_with_seats({1, 2, 3});
+    std::this_thread::sleep_for(std::chrono::milliseconds{300});
+    strike(is_before ? "1" : "0-1");
+    halved.tell_failed({2, 3}, {0, 1});
+    halved.regroup({2, 3}, 2);
+    EXPECT_EQ(testing::Value(halved.check_after_leaving({2, 3}), Finds("regroup", "minority")),
+              !is_before);
+  }
+}
+
+TEST_F(PlantedInFailure, InAnInterimANodeVotesIfItsReplacementIsWaiting) {
+  for (const bool is_replaced : {false, true}) {
+    PretendJob three{{0, 1, 2, 2}};
+    three.tell_failed(everyone, {}, relay::Reason::regrouping);
+    three.log_fault("kill 0");
+    if (is_replaced) three.start_replacement(0);
+    three.enter_with_seats({1, 2, 3});
+    std::this_thread::sleep_for(std::chrono::milliseconds{300});
+    three.log_fault("kill 1");
+    three.log_fault("kill-agent 1");
+    three.tell_failed({2, 3}, {0, 1});
+    three[2].note_refusal("too few");
+    EXPECT_EQ(testing::Value(three.check_after_leaving({2, 3}), Finds("regroup", "had the right")),
+              is_replaced);
+  }
 }
 
 TEST_F(PlantedInFailure, MajorityThatIsRefused) {

@@ -83,14 +83,22 @@ void PretendJob::regroup(const Ranks& survivors, int generation) {
 }
 
 void PretendJob::regroup_by_an_interim(const Ranks& survivors) {
-  const Ranks everyone{0, 1, 2, 3};
+  enter_with_seats(survivors);
+  tell_failed(survivors, Ranks{0, 1, 2, 3} - survivors);
+  regroup(survivors, 2);
+}
+
+void PretendJob::enter_with_seats(const Ranks& survivors) {
   let_time_pass();
   for (const Rank rank : survivors) {
-    (*this)[rank].note_joined(lineup_of(1, everyone), rank);
+    (*this)[rank].note_joined(lineup_of(1, {0, 1, 2, 3}), rank);
     (*this)[rank].begin_epoch();
   }
-  tell_failed(survivors, everyone - survivors);
-  regroup(survivors, 2);
+}
+
+void PretendJob::start_replacement(Rank launch_rank) {
+  let_time_pass();
+  const Recorder recorder{directory_, Identity{.launch_rank = launch_rank, .timeout = timeout}};
 }
 
 void PretendJob::replace_all_but_rank_0(bool does_last_join_a_rival) {

@@ -34,6 +34,10 @@ class PretendJob {
   /// `survivors` form generation 1 with seats for everyone, are told of the rest, and form the
   /// next.
   void regroup_by_an_interim(const Ranks& survivors);
+  /// They form generation 1 with seats for everyone, and begin an epoch in it.
+  void enter_with_seats(const Ranks& survivors);
+  /// It never joins.
+  void start_replacement(Rank launch_rank);
 
   /// Rank 0 forms generation 1 with replacements for the other three, and begins an epoch in it.
   void replace_all_but_rank_0(bool does_last_join_a_rival = false);

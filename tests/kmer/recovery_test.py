@@ -142,6 +142,18 @@ class Resuming(KmerTest):
             self.assertGreater(self.count(kills=["0@reading", "3@counting", "2@publishing"],
                                           launcher_flags=flags), 0)
 
+    def test_a_newcomer_does_not_nap_between_its_empty_buckets(self):
+        """It would on a shared core, for a quarter of a second each."""
+        cores = os.sched_getaffinity(0)
+        self.addCleanup(os.sched_setaffinity, 0, cores)
+        os.sched_setaffinity(0, sorted(cores)[-1:])
+        seconds = []
+        for flags in ((), ("--restart",)):
+            began = time.monotonic()
+            self.count(kills=["1@counting"], launcher_flags=flags)
+            seconds.append(time.monotonic() - began)
+        self.assertLess(seconds[1], 3 * seconds[0] + 15)
+
     def test_a_gzipped_file_beside_a_plain_one(self):
         middle = self.text.index(b">", len(self.text) * 9 // 10)
         files = [self.write("a.fa", self.text[:middle]),

@@ -235,6 +235,20 @@ class Statistics(LauncherTest):
             stats = self.statistics_after(how, 128 + signal.SIGKILL)
             self.assertEqual((stats["outcome"], stats["failures"][0]["lost"]), ("failed", [1]))
 
+    def lost_after(self, script):
+        path = self.folder / "stats.json"
+        self.start("-n", 3, "--stats", path, "bash", "-c", script, ONE_EPOCH).finish()
+        return [failure["lost"] for failure in json.loads(path.read_text())["failures"]]
+
+    def test_so_it_is_behind_a_wrapper(self):
+        self.assertEqual(self.lost_after('"$0" leave-and-crash 1; exit $?'), [[1]])
+
+    def test_an_exit_beside_a_crash_is_not_called_a_crash(self):
+        for _ in range(3):
+            self.lost_after('[ $RELAY_RANK = 1 ] && exec "$0" crash-after; exec "$0" exit-after 2')
+            self.assertNotRegex((self.folder / "stats.json").read_text(),
+                                "ranks 1-2.*crashed as the job ended")
+
     def test_so_is_one_after_the_file_was_written(self):
         launcher, pids = self.start_on_cue("leave-on-cue")
         path = self.folder / "stats.json"

@@ -136,10 +136,36 @@ class LateLosses(RecoveryTest):
         self.assert_next_list(nodes, pairs[0] + pairs[1] + pairs[4], [0, 1, 2, 3])
         self.regroup(nodes, 2)
 
-    def test_one_that_leaves_instead_of_regrouping_fails_nothing(self):
+    def test_a_node_whose_replacement_is_kept_waiting_still_votes(self):
+        launchers = [self.start_node(node, 3, "-n", 1, "--restart", *self.obedient_puppet)
+                     for node in range(3)]
+        [late], [dead], [survivor] = (launcher.events("joined", 1) for launcher in launchers)
+        self.kill([dead])
+        [first] = launchers[1].events("joined", 1)
+        self.order(launchers[2], [survivor], "await-failure")
+        self.kill([late])
+        [second] = launchers[0].events("joined", 1)
+        self.assert_next_list({launchers[1]: [first], launchers[2]: [survivor]},
+                              [late, first, survivor], [0], newcomers=[first])
+        launchers[1].process.kill()
+        self.order(launchers[2], [survivor], "regroup 1 0")
+        for launcher in launchers[0], launchers[2]:
+            self.assertEqual(values(launcher.events("regrouped", 1), "generation"), [2])
+
+    def test_so_is_one_that_leaves_instead_of_regrouping(self):
         launcher, (leaver, *survivors) = self.start_and_lose_the_first(4)
         self.order(launcher, [leaver], "leave")
-        self.regroup({launcher: survivors}, 1)
+        self.assert_next_list({launcher: survivors}, [leaver, *survivors], [0])
+        self.regroup({launcher: survivors}, 2)
+
+    def test_a_healthy_job_shrinks_in_one_regroup_however_late_some_leave(self):
+        launcher, (early, late, *survivors) = self.start_job(4)
+        self.order(launcher, [early], "leave")
+        self.order(launcher, survivors, "regroup 0 0")
+        self.order(launcher, [late], "await-failure")
+        self.order(launcher, [late], "leave")
+        self.assertEqual(values(launcher.events("regrouped", 2), "members"),
+                         [values(survivors, "incarnation")] * 2)
 
 
 class Replacements(RecoveryTest):

@@ -53,6 +53,26 @@ class Recovery(unittest.TestCase):
 
         self.assertEqual(run(program).results, {rank: [[[0], [2]], 2] for rank in (1, 3)})
 
+    def test_so_is_a_script_that_ends_after_the_first_list(self):
+        def program():
+            named = []
+
+            def phase(job):
+                if launch_rank == 0:
+                    raise ZeroDivisionError
+                try:
+                    relay.Conveyor(job, np.int64).exchange(targets=0, items=[1])
+                except relay.JobFailed as failure:
+                    if launch_rank == 2:
+                        raise SystemExit(3) from None
+                    named.append([job.launch_rank(rank) for rank in failure.lost])
+                    raise
+
+            relay.Job.join().run_with_recovery(phase, max_regroups=1)
+            return named
+
+        self.assertEqual(run(program).results, {rank: [[0], [2]] for rank in (1, 3)})
+
     def test_an_abort_is_not_retried(self):
         def program():
             def phase(job):

@@ -125,7 +125,7 @@ void Agent::follow_roster() {
 }
 
 void Agent::keep_record() {
-  if (record_ == nullptr || record_->halted_at != never) return;
+  if (record_ == nullptr || record_->halted_at != never || record_->ranks.empty()) return;
   const std::vector<Rank> ranks = record_->ranks.ranks();
   const auto memory_of = [&](Rank rank) -> LedgerMemory& {
     return population_.processes[cohort_->body_of(rank).id]->ledger_memory();

@@ -60,6 +60,11 @@ class OutcomeChecker {
     const bool is_excluded = told.named().contains(told.rank);
     if (told.named().empty()) {
       if (reason == Reason::broken_link && has_a_link_broken(told.time())) return;
+      // A real process would fail an interim in any case, and have its seats in the list.
+      for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
+        if (cohort_.agents[agent].ranks.empty() && troubles_.may_name_agent(agent, told.time()))
+          return;
+      }
       stage_.report("P5", "rank {} failed although nobody was lost", told.rank);
     } else if (reason != (is_excluded ? Reason::excluded : Reason::lost)) {
       stage_.report("P4", "rank {} is given the reason {}", told.rank, to_string(reason));

@@ -50,13 +50,18 @@ Cohort& Population::cohort_of(const Roster& roster) {
   std::vector<int> ids;
   std::map<AgentId, int> places;
   std::set<std::uint64_t> nodes;
-  for (Rank rank = 0; rank < roster.size(); ++rank) {
-    const Member& member = roster.members[rank];
+  // The nodes of the applicants that an interim keeps waiting vote too.
+  std::vector<Member> voters = roster.members;
+  if (roster.interim) std::ranges::copy(roster.interim->awaited, std::back_inserter(voters));
+  std::ranges::stable_sort(voters, {}, &Member::launch_rank);
+  for (const Member& member : voters) {
     Body& body = processes[process_of(member.incarnation)]->body();
     const auto [place, is_new] = places.try_emplace(member.agent, places.size());
     if (is_new) cohort.agents.push_back({&body.agent});
-    cohort.agents[place->second].ranks.insert(rank);
     cohort.agents[place->second].nodes += nodes.insert(member.node_key).second ? 1 : 0;
+    const Rank rank = roster.rank_of(member.incarnation);
+    if (rank == Roster::newcomer) continue;
+    cohort.agents[place->second].ranks.insert(rank);
     cohort.records[rank] = {&body, place->second};
     ids.push_back(body.id);
   }

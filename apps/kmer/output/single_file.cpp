@@ -36,12 +36,16 @@ class SingleFile : public JointOutput {
   }
 
   void append_lines(std::string_view lines) override {
+    // Polls in quick succession that move nothing pass for waiting, and nap for ever longer. A
+    // newcomer has a long run of empty buckets.
+    if (lines.empty() && Clock::now() < polled_at_ + std::chrono::milliseconds{1}) return;
     while (!lines.empty()) {
       const std::size_t size = lines.rfind('\n', Chunk::capacity - 1) + 1;
       send(Chunk::at_the_end, lines.substr(0, size));
       lines.remove_prefix(size);
     }
     epoch().poll();
+    polled_at_ = Clock::now();
   }
 
   void finish() override {
@@ -81,6 +85,7 @@ class SingleFile : public JointOutput {
   std::optional<StagedFile> file_;
   std::optional<ChunkEpoch> epoch_;
   Chunk chunk_;
+  Clock::time_point polled_at_;
 };
 
 }  // namespace

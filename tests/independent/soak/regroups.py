@@ -78,8 +78,12 @@ def check_majority(world, view):
     reasons = world.losses_in_company(dropped, view.entered, next(by_host), by_host)
     if healthy := dropped - set(reasons):
         yield f"the healthy ranks {as_ranges(healthy)} of the generation before were left out"
-    voters, electorate, left = votes_for(world, view, kept)
-    if not has_majority(voters, electorate, left) and not has_one_without_absentees(world, view):
+    # Those that only keep their seats in an interim neither vote for it, nor count in it.
+    present = kept - {view.previous_ranks[seat] for seat in seats_in(world, view)}
+    voters, electorate, left = votes_for(world, view, present or kept)
+    counted = world.history.hosts_of(parent, set(range(parent.size)) - seats_in(world, parent))
+    if not (has_majority(voters, electorate, left)
+            or has_majority(voters & counted, counted, left)):
         yield f"a minority regrouped: hosts {as_ranges(voters)} of {as_ranges(electorate)}"
 
 
@@ -87,18 +91,18 @@ def has_majority(voters, electorate, left):
     return is_quorum(voters, electorate) or is_quorum(voters, electorate - left)
 
 
-def has_one_without_absentees(world, view):
-    """Those that were lost before the last regroup, and kept their seats only to be named, do not
-    count in this one. But then that regroup must have had a majority without them."""
-    parent = view.parent
-    absent = set(parent.previous_ranks) - set(parent.by_rank)
-    present = {before for rank, before in parent.previous_ranks.items() if rank not in absent}
-    if not absent or not present or not parent.parent:
-        return False
-    voters, _, left = votes_for(world, view, set(view.kept))
-    electorate = world.history.hosts_of(parent, set(range(parent.size)) - absent)
-    return (has_majority(voters & electorate, electorate, left)
-            and has_majority(*votes_for(world, parent, present)))
+def seats_in(world, view):
+    """The seats of an interim: veterans that were lost before it was formed, never entered it, and
+    are in every list of it."""
+    absent = set(view.previous_ranks) - set(view.by_rank)
+    for stint in view.told:
+        if stint.failure.reason == "lost":
+            absent &= set(stint.failure.lost)
+    if not absent or not view.parent:
+        return set()
+    hosts = {stint.process.host for stint in view.stints}
+    lost = {rank for host in hosts for rank in world.losses(view.parent, host, view.entered)}
+    return {rank for rank in absent if view.previous_ranks[rank] in lost}
 
 
 def votes_for(world, view, kept):
@@ -171,7 +175,12 @@ def has_quorum(world, view, losses, time):
     silent = {rank for rank in losses if any(loss.kind not in ("crash", "exit")
                                              for loss in losses[rank])}
     dead = {host for host, (earliest, _) in world.agent_deaths(view).items() if earliest < time}
-    electorate = history.hosts_of(view, range(view.size))
+    # A seat in an interim gives its host a vote only if a replacement is waiting there.
+    vacant = {seat for seat in seats_in(world, view)
+              if not any(world.occupants(view, seat)[0].started < other.started < view.entered
+                         for other in world.by_launch_rank[view.launch_ranks[seat]]
+                         if world.occupants(view, seat))}
+    electorate = history.hosts_of(view, set(range(view.size)) - vacant)
     left = hosts_that_left(world, view, time)
     voters = electorate - dead - left - history.hosts_of(view, silent)
     # A host that left behind a cut can't have said so.

@@ -150,6 +150,53 @@ class Votes(Story):
         self.assertRegex(self.findings(cut([4], 10, 20)), "has two lineups")
 
 
+class Interims(Story):
+    def enter_with_seats(self, time, present):
+        """Rank 9 is killed, and those that are present enter a generation of all the rest."""
+        self.note(10, [9], "killed")
+        self.note(10.3, range(9), "failed lost 9")
+        for rank in present:
+            self.note(time, [rank], f"member 1 {rank} {listed(range(9))} {listed(range(9))} -")
+
+    def go_on_as_generation_2(self, time, kept):
+        self.note(time, kept, f"failed lost {listed(sorted(set(range(9)) - set(kept)))}")
+        for new_rank, rank in enumerate(kept):
+            self.note(time + 0.05, [rank], f"member 2 {new_rank} {listed(kept)} {listed(kept)} -")
+        self.note(time + 1, kept, "leaving")
+
+    def test_a_minority_may_not_enter_one_even_if_it_ends_there(self):
+        self.enter_with_seats(16, range(6, 9))
+        self.note(16.3, range(6, 9), f"failed lost {listed(range(6))}")
+        self.note(17, range(6, 9), "leaving")
+        self.assertRegex(self.findings(cut([3, 4], 11, 30)), "generation 1 .* a minority regrouped")
+
+    def test_those_that_were_lost_after_the_regroup_still_count(self):
+        self.enter_with_seats(10.4, range(4, 9))
+        for host in range(3):
+            self.records[host].append("12 0 killed")
+        self.go_on_as_generation_2(12.3, range(6, 9))
+        self.assertRegex(self.findings(), "generation 2 .* a minority regrouped")
+
+    def test_those_that_were_lost_before_it_do_not(self):
+        self.enter_with_seats(12, range(4, 9))
+        for host, time in ((0, 11), (1, 11), (2, 12.1)):
+            self.records[host].append(f"{time} 0 killed")
+        self.go_on_as_generation_2(12.4, range(6, 9))
+        self.assertNotRegex(self.findings(), "a minority regrouped")
+
+    def test_a_host_whose_replacement_is_waiting_votes(self):
+        for is_replaced in (True, False):
+            self.setUp()
+            self.enter_with_seats(12, range(2, 9))
+            self.note(11, [0, 1], "killed")
+            if is_replaced:
+                self.records[0].append("11.5 200 started 0")
+            for host in (1, 2):
+                self.records[host].append("12.1 0 killed")
+            self.refuse(12.4, range(6, 9), "lost", range(6))
+            self.assertEqual("was refused" in self.findings(), is_replaced)
+
+
 class Lists(Story):
     def test_those_that_go_on_together_may_not_differ_even_by_a_later_loss(self):
         self.note(10, [9], "killed")

@@ -47,6 +47,16 @@ TEST(Summary, TheFileOfThousandsOfNodesStaysSmall) {
   EXPECT_LT(file.str().size(), 2U << 20);
 }
 
+TEST(Summary, EachLauncherAddsTheCrashesThatTheOthersDidNotKnowOf) {
+  const std::string path = concat(testing::TempDir(), "relay-shared-stats-", ::getpid());
+  save_stats(path, {"job", "program", 0}, Summary{roster_of(4, 2)});
+  for (const Rank rank : {1, 2, 1}) add_crash_to_stats(path, "job", {0, 0, late_crash, {rank}});
+  const std::string text = concat(std::ifstream{path}.rdbuf());
+  std::filesystem::remove(path);
+  EXPECT_THAT(text, HasSubstr(R"("lost": [1]},)"));
+  EXPECT_THAT(text, HasSubstr(R"("lost": [2]}])"));
+}
+
 TEST(Summary, ALauncherNamesTheCrashedUnlessTheJobHasGoneOnWithoutIt) {
   const std::string path = concat(testing::TempDir(), "relay-stats-", ::getpid());
   const auto amended = [&](const Edition& edition, const Summary& summary) {

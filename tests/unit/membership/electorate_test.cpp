@@ -16,6 +16,17 @@ TEST(Electorate, AQuorumIsMoreThanHalfOrHalfWithTheLowest) {
   EXPECT_FALSE(four.is_quorum(set_of({0}), {}));
 }
 
+TEST(Electorate, AnApplicantThatAnInterimKeepsWaitingVotesInItsPlace) {
+  const Roster first = spread_roster(3);
+  Member replacement = first.members[0];
+  replacement.incarnation = 50;
+  const Electorate electorate{
+      first.after({.lost = set_of({0}), .applicants = {replacement}, .unlisted = set_of({0})})};
+  EXPECT_EQ(electorate.number_of(replacement.agent), 0);
+  EXPECT_TRUE(electorate.ranks_of(0).empty());
+  EXPECT_EQ(electorate.votes_of(electorate.everyone()), 3);
+}
+
 TEST(Electorate, ThoseThatLeftCountNeitherForNorAgainst) {
   const Electorate five{spread_roster(5)};
   EXPECT_TRUE(five.is_quorum(set_of({3, 4}), set_of({0, 1})));

@@ -95,9 +95,13 @@ class RegroupCheck {
     if (!kept.empty()) add(old, "went on with the lost " + to_text(kept));
   }
 
+  /// Those that only keep their seats in an interim neither vote for it, nor count in it.
   void check_majority(const Stint& old, const Stint& next) {
-    const Ranks veterans = veterans_of(*next.lineup);
-    if (has_majority(old, next, veterans) || has_majority_without_absentees(old, next)) return;
+    Ranks veterans = veterans_of(*next.lineup);
+    for (const Rank seat : seats_in(history_.generation_of(next)))
+      veterans.erase(next.lineup->previous_ranks[seat]);
+    if (has_majority(old, next, veterans) || has_majority(old, next, veterans, vacant_nodes()))
+      return;
     add(old, "went on with the minority " + to_text(veterans));
   }
 
@@ -116,31 +120,49 @@ class RegroupCheck {
            quorum_.is_met(voters, uncounted | quorum_.left_by(time));
   }
 
-  /// Those that were lost before the last regroup, and kept their seats only to be named, do not
-  /// count in this one. But then that regroup must have had a majority without them.
-  bool has_majority_without_absentees(const Stint& old, const Stint& next) const {
-    const std::vector<Stint>& stints = generation_.members[old.rank].process->stints;
-    const Ranks absent = absentees();
-    if (absent.empty() ||
-        !has_majority(old, next, veterans_of(*next.lineup), nodes_with_only(absent)))
-      return false;
-    // A newcomer can't show that, and the veterans do.
-    if (&old == &stints.front()) return true;
-    Ranks present;
-    for (const Rank rank : veterans() - absent)
-      present.insert(generation_.lineup.previous_ranks[rank]);
-    const Stint& before = *(&old - 1);
-    return RegroupCheck{history_, history_.generation_of(before), report_}.has_majority(before, old,
-                                                                                        present);
+  /// The seats of an interim: veterans that were lost before it was formed, never joined it, and
+  /// are in every list of it.
+  Ranks seats_in(const Generation& generation) const {
+    Ranks absent;
+    for (Rank rank = 0; rank < generation.size(); ++rank) {
+      if (generation.members[rank].stint == nullptr && !generation.lineup.is_newcomer(rank))
+        absent.insert(rank);
+    }
+    if (absent.empty()) return {};
+    Ranks lost_before;
+    for (const Member& member : generation.members) {
+      if (member.stint == nullptr) continue;
+      const auto& failure = member.stint->failure;
+      if (failure && failure->reason == "lost") absent = absent & failure->lost;
+      if (member.stint == &member.process->stints.front()) continue;
+      const Stint& before = *(member.stint - 1);
+      const Losses losses{history_, history_.generation_of(before)};
+      lost_before = lost_before | losses.nameable(before.rank, generation.formed_at) |
+                    losses.left_before(any_epoch, generation.formed_at);
+    }
+    Ranks seats;
+    for (const Rank rank : absent) {
+      if (lost_before.contains(generation.lineup.previous_ranks[rank])) seats.insert(rank);
+    }
+    return seats;
   }
 
-  /// The veterans that never joined.
-  Ranks absentees() const {
-    Ranks ranks;
-    for (const Rank rank : veterans()) {
-      if (generation_.members[rank].stint == nullptr) ranks.insert(rank);
+  /// Those that have only seats. Whether an applicant there was in time can't be told.
+  Nodes vacant_nodes() const { return nodes_with_only(seats_in(generation_)); }
+
+  /// Of those, the ones where no replacement had been started, which would give the node its vote.
+  Nodes nodes_without_a_vote() const {
+    Ranks unreplaced = seats_in(generation_);
+    for (const Rank seat : Ranks{unreplaced}) {
+      const Member& member = generation_.members[seat];
+      for (const Process& process : history_.processes()) {
+        if (process.launch_rank == member.launch_rank && member.process != nullptr &&
+            process.started_at > member.process->started_at &&
+            process.started_at < generation_.formed_at)
+          unreplaced.erase(seat);
+      }
     }
-    return ranks;
+    return nodes_with_only(unreplaced);
   }
 
   Nodes nodes_with_only(const Ranks& ranks) const {
@@ -164,9 +186,9 @@ class RegroupCheck {
         quorum_.nodes() - quorum_.nodes_of(losses_.maybe_without_agent(refused.rank, time));
     const Nodes left = quorum_.left_by(time);
     // A node that left behind a cut can't have said so.
-    if (losses_.is_any_cut_long(time) && !quorum_.is_met(voters - left)) return;
-    if (quorum_.is_met(voters, left) &&
-        quorum_.is_met(voters, left | nodes_with_only(absentees()))) {
+    if (losses_.is_any_cut_long(time) && !quorum_.is_met(voters - left, nodes_without_a_vote()))
+      return;
+    if (quorum_.is_met(voters, left | nodes_without_a_vote())) {
       add(refused, fmt::format("was refused (\"{}\"), but its nodes {} had the right to go on",
                                refused.refusal->message, to_text(voters - left)));
     }

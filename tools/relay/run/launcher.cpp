@@ -336,10 +336,13 @@ void Launcher::add_crashes_to_statistics() const {
   RankSet crashed = agent_.crashed();
   for (const Exit& exit : exits_) {
     const Rank rank = roster->rank_of(agent_.standing(exit.serial).member.incarnation);
-    if (exit.signal != 0 && rank != Roster::newcomer) crashed.insert(rank);
+    // A wrapper passes a signal on as a shell does.
+    const bool is_passed_on = exit.code > 128 && exit.code < 128 + NSIG &&
+                              agent_.program(exit.serial).process_id != exit.pid;
+    if ((exit.signal != 0 || is_passed_on) && rank != Roster::newcomer) crashed.insert(rank);
   }
   if (crashed.empty()) return;
-  Failure failure = explain({{Reason::lost, "crashed as the job ended"}, crashed}, *roster);
+  Failure failure = explain({{Reason::lost, insight::late_crash}, crashed}, *roster);
   for (Rank& rank : failure.lost) rank = roster->members[rank].launch_rank;
   const auto now = insight::in_microseconds(std::chrono::system_clock::now().time_since_epoch());
   try {
