@@ -34,3 +34,7 @@ ranks that had left. That was mended (`test_a_crash_is_not_blamed_on_those_that_
 
 **An abort after the last epoch.** An outside check found that the file said `done` if a rank called `abort()` as or after the others left, and then exited without leaving. `relay run` now adds that too, for a member of its own that
 had aborted or seen the failure (`test_so_is_an_abort_by_one_that_then_exits_without_leaving`). The abort's message is not in the file. On another host than the file, or under another launcher, it is open as told above for a crash.
+
+**An attempt to break the launcher's part.** Of twelve endings, crashes in an exit handler or after leaving were in the file, but not behind a wrapper. A rank that called `exit(0)` beside a crash was said to have crashed,
+and of two launchers that share the file only the first added its crash. All three are mended: a wrapper's code of 128 and a signal's number counts as that signal, reports say which ranks crashed, and each launcher adds,
+under a lock, an entry for the ranks that the others did not know of. A wrapper that hides the code still hides such a crash, from the launcher's exit code too.

@@ -99,6 +99,7 @@ void AgentCore::note_exit(std::uint64_t incarnation, bool is_orderly) {
 void AgentCore::report_exit(const Process& process) {
   Report& report = membership_->own_report();
   report.exited.insert(*process.rank);
+  if (!process.has_left && !process.has_exited_in_order) report.crashed.insert(*process.rank);
   if (!process.has_left)
     return raise_alarm(process.has_exited_in_order ? exit_cause() : crash_cause());
   if (!process.was_refused) report.left.insert(*process.rank);
@@ -262,7 +263,7 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
     if (succession == nullptr && !std::holds_alternative<PackedRoster>(body)) {
       bring_up_to_date(from, message.roster_id, now);
     }
-  } else if (succession != nullptr && succession->fits(roster_->size())) {
+  } else if (succession != nullptr && succession->fits(roster_->size(), electorate_->size())) {
     // A newcomer may be the only one awake that knows. What a quorum decided holds, whoever tells.
     if (membership_ && !agent && !succession->minority.empty()) return;
     if (membership_ && agent && membership_->is_secession(*agent, *succession))

@@ -336,11 +336,14 @@ void Launcher::add_crashes_to_statistics() const {
   for (const Exit& exit : exits_) {
     const Rank rank = roster->rank_of(agent_.standing(exit.serial).member.incarnation);
     if (rank == Roster::newcomer) continue;
-    if (exit.signal != 0) crashed.insert(rank);
+    // A wrapper passes a signal on as a shell does.
+    const bool is_passed_on = exit.code > 128 && exit.code < 128 + NSIG &&
+                              agent_.program(exit.serial).process_id != exit.pid;
+    if (exit.signal != 0 || is_passed_on) crashed.insert(rank);
     if (agent_.standing(exit.serial).has_failed) failed.insert(rank);
   }
   if (crashed.empty() && failed.empty()) return;
-  Failure failure = explain({{Reason::lost, "crashed as the job ended"}, crashed}, *roster);
+  Failure failure = explain({{Reason::lost, insight::late_crash}, crashed}, *roster);
   if (crashed.empty()) {
     failure.message =
         name_ranks(*roster, failed.ranks()) + " aborted the job, or saw it fail, as it ended";
