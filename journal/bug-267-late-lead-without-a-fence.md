@@ -1,13 +1,22 @@
-# Bug 267: Where the fence against a late lead does not hold
+# Bug 267: Where the fence against a late lead did not hold
 
-**How it shows.** As [bug 265](bug-265-late-lead-replaces-a-result.md), in a folder that may be written but not read. By reading,
-it can also happen if every working process is named lost before the files have their hidden names, and spares take over.
+**How it showed.** As [bug 265](bug-265-late-lead-replaces-a-result.md), in a folder that may be written but not read.
 
-**Cause.** Such a folder can't be listed, so the lost lead's hidden file is not found. In the second case, the barriers are
-among lost processes only, and so prove nothing.
+**Cause.** Such a folder can't be listed, so the lost lead's hidden file was not found.
 
-**Left to try.** Keep the hidden files in a readable folder with a fixed name beside the output. It needs rules for who may
-write to that folder and who removes it. For the second case, the lead must ask a majority of the agents whether it is still a
-member, for which there is no call. Refusing unreadable folders would end legal use.
+**Fix.** Once its file has its hidden name, a writer leaves an empty note with the file's tag in the folder `.NAME.kmer-writers`, which all
+may list. It does so whenever the mode or an access list may keep some writer from listing, even if it may list itself. A later writer
+fences the files that the notes name. The data stays outside, so whoever owns that folder can't swap it. The folder goes by `rmdir`, which fails
+unless it is empty, so a late lead takes no other's note away. One fixed name for the file itself would not do: a late lead would rename its successor's file.
 
-**Test.** `known_bugs.267-late_lead_in_an_unreadable_folder`, expected to fail.
+It is fixed.
+
+**Spares.** It was also feared that spares might take over from all working processes, whose barriers would then prove nothing. They can't:
+`Succession::fits()` demands a survivor, and only agents with members vote. Two runs tried it, with rank 0's host frozen, the other ranks
+killed or stopped, and a spare on each host. The spares published nothing. Nobody named rank 0 lost and no launcher returned, and the
+job went on when the host woke. Such a job is still running, and it replaces the result of one that overlaps it, as any job that ends later does.
+
+**Test.** `kmer.faults.LateLead`.
+
+**Cost.** In such folders, a hidden folder for the moment of publishing. A user who may write there can put something else under that name,
+and the run then fails and names it. A folder whose mode is changed between the two runs may still hide the first.

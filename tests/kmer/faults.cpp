@@ -208,6 +208,7 @@ int linkat(int from_folder, const char* from, int to_folder, const char* to, int
 
 int rename(const char* from, const char* to) noexcept {
   if (!has(to, ".part0") && !has(to, "/.counts")) stop_rank_0_at("stop-at-rename");
+  if (wants("sleep-at-rename") && !has(to, ".kmer-ready") && leave_note("stopped")) ::sleep(600);
   stop_rank_2_at_the_result(to);
   if (wants("refuse-later-parts") && has(to, ".g1.part")) return fail_with(EIO);
   const int result = ::renameat(AT_FDCWD, from, AT_FDCWD, to);

@@ -7,6 +7,7 @@ import mmap
 import os
 import pathlib
 import random
+import shutil
 import signal
 import tempfile
 import time
@@ -107,6 +108,24 @@ class LateLead(FaultTest):
     """The lead stops as it publishes, and wakes once a newer result has taken the same names."""
 
     COUNT = ("count", "reads.fa", "--dump", "counts", "--histo", "histo")
+    # Goes before a launcher.
+    user = ()
+
+    def give_up(self, capabilities):
+        """Returns what goes before a command that is to run without these rights of root."""
+        if os.geteuid() != 0:
+            return ()
+        command = ("setpriv", "--bounding-set", capabilities)
+        if not shutil.which("setpriv") or self.attempt([*command, "true"]).returncode != 0:
+            self.skipTest("root's rights can't be given up")
+        return command
+
+    def files(self):
+        mode = self.directory.stat().st_mode
+        self.directory.chmod(mode | 0o400)
+        names = super().files()
+        self.directory.chmod(mode)
+        return names
 
     def contents(self):
         return {name: self.read(name) for name in self.files() if not name.startswith(".")}
@@ -116,8 +135,8 @@ class LateLead(FaultTest):
 
         def host(rank):
             return self.started(
-                [program("relay"), "run", "-n", 1, "--no-pin", "--nodes", 3, "--node-rank", rank,
-                 "--rendezvous", meeting, "--timeout", 5, "--pause-limit", 5,
+                [*self.user, program("relay"), "run", "-n", 1, "--no-pin", "--nodes", 3,
+                 "--node-rank", rank, "--rendezvous", meeting, "--timeout", 5, "--pause-limit", 5,
                  *self.faulty(f"{fault} and-launcher"), *self.COUNT, *flags],
                 variables={"RELAY_SECRET": "0123456789abcdef" * 2})
 
@@ -126,7 +145,7 @@ class LateLead(FaultTest):
             for survivor in (second, third):
                 result = finish(survivor)
                 self.assertEqual(result.returncode, 0, result.stderr)
-            self.kmer(*self.COUNT, *flags, "-k", 3)
+            self.succeed([*self.user, *launcher(3), KMER, *self.COUNT, *flags, "-k", 3])
             newer = self.contents()
             # The launcher sleeps on, so that nothing tells the lead that it is lost.
             os.kill(sleeper, signal.SIGCONT)
@@ -143,6 +162,49 @@ class LateLead(FaultTest):
 
     def test_a_lost_lead_that_is_about_to_rename_a_manifest(self):
         self.check_that_a_lost_lead_replaces_nothing("stop-at-rename", "--parts")
+
+    def test_a_lost_lead_in_a_folder_that_may_not_be_read(self):
+        self.user = self.give_up("-dac_override,-dac_read_search")
+        self.directory.chmod(0o300)
+        self.addCleanup(self.directory.chmod, 0o700)
+        self.check_that_a_lost_lead_replaces_nothing("stop-at-rename")
+        self.assertEqual(self.files(), {"reads.fa", "counts", "histo"})
+
+    def test_a_writer_that_may_list_the_folder_is_found_by_one_that_may_not(self):
+        if os.geteuid() != 0:
+            self.skipTest("needs root")
+        blind = self.give_up("-dac_override,-dac_read_search")
+        self.directory.chmod(0o300)
+        result = self.overtake(
+            "counts", lambda: self.succeed([*blind, *launcher(2), KMER, *self.COUNT, "-k", 3]))
+        self.assert_one_error(result, "another run has written counts")
+        self.assertEqual(self.files(), {"reads.fa", "counts", "histo"})
+
+    def test_nothing_is_published_that_the_owner_of_a_sticky_folder_could_replace(self):
+        if os.geteuid() != 0:
+            self.skipTest("needs root")
+        count = [*self.give_up("-fowner,-chown"), *launcher(2), KMER, *self.COUNT]
+        owner, stranger = 1234, 1235
+        os.chown(self.directory, owner, owner)
+        self.directory.chmod(0o1777)
+        hidden = self.write(".histo.0123abcd.kmer-ready", "older")
+        os.chown(self.directory / hidden, owner, owner)
+        self.assert_one_error(self.attempt(count), f"could still replace histo.*{hidden}")
+        self.assertEqual(self.files(), {"reads.fa", hidden})
+        os.chown(self.directory / hidden, stranger, stranger)
+        self.succeed(count)
+
+    def test_an_interrupted_lead_leaves_no_hidden_file(self):
+        for ending in (signal.SIGINT, signal.SIGTERM):
+            (self.notes / "stopped").unlink(missing_ok=True)
+            # A shell has its background jobs ignore Ctrl-C.
+            with self.started(["env", "--default-signal=INT", *launcher(1),
+                               *self.faulty("sleep-at-rename"), *self.COUNT]) as job:
+                wait_until((self.notes / "stopped").exists, "the lead is about to rename")
+                self.assertEqual(len(self.files()), 3)
+                job.send_signal(ending)
+                self.assertNotEqual(finish(job).returncode, 0)
+            self.assertEqual(self.files(), {"reads.fa"})
 
     def overtake(self, name, others):
         """Returns how a job ends that is stopped before its rename while `others` runs."""

@@ -53,7 +53,6 @@ add_known_bug_script(257 state/more_losses_than_copies.sh)
 add_known_bug_script(258 kmer/cut_plain_fasta.sh)
 add_known_bug_script(261 state/old_directory.sh)
 add_known_bug_script(266 hosts/late_handshake_stalls_a_conveyor.sh)
-add_known_bug_script(267 kmer/late_lead_in_an_unreadable_folder.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON)
 

@@ -110,11 +110,18 @@ fs::path destination_of(const std::string& path) {
   throw_file_error("create", path);
 }
 
+bool is_kept_by_sticky_folder(const fs::path& place) {
+  struct stat file {};
+  struct stat folder {};
+  if (::lstat(place.c_str(), &file) != 0 || ::stat(place.parent_path().c_str(), &folder) != 0)
+    return false;
+  const bool is_own = file.st_uid == ::geteuid() || folder.st_uid == ::geteuid();
+  return (folder.st_mode & S_ISVTX) != 0 && !is_own && !may_act_as_any_owner();
+}
+
 void require_renamable_onto(const fs::path& place, const std::string& name) {
   struct stat older {};
-  struct stat folder {};
-  if (::lstat(place.c_str(), &older) != 0 || ::stat(place.parent_path().c_str(), &folder) != 0)
-    return;
+  if (::lstat(place.c_str(), &older) != 0) return;
   const auto refuse = [&name](std::string_view reason) {
     throw std::runtime_error(
         fmt::format("{} is {}, so it can't be replaced. Use another name", name, reason));
@@ -123,10 +130,7 @@ void require_renamable_onto(const fs::path& place, const std::string& name) {
   const std::string mount_of_folder = mount_of(place.parent_path(), O_DIRECTORY);
   if (!mount.empty() && !mount_of_folder.empty() && mount != mount_of_folder)
     refuse("a mounted file");
-  const bool is_own = older.st_uid == ::geteuid() || folder.st_uid == ::geteuid();
-  if ((folder.st_mode & S_ISVTX) != 0 && !is_own && !may_act_as_any_owner()) {
-    refuse("another user's file in a sticky folder");
-  }
+  if (is_kept_by_sticky_folder(place)) refuse("another user's file in a sticky folder");
 }
 
 mode_t first_mode_for(const fs::path& older) {

@@ -12,6 +12,9 @@ namespace kmer {
 /// leads to a regular file or to a free name.
 std::filesystem::path destination_of(const std::string& path);
 
+/// Whether it is another user's file, which this process may neither remove nor replace.
+bool is_kept_by_sticky_folder(const std::filesystem::path& place);
+
 /// Throws if a rename onto `place` is bound to be refused. `name` is for messages.
 void require_renamable_onto(const std::filesystem::path& place, const std::string& name);
 

@@ -37,6 +37,7 @@ std::vector<std::string> Outputs::publish(const Spectrum& spectrum) {
     team_.attend_during([&] { plot_->sync(); });
     plot_->require_replaceable();
   }
+  if (team_.is_lead()) StagedFile::clean_up_when_interrupted();
   if (result_) result_->announce();
   if (histogram_) team_.attend_during([&] { histogram_->announce(); });
   if (plot_) team_.attend_during([&] { plot_->announce(); });

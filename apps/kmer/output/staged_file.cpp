@@ -2,10 +2,15 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <cerrno>
+#include <csignal>
+#include <iterator>
 #include <random>
 #include <stdexcept>
 
@@ -25,7 +30,11 @@ bool is_link(const fs::path& path) {
 constexpr std::size_t tag_digits = 8;
 constexpr std::string_view staging_suffix = ".unfinished";
 constexpr std::string_view announced_suffix = ".kmer-ready";
+constexpr std::string_view notes_suffix = "kmer-writers";
 static_assert(announced_suffix.size() <= staging_suffix.size(), "Only one length is checked");
+
+/// A run has at most three: its result, its histogram and its plot.
+std::array<std::atomic<const StagedFile*>, 3> announced_files{};
 
 /// How the hidden names for this path begin, and those for no other.
 std::string hidden_prefix_for(const fs::path& path) {
@@ -36,29 +45,48 @@ std::string hidden_prefix_for(const fs::path& path) {
   return fmt::format(".{}.", name);
 }
 
-fs::path hidden_path_for(const fs::path& path, std::string_view suffix) {
-  return path.parent_path() / fmt::format("{}{:0{}x}{}", hidden_prefix_for(path),
-                                          std::random_device{}(), tag_digits, suffix);
+std::string draw_tag() {
+  return fmt::format("{:0{}x}", std::random_device{}(), tag_digits);
 }
 
-std::vector<fs::path> announced_for(const fs::path& path, const std::string& name) {
+bool is_tag(std::string_view text) {
+  return text.size() == tag_digits && text.find_first_not_of("0123456789abcdef") == text.npos;
+}
+
+fs::path hidden_path_for(const fs::path& path, std::string_view tag, std::string_view suffix) {
+  return path.parent_path() / fmt::format("{}{}{}", hidden_prefix_for(path), tag, suffix);
+}
+
+/// Finds none in a folder that may not be read.
+std::vector<std::string> listed_tags_for(const fs::path& path, const std::string& name) {
   const std::string prefix = hidden_prefix_for(path);
-  std::vector<fs::path> found;
+  std::vector<std::string> found;
   std::error_code error;
   fs::directory_iterator entry{path.parent_path(), fs::directory_options::skip_permission_denied,
                                error};
   for (; !error && entry != fs::directory_iterator{}; entry.increment(error)) {
     const std::string hidden = entry->path().filename().string();
-    const std::size_t tag_end = prefix.size() + tag_digits;
-    if (hidden.starts_with(prefix) &&
-        hidden.find_first_not_of("0123456789abcdef", prefix.size()) == tag_end &&
-        hidden.substr(tag_end) == announced_suffix) {
-      found.push_back(entry->path());
-    }
+    if (!hidden.starts_with(prefix)) continue;
+    const std::string tag = hidden.substr(prefix.size(), tag_digits);
+    if (is_tag(tag) && hidden.substr(prefix.size() + tag_digits) == announced_suffix)
+      found.push_back(tag);
   }
   errno = error.value();
   if (error) throw_file_error("read the folder of", name);
   return found;
+}
+
+/// In a sticky folder, only root and the folder's owner can replace another user's file.
+void refuse_if_it_could_replace_ours(const fs::path& unremovable, const std::string& name) {
+  struct stat file {};
+  struct stat folder {};
+  if (::lstat(unremovable.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) return;
+  if (::stat(unremovable.parent_path().c_str(), &folder) != 0) throw_file_error("examine", name);
+  if (file.st_uid != 0 && file.st_uid != folder.st_uid) return;
+  throw std::runtime_error(
+      fmt::format("another user's run could still replace {}. Use another name, or have that user "
+                  "remove {}",
+                  name, unremovable.string()));
 }
 
 /// Not every folder may be read, and not every file system can sync one.
@@ -77,12 +105,37 @@ void sync_folder(const fs::path& folder, const std::string& name) {
 
 StagedFile::StagedFile(const std::string& path, Protection protection, Link link)
     : path_(link == Link::replaced && is_link(path) ? fs::absolute(path) : destination_of(path)),
-      staging_path_(hidden_path_for(path_, staging_suffix)),
+      staging_path_(hidden_path_for(path_, draw_tag(), staging_suffix)),
       protection_(protection),
       file_(open_staging_file(path)) {}
 
 StagedFile::~StagedFile() {
+  remove_hidden_names();
+  for (auto& entry : announced_files) {
+    if (entry == this) entry = nullptr;
+  }
+}
+
+/// Safe in a signal's handler.
+void StagedFile::remove_hidden_names() const noexcept {
   if (has_staging_name_) ::unlink(staging_path_.c_str());
+  if (notes_ && !tag_.empty()) notes_->remove(tag_);
+}
+
+void StagedFile::clean_up_when_interrupted() {
+  struct sigaction cleaning {};
+  cleaning.sa_handler = [](int signal) {
+    for (const auto& entry : announced_files) {
+      if (const StagedFile* const file = entry) file->remove_hidden_names();
+    }
+    std::signal(signal, SIG_DFL);
+    std::raise(signal);
+  };
+  for (const int signal : {SIGHUP, SIGINT, SIGTERM}) {
+    struct sigaction before {};
+    if (::sigaction(signal, nullptr, &before) == 0 && before.sa_handler == SIG_DFL)
+      ::sigaction(signal, &cleaning, nullptr);
+  }
 }
 
 /// A file without a name vanishes even if its writer is killed. NFS and a few others have none.
@@ -131,23 +184,41 @@ void StagedFile::link_as(const fs::path& hidden) {
 /// Looking comes first, so two writers never fence each other. The name is another than that of a
 /// file that is still being written, whose writer needs no fence yet.
 void StagedFile::announce() {
-  earlier_writers_ = announced_for(path_, file_.name());
-  fs::path announced = hidden_path_for(path_, announced_suffix);
+  earlier_writers_ = listed_tags_for(path_, file_.name());
+  if (may_hide_writers(path_.parent_path())) {
+    notes_.emplace(hidden_path_for(path_, {}, notes_suffix));
+    std::ranges::copy_if(notes_->tags(), std::back_inserter(earlier_writers_), is_tag);
+  }
+  // No output is published yet, so a refusal here leaves the older ones together.
+  for (const std::string& tag : earlier_writers_) {
+    const fs::path hidden = hidden_path_for(path_, tag, announced_suffix);
+    if (is_kept_by_sticky_folder(hidden)) refuse_if_it_could_replace_ours(hidden, file_.name());
+  }
+
+  tag_ = draw_tag();
+  fs::path announced = hidden_path_for(path_, tag_, announced_suffix);
   if (!has_staging_name_) {
     link_as(announced);
   } else if (::rename(staging_path_.c_str(), announced.c_str()) != 0) {
     throw_file_error("create", file_.name());
   }
   staging_path_ = std::move(announced);
-  is_announced_ = true;
+  const auto entry = std::ranges::find_if(announced_files, [](const auto& file) { return !file; });
+  if (entry != announced_files.end()) *entry = this;
+  // A note that came before its file would be taken for a stale one.
+  if (notes_) notes_->add(tag_);
 }
 
-/// In a sticky folder, another user's file can't be removed, but nor can that user replace ours.
 void StagedFile::fence_earlier_writers() const {
-  for (const fs::path& hidden : earlier_writers_) {
-    if (::unlink(hidden.c_str()) == 0 || errno == ENOENT || errno == EPERM || errno == EISDIR)
-      continue;
-    throw_file_error("remove", hidden.string());
+  for (const std::string& tag : earlier_writers_) {
+    const fs::path hidden = hidden_path_for(path_, tag, announced_suffix);
+    if (::unlink(hidden.c_str()) == 0 || errno == ENOENT || errno == EISDIR) {
+      if (notes_) notes_->remove(tag);
+    } else if (errno == EPERM) {
+      refuse_if_it_could_replace_ours(hidden, file_.name());
+    } else {
+      throw_file_error("remove", hidden.string());
+    }
   }
 }
 
@@ -156,7 +227,7 @@ void StagedFile::publish() {
   if (!has_staging_name_) link_as(staging_path_);
   fence_earlier_writers();
   if (::rename(staging_path_.c_str(), path_.c_str()) != 0) {
-    if (errno != ENOENT || !is_announced_) throw_file_error("create", file_.name());
+    if (errno != ENOENT || tag_.empty()) throw_file_error("create", file_.name());
     throw std::runtime_error(
         fmt::format("another run has written {} meanwhile, or its hidden file was removed. Give "
                     "runs that overlap outputs of their own",

@@ -6,11 +6,13 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "output/protection.hpp"
+#include "output/writer_notes.hpp"
 #include "system/file.hpp"
 
 namespace kmer {
@@ -43,9 +45,13 @@ class StagedFile {
   /// the writers that announce() has noted, and throws if a later one has fenced this one.
   void publish();
 
+  /// From now on, Ctrl-C and the like remove the announced files before they end this process.
+  static void clean_up_when_interrupted();
+
  private:
   File open_staging_file(const std::string& name);
   void link_as(const std::filesystem::path& hidden);
+  void remove_hidden_names() const noexcept;
   void fence_earlier_writers() const;
 
   std::filesystem::path path_;
@@ -54,8 +60,11 @@ class StagedFile {
   bool has_staging_name_ = false;
   File file_;
   std::uint64_t size_ = 0;
-  bool is_announced_ = false;
-  std::vector<std::filesystem::path> earlier_writers_;
+  /// Of the hidden name. Empty until announce().
+  std::string tag_;
+  /// Their tags.
+  std::vector<std::string> earlier_writers_;
+  std::optional<WriterNotes> notes_;
 };
 
 }  // namespace kmer

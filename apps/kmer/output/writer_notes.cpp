@@ -1,0 +1,71 @@
+#include "output/writer_notes.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "system/file.hpp"
+
+namespace kmer {
+
+namespace fs = std::filesystem;
+
+bool may_hide_writers(const fs::path& folder) {
+  if (::faccessat(AT_FDCWD, folder.c_str(), R_OK, AT_EACCESS) != 0) return true;
+  struct stat status {};
+  if (::stat(folder.c_str(), &status) != 0) return true;
+  const mode_t writers = status.st_mode & (S_IWUSR | S_IWGRP | S_IWOTH);
+  const mode_t readers = writers << 1;
+  return (status.st_mode & readers) != readers ||
+         ::getxattr(folder.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
+}
+
+std::vector<std::string> WriterNotes::tags() const {
+  std::vector<std::string> found;
+  std::error_code error;
+  for (fs::directory_iterator entry{folder_, error}; !error && entry != fs::directory_iterator{};
+       entry.increment(error)) {
+    found.push_back(entry->path().filename());
+  }
+  errno = error.value();
+  if (error && errno != ENOENT) throw_file_error("read", folder_.string());
+  return found;
+}
+
+/// Another writer may remove the folder for as long as it is empty.
+void WriterNotes::add(const std::string& tag) const {
+  constexpr mode_t open_to_all = S_ISVTX | ACCESSPERMS;
+  constexpr int most_tries = 100;
+  for (int tries = 0; tries < most_tries; ++tries) {
+    const bool is_new = ::mkdir(folder_.c_str(), open_to_all) == 0;
+    if (!is_new && errno != EEXIST) break;
+    const File folder{open_folder(), folder_};
+    if (folder.descriptor() >= 0) {
+      // The umask must not shut out other users who may write the output.
+      if (is_new) ::fchmod(folder.descriptor(), open_to_all);
+      const File note{
+          ::openat(folder.descriptor(), tag.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC, 0600),
+          tag};
+      if (note.descriptor() >= 0) return;
+    }
+    if (errno != ENOENT && errno != ESTALE) break;
+  }
+  throw_file_error("write to", folder_.string());
+}
+
+void WriterNotes::remove(const std::string& tag) const noexcept {
+  const int folder = open_folder();
+  if (folder < 0) return;
+  ::unlinkat(folder, tag.c_str(), 0);
+  ::close(folder);
+  ::rmdir(folder_.c_str());
+}
+
+int WriterNotes::open_folder() const {
+  return ::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+}
+
+}  // namespace kmer
