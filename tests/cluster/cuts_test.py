@@ -34,13 +34,13 @@ class TwoHosts(unittest.TestCase):
         self.load.hear("bound")
         time.sleep(1)
 
-    def start_job(self, timeout_s):
+    def start_job(self, timeout_s, before_client=()):
         shell("ip link set lo up")
         meeting = pathlib.Path(programs.temporary_folder(self))
         variables = {"MEETING_DIR": str(meeting), "RELAY_SECRET": os.urandom(16).hex()}
         self.launchers = [self.enterContext(programs.started(
             [programs.program("relay"), "run", "-n", "1", "--nodes", "2", "--node-rank", str(node),
-             "--rendezvous", "127.0.0.1:7000", "--timeout", str(timeout_s),
+             "--rendezvous", "127.0.0.1:7000", "--timeout", str(timeout_s), *before_client,
              programs.program("cluster-client"), "Memory.HotTargetFallsBehind"], variables))
             for node in range(2)]
         self.load = hot_target.Load(self.launchers[0], 2, meeting)
@@ -218,6 +218,38 @@ class FaultFromTheStart(unittest.TestCase):
         lines = self.run_job(2, "MiddlingPacketsFirst", "meta length gt 1400")
         self.assertEqual(lines[0][-2:], ["failed: lost, 1 named", "went on"])
         self.assertNotIn("went on", lines[1])
+
+
+class LateHandshake(TwoHosts):
+    """The accepting kernel takes 7 s for the round trip, so it would wait 20 s before a retry."""
+
+    def drop(self, *kinds):
+        ends = [f"tcp {end} 9100-9101" for end in ("sport", "dport")]
+        rules = "".join(f"add rule inet late arrivals {end} {kind} drop; "
+                        for end in ends for kind in kinds)
+        shell("nft 'flush ruleset; add table inet late; "
+              f"add chain inet late arrivals {{ type filter hook input priority 0; }}; {rules}'")
+
+    def test_a_later_loss_is_soon_made_good(self):
+        if not can_limit_back_off():
+            self.skipTest("this kernel can't limit TCP's back-off")
+        timeout_s = 8
+        self.start_job(timeout_s, ["env", "RELAY_PORT_RANGE=9100-9101"])
+        self.load.hear("pid")
+        self.addCleanup(shell, "nft flush ruleset")
+        self.drop("tcp flags == ack")
+        self.load.order("start")
+        programs.wait_until(lambda: shell("ss -tnH state syn-recv").strip(), "a call has come")
+        # A fresh call would have a true estimate. This one's handshake is retried at 1, 3 and 7 s.
+        self.drop("tcp flags == ack", "tcp flags == syn")
+        time.sleep(4.5)
+        self.drop("tcp flags == syn", "meta length gt 600")
+        # The probe that follows the first items after two round trips is lost too.
+        time.sleep(13.5)
+        shell("nft flush ruleset")
+        healed = time.monotonic()
+        self.assert_finishes()
+        self.assertLess(time.monotonic() - healed, 2 * timeout_s + 2)
 
 
 class DeafLink(TwoHosts):
