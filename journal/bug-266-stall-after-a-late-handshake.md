@@ -18,6 +18,6 @@ It is fixed from Linux 6.15 on. The next few epochs on such a link can still tak
 **Left to try.** Older kernels can't limit back-off. There the accepting side could put off a call whose first retry is that far away, so that the caller
 makes a fresh one. That needs care: under heavy loss it must not count against the peer.
 
-**Test.** `cluster.cuts.LateHandshake`. For older kernels, `known_bugs.266-late_handshake_stalls_a_conveyor`, expected to fail.
+**Test.** `cluster.cuts.LateHandshake`, which reads the kernel's timer: 20 s without the fix. For older kernels, `known_bugs.266-late_handshake_stalls_a_conveyor`, expected to fail.
 
 **Cost.** One `getsockopt` for each end of a link, and two more calls to the system for each call that is accepted.

@@ -230,7 +230,7 @@ class LateHandshake(TwoHosts):
         shell("nft 'flush ruleset; add table inet late; "
               f"add chain inet late arrivals {{ type filter hook input priority 0; }}; {rules}'")
 
-    def test_a_later_loss_is_soon_made_good(self):
+    def test_puts_off_no_retry_for_much_longer_than_the_timeout(self):
         if not can_limit_back_off():
             self.skipTest("this kernel can't limit TCP's back-off")
         timeout_s = 8
@@ -244,12 +244,13 @@ class LateHandshake(TwoHosts):
         self.drop("tcp flags == ack", "tcp flags == syn")
         time.sleep(4.5)
         self.drop("tcp flags == syn", "meta length gt 600")
-        # The probe that follows the first items after two round trips is lost too.
-        time.sleep(13.5)
+        self.load.hear("bound")
+        time.sleep(1)
+        links = shell("ss -tinH state established '( sport >= :9100 and sport <= :9101 )'")
+        waits_ms = [int(wait) for wait in re.findall(r"\brto:(\d+)", links)]
+        self.assertLessEqual(max(waits_ms), 1000 * (timeout_s + 1), links)
         shell("nft flush ruleset")
-        healed = time.monotonic()
         self.assert_finishes()
-        self.assertLess(time.monotonic() - healed, 2 * timeout_s + 2)
 
 
 class DeafLink(TwoHosts):
