@@ -26,7 +26,7 @@ def crashes(trial):
         died, at_once = trial.crash(view, lost)
         failures = trial.told(view, view.without(lost), lost, exact=at_once)
         trial.in_time("crash time", failures, died, 0.3 + SLACK_S)
-        view = trial.regrouped(view, view.without(lost))
+        view = trial.regrouped(view, view.without(lost), at_once=at_once)
 
 
 def crash_at_done(trial):
@@ -176,7 +176,7 @@ def replacements(trial):
         _, at_once = trial.crash(view, lost)
         trial.told(view, view.without(lost), lost, exact=at_once)
         size = len(view.pids)
-        view = trial.regrouped(view, view.without(lost), newcomers=True)
+        view = trial.regrouped(view, view.without(lost), newcomers=True, at_once=at_once)
         trial.require("newcomers", len(view.pids) == size, f"{len(view.pids)} of {size} are back")
 
 

@@ -86,9 +86,13 @@ class Trial:
         took = max(failure["ns"] for failure in failures) / 1e9 - since
         self.require(promise, took <= limit_s, f"told after {took:.2f} s; the limit is {limit_s} s")
 
-    def regrouped(self, view, survivors, newcomers=False):
+    def regrouped(self, view, survivors, newcomers=False, at_once=True):
+        """Unless the losses came at once, the later ones may fail a generation in between."""
         self.job.set_mode(Mode.mixed)
         self.last_view = self.job.running(after=view)
+        if not at_once:
+            self.allow_losses(self.last_view.pids,
+                              range(view.generation + 1, self.last_view.generation))
         expected = [view.pids[rank] for rank in survivors]
         kept = [pid for pid in self.last_view.pids if pid in view.pids or not newcomers]
         self.require("regroup", kept == expected, f"{kept} carried on, not {expected}")

@@ -1,5 +1,6 @@
 """Runs `relay run` on puppets (puppet.cpp), and watches it from outside."""
 
+import contextlib
 import json
 import os
 import queue
@@ -10,7 +11,7 @@ import unittest
 from pathlib import Path
 
 from programs import (PATIENCE_S, clean_environment, is_alive, program, reserve_port,
-                      temporary_folder, wait_until)
+                      state_of, temporary_folder, wait_until)
 
 RELAY = program("relay")
 PUPPET = program("launcher-puppet")
@@ -130,6 +131,16 @@ class LauncherTest(unittest.TestCase):
             for event in launcher.events("regrouped", len(puppets)):
                 self.assertEqual((event["generation"], event["members"]),
                                  (generation, values(expected, "incarnation")))
+
+    @contextlib.contextmanager
+    def in_one_list(self, launchers):
+        """Holds these back, so that the deaths in the block make one list however slow they are."""
+        for launcher in launchers:
+            os.kill(launcher.pid, signal.SIGSTOP)
+        wait_until(lambda: all(state_of(each.pid) == "T" for each in launchers), "they have stopped")
+        yield
+        for launcher in launchers:
+            os.kill(launcher.pid, signal.SIGCONT)
 
     def kill(self, puppets):
         for puppet in puppets:

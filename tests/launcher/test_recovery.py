@@ -186,8 +186,9 @@ class Replacements(RecoveryTest):
     def test_a_whole_nodes_replacements_get_their_chance_without_node_0(self):
         launchers = [self.start_pair_on(node, 3, "--restart") for node in range(3)]
         _, survivors, dead = [launcher.events("joined", 2) for launcher in launchers]
-        launchers[0].process.kill()
-        self.kill(dead)
+        with self.in_one_list([launchers[2], launchers[1]]):
+            launchers[0].process.kill()
+            self.kill(dead)
         replacements = launchers[2].events("joined", 2)
         time.sleep(6)  # Longer than applicants get when the job is plainly over.
         self.regroup({launchers[1]: survivors, launchers[2]: replacements}, 1, replacements,

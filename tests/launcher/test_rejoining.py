@@ -79,8 +79,9 @@ class NodeZero(ThreePairs):
         self.assert_applies(self.launch(2), 2, generation=2)
 
     def test_a_launcher_that_came_back_first_rejoins_too_and_can_tell_of_the_job_in_turn(self):
-        self.kill_launcher(0)
-        self.kill_launcher(1)
+        with self.in_one_list([self.launchers[2]]):
+            self.kill_launcher(0)
+            self.kill_launcher(1)
         early = self.launch(1)
         self.assert_applies(self.launch(0), 0, generation=0)
         self.assert_applies(early, 1, generation=0)

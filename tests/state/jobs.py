@@ -8,7 +8,7 @@ import random
 import unittest
 from typing import NamedTuple
 
-from programs import launcher, program, run
+from programs import launcher, program, run, temporary_folder
 
 
 class Line(NamedTuple):
@@ -21,8 +21,10 @@ class Line(NamedTuple):
 
 
 class Record:
-    def __init__(self, result):
+    def __init__(self, result, notes):
         self.result = result
+        # Each fault has a generation of its own, so this counts the faults that have fired.
+        self.struck_generations = {int(note.name.split("-")[1]) for note in notes.glob("victim-*")}
         fields = [line.split("|", 5) for line in result.stdout.splitlines()]
         self.lines = [Line(event, *map(int, numbers), text) for event, *numbers, text in fields]
 
@@ -56,11 +58,12 @@ class StateTest(unittest.TestCase):
         return f"{step} {when:.3f} {unit} " + " ".join(map(str, range(first, first + count)))
 
     def run_job(self, processes, nodes, phases, faults=(), flags=(), launcher_flags=(), before=()):
+        notes = temporary_folder(self)
         command = [*before, *launcher(processes, nodes), *launcher_flags, program("state-client"),
-                   "--phases", phases, *flags]
+                   "--phases", phases, "--notes", notes, *flags]
         for fault in faults:
             command += ["--fault", fault]
-        return Record(run(command))
+        return Record(run(command), notes)
 
     def assert_right(self, record, phases, size, confirmed_before=0):
         self.assertEqual(record.breaches(confirmed_before), set(), record.result)

@@ -26,6 +26,7 @@ class OneLossAtATime(StateTest):
         record = self.run_job(6, 3, 9, self.faults("node"), launcher_flags=["--restart"])
         self.assert_right(record, 9, size=6)
         self.assertGreaterEqual(record.of("ended")[0].generation, 4)
+        self.assertEqual(len(record.struck_generations), 4, record.result)
 
     def test_a_commit_takes_the_memory_of_its_copies_and_frees_the_last(self):
         def held(copies):

@@ -18,11 +18,13 @@ class Resuming(StateTest):
         record = self.run_job(12, 6, 12, faults, RESUMABLE)
         self.assert_right(record, 12, size=record.of("ended")[0].size)
         self.assertGreaterEqual(record.of("ended")[0].generation, 5)
+        self.assertEqual(len(record.struck_generations), 5, record.result)
 
     def test_many_losses_in_one_phase_of_an_array_with_replacements(self):
         faults = [f"resumable {when} node {self.random.randrange(3)}" for when in [1.6, 0.3, 0.8, 0.95]]
         record = self.run_job(6, 3, 3, faults, RESUMABLE, ["--restart"])
         self.assert_right(record, 3, size=6)
+        self.assertEqual(len(record.struck_generations), 4, record.result)
 
     def test_many_losses_in_one_phase_of_lists_down_to_the_last_process(self):
         faults = [f"resumable {when} rank {self.random.randrange(60)}" for when in [0.4, 0.7, 0.1, 0.85]]

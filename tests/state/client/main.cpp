@@ -19,6 +19,7 @@ struct Settings {
   std::uint64_t phases = 0;
   relay::CheckpointOptions checkpoints;
   std::vector<std::string> faults;
+  std::string notes;
   std::string plant;
   bool resumes = false;
 };
@@ -38,7 +39,9 @@ void say(const relay::Job& job, std::string_view event, std::uint64_t phase,
 class Client {
  public:
   explicit Client(const Settings& settings)
-      : settings_(settings), checkpoints_(settings.checkpoints), drill_(settings.faults) {}
+      : settings_(settings),
+        checkpoints_(settings.checkpoints),
+        drill_(settings.faults, settings.notes) {}
 
   Status attempt(const relay::Job& job) {
     drill_.begin_generation(job);
@@ -127,6 +130,7 @@ int main(int argc, char** argv) {
   app.add_option("--copies", settings.checkpoints.copies);
   app.add_option("--directory", settings.checkpoints.directory);
   app.add_option("--fault", settings.faults, "See drill.hpp");
+  app.add_option("--notes", settings.notes, "See drill.hpp")->required();
   app.add_flag("--resumable", settings.resumes);
   app.add_option(
       "--plant", settings.plant,
