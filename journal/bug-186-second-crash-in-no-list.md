@@ -20,4 +20,8 @@ so a fast process could be at work while a slow one still had its old rank.
 The checkers of `relay-chaos` and of the soak took the regroup after an interim for a minority's, if the nodes that it names would have tipped the count. They now leave those out, and then demand a majority
 without them in the regroup before (`fault.PlantedInFailure.MinorityThatKeepsSeatsForTheMajority`).
 
+Some tests had taken it that several kills make one regroup, and could now fail by chance. The drill of `tests/state` picked its fault by the generation's number, so an interim used one up.
+It now passes over interims, which it knows by the victims' notes. Two tests of the launcher hold the surviving launchers back while they kill (`in_one_list`).
+The audit's `crashes` and `replacements` allow a generation in between if the deaths were not at once.
+
 **Cost.** After such a loss, one more failure and regroup, about 0.3 s, and a wait for replacements may come twice. A program that regroups by hand a fixed number of times uses one more. Reports, successions and rosters have new fields.
