@@ -137,7 +137,7 @@ class LauncherTest(unittest.TestCase):
         """Holds these back, so that the deaths in the block make one list however slow they are."""
         for launcher in launchers:
             os.kill(launcher.pid, signal.SIGSTOP)
-        wait_until(lambda: all(state_of(each.pid) == "T" for each in launchers), "they have stopped")
+        wait_until(lambda: all(state_of(each.pid) == "T" for each in launchers), "all stopped")
         yield
         for launcher in launchers:
             os.kill(launcher.pid, signal.SIGCONT)
