@@ -22,6 +22,10 @@ so a fast process could be at work while a slow one still had its old rank.
 The checkers of `relay-chaos` and of the soak know an interim's seats: veterans that were lost before it was formed, never joined it, and are in every list of it. Those give no vote to the regroup into it,
 and their nodes don't count in it unless a replacement had been started (`fault.PlantedInFailure`, and `Interims` in `independent.soak.Stories`). Any other generation is judged as before.
 
+Some tests had taken it that several kills make one regroup, and could now fail by chance. The drill of `tests/state` picked its fault by the generation's number, so an interim used one up.
+It now passes over interims, which it knows by the victims' notes. Two tests of the launcher hold the surviving launchers back while they kill (`in_one_list`).
+The audit's `crashes` and `replacements` allow a generation in between if the deaths were not at once.
+
 **Cost.** After such a loss, one more failure and regroup, about 0.3 s, and a wait for replacements may come twice. A program that regroups by hand a fixed number of times uses one more. Reports, successions and rosters have new fields. After a loss, a survivor that leaves instead of regrouping costs the others that second regroup too, as it always did if it left before the list.
 
 **Attempt to break it.** In some 180 jobs with two or three losses, all answers were right, and where it was counted every killed process was in exactly one list. But a restarted host had no vote in an interim, so a further loss there
