@@ -50,5 +50,5 @@ compilers. By reading, only one compiler's outlines are compared, and no false r
 was not run.
 
 **A third attempt to break it.** The script's commit is not misread, and about 700 random structs kept their labels. All that it found were the
-faults of the try above. The outlines of some classes of 65 to 256 bytes have changed with [bug 33](bug-33-changed-slice.md), so for those sizes the outline in an older manifest is
-not compared.
+faults of the try above. A mend of [bug 33](bug-33-changed-slice.md) then let an edited class of 65 to 256 bytes pass; outlines are now made as before it.
+Behind a padded array of over 64 bytes, GCC 12 tells the wrong bytes for padding, but always the same, so that refuses no sound program.

@@ -56,3 +56,7 @@ version before failed as `misuse`, and now gets a message of its own (`state.cas
 
 **A third attempt to break it.** Structs with a padded array of over 64 bytes gave false alarms or hid a change, most of them through the try above, and
 some before it. Both are mended as described: of 1,322 random structs none now gives a false alarm, and in 228 the bytes that are kept are just those that the cast finds.
+
+**A fourth attempt to break it.** Half a phase with a padded array of over 64 bytes was resumed from the version before, by it, and by this one alone, with no false alarm. But the
+union had changed the outlines of [bug 17](bug-17-changed-struct.md), and the mark that set older ones aside let an edited class of 65 to 256 bytes pass. Outlines are now made without the union, just as
+before, so the same commits are taken and refused as before (the units `Outline`).

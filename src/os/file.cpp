@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -161,6 +162,13 @@ void make_synced_folders(const fs::path& path) {
 }
 
 void write_synced_file(const fs::path& path, std::span<const std::string_view> pieces) {
+  std::uint64_t bytes = 0;
+  for (const std::string_view piece : pieces) bytes += piece.size();
+  // A write past this limit would end the process with SIGXFSZ.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur) {
+    errno = EFBIG;
+    fail_to("write", path);
+  }
   const Descriptor file = open_path(path, O_WRONLY | O_CREAT | O_EXCL);
   for (std::string_view rest : pieces) {
     while (!rest.empty()) {

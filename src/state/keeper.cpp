@@ -97,14 +97,15 @@ void Keeper::require_types_of(const WrittenCommit& written) const {
   require_same_order(written.names);
 }
 
-/// A label may be added or changed between two jobs, but not go to another container.
+/// A label may be added or changed between two jobs, but not leave its container for another.
 void Keeper::require_same_order(std::span<const std::uint64_t> saved_names) const {
   if (saved_names.size() != parts_.size()) return;
   bool has_moved = false;
   for (std::size_t index = 0; index < parts_.size(); ++index) {
-    const std::uint64_t name = parts_[index]->name;
-    if (name != 0 && name != saved_names[index])
-      has_moved |= std::ranges::count(saved_names, name) > 0;
+    const std::uint64_t left = saved_names[index];
+    if (left == 0 || left == parts_[index]->name) continue;
+    for (std::size_t other = 0; other < parts_.size(); ++other)
+      has_moved |= parts_[other]->name == left && saved_names[other] != left;
   }
   if (!has_moved) return;
   throw MisuseError(
@@ -171,7 +172,7 @@ void Keeper::run_restore() {
   HeldCommit& commit = save(choice.manifest.phases, choice.manifest.attempts);
   send_copies(commit);
   if (choice.source == Source::memory && !commit.manifest.is_untouched()) write_to_disk(commit);
-  if (choice.source == Source::disk && claim_ != no_claim) write_again_if_possible(commit);
+  if (choice.source == Source::both) replace_on_disk_if_possible(commit);
   confirm(commit);
 }
 
@@ -493,9 +494,10 @@ void Keeper::write_to_disk(const HeldCommit& commit) {
   if (job_.rank() == 0) directory_->remove_older(claim_);
 }
 
-/// What was read is now cut into other shards, and only files of those can fill gaps in memory. But
-/// the commit is on disk already, so a job that only reads it must not fail for want of room.
-void Keeper::write_again_if_possible(const HeldCommit& commit) {
+/// The commit is now cut into other shards, and only files of those can fill the next gaps in
+/// memory. But this job has written it before, so it must not fail for want of room. A commit of
+/// another job is never replaced so: a program with wrong types would spoil it just by reading.
+void Keeper::replace_on_disk_if_possible(const HeldCommit& commit) {
   std::vector<Extent> extents;
   try {
     extents = write_own_shards(commit);
@@ -513,7 +515,11 @@ void Keeper::write_again_if_possible(const HeldCommit& commit) {
     } catch (const Error&) {
       // If the trouble lasts, the next commit reports it.
     }
-    if (!is_published) directory_->discard_unfinished(claim_);
+    try {
+      if (!is_published) directory_->discard_unfinished(claim_);
+    } catch (const Error&) {
+      // The next commit or restore removes what is left.
+    }
   }
   exchange_.barrier();
   if (is_published) directory_->remove_older(claim_);

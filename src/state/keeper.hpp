@@ -61,7 +61,7 @@ class Keeper {
   /// Only rank 0 gets the extents.
   WrittenCommit gather_written(const HeldCommit& commit, const std::vector<Extent>& extents);
   void write_to_disk(const HeldCommit& commit);
-  void write_again_if_possible(const HeldCommit& commit);
+  void replace_on_disk_if_possible(const HeldCommit& commit);
   void confirm(HeldCommit& commit);
 
   Store& store_;

@@ -108,6 +108,7 @@ void take_from_disk(RestorePlan& plan, const WrittenCommit& commit) {
 /// the others costs nothing.
 void take_from_both(RestorePlan& plan, const Candidate& candidate, const WrittenCommit& commit) {
   take_from_memory(plan, candidate);
+  plan.choice.source = Source::both;
   for (ShardId shard = 0; shard < commit.extents.size(); ++shard) {
     if (candidate.dealers.at(shard) == nobody) read_shard(plan, commit, shard);
   }

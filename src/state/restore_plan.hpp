@@ -65,9 +65,10 @@ enum class Source : std::uint8_t {
   /// Of a first state that is not whole. The program has made its containers again, but a value may
   /// have outlived the attempt, and be as a phase left it.
   first_values,
-  /// Shards that no process holds any more come from the disk.
   memory,
-  disk
+  disk,
+  /// Shards that no process holds any more come from the disk, which has the whole commit.
+  both
 };
 
 struct RestorePlan {

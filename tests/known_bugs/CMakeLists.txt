@@ -55,6 +55,7 @@ add_known_bug_script(236 hosts/named_end_is_not_told_so.sh)
 add_known_bug_script(249 routes/pause_fills_overflow_memory.sh)
 add_known_bug_script(257 state/more_losses_than_copies.sh)
 add_known_bug_script(258 kmer/cut_plain_fasta.sh)
+add_known_bug_script(259 state/damaged_file_after_a_restart.sh)
 add_known_bug_script(261 state/old_directory.sh)
 add_known_bug_script(266 hosts/late_handshake_stalls_a_conveyor.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late

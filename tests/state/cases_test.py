@@ -103,17 +103,13 @@ class Fence(CaseTest):
             (self.commits()[0] / "rank-0").write_bytes(b"damaged")
         self.assertEqual(later, ["restored 3", "committed 4"])
 
-    def test_nor_in_a_job_that_has_only_read_the_directory(self):
-        self.phases(3, processes=3)
-        with self.held_job(3, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", NO_COPIES="1") as later:
-            (self.commits()[0] / "rank-0").write_bytes(b"damaged")
+    def test_survivors_that_read_the_directory_need_no_room_there(self):
+        with self.held_job(3, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", NO_COPIES="1",
+                           FULL_IN_RESTORE="1") as later:
+            pass
         self.assertEqual(later, ["restored 3", "committed 4"])
-
-    def test_nor_if_that_job_has_another_size(self):
-        self.phases(3, processes=2)
-        with self.held_job(4, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", NO_COPIES="1") as later:
-            (self.commits()[0] / "rank-0").write_bytes(b"damaged")
-        self.assertEqual(later, ["restored 3", "committed 4"])
+        self.assertEqual(len(self.commits()), 1)
+        self.assertEqual(self.phases(0), ["restored 4"])
 
     def test_a_damaged_manifest_costs_survivors_nothing(self):
         with self.held_job(3, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", NO_COPIES="1") as later:
@@ -146,19 +142,8 @@ class Fence(CaseTest):
         last = self.commits()
         shutil.copytree(self.folder / "first", first)
         shutil.copytree(first, self.directory / "commit-99-1.partial")
-        with self.held_job(1, 0, "WAIT_TO_REWRITE") as later:
-            (rewritten,) = self.directory.glob("commit-*.partial")
-            self.assertEqual(set(self.commits()), {*last, rewritten})
-        self.assertEqual(later, ["restored 2"])
-        self.assertEqual(self.commits(), [rewritten.with_suffix("")])
-
-    def test_a_restore_that_was_overtaken_puts_back_nothing(self):
-        self.phases(3)
-        with self.held_job(1, 4, "WAIT_TO_REWRITE") as later:
-            self.assertEqual(self.phases(10)[-1], "committed 10")
-            left = self.contents()
-        self.assert_all_fail(later, 1, "aborted: .*taken over by another job")
-        self.assertEqual(self.contents(), left)
+        self.assertEqual(self.phases(0), ["restored 2"])
+        self.assertEqual(self.commits(), last)
 
     def test_processes_that_see_different_directories_are_refused_before_any_work(self):
         lines = lines_of(4, "phases", f"{self.directory}-", 5)
@@ -246,6 +231,17 @@ class Strangers(CaseTest):
                 lines = lines_of(2, "labels", directory, after)
                 self.assert_all_fail(lines, 2, "misuse: .*made in another order")
         lines = lines_of(3, "labels", self.directory, "12", "23")
+        self.assert_all_fail(lines, 2, "misuse: .*made in another order")
+
+    def test_a_label_that_stays_may_be_given_to_another_container_too(self):
+        for labels in ["10", "11", "10"]:
+            self.assertEqual(lines_of(2, "labels", self.directory, labels), [])
+        self.assertEqual(lines_of(3, "labels", self.folder / "other", "12", "22"), [])
+
+    def test_a_job_that_only_reads_leaves_the_labels_as_they_were(self):
+        for labels in ["12", "00"]:
+            self.assertEqual(lines_of(2, "labels", self.directory, labels), [])
+        lines = lines_of(2, "labels", self.directory, "21")
         self.assert_all_fail(lines, 2, "misuse: .*made in another order")
 
     def test_labels_may_be_added_and_changed(self):

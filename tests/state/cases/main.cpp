@@ -268,7 +268,10 @@ struct relay::detail::Digester<cases::Bits> {
   static void add(std::uint64_t& digest, const cases::Bits& bits) {
     if (is_other()) digest_bytes(digest, bits);
   }
-  static void add_method(std::uint64_t& digest) { digest = is_other() ? 1 : 0; }
+  template <bool IsAlone>
+  static void add_method(std::uint64_t& digest) {
+    digest = is_other() ? 1 : 0;
+  }
   static bool is_other() { return Job::rank_from_launcher().value() == 2; }
 };
 

@@ -5,8 +5,8 @@
 //   WAIT_IN_PHASE_3  A file for which all wait there.
 //   LOSE_ONE         If set, the last rank dies after that wait.
 //   NO_COPIES        If set, that loss takes a part along.
+//   FULL_IN_RESTORE  If set, no file of a commit can be synced in the restore after that loss.
 //   WAIT_TO_PUBLISH  A file for which rank 0 waits just before the rename that publishes a commit.
-//   WAIT_TO_REWRITE  The same, for the commit that a restore writes.
 //   INTERRUPT        If set, every other fsync() fails with EINTR.
 //   GROUP_DIGITS     If set, the global locale does that.
 //   CHDIR            A folder to which all go after the first commit.
@@ -26,13 +26,13 @@
 
 namespace {
 
-bool has_restored = false;
+bool is_disk_full = false;
 
 }  // namespace
 
 extern "C" int rename(const char* from, const char* to) noexcept {
   const std::string name = std::filesystem::path{to}.filename();
-  const char* const awaited = std::getenv(has_restored ? "WAIT_TO_PUBLISH" : "WAIT_TO_REWRITE");
+  const char* const awaited = std::getenv("WAIT_TO_PUBLISH");
   if (awaited != nullptr && name.starts_with("commit-") && name.find('.') == std::string::npos) {
     cases::wait_for_file(awaited);
   }
@@ -44,6 +44,13 @@ extern "C" int fsync(int descriptor) {
   if (std::getenv("INTERRUPT") != nullptr && ++calls % 2 == 1) {
     errno = EINTR;
     return -1;
+  }
+  if (is_disk_full) {
+    const auto file = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
+    if (file.parent_path().extension() == ".partial") {
+      errno = ENOSPC;
+      return -1;
+    }
   }
   return static_cast<int>(::syscall(SYS_fsync, descriptor));
 }
@@ -65,8 +72,9 @@ int run_phases(const Arguments& arguments) {
     relay::Updates updates{job};
     relay::Array<std::uint64_t> counts{updates, 4};
     relay::State state{checkpoints, updates};
+    is_disk_full = std::getenv("FULL_IN_RESTORE") != nullptr && job.generation() > 0;
     if (state.restore() == relay::Status::failed) return relay::Status::failed;
-    has_restored = true;
+    is_disk_full = false;
     const auto is_right = [&](std::uint64_t count) { return count == state.phase(); };
     if (!std::ranges::all_of(counts.local().values(), is_right)) std::puts("wrong counts");
     say(job, "restored " + std::to_string(state.phase()));

@@ -2,8 +2,10 @@
 #include "os/mapping.hpp"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include "../sockets.hpp"
+#include "os/file.hpp"
 
 namespace relay::os {
 namespace {
@@ -26,6 +28,14 @@ TEST(Mapping, MemoryOfAnotherSizeIsAnErrorRatherThanALaterCrash) {
 TEST(Mapping, ALimitOnFileSizesIsAnErrorRatherThanASignal) {
   const test::LoweredLimit limit{RLIMIT_FSIZE, 1 << 20};
   EXPECT_THROW(make_shared_memory(2 << 20), Exhausted);
+}
+
+TEST(SyncedFile, ALimitOnFileSizesIsAnErrorRatherThanASignal) {
+  const std::string path = testing::TempDir() + "relay-too-long-" + std::to_string(::getpid());
+  const std::string half(600'000, 'x');
+  const test::LoweredLimit limit{RLIMIT_FSIZE, 1 << 20};
+  EXPECT_THROW(write_synced_file(path, std::vector<std::string_view>{half, half}), Error);
+  EXPECT_FALSE(std::filesystem::remove(path));
 }
 
 }  // namespace

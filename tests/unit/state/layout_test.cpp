@@ -6,8 +6,11 @@
 #include <bitset>
 #include <chrono>
 #include <complex>
+#include <cstring>
 #include <optional>
 #include <variant>
+
+#include "relay/updates/detail/outline.hpp"
 
 namespace relay::detail {
 namespace {
@@ -142,6 +145,38 @@ TEST(Layout, BuildsWithManyOptionals) {
   using Slots = std::optional<int>[1000];
   EXPECT_NE((layout_of<Pair<int, Slots>>()), (layout_of<Pair<float, Slots>>()));
 }
+
+template <typename Element, typename Last>
+struct LongClass {
+  constexpr LongClass() {}
+  Element rest[9] = {};
+  Last last = {};
+};
+
+TEST(Outline, TellsTheFirstFloatOrPaddingOfALongClass) {
+  const Outline integers = outline_of<LongClass<long, long>>();
+  EXPECT_TRUE(integers.contradicts(outline_of<LongClass<long, double>>()));
+  EXPECT_TRUE(integers.contradicts(outline_of<LongClass<long, char>>()));
+  EXPECT_TRUE((outline_of<LongClass<long, char>>().contradicts(integers)));
+  EXPECT_FALSE(integers.contradicts(integers));
+}
+
+#if __has_builtin(__builtin_clear_padding)
+TEST(Outline, StaysAsCommitsHaveItBehindALongArrayWithPadding) {
+  struct Point {
+    int number;
+    char letter;
+  };
+  using Value = LongClass<Point, Pair<char, long>>;
+  alignas(Value) RawBytes<sizeof(Value)> bytes;
+  std::memset(&bytes, 0xff, sizeof bytes);
+  __builtin_clear_padding(static_cast<Value*>(static_cast<void*>(&bytes)));
+  std::uint64_t digest = 0;
+  digest_bytes(digest, bytes);
+  EXPECT_EQ(outline_of<Value>().padding, digest | 1);
+  EXPECT_EQ(outline_of<Value>().compiler, outline_of<int>().compiler);
+}
+#endif
 
 TEST(Layout, TakesAnyPlainType) {
   EXPECT_NE(layout_of<Odd>(), layout_of<Empty>());

@@ -37,9 +37,8 @@ Outline outline_of() {
     Outline outline{.is_all_integers = KeyType<T> ? 1U : 0U};
     for (const char letter : std::string_view{__VERSION__}) digest_bytes(outline.compiler, letter);
     if constexpr (std::is_class_v<T> && !KeyType<T> && sizeof(T) <= most_searched_bytes) {
-      if constexpr (IsFreeOfUnions<T>) outline.padding = digest_method<T>() | 1;
-      // An older Relay's outline of such a class may be wrong (see Alone), so it must not count.
-      if constexpr (sizeof(T) > 64) ++outline.compiler;
+      // Commits hold this, so it must stay the same for a type. It need not be the true padding.
+      if constexpr (IsFreeOfUnions<T>) outline.padding = digest_method<T, /*IsAlone=*/false>() | 1;
     }
     return outline;
   }

@@ -51,11 +51,12 @@ struct Digester {
     }
   }
 
+  template <bool IsAlone>
   static void add_method(std::uint64_t& digest) {
     if constexpr (has_bytes && !PlainNumber<T>) {
       alignas(T) RawBytes<sizeof(T)> bytes;
       std::memset(&bytes, 0xff, sizeof bytes);
-      keep_only_value<T>(bytes);
+      keep_only_value<T, IsAlone>(bytes);
       digest_bytes(digest, bytes);
     }
   }
@@ -74,7 +75,10 @@ struct Digester<T[Size]> {
     for (const T& value : values) Digester<T>::add(digest, value);
   }
 
-  static void add_method(std::uint64_t& digest) { Digester<T>::add_method(digest); }
+  template <bool IsAlone>
+  static void add_method(std::uint64_t& digest) {
+    Digester<T>::template add_method<IsAlone>(digest);
+  }
 };
 
 template <typename T>
@@ -84,7 +88,10 @@ requires(!std::is_volatile_v<T>) struct Digester<std::optional<T>> {
     if (maybe) Digester<T>::add(digest, *maybe);
   }
 
-  static void add_method(std::uint64_t& digest) { Digester<T>::add_method(digest); }
+  template <bool IsAlone>
+  static void add_method(std::uint64_t& digest) {
+    Digester<T>::template add_method<IsAlone>(digest);
+  }
 };
 
 template <typename... Types>
@@ -95,7 +102,10 @@ requires(!std::is_volatile_v<Types> && ...) struct Digester<std::variant<Types..
     std::visit([&]<typename T>(const T& value) { Digester<T>::add(digest, value); }, one);
   }
 
-  static void add_method(std::uint64_t& digest) { (Digester<Types>::add_method(digest), ...); }
+  template <bool IsAlone>
+  static void add_method(std::uint64_t& digest) {
+    (Digester<Types>::template add_method<IsAlone>(digest), ...);
+  }
 };
 
 template <typename T, std::size_t Size>
@@ -108,14 +118,17 @@ requires(!std::is_volatile_v<T>) struct Digester<std::array<T, Size>> {
     }
   }
 
-  static void add_method(std::uint64_t& digest) { Digester<T>::add_method(digest); }
+  template <bool IsAlone>
+  static void add_method(std::uint64_t& digest) {
+    Digester<T>::template add_method<IsAlone>(digest);
+  }
 };
 
 /// Two processes' digests of arguments can be compared only if this is the same in both.
-template <typename Argument>
+template <typename Argument, bool IsAlone = true>
 std::uint64_t digest_method() {
   std::uint64_t digest = 0;
-  Digester<Argument>::add_method(digest);
+  Digester<Argument>::template add_method<IsAlone>(digest);
   return digest;
 }
 

@@ -73,7 +73,8 @@ template <typename T>
 #endif
 
 /// Makes zeros of all that may be no part of the value. Compilers differ in how much that is.
-template <typename T>
+/// Without `IsAlone` they may be the wrong bytes, though always the same for one type and compiler.
+template <typename T, bool IsAlone = true>
 [[gnu::always_inline]] inline void keep_only_value(RawBytes<sizeof(T)>& bytes) {
   if constexpr (KeyType<T>) {
     return;
@@ -81,7 +82,9 @@ template <typename T>
     bytes = {};
   } else {
 #if __has_builtin(__builtin_clear_padding)
-    if constexpr (sizeof(T) <= 1024) {
+    if constexpr (!IsAlone) {
+      __builtin_clear_padding(static_cast<std::remove_cv_t<T>*>(static_cast<void*>(&bytes)));
+    } else if constexpr (sizeof(T) <= 1024) {
       __builtin_clear_padding(static_cast<Alone<T>*>(static_cast<void*>(&bytes)));
     } else {
       clear_much_padding<T>(&bytes);
