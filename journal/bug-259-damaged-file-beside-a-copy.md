@@ -17,7 +17,8 @@ file in each commit, `manifest-copy`. Folders without it are read as before.
 
 **Attempt to break it.** 84 random jobs with 2 to 6 kills all ended with the right contents. A damaged manifest still lost the commit, which is mended, and so did a damaged
 file in a job that had only read the directory (see below). Later, a full disk aborted survivors that had nothing more to commit, since their write had to succeed.
-Now it may fail (`state.cases.Fence`), and a file that would pass `ulimit -f` is an error, not a signal.
+Now it may fail (`state.cases.Fence`), and a file that would pass `ulimit -f` is an error, not a signal. 114 runs then struck the file calls of that write with a kill, EIO or
+lasting ENOSPC, and no commit was lost or wrong.
 
 **A try that failed.** A job that has read a directory and not yet committed holds other shards than the files, so the two can't fill each other's gaps.
 So every restore from the directory wrote the commit again, in the job's own parts. That mended the case. It first failed a job that only read from a full disk, and was then allowed to
