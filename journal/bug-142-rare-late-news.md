@@ -47,5 +47,8 @@ Three mixed seeds are late news, and have not been traced: 625068817 with taken 
 `142-dead_link_after_waking` shows late news on real sockets, in 2 runs of 5. All agents are paused while one host goes deaf to two others. That host is told 1.2 s after they wake, and the rest
 a timeout after. By reading, the deaf host's first message overwrites the kernel's record of the last answer before the others have looked at it. They could take that host's own word that it has timed out. And a path that passes only empty packets is told a few seconds late: see bug 184.
 
+A pause limit of 25 s was told after 44.6 s, at a timeout of 19.9 s, when another host's interface was down for 16.3 s from the second after the pause began. On an earlier commit it took 54.6 s. Each was run once, and not traced.
+It is probably the cost of [bug 67](bug-67-cut-and-pause-limit.md)'s fix, which starts the limit afresh after trouble on the path.
+
 **Attempt to break it.** The two seeds that first showed it pass, as do 2,500 fresh ones of `troubled-ballots` at 30 s. On real sockets, a host whose peers died
 while it was paused kept every promise. It was broken no further than is said above.

@@ -11,3 +11,5 @@ compared with what we know of 4.18, and nothing else was found. No such kernel w
 **Test.** `ShortTcpInfo.*` builds that code with `tcp_info` cut where it ended in 4.18, and runs it with as short a record. Without the fix it does not compile, and with today's header it fails.
 
 **Cost.** One more system call for a look at a connection with packets on their way.
+
+**Attempt to break it.** Its test passed 20 times. By reading, the new backlog is the old one to within a byte. Nothing else was tried.

@@ -42,10 +42,16 @@ In the two rows of the busier machine the processes stayed when they were told. 
 **So the mends were not enough, and signing is undone there.** Agents don't sign if the launchers on their machine, times those of the job, are over 512 × 512. One launcher on each of 2,000 hosts still signs.
 That rule has only a unit test: the row without signing was timed with too few descriptors, which takes the same branch.
 
-**Cost.** On such a machine bugs 69 and 70 are as open as where the kernel can't sign. A path that takes a signed call's bytes and drops the reply gets its plain call up to 9 s after the last other call has opened, where it was 9 s after its own.
+Every agent announces its kernel's boot id, and the rendezvous counts them. Containers on one kernel are one machine. So are virtual machines that were cloned from one running snapshot, since they share that id.
+
+**Cost.** The announcement, the layout and the placement each have one more field. On such a machine bugs 69 and 70 are as open as where the kernel can't sign. A path that takes a signed call's bytes and drops the reply gets its plain call up to 9 s after the last other call has opened, where it was 9 s after its own.
 Among over 256 peers a ping may come 0.1 s later.
 
 **Left to try.** With processes that exit at once, the last of 1,000 was told after 8.3 s before these mends, without signing, and that was not timed again. News that goes through a leader, and not from all to all, would take a thousandth of the messages.
 
 **Tests.** `Mesh.MakesNoPlainCall*`, `Mesh.NorBecause*`, `Mesh.LeavesAQuietPeerAlone*`, `Mesh.AmongManyALateReply*` and `Placement.*`.
 `known_bugs.65-many_agents_told_late` has 512 launchers, where the bug stays away. CI has no case of 1,000, which takes all cores for a minute.
+
+**Attempt to break it.** Cuts, resets, reboots, kills and the pause limit were told in time in 75 scripted jobs, at timeouts of 2, 4 and 30 s. Jobs started as before in ten ways of spoiling signed packets. No more than 100 launchers were tried.
+But the launchers of a machine were at first guessed from its ports and cores. That switched signing off in jobs far below the rule: 800 hosts with four launchers each on cores of their own, and over 512 hosts under another launcher, whose agents announce neither.
+And it missed launchers in network namespaces of their own. They are now counted, and three tests of `Placement.*` fail with the guess. No job of those sizes was run.

@@ -21,6 +21,9 @@ whatever the socket says. And the sockets that UCX opens for its own TCP transpo
 probes twice a second. With `tcp_retries2` at 5, so do a firewall on the way out, a removed address, and a cut over UCX's TCP.
 With 100, the full queue only delays. `known_bugs.68-full_queue_ends_a_link` shows it.
 
+With `tcp_retries2` at 5, a healthy host can also be named, if it is paused when the connection has to be made again. That was seen once, before and after the fix of [bug 200](bug-200-crowded-host-named.md): at a timeout of 15 s one host was paused,
+and another lost its address for 12 s and then had its agent stopped. With the default it stayed away in four runs. It was not traced, and is put here for that difference alone. Bug 200 tells of another way, with a full listening queue.
+
 **Why no socket option helps.** Data that the host's queue drops was never sent, so `packets_out` stays 0 and the probe timer runs in place of
 the retransmission timer. In `net/ipv4/tcp_output.c`, `tcp_send_probe0()` counts each try in `icsk_probes_out`, and after a local drop sets the
 timer to the constant `TCP_RESOURCE_PROBE_INTERVAL`, 0.5 s, which `TCP_USER_TIMEOUT` can only shorten. In `tcp_timer.c`, `tcp_probe_timer()` ends the

@@ -61,11 +61,13 @@ struct Announcement {
   std::string rendezvous;
   std::string dialled;
   LoopTurn turn;
+  /// RendezvousClient fills this in.
+  std::uint64_t kernel_key = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.node_rank, self.node_count, self.process_count, self.spare_count,
                     self.host, self.cores_key, self.job, self.identity, self.rendezvous,
-                    self.dialled, self.turn);
+                    self.dialled, self.turn, self.kernel_key);
   }
 };
 

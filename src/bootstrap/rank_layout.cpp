@@ -1,6 +1,5 @@
 #include "bootstrap/rank_layout.hpp"
 
-#include <algorithm>
 #include <unordered_map>
 
 #include "os/address.hpp"
@@ -10,10 +9,7 @@ namespace relay::bootstrap {
 
 bool Placement::can_afford_signing() const {
   constexpr std::int64_t most_calls = 512L * 512;
-  // Each has two ports, and at least one process.
-  const std::int64_t most_launchers_on_host =
-      std::min({agent_count, (ports_on_host - core_sharers) / 2, ports_on_host / 3});
-  return most_launchers_on_host * agent_count <= most_calls;
+  return std::int64_t{agents_on_kernel} * agent_count <= most_calls;
 }
 
 bool RankLayout::Share::is_well_formed() const {
@@ -38,10 +34,12 @@ std::vector<Placement> RankLayout::placements() const {
                  .server_ip = server_ip};
   std::unordered_map<std::uint64_t, int> core_sharers;
   std::unordered_map<std::uint64_t, int> ports;
+  std::unordered_map<std::uint64_t, int> agents;
   for (const Share& share : shares) {
     next.job_size += share.process_count;
     core_sharers[os::cores_of(share.cores_key)] += share.process_count;
     ports[os::ports_of(share.cores_key)] += share.process_count + share.spare_count + 2;
+    ++agents[share.kernel_key];
   }
   next.first_spare_rank = next.job_size;
 
@@ -51,6 +49,7 @@ std::vector<Placement> RankLayout::placements() const {
     next.core_sharers = core_sharers[os::cores_of(share.cores_key)];
     next.earlier_core_sharers = earlier_core_sharers[os::cores_of(share.cores_key)];
     next.ports_on_host = ports[os::ports_of(share.cores_key)];
+    next.agents_on_kernel = agents[share.kernel_key];
     placements.push_back(next);
     earlier_core_sharers[os::cores_of(share.cores_key)] += share.process_count;
     next.first_rank += share.process_count;

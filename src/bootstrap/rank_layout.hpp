@@ -31,6 +31,8 @@ struct Placement {
   bool is_late = false;
   /// What the launchers on this host take if all sign: one for each process or spare, and two each.
   int ports_on_host = 0;
+  /// This one too, in whatever namespaces and on whatever cores.
+  int agents_on_kernel = 1;
 
   /// Whether this host's kernel has few enough connections between agents to sign them all. With
   /// twice as many launchers, their probes take so much of 32 cores that no news gets through.
@@ -39,7 +41,8 @@ struct Placement {
   static auto fields(auto& self) {
     return std::tie(self.run_id, self.job_size, self.agent_count, self.first_rank,
                     self.first_spare_rank, self.ranks_on_node_zero, self.core_sharers,
-                    self.earlier_core_sharers, self.server_ip, self.is_late, self.ports_on_host);
+                    self.earlier_core_sharers, self.server_ip, self.is_late, self.ports_on_host,
+                    self.agents_on_kernel);
   }
 };
 
@@ -48,10 +51,11 @@ struct RankLayout {
     int process_count = 1;
     int spare_count = 0;
     std::uint64_t cores_key = 0;
+    std::uint64_t kernel_key = 0;
 
     bool is_well_formed() const;
     static auto fields(auto& self) {
-      return std::tie(self.process_count, self.spare_count, self.cores_key);
+      return std::tie(self.process_count, self.spare_count, self.cores_key, self.kernel_key);
     }
   };
 

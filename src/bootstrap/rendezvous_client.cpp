@@ -46,6 +46,7 @@ RendezvousClient::RendezvousClient(os::Poller& poller, Config config, Time now)
       config_(std::move(config)),
       next_call_(now),
       call_interval_(first_call_interval) {
+  config_.node.kernel_key = os::kernel_key();
   const auto likely_size = std::int64_t{config_.node.node_count} * config_.node.process_count;
   timeout_ = now + config_.startup_timeout(std::min<std::int64_t>(likely_size, max_processes));
 }

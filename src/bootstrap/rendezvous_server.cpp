@@ -16,7 +16,7 @@ constexpr Duration silence_of_a_dead_host = 5s;
 constexpr Duration review_interval = 100ms;
 
 RankLayout::Share share_of(const Announcement& node) {
-  return {node.process_count, node.spare_count, node.cores_key};
+  return {node.process_count, node.spare_count, node.cores_key, node.kernel_key};
 }
 
 bool is_well_formed(const Announcement& node) {

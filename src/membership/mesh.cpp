@@ -66,7 +66,7 @@ void Mesh::set_timeout(Duration timeout) {
   // Lateness brings more reports and calls, which must not feed the congestion that caused it.
   least_allowance_ = std::max<Duration>(timeout_ / 20, 250ms);
   for (auto& [id, peer] : peers_) {
-    if (peer.signs && peer.outgoing) peer.outgoing->limit_back_off(keepalive_);
+    if (peer.signs && peer.outgoing) peer.outgoing->limit_back_off(longest_back_off());
     if (peer.incoming) peer.incoming->keep_alive(keepalive_);
     peer.next_look = peer.next_call = {};
     peer.is_urgent = peer.is_probed_often = false;
@@ -281,7 +281,7 @@ void Mesh::keep_calling(Peer& peer, std::vector<Event>& events, Time now) {
     peer.outgoing->keep_alive(0s);
     choose_packet_size(peer, now);
     // A new call is no way round the back-off if a paused peer's queue is full.
-    if (peer.signs) peer.outgoing->limit_back_off(keepalive_);
+    if (peer.signs) peer.outgoing->limit_back_off(longest_back_off());
     if (peer.call.made_at >= peer.closed_at) peer.closed_at = never;
     peer.status.answered_at = std::max(peer.status.answered_at, peer.call.made_at);
     peer.status.troubled_at = peer.silent_since = now;

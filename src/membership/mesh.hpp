@@ -215,6 +215,8 @@ class Mesh {
   void answer_the_roll(Peer& peer, Time now);
   /// How long an acknowledgement or a call may take before the peer counts as late.
   Duration allowance(const Peer& peer) const;
+  /// While its own interface is down, the kernel gives up after 15 tries, however close together.
+  Duration longest_back_off() const { return std::max<Duration>(timeout_ / 8, keepalive_); }
   /// How long a call may go without an answer.
   Duration patience(const Peer& peer) const { return 2 * keepalive_ + 2 * allowance(peer); }
   /// What a network that is always slow adds to the timeout, so that a cut which heals in time is

@@ -157,6 +157,11 @@ std::string name_of_ports() {
   return (kernel.empty() ? host_name() : kernel) + network_namespace();
 }
 
+std::uint64_t kernel_key() {
+  const std::string kernel = boot_id();
+  return std::hash<std::string>{}(kernel.empty() ? host_name() : kernel);
+}
+
 std::uint64_t network_key() {
   return std::hash<std::string>{}(machine_name() + network_namespace());
 }

@@ -45,6 +45,8 @@ std::string host_name();
 std::string machine_name();
 /// Equal in processes that draw on the same ports, whatever their host names.
 std::string name_of_ports();
+/// Equal in processes that run on one kernel, whatever their host names and namespaces.
+std::uint64_t kernel_key();
 /// Equal in processes that have the same local addresses: one network namespace of one machine.
 std::uint64_t network_key();
 

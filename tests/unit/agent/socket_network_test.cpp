@@ -418,6 +418,24 @@ TEST_F(SignedMesh, RetriesOnTheOldConnectionNeverGrowFarApart) {
   EXPECT_LE(std::chrono::microseconds{facts.tcpi_rto}, 1100ms);
 }
 
+// While its own interface is down, the kernel counts its tries, whatever time the socket allows.
+TEST_F(SignedMesh, NorDoTheyUseUpTheKernelsTriesBeforeTheTimeout) {
+  const std::vector<int> dialled = sockets(End::dialled_to, peer->address.signed_port);
+  ASSERT_EQ(dialled.size(), 1U);
+  constexpr int longest_retry_ms = 44;
+  constexpr int usual_tries = 15;
+  for (const Duration patience : std::vector<Duration>{4s, 15s, 19900ms, 29900ms, 60s, 300s}) {
+    self.mesh.set_timeout(patience);
+    int limit_ms = 0;
+    socklen_t size = sizeof limit_ms;
+    if (::getsockopt(dialled[0], IPPROTO_TCP, longest_retry_ms, &limit_ms, &size) != 0)
+      GTEST_SKIP() << "this needs Linux 6.15";
+    int total_ms = 0;
+    for (int i = 0; i < usual_tries; ++i) total_ms += std::min(200 << i, limit_ms);
+    EXPECT_GT(total_ms, patience / 1ms);
+  }
+}
+
 TEST_F(SignedMesh, AnOrderlyCloseShowsThatThePeerHasGone) {
   peer->network.die();
   peer.reset();
