@@ -11,10 +11,12 @@ Every process halts it as it enters, and adds them to its list. To the agents th
 so the nodes are those that the generation would have had without the seats.
 Their replacements are admitted at the following regroup, which `run_with_recovery` does not count. The reference always allowed that a new job has a dead process and fails at once.
 
-After a loss or a broken link, a process that leaves instead of regrouping is named too: an exception, `sys.exit(3)` and `return 1` all leave in good order. Where nothing was lost it is not,
-since "every survivor must call it or leave" is how a healthy job shrinks, with one call. An exception just then is bug 216.
+A process that leaves on purpose instead of regrouping is in no list, and costs no interim: "every survivor must call it or leave" is how a job shrinks. One that leaves because of an exception says so
+in its `Leave`, and is named like one that crashed, in any kind of regroup. That is an uncaught exception in Python, and in C++ the last `Job` or conveyor being destroyed by unwinding. An exit code comes too late: bug 216.
 
-**A try that failed.** At first the interim was only in the processes, and the agents went straight on. That named the lost too, but the second `regroup()` waited for nobody and ignored its options,
+**Tries that failed.** To name every process that leaves after a loss broke a program that sheds ranks then, and regroups once. It was undone.
+
+At first the interim was only in the processes, and the agents went straight on. That named the lost too, but the second `regroup()` waited for nobody and ignored its options,
 so a fast process could be at work while a slow one still had its old rank.
 
 **Tests.** `LateLosses` in `launcher.test_recovery`, `test_a_crash_after_the_first_list_is_named_too_and_uses_up_no_regroup` in `python.test_failures`, and `check_lists` in every run of the simulator, whose processes do not themselves fail an interim.
@@ -22,8 +24,8 @@ so a fast process could be at work while a slow one still had its old rank.
 The checkers of `relay-chaos` and of the soak know an interim's seats: veterans that were lost before it was formed, never joined it, and are in every list of it. Those give no vote to the regroup into it,
 and their nodes don't count in it unless a replacement had been started (`fault.PlantedInFailure`, and `Interims` in `independent.soak.Stories`). Any other generation is judged as before.
 
-**Cost.** After such a loss, one more failure and regroup, about 0.3 s, and a wait for replacements may come twice. A program that regroups by hand a fixed number of times uses one more. Reports, successions and rosters have new fields. After a loss, a survivor that leaves instead of regrouping costs the others that second regroup too, as it always did if it left before the list.
+**Cost.** After such a loss, one more failure and regroup, about 0.3 s, and a wait for replacements may come twice. A program that regroups by hand a fixed number of times uses one more. Reports, successions and rosters have new fields. So has `Leave`.
 
 **Attempt to break it.** In some 180 jobs with two or three losses, all answers were right, and where it was counted every killed process was in exactly one list. But a restarted host had no vote in an interim, so a further loss there
-ended a job that used to go on, and a process that died of an uncaught exception before the regroup was in no list. Both are mended (`test_a_node_whose_replacement_is_kept_waiting_still_votes`, `test_so_is_a_script_that_ends_after_the_first_list`).
+ended a job that used to go on, and a process that died of an uncaught exception before the regroup was in no list. Both are mended (`test_a_node_whose_replacement_is_kept_waiting_still_votes`, `test_so_is_an_uncaught_exception_after_the_first_list_but_not_an_exit`, `test_one_that_an_exception_unwinds_is_in_the_next_list`).
 The two checkers had come to excuse any veteran that never joined, and missed a minority that entered an interim and ended there. That is mended too.

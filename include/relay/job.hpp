@@ -19,6 +19,10 @@ namespace relay {
 class Generation;
 class Process;
 
+namespace python {
+class Session;
+}
+
 namespace state {
 class Keeper;
 }
@@ -89,11 +93,14 @@ class Job {
 
  private:
   friend class ConveyorBase;
+  friend class python::Session;
   friend class state::Keeper;
 
   Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
 
   Failure await_failure();
+  /// For a language whose exceptions do not unwind through this object.
+  void leave_by_exception();
   /// The one in which this process came into the job.
   int first_generation() const;
   /// The same on all sides of this run of the job, or 0 if it can have only one.

@@ -127,4 +127,8 @@ void Job::leave() {
   process_->leave();
 }
 
+void Job::leave_by_exception() {
+  process_->leave({.is_by_exception = true});
+}
+
 }  // namespace relay

@@ -151,17 +151,17 @@ void ControlPlane::tell_agent(const FromProcess& message) {
   if (parts_.agent.channel) parts_.agent.channel->send(wire::encode(bootstrap::ToAgent{message}));
 }
 
-void ControlPlane::resign() {
+void ControlPlane::resign(Leave notice) {
   if (std::exchange(has_resigned_, true)) return;
   if (generation_) report_trouble();
-  tell_agent(Leave{});
+  tell_agent(notice);
 }
 
-void ControlPlane::leave(Time now) {
+void ControlPlane::leave(Time now, Leave notice) {
   if (leave_by_) return;
   leave_by_ = parts_.agent.is_side_process ? now + switchboard_.timeouts.for_one_connection() : now;
   switchboard_.wake_by(now);
-  resign();
+  resign(notice);
   if (generation_)
     generation_->ledger.rule({{Reason::misuse, "this process has left the job"}}, {});
   deadlock_watch_.reset();

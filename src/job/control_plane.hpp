@@ -40,9 +40,9 @@ class ControlPlane {
   void tell_agent(const FromProcess& message);
 
   /// From now on it is no member, but it answers enquiries until leave().
-  void resign();
+  void resign(Leave notice);
   /// Keep stepping until has_left().
-  void leave(Time now);
+  void leave(Time now, Leave notice = {});
   bool has_left(Time now) const;
 
  private:

@@ -86,7 +86,7 @@ void ControlThread::serve(SharedLedger& ledger) {
       }
       finish_errand(std::current_exception());
     }
-    if (is_stopping_) plane_.leave(now);
+    if (is_stopping_) plane_.leave(now, notice_);
   }
 }
 

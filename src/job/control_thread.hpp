@@ -23,6 +23,8 @@ class ControlThread {
                 ControlPlane::Parts parts);
   /// Leaves the job in good order.
   ~ControlThread();
+  /// What the destructor tells the agent.
+  void set_notice(Leave notice) { notice_ = notice; }
 
   /// Rethrows what the errand throws, or what the control plane does in the meantime. If it takes
   /// long, the caller's thread calls `meanwhile`, which returns when to call it again.
@@ -45,6 +47,8 @@ class ControlThread {
   const Errand* errand_ = nullptr;
   std::exception_ptr error_;
   bool is_stopping_ = false;
+  /// The control thread reads it only once `is_stopping_`.
+  Leave notice_;
   std::thread thread_;
 };
 

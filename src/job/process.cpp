@@ -51,7 +51,7 @@ Process::Process(const JobOptions& options, const std::optional<Group>& group)
 
 Process::~Process() {
   if (is_inherited()) static_cast<void>(control_.release());
-  leave();
+  leave({.is_by_exception = std::uncaught_exceptions() > exceptions_at_start_});
 }
 
 void Process::show_life_during(const std::function<void()>& work) {
@@ -144,17 +144,18 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
   return next;
 }
 
-void Process::leave() {
+void Process::leave(Leave notice) {
   if (!control_ || is_inherited()) return;
   const bool has_finished =
       conduct().unfinished == 0 && last_failure_reported_ < latest_generation_;
   conduct().has_chosen_to_end = true;
-  observer_.close(has_finished, [this] {
-    control_->run([](ControlPlane& plane, Time) {
-      plane.resign();
+  observer_.close(has_finished, [&] {
+    control_->run([&](ControlPlane& plane, Time) {
+      plane.resign(notice);
       return true;
     });
   });
+  control_->set_notice(notice);
   control_.reset();
 }
 

@@ -2,6 +2,7 @@
 // leaves. It belongs to the application's thread.
 #pragma once
 
+#include <exception>
 #include <functional>
 #include <map>
 #include <memory>
@@ -24,7 +25,7 @@ class Process {
   bootstrap::Enrolled enrol();
   std::shared_ptr<Generation> await_admission(const bootstrap::Enrolled& enrolled);
   std::shared_ptr<Generation> regroup(Generation& generation, const RegroupOptions& options);
-  void leave();
+  void leave(Leave notice = {});
   /// Whether this is a forked child's copy, which has no control thread and no part in the job.
   bool is_inherited() const;
 
@@ -64,6 +65,7 @@ class Process {
   JobOptions options_;
   Timeouts timeouts_;
   int process_id_;
+  int exceptions_at_start_ = std::uncaught_exceptions();
   AgentClient agent_;
   Doorbell doorbell_;
   std::shared_ptr<SharedLedger> ledger_memory_ = std::make_shared<SharedLedger>();

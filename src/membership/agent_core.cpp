@@ -78,8 +78,9 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
   } else if (std::holds_alternative<FailureSeen>(message)) {
     process.standing.has_failed = true;
     process.standing.is_carrying_on = false;
-  } else {
+  } else if (const auto* const leave = std::get_if<Leave>(&message)) {
     process.has_left = true;
+    process.has_left_by_exception = leave->is_by_exception;
     note_exit(incarnation);
   }
 }
@@ -103,6 +104,7 @@ void AgentCore::report_exit(const Process& process) {
   if (!process.has_left)
     return raise_alarm(process.has_exited_in_order ? exit_cause() : crash_cause());
   if (!process.was_refused) report.left.insert(*process.rank);
+  if (process.has_left_by_exception) report.thrown_out.insert(*process.rank);
   if (has_told_ruling_) report.dismissed.insert(*process.rank);
   if (report.cause) return;
   auto [done, possible, made] = process.ledger->read();

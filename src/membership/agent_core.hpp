@@ -85,6 +85,7 @@ class AgentCore {
     std::optional<Rank> rank;
     bool is_present = true;
     bool has_left = false;
+    bool has_left_by_exception = false;
     bool was_refused = false;
     /// See exit_cause().
     bool has_exited_in_order = false;

@@ -120,8 +120,9 @@ bool Membership::is_well_formed(const Report& report) const {
     return (sets.fits(electorate_.size()) && ...);
   };
   return report.exited.fits(roster_.size()) && report.left.fits(roster_.size()) &&
-         report.crashed.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
-         report.expelled.fits(roster_.size()) && (!report.told || is_well_formed(*report.told)) &&
+         report.thrown_out.fits(roster_.size()) && report.crashed.fits(roster_.size()) &&
+         report.dismissed.fits(roster_.size()) && report.expelled.fits(roster_.size()) &&
+         (!report.told || is_well_formed(*report.told)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched);
 }
 
@@ -518,17 +519,10 @@ Succession Membership::draw_succession(const Wishes& wishes) const {
     succession.applicants.insert(succession.applicants.end(), applicants.begin(), applicants.end());
   }
   if (model == nullptr) model = judging_.decision() ? &*judging_.decision() : &*told_;
-  succession.unlisted = succession.lost - model->verdict.lost;
-  // To leave instead of regrouping is how a healthy job shrinks. After a loss it may as well be an
-  // exception that ends the process, and the program is owed its name.
-  const auto tells_of_loss = [](const Report& report) {
-    return report.cause &&
-           (report.cause->reason == Reason::lost || report.cause->reason == Reason::broken_link);
-  };
-  if (roster_.interim || tells_of_loss(own_) || std::ranges::any_of(reports_, tells_of_loss))
-    return succession;
-  succession.unlisted = succession.unlisted - own_.left;
-  for (const Report& report : reports_) succession.unlisted = succession.unlisted - report.left;
+  // To leave instead of regrouping is how a job shrinks, unless an exception is the reason.
+  succession.unlisted = succession.lost - model->verdict.lost - (own_.left - own_.thrown_out);
+  for (const Report& report : reports_)
+    succession.unlisted = succession.unlisted - (report.left - report.thrown_out);
   return succession;
 }
 

@@ -49,7 +49,9 @@ struct Report {
   RankSet exited;
   /// Of those, the ones that left in good order, and not for being refused a regroup.
   RankSet left;
-  /// And the ones that neither left nor ended in order.
+  /// Of those that left, the ones that did because of an exception.
+  RankSet thrown_out;
+  /// Of those that exited, the ones that neither left nor ended in order.
   RankSet crashed;
   /// Of those that exited, the ones that left in good order once they had a ruling.
   RankSet dismissed;
@@ -92,7 +94,7 @@ struct Report {
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
                     self.told, self.is_ready, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
-                    self.left, self.crashed);
+                    self.left, self.thrown_out, self.crashed);
   }
 };
 
@@ -234,7 +236,12 @@ struct ProvenLink {
   static auto fields(auto& self) { return std::tie(self.peer, self.is_full); }
 };
 
-using Leave = Signal<3>;
+struct Leave {
+  bool is_by_exception = false;
+
+  static auto fields(auto& self) { return std::tie(self.is_by_exception); }
+};
+
 /// The application has been told that the generation failed.
 using FailureSeen = Signal<4>;
 /// In reply to a QueueQuery: it has sent a challenge on every call that had reached it by then.

@@ -56,7 +56,7 @@ struct Succession {
   std::vector<AgentAddress> agents;
   /// If it is made without a quorum: all the agents but those that were out of reach.
   AgentSet minority;
-  /// Those of the lost that are not in the survivors' list, but for any that left a healthy job.
+  /// Those of the lost that are not in the survivors' list, but for any that left on purpose.
   RankSet unlisted;
 
   /// Whether it can follow a generation of that size, of which somebody must be left.

@@ -77,7 +77,7 @@ if(TARGET relay_python)
   add_known_bug_of_python(169 bystander_slows_the_loop)
   add_known_bug_of_python(171 deadlocks_that_are_not_certain)
   add_known_bug_of_python(192 progress_between_phases)
-  add_known_bug_of_python(216 exception_in_a_planned_regroup)
+  add_known_bug_of_python(216 error_exit_instead_of_regrouping)
 endif()
 
 function(add_known_seed number rule seed)

@@ -1,7 +1,8 @@
 // A process for the launcher's tests. It enrols, prints what it was told as a line of JSON, and
 // then exits, or with a folder as its argument obeys the lines added to FOLDER/PID:
 //
-//   regroup WAIT_S ALLOW_MINORITY    await-failure    fail GENERATION    leave    exit CODE
+//   regroup WAIT_S ALLOW_MINORITY    await-failure    fail GENERATION    leave    throw    exit
+//   CODE
 //
 // Unlike a real program, it can exit while it waits to be admitted, and stays if it is refused.
 #include <unistd.h>
@@ -99,6 +100,8 @@ class Puppet {
   std::future<void> waiting_;
 };
 
+struct Unwinding {};
+
 int follow(const std::string& path, Puppet& puppet) {
   std::ifstream orders{path};
   while (true) {
@@ -113,6 +116,7 @@ int follow(const std::string& path, Puppet& puppet) {
     bool flag = false;
     std::istringstream{line} >> verb >> number >> flag;
     if (verb == "exit") return number;
+    if (verb == "throw") throw Unwinding{};
     puppet.obey(verb, number, flag);
   }
 }
@@ -127,6 +131,8 @@ int main(int argc, char** argv) {
   try {
     Puppet puppet;
     return puppet.exit_with(orders.empty() ? 0 : follow(orders, puppet));
+  } catch (const Unwinding&) {
+    print({{"event", "obeyed"}});
   } catch (const StartupError& error) {
     print({{"event", "refused"}, {"message", error.what()}, {"missing", error.missing()}});
     return 1;

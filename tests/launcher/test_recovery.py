@@ -152,11 +152,29 @@ class LateLosses(RecoveryTest):
         for launcher in launchers[0], launchers[2]:
             self.assertEqual(values(launcher.events("regrouped", 1), "generation"), [2])
 
-    def test_so_is_one_that_leaves_instead_of_regrouping(self):
+    def test_one_that_leaves_instead_of_regrouping_fails_nothing(self):
         launcher, (leaver, *survivors) = self.start_and_lose_the_first(4)
         self.order(launcher, [leaver], "leave")
-        self.assert_next_list({launcher: survivors}, [leaver, *survivors], [0])
+        self.regroup({launcher: survivors}, 1)
+
+    def test_one_that_an_exception_unwinds_is_in_the_next_list(self):
+        launcher, (thrower, leaver, *survivors) = self.start_and_lose_the_first(5)
+        self.order(launcher, [leaver], "leave")
+        self.order(launcher, [thrower], "throw")
+        self.assert_next_list({launcher: survivors}, [thrower, *survivors], [0])
         self.regroup({launcher: survivors}, 2)
+
+    def test_so_it_is_on_another_node_in_a_regroup_that_no_loss_called_for(self):
+        launchers = [self.start_pair_on(node, 2) for node in range(2)]
+        pair, (survivor, thrower) = (launcher.events("joined", 2) for launcher in launchers)
+        self.order(launchers[0], pair, "regroup 0 0")
+        self.order(launchers[1], [thrower], "await-failure")
+        self.order(launchers[1], [thrower], "throw")
+        self.order(launchers[1], [survivor], "regroup 0 0")
+        for launcher, puppets in zip(launchers, (pair, [survivor])):
+            launcher.events("regrouped", len(puppets))
+            self.assertEqual(values(self.order(launcher, puppets, "await-failure"), "lost"),
+                             [[3]] * len(puppets))
 
     def test_a_healthy_job_shrinks_in_one_regroup_however_late_some_leave(self):
         launcher, (early, late, *survivors) = self.start_job(4)

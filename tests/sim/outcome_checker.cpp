@@ -61,14 +61,20 @@ class OutcomeChecker {
     if (told.named().empty()) {
       if (reason == Reason::broken_link && has_a_link_broken(told.time())) return;
       // A real process would fail an interim in any case, and have its seats in the list.
-      for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
-        if (cohort_.agents[agent].ranks.empty() && troubles_.may_name_agent(agent, told.time()))
-          return;
-      }
+      if (reason == Reason::lost && has_lost_a_waiting_node(told.time())) return;
       stage_.report("P5", "rank {} failed although nobody was lost", told.rank);
     } else if (reason != (is_excluded ? Reason::excluded : Reason::lost)) {
       stage_.report("P4", "rank {} is given the reason {}", told.rank, to_string(reason));
     }
+  }
+
+  /// One that is in an interim only for an applicant, and so has no rank to be named by.
+  bool has_lost_a_waiting_node(Time time) const {
+    if (!cohort_.roster.interim) return false;
+    for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
+      if (cohort_.agents[agent].ranks.empty() && troubles_.may_name_agent(agent, time)) return true;
+    }
+    return false;
   }
 
   /// Between two live processes. One that lets go of its conveyor and is paused breaks its links.

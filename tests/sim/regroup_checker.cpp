@@ -1,6 +1,7 @@
 #include "regroup_checker.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "agent.hpp"
 #include "process.hpp"
@@ -23,6 +24,7 @@ class RegroupChecker {
       check_survivors(next);
       check_lists(next.roster);
       check_applicants(next);
+      check_awaited(next);
       if (!stage_.scenario.allows_minority) check_quorum(next);
       for (const Cohort* const rival : successors_) check_rivals(*rival, next);
       successors_.push_back(&next);
@@ -122,6 +124,25 @@ class RegroupChecker {
       };
       if (std::ranges::any_of(population_.cohorts, was_member)) continue;
       return stage_.report("regroup", "process {} applied in time, and was not admitted", body.id);
+    }
+  }
+
+  /// Their nodes vote on the roster's word, so each must be a true applicant, for a seat of its
+  /// own.
+  void check_awaited(const Cohort& next) {
+    if (!next.roster.interim) return;
+    const Interim& interim = *next.roster.interim;
+    if (std::ssize(interim.awaited) > interim.seats.count())
+      stage_.report("regroup", "an interim awaits more applicants than it holds seats");
+    std::set<Rank> launch_ranks;
+    for (const Member& member : next.roster.members) launch_ranks.insert(member.launch_rank);
+    for (const Member& member : interim.awaited) {
+      const auto was_member = [&](const Cohort& cohort) {
+        return cohort.roster.rank_of(member.incarnation) != Roster::newcomer;
+      };
+      if (!launch_ranks.insert(member.launch_rank).second || was_member(cohort_) ||
+          was_member(next))
+        stage_.report("regroup", "an interim awaits launch rank {} in vain", member.launch_rank);
     }
   }
 

@@ -1,4 +1,4 @@
-"""Python: a script that ends by an uncaught exception is named by any epoch that begins later."""
+"""Python: a script that ends by sys.exit(3) is named by any epoch that begins later."""
 
 import sys
 
@@ -13,7 +13,7 @@ def work():
     if job.rank == 2:
         while job.failure is None:
             time.sleep(0.01)
-        raise RuntimeError("as planned")
+        sys.exit(3)
     job = job.regroup()
     try:
         relay.Conveyor(job, np.int64).exchange(targets=0, items=[1])
