@@ -28,4 +28,5 @@ and their nodes don't count in it unless a replacement had been started (`fault.
 
 **Attempt to break it.** In some 180 jobs with two or three losses, all answers were right, and where it was counted every killed process was in exactly one list. But a restarted host had no vote in an interim, so a further loss there
 ended a job that used to go on, and a process that died of an uncaught exception before the regroup was in no list. Both are mended (`test_a_node_whose_replacement_is_kept_waiting_still_votes`, `test_so_is_an_uncaught_exception_after_the_first_list_but_not_an_exit`, `test_one_that_an_exception_unwinds_is_in_the_next_list`).
-The two checkers had come to excuse any veteran that never joined, and missed a minority that entered an interim and ended there. That is mended too.
+The two checkers had come to excuse any veteran that never joined, and missed a minority that entered an interim and ended there. That is mended too. A second reading added that a generation which fails as
+`regrouping` or `broken_link` is no interim, and the simulator now checks the applicants whose nodes vote in one (`check_awaited`).

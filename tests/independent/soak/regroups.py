@@ -96,6 +96,9 @@ def seats_in(world, view):
     are in every list of it."""
     absent = set(view.previous_ranks) - set(view.by_rank)
     for stint in view.told:
+        # An interim has a loss from its start, which goes before these reasons.
+        if stint.failure.reason in ("regrouping", "broken_link"):
+            return set()
         if stint.failure.reason == "lost":
             absent &= set(stint.failure.lost)
     if not absent or not view.parent:

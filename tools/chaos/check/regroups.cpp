@@ -133,6 +133,9 @@ class RegroupCheck {
     for (const Member& member : generation.members) {
       if (member.stint == nullptr) continue;
       const auto& failure = member.stint->failure;
+      // An interim has a loss from its start, which goes before these reasons.
+      if (failure && (failure->reason == "regrouping" || failure->reason == "broken_link"))
+        return {};
       if (failure && failure->reason == "lost") absent = absent & failure->lost;
       if (member.stint == &member.process->stints.front()) continue;
       const Stint& before = *(member.stint - 1);
