@@ -33,7 +33,10 @@ The first proposal allowed such a run the whole of the agent's pause. That was r
 as it does at a crash, and the planted delay is caught in all three. `sim.pause_limit_ends_a_wait` keeps the seed.
 
 **The simulator's listener was wrong** too. On waking it welcomed a caller whose time had run out, and then dropped it. The caller gave up its sound connection for that one, and a firewall barred the next (615009141, signed, at 10 s).
-`Reception` puts such a caller off before it hears it, and the fake now does the same.
+`Reception` puts such a caller off before it hears it, and the fake now does the same. A reader who had not written either change agreed with both. With a planted delay, the old checker and the new catch the same 185 seeds of 1,500.
+The fake leaves out that `Reception` still hears a caller for 0.1 s past its time.
+
+**So was the simulator's caller.** On waking it read a welcome, and not the reset behind it, and gave up its sound connection for the dead one (728012107, signed, at 30 s). `Channel::receive` reads on in the same call, and the fake now does too: `sim.hang_up_behind_a_welcome`.
 
 **Given up.** These have been traced.
 
@@ -41,7 +44,9 @@ as it does at a crash, and the planted delay is caught in all three. `sim.pause_
 - An agent raises the alarm for a timeout, and is paused before it says whose. The others have nobody to name until it wakes. The same holds for a crash whose report a cut held up until the pause. No seed is known on this commit.
 
 Of 317,000 fresh seeds, 7 broke a rule, and each of those did so before these fixes too: 1 of 171,000 at a timeout of 4 s, 1 of 44,000 at 2 s, 2 of 42,000 at 10 s and 3 of 60,000 at 30 s. Four are [bug 211](bug-211-rare-wrong-names-and-refusals.md).
-Three mixed seeds are late news, and have not been traced: 625068817 with taken ports by 0.03 s, 633004479 at 10 s by 0.1 s, and 631007928 at 30 s by 19 s.
+Three mixed seeds are late news. 625068817, with taken ports, and 631007928 at 30 s are the first case above. So is 707000520 at 30 s. The news comes with TCP's next try, which at that timeout is about 20 s late.
+In 633004479 at 10 s, by 0.1 s, neither end of a dead link can gather a quorum beside a paused host, and the agent that can gives their third round 2.8 s first.
+In 725009713 at 10 s, by 1.1 s, it takes a leader longer to find that an agent is paused than the next in turn waits, so six rounds pass. Only a change to the turns of a ballot would mend these two, and none has been tried.
 
 **Left to try.** The end of a dead link that is to go may still leave with a vote that was needed, if the ballot takes over 2 s to find that an agent with full sockets is paused. That was seen once, on an earlier commit. It could stay until the decision, if its launcher may wait that long.
 `142-dead_link_after_waking` shows late news on real sockets, in 2 runs of 5. All agents are paused while one host goes deaf to two others. That host is told 1.2 s after they wake, and the rest

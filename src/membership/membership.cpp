@@ -169,7 +169,10 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
     }
     // Those that left are reported too, since their farewells may not have reached everyone.
     const bool has_left = reports_[agent].has_left;
-    if (status.is_gone && (!has_left || own_.cause) && own_.gone.insert(agent) && !has_left) {
+    const bool is_news = status.is_gone && (!has_left || own_.cause) && own_.gone.insert(agent);
+    // Nobody waits for its farewell after that, and it may be alone in knowing of an epoch's end.
+    if (is_news && has_left) raise_to(own_.done, reports_[agent].done);
+    if (is_news && !has_left) {
       cause = crash_cause();
       own_.dead.insert(agent);
       // It may have died while it told the others.

@@ -639,7 +639,8 @@ void Mesh::judge(Peer& peer, Time now) {
   const Duration limit = timeout_ + time_to_mend(peer);
   const Time due = peer.silent_since + limit;
   // Its connections may have been lost while this agent was paused, and could not call.
-  const bool is_untried = peer.signs && now < peer.woken_at + look_interval + allowance(peer);
+  const bool has_just_woken = now < peer.woken_at + look_interval + allowance(peer);
+  const bool is_untried = peer.signs && has_just_woken;
   // It may have been taken by a stranger, which is more likely if the peer has said nothing.
   const bool may_get_through =
       is_untried || (status.is_jammed && rung_at < due && now < rung_at + patience(peer) &&
@@ -647,10 +648,10 @@ void Mesh::judge(Peer& peer, Time now) {
   // However old the last answer that this agent saw, a ping must have failed too.
   const bool is_silent = status.is_late && now >= due && !may_get_through;
   // Only the end that accepted a connection knows when it last worked, and only this one can tell
-  // that new calls have failed too.
+  // that new calls have failed too. The other's clock runs on while this one is paused.
   const bool is_barred =
-      now >= peer.callable_at + limit ||
-      (now >= peer.callable_at + limit - timeout_ / 2 && now - limit >= peer.unheard_since);
+      now >= peer.callable_at + limit || (now >= peer.callable_at + limit - timeout_ / 2 &&
+                                          now - limit >= peer.unheard_since && !has_just_woken);
   // What broke during a pause has been broken since then, unless a call shows that it has healed.
   if (status.answered_at >= peer.woken_at ||
       is_in(peer.call.connection, Connection::State::greeting) || signed_call(peer, now) != nullptr)

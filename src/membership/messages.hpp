@@ -37,7 +37,7 @@ struct Report {
   std::uint64_t version = 0;
   /// Set once it has halted its processes' ledgers.
   std::optional<Cause> cause;
-  /// These two are final once it has halted or left.
+  /// These two are final once it has halted or left, but for what leavers in `gone` add to `done`.
   EpochByConveyor done;
   EpochByConveyor possible;
   /// What all of its processes that left in good order knew to be done.

@@ -40,7 +40,8 @@ class FakeNetwork::FakeConnection final : public Connection {
     } else if (socket_->read()) {
       state_ = State::open;
       for (wire::Bytes& message : std::exchange(queued_, {})) write(std::move(message));
-      socket_->poll();
+      // As Channel does, it reads on, and so finds a hang-up that has come behind the welcome.
+      return receive();
     }
     return std::nullopt;
   }

@@ -414,6 +414,18 @@ Scenario crashes_in_a_glitch(std::uint64_t seed) {
   return scenario;
 }
 
+/// A crash races with the end of the last epoch, and for a moment two other hosts can't reach each
+/// other. One of those may have the epoch done, and leave.
+Scenario leaver_behind_a_glitch(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_on({0, 1, 2}, seed);
+  scenario.epochs = 1;
+  Fault glitch = cut_between({1, -1, 0}, Cut::Manner::silent);
+  glitch.length = random.up_to(timeout / 2);
+  scenario.faults = {glitch, {.kind = Kind::crash, .moment = Moment::vote, .victim = 2}};
+  return scenario;
+}
+
 /// Most agents are stopped, and processes die both under one of those and elsewhere.
 Scenario crashes_beside_a_paused_majority(std::uint64_t seed) {
   Random random{seed + 1};
@@ -558,6 +570,7 @@ const std::map<std::string, Story>& stories() {
       {"cut-under-a-pause-limit", cut_under_a_pause_limit},
       {"one-way-firewall", one_way_firewall},
       {"crashes-in-a-glitch", crashes_in_a_glitch},
+      {"leaver-behind-a-glitch", leaver_behind_a_glitch},
       {"crashes-beside-a-paused-majority", crashes_beside_a_paused_majority},
       {"pause-after-a-cut", pause_after_a_cut},
       {"minority-comes-back", minority_comes_back},

@@ -133,6 +133,19 @@ TEST_F(AgentAmongPeers, ButWaitsForAFarewellThatAnotherHasHad) {
   EXPECT_TRUE(last_report().has_doubts);
 }
 
+TEST_F(AgentAmongPeers, SaysWhatALeaverKnewToBeDoneWhenItSaysThatThatHasGone) {
+  const EpochByConveyor done{1};
+  say(1, Report{.version = 1, .cause = crash_cause()});
+  run_for(100ms);
+  say(3, Farewell{{.version = 1, .done = done, .possible = done, .has_left = true}});
+  run_for(100ms);
+  ASSERT_TRUE(last_report().gone.contains(3));
+  for (const Report& report : out[1]->all<Report>()) {
+    if (!report.gone.contains(3)) continue;
+    EXPECT_EQ(report.done, done);
+  }
+}
+
 TEST_F(AgentAmongPeers, RemembersADeathThatTheSuccessionHasMissed) {
   core.hear(process, RegroupRequest{}, now);
   reset_connections_with(3);

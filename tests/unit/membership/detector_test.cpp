@@ -139,6 +139,18 @@ TEST(Detector, AnswersNoRollCallThatMayHaveWaitedForItToWake) {
   EXPECT_FALSE(pair.incoming->sent.empty());
 }
 
+TEST(Detector, CallsOnWakingBeforeItCountsThePeersSilenceThroughItsOwnPause) {
+  Pair pair{10s};
+  pair.send();
+  ASSERT_FALSE(pair.run_for(7s));
+  pair.incoming->inbox.push_back(wire::encode(PeerMessage{.body = RollCall{7000}}));
+  ASSERT_FALSE(pair.run_for(100ms));
+  pair.now += 5s;
+  const auto answer_probes = [&] { pair.incoming->answered_at = pair.now; };
+  EXPECT_FALSE(pair.run_for(500ms, answer_probes));
+  EXPECT_TRUE(pair.run_for(200ms, answer_probes));
+}
+
 TEST(Detector, APeerThatTakesNoWritesIsFoundSoonAfterALongTimeout) {
   Pair pair{30s};
   pair.send();
