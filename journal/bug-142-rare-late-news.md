@@ -48,6 +48,9 @@ Three mixed seeds are late news. 625068817, with taken ports, and 631007928 at 3
 In 633004479 at 10 s, by 0.1 s, neither end of a dead link can gather a quorum beside a paused host, and the agent that can gives their third round 2.8 s first.
 In 725009713 at 10 s, by 1.1 s, it takes a leader longer to find that an agent is paused than the next in turn waits, so six rounds pass. Only a change to the turns of a ballot would mend these two, and none has been tried.
 
+With `--blocked-ports`, 5 mixed seeds of 15,000 are late at a timeout of 30 s, and 4 at 10 s, as they were before these fixes. In the two that have been traced, the agent whose calls are barred is paused,
+and complains only when its calls have failed for half a timeout after it wakes. `known_bugs.142-seed_801001257` shows it. No fix has been tried.
+
 **Left to try.** The end of a dead link that is to go may still leave with a vote that was needed, if the ballot takes over 2 s to find that an agent with full sockets is paused. That was seen once, on an earlier commit. It could stay until the decision, if its launcher may wait that long.
 `142-dead_link_after_waking` shows late news on real sockets, in 2 runs of 5. All agents are paused while one host goes deaf to two others. That host is told 1.2 s after they wake, and the rest
 a timeout after. By reading, the deaf host's first message overwrites the kernel's record of the last answer before the others have looked at it. They could take that host's own word that it has timed out. And a path that passes only empty packets is told a few seconds late: see bug 184.
