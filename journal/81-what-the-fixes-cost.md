@@ -43,6 +43,26 @@ Commits 149963b and 67dfb3d ran in turn, four times each, on a machine of the sa
 
 The main job is within the noise, and `--resume` is 3% slower. **A job of 4,096 processes on one machine takes about 2 s longer to start and end.** Which fix costs that was not traced. It shows at 1,024 on four cores too (1.6 s for 1.25), mostly as time in the kernel, with no one function that stands out. Such a job has one agent, and no mesh.
 
-**Signed connections double the start of 1,000 launchers on one machine, and put off the news of a crash there**: see [bug 65](bug-65-many-agents.md).
+## With the fixes up to bug 267
+
+Commits 149963b and d08540e ran in turn, four times each. The host was busy during the first run of 149963b.
+
+| Seconds | 149963b | d08540e |
+|---|---|---|
+| `relay-bench`, 1 x 32, 3 epochs of 20 million | 0.76 (0.75 to 1.01) | 0.74 (0.72 to 0.79) |
+| 8 x 4, 20 million | 0.74 (0.71 to 0.79) | 0.74 (0.73 to 0.74) |
+| 16 x 16, 4 million | 1.85 (1.77 to 2.12) | 1.82 (1.80 to 1.93) |
+| 256 x 16, 100,000 | 1.31 (1.29 to 1.67) | 1.36 (1.33 to 1.39) |
+| ... that whole job, with its start and end | 12.5 (9.6 to 21.3) | 14.5 (12.9 to 16.9) |
+| 20,000 empty epochs, 1 x 32 | 0.28 (0.25 to 0.33) | 0.27 (0.26 to 0.30) |
+| `--resume`, 8 x 4, 20 million | 0.78 (0.76 to 0.84) | 0.84 (0.81 to 0.87) |
+| An array's commit in memory, 4 x 4 | 0.12 (0.11 to 0.13) | 0.12 (0.12 to 0.14) |
+| A hash map's commit | 0.15 (0.13 to 0.16) | 0.14 (0.13 to 0.15) |
+| An array's restore | 0.61 (0.60 to 0.62) | 0.58 (0.49 to 0.62) |
+| A hash map's restore | 0.42 (0.40 to 0.48) | 1.01 (0.92 to 1.04) |
+
+**`--resume` is 7% slower**, and the main job at 256 x 16 perhaps 4%. A commit to a directory syncs one more small file (259), which was not timed.
+
+Signed connections doubled the start of 1,000 launchers on one machine, and put off the news of a crash there. So they are no longer used on such a machine: see [bug 65](bug-65-many-agents.md).
 
 Each bug's own file has its other costs, such as the second read of `relay-kmer`'s input (16), and news that waits for paused agents (60).

@@ -299,7 +299,7 @@ TEST_F(TurnedAway, InSilenceCountsNoPauseOfThePeerOrOfItsAgent) {
   is_queue_full = false;
   hear(QueueState{1, false, ++times_emptied});
   EXPECT_FALSE(is_reported_within(timeout, [] {}));
-  EXPECT_TRUE(is_reported_within(2s, [] {}));
+  EXPECT_TRUE(is_reported_within(timeout / 4, [] {}));
 }
 
 class TurnedAwayAt30s : public TurnedAway {
