@@ -10,3 +10,6 @@ connection and ended. The leaver had seen neither an acknowledgement nor an orde
 **Tests.** `Detector.TellsALeaverWhoseConnectionIsResetThatItsFarewellCame` and `Detector.AndTheLeaverThenWaitsForItNoLonger`. Seed 3870, which showed it, passes.
 
 **Cost.** The agents have one more message, `FarewellHeard`. It is sent only after a reset, and only once, so the leaver still waits if it is lost.
+
+**Attempt to break it.** 52 drawn jobs with 176 faults under pause limits, and one scripted job shaped after this bug, broke no promise.
+The bug was a rare seed of the simulator, so that shows no harm from the fix, and does not show that it works.

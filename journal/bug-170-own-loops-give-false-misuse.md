@@ -24,3 +24,6 @@ The look is made once in 50 ms of standing still.
 **Attempt to break it.** Handlers that call `finish()` during `exchange` or `stream` worked. One that calls `exchange` during `finish()` gets `misuse`, rightly, since `finish()` keeps the turn. Two faults were found and mended.
 The look was Python code that caught `OSError`, so it could swallow a handler's `TimeoutError` and wait on. It is now native (`test_a_wait_swallows_no_exception...`). And `import readline` or `faulthandler.register`
 made a real deadlock hang (`test_a_deadlock_is_found_despite...`). A handler in Python to which those two pass the signal on still counts. One in C can't be seen, but nor may it call Relay.
+
+**Attempt to break it.** This was the third. Calls from timers, a chain of short threads, handlers of SIGALRM and SIGINT, and a generator all work. Deadlocks are found after a thread pool, after asyncio and with a pause limit.
+It confirmed the cost: a deadlocked script with an ordinary Python handler of SIGTERM hangs, where 65b7d43 gave `misuse`.

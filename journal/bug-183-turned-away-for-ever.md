@@ -43,3 +43,6 @@ since the fix of bug 199 that counted as a pause. Both led to the third clock.
   Side by side, a host was then named in 14 of 30 runs both with the clock and without, and a third more epochs were done with it. What is left is calls that fail to connect for 3 s.
 
 Paths that pass the handshake and no more are older bugs, [234](bug-234-dropped-answers-name-nobody.md) and [235](bug-235-dropped-hello-told-late.md).
+
+**Attempt to break it.** After those mends, conveyors were made for 50 s beside a peer that ran only for moments, and beside two that ran in turn. Challenges were lost for up to 3.2 s before or after
+pauses of the peer, its host or the caller. In seven such runs, one of each kind, nobody was named.

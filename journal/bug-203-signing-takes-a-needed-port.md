@@ -13,3 +13,5 @@ sharing the range even if each has its own address, so in a tight range they don
 
 **Attempt to break it.** One host name started in the smallest range. Two host names on one network, as with containers that use their host's, still took a port that a process needed.
 The host name is now no part of that half of the key (`test_if_a_neighbour_with_another_host_name_does`).
+
+**Attempt to break it.** After that mend, two host names on one network started with a range of 6 ports, where 65b7d43 failed, and with one of 8.

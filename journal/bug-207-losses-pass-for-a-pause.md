@@ -11,3 +11,6 @@
 **A try that failed.** To start the roll call 0.6 s before the limit, and wait for it to be ignored, made the limit strike over 3 s late where sockets were full.
 
 If losses hold up the answers on both connections for the whole limit, while the kernel's acknowledgements pass, that can't be told from a pause. So the advice stays, for heavy loss.
+
+**Attempt to break it.** 52 drawn jobs with 176 faults under pause limits, and one scripted job shaped after this bug, broke no promise.
+The bug was a rare seed of the simulator, so that shows no harm from the fix, and does not show that it works.

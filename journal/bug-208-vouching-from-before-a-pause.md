@@ -8,3 +8,6 @@ On waking, the first still vouched for it in the report that came with its vote.
 **Fixed.** It vouches only for a peer that has answered within the timeout. Otherwise it has doubts, and asks again.
 
 **Test.** `AgentAmongPeers.VouchesForNobodyFromBeforeALongPauseOfItsOwn`. **Cost.** At most one more round trip after a long pause.
+
+**Attempt to break it.** 52 drawn jobs with 176 faults under pause limits, and one scripted job shaped after this bug, broke no promise.
+The bug was a rare seed of the simulator, so that shows no harm from the fix, and does not show that it works.

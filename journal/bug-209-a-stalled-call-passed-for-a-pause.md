@@ -7,3 +7,6 @@
 **Fixed.** If such a call is all that there is, it takes a second answer, at least 0.35 s after the first. By then a running agent has been called afresh.
 
 **Test.** `Detector.TheFirstAnswerAfterACutThatStalledTheFirstSignedCallShowsNoPause`. **Cost.** An agent that is paused and loses its plain connection before it has ever signed is found to be paused up to a second later.
+
+**Attempt to break it.** 52 drawn jobs with 176 faults under pause limits, and one scripted job shaped after this bug, broke no promise.
+The bug was a rare seed of the simulator, so that shows no harm from the fix, and does not show that it works.

@@ -9,3 +9,6 @@
 **Tests.** `sim.pause_limit_with_full_sockets_*`. **Cost.** More probes for a paused agent with a full socket, at timeouts of 20 s and more.
 
 **A try that failed.** To stop those probes as soon as the peer was late. The switch back put off the next probe, and that silence started the limit afresh.
+
+**Attempt to break it.** 52 drawn jobs with 176 faults under pause limits, and one scripted job shaped after this bug, broke no promise.
+The bug was a rare seed of the simulator, so that shows no harm from the fix, and does not show that it works.

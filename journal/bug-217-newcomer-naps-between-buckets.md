@@ -10,3 +10,5 @@ so `advance()` napped for ever longer, up to 250 ms a bucket.
 **Test.** `test_a_newcomer_does_not_nap_between_its_empty_buckets`, in `Resuming` of tests/kmer/recovery_test.py.
 
 **Cost.** None.
+
+**Attempt to break it.** Dumps of a large and a tiny input match those of 65b7d43, and are no slower.

@@ -9,3 +9,5 @@
 **Test.** `launcher.test_endings`, `ReusedId`. It needs a PID namespace.
 
 **Cost.** Two calls a step for each ended rank that has left something in its group. A stranger could still be mistaken if the group empties, the ids wrap, and the stranger makes a group and leaves it to its children, all between two steps of the launcher.
+
+**Attempt to break it.** The stranger with a rank's id lives. Filters under `setsid`, `timeout` and job control are still awaited.

@@ -7,3 +7,5 @@
 **Test.** `launcher.test_endings`, `test_a_paused_rank_is_given_up_in_time_if_another_has_handed_in`.
 
 **Cost.** A process that is asked then has 3 s to answer, not 4 s.
+
+**Attempt to break it.** Beside a paused rank the writer left after 5.14 s, and a rank that woke after 4.5 s was still counted.

@@ -9,3 +9,5 @@
 **Test.** `test_a_deadlock_is_found_despite_handlers_in_c_and_a_thread_that_has_ended` in `python.test_counters`.
 
 **Cost.** A script with several threads now makes that look too, once in 50 ms of standing still.
+
+**Attempt to break it.** Calls from timers, a chain of short threads, handlers of SIGALRM and SIGINT, and a generator all work. Deadlocks are found after a thread pool, after asyncio and with a pause limit.

@@ -31,3 +31,7 @@ from that name until they are removed.
 255 bytes, and with the others cancelled: no newer result changed and no hidden file stayed. 56 legal runs with odd names and folders worked, and
 32 runs with 98 faults found nothing. Two faults showed. A lead whose user was root or owned a sticky folder still replaced another
 user's newer result, which is now refused as above. And Ctrl-C left the hidden files, so SIGINT, SIGTERM and SIGHUP now remove them first.
+
+**Attempt to break it.** This was the second. Ten kinds of folder (with access lists, a group, and modes 0300, 0733 and 1733) under four umasks, another user after a kill, three runs at once and three signals gave no wrong result.
+A signal that came while a file got its hidden name left that file, in 6 of 6 runs. The signals now wait until it is entered for removal
+(`test_nor_does_one_that_is_interrupted_as_it_names_a_file`), so on a disk that hangs just then, only SIGKILL ends the lead.

@@ -20,3 +20,7 @@ job went on when the host woke. Such a job is still running, and it replaces the
 
 **Cost.** In such folders, a hidden folder for the moment of publishing. A user who may write there can put something else under that name,
 and the run then fails and names it. A folder whose mode is changed between the two runs may still hide the first.
+
+**Attempt to break it.** Ten kinds of folder (with access lists, a group, and modes 0300, 0733 and 1733) under four umasks, another user after a kill, three runs at once and three signals gave no wrong result.
+A signal could leave a hidden file, which is mended under bug 265. In a sticky folder, a hidden file of root or of the folder's owner makes another user's run refuse, as is meant.
+One fault was not mended: under `umask 777`, a run that needs notes exits with 1 and leaves their folder with mode 0. By reading, that fails later runs for that name until it is removed.

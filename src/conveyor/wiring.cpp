@@ -196,7 +196,9 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   socket.avoid_pacing();
   // Nothing may follow the end of a burst to show that a packet was lost.
   socket.retry_steadily();
+  // After several cuts a link would stand still for minutes.
   const Duration patience = std::min<Duration>(process_.timeouts().for_one_connection(), 100h);
+  socket.limit_back_off(DeafnessWatch::longest_back_off(patience));
   // An end that only waits would never find out that the other end has been reset.
   // The two ends must not probe in step: Linux drops a probe that an acknowledgement has overtaken.
   const std::chrono::seconds offset{id.peer < generation_.self ? 1 : 0};
@@ -218,8 +220,6 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
       process_.late_at(generation_.roster.members[id.peer].agent), &process_.agent_ran_at(),
       [&ledger = generation_.ledger, peer = id.peer] { ledger.note_silent_link(peer); },
       [&ledger = generation_.ledger, peer = id.peer] { ledger.note_proven_link(peer); }};
-  // After several cuts a link would stand still for minutes.
-  watch.limit_back_off(socket, patience);
 
   // The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
   const FrameSequences sequences = connection->frame_sequences();

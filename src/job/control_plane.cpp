@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "link/deafness_watch.hpp"
 #include "membership/electorate.hpp"
 #include "os/log.hpp"
 
@@ -214,11 +213,6 @@ void ControlPlane::answer(Caller caller, Time now) {
   }
   const Rank rank = generation_->rank_of(hello->from);
   if (rank == Roster::newcomer || rank == generation_->self) return;
-  // The answer leaves before there is a link to limit its retries.
-  if (os::Socket& socket = caller.channel->socket(); !socket.is_local()) {
-    const Duration patience = switchboard_.timeouts.for_one_connection();
-    socket.limit_back_off(DeafnessWatch::first_back_off(socket.peer_signs(), patience));
-  }
   link_broker_->welcome(rank, *hello, std::move(caller.channel));
   switchboard_.wake_by(now);
 }

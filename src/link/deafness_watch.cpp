@@ -39,17 +39,6 @@ Duration DeafnessWatch::longest_back_off(Duration patience) {
   return std::max<Duration>(patience / 2, 30s);
 }
 
-/// No true round trip is near half the patience, which is more than the timeout.
-Duration DeafnessWatch::first_back_off(const os::PeerSigns& signs, Duration patience) {
-  return signs.first_retry > patience / 2 ? patience / 2 : longest_back_off(patience);
-}
-
-void DeafnessWatch::limit_back_off(os::Socket& socket, Duration patience) {
-  const Duration limit = first_back_off(socket.peer_signs(), patience);
-  has_low_limit_ = limit < longest_back_off(patience);
-  socket.limit_back_off(limit);
-}
-
 /// About as often as the agent asks, so that cuts which it misses can't meet them all.
 Duration DeafnessWatch::retry_interval(Duration patience) {
   return std::max<Duration>(std::chrono::floor<std::chrono::seconds>(patience / 20), 1s);
@@ -58,13 +47,10 @@ Duration DeafnessWatch::retry_interval(Duration patience) {
 bool DeafnessWatch::examine(os::Socket& socket, Duration patience) {
   const os::PeerSigns signs = socket.peer_signs();
   const bool needs_hurry = signs.is_resending && signs.silence >= look_interval / 2;
-  const Duration usual =
-      has_low_limit_ ? first_back_off(signs, patience) : longest_back_off(patience);
-  const bool has_settled = has_low_limit_ && usual == longest_back_off(patience);
-  if (has_settled) has_low_limit_ = false;
-  if (std::exchange(is_hurried_, needs_hurry) != needs_hurry || has_settled) {
+  if (std::exchange(is_hurried_, needs_hurry) != needs_hurry) {
     // On a slow path, retries that overtake their answers would only fill it.
     const Duration hurried = std::max(retry_interval(patience), 3 * signs.round_trip);
+    const Duration usual = longest_back_off(patience);
     socket.limit_back_off(needs_hurry ? std::min(hurried, usual) : usual);
   }
   return look(signs, patience, Clock::now());

@@ -50,15 +50,9 @@ class DeafnessWatch {
   /// How far apart a link's retries may grow while nobody watches. The kernel's own limits on
   /// probes of a full peer shrink with this one, so it is no shorter.
   static Duration longest_back_off(Duration patience);
-  /// The limit for a new connection. If a handshake's last packet is lost, the accepting kernel
-  /// takes the wait for the round trip, and may put off even its first retry for longer than the
-  /// patience.
-  static Duration first_back_off(const os::PeerSigns& signs, Duration patience);
   /// How far apart they should be while they go unanswered.
   static Duration retry_interval(Duration patience);
 
-  /// For a new link. examine() lifts a low limit once the kernel's estimate has fallen below it.
-  void limit_back_off(os::Socket& socket, Duration patience);
   /// Returns whether the connection is deaf. It also keeps one that is silent from backing off.
   bool examine(os::Socket& socket, Duration patience);
   /// The same without I/O. `now` must be read after the signs.
@@ -87,7 +81,6 @@ class DeafnessWatch {
   /// Half way from the peer's last acknowledgement to the last look.
   Time mid_silence_{};
   bool is_hurried_ = false;
-  bool has_low_limit_ = false;
   Time late_at_seen_{};
   bool was_host_late_ = false;
 

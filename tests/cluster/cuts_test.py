@@ -34,13 +34,13 @@ class TwoHosts(unittest.TestCase):
         self.load.hear("bound")
         time.sleep(1)
 
-    def start_job(self, timeout_s, before_client=()):
+    def start_job(self, timeout_s):
         shell("ip link set lo up")
         meeting = pathlib.Path(programs.temporary_folder(self))
         variables = {"MEETING_DIR": str(meeting), "RELAY_SECRET": os.urandom(16).hex()}
         self.launchers = [self.enterContext(programs.started(
             [programs.program("relay"), "run", "-n", "1", "--nodes", "2", "--node-rank", str(node),
-             "--rendezvous", "127.0.0.1:7000", "--timeout", str(timeout_s), *before_client,
+             "--rendezvous", "127.0.0.1:7000", "--timeout", str(timeout_s),
              programs.program("cluster-client"), "Memory.HotTargetFallsBehind"], variables))
             for node in range(2)]
         self.load = hot_target.Load(self.launchers[0], 2, meeting)
@@ -218,39 +218,6 @@ class FaultFromTheStart(unittest.TestCase):
         lines = self.run_job(2, "MiddlingPacketsFirst", "meta length gt 1400")
         self.assertEqual(lines[0][-2:], ["failed: lost, 1 named", "went on"])
         self.assertNotIn("went on", lines[1])
-
-
-class LateHandshake(TwoHosts):
-    """The accepting kernel takes 7 s for the round trip, so it would wait 20 s before a retry."""
-
-    def drop(self, *kinds):
-        ends = [f"tcp {end} 9100-9101" for end in ("sport", "dport")]
-        rules = "".join(f"add rule inet late arrivals {end} {kind} drop; "
-                        for end in ends for kind in kinds)
-        shell("nft 'flush ruleset; add table inet late; "
-              f"add chain inet late arrivals {{ type filter hook input priority 0; }}; {rules}'")
-
-    def test_puts_off_no_retry_for_much_longer_than_the_timeout(self):
-        if not can_limit_back_off():
-            self.skipTest("this kernel can't limit TCP's back-off")
-        timeout_s = 8
-        self.start_job(timeout_s, ["env", "RELAY_PORT_RANGE=9100-9101"])
-        self.load.hear("pid")
-        self.addCleanup(shell, "nft flush ruleset")
-        self.drop("tcp flags == ack")
-        self.load.order("start")
-        programs.wait_until(lambda: shell("ss -tnH state syn-recv").strip(), "a call has come")
-        # A fresh call would have a true estimate. This one's handshake is retried at 1, 3 and 7 s.
-        self.drop("tcp flags == ack", "tcp flags == syn")
-        time.sleep(4.5)
-        self.drop("tcp flags == syn", "meta length gt 600")
-        self.load.hear("bound")
-        time.sleep(1)
-        links = shell("ss -tinH state established '( sport >= :9100 and sport <= :9101 )'")
-        waits_ms = [int(wait) for wait in re.findall(r"\brto:(\d+)", links)]
-        self.assertLessEqual(max(waits_ms), 1000 * (timeout_s + 1), links)
-        shell("nft flush ruleset")
-        self.assert_finishes()
 
 
 class DeafLink(TwoHosts):

@@ -203,7 +203,12 @@ int remove(const char* path) noexcept {
 
 int linkat(int from_folder, const char* from, int to_folder, const char* to, int flags) noexcept {
   stop_rank_0_at("stop-at-link");
-  return static_cast<int>(::syscall(SYS_linkat, from_folder, from, to_folder, to, flags));
+  const auto result = ::syscall(SYS_linkat, from_folder, from, to_folder, to, flags);
+  if (wants("term-at-second-link") && !leave_note("linked")) {
+    ::kill(::getpid(), SIGTERM);
+    ::usleep(200'000);
+  }
+  return static_cast<int>(result);
 }
 
 int rename(const char* from, const char* to) noexcept {

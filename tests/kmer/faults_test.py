@@ -206,6 +206,17 @@ class LateLead(FaultTest):
                 self.assertNotEqual(finish(job).returncode, 0)
             self.assertEqual(self.files(), {"reads.fa"})
 
+    def test_nor_does_one_that_is_interrupted_as_it_names_a_file(self):
+        # With a pause limit, the thread that names the histogram is not the one that is signalled.
+        for options in ((), ("--pause-limit", 60)):
+            with self.subTest(options=options):
+                (self.notes / "linked").unlink(missing_ok=True)
+                result = self.attempt([program("relay"), "run", "-n", 1, "--no-pin", *options,
+                                       *self.faulty("term-at-second-link"), *self.COUNT])
+                self.assertTrue((self.notes / "linked").exists())
+                self.assertNotEqual(result.returncode, 0)
+                self.assertEqual(self.files(), {"reads.fa"})
+
     def overtake(self, name, others):
         """Returns how a job ends that is stopped before its rename while `others` runs."""
         (self.notes / "stopped").unlink(missing_ok=True)

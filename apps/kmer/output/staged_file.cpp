@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -35,6 +36,30 @@ static_assert(announced_suffix.size() <= staging_suffix.size(), "Only one length
 
 /// A run has at most three: its result, its histogram and its plot.
 std::array<std::atomic<const StagedFile*>, 3> announced_files{};
+constexpr std::array ending_signals{SIGHUP, SIGINT, SIGTERM};
+std::atomic<int> unentered_files{0};
+
+/// Holds the ending signals back while a file has a hidden name that their handler does not know.
+/// They are blocked in this thread, and the handler waits if it runs in another.
+class HeldSignals {
+ public:
+  HeldSignals() {
+    sigset_t held;
+    sigemptyset(&held);
+    for (const int signal : ending_signals) sigaddset(&held, signal);
+    ::pthread_sigmask(SIG_BLOCK, &held, &mask_before_);
+    ++unentered_files;
+  }
+  HeldSignals(const HeldSignals&) = delete;
+  HeldSignals& operator=(const HeldSignals&) = delete;
+  ~HeldSignals() {
+    --unentered_files;
+    ::pthread_sigmask(SIG_SETMASK, &mask_before_, nullptr);
+  }
+
+ private:
+  sigset_t mask_before_{};
+};
 
 /// How the hidden names for this path begin, and those for no other.
 std::string hidden_prefix_for(const fs::path& path) {
@@ -125,13 +150,14 @@ void StagedFile::remove_hidden_names() const noexcept {
 void StagedFile::clean_up_when_interrupted() {
   struct sigaction cleaning {};
   cleaning.sa_handler = [](int signal) {
+    while (unentered_files > 0) ::poll(nullptr, 0, 1);
     for (const auto& entry : announced_files) {
       if (const StagedFile* const file = entry) file->remove_hidden_names();
     }
     std::signal(signal, SIG_DFL);
     std::raise(signal);
   };
-  for (const int signal : {SIGHUP, SIGINT, SIGTERM}) {
+  for (const int signal : ending_signals) {
     struct sigaction before {};
     if (::sigaction(signal, nullptr, &before) == 0 && before.sa_handler == SIG_DFL)
       ::sigaction(signal, &cleaning, nullptr);
@@ -195,6 +221,7 @@ void StagedFile::announce() {
     if (is_kept_by_sticky_folder(hidden)) refuse_if_it_could_replace_ours(hidden, file_.name());
   }
 
+  const HeldSignals held;
   tag_ = draw_tag();
   fs::path announced = hidden_path_for(path_, tag_, announced_suffix);
   if (!has_staging_name_) {

@@ -3,7 +3,6 @@
 # connection's handshake is lost until 7 s have passed, which TCP takes for the round trip. Then the first items are lost, and their probe.
 source "$(dirname "$0")/common.bash"
 
-as_before_linux_6_15
 export AWAITS=$work/go
 start 2 --timeout 7
 agents=$(ip netns exec h0 ss -Htn state established | awk '{ sub(/.*:/, "", $3); sub(/.*:/, "", $4); print $3; print $4 }' | sort -u | paste -sd,)
