@@ -34,3 +34,6 @@ The audit's `crashes` and `replacements` allow a generation in between if the de
 ended a job that used to go on, and a process that died of an uncaught exception before the regroup was in no list. Both are mended (`test_a_node_whose_replacement_is_kept_waiting_still_votes`, `test_so_is_an_uncaught_exception_after_the_first_list_but_not_an_exit`, `test_one_that_an_exception_unwinds_is_in_the_next_list`).
 The two checkers had come to excuse any veteran that never joined, and missed a minority that entered an interim and ended there. That is mended too. A second reading added that a generation which fails as
 `regrouping` or `broken_link` is no interim, and the simulator now checks the applicants whose nodes vote in one (`check_awaited`).
+
+**A second attempt to break it.** In ten jobs with a waiting replacement or spare and then a further fault, two sides never went on. But a majority of nothing but waiting replacements ends the job: [bug 218](bug-218-only-replacements-are-left.md).
+In an interim, the checkers of the soak and of `relay-chaos` can complain falsely of a refusal, if a replacement started too late to be awaited and further hosts are then lost. That was seen only in made-up records, and is not mended.

@@ -10,3 +10,5 @@ so the agent complained in its first step, a millisecond before its new call ope
 **Tests.** `Detector.CallsOnWakingBeforeItCountsThePeersSilenceThroughItsOwnPause` and `sim.pause_as_a_cut_heals`.
 
 **Cost.** An agent that wakes behind a one-way firewall may complain a twentieth of the timeout later, or 0.3 s if that is more. On a slow network it may be a round trip and a half.
+
+**Attempt to break it.** Only by reading: an agent that is paused again and again can't hold news back for ever, but can double the wait.

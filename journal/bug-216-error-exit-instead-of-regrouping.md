@@ -13,3 +13,6 @@ which may be any time later, and under another launcher no agent learns it. To h
 To name every process that leaves after a loss was built, and undone: it failed the next epoch of a program that sheds ranks after a loss, and regroups once.
 
 **Test.** `known_bugs.216-error_exit_instead_of_regrouping`.
+
+**Attempt to break it.** To see an exception behind a replaced `sys.excepthook`, the exit looked at `sys.last_value`. But pytest leaves that set, and a deliberate `sys.exit(0)` was then named, so that look is gone.
+Such a script is in no list, nor is one that calls `leave()` in a `finally`.

@@ -30,3 +30,5 @@ and more losses than copies, so it was undone.
 **Given up.** From a restore from the directory until the next commit, survivors that lack a part need every file. So do survivors that could not write the commit again.
 The try above failed. Keeping the old folder beside the new would not help: a later job could not tell which of the two to trust, and the next commit would need room for three.
 `known_bugs.259-damaged_file_after_a_restart` shows it.
+
+**A last attempt to break it.** After three losses in a row, on full and roomy disks, the survivors and a new job had the right array each time.

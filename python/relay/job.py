@@ -119,11 +119,7 @@ def _regroup_options(replacement_wait, allow_minority):
 
 @functools.cache
 def _leave_when_the_script_ends():
-    def is_interactive():
-        return hasattr(sys, "ps1") or sys.flags.inspect
-
-    # Python sets `last_value` for an uncaught exception, even if the script has replaced the hook.
-    atexit.register(lambda: _native.leave_all(hasattr(sys, "last_value") and not is_interactive()))
+    atexit.register(_native.leave_all, False)
     report = sys.excepthook
 
     # Python waits for a script's other threads before it exits, perhaps for ever.
@@ -131,7 +127,8 @@ def _leave_when_the_script_ends():
         try:
             report(*exception)
         finally:
-            if not is_interactive():
+            is_interactive = hasattr(sys, "ps1") or sys.flags.inspect
+            if not is_interactive:
                 _native.leave_all(True)
 
     sys.excepthook = report_and_leave

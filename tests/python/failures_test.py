@@ -64,11 +64,10 @@ class Recovery(unittest.TestCase):
                 try:
                     relay.Conveyor(job, np.int64).exchange(targets=0, items=[1])
                 except relay.JobFailed as failure:
-                    if launch_rank == 3:
-                        sys.excepthook = sys.__excepthook__
                     if launch_rank in (2, 3):
                         raise ZeroDivisionError from None
                     if launch_rank == 4:
+                        sys.last_value = failure  # As pytest leaves it after a test that failed.
                         sys.exit(3)
                     named.append([job.launch_rank(rank) for rank in failure.lost])
                     raise
