@@ -17,9 +17,12 @@ once more, for half a second each. The roll call is shorter by as much, so leavi
 A crash as the others left could cost an account too, since its verdict also named those that were leaving, and they were passed over. A verdict now says which had left in good order, and those are
 still called (`test_a_crash_while_the_writer_collects_costs_no_other_account`). That can add a second's wait for the account of one that left long before.
 
-**Left to try.** Accounts that were handed in are lost if their holder crashes or calls `exit()`, and there is no file if nobody else is left (`known_bugs.140-writer_takes_accounts_along`). Their owners have exited by then, and to keep them until the
-file is written would make every rank wait for the slowest. No other process is sure to outlast the holder, but its launcher is. The exact way is for the holder to keep the accounts in memory that it shares with `relay run`, and for
-that to write the file, or merge them into a later writer's. It was not built. It can't help if the holder's whole host is lost, or where the launcher kills the agent with the last process.
+**Left to try.** Accounts that were handed in are lost if their holder crashes or calls `exit()`, and there is no file if nobody else is left (`known_bugs.140-writer_takes_accounts_along`). So are those that an early writer held, from a later
+edition (`known_bugs.140-early_writer_takes_accounts_along`). Their owners have exited by then, and to keep them until the last file is written would make every rank wait for the slowest. No other process is sure to outlast the holder, but its launcher is.
+The exact way is for the holder to keep the accounts in memory that it shares with `relay run`, and for that to write the file, or merge them into a later writer's. It was not built.
+
+**Given up,** where the holder's whole host is lost. No fix is possible in general. An owner may wait only 5 s for a paused process, and its agent ends with it. If the host that will survive is paused for those seconds, no copy can be put there.
+Once the owner's host has ended its part and the holder's is lost, the account is nowhere that the last writer can reach.
 
 **Attempt to break it.** In 16 schedules of pauses, wakings and kills, no account of a healthy rank was dropped, unless its holder was killed. But one was missing in 30% of jobs in which a rank called `exit(0)`
 just as the others left. The verdict on that exit also named those that were leaving, so they passed each other over. After an exit that fails nothing, nobody is passed over now
@@ -27,6 +30,6 @@ just as the others left. The verdict on that exit also named those that were lea
 
 **A further attempt to break it.** No healthy rank was missing in 64 jobs in which another called `exit(0)` as it left (it was in 19). Beside a crash, one was missing in 4 of 32, which was mended after that.
 
-**Left to try,** for a writer that leaves early. An outside check found that the file lacks rank 0's own figures if it leaves in good order, writes the file and ends, and the others fail only then for want of it
-(`known_bugs.140-early_writer_is_left_out`). The next writer's edition tells of the failure, and so replaces the first, but rank 0 is no longer there to give its account. Rank 0 could hand its account to the next rank as it leaves,
-or the launcher could keep it, as above. Neither was built.
+**A writer that leaves early** is fixed. An outside check found that the file lacked rank 0's own figures if it left in good order, wrote the file and ended, and the others failed only then. The next writer's edition replaced the first.
+A writer now sends its own account with its request for the others', and each keeps it in case it writes next (`test_a_writer_that_left_early_is_in_the_next_edition`). That adds no call and no wait. `AskAccount` has another field, which makes a
+request about as large as its reply. One that is paused throughout the asking does not get it.

@@ -2,6 +2,7 @@
 // connection carries one question and one reply, so the process keeps nothing for a slow asker.
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "insight/account.hpp"
@@ -23,8 +24,10 @@ struct AskAccount {
   std::uint64_t stage = 0;
   /// One that stood in for a paused writer replies with those that it holds, and then with its own.
   std::uint64_t position = 0;
+  /// The asker's own. One that is still in the job may write a later edition, when it has gone.
+  std::optional<Account> own;
 
-  static auto fields(auto& self) { return std::tie(self.stage, self.position); }
+  static auto fields(auto& self) { return std::tie(self.stage, self.position, self.own); }
 };
 
 /// An Account is handed in by a process that is leaving.

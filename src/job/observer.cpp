@@ -79,6 +79,7 @@ void Observer::enter(std::shared_ptr<const Generation> next) {
   if (current_) record_failure(Clock::now());
   current_ = std::move(next);
   if (!first_ && stats_path_) first_ = current_;
+  if (stats_path_) current_->ledger.ask_who_crashes();
   if (summary_) summary_->admit(current_->roster);
 }
 
@@ -116,6 +117,7 @@ Reply Observer::reply_to(const Question& question, Time now) {
   }
   if (!stats_path_) return Acknowledgement{false};
   if (const auto* const request = std::get_if<AskAccount>(&question)) {
+    if (request->own) earlier_writers_[request->own->incarnation] = *request->own;
     if (request->position < held_.size()) return held_[request->position];
     collected_stage_ = std::max(collected_stage_.value_or(0), request->stage);
     return logbook_.account(current_->own_entry());
@@ -199,7 +201,12 @@ void Observer::see_to_statistics(bool has_finished, const std::function<void()>&
   std::unique_lock lock{mutex_};
   // The writer has waited a second for the account of any that crashed, so its agent knows by now.
   if (!has_failed && current_->ledger.has_heard_of_crash() && !yet_to_report({}).empty()) {
-    logbook_.record({edition.generation, 0, unnamed_crash}, Clock::now());
+    RankSet crashed = current_->ledger.crashed();
+    if (!crashed.fits(current_->roster.size())) crashed = {};
+    Failure failure =
+        explain_by_launch_ranks({{Reason::lost, late_crash}, crashed}, current_->roster);
+    if (failure.lost.empty()) failure.message = unnamed_crash;
+    logbook_.record({edition.generation, 0, failure.message, failure.lost}, Clock::now());
     summary().add(logbook_.account(current_->own_entry()));
   }
   const Summary finished = std::move(summary());
@@ -302,7 +309,9 @@ std::vector<Addressee> Observer::yet_to_report(const RankSet& absent) {
 
 void Observer::collect_accounts(const Edition& edition, const RankSet& absent) {
   std::unique_lock lock{mutex_};
-  summary().add(logbook_.account(current_->own_entry()));
+  std::optional<Account> own = logbook_.account(current_->own_entry());
+  summary().add(*own);
+  for (const auto& [incarnation, account] : earlier_writers_) summary().add(account);
   const std::size_t expected = summary().reported() + yet_to_report(absent).size();
   const auto are_all_in = [&] { return summary().reported() >= expected; };
   Duration waited = 0s;
@@ -320,8 +329,8 @@ void Observer::collect_accounts(const Edition& edition, const RankSet& absent) {
       patience_in(current_->roster) - std::min(waited, 2 * quiet_before_asking);
   for (std::uint64_t position = 0; !stragglers.empty() && position <= most_held; ++position) {
     std::vector<Addressee> holders;
-    canvass(*secret_, stragglers, AskAccount{edition.stage(), position}, patience,
-            [&](std::size_t index, const Reply& reply) {
+    canvass(*secret_, stragglers, AskAccount{edition.stage(), position, std::exchange(own, {})},
+            patience, [&](std::size_t index, const Reply& reply) {
               const auto* const account = std::get_if<Account>(&reply);
               if (account == nullptr) return true;
               const std::scoped_lock relock{mutex_};

@@ -9,6 +9,7 @@
 #include <condition_variable>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -82,6 +83,8 @@ class Observer {
   std::optional<insight::Summary> summary_;
   /// Those in the summary that a lower rank may yet want.
   std::vector<insight::Account> held_;
+  /// By incarnation, the accounts of the writers that have asked for this one's.
+  std::map<std::uint64_t, insight::Account> earlier_writers_;
   /// A lower rank has its account, so it would take any other along as it leaves.
   bool has_handed_in_ = false;
   std::condition_variable account_arrived_;

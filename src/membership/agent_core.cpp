@@ -229,6 +229,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     if (membership_->own_report().cause) membership_->own_report().applicants = applicants();
     membership_->step(wishes(), now);
     tell_processes();
+    list_crashes();
     if (!membership_->succession()) break;
     succeed(*membership_->succession(), now);
   }
@@ -490,6 +491,17 @@ void AgentCore::raise_alarm(const Cause& cause) {
   report.cause = cause;
   for (auto& [incarnation, process] : processes_) {
     if (process.rank && cause == crash_cause()) process.ledger->header().has_heard_of_crash = true;
+  }
+}
+
+void AgentCore::list_crashes() {
+  std::optional<RankSet> ranks;
+  for (auto& [incarnation, process] : processes_) {
+    if (!process.rank || !process.has_left) continue;
+    LedgerMemory::Header& header = process.ledger->header();
+    if (!header.has_heard_of_crash || !header.crashes.is_wanted) continue;
+    if (!ranks) ranks = crashed();
+    header.crashes.add(*ranks);
   }
 }
 

@@ -64,6 +64,11 @@ class AgentCore {
   bool has_any_given_up() const;
   /// In this generation. See Membership.
   RankSet crashed() const { return membership_ ? membership_->crashed() : RankSet{}; }
+  /// Only its launcher sees a process die after it has left or called exit(). This fails nothing,
+  /// and is for the launcher that has the statistics.
+  void note_crash(Rank rank) {
+    if (membership_) membership_->own_report().crashed.insert(rank);
+  }
   /// Anywhere that answers.
   bool has_members_left() const;
 
@@ -132,6 +137,7 @@ class AgentCore {
   void answer_for_the_gone();
 
   void raise_alarm(const Cause& cause);
+  void list_crashes();
   void read_ledgers();
   void report_exit(const Process& process);
   void report_dead_link(Rank rank, Rank peer);

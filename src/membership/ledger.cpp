@@ -31,6 +31,25 @@ bool lower_to(EpochByConveyor& epochs, const EpochByConveyor& ceiling) {
   return has_changed;
 }
 
+RankSet CrashList::read() const {
+  RankSet crashed;
+  const std::size_t known = std::min<std::size_t>(count, ranks.size());
+  for (std::size_t index = 0; index < known; ++index) {
+    // The agent must outlive a process that has overwritten this.
+    if (const Rank rank = ranks[index]; rank >= 0 && rank < 1 << 20) crashed.insert(rank);
+  }
+  return crashed;
+}
+
+void CrashList::add(const RankSet& crashed) {
+  for (const Rank rank : (crashed - read()).ranks()) {
+    const std::uint32_t next = count;
+    if (next >= ranks.size()) return;
+    ranks[next] = rank;
+    count = next + 1;
+  }
+}
+
 LedgerMemory::Reading LedgerMemory::read() {
   Reading reading;
   for (const Row& row : rows()) {
@@ -51,6 +70,7 @@ void LedgerMemory::reset() {
   }
   header().is_halted = false;
   header().has_heard_of_crash = false;
+  header().crashes.count = 0;
 }
 
 ConveyorId Ledger::add_conveyor() {

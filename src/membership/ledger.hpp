@@ -61,6 +61,18 @@ struct Conduct {
   std::atomic<bool> has_chosen_to_end = false;
 };
 
+/// For the writer of the statistics, which has left the job and is told no verdict. The agent only
+/// appends, and writes a rank before it counts it.
+struct CrashList {
+  std::atomic<bool> is_wanted = false;
+  std::atomic<std::uint32_t> count = 0;
+  std::array<std::atomic<Rank>, 256> ranks{};
+
+  RankSet read() const;
+  /// Those that there is no room for are left out.
+  void add(const RankSet& crashed);
+};
+
 /// What a process shares with its agent, through all generations. There is no lock, which a stopped
 /// process would keep. Each side writes before it reads, and all of it is sequentially consistent:
 /// the process writes a row and then reads the flag; the agent sets the flag and then reads rows.
@@ -73,6 +85,7 @@ class LedgerMemory {
     Attendance attendance;
     Lateness lateness;
     Conduct conduct;
+    CrashList crashes;
   };
   struct Row {
     std::atomic<Epoch> voted = 0;
@@ -136,6 +149,8 @@ class Ledger {
 
   bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
   bool has_heard_of_crash() const { return memory_.header().has_heard_of_crash; }
+  void ask_who_crashes() const { memory_.header().crashes.is_wanted = true; }
+  RankSet crashed() const { return memory_.header().crashes.read(); }
   /// Until this is true, status() can tell nothing that the endgame does not know.
   bool has_news() const { return has_news_.load() || is_halted(); }
   Status status(ConveyorId conveyor, Epoch epoch) const;

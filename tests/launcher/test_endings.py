@@ -300,11 +300,47 @@ class Statistics(LauncherTest):
         time.sleep(0.5)
         os.kill(pids[2], signal.SIGKILL)
         wait_until((self.folder / "stats.json").exists, "the statistics are written")
-        self.assertEqual(json.loads((self.folder / "stats.json").read_text())["outcome"], "failed")
+        # No launcher has added to it yet, and one that is not `relay run` never will.
+        stats = json.loads((self.folder / "stats.json").read_text())
+        self.assertEqual((stats["outcome"], stats["failures"][0]["lost"]), ("failed", [2]))
         os.kill(pids[1], signal.SIGCONT)
         launchers[0].finish()
         failure = json.loads((self.folder / "stats.json").read_text())["failures"][0]
         self.assertEqual(failure["lost"], [2])
+
+    def test_so_is_one_that_only_the_launcher_of_another_host_sees(self):
+        for how in ("crash-at-exit", "leave-and-crash"):
+            with self.subTest(how=how):
+                self.port = reserve_port(self)
+                here, _ = folders = [self.folder / f"{how}{node}" for node in (0, 1)]
+                for folder in folders:
+                    folder.mkdir()
+                script = f'[ $RELAY_RANK = 1 ] && exec "$0" {how}; exec "$0" leave-on-cue'
+                launchers = [self.start_node(node, 2, "-n", 1, "--stats", "stats.json", "sh", "-c",
+                                             script, ONE_EPOCH, prefix=["env", "--chdir", folder],
+                                             RELAY_JOB_NAME="endings")
+                             for node, folder in enumerate(folders)]
+                launchers[1].wait_for_error("rank 1")
+                time.sleep(0.5)
+                (here / "leave0").touch()
+                launchers[0].finish()
+                self.assertEqual(launchers[1].finish(), 128 + signal.SIGKILL)
+                stats = json.loads((here / "stats.json").read_text())
+                self.assertEqual([failure["lost"] for failure in stats["failures"]], [[1]])
+                self.assertEqual(stats["outcome"], "failed")
+
+    def test_a_writer_that_left_early_is_in_the_next_edition(self):
+        launcher, pids = self.start_on_cue("abort-on-cue")
+        path = self.folder / "stats.json"
+        (self.folder / "leave0").touch()
+        wait_until(lambda: not is_alive(pids[0]), "rank 0 has written the file and ended")
+        path.unlink()
+        (self.folder / "leave1").touch()
+        wait_until(lambda: not is_alive(pids[1]), "rank 1 has aborted")
+        (self.folder / "leave2").touch()
+        launcher.finish()
+        stats = json.loads(path.read_text())
+        self.assertEqual((stats["outcome"], stats["processes"][0]["reported"]), ("failed", True))
 
     def start_on_cue(self, how):
         """Rank 1 ends so, and the rest leave."""

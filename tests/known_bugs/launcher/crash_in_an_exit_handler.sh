@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
-# Promise (docs/observing.md): after the last epoch, a crash is a failure. Rank 1 calls exit(), and
-# crashes in a handler that it registered before it joined. Its launcher can't reach rank 0's file.
+# Promise (docs/observing.md): after the last epoch, a crash is a failure. Rank 1 leaves, and crashes
+# in a slow exit handler. By then the launcher that can reach rank 0's file has ended.
 source "$(dirname "$0")/common.bash"
 build ending
 for node in 0 1; do
   mkdir host$node
   RELAY_JOB_NAME=ending timeout 60 env --chdir host$node relay run -n 1 --nodes 2 --node-rank $node \
     --rendezvous "$rendezvous" --stats stats.json \
-    sh -c '[ $RELAY_RANK = 1 ] && exec ../ending crash-at-exit; exec ../ending linger' &
+    sh -c '[ $RELAY_RANK = 1 ] && exec ../ending crash-at-exit; exec ../ending' &
   launchers+=($!)
 done
 wait ${launchers[0]}

@@ -9,7 +9,7 @@
 
 int main(int argc, char** argv) {
   const std::string how = argc > 1 ? argv[1] : "";
-  if (how == "crash-at-exit") std::atexit([] { std::raise(SIGKILL); });
+  if (how == "crash-at-exit") std::atexit([] { ::sleep(8), std::raise(SIGKILL); });
   auto job = relay::Job::join();
   relay::Conveyor<int> conveyor{job};
   conveyor.begin();
@@ -26,7 +26,7 @@ int main(int argc, char** argv) {
     return conveyor.failure() ? 3 : 0;
   }
   while (how == "linger-for-ever") ::pause();
-  if (how == "crash-at-exit") std::exit(0);
+  if (how == "crash-at-exit") job.leave(), std::exit(0);
   if (how == "crash-late") ::sleep(1), std::raise(SIGKILL);
   if (how == "fork" && ::fork() == 0) {
     ::sleep(40);

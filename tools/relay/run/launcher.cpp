@@ -177,6 +177,7 @@ void Launcher::reap_children() {
     agent_.note_exit(exit->serial, exit->describe());
     is_running_[exit->serial] = false;
     exits_.push_back(*exit);
+    tell_other_launchers(*exit);
     if (!is_dismissing_) {
       unreported_.push_back(*exit);
       report_due_ =
@@ -326,6 +327,20 @@ void Launcher::let_descendants_finish() {
   while (Clock::now() < limit && children_.has_descendants()) wait_and_step(Clock::now() + 5ms);
 }
 
+bool Launcher::is_crash(const Exit& exit) const {
+  // A wrapper passes a signal on as a shell does.
+  return exit.signal != 0 || (exit.code > 128 && exit.code < 128 + NSIG &&
+                              agent_.program(exit.serial).process_id != exit.pid);
+}
+
+/// The file may be on another host.
+void Launcher::tell_other_launchers(const Exit& exit) {
+  const Roster* const roster = agent_.roster();
+  if (agent_.stats_paths().empty() || roster == nullptr || !is_crash(exit)) return;
+  const Rank rank = roster->rank_of(agent_.standing(exit.serial).member.incarnation);
+  if (rank != Roster::newcomer) agent_.note_crash(rank);
+}
+
 /// The writer can't know of a crash or an abort that comes after it has left, nor how an exit()
 /// ends.
 void Launcher::add_crashes_to_statistics() const {
@@ -336,10 +351,7 @@ void Launcher::add_crashes_to_statistics() const {
   for (const Exit& exit : exits_) {
     const Rank rank = roster->rank_of(agent_.standing(exit.serial).member.incarnation);
     if (rank == Roster::newcomer) continue;
-    // A wrapper passes a signal on as a shell does.
-    const bool is_passed_on = exit.code > 128 && exit.code < 128 + NSIG &&
-                              agent_.program(exit.serial).process_id != exit.pid;
-    if (exit.signal != 0 || is_passed_on) crashed.insert(rank);
+    if (is_crash(exit)) crashed.insert(rank);
     if (agent_.standing(exit.serial).has_failed) failed.insert(rank);
   }
   if (crashed.empty() && failed.empty()) return;

@@ -59,6 +59,8 @@ class Launcher {
   std::optional<Patience> patience_with_stragglers() const;
   void report_dismissal(const Patience& patience) const;
   void let_descendants_finish();
+  bool is_crash(const Exit& exit) const;
+  void tell_other_launchers(const Exit& exit);
   void add_crashes_to_statistics() const;
   void leave(bool ended_well);
   std::vector<Leftover> await_helpers();
