@@ -25,15 +25,14 @@ Reports, verdicts and enrolments have a new field. The time of a crash that the 
 handlers finish and one whose last handler crashes are the same run, and so are a return and a crash after `leave()`. A stream can't be corrected either.
 
 **Across hosts.** A launcher now puts a crash that only it has seen in its agent's report, so that the launcher with the file adds it (`test_so_is_one_that_only_the_launcher_of_another_host_sees`). That fails nothing, and nobody waits for it.
+It also adds an abort elsewhere, which the reports already told of, but does not name the rank (`test_so_is_a_late_abort_on_another_host`).
 
 **Under other launchers,** the agent lists the crashed ranks in the writer's ledger, so `lost` names them (`test_so_is_one_on_another_host_after_the_writer_has_left_the_job`, and by hand under MPICH's `mpiexec`).
 The list takes 1 KB of the ledger's first page, and holds 256 ranks. After a larger crash `lost` has only that many, unless `relay run` adds the rest. Both happen only with `RELAY_STATS`.
 
-**Given up,** for a crash on another host after the file's launcher has ended (`known_bugs.134-crash_in_an_exit_handler`). No fix is possible. Take a process that has left the job, and is then paused or busy for any length of time.
+**Given up,** for a crash or an abort on another host after the file's launcher has ended (`known_bugs.134-crash_in_an_exit_handler`). No fix is possible. Take a process that has left the job, and is then paused or busy for any length of time.
 In one run it ends well, and in the other it crashes. Until then the runs are the same on the file's host, and they need different files. Without a shared file system only something on that host can change the file, so it would have to stay
 without limit for a paused process. But leaving waits 5 s at most for one, a paused process holds back no outcome, and an agent ends once the others have its farewell. Any bounded wait only moves the moment.
-
-**Left to try,** for an `abort()` on another host, after the writer has left and before the file's launcher ends. That launcher could go by the cause in its agent's report. It was not built.
 
 **Attempt to break it.** In some 220 jobs with ten ways to end, the outcome was right, but for a crash in an exit handler, or long after the writer had the account. After a crash, `lost` was often empty or named
 ranks that had left. That was mended (`test_a_crash_is_not_blamed_on_those_that_had_left`).
@@ -41,7 +40,7 @@ ranks that had left. That was mended (`test_a_crash_is_not_blamed_on_those_that_
 **A further attempt to break it.** The outcomes are as before. Of 32 crashes just as the others left, none named a healthy rank, but 30 had an empty `lost`. The launcher's part in the fix came after that.
 
 **An abort after the last epoch.** An outside check found that the file said `done` if a rank called `abort()` as or after the others left, and then exited without leaving. `relay run` now adds that too, for a member of its own that
-had aborted or seen the failure (`test_so_is_an_abort_by_one_that_then_exits_without_leaving`). The abort's message is not in the file. On another host than the file, or under another launcher, it is open, as told above.
+had aborted or seen the failure (`test_so_is_an_abort_by_one_that_then_exits_without_leaving`). The abort's message is not in the file. After the file's launcher has ended, or under another launcher, it is open, as told above for a crash.
 
 **An attempt to break the launcher's part.** Of twelve endings, crashes in an exit handler or after leaving were in the file, but not behind a wrapper. A rank that called `exit(0)` beside a crash was said to have crashed,
 and of two launchers that share the file only the first added its crash. All three are mended: a wrapper's code of 128 and a signal's number counts as that signal, reports say which ranks crashed, and each launcher adds,
