@@ -33,3 +33,5 @@ just as the others left. The verdict on that exit also named those that were lea
 **A writer that leaves early** is fixed. An outside check found that the file lacked rank 0's own figures if it left in good order, wrote the file and ended, and the others failed only then. The next writer's edition replaced the first.
 A writer now sends its own account with its request for the others', and each keeps it in case it writes next (`test_a_writer_that_left_early_is_in_the_next_edition`). That adds no call and no wait. `AskAccount` has another field, which makes a
 request about as large as its reply. One that is paused throughout the asking does not get it.
+
+**An attempt to break the early writer's fix.** It was in the later edition after an abort and after a regroup. By reading, nothing can be counted twice.

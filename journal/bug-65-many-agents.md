@@ -55,3 +55,6 @@ Among over 256 peers a ping may come 0.1 s later.
 **Attempt to break it.** Cuts, resets, reboots, kills and the pause limit were told in time in 75 scripted jobs, at timeouts of 2, 4 and 30 s. Jobs started as before in ten ways of spoiling signed packets. No more than 100 launchers were tried.
 But the launchers of a machine were at first guessed from its ports and cores. That switched signing off in jobs far below the rule: 800 hosts with four launchers each on cores of their own, and over 512 hosts under another launcher, whose agents announce neither.
 And it missed launchers in network namespaces of their own. They are now counted, and three tests of `Placement.*` fail with the guess. No job of those sizes was run.
+
+**At f9f4d6a,** in three runs of `scripts/time-launchers` on an idle machine of 32 threads: 512 launchers, which sign, started in 3.9 to 5.7 s, and the last was told of a kill after 0.7, 0.7 and 0.8 s.
+1,000, which don't, started in 17 to 21 s, and the last was told after 2.4, 2.5 and 2.8 s. The 8 s of a run at 65b7d43 did not recur, but three runs do not rule it out.

@@ -78,7 +78,6 @@ class Agent {
   }
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
   RankSet crashed() const { return core_->crashed(); }
-  bool has_quitter() const { return core_->has_quitter(); }
   void note_crash(Rank rank) { core_->note_crash(rank); }
   bool is_hung(int serial, Time now) const;
   /// It is hung, and not just because it was named lost: nobody would have it named.

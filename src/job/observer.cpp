@@ -36,8 +36,9 @@ Duration patience_in(const Roster& roster) {
 }
 
 Failure explain_by_launch_ranks(Verdict verdict, const Roster& roster) {
-  // The verdict on a crash also has those that had left in good order.
-  if (verdict.cause == crash_cause() && verdict.lost != verdict.left)
+  // The verdict on a crash or an abort also has those that had left in good order.
+  if ((verdict.cause == crash_cause() && verdict.lost != verdict.left) ||
+      verdict.cause.reason == Reason::aborted)
     verdict.lost = verdict.lost - verdict.left;
   Failure failure = explain(verdict, roster);
   for (Rank& rank : failure.lost) rank = roster.members[rank].launch_rank;

@@ -64,7 +64,6 @@ class AgentCore {
   bool has_any_given_up() const;
   /// In this generation. See Membership.
   RankSet crashed() const { return membership_ ? membership_->crashed() : RankSet{}; }
-  bool has_quitter() const { return membership_ && membership_->has_quitter(); }
   /// Only its launcher sees a process die after it has left or called exit(). This fails nothing,
   /// and is for the launcher that has the statistics.
   void note_crash(Rank rank) {

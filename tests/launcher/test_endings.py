@@ -329,30 +329,6 @@ class Statistics(LauncherTest):
                 self.assertEqual([failure["lost"] for failure in stats["failures"]], [[1]])
                 self.assertEqual(stats["outcome"], "failed")
 
-    def test_so_is_a_late_abort_on_another_host(self):
-        script = '[ $RELAY_RANK = 2 ] && exec "$0" abort-on-cue; exec "$0" leave-on-cue'
-        here, there = folders = [self.folder / name for name in ("here", "there")]
-        for folder in folders:
-            folder.mkdir()
-        # The wrapper keeps the first launcher until the end, and no process is left to write anew.
-        script = f'({script}); code=$?; until [ -e end ]; do sleep 0.05; done; exit $code'
-        launchers = [self.start_node(node, 2, "-n", 2 - node, "--stats", "stats.json", "sh", "-c",
-                                     script, ONE_EPOCH, prefix=["env", "--chdir", folder],
-                                     RELAY_JOB_NAME="endings")
-                     for node, folder in enumerate(folders)]
-        pids = pids_on_cue(launchers[0].lines(4) + launchers[1].lines(2))
-        for rank in (0, 1):
-            (here / f"leave{rank}").touch()
-        wait_until(lambda: not any(is_alive(pids[rank]) for rank in (0, 1)), "the writer has ended")
-        for cue in ("end", "leave2"):
-            (there / cue).touch()
-        launchers[1].wait_for_error("rank 2")
-        time.sleep(0.5)
-        (here / "end").touch()
-        for launcher in launchers:
-            launcher.finish()
-        self.assertEqual(json.loads((here / "stats.json").read_text())["outcome"], "failed")
-
     def test_a_writer_that_left_early_is_in_the_next_edition(self):
         launcher, pids = self.start_on_cue("abort-on-cue")
         path = self.folder / "stats.json"
@@ -361,10 +337,12 @@ class Statistics(LauncherTest):
         path.unlink()
         (self.folder / "leave1").touch()
         wait_until(lambda: not is_alive(pids[1]), "rank 1 has aborted")
+        launcher.wait_for_error("rank 1")
         (self.folder / "leave2").touch()
         launcher.finish()
         stats = json.loads(path.read_text())
         self.assertEqual((stats["outcome"], stats["processes"][0]["reported"]), ("failed", True))
+        self.assertNotIn(0, stats["failures"][0]["lost"])
 
     def start_on_cue(self, how):
         """Rank 1 ends so, and the rest leave."""

@@ -354,11 +354,11 @@ void Launcher::add_crashes_to_statistics() const {
     if (is_crash(exit)) crashed.insert(rank);
     if (agent_.standing(exit.serial).has_failed) failed.insert(rank);
   }
-  if (crashed.empty() && failed.empty() && !agent_.has_quitter()) return;
+  if (crashed.empty() && failed.empty()) return;
   Failure failure = explain({{Reason::lost, insight::late_crash}, crashed}, *roster);
   if (crashed.empty()) {
-    failure.message = (failed.empty() ? "a process" : name_ranks(*roster, failed.ranks())) +
-                      " aborted the job, or saw it fail, as it ended";
+    failure.message =
+        name_ranks(*roster, failed.ranks()) + " aborted the job, or saw it fail, as it ended";
   }
   for (Rank& rank : failure.lost) rank = roster->members[rank].launch_rank;
   const auto now = insight::in_microseconds(std::chrono::system_clock::now().time_since_epoch());
