@@ -20,3 +20,7 @@ They met cuts of 12 s, one way or both, of some or all connections or of large p
 **Left to try.** Bytes that UCX holds for a conveyor that nobody advances are not counted, nor those that a very small `tcp_rmem` keeps out. Such a deadlock still hangs.
 
 **Test.** `known_bugs.171-deadlocks_that_are_not_certain` is expected to fail, for a loop.
+
+**A fault in that fix.** The first look at the network came after 0.9 s, and began the stillness anew. The roll call that brings relief needs a second of stillness, and the allowance grows by itself every 2 s, so the two could miss each other for good.
+A job with 5 million updates for a process that was making a conveyor then crawled: 3 runs of 10 under load, and none of 10 at 65b7d43. `test_a_conveyor_may_be_made_after_updates_that_only_one_process_makes` timed out so, once.
+The look now comes after 2.5 s, and a deadlock is found after about 7 s.
