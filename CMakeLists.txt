@@ -3,16 +3,32 @@ project(Relay VERSION 0.1.0 LANGUAGES CXX
         DESCRIPTION "Billions of tiny updates between thousands of processes")
 
 string(COMPARE EQUAL "${CMAKE_SOURCE_DIR}" "${PROJECT_SOURCE_DIR}" relay_is_top_level)
+# No gain was measured for any of these options, and no journal entry covers their defaults:
+# docs/installing.md lists them. The entries named below cover what they build.
+# PROGRAMS, C and INSTALL are off only in a subdirectory, so that a project gets just the C++
+# library. Turn them on there if it needs more.
 option(RELAY_BUILD_PROGRAMS "Build the launcher, the benchmark and the other programs"
        ${relay_is_top_level})
 option(RELAY_BUILD_C "Build the libraries behind relay.h and convey.h" ${relay_is_top_level})
+# Off because users install it with pip. Turn it on to work on it. See journal/54-python.md.
 option(RELAY_BUILD_PYTHON "Build the Python package; see docs/python.md" OFF)
 option(RELAY_INSTALL "Have `cmake --install` install Relay" ${relay_is_top_level})
+# Turn it on to work on Relay. Leave it off for users: with UCX it adds an unsafe transport
+# (journal/bug-44-ucx-tcp.md).
 option(RELAY_BUILD_TESTS "Build the tests" OFF)
+# Off because they need those launchers. Turn it on where they are. See journal/51-survivors.md.
 option(RELAY_BUILD_SITE_TESTS "With them, those that need Slurm, Open MPI and MPICH" OFF)
+# Off because they need libFuzzer. Turn it on after a change to a parser. See
+# journal/09-strangers-and-shortages.md.
 option(RELAY_BUILD_FUZZERS "Build the fuzzers; see tests/fuzz/README.md" OFF)
+# Off because it needs UCX's headers, and has never run on RDMA hardware. Turn it on to try such a
+# fabric. See ConveyorOptions::fabric and journal/55-ucx.md.
 option(RELAY_WITH_UCX "Add links over InfiniBand and RoCE; see docs/fabrics.md" OFF)
+# Keeps warnings out; no reason for the default is recorded. Turn it on to work on Relay, as
+# scripts/test does.
 option(RELAY_WARNINGS_AS_ERRORS "Stop the build at a compiler warning" OFF)
+# Finds memory errors and races; no reason for the default is recorded. Set it for tests, as
+# scripts/test does.
 set(RELAY_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
 if(relay_is_top_level AND NOT CMAKE_BUILD_TYPE)

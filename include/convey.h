@@ -37,6 +37,10 @@ extern const char convey_version[];
 /* ---- Making a conveyor. All processes do so together; NULL means that it did not work. ---- */
 
 enum convey_option {
+  /* Both are off unless the caller passes them, as in bale, and neither gain was measured here.
+   * QUIET hides mistakes, so pass it only if illegal calls are meant; no journal entry covers
+   * it. Packing is on anyway, so pass COMPRESS only to overrule the variable
+   * (journal/12-packing.md). */
   convey_opt_QUIET = 0x04,    /* Illegal calls print nothing. */
   convey_opt_COMPRESS = 0x40, /* Packs frames even under RELAY_PACKING=off. */
 
@@ -153,7 +157,9 @@ int convey_set_codec(convey_t* conveyor, const convey_codec_t* codec, void* arg)
 
 /* With this option, the begin, advance or reset that finds the epoch failed returns
  * convey_error_FAILED, so loop while convey_advance() > 0. Then free the conveyor: to call any of
- * the three again shows that the error was missed, and ends the process after all. */
+ * the three again shows that the error was missed, and ends the process after all.
+ * It lets the program recover; the gain was not measured. It is off because bale's usual loop
+ * would spin on the error. Pass it if your loops look for one. See journal/53-convey.md. */
 #define convey_opt_SURVIVE (UINT64_C(1) << 48)
 
 enum { convey_error_FAILED = -6 };
@@ -162,7 +168,10 @@ enum { convey_error_FAILED = -6 };
  * the first call of this joins it, and exit() leaves it; don't free it. NULL if it did not form. */
 relay_job* convey_job(void);
 
-/* Define CONVEY_NO_INLINE to have every push and pull call the library. */
+/* Define CONVEY_NO_INLINE to have every push and pull call the library.
+ * That keeps the layout in relay/base/window.h out of the program, and gains no speed. It is off
+ * because hot traffic ran at 230 to 233 million updates a second with calls, and 492 to 523
+ * inline. Define it if that layout must not be compiled in. See journal/65-convey-inline.md. */
 #if defined(__GNUC__) && !defined(CONVEY_NO_INLINE)
 #include "relay/base/convey_inline.h"
 #endif

@@ -55,6 +55,8 @@ enum relay_switch { RELAY_OFF = -1, RELAY_ON = 1 };
 
 typedef struct relay_job_options {
   double timeout_s;
+  /* Off by default: see JobOptions in relay/base/options.hpp, and
+   * journal/bug-43-pause-limit-expels-healthy.md. */
   double pause_limit_s; /* Or RELAY_OFF. */
   const char* listen_address;
   const char* interface; /* Such as "ib0" or "10.1.0.0/16". */
@@ -63,7 +65,9 @@ typedef struct relay_job_options {
 } relay_job_options;
 
 typedef struct relay_regroup_options {
+  /* Off by default: see RegroupOptions in relay/base/options.hpp. No journal entry. */
   double replacement_wait_s; /* Or RELAY_OFF. */
+  /* Off by default: see RegroupOptions too, and journal/bug-62-minority-evicts.md. */
   bool allow_minority;
 } relay_regroup_options;
 
@@ -79,7 +83,8 @@ typedef struct relay_conveyor_options {
   int hops;
   double max_nap_s; /* Or RELAY_OFF. */
   int packing;      /* RELAY_ON or RELAY_OFF. */
-  int fabric;       /* A relay_fabric. */
+  /* UCX is off by default: see ConveyorOptions in relay/base/options.hpp, and journal/55-ucx.md. */
+  int fabric; /* A relay_fabric. */
   size_t ring_bytes;
   size_t block_bytes;
   size_t frame_bytes;
@@ -189,7 +194,8 @@ void relay_conveyor_free(relay_conveyor* conveyor);
 typedef enum relay_ending {
   /* The epoch ends once all have closed and everything has been delivered. */
   RELAY_WHEN_CLOSED,
-  /* A delivery may cause more pushes. To close then means "no more unless I pull something". */
+  /* A delivery may cause more pushes. To close then means "no more unless I pull something".
+   * See Ending in relay/base/outcome.hpp, and journal/04-endgame.md. */
   RELAY_WHEN_QUIET
 } relay_ending;
 

@@ -19,8 +19,17 @@ struct Settings {
   std::vector<std::string> reads;
   int k = 31;
   std::uint64_t min_count = 1;
+  /// --updates: memory follows the distinct k-mers, not the input. It is off because 1 Gbase took
+  /// 2.25 s and 3.4 GiB, against 0.63 s and 1.7 GiB. Turn it on for very deep data, where its gain
+  /// was not measured. See journal/30-counting.md.
   bool sends_updates = false;
+  /// --resume: keeps the counters of --updates through a loss. It is off because it lost in every
+  /// case on one host, and took 8.5 GiB instead of 4.5. It should pay for deep reads on a slow
+  /// network, which was not measured. See journal/75-resuming-the-count.md.
   bool resumes_updates = false;
+  /// --clean: removes tips and simple bubbles, which put 499,970 of the demo's 500,000 bases into
+  /// one unitig. Off, the graph has every k-mer that was kept; no other reason is recorded. Turn it
+  /// on for longer unitigs from reads with errors. See journal/32-compaction.md.
   bool cleans = false;
   /// Higher counts share the last bin of the histogram. The default is Jellyfish's.
   std::uint64_t histogram_max = 10000;
@@ -31,13 +40,31 @@ struct Settings {
   /// The dump or the unitigs.
   std::string result_path;
   GraphFormat graph_format = GraphFormat::fasta;
+  /// --parts: a run with a dump of 2.4 GB from 32 processes took 1.3 s instead of 4.5. It is off
+  /// because one writer leaves one file, and works on any set of hosts. Turn it on for large jobs.
+  /// See journal/33-recovery-and-output.md.
   bool writes_parts = false;
+  /// --force: lets an output replace a file that looks like reads, with no gain to measure. It is
+  /// off so that a slip such as `--histo a_R*.fq` destroys none. Give it if that file may go. No
+  /// journal entry covers the default; see docs/kmer.md and journal/bug-13-force-replaces-input.md.
   bool may_replace_reads = false;
+  /// --checkpoint: a new job goes on from the graph without counting again; the gain was not
+  /// measured. It is off because it needs a directory that all hosts share, which stays until it is
+  /// removed. Give it if the job may be run again. No journal entry covers the default; see
+  /// docs/kmer.md.
   std::string checkpoint_directory;
 
   std::optional<int> processes;
+  /// --max-memory: holds each process to a limit, which in the last trial no run from 25M up passed
+  /// by over 2 MiB. It is off because the default already watches what the host has left, and a
+  /// limit may refuse a run that just fits. Give it to leave memory for others. See
+  /// journal/bug-53-memory-overshoot.md.
   std::optional<std::uint64_t> max_memory_bytes;
+  /// --quiet: no progress and no summary. No gain was measured, and no reason for the default is
+  /// recorded. Give it in scripts. No journal entry; see docs/kmer.md.
   bool is_quiet = false;
+  /// --kill: tries recovery, with no gain to measure. It is off because it kills a process. Give it
+  /// only as a drill. No journal entry covers the flag; see docs/kmer.md.
   std::vector<Drill> drills;
 
   /// Of all that the processes must agree on.

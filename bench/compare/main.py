@@ -49,6 +49,8 @@ def parse_options():
     add("--bin", type=pathlib.Path, metavar="DIR", help="use these programs, and build nothing")
     add("--launcher", metavar="COMMAND", help="starts Relay's programs, in place of relay run")
     add("--timeout", type=float, default=300, metavar="SECONDS", help="for one run (300)")
+    # Saves drawing the plots; the gain was not measured, and no reason for the default is recorded.
+    # Give it if the table is enough. No journal entry; see bench/README.md.
     add("--no-plots", action="store_true")
     options = parser.parse_args()
     if unknown := [name for name in options.cases if name not in CASES]:

@@ -125,6 +125,9 @@ def parse_settings():
     parser.add_argument("--items", type=int, default=1_000_000, help="for each process")
     parser.add_argument("--batch", type=int, default=32768, help="updates in one call")
     parser.add_argument("--via", choices=WAYS, default="array")
+    # With --via conveyor on 32 processes, 1,224 million updates a second against 812. It is off
+    # because C++ makes its updates inside the timed loop, so it flatters Python. Turn it on to time
+    # the package without that. See journal/54-python.md.
     parser.add_argument("--prepared", action="store_true",
                         help="make all the updates before the clock starts")
     return parser.parse_args()

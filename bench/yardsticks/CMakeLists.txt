@@ -1,3 +1,5 @@
+# Adds the comparison with MPI, and has no gain to measure. It is off because it needs MPI. Turn it
+# on to compare. No journal entry; see README.md here.
 option(RELAY_BUILD_MPI_YARDSTICKS "Build the yardsticks that need MPI" OFF)
 
 add_bench_program(yardstick-tcp tcp)

@@ -15,6 +15,8 @@
 namespace bench {
 
 struct YardstickSettings : Workload {
+  /// Output for scripts, with no gain to measure. It is off because the default is for people. No
+  /// journal entry; see bench/yardsticks/README.md.
   bool json = false;
 };
 

@@ -16,6 +16,8 @@ def duration(seconds):
     return None if seconds is None else datetime.timedelta(seconds=seconds)
 
 
+# UCX and the label are off by default: see ConveyorOptions in include/relay/base/options.hpp,
+# journal/55-ucx.md and journal/58-feedback-and-misuse.md.
 def conveyor_options(*, memory_bytes=None, hops=None, max_nap=None, packing=None, fabric=None,
                      label=0):
     options = _native.ConveyorOptions()

@@ -167,6 +167,7 @@ class Conveyor:
                                 _native.CallerKind.awaits_items)
         return _Stream(epoch, self._give_up)
 
+    # until_quiet: see Ending in include/relay/base/outcome.hpp, and journal/04-endgame.md.
     def begin(self, *, until_quiet=False):
         """Starts an epoch for a loop of your own. With until_quiet, a pull may cause pushes."""
         self._native.begin(until_quiet)

@@ -84,6 +84,7 @@ class Array(_Counters):
     A State keeps them, unless `is_scratch`. The other options are those of Conveyor.
     """
 
+    # is_scratch: see include/relay/updates/options.hpp and journal/67-what-a-commit-is.md.
     def __init__(self, updates, size, dtype=np.int64, *, is_scratch=False, **options):
         super().__init__("Array", updates, dtype, is_scratch, options, size)
         self.size = size
@@ -104,6 +105,7 @@ class Array(_Counters):
 class HashMap(_Counters):
     """A counter for each 64-bit key that has been added to. The options are those of Array."""
 
+    # is_scratch: see include/relay/updates/options.hpp and journal/67-what-a-commit-is.md.
     def __init__(self, updates, dtype=np.int64, *, is_scratch=False, **options):
         super().__init__("HashMap", updates, dtype, is_scratch, options)
 

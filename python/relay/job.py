@@ -15,6 +15,8 @@ class Job:
     def __init__(self, native):
         self._native = native
 
+    # pause_limit is off by default: see JobOptions in include/relay/base/options.hpp, and
+    # journal/bug-43-pause-limit-expels-healthy.md.
     @classmethod
     def join(cls, *, timeout=None, pause_limit=None, listen_address=None, interface=None,
              port_range=None):
@@ -80,6 +82,8 @@ class Job:
         """Fails the job in every process, with this message. Returns at once."""
         self._native.abort(message)
 
+    # Both are off by default, here and below: see RegroupOptions in include/relay/base/options.hpp,
+    # and for allow_minority journal/bug-62-minority-evicts.md.
     def regroup(self, *, replacement_wait=None, allow_minority=False):
         """Returns a new job of the survivors, who must all call this or leave.
 

@@ -19,6 +19,8 @@ class Checkpoints:
     gone is no error, and the phases start again. The other options are those of Conveyor.
     """
 
+    # directory and may_start_afresh are off by default: see include/relay/state/checkpoints.hpp,
+    # and journal/68-when-a-commit-counts.md.
     def __init__(self, *, copies=1, directory=None, may_start_afresh=False, **options):
         path = b"" if directory is None else os.fsencode(directory)
         self._native = _native.Checkpoints(copies, path, may_start_afresh,

@@ -26,6 +26,7 @@ ConveyorOptions with_environment(ConveyorOptions options) {
   if (!options.hops) options.hops = os::count_from_environment("RELAY_HOPS");
   if (!options.max_nap) options.max_nap = os::seconds_from_environment("RELAY_MAX_NAP_S");
   if (!options.packing) options.packing = os::switch_from_environment("RELAY_PACKING");
+  // UCX is off by default: see ConveyorOptions::fabric, and journal/55-ucx.md.
   if (!options.fabric) options.fabric = os::fabric_from_environment("RELAY_FABRIC");
   fill_size(options.buffers.ring_bytes, "RELAY_RING_BYTES");
   fill_size(options.buffers.block_bytes, "RELAY_BLOCK_BYTES");

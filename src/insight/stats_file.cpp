@@ -332,6 +332,9 @@ os::Descriptor lock_current(const fs::path& path) {
 }  // namespace
 
 std::optional<fs::path> stats_path_from_environment() {
+  // RELAY_STATS gains a file for `relay report`, and no speed. It is off because it needs a path,
+  // and costs an epoch 120 ns in place of 20; the main job showed no cost. Set it to see where a
+  // job waits. See journal/56-status-and-statistics.md.
   const auto path = os::text_from_environment("RELAY_STATS");
   if (!path) return std::nullopt;
   // The program may change its directory before it ends.

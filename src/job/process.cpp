@@ -114,6 +114,7 @@ std::shared_ptr<Generation> Process::await_admission(const bootstrap::Enrolled& 
 std::shared_ptr<Generation> Process::regroup(Generation& generation,
                                              const RegroupOptions& options) {
   if (!control_) throw MisuseError("regroup: this process has left the job");
+  // Off by default: see RegroupOptions::replacement_wait. No journal entry covers it.
   const Duration wait = options.replacement_wait
                             ? *options.replacement_wait
                             : os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);

@@ -39,6 +39,8 @@ void write_whole(std::string_view text) {
 }
 
 LogLevel chosen_level() {
+  // info and debug say more; neither gain nor cost was measured, and no reason for the default is
+  // recorded. Use them to trace a problem. No journal entry; see docs/observing.md.
   const std::string name = text_from_environment("RELAY_LOG").value_or("warn");
   if (name == "off") return LogLevel::off;
   if (name == "info") return LogLevel::info;

@@ -25,6 +25,8 @@ class Gateway {
     /// About what this end sends. It reads packed blocks either way.
     bool may_pack = false;
     /// If not, it sends blocks in the form of link/runs.hpp only while the network is congested.
+    /// At 256 x 16, sorting took an item from 17.03 to 16.21 bytes on the wire, but ran at 0.97 of
+    /// the rate, so it is off. Only tests turn it on. See journal/62-tags-or-runs.md.
     bool always_sorts = false;
     /// A link that has not moved for this long is no longer waited for.
     Duration patience = 100ms;

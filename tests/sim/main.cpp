@@ -21,22 +21,43 @@ namespace {
 constexpr int most_runs_shown = 200;
 constexpr std::size_t most_violations_shown = 2;
 
+/// The switches below gain coverage, not speed, and no gain was measured unless one is given. They
+/// are off because each makes a sweep of its own, which README.md lists. journal/07-simulation.md
+/// covers the simulator, though not each flag.
 struct Settings {
   std::uint64_t first_seed = std::random_device{}();
   std::uint64_t runs = 1;
   unsigned threads = std::max(1u, std::thread::hardware_concurrency());
   Scale scale = Scale::any;
+  /// --story: a rare race, written by hand. Choose one to try that race. No journal entry.
   Story story = nullptr;
+  /// --plant: a bug that must be caught. Use it to test the checkers. See journal/07-simulation.md.
   Plant plant = Plant::none;
+  /// --exhaustive: a fault before every send, which took 2,000 small seeds to 123,470 runs for
+  /// crashes alone. Use it on small jobs. See journal/07-simulation.md.
   bool is_exhaustive = false;
+  /// --trace: prints every event. Use it to replay one seed. No journal entry.
   bool is_traced = false;
+  /// --batches: promises of more, and shared cores. Use it after a change to flushing, which
+  /// journal/73-flushing-on-evidence.md describes.
   bool has_batches = false;
+  /// --sorted: sorts without congestion. Use it after a change to what journal/62-tags-or-runs.md
+  /// describes.
   bool always_sorts = false;
+  /// --silent-cuts: no firewall answers. Use it after a change to the detector. No journal entry.
   bool has_silent_cuts = false;
+  /// --taken-ports: strangers at the ports of the dead. Use it after a change to the detector. See
+  /// journal/16-review-of-fault-tests.md.
   bool has_taken_ports = false;
+  /// --blocked-ports: one-way firewalls. Use it after a change to the detector. See
+  /// journal/bug-61-one-way-firewall.md.
   bool blocks_ports = false;
+  /// --signing: signed connections. Use it after a change to the agents' calls. See
+  /// journal/bug-69-paused-host-named.md.
   Signing signing = Signing::none;
   /// A share of the timeout.
+  /// --round-trip: a slow network. Use it after a change to a timer. See
+  /// journal/bug-59-slow-network.md.
   double round_trip = 0;
   /// One run of an exhaustive sweep.
   std::optional<Fault> extra_fault;

@@ -23,6 +23,7 @@ struct CheckSettings {
   std::vector<std::filesystem::path> directories;
   std::string fault_log = "/dev/null";
   Seconds clock_skew = 0.1;
+  /// Off by default: see CampaignSettings::has_time_limits. No journal entry covers it.
   bool has_time_limits = false;
 };
 
@@ -66,9 +67,13 @@ void add_client(CLI::App& app, int& status) {
   command.add_option("--hot-percent", settings->workload.hot_percent, "Of items, to the last rank")
       ->check(CLI::Range(0, 100))
       ->capture_default_str();
+  // A sample of targets keeps the records small; the gain was not measured. It is off because the
+  // other pairs then go untried. Give it with thousands of processes. See journal/40-scale.md.
   command.add_option("--targets", settings->workload.targets,
                      "Each process sends to only this many, so that its record packs small (all)");
   command.add_flag("--fork", settings->forks_child, "Fork a child that outlives this process");
+  // All off by default: see ClientSettings, and for --checkpoint and --may-start-afresh
+  // CheckpointOptions and journal/68-when-a-commit-counts.md.
   auto* const keeps_state = command.add_option(
       "--phase-updates", settings->phase_updates,
       "Keep state, and before each epoch run and commit a phase of this many updates in all");

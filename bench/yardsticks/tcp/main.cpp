@@ -15,7 +15,12 @@ namespace {
 
 struct TcpOptions {
   int connections = 1;
+  /// --socket-bytes: zero leaves the buffers to the kernel. No gain is recorded for a fixed size,
+  /// so try some on a new network. No journal entry; see bench/yardsticks/README.md.
   std::size_t socket_bytes = 0;
+  /// --into-one: measures a hot node's intake alone, and gains nothing. It is off because it leaves
+  /// out the other traffic. Turn it on with --pattern hot. No journal entry; see
+  /// bench/yardsticks/README.md.
   bool into_one = false;
   PumpOptions pump;
 };

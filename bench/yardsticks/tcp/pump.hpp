@@ -13,6 +13,8 @@ struct PumpOptions {
   /// The most that one call writes or reads.
   std::size_t chunk_bytes = 256 << 10;
   /// How many connections a process writes to at a time. Zero for all.
+  /// No gain is recorded for a limit (--active), so it is off. Try some on a new network. No
+  /// journal entry; see bench/yardsticks/README.md.
   std::size_t active = 0;
 };
 

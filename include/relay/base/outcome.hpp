@@ -23,6 +23,9 @@ enum class Ending : std::uint8_t {
   when_closed,
   /// A delivery may cause more pushes. advance(true) then means "no more pushes unless I pull
   /// something", and the epoch ends once that holds everywhere with nothing on its way.
+  /// So a cascade takes one epoch; the gain was not measured. It is not the default because the
+  /// program must then keep what it can't push, or deadlock (docs/reference.md). Choose it if pulls
+  /// cause pushes. See journal/04-endgame.md.
   when_quiet,
 };
 

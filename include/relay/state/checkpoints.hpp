@@ -21,9 +21,14 @@ struct CheckpointOptions {
   /// If set, a commit is also written here, and a new job goes on from it. Every process must see
   /// the same directory, and one job at a time may use it: the one that has restored last.
   /// A relative path starts from the working directory in which the Checkpoints is made.
+  /// Commits then outlive the job, and more losses than `copies`. Neither that gain nor its cost
+  /// was measured (journal/74-what-a-commit-costs.md). It is off because it needs a shared file
+  /// system. Set it if a new job must be able to go on. See journal/68-when-a-commit-counts.md.
   std::filesystem::path directory;
   /// For a program that can make everything again: if the last commit is gone, a restore finds
   /// nothing, as in a new job, instead of failing.
+  /// The job then goes on; the gain was not measured. It is off so that confirmed commits are never
+  /// dropped in silence. See journal/bug-257-more-losses-than-copies.md.
   bool may_start_afresh = false;
   /// For the conveyor that carries the copies.
   ConveyorOptions conveyor;

@@ -28,6 +28,9 @@ struct Append {
 
 /// Declares that an operation is commutative and associative. A container then merges updates of
 /// hot keys before they travel, and no longer keeps their order.
+/// With 30% of the updates on one key, an Array on 32 processes took 0.38 of the time. It is off
+/// because it gives up the order, took 1.04 of the time with uniform keys, and lost with only 4
+/// processes. Use it if a few keys are hot. See journal/21-combining.md.
 template <typename Operation>
 struct Combining : Operation {};
 

@@ -15,11 +15,17 @@ struct UpdateOptions {
   /// takes its size and 8 bytes. At the cap the phase fails everywhere with Reason::overflow.
   /// Default: none. 4 MiB are set aside for a mailbox and 64 KiB otherwise, and more is taken as
   /// needed. A cap also limits what is set aside while the program waits for a plain conveyor.
+  /// A cap gains a bound on that memory; no figure was measured for it. It is off because a default
+  /// cap failed sound walks and searches, and a pause of 5 s. Set it if failing the phase is better
+  /// than using up the memory. See journal/bug-39-overflow.md.
   std::optional<std::size_t> overflow_bytes;
   /// For a ByteMailbox: the memory in which arriving items are put together. One item of the
   /// largest size always has room, even if that takes more.
   std::size_t assembly_bytes = std::size_t{4} << 20;
   /// For an array or a hash map: a State does not keep it, so after a loss it is as it was made.
+  /// That saves its copy in each commit; the gain was not measured. It is off because a container
+  /// that is left out by mistake gives a wrong answer in silence. Turn it on for one whose contents
+  /// need not outlive a loss. See journal/67-what-a-commit-is.md.
   bool is_scratch = false;
 };
 

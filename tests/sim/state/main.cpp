@@ -16,16 +16,26 @@ namespace {
 
 constexpr int most_runs_shown = 20;
 
+/// The switches below gain coverage, not speed, and no gain was measured. They are off because each
+/// makes a sweep of its own, which ../README.md lists. journal/76-testing-a-commit.md covers this
+/// simulator, though not each flag.
 struct Settings {
   std::uint64_t first_seed = 0;
   std::uint64_t runs = 1;
+  /// --plant: a bug that must be caught. Use it to test the checker.
   Plant plant = Plant::none;
+  /// --small: few processes, phases and faults. Use it with the sweeps that repeat each seed.
   bool is_small = false;
+  /// --trace: prints what happens. Use it to replay one seed.
   bool is_traced = false;
+  /// --directory: every job has one. Use it after a change to what is written to disk.
   bool has_directory = false;
+  /// --at-every-step: one more fault at each step. Use it after a change to a commit or a restore.
   std::vector<Fault::Kind> at_every_step;
   /// Zero for all.
   int only_step = 0;
+  /// --refuse-each-allocation, and --outrun for a loss beside it. Use them after a change to what a
+  /// commit or a restore allocates. See journal/bug-01-unsaved-part.md.
   bool refuses_allocations = false;
   bool is_refusal_outrun = false;
   /// Zero for all.

@@ -14,8 +14,12 @@ struct ClientSettings {
   /// The job ends with the first epoch that is done after this long, unless ordered to earlier.
   Seconds duration = 60;
   /// Forks a child that does nothing but outlive this process, as a careless program might.
+  /// --fork checks that such a child hides no crash, with no gain to measure. It is off because it
+  /// leaves the child behind. Turn it on for that check. No journal entry or page covers it.
   bool forks_child = false;
   /// If not zero, it keeps state, and a phase of that many updates comes before each epoch.
+  /// That also checks commits and restores; the gain was not measured. Off, only conveyors are
+  /// tried. Set it to test committed state. See docs/chaos.md and journal/76-testing-a-commit.md.
   std::uint64_t phase_updates = 0;
   relay::CheckpointOptions checkpoints;
 };

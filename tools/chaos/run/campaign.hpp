@@ -16,7 +16,12 @@ struct CampaignSettings {
   std::vector<std::string> names;
   int runs = 10;
   std::uint64_t first_seed = 1;
+  /// --state: also checks commits, restores and resumed phases. --agents: aims most faults at
+  /// agents. Neither gain was measured. They are off because each is a campaign of its own. Turn
+  /// one on after a change to that part. No journal entry covers the flags; see docs/chaos.md, and
+  /// for state journal/76-testing-a-commit.md.
   bool keeps_state = false;
+  /// Off by default: see `keeps_state`.
   bool strikes_agents = false;
   /// Of the random jobs: nodes, and processes on each. Zeros leave it to the seed.
   std::pair<int, int> shape;
@@ -24,9 +29,14 @@ struct CampaignSettings {
   int parallel = 0;
   /// In place of the few seconds that scenarios choose.
   std::optional<Seconds> timeout;
+  /// --time-limits: also fails a run for late news; the gain was not measured. It is off because it
+  /// needs an idle machine. Turn it on there, with --parallel 1. No journal entry; see
+  /// docs/chaos.md.
   bool has_time_limits = false;
   /// Empty for a new temporary one. What failed stays in it, and with `keeps_all` the rest too.
   std::filesystem::path directory;
+  /// --keep: there is no gain to measure, and no reason for the default is recorded. Turn it on to
+  /// read the records of a run that passed. No journal entry; see docs/chaos.md.
   bool keeps_all = false;
 };
 

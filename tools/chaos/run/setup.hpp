@@ -9,6 +9,8 @@
 
 namespace chaos {
 
+/// What is off here is turned on by the scenarios that test it. RunOptions, JobOptions and
+/// ClientSettings say what each gains, and name the journal entries.
 struct Setup {
   /// How many processes each node has. Every node has a launcher of its own.
   std::vector<int> nodes = {3, 3, 3, 3};

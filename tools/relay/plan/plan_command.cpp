@@ -29,6 +29,8 @@ struct Request {
   double items_per_process = 80e6;
   /// Without a link speed, nothing is estimated.
   Hardware hardware{.round_trip_us = 50};
+  /// Output for scripts, with no gain to measure. It is off because the default is for people. No
+  /// journal entry; see `relay plan --help`.
   bool json = false;
 };
 

@@ -40,6 +40,7 @@ struct Flags {
   RunOptions options;
   std::string rendezvous;
   std::string secret_file;
+  /// Off by default: see RunOptions::max_restarts. No journal entry covers it.
   bool restart = false;
   int max_restarts = 10;
 };
@@ -90,6 +91,7 @@ void add_environment_flags(CLI::App& command) {
         ->group("Environment of the processes");
   };
   add("--timeout", "SECONDS", "RELAY_TIMEOUT_S", "a host that is silent this long is lost (30)");
+  // Off by default: see JobOptions, and journal/bug-43-pause-limit-expels-healthy.md.
   add("--pause-limit", "SECONDS", "RELAY_PAUSE_LIMIT_S",
       "so is a process paused this long (never)");
   add("--startup-timeout", "SECONDS", "RELAY_STARTUP_TIMEOUT_S",
@@ -99,6 +101,7 @@ void add_environment_flags(CLI::App& command) {
   add("--port-range", "FIRST-LAST", "RELAY_PORT_RANGE",
       "and on which ports: one each, and one for this launcher");
   add("--memory", "BYTES", "RELAY_MEMORY_BYTES", "the bound for each conveyor and process (8M)");
+  // Off by default: see src/insight/stats_file.cpp, and journal/56-status-and-statistics.md.
   add("--stats", "FILE", "RELAY_STATS", "write statistics at the end, for `relay report`");
 }
 

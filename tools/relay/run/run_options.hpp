@@ -13,11 +13,25 @@ namespace relay::tool {
 struct RunOptions {
   std::vector<std::string> command;
   int process_count = 1;
+  /// --spares: processes that a regroup can admit without waiting for a start; the gain was not
+  /// measured. None by default, since they only wait, and only a program that regroups can use
+  /// them. Give some if the job should keep its size. No journal entry covers the default;
+  /// journal/05-start-up.md says how long they are kept.
   int spare_count = 0;
+  /// --emulate-nodes: tries the paths between nodes on one host. It gains no speed, and so is off:
+  /// 32 processes made 840 million updates a second as 8 nodes, and 2,116 as one
+  /// (journal/13-buffers-and-waiting.md). Use it for tests and benchmarks.
   int emulated_nodes = 1;
   /// Left empty, it is true if there is exactly one process for each core.
+  /// Pinning gained 4% to 7% on idle machines, but lost 27% beside other work, so it is otherwise
+  /// off. Give --pin if the job has its cores to itself. See docs/tuning.md and
+  /// journal/13-buffers-and-waiting.md.
   std::optional<bool> pin;
   /// For each launch rank. Zero without --restart.
+  /// With it, a job gets its size back after a crash; the gain was not measured. It is off because
+  /// a replacement has no state, and only a program that regroups can use it. Turn it on for one
+  /// that can bring a newcomer up to date. No journal entry covers the default; see
+  /// docs/reference.md.
   int max_restarts = 0;
 
   int node_count = 1;

@@ -19,6 +19,8 @@ struct Request {
   double interval_s = 1;
   std::optional<double> wait_s;
   std::size_t top = 5;
+  /// Output for scripts, with no gain to measure. It is off because the default is for people. No
+  /// journal entry; see docs/observing.md.
   bool json = false;
 };
 
