@@ -1,5 +1,7 @@
 # Bug 1: a restore was done without one process's part
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A process ran out of memory while it saved. The next restore was `done` with its part empty, and then
 replaced the good commit on disk.
 

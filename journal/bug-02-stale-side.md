@@ -1,5 +1,7 @@
 # Bug 2: a side that was left behind replaced newer commits
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A host woke with phase 3 in memory, regrouped alone, wrote that to the directory and removed phase
 10.
 

@@ -1,5 +1,7 @@
 # Bug 3: commits to node-local directories were done, and could not be restored
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Two hosts saw different folders under one name. Every commit was `done`, and no job could read one.
 
 **Cause.** Rank 0 published without looking for the others' files.

@@ -1,5 +1,7 @@
 # Bug 4: before Linux 5.6, the first rank to exit killed its neighbours
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **Cause.** Up to 64 children awaited SIGKILL from one pipe, and those kernels signal a pipe's readers when any
 of its open files closes. A process that had left its group, as under `timeout`, opened one more, so its exit
 killed its wrapper too.

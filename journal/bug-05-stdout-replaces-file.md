@@ -1,5 +1,7 @@
 # Bug 5: `--histo /dev/stdout >> FILE` replaced FILE
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** The run exited with 0, and what FILE held was gone.
 
 **Cause.** The path was resolved through `/proc/self/fd/1` to the name of the open file, which was then renamed over.

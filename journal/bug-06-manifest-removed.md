@@ -1,5 +1,7 @@
 # Bug 6: A manifest was removed before there was a new one
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A process that had been named lost woke and removed the survivors' manifest. A full disk at the
 manifest left no result at all.
 

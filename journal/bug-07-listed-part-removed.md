@@ -1,5 +1,7 @@
 # Bug 7: A manifest listed a part that its owner had removed
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Rank 0 published the manifest and its host died. A slow process took the epoch for failed, and
 removed its part.
 

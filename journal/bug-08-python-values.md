@@ -1,5 +1,7 @@
 # Bug 8: Python's `state.values` lost what was put into it
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A name for `state.values` that was taken before `phases()` was never committed, and
 a dict with integer keys came back from a loss with strings for keys. Both gave wrong totals.
 

@@ -1,5 +1,7 @@
 # Bug 9: a newcomer vouched that nothing was committed
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** All processes were replaced in turn, and the first replacement failed before it made its `State`. The
 job went on from phase 0.
 

@@ -1,5 +1,7 @@
 # Bug 10: the older of two States committed in vain
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** With two live `State`s on one `Checkpoints`, the older one's commit was `done` and no restore found
 it. It also read a commit that had been freed.
 

@@ -1,5 +1,7 @@
 # Bug 100: on Linux 4.18, packet loss went unseen
 
+**Found by** reading the code. Who read it was not recorded.
+
 **Found.** By reading. [Installing](../docs/installing.md#the-oldest-kernel) says what was read and what was
 injected.
 

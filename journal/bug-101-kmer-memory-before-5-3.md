@@ -1,5 +1,7 @@
 # Bug 101: before Linux 5.3, relay-kmer counted its neighbours' pools as its own
 
+**Found by** someone who was not recorded.
+
 **Cause.** `Pss_Shmem` is missing there, and every mapped pool was then counted in full. With the figure
 hidden, 8 processes reported 151 MiB for 100, and `--max-memory` went by the same figure.
 

@@ -1,5 +1,7 @@
 # Bug 102: under `--restart`, an unused spare was started again and again
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **Cause.** A spare that lets `NotAdmitted` escape dies of SIGABRT. The launcher replaced it for as long as a
 member's process ran, or on several hosts always, and each replacement was refused too.
 

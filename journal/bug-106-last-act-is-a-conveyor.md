@@ -1,5 +1,7 @@
 # Bug 106: a slow rank was told of a loss if the job's last act was to make a conveyor
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **How it showed.** With 16 ranks on 3 hops, rank 0 makes its conveyor 2 s late and nobody begins an epoch.
 Ranks that are not its neighbours leave, and it was told that they "left the job while others still needed it".
 

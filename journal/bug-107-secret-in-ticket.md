@@ -1,5 +1,7 @@
 # Bug 107: the secret travelled in each ticket
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **How it showed.** By reading. Under srun and mpirun the agent sent each process the job's secret, unencrypted, on their
 local socket, although `docs/security.md` says that it never travels. A tracer's log would have had it.
 

@@ -1,5 +1,7 @@
 # Bug 11: another user's commit was believed, and made-up numbers did harm
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A commit that another user had left in `/tmp` was restored. An unfinished folder with a serial near
 2^64 made the serials wrap. A manifest with 0 ranks raised SIGFPE.
 

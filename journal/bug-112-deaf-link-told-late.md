@@ -1,5 +1,7 @@
 # Bug 112: a deaf link is told late beside cuts, or if it was idle (partly open)
 
+**Found by** someone attacking the fix of bug 64.
+
 **How it showed.** The fix of bug 64 caused it. With the defaults, a cut of 3 s every 48 s put off `broken_link` from 63 s to 796 s.
 
 **Cause.** Any lateness of the host, however short, started the wait of twice the timeout plus 2 s afresh.

@@ -1,5 +1,7 @@
 # Bug 113: a link was taken for deaf on retries that had failed before its peer was last heard
 
+**Found by** a developer, while mending bug 112.
+
 **How it showed.** At a timeout of 10 s, four cuts of 4 to 6 s failed the epoch as `broken_link`, 24 s after the last had healed, in 4 runs of 15.
 
 **Cause.** Both ends were backing off. A retry of one end arrived, and acknowledged nothing new. That began the other's wait afresh, with

@@ -1,5 +1,7 @@
 # Bug 12: an output filter was killed in silence, with exit code 0 (partly open)
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **Cause.** The launcher gave whatever the ranks left running 2 s, and then ended, which killed it.
 
 **Fix.** Just before a program is told that it has enrolled, the launcher looks through `/proc` at what runs

@@ -1,5 +1,7 @@
 # Bug 123: a test's forged reset sometimes broke nothing
 
+**Found by** the test `fabric.reset-connection`, which failed now and then.
+
 **How it showed.** `fabric.reset-connection` waited 120 s for a failure that never came, in about one run of eight.
 
 **Cause.** The test was wrong. It forged one reset. If an acknowledgement had overtaken that, the kernel answered with a

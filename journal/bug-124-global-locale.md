@@ -1,5 +1,7 @@
 # Bug 124: commits were lost under a locale that groups digits
 
+**Found by** an outside check against the promises, at commit 149963b.
+
 **How it showed.** After `std::locale::global`, commits were `done` but were named `commit-1-3,223,031,680`. The next
 job found none, and started from phase 0. Under `mpirun` the program did not start.
 

@@ -1,5 +1,7 @@
 # Bug 125: commits went elsewhere after a chdir
 
+**Found by** an outside check against the promises, at commit 149963b.
+
 **How it showed.** With a relative `directory`, a program changed its working directory in phase 2 of 5. Started again,
 it went on from phase 2.
 

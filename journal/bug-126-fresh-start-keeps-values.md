@@ -1,5 +1,7 @@
 # Bug 126: a fresh start kept the values of later phases
 
+**Found by** an outside check against the promises, at commit 32bd2e9.
+
 **How it showed.** With `may_start_afresh`, two nodes were lost after two commits. `phase()` and the containers went
 back to 0, but a kept value that was declared outside the attempt did not: the job was done with a total of 75 for 45.
 

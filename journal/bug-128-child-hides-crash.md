@@ -1,5 +1,7 @@
 # Bug 128: a child made without the atfork handlers hid its parent's crash
 
+**Found by** an outside check against the promises, at commit 149963b.
+
 **How it showed.** A process called `_Fork()` or the `clone` system call, and crashed. Under any launcher
 the others were told only when the child ended.
 

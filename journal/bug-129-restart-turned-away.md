@@ -1,5 +1,7 @@
 # Bug 129: a launcher that was killed during a cut could not come back
 
+**Found by** an outside check against the promises, at commit 149963b.
+
 **How it showed.** For up to two minutes after the cut had healed, each new launcher exited with
 `node rank 1 is already taken`.
 

@@ -1,5 +1,7 @@
 # Bug 13: `--force` replaced an input behind a bind mount
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** With `in` also mounted at `out`, `in/reads.fa --force --dump out/reads.fa` replaced the reads.
 
 **Cause.** Paths were compared, and not files.

@@ -1,5 +1,7 @@
 # Bug 130: with statistics, a paused process held back the news that another had left
 
+**Found by** an outside check against the promises, at commit 149963b.
+
 **How it showed.** The leaver was named after 6.7 s, against 0.6 s without `--stats`.
 
 **Cause.** It saw to the statistics, which may wait for a paused process, before it told its agent.

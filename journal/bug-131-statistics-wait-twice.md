@@ -1,5 +1,7 @@
 # Bug 131: with statistics, leaving waited twice for one paused process
 
+**Found by** an outside check against the promises, at commit 149963b.
+
 **How it showed.** Leaving took 11 s where 5 are promised. With three or more of the lowest ranks paused it
 took 15 s, and the leaver dropped its figures.
 

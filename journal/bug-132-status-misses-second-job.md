@@ -1,5 +1,7 @@
 # Bug 132: `relay status` saw only the first job of a process that is in two
 
+**Found by** an outside check against the promises, at commit 149963b.
+
 **How it showed.** It said "between epochs" and "waiting for nobody" while the second job was stalled.
 
 **Cause.** It stopped at the first card among a process's descriptors.

@@ -1,5 +1,7 @@
 # Bug 133: over `ucx-tcp`, refused calls broke links before the timeout
 
+**Found by** an outside check against the promises, at commit 149963b.
+
 **How it showed.** If new connections were refused for 8 s of a 30 s timeout while a conveyor was made, epochs failed
 with `broken_link`, and soon used up the regroups of `run_with_recovery`. TCP waits.
 

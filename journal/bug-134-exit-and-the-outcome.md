@@ -1,5 +1,7 @@
 # Bug 134: after the last epoch, the statistics could not tell `exit(0)` from a crash (partly open)
 
+**Found by** someone attacking the fix of bug 28.
+
 **How it showed.** A rank crashed after the last epoch, and the statistics said `done`. The exit code of `relay run` was right.
 After an `exit(0)` there, `failures` could list a loss, and name ranks that had left in good order.
 

@@ -1,5 +1,7 @@
 # Bug 135: on several hosts, a hung rank held its launcher if something else had failed the job first (partly open)
 
+**Found by** someone attacking the fix of bug 40.
+
 **Cause.** The pause limit names a process lost only while another waits for it. If the others gave up on an abort or
 a crash first, the hung one stayed a member, and its launcher took the job to be running. Bug 40's fix saw only those that gave up on the same host.
 

@@ -1,5 +1,7 @@
 # Bug 136: some harmless leftovers fail a finished job (partly open)
 
+**Found by** someone attacking the fix of bug 12.
+
 The fixes of bugs 12 and 21 brought this in. They stay, since the old bugs lost output with exit code 0.
 
 **How it showed.** `relay run` exited with 1, and named a process, although all output was whole.

@@ -1,5 +1,7 @@
 # Bug 137: a small crowd kept a slow caller out for good
 
+**Found by** someone attacking the fix of bug 45.
+
 **How it showed.** A local user kept 600 silent calls at one port, each from another loopback address. With a round trip
 of 20 ms and a limit of 1,024 descriptors, the job did not start, or made no more conveyors.
 

@@ -1,5 +1,7 @@
 # Bug 138: a launcher could not come back from outside the scheduler's job
 
+**Found by** someone attacking the fix of bug 14.
+
 **How it showed.** A launcher of the Slurm recipe, started again with the same command from a login shell, was taken for
 another job's. If it was node rank 0, it timed out and was not told why.
 

@@ -1,5 +1,7 @@
 # Bug 14: two jobs became one
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Two jobs with one secret file and port delivered each other's items, and exited with 0. It took only
 the Slurm recipe and a lost node rank 0, a shell loop over samples, or a stranger who passed calls on from one job's
 rendezvous to another's.

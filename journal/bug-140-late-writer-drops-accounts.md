@@ -1,5 +1,7 @@
 # Bug 140: the statistics lacked healthy processes if a paused low rank woke late (partly open)
 
+**Found by** someone attacking the fix of bug 131.
+
 **How it showed.** Ranks 0 and 1 of 10 were paused for 7 s as the job ended. The file said `done`, and had five to
 eight of the other ranks as not reported. Nothing warned of it.
 

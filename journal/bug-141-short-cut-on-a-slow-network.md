@@ -1,5 +1,7 @@
 # Bug 141: on a slow network, a short cut or a pause named healthy hosts
 
+**Found by** someone attacking the fix of bug 59.
+
 **How it showed.** At a timeout of 4 s and a round trip of 1 s, cuts of 1.5 s and 2 s failed the job in 4 runs of 4. In the simulator, a pause alone
 named healthy hosts and gave two lists, at a round trip of a tenth of the timeout.
 

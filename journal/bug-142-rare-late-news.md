@@ -1,5 +1,7 @@
 # Bug 142: news was late in rare overlaps of faults (a little is open)
 
+**Found by** outside checks against the promises, for one case at commit 32bd2e9 and one at 3bbd24f, and the simulator for others. Who found the first was not recorded.
+
 | How it showed | Cause and fix | Test |
 |---|---|---|
 | The two ends of a dead link duelled for ballots for 36 s | Each takes the other for the one that goes, so neither waited in `Paxos::turn`. One that is outbid twice running by the same agent now gives that one time for a ballot | `Paxos.TheEndsOfADeadLinkDoNotOutbidEachOtherForEver` |

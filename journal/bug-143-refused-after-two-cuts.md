@@ -1,5 +1,7 @@
 # Bug 143: after two cuts in a regroup, a side that was no minority was refused
 
+**Found by** the simulator.
+
 **How it showed.** In seed 7401803 of `troubled-ballots`, with a round trip of a fifth of the timeout.
 
 **Cause.** The second cut, of 3.4 s at a timeout of 4 s, began when a succession had the votes of a quorum but its leader had not heard so. On so slow a network the cut timed out, and the leader

@@ -1,5 +1,7 @@
 # Bug 144: an agent that was paused in doubt held back news for three eighths of the timeout
 
+**Found by** the simulator.
+
 **How it showed.** In seed 3277 of `sim.timeout_10` and `sim.timeout_30`, a link dies, and a bystander's agent is paused just after it has reported doubts. The news was 0.6 s and 8 s late.
 
 **Cause.** An agent with doubts showed that it was running eight times a timeout, and the others waited for three such signs. That fits the 2 s that are promised only at a timeout of 4 s.

@@ -1,5 +1,7 @@
 # Bug 145: a test's forged exit was sometimes overtaken
 
+**Found by** the test `hostile.Forging`, which failed under the sanitizers.
+
 **How it showed.** `hostile.Forging` waited in vain for a job to fail, under both sanitizers on a busy machine.
 
 **Cause.** The test was wrong. It poses as an agent, with the key, and then closes. Its call displaces the real agent's, which calls again at once. If that came before the close, nothing had exited.

@@ -1,5 +1,7 @@
 # Bug 146: on a slow network, a short cut passed for a pause
 
+**Found by** the simulator.
+
 **How it showed.** With a pause limit of half the timeout and a round trip of a quarter, a cut within the timeout had running hosts given up in 102 seeds of 200.
 
 **Cause.** The question had reached the peer's kernel before the cut. The answer waited for TCP's next try or a new call, for longer than the limit, while that kernel answered probes.

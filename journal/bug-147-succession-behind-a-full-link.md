@@ -1,5 +1,7 @@
 # Bug 147: a link that was often full could keep the succession from an agent for ever
 
+**Found by** the simulator.
+
 **How it showed.** As hangs in the simulator, while signs of life filled a slow link. Those were made rarer, but the cause stayed.
 
 **Cause.** `Mesh::send` drops a message for a full link, and asks for a repeat when there is room. The repeat did not hold the succession: it only had the peer ask again, by when the link could be full again.

@@ -1,5 +1,7 @@
 # Bug 148: on a slow network, an agent could take a timeout to leave
 
+**Found by** the simulator.
+
 **How it showed.** In about 1 of 5,000 simulated jobs with a round trip of a tenth of the timeout, one agent ended a timeout and six round trips after the job. Nothing was lost.
 
 **Cause.** A call that was made before the round trip was known replaced the connection while the farewell was on its way. The peer had the farewell, took the reset for the hang-up, reset its own

@@ -1,5 +1,7 @@
 # Bug 149: the first repeats of a deaf peer still passed for an answer
 
+**Found by** the test of bug 73's repeats, which failed in half of its runs.
+
 **How it showed.** The test of bug 73's repeats failed in half of its runs.
 
 **Cause.** A repeat was known by more data packets and no new data since the last look. If the data and its repeats all came between two looks, the last repeat counted as an answer.

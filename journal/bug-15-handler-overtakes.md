@@ -1,5 +1,7 @@
 # Bug 15: handlers' updates overtook one for which the program waited
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A process that appended to one list from its loop and from a handler found later appends
 before earlier ones, with `done`.
 

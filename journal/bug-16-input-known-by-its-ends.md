@@ -1,5 +1,7 @@
 # Bug 16: An input was known by its size and its ends
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A checkpoint gave the graph of a masked copy of the genome. Copies that differed in the middle gave
 neither's answer, and a file that was replaced in mid-run was mixed in.
 

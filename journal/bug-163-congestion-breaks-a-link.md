@@ -1,5 +1,7 @@
 # Bug 163: congestion breaks a link (open)
 
+**Found by** someone who was not recorded.
+
 **How it shows.** Three hosts of six processes send all to all at 1 Mbit/s, through queues of four packets. At a timeout of 2 s an epoch fails as `broken_link` about
 every 20 s, with nobody named. With eight processes a host and queues of ten packets, so does one each minute at the default timeout.
 With queues of two packets at 500 kbit/s and a timeout of 2 s, new calls and the agents starve too, which is a cut, and hosts are named.

@@ -1,5 +1,7 @@
 # Bug 165: congestion had healthy hosts named
 
+**Found by** someone attacking the fix of bug 72.
+
 **How it showed.** The fix of [bug 72](bug-72-only-small-packets.md) caused it. Behind a short queue some links starve ([bug 163](bug-163-congestion-breaks-a-link.md)). At the second
 such failure healthy hosts were named, even all of them, and the regroup was refused.
 

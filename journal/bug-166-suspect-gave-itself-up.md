@@ -1,5 +1,7 @@
 # Bug 166: a host gave itself up for another's fault
 
+**Found by** someone attacking the fix of bug 72.
+
 **How it showed.** The fix of [bug 72](bug-72-only-small-packets.md) caused it. Host 0 outlived a deaf link with host 4. Later host 3 got a wrong MTU, and host 0 was named, alone
 or beside host 3. In one run that left no quorum.
 

@@ -1,5 +1,7 @@
 # Bug 168: cuts that healed in time gave a false `misuse`
 
+**Found by** someone attacking the fix of bug 56.
+
 **How it showed.** One process pushed a word and called `finish()`. Another pulled until it had the word. After a cut of 0.8 timeouts, or two short ones, the job failed as a deadlock.
 
 **Cause.** The second fix of [bug 56](bug-56-extra-container.md) took an item to have arrived by the timeout. It was waiting for TCP's next retry, while the roll call got through on fresh connections.

@@ -1,5 +1,7 @@
 # Bug 169: a target that polled a plain conveyor lost all back pressure
 
+**Found by** someone attacking the fix of bug 38.
+
 **How it showed.** One process polled a plain conveyor for 6 s while another made 150 million adds to it. It took 3,440 MiB, where it had taken 6. Under a memory limit the job failed.
 
 **Cause.** The fix of [bug 38](bug-38-conveyor-beside-a-phase.md) set aside all that came, whether or not waiting would have done.

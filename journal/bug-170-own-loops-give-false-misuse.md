@@ -1,5 +1,7 @@
 # Bug 170: a loop that waited for something outside Relay got a false `misuse`
 
+**Found by** someone attacking the fix of bug 56.
+
 **How it showed.** One process kept a closed epoch moving while it waited for a clock, a blocked thread or an asyncio task, and the others were in `finish()` or a constructor. After the timeout, the job failed as a deadlock.
 
 **Cause.** The second fix of [bug 56](bug-56-extra-container.md) guessed from a loop's time outside `advance`, and from other threads' processor time, that it would never end.

@@ -1,5 +1,7 @@
 # Bug 171: deadlocks that are not certain hang
 
+**Found by** someone who was not recorded.
+
 **How it shows.** Processes that wait for each other hang in silence if one is in a loop of its own: two epochs in differing order, or `try_update` and `progress()` against a capped target in an epoch.
 On several nodes they also did if one waited for room, or was in a stream or `finish()` while items of that conveyor had not been pulled.
 

@@ -1,5 +1,7 @@
 # Bug 178: a restart with another value of a variable is taken for the next job (open)
 
+**Found by** someone who was not recorded.
+
 The fix of [bug 14](bug-14-two-jobs-merge.md) brought this in. It stays, since the old bug mixed two jobs' items with exit code 0.
 
 **How it shows.** A job has no name. The shell that started one of its launchers starts it again with `ATTEMPT=2`, or with a new scratch folder in a variable.

@@ -1,5 +1,7 @@
 # Bug 18: a job that committed nothing planted its values in the next
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A job with seed 1 was killed before its first commit. The next had seed 1 in its value and seed 2 in
 its table.
 

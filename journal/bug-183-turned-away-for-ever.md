@@ -1,5 +1,7 @@
 # Bug 183: a call that connected and was then cut off was repeated for ever
 
+**Found by** an outside check against the promises, at commit 3bbd24f.
+
 **How it showed.** A firewall that resets, drops or damages a call's bytes, or a port forward to the wrong process, hung the making of a conveyor. Nobody was told.
 
 **Cause.** A call's clock started again whenever an attempt connected, since that is all that a paused peer does.

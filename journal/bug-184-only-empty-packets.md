@@ -1,5 +1,7 @@
 # Bug 184: a host whose packets with payload are dropped was never named
 
+**Found by** an outside check against the promises, at commit 3bbd24f.
+
 **How it showed.** SYNs, acknowledgements and keepalives passed, and nothing else. Nobody was named, and a crash on a third host was told to all only after the fault.
 
 **Cause.** A connection that takes no writes, beside a new call that the kernel has taken, passed for a paused agent. The acceptor speaks first, so such a call carried no data.

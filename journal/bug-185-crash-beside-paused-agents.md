@@ -1,5 +1,7 @@
 # Bug 185: a crash is not told while most agents are paused (open)
 
+**Found by** an outside check against the promises, at commit 3bbd24f.
+
 **How it shows.** In a job of two launchers the first is paused, and a process on the second host is killed. Even its neighbour there
 is told only when the first wakes or passes the pause limit. It is the same with two of three paused. At 149963b it took 1.2 s.
 

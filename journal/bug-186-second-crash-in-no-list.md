@@ -1,5 +1,7 @@
 # Bug 186: a second crash could be in no list
 
+**Found by** an outside check against the promises, at commit 3bbd24f.
+
 **How it showed.** A process was killed 1.1 s after another. No survivor was told its rank: it was just missing from the next generation, which ran to `done`.
 A program that hands out the work of `failure().lost` lost that rank's. So it was with a host that was cut off, or a process that passed the pause limit, in that time.
 

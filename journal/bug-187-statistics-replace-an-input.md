@@ -1,5 +1,7 @@
 # Bug 187: the statistics replaced an input
 
+**Found by** an outside check against the promises, at commit 3bbd24f.
+
 **How it showed.** `--stats` or `RELAY_STATS` named one of `relay-kmer`'s inputs, which became JSON, with exit 0. An output of that name went the same way.
 
 **Cause.** The writer replaced whatever was there, and `relay-kmer` did not count the file among its outputs.

@@ -1,5 +1,7 @@
 # Bug 188: outputs replaced `.zip`, `.lz4` and `.Z` files
 
+**Found by** an outside check against the promises, at commit 3bbd24f.
+
 **How it showed.** `relay-kmer count --histo reads.zip a.fa` replaced the archive without `--force`.
 
 **Cause.** Compressed files were known by a list of six beginnings.

@@ -1,5 +1,7 @@
 # Bug 189: `flush()` left items with their sender
 
+**Found by** an outside check against the promises, at commit 3bbd24f.
+
 **How it showed.** On two or three hops, items for some targets, such as the sender's own node, stayed until its next `advance`.
 
 **Cause.** Their first hop leads from the sender to itself, and `Engine::flush` served only the first hop.

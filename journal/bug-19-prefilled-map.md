@@ -1,5 +1,7 @@
 # Bug 19: keys from before the restore stayed beside the committed ones
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Each attempt put 12 keys of its own into a map before the restore, and had 24 after it.
 
 **Cause.** The restore only inserted.

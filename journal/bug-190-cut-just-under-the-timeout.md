@@ -1,5 +1,7 @@
 # Bug 190: a cut of just under the timeout has the host named (open)
 
+**Found by** an outside check against the promises, at commit 3bbd24f.
+
 **How it shows.** At a timeout of 30 s, a cut of 29.3 s had the host named, once after 28.95 s. One of 27 s did no harm.
 
 **Cause.** The clock runs from the host's last answer, which may be a keepalive interval older than the cut: a tenth of the timeout, and at least a second.

@@ -1,5 +1,7 @@
 # Bug 192: `progress()` between phases changes the part (open)
 
+**Found by** an outside check against the promises, at commit 3bbd24f.
+
 **How it showed.** After `finish()` a process called `progress()`, and its part changed, though it had made no update. The page said that it is still until the next update.
 
 **Why no fix is possible.** `progress()` is the request to apply what has arrived, as its header has always said. Relay can't tell a call

@@ -1,5 +1,7 @@
 # Bug 193: a combining map took an update inside its own `for_each`
 
+**Found by** an outside check against the promises, at commit 3bbd24f.
+
 **How it showed.** It did not throw, as long as the combiner absorbed the update. A later one could throw, or fail the phase as the combiner let go.
 
 **Cause.** Only sending looked for a walk.

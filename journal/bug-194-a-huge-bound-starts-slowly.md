@@ -1,5 +1,7 @@
 # Bug 194: a job with `RELAY_MEMORY_BYTES=64G` seemed to hang (no bug)
 
+**Found by** someone who was not recorded.
+
 **How it showed.** A job of four had neither run nor failed after 20 s.
 
 **Cause.** The option could be met, and was being met. Rings grow with the bound, up to 1 GiB, so four processes on one node allocate 16 GiB as they make a conveyor.

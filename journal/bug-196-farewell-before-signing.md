@@ -1,5 +1,7 @@
 # Bug 196: after a very short job, an agent could take a timeout to leave
 
+**Found by** the simulator.
+
 **How it showed.** In 1 of 4,000 simulated jobs with signing and a timeout of 30 s, an agent ended 30 s after a job that had lasted 40 ms.
 
 **Cause.** Its signed call opened while the farewell was on its way, and replaced the plain connection. The peer took the reset for the hang-up and ended,

@@ -1,5 +1,7 @@
 # Bug 199: resets during a pause had the paused process named
 
+**Found by** someone attacking the fix of bug 183.
+
 **How it showed.** A process was stopped while the others made a conveyor. After one spell of resets at its port, of 18 s at a timeout of 30 s, or after two single resets however far apart,
 all were told that it "could not be called for the timeout". The fix of [bug 183](bug-183-turned-away-for-ever.md) brought that in.
 

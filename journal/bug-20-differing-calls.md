@@ -1,5 +1,7 @@
 # Bug 20: processes that differed hung, miscounted or swapped data
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Half of the processes had no directory, another number of slices, or another container.
 
 **Cause.** Each process chose its steps by itself.

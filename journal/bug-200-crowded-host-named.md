@@ -1,5 +1,7 @@
 # Bug 200: short cuts had a paused host named if strangers had filled its queues (partly fixed)
 
+**Found by** someone attacking the fix of bug 184.
+
 **How it showed.** Strangers fill the listening queues of a paused host, with `somaxconn` at 8. Cuts of 2 s, 5.2 s apart, at a timeout of 4 s had it named in 7 runs of 8 with signing, after 41 s or more,
 and in none of 7 without.
 

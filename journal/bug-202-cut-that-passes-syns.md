@@ -1,5 +1,7 @@
 # Bug 202: a cut that passed only SYNs hung the job
 
+**Found by** someone attacking the fix of bug 69.
+
 **How it showed.** All of a host's packets but SYN and SYN-ACK were dropped, as by a firewall that sees one direction. Nobody was ever named. The fix of bug 69 caused it.
 With that of bug 184 the host was named, but after up to 6.9 s at a timeout of 4 s.
 

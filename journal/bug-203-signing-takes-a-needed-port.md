@@ -1,5 +1,7 @@
 # Bug 203: the port for signed calls was one that a process needed
 
+**Found by** someone attacking the fix of bug 69.
+
 **How it showed.** In a range of the documented size, the job did not start for want of a port. The fix of bug 69 caused it.
 
 **Cause.** An agent signs if the range has a port to spare. It did not count a rendezvous in the range, the spares of other launchers on its host, or launchers there that have other cores.

@@ -1,5 +1,7 @@
 # Bug 204: without signing, a crash was told a timeout late if one connection was deaf
 
+**Found by** someone attacking the fix of bug 70.
+
 **How it showed.** A firewall had just forgotten the connections that a host accepted, and its launcher was killed. The news took the timeout, not 0.3 s. The fix of bug 70 caused it.
 
 **Cause.** A plain close was believed only once the other connection had ended.

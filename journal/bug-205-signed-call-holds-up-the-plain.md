@@ -1,5 +1,7 @@
 # Bug 205: a signed call that got no further than its SYN held up the plain one
 
+**Found by** someone attacking the fix of bug 69.
+
 **How it showed.** On a path that passes signed SYNs and drops later signed packets, the start took 2.5 s at a timeout of 4 s and 9 s at 30 s, and a crash could be told 2.5 s late.
 The fix of bug 69 caused it.
 

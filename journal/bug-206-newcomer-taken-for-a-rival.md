@@ -1,5 +1,7 @@
 # Bug 206: a node that woke named the survivors, and went on by itself
 
+**Found by** the simulator.
+
 **How it showed.** In the simulator, all processes of one node were restarted and admitted. The other node was then paused past the pause limit, and the first went on without it.
 When the paused one woke, it named the others lost, where it should have been told `excluded`. With `allow_minority` it carried on as a second job.
 

@@ -1,5 +1,7 @@
 # Bug 207: on a lossy network, a short pause limit gave up a running agent
 
+**Found by** the simulator.
+
 **How it showed.** With a pause limit of 1 s and a quarter of the packets lost, a running host was given up in 12 seeds of 1,000. The documents advised a limit of 10 s on such a network.
 
 **Cause.** The question had reached the peer's kernel. The answer waited for TCP's retries for longer than the limit, while that kernel acknowledged pings. [Bug 146](bug-146-pause-limit-after-a-slow-cut.md) had mended this only for slow networks.

@@ -1,5 +1,7 @@
 # Bug 208: an agent that woke vouched for a dead host, and a healthy one was left out
 
+**Found by** the simulator.
+
 **How it showed.** In the simulator, an agent vouched for one end of a dead link and was then paused for ten timeouts. That end lost power, and a third agent complained of it.
 On waking, the first still vouched for it in the report that came with its vote. So the complaint passed for a dead link, and the healthy third was left out of the next generation.
 

@@ -1,5 +1,7 @@
 # Bug 209: a short cut just after the start left a crash out of the list
 
+**Found by** the simulator.
+
 **How it showed.** In 1 simulated job of several hundred thousand, a cut of 0.9 s began while the agents' first signed calls were being greeted. Two processes behind it had crashed, and the list had only one.
 
 **Cause.** The stalled call looked like one that a paused agent had left to lie. So the first answer to a probe after the cut was taken to show a pause, and the ballot went ahead without that agent's vote and report.

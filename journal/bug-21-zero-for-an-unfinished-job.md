@@ -1,5 +1,7 @@
 # Bug 21: `relay run` exited with 0 though the job never finished
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **Cause.** It went by the exit code of its child, which may be a wrapper or the end of a pipe, and by whether
 the program had been told of a failure. If all die or give up at once, nobody is told.
 

@@ -1,5 +1,7 @@
 # Bug 210: the pause limit struck late if a paused agent's socket was full
 
+**Found by** the simulator.
+
 **How it showed.** At a timeout of 30 s, a pause limit of 15 s struck after 18 to 20 s in 9 simulated jobs of 36,000. All began to fail with the fix of [bug 207](bug-207-losses-pass-for-a-pause.md), whose roll calls can fill a small socket.
 
 **Cause.** An agent is given up only if its kernel answers after the limit, since that shows a pause and not a cut. A full socket takes no ping, so that waited for the next probe, a tenth of the timeout away.

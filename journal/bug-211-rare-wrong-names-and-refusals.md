@@ -1,5 +1,7 @@
 # Bug 211: rare seeds of the simulator have a wrong name or a refused majority (open)
 
+**Found by** the simulator.
+
 **How it shows.** In 4 of 146,000 fresh mixed seeds at timeouts of 2, 10 and 30 s, and in none of 171,000 at 4 s. They have four different causes.
 
 | Seed | Timeout | What the checker says | Cause |

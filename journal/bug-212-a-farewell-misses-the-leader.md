@@ -1,5 +1,7 @@
 # Bug 212: one process had an epoch done, and another failed it and named the first
 
+**Found by** the simulator.
+
 **How it showed.** A crash raced with the end of an epoch. One host had the epoch done and left in good order, while a short cut lay between it and the agent that led the ballot.
 The others were told that the epoch had failed, and that the leaver was lost. It was seed 706004033, mixed and signed at a timeout of 10 s. A story written for it broke P6 in 25 seeds of 2,000 at 4 s, and in 153 at 30 s.
 

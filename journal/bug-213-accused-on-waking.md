@@ -1,5 +1,7 @@
 # Bug 213: an agent that was paused just as a cut healed accused a healthy host on waking
 
+**Found by** the simulator.
+
 **How it showed.** At a timeout of 10 s, a host was cut off for 7 s. Before the next call was made, both ends were paused for 5.5 s. On waking one of them was named (mixed seed 745014369).
 
 **Cause.** A peer is barred if calls have failed for half the timeout, and it says that it has heard nothing for all of it. That silence runs on through this agent's own pause,

@@ -1,5 +1,7 @@
 # Bug 216: an exit with an error code instead of a regroup is in no list (open)
 
+**Found by** someone who was not recorded.
+
 **How it shows.** A failure has been reported, or a healthy job has agreed to regroup. One process then gives up by `sys.exit(3)`, or by `return 1` from `main`. The others go on without it, and no epoch fails.
 Only `rank_of_previous` tells of it. It is what is left of bug 186.
 

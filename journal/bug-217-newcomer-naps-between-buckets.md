@@ -1,5 +1,7 @@
 # Bug 217: `relay-kmer --dump` could take ten times as long after a loss
 
+**Found by** someone who was not recorded.
+
 **How it showed.** With `--restart` or a spare, on shared cores, a count of 3 s took 20 to 30 s with no CPU in use. The answer was right.
 
 **Cause.** A newcomer has nothing in the buckets that were filed before it came. It polled the dump's conveyor after each of those, within microseconds and with nothing to send. That is how a stuck caller looks,

@@ -1,5 +1,7 @@
 # Bug 218: a majority of nothing but waiting replacements can't go on (open)
 
+**Found by** someone attacking the fix of bug 186.
+
 **How it showed.** On three hosts with `--restart`, one rank crashed. All ranks of two hosts crashed after the list, and were restarted. The third host's launcher died as the next generation began.
 The four replacements got `NotAdmitted`, and the job ended with an error. At 65b7d43 they finished from the directory.
 

@@ -1,5 +1,7 @@
 # Bug 22: a key's default constructor broke the hash map
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** With `Kmer() {}` as a key's constructor, a map had wrong entries with `done` under Clang, and
 hung under GCC.
 

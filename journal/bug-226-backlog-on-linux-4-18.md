@@ -1,5 +1,7 @@
 # Bug 226: Relay did not compile with the headers of Linux 4.18
 
+**Found by** reading the code. Who read it was not recorded.
+
 **Found.** By reading. It is the mistake of [bug 100](bug-100-what-linux-4-18-lacks.md) again, in code that came with a later fix.
 
 **Cause.** `peer_signs()` took a connection's backlog from `tcpi_bytes_sent` and `tcpi_bytes_retrans`, which came with 4.19. Built elsewhere and run on 4.18, it left out

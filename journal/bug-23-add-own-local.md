@@ -1,5 +1,7 @@
 # Bug 23: Python's `a.add(keys, a.local)` read amounts that were changing
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Counters were wrong after `finish()`.
 
 **Cause.** `add` applies arrivals between its updates, and `local` is no copy.

@@ -1,5 +1,7 @@
 # Bug 233: a conveyor passes its memory bound if the MTU falls after it is made (open)
 
+**Found by** a run for row D17 of [the list of promises](../docs/promises.md). Who made it was not recorded.
+
 **How it shows.** Four nodes make a conveyor at an MTU of 1,500, with `gso_max_segs` at 1. The MTU falls to 128, and a process is paused with all its grants out. It then holds 140% of its bound.
 It held at most 66% with no fall, 73% after a fall to 576, and 68% after one from 9,000 to 1,280.
 

@@ -1,5 +1,7 @@
 # Bug 234: a port that passes only the handshake has nobody named (open)
 
+**Found by** someone attacking the fix of bug 72.
+
 **How it shows.** Packets of over 100 bytes from one process's port are dropped. Calls to it pass the handshake and are accepted, but the caller never hears so.
 The job got `broken_link` every 13.5 s at a timeout of 4 s, and nobody was named in four generations.
 

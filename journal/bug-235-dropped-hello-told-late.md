@@ -1,5 +1,7 @@
 # Bug 235: a call whose first message is dropped is told late (open)
 
+**Found by** someone who was not recorded.
+
 **How it shows.** Packets of over 110 bytes to one process's port are dropped. Calls pass the handshake and lose their `Hello`. The right host is named, but after 34 s at a timeout of 4 s.
 
 **Cause.** By reading: an attempt that has sent its `Hello` is given up only when the connection is deaf or the callee ends it. Only then does the clock for calls that are cut off start,

@@ -1,5 +1,7 @@
 # Bug 236: the end that is named is told that the other was lost (open)
 
+**Found by** someone attacking the fix of bug 72.
+
 **How it shows.** No packet of over 1,400 bytes passes between two hosts. At the second failure host 0 is told `lost`, rank 1. In 4 to 7 of 8 runs host 1 is told `lost`, rank 0, in place of `excluded`
 and the same list. Its regroup was refused in every run that was looked at, so the job does not split.
 

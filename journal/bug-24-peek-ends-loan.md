@@ -1,5 +1,7 @@
 # Bug 24: `peek_batch()` freed the batch that `pull_batch()` had lent
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A loop that pulled a batch, peeked at the next and then read the first found other items in it, with `done`.
 
 **Cause.** To find the next piece of buffer, a peek gave up the last one, as a pull does.

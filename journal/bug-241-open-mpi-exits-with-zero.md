@@ -1,5 +1,7 @@
 # Bug 241: with the documented flags, Open MPI exited with 0 though the job had failed
 
+**Found by** the comparison of the documents with the brief: row D13 of [the list of promises](../docs/promises.md).
+
 **Cause.** The recipe that keeps survivors alive had `--mca orte_abort_on_non_zero_status 0`. With that, `mpirun` forgets the ranks' exit codes. Without it, the first that is not 0 ends the job.
 
 **Fixed.** The recipe in [launchers.md](../docs/launchers.md#keeping-survivors-alive) now has no flag. Each rank's shell adds a code that is not 0 to a file, and the

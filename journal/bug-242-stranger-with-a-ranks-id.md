@@ -1,5 +1,7 @@
 # Bug 242: the launcher killed an unrelated process that had got a dead rank's id
 
+**Found by** someone attacking the fix of bug 12.
+
 **How it showed.** A rank left a daemon in a session of its own, and ended. Its id went to a stranger that led a process group. As the job ended, the launcher waited for the stranger, killed it, and exited with 0.
 
 **Cause.** The launcher went by the number of a rank's group for as long as anything held the lifeline, though the group was empty.

@@ -1,5 +1,7 @@
 # Bug 243: the writer of the statistics waited 6 s for a paused process, not 5 s
 
+**Found by** an outside check against the promises, at commit 65b7d43.
+
 **Cause.** If another account came in its first second, it waited a second more before it asked for the rest, and took only one of the two off its patience.
 
 **Fixed.** It takes both off. As before, it asks for none while accounts keep coming.

@@ -1,5 +1,7 @@
 # Bug 249: a pause fills the overflow memory of a handler that feeds its own mailbox (open)
 
+**Found by** the comparison of the documents with the brief: row D3 of [the list of promises](../docs/promises.md).
+
 **How it shows.** A handler passes items on to a process that is paused. Its overflow memory grows for as long as items come. At `overflow_bytes`, or when the system refuses memory, the phase fails with
 `overflow`, though it ends well without the pause. [Bug 39](bug-39-overflow.md) took away the default cap, and this is what was left.
 

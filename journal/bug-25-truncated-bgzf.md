@@ -1,5 +1,7 @@
 # Bug 25: Truncated BGZF passed for whole
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Four blocks of ten, as a killed `bgzip` leaves them, gave exit 0.
 
 **Cause.** Every block is a whole gzip member, and nothing looked for the end block.

@@ -1,5 +1,7 @@
 # Bug 250: a thread that had ended hid a script's deadlock
 
+**Found by** someone who was not recorded.
+
 **How it showed.** A thread that `threading` had not started logged once, and ended. After that, processes that waited for each other hung in place of `misuse`.
 
 **Cause.** The look for other threads of [bug 170](bug-170-own-loops-give-false-misuse.md) began with `threading.active_count()`, which counts such a thread for ever.

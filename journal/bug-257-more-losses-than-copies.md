@@ -1,5 +1,7 @@
 # Bug 257: a commit is gone with its last copy
 
+**Found by** the comparison of the documents with the brief: row D14 of [the list of promises](../docs/promises.md).
+
 **How it shows.** With one copy and no directory, two nodes that are lost together take a part of a confirmed commit along. Every
 survivor is told `the committed state is gone`. With `may_start_afresh`, the program has asked for phase 0 in place of that error, and
 `phase()` says so; its answer is still right (`state.cases.Restores`). A new job whose directory has a damaged file is aborted with the

@@ -1,5 +1,7 @@
 # Bug 258: plain FASTA that was cut short passes for whole
 
+**Found by** the comparison of the documents with the brief: row D15 of [the list of promises](../docs/promises.md).
+
 **How it shows.** `head -c 10000 reads.fa` is counted, with exit code 0. So is plain FASTQ that was cut after a record. A cut within a record of
 FASTQ, or anywhere in a gzip member, is an error.
 

@@ -1,5 +1,7 @@
 # Bug 259: a damaged file lost a commit, though its part was still in memory
 
+**Found by** the comparison of the documents with the brief: row D14 of [the list of promises](../docs/promises.md).
+
 **How it showed.** A loss took one part of a commit along, and the file of another part was damaged. Every part still had a sound copy, in memory or
 on disk, but the job was aborted.
 

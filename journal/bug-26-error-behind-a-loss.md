@@ -1,5 +1,7 @@
 # Bug 26: An error that came just after a loss was forgotten
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A process was refused memory after another had died. It went on, and the counts were wrong.
 
 **Cause.** An abort counts for nothing once a loss is settled. The process then regrouped with what it held: owners that

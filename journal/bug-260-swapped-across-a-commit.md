@@ -1,5 +1,7 @@
 # Bug 260: like containers got each other's contents in a restore, even with labels
 
+**Found by** an outside check against the promises, at commit 65b7d43.
+
 **How it showed.** A program made two like arrays in the other order than the job, or the attempt, that had committed them. Each was restored with the
 other's contents. Labels, which keep [processes from doing that to each other](bug-34-like-containers.md), made no difference.
 

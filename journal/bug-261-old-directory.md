@@ -1,5 +1,7 @@
 # Bug 261: a directory that comes back old or empty is not always caught up
 
+**Found by** the comparison of the documents with the brief: row D14 of [the list of promises](../docs/promises.md).
+
 **How it shows.** A new job goes on from an older commit, or from phase 0, if its directory was put back or emptied. A running job
 catches the directory up at its next commit if that still has the job's claim. If the claim is gone or an older one, the job is aborted, and what it
 held in memory ends with it. Processes that see different directories, as on disks of their own, are [refused before any work](bug-03-local-directories.md).

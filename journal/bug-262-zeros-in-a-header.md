@@ -1,5 +1,7 @@
 # Bug 262: zeros that began in a header hid the reads that they covered
 
+**Found by** someone who was not recorded.
+
 **How it showed.** A plain file with a stretch of zeros, as a crash or a broken download leaves, was counted with exit code 0. In FASTA the zeros
 had to begin in a header, and in FASTQ also to end in one.
 

@@ -1,5 +1,7 @@
 # Bug 265: A lead that was named lost replaced a newer result
 
+**Found by** an outside check against the promises, at commit 65b7d43.
+
 **How it showed.** Rank 0's host froze as `relay-kmer` published. The others finished without it, and a second job wrote
 the same files. The host woke, and the first job's dump and histogram replaced the second's. With `--parts`, its manifest did.
 

@@ -1,5 +1,7 @@
 # Bug 266: A stall after heavy loss has ended
 
+**Found by** an outside check against the promises, at commit 65b7d43.
+
 **How it shows.** After 21 s of 20% loss at a timeout of 4 s, a job that was making conveyors stood still for up to 15.5 s on a
 sound network, and then went on rightly. 2 of 28 runs stood for over 10 s. With aimed losses it stood for 22 s, at a timeout of 7 s.
 

@@ -1,5 +1,7 @@
 # Bug 267: Where the fence against a late lead did not hold
 
+**Found by** someone who was not recorded.
+
 **How it showed.** As [bug 265](bug-265-late-lead-replaces-a-result.md), in a folder that may be written but not read.
 
 **Cause.** Such a folder can't be listed, so the lost lead's hidden file was not found.

@@ -1,5 +1,7 @@
 # Bug 268: One lost retry breaks a link to a paused process
 
+**Found by** someone attacking the fix of bug 266.
+
 **How it shows.** A process is paused, and its kernel drops bytes that it had offered room for. About a minute into the pause, a cut of 1.5 s meets one of
 the sender's retries. 30 s later the epoch fails with `broken_link`, and nobody is named: 3 of 4 runs at a timeout of 7 s, and 2 of 5 at 65b7d43.
 The drop was forced, by lowering `SO_RCVBUF` from outside, and the cut was aimed. Where no retry is lost, the job goes on only at the next one, up to 30 s after the pause.

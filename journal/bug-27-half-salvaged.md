@@ -1,5 +1,7 @@
 # Bug 27: a refused allocation in a salvage counted updates twice
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** After a loss, a survivor saved its part and ran out of memory before it had saved the receipts.
 
 **Cause.** The salvage replaced the shards of the last commit one container at a time.

@@ -1,5 +1,7 @@
 # Bug 28: the statistics said "done" for an aborted job
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **Cause.** The outcome was taken from the verdict, which comes a moment after the alarm. A process that aborts
 and returns has left by then. The writer also settled the outcome before it collected the accounts.
 

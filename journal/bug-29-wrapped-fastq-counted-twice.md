@@ -1,5 +1,7 @@
 # Bug 29: Wrapped FASTQ was counted twice, or refused
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Wrapped qualities that looked like the start of a record made the last reads count twice. Others made
 a sound file an error.
 

@@ -1,5 +1,7 @@
 # Bug 30: Damage in a split gzipped file was kept across a loss
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** One host read a flipped bit and was then lost. The run gave wrong counts with exit 0.
 
 **Cause.** The checksum was compared after counting, and the round was kept before that.

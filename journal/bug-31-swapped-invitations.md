@@ -1,5 +1,7 @@
 # Bug 31: swapped invitations mixed two jobs
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A user who could write to `RELAY_JOIN_DIR` swapped the names of two invitations that it could not
 read. Each job's other ranks then joined the other job.
 

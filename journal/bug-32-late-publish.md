@@ -1,5 +1,7 @@
 # Bug 32: an excluded rank 0 published a commit that a restore had ruled out
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Rank 0 stalled before its rename. The survivors restored phase 3, rank 0 woke, and a new job found
 phase 4.
 

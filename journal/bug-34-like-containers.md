@@ -1,5 +1,7 @@
 # Bug 34: two like containers that are made in different orders swap their updates
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **Open** for containers without labels.
 
 **How it shows.** One process makes `a` and then `b`, another `b` and then `a`, with the same types and sizes. Updates of `a` land in `b`, with `done`.

@@ -1,5 +1,7 @@
 # Bug 35: with large blocks, a little packet loss stopped the epoch for ever
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** With items of 128 KiB, 3% loss for 3 s left the epoch standing on a healthy network.
 
 **Cause.** Congestion shrank the window to one block, and a sender's part was half of that: none. Only blocks that move open

@@ -1,5 +1,7 @@
 # Bug 36: a stranger overflowed the launcher's stack
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A local user kept 256 or more silent callers ready at once. The launcher died of SIGSEGV, and the job
 with it.
 

@@ -1,5 +1,7 @@
 # Bug 37: a stranger's lingering socket froze an agent
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Before Linux 6.16, a local user passed an agent a socket with `SO_LINGER` and unsent bytes. The agent
 blocked in the read that discarded it, and no crash was told.
 

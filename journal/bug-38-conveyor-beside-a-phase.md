@@ -1,5 +1,7 @@
 # Bug 38: a conveyor beside an open phase deadlocked
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Python's `for items, _ in conveyor.stream(...): counts.add(items)` hung on large input. So did the same in C++, an epoch
 after updates, making a conveyor in a phase, and `finish()` inside an open epoch.
 

@@ -1,5 +1,7 @@
 # Bug 39: walks, searches and pauses failed with `overflow`
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** With default options and no fault, the documented walk and a breadth-first search failed. So did a pause of 5 s, a
 gather of 70 KB values, and 3.3 MB of large items under a cap of 4 MiB.
 

@@ -1,5 +1,7 @@
 # Bug 40: `relay run` never ended after the pause limit had expelled a hung process
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **Cause.** The launcher took every running child that had been a member for one that was still at work.
 
 **Fix.** A child that has been named lost, and has not called Relay for the pause limit, no longer counts.

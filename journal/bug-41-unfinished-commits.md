@@ -1,5 +1,7 @@
 # Bug 41: unfinished commits filled the disk
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** With room for two and a half commits, one job was killed in a commit, and every later one ran out of
 room.
 

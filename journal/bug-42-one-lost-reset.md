@@ -1,5 +1,7 @@
 # Bug 42: one lost reset kept a job from starting
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **Cause.** A launcher that had called the rendezvous waited for the answer without sending anything, so it
 never learnt that the far end had gone.
 

@@ -1,5 +1,7 @@
 # Bug 43: With a pause limit, `relay-kmer` expelled its own processes
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Processes that were indexing a large gzipped file were named lost, with no fault.
 
 **Cause.** Only `advance` in an open epoch shows Relay that a process is at work. Indexing, counting, sorting and

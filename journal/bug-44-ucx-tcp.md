@@ -1,5 +1,7 @@
 # Bug 44: a stranger could write to any address through `ucx-tcp`
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** With `RELAY_FABRIC=ucx-tcp`, 41 bytes to UCX's port crashed the process. UCX's sockets also leaked
 into children.
 

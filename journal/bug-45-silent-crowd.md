@@ -1,5 +1,7 @@
 # Bug 45: a silent crowd failed a job (partly open)
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** 7,000 silent calls to one process, locally or over TCP, failed the job or had a healthy node named.
 
 **Cause.** A full reception took no calls for 250 ms at a time. The kernel's queue filled, and the job's own calls then

@@ -1,5 +1,7 @@
 # Bug 46: a forwarder starved one sender for as long as another streamed
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** One flushed item shared a forwarder with a stream to the same slow target, and with a trickle to another. It
 arrived only when the stream ended.
 

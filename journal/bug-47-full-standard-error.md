@@ -1,5 +1,7 @@
 # Bug 47: a full standard error held back the news of a crash
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **Cause.** The launcher is also the agent, and wrote its lines with a blocking `write`. So did the control
 thread of each process, for "waiting for rank".
 

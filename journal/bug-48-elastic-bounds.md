@@ -1,5 +1,7 @@
 # Bug 48: elastic conveyors whose bounds differed overran the heap, or hung
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** With bounds of 1,100,000 and 2,000,000 bytes, an item beyond the smaller was copied over the heap. With 1,000 and 2,000,000, the job hung.
 
 **Cause.** Nothing compared the bounds. A hall was lent for any item that fitted the halls, and only some processes made the second conveyor.

@@ -1,5 +1,7 @@
 # Bug 49: a Python daemon thread inside Relay aborted a job that had succeeded
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A script with a daemon thread that watched `job.failure` died of SIGABRT after its last line.
 
 **Cause.** Once the interpreter is ending, it ends a thread that wants the GIL with `pthread_exit`. That unwinds the stack, and the

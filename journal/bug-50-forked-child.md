@@ -1,5 +1,7 @@
 # Bug 50: a forked child that returned from `main()` failed its parent's job
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** The parent's next epoch failed with "let go of a conveyor that rank 1 is still using".
 
 **Cause.** The child destroyed its copy of the conveyor, which marked the links in shared memory as closed.

@@ -1,5 +1,7 @@
 # Bug 53: `--max-memory 300M` reached 520 MiB
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A commit of the counters went far past the limit.
 
 **Cause.** Nothing checked during commits, sorts or the formatting of output.

@@ -1,5 +1,7 @@
 # Bug 54: weak and readable secrets were accepted
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** `relay run` took a secret file of mode 666, and the secret "a". Its own advice left out the umask.
 
 **Cause.** It checked only that the secret was not empty.

@@ -1,5 +1,7 @@
 # Bug 55: A private output became readable by all
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** An output or a statistics file of mode 600 had 644 after the next run.
 
 **Cause.** The file that is renamed over it was made with the default mode.

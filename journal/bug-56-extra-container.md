@@ -1,5 +1,7 @@
 # Bug 56: an extra container in one process hung the job
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** If all made and destroyed a container, and then one process made another, the job hung where `misuse` is promised.
 
 **Cause.** A process gave notice before it waited in a constructor, but only once between two phases, since nobody reads the tree's links

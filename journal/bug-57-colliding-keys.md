@@ -1,5 +1,7 @@
 # Bug 57: crafted long keys collided under every multiplier
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** 512 keys of 80 bytes made a table split until 2 GiB were used up.
 
 **Cause.** A change of a word's top bit passes a 64-bit product unchanged, whatever the multiplier, and the next word could undo it.

@@ -1,5 +1,7 @@
 # Bug 58: with a PID namespace for each rank, one rank's end kills the host's agent
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **Open.** `known_bugs.58-agent_dies_on_one_host` and `known_bugs.58-agent_dies_with_its_starter`, which has three hosts, show it.
 The host's other ranks get `excluded` at once, even in an epoch that a rank had finished.
 

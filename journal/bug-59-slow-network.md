@@ -1,5 +1,7 @@
 # Bug 59: a slow network ended the job
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 From a round trip of about a seventeenth of the timeout, healthy hosts named each other after one pause or crash, or with no fault at all.
 
 **Causes.** A write counted as answered only when all writes were, which on a slow network is never. Calls were given up after a fixed time, before

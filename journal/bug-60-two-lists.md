@@ -1,5 +1,7 @@
 # Bug 60: survivors that went on together held different lists
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 Or they held one without a crashed rank, or differed in the reason.
 
 **Causes.** There were three.

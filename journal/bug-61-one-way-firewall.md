@@ -1,5 +1,7 @@
 # Bug 61: after a firewall closed ports in one direction, some were never told
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 An agent whose own connections worked saw its peers' kernels answer, heard nothing from them, and took them to be paused for ever.
 
 **Fix.** An agent that has had nothing on the connection that it accepted, while its own works, calls the roll and says for how long. A peer that is running answers on the

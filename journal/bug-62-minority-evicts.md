@@ -1,5 +1,7 @@
 # Bug 62: a minority that came back evicted the majority
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 Under `allow_minority` an agent obeyed any succession, also one that a single node had made while it was cut off.
 
 **Fix.** A succession that is made without a quorum says which agents were within its reach. One that was not, and whose own side is a quorum, ignores it, and the proposals and votes

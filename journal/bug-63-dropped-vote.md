@@ -1,5 +1,7 @@
 # Bug 63: a host whose processes had died gave up its vote
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 An agent left as soon as any other waited for a replacement, so that its launcher could be started again. `relay run` left once it had dismissed its spares. And wherever `SLURM_JOB_ID` was set, an agent left at once.
 
 **Fix.** An agent makes way only if the rest are a quorum without it and without every other that has no process. One that is about to be named stays until the ruling is decided.

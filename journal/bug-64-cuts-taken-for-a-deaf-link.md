@@ -1,5 +1,7 @@
 # Bug 64: cuts within the timeout were taken for a deaf link
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** With all defaults, one cut of 24 s on an idle link failed the epoch as `broken_link`. So did cuts of 16, 12 and 14 s.
 
 **Cause.** A link was deaf after six unanswered retries, and twice the timeout plus 2 s since its last acknowledgement. On an

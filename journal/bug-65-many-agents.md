@@ -1,5 +1,7 @@
 # Bug 65: among hundreds of agents a crash is told late (fixed at 512, partly at 1,000)
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** At 149963b a kill was told after 21 to 88 s among 512 agents on one machine, where 5 s are promised.
 
 **Cause.** Once a round of reports outlasts the timers, every agent pings every other, and ballots duel.

@@ -1,5 +1,7 @@
 # Bug 66: one slow or paused agent held back the news of a cut
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 An agent's own pauses stopped its clocks, and everyone waited for as long as it had doubts.
 
 **Fix.** The kernel knows that it has had no answer since the last data, so a pause now excuses only the silence before that. And an agent that doubts only those that

@@ -1,5 +1,7 @@
 # Bug 68: the kernel ended data connections before the timeout
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** With `net.ipv4.tcp_retries2` at 5, a cut of 20 s failed the epoch at a timeout of 60 s. The default of 15 does the
 same after 940 s.
 

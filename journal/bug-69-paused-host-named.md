@@ -1,5 +1,7 @@
 # Bug 69: a paused host is named after a reset, or a cut of nearly the timeout
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A paused host was named if a firewall reset its connections for a moment or forgot them, if its socket filled while a
 firewall refused calls, or after a cut of 24.9 s.
 

@@ -1,5 +1,7 @@
 # Bug 70: forged packets name a healthy node, or keep a dead one alive
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** One forged FIN on a connection between agents had a healthy node named, and in a job of two that node then waited for ever.
 Forged acknowledgements kept a dead host from being named.
 

@@ -1,5 +1,7 @@
 # Bug 71: polling `relay status` had a paused process named
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Each enquiry leaves a call in a paused process's queue. Once that was full, a new conveyor's links could not be made, and the process was named. A low `somaxconn` did the same.
 
 **Cause.** The kernel ignores calls to a full queue, just as a firewall would, and a call that was not taken counted as a dead link.

@@ -1,5 +1,7 @@
 # Bug 72: a host that passed only small packets was never named (partly open)
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** Every epoch ended in `broken_link` with nobody named, so the job regrouped until it gave up. A dead UCX fabric did the same.
 
 **Cause.** The agents' messages are small and get through, and a deaf data link blamed neither end.

@@ -1,5 +1,7 @@
 # Bug 73: a one-way cut was told late
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **Causes.** A peer that hears nothing repeats its data, and Linux records each repeat as an acknowledgement, so the peer seemed to answer. And an agent that wanted to vouch for an accused one waited for keepalive.
 
 **Fix.** Repeats are found by the count of data packets, and are no answer. The accused is sent something to acknowledge. At the default timeout the news came after 29.2 s, in place of 35.7 s.

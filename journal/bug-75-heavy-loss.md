@@ -1,5 +1,7 @@
 # Bug 75: a loss of a quarter of the packets names a healthy host
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 This is far rarer now. It can't be ruled out, since any number of tries may be lost.
 
 **Cause.** A connection backs off, and the call that should replace it loses a packet of its handshake, which the kernel repeats only after 1 to 3 s. Meanwhile data from the peer keeps the kernel from probing.

@@ -1,5 +1,7 @@
 # Bug 76: other seeds of the simulator broke its rules
 
+**Found by** the review of commit 149963b that made the first list of bugs, with fresh seeds of the simulator.
+
 A seed replays only on one commit, so the causes were mended and not the seeds.
 
 | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # Bug 77: a crash under a paused agent is told only when that wakes (open)
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it shows.** While a launcher is stopped, one of its processes is killed. Its neighbours' sockets close, but nobody is told.
 
 **Cause.** Only a node's own agent reports its exits.

@@ -1,5 +1,7 @@
 # Bug 78: an item waits behind items for a rank that is computing (open)
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it shows.** On two hops, rank 3 pushes 60,000 items to rank 1, which computes for 8 s, and then one to rank 2. That one takes
 7 s, although ranks 3, 0 and 2, its whole route, keep advancing. Nothing is lost or reordered.
 

@@ -1,5 +1,7 @@
 # Bug 79: the memory bound was passed with tiny packets
 
+**Found by** the review of commit 149963b that made the first list of bugs.
+
 **How it showed.** A process used 122% of its bound at an MTU of 256, and up to 173% at 128.
 
 **Cause.** The kernel spends about as much on a small packet as on one of 1,500 bytes, and credit was counted for the latter.

@@ -1,5 +1,7 @@
 # Bug 80: an exception from a slice that was no std::exception did not abort the job
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **How it showed.** `throw 42` in `make` left `run_resumable` as an exception, with the `State` not marked as failed.
 
 **Cause.** Only `std::exception` was caught.

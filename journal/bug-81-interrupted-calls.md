@@ -1,5 +1,7 @@
 # Bug 81: an interrupted open or fsync aborted the job
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **How it showed.** With `EINTR` from `fsync`, as a network file system may give, the restore failed.
 
 **Cause.** Only `read` and `write` were tried again.

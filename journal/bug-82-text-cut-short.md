@@ -1,5 +1,7 @@
 # Bug 82: a refused allocation cut a file's name short
 
+**Found by** the simulator of committed state, in the test `sim.state.no_memory_with_directory`.
+
 **How it showed.** In `sim.state.no_memory_with_directory`, a process wrote its shards under a wrong name and carried
 on.
 

@@ -1,5 +1,7 @@
 # Bug 83: a process that was named could be told aborted
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **How it showed.** By reading, and then in a unit test: if one process aborted while another was named, that one got
 `aborted`, though `excluded` comes first among the reasons.
 

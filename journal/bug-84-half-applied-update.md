@@ -1,5 +1,7 @@
 # Bug 84: a part was salvaged after its operation had thrown
 
+**Found by** someone who was not recorded.
+
 **How it showed.** An operation changed its value and threw, `make` caught that, and a loss outran the abort. The update
 then counted twice.
 

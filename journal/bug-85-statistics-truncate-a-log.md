@@ -1,5 +1,7 @@
 # Bug 85: `RELAY_STATS=/dev/stdout` emptied the log
 
+**Found by** someone who was not recorded.
+
 **How it showed.** With the standard output appended to a file, what that file held was gone. It is a twin of bug 5.
 
 **Cause.** The link was opened again, with truncation.

@@ -1,5 +1,7 @@
 # Bug 86: `relay-kmer` ignored a folder that failed to sync
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **How it showed.** With `EIO` from the folder's `fsync`, the run exited with 0.
 
 **Cause.** Every refusal was taken for a file system that can't sync folders.

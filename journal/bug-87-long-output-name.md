@@ -1,5 +1,7 @@
 # Bug 87: A long output name failed after other files were published
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **How it showed.** A legal name of 255 bytes failed at the very end, as did one that was too long.
 
 **Cause.** The hidden name is longer than the real one, and neither was tried before publishing.

@@ -1,5 +1,7 @@
 # Bug 89: Gzip with zeros after it was refused as damaged
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **How it showed.** `gzip` reads such a file, and `relay-kmer` did not.
 
 **Cause.** The zeros were taken for the header of another member.

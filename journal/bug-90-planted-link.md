@@ -1,5 +1,7 @@
 # Bug 90: An output followed a link that another user had planted
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **How it showed.** In a folder such as `/tmp`, another user's link had one of the user's own files replaced. A link to a
 file that did not exist was replaced itself.
 

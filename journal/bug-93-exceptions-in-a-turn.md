@@ -1,5 +1,7 @@
 # Bug 93: after an exception, `Updates` reported a misuse that was none
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **How it showed.** After a handler had thrown out of `finish()`, `progress()` threw `MisuseError` for a conveyor that "had more to push".
 
 **Cause.** `finish()` had closed the conveyors, and `progress()` opened them again. And an exception from anywhere in a turn but a handler left the state at "in a

@@ -1,5 +1,7 @@
 # Bug 94: an update after `std::move(map.local())` crashed
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **How it showed.** A program that moved its results out between phases, and went on, crashed in the next phase. An array did the same.
 
 **Cause.** The part was left without its memory, and updates are applied unchecked.

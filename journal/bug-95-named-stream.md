@@ -1,5 +1,7 @@
 # Bug 95: a `break` out of a Python stream that had a name hung the next call
 
+**Found by** the review of commit 149963b that made the first list of bugs, which saw it once or by reading.
+
 **How it showed.** With `stream = conveyor.stream(...)`, a `break` in one process left all waiting, where `misuse` is promised.
 
 **Cause.** The epoch was given up when its generator was dropped, and the name kept that alive.

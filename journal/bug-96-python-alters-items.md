@@ -1,5 +1,7 @@
 # Bug 96: Python altered items as it converted them
 
+**Found by** an outside check against the promises, at commit 149963b.
+
 **How it showed.** An int64 of 2^53 + 1 arrived rounded in a float64, and so did a list's 2^24 + 1 in a float32. 10^60 became infinity, 2 became `True`, 7 bytes were cut to `V4`,
 the year 3000 became 1830 in nanoseconds, and records whose fields were in another order were swapped.
 

@@ -1,5 +1,7 @@
 # Bug 97: Python's signed counters were restored into unsigned ones
 
+**Found by** an outside check against the promises, at commit 149963b.
+
 **How it showed.** A commit of `int64` counters was accepted for `uint64`, and -1 came back as 2^64 - 1. The same held for 32 bits.
 
 **Cause.** Both were one native type, so nothing in a commit told them apart.

@@ -1,5 +1,7 @@
 # Bug 98: an elastic conveyor accepted a large item that it could not send
 
+**Found by** an outside check against the promises, at commit 149963b.
+
 **How it showed.** Under `RELAY_WHEN_QUIET`, a push after `relay_advance(true)` with nothing pulled is misuse. A large item was accepted instead. Then `relay_advance` returned
 `RELAY_ERROR_MISUSE`, the item was not delivered, and the epoch did not fail.
 

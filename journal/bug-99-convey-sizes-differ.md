@@ -1,5 +1,7 @@
 # Bug 99: `convey_begin` with different sizes gave `broken_link`
 
+**Found by** an outside check against the promises, at commit 149963b.
+
 **How it showed.** After a first epoch, one process began with 512 bytes and the others with 8. All got `broken_link`, which a recovery retries, where `misuse` is promised.
 
 **Cause.** The process whose items had outgrown its connections dropped them, while the others began an epoch on them.
