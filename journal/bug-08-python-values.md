@@ -15,7 +15,7 @@ marked JSON objects and come back as they were. Refusing them was tried first, a
 `test_values_come_back_as_they_were_or_are_refused`.
 
 **Cost.** A commit walks its values in Python. Older commits are read as before; an older build would not understand the two marks.
-A dict comes back in the order of its keys. A commit also walks the keywords of `State`. A program that keeps one list in two places, or changes a
+A dict came back in the order of its keys, until [bug 310](bug-310-dicts-change-their-order.md). A commit also walks the keywords of `State`. A program that keeps one list in two places, or changes a
 keyword's original, now gets an error even where no harm would have come of it.
 
 **Attempt to break it.** One list in two places of `values` gave another answer after a restart, and changes to a list that was given as a keyword were never

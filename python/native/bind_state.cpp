@@ -14,10 +14,22 @@ namespace py = pybind11;
 /// A State, and all that must outlive it but the counters.
 struct Keeping {
   Keeping(std::shared_ptr<Checkpoints> held_in, Phases& phases)
-      : checkpoints(std::move(held_in)), state(*checkpoints, phases.updates, values) {}
+      : checkpoints(std::move(held_in)), state(kept_values(), *checkpoints, phases.updates) {}
+
+  /// Equal dicts may differ in their order. Rank 0's is the one that is kept.
+  detail::KeptValues kept_values() {
+    auto kept = detail::KeptValues::of(values);
+    kept.align = [this](const detail::KeptValues::Broadcast& broadcast) {
+      const detail::Bytes first = broadcast(detail::Bytes{digest}.append(values));
+      if (first.starts_with(digest)) values = std::string_view{first}.substr(digest.size());
+    };
+    return kept;
+  }
 
   std::shared_ptr<Checkpoints> checkpoints;
   std::string values;
+  /// Of the values, whatever their order.
+  std::string digest;
   State state;
 };
 
@@ -34,9 +46,10 @@ class StateHandle {
 
   /// Takes the program's values, and returns them as they are afterwards.
   template <Status (State::*call)()>
-  std::string run(const std::string& values) {
-    return session_.wait_for([phases = phases_, keeping = keeping_, values] {
+  std::string run(const std::string& values, const std::string& digest) {
+    return session_.wait_for([phases = phases_, keeping = keeping_, values, digest] {
       keeping->values = values;
+      keeping->digest = digest;
       const Status status = (keeping->state.*call)();
       if (status == Status::failed) throw JobFailed{phases->updates.job().failure().value()};
       return keeping->values;

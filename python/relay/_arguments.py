@@ -4,10 +4,14 @@ import datetime
 import hashlib
 import numbers
 import weakref
+from collections.abc import Sized
 
 import numpy as np
 
 from relay import _native
+
+_ARRAY_PROTOCOLS = ("__array__", "__array_interface__", "__array_struct__")
+_PLAIN = frozenset([bool, int, float, complex, str, bytes])
 
 _holders_of_parts = weakref.WeakValueDictionary()
 
@@ -38,16 +42,35 @@ def conveyor_options(*, memory_bytes=None, hops=None, max_nap=None, packing=None
 
 def items(values, dtype):
     """A contiguous array of this dtype. A list is judged by its values, an array by both."""
+    values = _unwrapped(values)
     if isinstance(values, np.ndarray):
         converted = values.astype(dtype, order="C", casting="safe", copy=False)
         if values.dtype != dtype:
             _require_same_places(values.dtype, dtype)
             _require_unaltered(values, converted)
         return converted
-    if dtype.names is not None:
-        _require_same_places_in(values, dtype)
+    _require_arrays_fit(values, dtype)
     _require_fit(np.array(values, _with_objects(dtype)), dtype)
     return np.array(values, dtype)
+
+
+def _unwrapped(values):
+    """An array, if `values` has a dtype of its own, as a memoryview or a column of pandas does."""
+    _require_unmasked(values)
+    if isinstance(values, (np.ndarray, np.generic, list, tuple, str, bytes)):
+        return values
+    if not any(hasattr(values, name) for name in _ARRAY_PROTOCOLS):
+        try:
+            memoryview(values)
+        except TypeError:
+            return values
+    array = np.asarray(values)
+    return array.tolist() if array.dtype == object else array
+
+
+def _require_unmasked(values):
+    if isinstance(values, np.ma.MaskedArray) and any(np.ma.getmask(values).tobytes()):
+        raise ValueError("masked values can't be sent. Leave them out, or use filled()")
 
 
 def _require_same_places(given, dtype):
@@ -55,27 +78,44 @@ def _require_same_places(given, dtype):
     for old, new in zip(given.names or (), dtype.names or ()):
         if old != new and (old in dtype.names or new in given.names):
             raise TypeError(f"the field {old!r} of {given} would become {new!r} of {dtype}")
+        if given[old].shape != dtype[new].shape:
+            raise TypeError(f"the field {old!r} of {given} has another shape in {dtype}")
         _require_same_places(given[old].base, dtype[new].base)
 
 
-def _require_same_places_in(values, dtype):
+def _require_arrays_fit(values, dtype):
+    """Looks at the arrays and records inside a list. To make Python's values of them would hide
+    the names and shapes of their fields, their masks, and the unit of their times.
+    """
+    values = _unwrapped(values)
     if isinstance(values, (np.ndarray, np.void)):
         _require_same_places(values.dtype, dtype)
-    elif isinstance(values, tuple) and len(values) == len(dtype):
+        _require_same_times(np.asarray(values), dtype)
+    elif isinstance(values, tuple) and dtype.names is not None and len(values) == len(dtype):
         for part, name in zip(values, dtype.names):
-            if dtype[name].base.names is not None:
-                _require_same_places_in(part, dtype[name].base)
-    elif isinstance(values, (list, tuple)):
-        for part in values:
-            _require_same_places_in(part, dtype)
+            if type(part) not in _PLAIN:
+                _require_arrays_fit(part, dtype[name].base)
+    elif isinstance(values, Sized) and not isinstance(values, (str, bytes)):
+        if not _PLAIN.issuperset(map(type, values)):
+            for part in values:
+                _require_arrays_fit(part, dtype)
+
+
+def _require_same_times(given, dtype):
+    if given.dtype.names is not None:
+        for old, new in zip(given.dtype.names, dtype.names or ()):
+            _require_same_times(given[old], dtype[new].base)
+    elif given.dtype.kind in "mM":
+        if dtype.kind != given.dtype.kind:
+            raise TypeError(f"can't cast {given.dtype} to {dtype}")
+        _require_unaltered(given, given.astype(dtype))
 
 
 def _require_unaltered(given, converted):
     """NumPy calls it safe to round a large integer to a float, and to let a time wrap around."""
     if given.dtype.names is not None and converted.dtype.names is not None:
         for old, new in zip(given.dtype.names, converted.dtype.names):
-            if given[old].shape == converted[new].shape:
-                _require_unaltered(given[old], converted[new])
+            _require_unaltered(given[old], converted[new])
         return
     if given.dtype.kind in "iu" and converted.dtype.kind in "fc":
         # One that was rounded up beyond the integers can't be converted back.
@@ -128,6 +168,8 @@ def _require_fit(exact, dtype):
             is_count = isinstance(value, (int, np.integer)) and type(value) is not np.timedelta64
             if value is not None and not is_count:
                 given = np.array([value], dtype.kind + "8")
+                if _has_lost_digits(value, given):
+                    raise ValueError(f"NumPy would alter {value!r}. Give an array of {dtype}")
                 _require_unaltered(given, given.astype(dtype))
     elif dtype.kind == "b":
         for value in exact.flat:
@@ -139,6 +181,13 @@ def _require_fit(exact, dtype):
                 raise ValueError(f"{value!r} does not have the size of {dtype}")
 
 
+def _has_lost_digits(time, converted):
+    """NumPy ignores the nanoseconds of pandas' times, and lets a text with many digits wrap."""
+    if isinstance(time, (str, bytes)) and converted.dtype.kind == "M":
+        return np.array([time], "M8[Y]").tobytes() != converted.astype("M8[Y]").tobytes()
+    return bool(getattr(time, "nanosecond", 0) or getattr(time, "nanoseconds", 0))
+
+
 def _is_nearest(value, result):
     """An integer must stay exact. A fraction such as 0.1 is exact in no float, so it may be
     rounded, but not to infinity.
@@ -147,18 +196,39 @@ def _is_nearest(value, result):
         value = value[()]
     if isinstance(value, (numbers.Integral, np.bool_)):
         return np.isfinite(result) and int(result.real) == int(value)
-    return isinstance(value, numbers.Number) and all(
+    if not isinstance(value, numbers.Number) or (value.imag and not np.iscomplexobj(result)):
+        return False
+    return all(
         (abs(old) == np.inf) == (abs(new) == np.inf)
         for old, new in [(value.real, result.real), (value.imag, result.imag)])
 
 
 def as_array(values):
     """As np.asarray, which would make floats of a list of integers on both sides of 2**63."""
+    _require_unmasked(values)
     array = np.asarray(values)
     has_become_floats = array.dtype.kind == "f" and isinstance(values, (list, tuple))
     if has_become_floats and all(isinstance(value, numbers.Integral) for value in values):
         return items(values, np.dtype(np.uint64))
     return array
+
+
+def amounts(values, dtype):
+    """To be added to counters of this dtype. Integers wrap and floats are rounded, as sums are."""
+    _require_unmasked(values)
+    array = np.asarray(values) if dtype.kind == "f" else as_array(values)
+    if dtype.kind == "f" and array.dtype == object:
+        if all(isinstance(value, numbers.Number) and not value.imag for value in array.flat):
+            array = array.astype(np.float64)
+    if array.dtype.kind not in ("biuf" if dtype.kind == "f" else "biu") and array.size > 0:
+        raise TypeError(f"can't add amounts of {array.dtype} to counters of {dtype}")
+    if array.dtype.kind != "f" or array.itemsize <= dtype.itemsize:
+        return array.astype(dtype, copy=False)
+    with np.errstate(over="ignore"):
+        converted = array.astype(dtype)
+    if (np.isinf(converted) != np.isinf(array)).any():
+        raise ValueError(f"an amount does not fit in {dtype}")
+    return converted
 
 
 def integers(values, what, widths):

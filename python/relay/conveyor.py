@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from relay import _arguments, _native
-from relay.errors import MisuseError
+from relay.errors import JobFailed, MisuseError
 
 # With its senders, such a batch fits in a core's own cache.
 _BATCH_BYTES = 512 * 1024
@@ -99,6 +99,7 @@ class _Stream:
         self._epoch = epoch
         self._give_up = give_up
         self._take_back = None
+        self._refusal = None
 
     def __iter__(self):
         # iter() and islice() drop their iterators too, and that is no sign of giving up.
@@ -107,10 +108,18 @@ class _Stream:
         return self._loop() if is_loop else self
 
     def __next__(self):
+        if self._refusal is not None:
+            raise copy.copy(self._refusal)
         if self._take_back is not None and not self._take_back():
             raise MisuseError("this stream can't go on, since its loop was left early")
         self._take_back = None
-        return next(self._epoch)
+        try:
+            return next(self._epoch)
+        except StopIteration:
+            raise
+        except BaseException as cause:
+            self._refuse_after(cause)
+            raise
 
     def close(self):
         self._epoch.close()
@@ -124,6 +133,16 @@ class _Stream:
             if is_open and self._take_back is None:
                 self._take_back = self._give_up(cause)
             raise
+        except BaseException as cause:
+            self._refuse_after(cause)
+            raise
+
+    def _refuse_after(self, cause):
+        """A generator that has raised would just end, as if its epoch were done."""
+        if isinstance(cause, JobFailed):
+            self._refusal = JobFailed(*cause.args)  # Without the traceback, which holds the stream.
+        elif self._refusal is None:
+            self._refusal = MisuseError(f"this stream can't go on, since it has raised {cause!r}")
 
 
 class Conveyor:

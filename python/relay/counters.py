@@ -63,10 +63,7 @@ class _Counters:
         A key may come more than once. This may wait for other processes to take their updates.
         """
         keys = _arguments.steady(_as_keys(keys))
-        amounts = np.asarray(amounts) if self.dtype.kind == "f" else _arguments.as_array(amounts)
-        if self.dtype.kind != "f" and amounts.dtype.kind not in "biu" and amounts.size > 0:
-            raise TypeError(f"can't add amounts of {amounts.dtype} to counters of {self.dtype}")
-        amounts = _arguments.steady(amounts.astype(self.dtype, copy=False))
+        amounts = _arguments.steady(_arguments.amounts(amounts, self.dtype))
         self._native.add(keys, _arguments.one_for_each(amounts, len(keys), "amounts"))
 
     def owners(self, keys):

@@ -1,7 +1,10 @@
 """Counters that outlive a loss: commit them after a phase, and restore them after a regroup."""
 
+import hashlib
 import json
 import os
+
+import numpy as np
 
 from relay import _arguments, _native
 from relay.errors import MisuseError
@@ -9,6 +12,9 @@ from relay.errors import MisuseError
 # The only key of a JSON object that stands for a tuple, or for a dict with other keys than strings.
 _TUPLE = "\0tuple"
 _PAIRS = "\0pairs"
+# NumPy's two come back as a float and a str. Other subclasses, such as enums, would lose more.
+_NUMBERS = (bool, int, float, np.float64)
+_TEXTS = (str, np.str_)
 
 
 class Checkpoints:
@@ -38,9 +44,9 @@ class State:
 
     def __init__(self, checkpoints, updates, /, **values):
         # A copy, since a retry must start from the same values. They are watched for changes.
-        self._keywords = {name: (value, _encode(value, f"values[{name!r}]"))
+        self._keywords = {name: (value, _unordered(value, f"values[{name!r}]"))
                           for name, value in values.items()}
-        self.values = {name: _decode(text) for name, (_, text) in sorted(self._keywords.items())}
+        self.values = {name: _decode(_encode(value, name)) for name, value in values.items()}
         self._native = _native.State(checkpoints._native, updates._native)
         self._was_restored = False
 
@@ -51,13 +57,13 @@ class State:
 
     def restore(self):
         """Brings all back as of the last commit, if there is one. Make the counters first."""
-        saved = _decode(self._native.restore(self._encoded_values()))
+        saved = _decode(self._native.restore(*self._encoded_values()))
         self.values = _refill(self.values, saved)
         self._was_restored = True
 
     def commit(self):
         """Finishes the phase, and saves all."""
-        self._native.commit(self._encoded_values())
+        self._native.commit(*self._encoded_values())
 
     def phases(self, end):
         """Restores if need be. Then yields each phase that is left below `end`, and commits it."""
@@ -70,21 +76,36 @@ class State:
 
     def _encoded_values(self):
         for name, (value, text) in self._keywords.items():
-            now = _encode(value, name)
+            now = _unordered(value, name)
             if now == text:
                 continue
-            kept = _encode(self.values.get(name), name)
+            kept = _unordered(self.values.get(name), name)
             if kept == text and not self._was_restored:
-                self.values[name] = _refill(self.values[name], _decode(now))
+                self.values[name] = _refill(self.values[name], _decode(_encode(value, name)))
             elif kept != now:
                 raise MisuseError(f"what was given to State as {name} has changed, but only its "
                                   f"copy is kept. Change values[{name!r}] instead")
             self._keywords[name] = (value, now)
-        return _encode(self.values, "values", paths={})
+        text = _encode(self.values, "values", paths={})
+        return text, hashlib.sha256(_sorted(text).encode()).hexdigest()
 
 
 def _encode(value, path, paths=None):
-    return json.dumps(_for_json(value, path, paths), sort_keys=True)
+    return json.dumps(_for_json(value, path, paths))
+
+
+def _unordered(value, path):
+    return _sorted(_encode(value, path))
+
+
+def _sorted(text):
+    """One text for all values that differ only in the order of their dicts."""
+    def sort_pairs(members):
+        if _PAIRS in members:
+            members[_PAIRS].sort(key=lambda pair: json.dumps(pair[0]))
+        return members
+
+    return json.dumps(json.loads(text, object_hook=sort_pairs), sort_keys=True)
 
 
 def _decode(text):
@@ -110,9 +131,9 @@ def _for_json(value, path, paths):
                  for key, part in value.items()]
         if all(isinstance(key, str) and key not in (_TUPLE, _PAIRS) for key in value):
             return dict(pairs)
-        return {_PAIRS: sorted(pairs, key=lambda pair: json.dumps(pair[0]))}
-    is_text = isinstance(value, str) and (value.isascii() or json.loads(json.dumps(value)) == value)
-    if is_text or value is None or isinstance(value, (int, float)):
+        return {_PAIRS: pairs}
+    is_text = type(value) in _TEXTS and (value.isascii() or json.loads(json.dumps(value)) == value)
+    if is_text or value is None or type(value) in _NUMBERS:
         return value
     raise TypeError(f"a State can't keep {path}, since this {type(value).__name__} would not come "
                     "back as it is. Use numbers, strings, and plain lists, tuples and dicts")

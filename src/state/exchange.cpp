@@ -77,6 +77,24 @@ Bytes Exchange::scatter(std::span<const Bytes> by_rank) {
   return own;
 }
 
+Bytes Exchange::broadcast(Bytes bytes) {
+  constexpr std::int64_t fan_out = 16;
+  const std::int64_t self = conveyor_.job().rank();
+  const std::int64_t size = conveyor_.job().size();
+  for (std::int64_t holders = 1; holders < size; holders *= fan_out) {
+    const std::int64_t end = self < holders ? std::min(size, holders * fan_out) : 0;
+    std::vector<Message> messages;
+    for (std::int64_t target = self + holders; target < end; target += holders) {
+      messages.push_back({static_cast<Rank>(target), 0, bytes});
+    }
+    begin(small_cell_bytes,
+          [&](Rank /*from*/, std::uint64_t /*tag*/, Bytes got) { bytes = std::move(got); });
+    send(messages);
+    finish();
+  }
+  return bytes;
+}
+
 bool Exchange::push_cell(Outgoing& outgoing) {
   if (outgoing.messages.empty()) return false;
   const Message& message = outgoing.messages.front();

@@ -46,6 +46,9 @@ class Exchange {
   detail::Bytes scatter(std::span<const detail::Bytes> by_rank);
   void barrier() { scatter({}); }
 
+  /// Returns rank 0's bytes. It takes a few epochs, so that nobody sends many copies.
+  detail::Bytes broadcast(detail::Bytes bytes);
+
  private:
   /// A message's first cell starts with this, and its last is padded. It fills a line of the
   /// cache, so that the other cells arrive in whole lines.

@@ -71,6 +71,11 @@ void Keeper::list_parts() {
   parts_.push_back(&receipts_.part());
 }
 
+void Keeper::align_values() {
+  if (!values_.align) return;
+  values_.align([this](Bytes bytes) { return exchange_.broadcast(std::move(bytes)); });
+}
+
 void Keeper::require_unchanged() const {
   if (restore_number_ != store_.restores) {
     throw MisuseError(
@@ -147,6 +152,7 @@ void Keeper::run_restore() {
   const Bytes orders = exchange_.scatter(orders_by_rank);
   Reader reader{orders};
   const auto choice = reader.take<RestorePlan::Choice>();
+  align_values();
   next_serial_ = choice.next_serial;
   store_.first_state = choice.first_state;
   // A job that goes on from a directory makes no commit of no phases. Its values are still the
@@ -364,6 +370,7 @@ void Keeper::salvage(Progress progress, const detail::Feed& feed) {
 
 void Keeper::commit_phase() {
   job_.show_life_during([this] {
+    align_values();
     HeldCommit& commit = save(phases_ + 1, {});
     send_copies(commit);
     write_to_disk(commit);

@@ -33,6 +33,7 @@ class Keeper {
  private:
   void run_restore();
   void list_parts();
+  void align_values();
   void require_unchanged() const;
   void require_label_of(const Manifest& manifest) const;
   void require_types_of(const WrittenCommit& written) const;

@@ -3,7 +3,7 @@
 import json
 import unittest
 
-from harness import launch, run_alone, run_cleanly
+from harness import launch, run, run_alone, run_cleanly
 from programs import SOURCE
 
 
@@ -185,6 +185,71 @@ class Misuse(unittest.TestCase):
                 assert arrived.tobytes() == np.array(items, np.dtype(dtype).base).tobytes(), dtype
 
         run_alone(program)
+
+    def test_no_wrapping_hides_a_conversion(self):
+        def program():
+            import collections, datetime
+            job = relay.Job.join()
+
+            class Column:
+                def __init__(self, array):
+                    self.__array__ = lambda dtype=None: np.asarray(array, dtype)
+
+            class Timestamp(datetime.datetime):
+                nanosecond = 999
+
+            edge = [("source", "u8"), ("target", "u8")]
+            swapped = np.array([(1, 2)], edge[::-1])
+            timed = np.array([(1, "2020-01-01T00:00:01.999999999")], "i8,M8[ns]")
+            masked = np.ma.array([1, 2], mask=[0, 1])
+            for dtype, items in [
+                    ("i8,M8[s]", list(timed)), ("M8[s]", Column(timed["f1"])),
+                    (("M8[s]", (1,)), [timed["f1"]]), ("f4", Column([2.0**24 + 1])),
+                    ([("v", "i8", 2)], list(np.array([([1, 2, 3],)], [("v", "i8", 3)]))),
+                    ([("v", "f8", 2)], np.array([(2**53 + 1,)], [("v", "i8")])),
+                    (edge, collections.deque(swapped)), (edge, memoryview(swapped)),
+                    ("f8", list(np.array([1 + 2j]))), ("i8", masked), (("i8", 2), [masked]),
+                    ("M8[ns]", ["3000-01-01T00:00:00.000000001"]),
+                    ("M8[ns]", [Timestamp(2020, 1, 1)])]:
+                raises((TypeError, ValueError), "", relay.Conveyor(job, dtype).exchange, 0, items)
+            for dtype, items in [
+                    ("i8,M8[ns]", list(timed)), ("i8", Column([1, 2])), ("u1", bytearray(b"ab")),
+                    ("u4", range(3)), ("u4", collections.deque([1])), ("i8", np.ma.array([1, 2])),
+                    ("u4", Column(np.array([1], object))), (edge[::-1], memoryview(swapped)),
+                    ("M8[ns]", ["2000-01-01T00:00:00.000000001", "NaT"])]:
+                arrived = relay.Conveyor(job, dtype).exchange(0, items).items
+                assert arrived.tobytes() == np.array(items, dtype).tobytes(), dtype
+
+            updates = relay.Updates(job)
+            sums = relay.Array(updates, 3, np.float32)
+            for amounts in masked, [None], [1e60], np.array([1 + 2j]), ["1"]:
+                raises((TypeError, ValueError), "", sums.add, [0] * len(amounts), amounts)
+            raises(ValueError, "masked", sums.add, masked)
+            sums.add([0, 1, 2], [0.5, 2**70, np.inf])
+            updates.finish()
+            assert sums.local.tolist() == [0.5, 2**70, np.inf]
+
+        run_alone(program)
+
+    def test_a_stream_that_has_raised_does_not_end_as_if_done(self):
+        def program():
+            def batches():
+                yield 0, [1]
+                raise KeyboardInterrupt
+
+            job = relay.Job.join()
+            conveyor, other = relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)
+            stream = conveyor.stream(batches())
+            raises(KeyboardInterrupt, "", list, stream)
+            raises(relay.MisuseError, "KeyboardInterrupt", list, stream)
+            failed = other.stream([(0, [1])])
+            for _ in range(2):
+                with raises(relay.JobFailed, "gave up"):
+                    for _ in failed:
+                        pass
+            return True
+
+        self.assertEqual(run(program, processes=1, nodes=1).results, {0: True})
 
     def test_a_stream_may_be_read_in_steps(self):
         def program():

@@ -2,7 +2,7 @@
 
 import unittest
 
-from harness import run, run_alone
+from harness import run, run_alone, run_cleanly
 from programs import temporary_folder
 
 
@@ -123,6 +123,46 @@ class State(unittest.TestCase):
             return later.values == {"kept": kept}
 
         self.assertTrue(run_alone(program))
+
+    def test_dicts_keep_their_order(self):
+        def program():
+            checkpoints, job = relay.Checkpoints(), relay.Job.join()
+            own_order = [(job.rank + step) % job.size for step in range(job.size)]
+            state = relay.State(checkpoints, relay.Updates(job), first={"z": 0, "a": 0},
+                                any_order=dict.fromkeys(own_order))
+            state.restore()
+            state.values["added"] = {2: {"liver": 1, "brain": 2}, 10: 0, 1: 0}
+            state.values["any_order"] = dict.fromkeys(own_order, 1)
+            state.commit()
+            later = relay.State(checkpoints, relay.Updates(job))
+            later.restore()
+            return repr(later.values)
+
+        # Enough for the order to be passed on by others than rank 0.
+        size = 18
+        expected = {"first": {"z": 0, "a": 0}, "any_order": dict.fromkeys(range(size), 1),
+                    "added": {2: {"liver": 1, "brain": 2}, 10: 0, 1: 0}}
+        self.assertEqual(run_cleanly(program, processes=size), [repr(expected)] * size)
+
+    def test_values_that_differ_in_more_than_order_are_misuse(self):
+        def program():
+            job = relay.Job.join()
+            with raises(relay.JobFailed, "equal values"):
+                state = relay.State(relay.Checkpoints(), relay.Updates(job), d={"a": job.rank})
+                state.restore()
+
+        self.assertEqual(sorted(run(program, processes=2).results), [0, 1])
+
+    def test_an_enum_is_refused(self):
+        def program():
+            import enum
+            checkpoints, updates = relay.Checkpoints(), relay.Updates(relay.Job.join())
+            for kind, value in (int, 1), (str, "a"), (float, 0.5):
+                step = enum.Enum("Step", {"FIRST": value}, type=kind).FIRST
+                raises(TypeError, "can't keep", relay.State, checkpoints, updates, step=step)
+            relay.State(checkpoints, updates, total=np.ones(2).sum()).restore()
+
+        run_alone(program)
 
     def test_a_list_that_a_restore_would_cut_loose_is_refused(self):
         def program():

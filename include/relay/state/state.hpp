@@ -73,9 +73,10 @@ class State {
         {&container.kept_, slices, counts, detail::digest_method<Argument>(), send_slice});
   }
 
- private:
+  /// For bindings.
   State(detail::KeptValues values, Checkpoints& checkpoints, Updates& updates);
 
+ private:
   Status run_feed(const detail::Feed& feed);
   void require_restore(const char* call) const;
   Status finish_phase_and(const std::function<void()>& step);

@@ -33,6 +33,12 @@ struct KeptValues {
   std::function<void(Reader)> load;
   /// Stands for their types and layouts.
   std::uint64_t label = 0;
+
+  /// Returns what rank 0 gave it.
+  using Broadcast = std::function<Bytes(Bytes)>;
+  /// For values that can be equal in differing bytes. It is called before they are saved, so that
+  /// all processes can take one form.
+  std::function<void(const Broadcast&)> align{};
 };
 
 }  // namespace relay::detail
