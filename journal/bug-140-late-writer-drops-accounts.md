@@ -17,12 +17,23 @@ once more, for half a second each. The roll call is shorter by as much, so leavi
 A crash as the others left could cost an account too, since its verdict also named those that were leaving, and they were passed over. A verdict now says which had left in good order, and those are
 still called (`test_a_crash_while_the_writer_collects_costs_no_other_account`). That can add a second's wait for the account of one that left long before.
 
-**Left to try.** Accounts that were handed in are lost if their holder crashes or calls `exit()`, and there is no file if nobody else is left (`known_bugs.140-writer_takes_accounts_along`). So are those that an early writer held, from a later
-edition (`known_bugs.140-early_writer_takes_accounts_along`). Their owners have exited by then, and to keep them until the last file is written would make every rank wait for the slowest. No other process is sure to outlast the holder, but its launcher is.
-The exact way is for the holder to keep the accounts in memory that it shares with `relay run`, and for that to write the file, or merge them into a later writer's. It was not built.
+**A holder that crashes, calls `exit()` or has written early** took the accounts along, and there was no file if nobody else was left. That is fixed for its host.
+Each agent shares one piece of memory with its processes, the `AccountStore`. A process appends its own account as it leaves, and every one that is handed in to it. A writer adds from there
+what it still lacks, under any launcher. An account that was only asked for is not kept, since its owner may go on counting.
 
-**Given up,** where the holder's whole host is lost. No fix is possible in general. An owner may wait only 5 s for a paused process, and its agent ends with it. If the host that will survive is paused for those seconds, no copy can be put there.
-Once the owner's host has ended its part and the holder's is lost, the account is nowhere that the last writer can reach.
+If no process on its host has written, `relay run` does, but only once every member anywhere is known to have gone, and it has the account of each that left in good order. Before that the outcome
+is open, and a missing account means that there is another writer. It waits for nothing, and never replaces a file of the same job, nor writes to a stream.
+
+The tests are `launcher.test_endings.LostHolder` and `AccountStore.*`. `test_a_paused_writer_is_passed_over_and_spoils_nothing_later` required that the woken rank 0 stay missing. It now
+requires that until the waking, and then a whole file with exact counts. That a poorer file replaces no fuller one is tested across hosts.
+
+It costs, only with `RELAY_STATS`, one descriptor in each process and agent, and shared memory on the writer's host as the job ends: some 20 KB for each process, so about 80 MB at 4,096.
+Past `ulimit -f` no more is kept. `Enrolment` has the program's name, `Enrolled` comes with a descriptor, and the ledger has a new flag.
+
+**Given up,** where the last writer is on another host than the holder (`known_bugs.140-accounts_stay_on_another_host`). No fix is possible in general. An owner may wait only 5 s for a paused process, and its agent ends with it. If the host that will survive is paused for those seconds, no copy can be put there.
+Once the owner's host has ended its part, and the holder's has too or is lost, the account is nowhere that the last writer can reach. To send every account to more hosts would make that rarer, and the end of every healthy job slower. It was not built.
+
+So it is for the file itself, if the holder ends last under another launcher. That may kill the agent with its last process, and only a parent can tell how an `exit()` ended (bug 134).
 
 **Attempt to break it.** In 16 schedules of pauses, wakings and kills, no account of a healthy rank was dropped, unless its holder was killed. But one was missing in 30% of jobs in which a rank called `exit(0)`
 just as the others left. The verdict on that exit also named those that were leaving, so they passed each other over. After an exit that fails nothing, nobody is passed over now

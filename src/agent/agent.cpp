@@ -106,6 +106,7 @@ void Agent::follow_start_up(Time now) {
   auto outcome = client_.take_outcome();
   if (!outcome) return;
   core_->start(std::move(outcome->roster), now);
+  if (statistics_) statistics_->first_roster = roster()->shown();
   if (is_leaving_) core_->leave(now);
   // A stranger's call must not end a running job.
   reception_->tolerate_shortage();
@@ -193,7 +194,8 @@ Agent::Program Agent::program(int serial) const {
           .is_present = guest.channel != nullptr,
           .process_id = conduct.process_id,
           .has_unfinished_epoch = conduct.unfinished > 0,
-          .has_chosen_to_end = conduct.has_chosen_to_end};
+          .has_chosen_to_end = conduct.has_chosen_to_end,
+          .has_seen_to_statistics = conduct.has_seen_to_statistics};
 }
 
 bool Agent::is_hung(int serial, Time now) const {
@@ -312,18 +314,28 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   if (enrolment.pause_limit_ms)
     timeouts.pause_limit = std::max(*enrolment.pause_limit_ms, 1U) * 1ms;
   guest.pause_limit = timeouts.pause_limit;
-  if (enrolment.stats_path) stats_paths_.insert(*enrolment.stats_path);
+  if (enrolment.stats_path) prepare_statistics(guest, enrolment);
   core_->enrol(member, guest.is_applicant, timeouts, *guest.ledger);
   if (!enrolments_) enrolments_.emplace();
   if (!guest.is_applicant) enrolments_->members.push_back(member);
   return std::nullopt;
 }
 
+void Agent::prepare_statistics(Guest& guest, const Enrolment& enrolment) {
+  guest.has_statistics = true;
+  stats_paths_.insert(*enrolment.stats_path);
+  if (statistics_ && statistics_->launch_rank < guest.member.launch_rank) return;
+  if (!statistics_) statistics_ = Statistics{insight::AccountStore::create()};
+  statistics_->launch_rank = guest.member.launch_rank;
+  statistics_->path = *enrolment.stats_path;
+  statistics_->program = enrolment.program;
+}
+
 void Agent::answer(int serial) {
   Guest& guest = guests_[serial];
   if (!guest.channel || guest.told == Told::outcome) return;
-  const auto give = [&](Told told, const FromAgent& message) {
-    tell(*guest.channel, message);
+  const auto give = [&](Told told, const FromAgent& message, std::vector<int> descriptors = {}) {
+    guest.channel->send(wire::encode(message), std::move(descriptors));
     guest.told = told;
   };
   if (failure()) return give(Told::outcome, *failure());
@@ -332,7 +344,11 @@ void Agent::answer(int serial) {
   if (roster() == nullptr || !guest.ledger) return;
   const std::optional<int> generation = roster()->generation;
   if (on_enrolled_) on_enrolled_(serial);
-  give(Told::outcome, Enrolled{guest.member, guest.is_applicant ? generation : std::nullopt});
+  std::vector<int> store;
+  if (guest.has_statistics && statistics_->store.memory())
+    store.push_back(statistics_->store.memory().number());
+  give(Told::outcome, Enrolled{guest.member, guest.is_applicant ? generation : std::nullopt},
+       store);
 }
 
 void Agent::listen_to(Guest& guest, Time now, bool checks_life) {

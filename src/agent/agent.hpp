@@ -12,6 +12,7 @@
 #include "bootstrap/rendezvous_server.hpp"
 #include "bootstrap/rendezvous_watch.hpp"
 #include "bootstrap/shared_ledger.hpp"
+#include "insight/account_store.hpp"
 #include "membership/agent_core.hpp"
 
 namespace relay {
@@ -42,6 +43,18 @@ class Agent {
     int process_id = 0;
     bool has_unfinished_epoch = false;
     bool has_chosen_to_end = false;
+    bool has_seen_to_statistics = false;
+  };
+
+  /// What is needed to write the statistics in place of the processes here.
+  struct Statistics {
+    insight::AccountStore store;
+    /// These three are of the lowest rank that has statistics.
+    Rank launch_rank = 0;
+    std::string path;
+    std::string program;
+    /// As programs saw it.
+    std::optional<Roster> first_roster;
   };
 
   Agent(os::Poller& poller, Config config, Time now);
@@ -66,6 +79,7 @@ class Agent {
   Program program(int serial) const;
   /// Where the processes here would write the statistics.
   const std::set<std::string>& stats_paths() const { return stats_paths_; }
+  const std::optional<Statistics>& statistics() const { return statistics_; }
   /// What it started has ended. `how` is such as "exited with code 3".
   void note_exit(int serial, const std::string& how);
 
@@ -78,6 +92,7 @@ class Agent {
   }
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
   RankSet crashed() const { return core_->crashed(); }
+  std::optional<Aftermath> aftermath() const { return core_->aftermath(); }
   void note_crash(Rank rank) { core_->note_crash(rank); }
   bool is_hung(int serial, Time now) const;
   /// It is hung, and not just because it was named lost: nobody would have it named.
@@ -104,6 +119,7 @@ class Agent {
     std::optional<SharedLedger> ledger;
     bool has_gone = false;
     bool was_turned_away = false;
+    bool has_statistics = false;
     std::optional<Duration> pause_limit;
     /// The last generation in which it asked for a regroup.
     std::optional<int> regrouped_from;
@@ -119,6 +135,7 @@ class Agent {
   /// Returns why not, if it can't be.
   std::optional<std::string> enrol(Guest& guest, const bootstrap::Enrolment& enrolment,
                                    Channel& channel);
+  void prepare_statistics(Guest& guest, const bootstrap::Enrolment& enrolment);
   bootstrap::Ticket ticket_for(int serial) const;
   void answer(int serial);
   void listen_to(Guest& guest, Time now, bool checks_life);
@@ -141,6 +158,7 @@ class Agent {
   std::deque<Guest> guests_;
   std::unordered_map<std::uint64_t, Guest*> guest_of_;
   std::set<std::string> stats_paths_;
+  std::optional<Statistics> statistics_;
   /// Yet to be sent to the rendezvous.
   std::optional<bootstrap::Enrolments> enrolments_;
   bool has_said_connected_ = false;

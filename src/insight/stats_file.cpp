@@ -194,6 +194,12 @@ bool writes_to(int number, const fs::path& path) {
          (::fcntl(number, F_GETFL) & O_ACCMODE) != O_RDONLY;
 }
 
+bool is_stream(const fs::path& path) {
+  std::error_code absent;
+  return (fs::exists(path, absent) && !fs::is_regular_file(path, absent)) || stream_behind(path) ||
+         writes_to(STDOUT_FILENO, path) || writes_to(STDERR_FILENO, path);
+}
+
 /// Opening the file again would give an offset of its own, and later output would overwrite this.
 void write_to_descriptor(int number, const fs::path& path, const Edition& edition,
                          const Summary& summary) {
@@ -362,11 +368,17 @@ void save_stats(const fs::path& path, const Edition& edition, const Summary& sum
   fs::remove(draft);
 }
 
+bool lacks_stats(const fs::path& path, const std::string& job) {
+  if (is_stream(path)) return false;
+  const std::string expected = opening_of({job});
+  std::string opening(expected.size(), ' ');
+  std::ifstream{path}.read(opening.data(), std::ssize(opening));
+  return opening != expected;
+}
+
 void add_crash_to_stats(const fs::path& path, const std::string& job, const Incident& crash) {
   std::error_code absent;
-  if (!fs::is_regular_file(path, absent) || stream_behind(path) || writes_to(STDOUT_FILENO, path) ||
-      writes_to(STDERR_FILENO, path))
-    return;
+  if (!fs::is_regular_file(path, absent) || is_stream(path)) return;
   const fs::path target = fs::canonical(path);
   const os::Descriptor lock = lock_current(target);
   std::ifstream old{target};

@@ -24,11 +24,7 @@ void Summary::add(const Account& account) {
   const auto found = row_of_incarnation_.find(account.incarnation);
   if (found == row_of_incarnation_.end() || !account.timeline.is_well_formed()) return;
   // A process may fail the job after its account was asked for, and then hands in another.
-  for (const Incident& incident : account.incidents) {
-    Incident& known = incidents_.try_emplace(incident.generation, incident).first->second;
-    if (incident.noticed < known.noticed) known = incident;
-    if (incidents_.size() > Account::max_incidents) incidents_.erase(incidents_.begin());
-  }
+  for (const Incident& incident : account.incidents) add_incident(incident);
   Row& row = rows_[found->second];
   if (std::exchange(row.has_reported, true)) return;
   ++reported_;
@@ -38,6 +34,12 @@ void Summary::add(const Account& account) {
   add_flows(row, account.flows);
   absences_.insert(absences_.end(), account.absences.begin(), account.absences.end());
   keep_longest(absences_, max_absences);
+}
+
+void Summary::add_incident(const Incident& incident) {
+  Incident& known = incidents_.try_emplace(incident.generation, incident).first->second;
+  if (incident.noticed < known.noticed) known = incident;
+  if (incidents_.size() > Account::max_incidents) incidents_.erase(incidents_.begin());
 }
 
 bool Summary::has_account_of(const Member& member) const {

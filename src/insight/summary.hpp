@@ -32,6 +32,8 @@ class Summary {
   void admit(const Roster& roster);
   /// Ignores one that is malformed, a stranger's, or a process's second.
   void add(const Account& account);
+  /// Of those of one generation, the earliest counts.
+  void add_incident(const Incident& incident);
   bool has_account_of(const Member& member) const;
 
   /// In the order of admission.

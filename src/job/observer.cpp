@@ -129,6 +129,7 @@ Reply Observer::reply_to(const Question& question, Time now) {
       account.incidents.back().generation >= current_->roster.generation)
     return Acknowledgement{false};
   if (has_handed_in_) return Acknowledgement{false};
+  store_.keep(account);
   hold(account);
   summary().add(account);
   account_arrived_.notify_one();
@@ -189,13 +190,15 @@ void Observer::see_to_statistics(bool has_finished, const std::function<void()>&
   const RankSet lost = verdict ? verdict->lost : RankSet{};
   // The others have gone on without it, and theirs is the story of the job.
   if (lost.contains(current_->self)) return;
+  const Account account = logbook_.account(current_->own_entry());
+  store_.keep(account);
   resign();
 
   Edition edition{job_name(*secret_), program_invocation_short_name, current_->roster.generation,
                   has_failed};
   // A verdict also has those that are leaving, and have yet to hand in or to write.
   RankSet absent = has_failed && verdict ? lost - verdict->left : RankSet{};
-  if (leave_it_to_a_lower_rank(edition, absent)) return;
+  if (leave_it_to_a_lower_rank(edition, account, absent)) return;
   collect_accounts(edition, absent);
 
   // A slow disk must not hold up the control thread, so the file is written without the lock.
@@ -210,19 +213,28 @@ void Observer::see_to_statistics(bool has_finished, const std::function<void()>&
     logbook_.record({edition.generation, 0, failure.message, failure.lost}, Clock::now());
     summary().add(logbook_.account(current_->own_entry()));
   }
-  const Summary finished = std::move(summary());
+  Summary finished = std::move(summary());
   summary_.reset();
   // Another process may have failed the job while this one was collecting.
   edition.has_failed |= finished.incidents().contains(edition.generation);
   is_written_as_done_ = !edition.has_failed;
   lock.unlock();
-  save_stats(*stats_path_, edition, finished);
+  // Their holder has crashed, called exit(), or written an earlier edition.
+  store_.add_to(finished);
+  edition.has_failed |= finished.incidents().contains(edition.generation);
+  try {
+    save_stats(*stats_path_, edition, finished);
+  } catch (const std::exception&) {
+    current_->ledger.note_statistics_seen_to();
+    throw;
+  }
+  current_->ledger.note_statistics_seen_to();
   os::log(os::LogLevel::info, "rank ", current_->self, " on ", current_->own_entry().host,
           " wrote the statistics to ", *stats_path_);
 }
 
-bool Observer::leave_it_to_a_lower_rank(const Edition& edition, RankSet& absent) {
-  const Account account = logbook_.account(current_->own_entry());
+bool Observer::leave_it_to_a_lower_rank(const Edition& edition, const Account& account,
+                                        RankSet& absent) {
   std::vector<Rank> silent;
   bool has_called_again = false;
   for (Rank rank = 0; rank < current_->self && !is_collected(edition); ++rank) {
@@ -336,8 +348,9 @@ void Observer::collect_accounts(const Edition& edition, const RankSet& absent) {
               if (account == nullptr) return true;
               const std::scoped_lock relock{mutex_};
               summary().add(*account);
-              if (account->incarnation != stragglers[index].incarnation)
-                holders.push_back(stragglers[index]);
+              if (account->incarnation == stragglers[index].incarnation) return true;
+              store_.keep(*account);
+              holders.push_back(stragglers[index]);
               return true;
             });
     stragglers = std::move(holders);

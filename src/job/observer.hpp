@@ -4,6 +4,7 @@
 // The file is written by the lowest rank that is still there. A process that leaves before that one
 // hands its account in, and those that have not yet left are asked for theirs. One that
 // takes accounts while a lower rank is paused passes them on, should that one wake in time.
+// Final accounts also go into the host's AccountStore, for a later writer there or for `relay run`.
 #pragma once
 
 #include <condition_variable>
@@ -14,6 +15,7 @@
 #include <mutex>
 #include <optional>
 
+#include "insight/account_store.hpp"
 #include "insight/canvass.hpp"
 #include "insight/logbook.hpp"
 #include "insight/stats_file.hpp"
@@ -29,6 +31,8 @@ class Observer {
   // For the application's thread.
 
   insight::Logbook& logbook() { return logbook_; }
+  /// Before there is a control thread.
+  void use(insight::AccountStore store) { store_ = std::move(store); }
   /// The process has joined.
   void open(const Secret& secret, std::shared_ptr<const Generation> first);
   /// The process has regrouped.
@@ -60,7 +64,8 @@ class Observer {
   void see_to_statistics(bool has_finished, const std::function<void()>& resign);
   /// Returns false if it falls to this process to write the file. It adds those that it has waited
   /// for in vain to `absent`, which starts as the lost.
-  bool leave_it_to_a_lower_rank(const insight::Edition& edition, RankSet& absent);
+  bool leave_it_to_a_lower_rank(const insight::Edition& edition, const insight::Account& account,
+                                RankSet& absent);
   /// Hands in the accounts that it holds, and its own.
   Handover hand_over(Rank writer, const insight::Account& own, Duration patience);
   Handover hand_in(Rank writer, const insight::Account& account, Duration patience);
@@ -75,6 +80,7 @@ class Observer {
   insight::Logbook logbook_;
   std::optional<Secret> secret_;
   os::Descriptor card_;
+  insight::AccountStore store_;
 
   /// The application's thread alone changes the generations, and reads them without the lock.
   std::mutex mutex_;

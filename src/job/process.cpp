@@ -87,6 +87,7 @@ bootstrap::Enrolled Process::enrol() {
       agent_.enrol(incarnation, ip, address.port(), timeouts_, *ledger_memory_);
   vigil.reset();
   witness_exit(ledger_memory_);
+  observer_.use(agent_.take_account_store());
   control_ = std::make_unique<ControlThread>(
       agent_.secret(), timeouts_, *ledger_memory_,
       ControlPlane::Parts{enrolled.member, std::move(listeners), agent_.release(), ledger_memory_,

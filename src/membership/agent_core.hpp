@@ -64,6 +64,9 @@ class AgentCore {
   bool has_any_given_up() const;
   /// In this generation. See Membership.
   RankSet crashed() const { return membership_ ? membership_->crashed() : RankSet{}; }
+  std::optional<Aftermath> aftermath() const {
+    return membership_ ? membership_->aftermath() : std::nullopt;
+  }
   /// Only its launcher sees a process die after it has left or called exit(). This fails nothing,
   /// and is for the launcher that has the statistics.
   void note_crash(Rank rank) {

@@ -59,6 +59,8 @@ struct Conduct {
   std::atomic<int> unfinished = 0;
   /// It has left the job, or called exit().
   std::atomic<bool> has_chosen_to_end = false;
+  /// It has written the statistics, or has said why it could not.
+  std::atomic<bool> has_seen_to_statistics = false;
 };
 
 /// For the writer of the statistics, which has left the job and is told no verdict. The agent only
@@ -150,6 +152,7 @@ class Ledger {
   bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
   bool has_heard_of_crash() const { return memory_.header().has_heard_of_crash; }
   void ask_who_crashes() const { memory_.header().crashes.is_wanted = true; }
+  void note_statistics_seen_to() const { memory_.header().conduct.has_seen_to_statistics = true; }
   RankSet crashed() const { return memory_.header().crashes.read(); }
   /// Until this is true, status() can tell nothing that the endgame does not know.
   bool has_news() const { return has_news_.load() || is_halted(); }

@@ -597,6 +597,21 @@ RankSet Membership::crashed() const {
   return ranks | own_.crashed;
 }
 
+std::optional<Aftermath> Membership::aftermath() const {
+  Aftermath aftermath;
+  RankSet gone = crashed();
+  const auto take = [&](const Report& report) {
+    gone.merge(report.exited);
+    aftermath.left.merge(report.left);
+    aftermath.has_quitter |= report.has_quitter;
+    aftermath.has_alarm |= report.cause && *report.cause != exit_cause();
+  };
+  for (const Report& report : reports_) take(report);
+  take(own_);
+  if (gone.count() < roster_.size()) return std::nullopt;
+  return aftermath;
+}
+
 bool Membership::needs_own_vote(bool can_be_replaced) const {
   if (minority_) return false;
   // Even one that is to be named may be what the ruling lacks, if others are paused.

@@ -16,6 +16,16 @@
 
 namespace relay {
 
+/// How a generation ended, once all its members have gone. Nobody can then regroup.
+struct Aftermath {
+  /// Those that left in good order.
+  RankSet left;
+  /// See Report.
+  bool has_quitter = false;
+  /// For any cause but an exit() with no epoch under way.
+  bool has_alarm = false;
+};
+
 class Membership {
  public:
   /// Losses that strike together are noticed a little apart, and should make one list.
@@ -78,6 +88,8 @@ class Membership {
   bool has_quitter() const;
   /// Those that are known to have crashed, or whose agent has.
   RankSet crashed() const;
+  /// Nothing while any member is not known to have gone.
+  std::optional<Aftermath> aftermath() const;
   /// The agents that any report has seen end without a farewell.
   const AgentSet& dead() const { return dead_; }
   /// What to tell this agent's processes.

@@ -127,12 +127,16 @@ class Statistics(SubjectTest):
         self.tell("linger")
         job = self.start_recorded_job(4, 2)
         self.tell("close")
-        job.events("finished", 4)
+        ends = job.events("finished", 4)
         self.pause(0)
         self.rescind("linger")
         wait_until(lambda: not any(map(is_alive, values(self.members[1:], "pid"))), "they leave")
+        self.assertEqual(self.missing(json.loads(self.path.read_text())), [0])
         self.resume(0)
-        self.assertEqual(self.missing(self.finish(job)), [0])
+        stats = self.finish(job)
+        self.assertEqual((stats["outcome"], self.missing(stats)), ("done", []))
+        self.assertEqual(values(stats["processes"], "pushed"), values(ends, "pushed"))
+        self.assertEqual(sum(values(stats["timeline"], "delivered")), sum(values(ends, "pulled")))
 
     def start_lingering_job(self, size):
         """Its epoch is over, and each rank stays until its order to linger is rescinded."""

@@ -418,6 +418,113 @@ class Statistics(LauncherTest):
         self.assertEqual([rows[rank]["reported"] for rank in (0, 2)], [True, True])
 
 
+class LostHolder(LauncherTest):
+    """The process that has the others' accounts does not write the last edition."""
+
+    def start_ranks(self, *hosts, path="stats.json"):
+        """For each host, how each of its ranks ends. No host shares another's folder."""
+        hows = [how for host in hosts for how in host]
+        script = 'shift $RELAY_RANK; exec "$0" $1'
+        self.homes, self.launchers, lines = [], [], []
+        for node, host in enumerate(hosts):
+            home = self.folder / str(node)
+            home.mkdir()
+            self.homes += [home] * len(host)
+            self.launchers.append(self.start_node(
+                node, len(hosts), "-n", len(host), "--stats", path, "sh", "-c", script,
+                ONE_EPOCH, *hows, prefix=["env", "--chdir", home], RELAY_JOB_NAME="holder"))
+        for launcher, host in zip(self.launchers, hosts):
+            lines += launcher.lines(2 * len(host))
+        self.pids = pids_on_cue(lines)
+
+    def end(self, *ranks):
+        for rank in ranks:
+            (self.homes[rank] / f"leave{rank}").touch()
+            wait_until(lambda: not is_alive(self.pids[rank]), f"rank {rank} has ended")
+
+    def end_hosts(self, *nodes):
+        for node in nodes:
+            self.assertEqual(self.launchers[node].finish(), 0)
+
+    def crash(self, rank):
+        os.kill(self.pids[rank], signal.SIGKILL)
+        self.launchers[0].wait_for_error(f"rank {rank}")
+
+    def assert_ends(self, exit_code, outcome, reported):
+        self.assertEqual(self.launchers[0].finish(), exit_code, self.launchers[0].errors)
+        stats = json.loads((self.homes[0] / "stats.json").read_text())
+        self.assertEqual(stats["outcome"], outcome)
+        self.assertEqual(stats["program"], os.path.basename(ONE_EPOCH))
+        self.assertEqual([row["rank"] for row in stats["processes"] if row["reported"]], reported)
+        return stats
+
+    def test_the_next_writer_has_what_one_that_crashed_was_handed(self):
+        self.start_ranks(["leave-on-cue"] * 2, ["leave-on-cue"])
+        self.end(2)
+        self.crash(0)
+        self.end(1)
+        self.assert_ends(128 + signal.SIGKILL, "failed", [1, 2])
+
+    def test_and_what_an_early_writer_was_handed_or_asked_for(self):
+        self.start_ranks(["leave-on-cue", "abort-on-cue", "leave-on-cue", "leave-on-cue"],
+                         ["leave-on-cue"])
+        self.end(4, 0, 3, 1)
+        self.launchers[0].wait_for_error("rank 1")
+        self.end(2)
+        self.assert_ends(1, "failed", [0, 2, 3, 4])
+
+    def test_the_launcher_writes_if_the_last_calls_exit(self):
+        self.start_ranks(["exit-on-cue", "leave-on-cue"], ["leave-on-cue"])
+        self.end(1, 2)
+        self.end_hosts(1)
+        self.end(0)
+        self.assertEqual(self.assert_ends(0, "done", [1, 2])["failures"], [])
+        self.assertFalse((self.homes[2] / "stats.json").exists())
+
+    def test_or_crashes(self):
+        self.start_ranks(["leave-on-cue"] * 3)
+        self.end(1, 2)
+        self.crash(0)
+        stats = self.assert_ends(128 + signal.SIGKILL, "failed", [1, 2])
+        self.assertEqual([failure["lost"] for failure in stats["failures"]], [[0]])
+
+    def test_it_knows_of_an_abort_elsewhere(self):
+        self.start_ranks(["exit-on-cue", "leave-on-cue"], ["abort-on-cue"])
+        self.end(1)
+        (self.homes[2] / "leave2").touch()
+        self.launchers[1].wait_for_error("rank 2")
+        self.end(0)
+        self.assert_ends(0, "failed", [1])
+
+    def test_it_gives_no_outcome_while_a_member_elsewhere_may_yet_fail(self):
+        self.start_ranks(["exit-on-cue", "leave-on-cue"], ["abort-on-cue"], ["leave-on-cue"])
+        self.end(1, 0)
+        time.sleep(0.5)
+        self.end(2, 3)
+        self.launchers[0].finish()
+        path = self.homes[0] / "stats.json"
+        self.assertFalse(path.exists() and json.loads(path.read_text())["outcome"] == "done")
+
+    def test_a_paused_writer_that_wakes_on_another_host_does_not_spoil_a_fuller_file(self):
+        shared = self.folder / "stats.json"
+        self.start_ranks(["leave-on-cue"], ["leave-on-cue"] * 2, path=shared)
+        os.kill(self.pids[0], signal.SIGSTOP)
+        (self.homes[2] / "leave2").touch()
+        self.end(1, 2)
+        before = shared.read_text()
+        os.kill(self.pids[0], signal.SIGCONT)
+        self.end(0)
+        self.end_hosts(0, 1)
+        self.assertEqual(shared.read_text(), before)
+
+    def test_the_launcher_does_not_write_again_what_a_script_has_moved(self):
+        script = 'cd $1; "$0" && { [ $RELAY_RANK != 0 ] || mv stats.json moved.json; }'
+        launcher = self.start("-n", 2, "--stats", "stats.json", "sh", "-c", script, ONE_EPOCH,
+                              self.folder)
+        self.assertEqual(launcher.finish(), 0)
+        self.assertEqual([path.name for path in self.folder.glob("*.json")], ["moved.json"])
+
+
 class LateWriter(LauncherTest):
     """Rank 0 is paused while ranks 2 and 3 leave, so that they turn to rank 1."""
 

@@ -27,7 +27,6 @@ int main(int argc, char** argv) {
   }
   while (how == "linger-for-ever") ::pause();
   if (how == "crash-at-exit") job.leave(), std::exit(0);
-  if (how == "crash-late") ::sleep(1), std::raise(SIGKILL);
   if (how == "fork" && ::fork() == 0) {
     ::sleep(40);
     std::puts("the result");

@@ -2,12 +2,15 @@
 #include "insight/summary.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <sstream>
 
+#include "insight/account_store.hpp"
 #include "insight/stats_file.hpp"
+#include "os/mapping.hpp"
 #include "os/text.hpp"
 
 namespace relay::insight {
@@ -31,6 +34,37 @@ TEST(Summary, AnAccountCountsOnceAndAStrangersNotAtAll) {
   }
   EXPECT_EQ(summary.reported(), 1U);
   EXPECT_EQ(summary.bytes_between(0, 1), 10U);
+}
+
+TEST(AccountStore, AnAccountThatACrashCutShortCostsNoOtherAndNoneCountsTwice) {
+  const auto account_of = [](std::uint64_t incarnation) {
+    return Account{.incarnation = incarnation, .flows = {{.launch_rank = 3, .bytes = 10}}};
+  };
+  for (std::size_t cut = 1;; ++cut) {
+    const AccountStore store = AccountStore::create();
+    store.keep(account_of(4));
+    if (cut >= os::size_of_shared_memory(store.memory())) break;
+    ASSERT_EQ(::ftruncate(store.memory().number(), static_cast<off_t>(cut)), 0);
+    for (const std::uint64_t incarnation : {1, 2, 2}) store.keep(account_of(incarnation));
+    Summary summary{roster_of(4, 2)};
+    summary.add(account_of(1));
+    store.add_to(summary);
+    EXPECT_EQ(summary.reported(), 2U) << cut;
+    EXPECT_EQ(summary.bytes_between(0, 1), 20U) << cut;
+  }
+}
+
+TEST(AccountStore, ALimitOnFileSizesDoesNotEndTheProcess) {
+  const AccountStore store = AccountStore::create();
+  rlimit before{};
+  ::getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit none{0, before.rlim_max};
+  ::setrlimit(RLIMIT_FSIZE, &none);
+  store.keep({.incarnation = 1});
+  ::setrlimit(RLIMIT_FSIZE, &before);
+  Summary summary{roster_of(4, 2)};
+  store.add_to(summary);
+  EXPECT_EQ(summary.reported(), 0U);
 }
 
 TEST(Summary, TheFileOfThousandsOfNodesStaysSmall) {

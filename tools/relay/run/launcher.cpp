@@ -1,6 +1,7 @@
 #include "run/launcher.hpp"
 
 #include <algorithm>
+#include <csignal>
 #include <map>
 #include <set>
 
@@ -33,6 +34,12 @@ constexpr int looks_asleep = 5;
 /// Each look goes through all of /proc.
 constexpr Duration leftover_poll = 200ms;
 
+insight::Incident incident_now(const Roster& roster, Failure failure) {
+  for (Rank& rank : failure.lost) rank = roster.members[rank].launch_rank;
+  const auto now = insight::in_microseconds(std::chrono::system_clock::now().time_since_epoch());
+  return {roster.generation, now, failure.message, failure.lost};
+}
+
 }  // namespace
 
 Launcher::Launcher(RunOptions options)
@@ -63,6 +70,7 @@ int Launcher::run() {
   // by itself once this one has left.
   const bool may_go = is_dismissing_ && options_.node_count <= 2;
   while (agent_.is_needed() && !ending_signal_ && !may_go) wait_and_step(never);
+  write_missing_statistics();
   add_crashes_to_statistics();
   leave(code == 0);
   const std::vector<Leftover> unfinished = code == 0 ? await_helpers() : std::vector<Leftover>{};
@@ -341,11 +349,14 @@ void Launcher::tell_other_launchers(const Exit& exit) {
   if (rank != Roster::newcomer) agent_.note_crash(rank);
 }
 
+std::string Launcher::job_name() const {
+  return insight::job_name(Secret{options_.secret}.narrowed(agent_.placement()->run_id));
+}
+
 /// The writer can't know of a crash or an abort that comes after it has left, nor how an exit()
 /// ends.
-void Launcher::add_crashes_to_statistics() const {
+std::optional<insight::Incident> Launcher::late_failure() const {
   const Roster* const roster = agent_.roster();
-  if (agent_.stats_paths().empty() || roster == nullptr) return;
   RankSet crashed = agent_.crashed();
   RankSet failed;
   for (const Exit& exit : exits_) {
@@ -354,20 +365,64 @@ void Launcher::add_crashes_to_statistics() const {
     if (is_crash(exit)) crashed.insert(rank);
     if (agent_.standing(exit.serial).has_failed) failed.insert(rank);
   }
-  if (crashed.empty() && failed.empty()) return;
+  if (crashed.empty() && failed.empty()) return std::nullopt;
   Failure failure = explain({{Reason::lost, insight::late_crash}, crashed}, *roster);
   if (crashed.empty()) {
     failure.message =
         name_ranks(*roster, failed.ranks()) + " aborted the job, or saw it fail, as it ended";
   }
-  for (Rank& rank : failure.lost) rank = roster->members[rank].launch_rank;
-  const auto now = insight::in_microseconds(std::chrono::system_clock::now().time_since_epoch());
+  return incident_now(*roster, failure);
+}
+
+/// With no writer, there may be nobody that has recorded it.
+std::optional<insight::Incident> Launcher::failure_of(const Aftermath& aftermath) const {
+  if (auto failure = late_failure()) return failure;
+  const Roster& roster = *agent_.roster();
+  const auto is_unfinished = [&](const Exit& exit) {
+    return agent_.program(exit.serial).has_unfinished_epoch &&
+           roster.rank_of(agent_.standing(exit.serial).member.incarnation) != Roster::newcomer;
+  };
+  if (!aftermath.has_alarm && !aftermath.has_quitter && std::ranges::none_of(exits_, is_unfinished))
+    return std::nullopt;
+  return incident_now(roster, {.message = "the job failed, and no process was left to say why"});
+}
+
+/// For when the process that was to write them has crashed or called exit(). While any member is
+/// left the outcome is open, and one whose account is not here has gone to another writer.
+void Launcher::write_missing_statistics() const {
+  const std::optional<Agent::Statistics>& kept = agent_.statistics();
+  if (!kept || agent_.roster() == nullptr) return;
+  const std::optional<Aftermath> aftermath = agent_.aftermath();
+  const auto was_writer = [&](const Exit& exit) {
+    return agent_.program(exit.serial).has_seen_to_statistics;
+  };
+  if (!aftermath || std::ranges::any_of(exits_, was_writer)) return;
   try {
-    const Secret secret = Secret{options_.secret}.narrowed(agent_.placement()->run_id);
-    for (const std::string& path : agent_.stats_paths()) {
-      insight::add_crash_to_stats(path, insight::job_name(secret),
-                                  {roster->generation, now, failure.message, failure.lost});
-    }
+    const Roster& roster = *agent_.roster();
+    insight::Summary summary{kept->first_roster.value_or(roster)};
+    summary.admit(roster.shown());
+    kept->store.add_to(summary);
+    const auto is_here = [&](Rank rank) { return summary.has_account_of(roster.members[rank]); };
+    if (summary.reported() == 0 || !std::ranges::all_of(aftermath->left.ranks(), is_here)) return;
+    if (const auto failure = failure_of(*aftermath)) summary.add_incident(*failure);
+    const insight::Edition edition{job_name(), kept->program, roster.generation,
+                                   summary.incidents().contains(roster.generation)};
+    // `ulimit -f` must not change the exit code. No child is started after this.
+    std::signal(SIGXFSZ, SIG_IGN);
+    if (insight::lacks_stats(kept->path, edition.job))
+      insight::save_stats(kept->path, edition, summary);
+  } catch (const std::exception& error) {
+    os::write_log_line(concat("no statistics from the launcher: ", error.what()));
+  }
+}
+
+void Launcher::add_crashes_to_statistics() const {
+  if (agent_.stats_paths().empty() || agent_.roster() == nullptr) return;
+  const std::optional<insight::Incident> failure = late_failure();
+  if (!failure) return;
+  try {
+    for (const std::string& path : agent_.stats_paths())
+      insight::add_crash_to_stats(path, job_name(), *failure);
   } catch (const std::exception& error) {
     os::write_log_line(concat("the statistics do not tell of a crash: ", error.what()));
   }

@@ -61,6 +61,10 @@ class Launcher {
   void let_descendants_finish();
   bool is_crash(const Exit& exit) const;
   void tell_other_launchers(const Exit& exit);
+  std::string job_name() const;
+  std::optional<insight::Incident> late_failure() const;
+  std::optional<insight::Incident> failure_of(const Aftermath& aftermath) const;
+  void write_missing_statistics() const;
   void add_crashes_to_statistics() const;
   void leave(bool ended_well);
   std::vector<Leftover> await_helpers();

@@ -1,0 +1,32 @@
+// The final accounts that have reached one host: those of its own processes, and those that were
+// handed in to them. They lie in memory that the host's agent shares with its processes, and so
+// outlast whichever process took them.
+//
+// Each is appended in one call, so there is no lock that a paused process could keep. One that a
+// crash has cut short fails its checksum, and is passed over.
+#pragma once
+
+#include "insight/summary.hpp"
+#include "os/descriptor.hpp"
+
+namespace relay::insight {
+
+/// Nothing here throws Error: without memory for it, the statistics do without it.
+class AccountStore {
+ public:
+  /// One that keeps nothing.
+  AccountStore() = default;
+  /// A process's view of its agent's.
+  explicit AccountStore(os::Descriptor memory) : memory_(std::move(memory)) {}
+  static AccountStore create();
+
+  const os::Descriptor& memory() const { return memory_; }
+  void keep(const Account& account) const;
+  /// The summary counts none twice.
+  void add_to(Summary& summary) const;
+
+ private:
+  os::Descriptor memory_;
+};
+
+}  // namespace relay::insight
