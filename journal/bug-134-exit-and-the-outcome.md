@@ -25,7 +25,8 @@ Reports, verdicts and enrolments have a new field. The time of a crash that the 
 handlers finish and one whose last handler crashes are the same run, and so are a return and a crash after `leave()`. A stream can't be corrected either.
 
 **Across hosts.** A launcher now puts a crash that only it has seen in its agent's report, so that the launcher with the file adds it (`test_so_is_one_that_only_the_launcher_of_another_host_sees`). That fails nothing, and nobody waits for it.
-To add an abort elsewhere was built too, and is undone: the others may yet regroup, and a job that ended well then had a file that said `failed`. That launcher can't know the end without waiting, so this is given up.
+To add an abort elsewhere was built too, and is undone: the others may yet regroup, and a job that ended well then had a file that said `failed`. It is now added only if every member is known to have gone, when nobody can regroup (`test_and_adds_that_to_an_early_writers_file_once_nobody_can_regroup`).
+A launcher that ends sooner can't know the end without waiting, so that is given up.
 
 **Under other launchers,** the agent lists the crashed ranks in the writer's ledger, so `lost` names them (`test_so_is_one_on_another_host_after_the_writer_has_left_the_job`, and by hand under MPICH's `mpiexec`).
 The list takes 1 KB of the ledger's first page, and holds 256 ranks. After a larger crash `lost` has only that many, unless `relay run` adds the rest. Both happen only with `RELAY_STATS`.
@@ -40,7 +41,7 @@ ranks that had left. That was mended (`test_a_crash_is_not_blamed_on_those_that_
 **A further attempt to break it.** The outcomes are as before. Of 32 crashes just as the others left, none named a healthy rank, but 30 had an empty `lost`. The launcher's part in the fix came after that.
 
 **An abort after the last epoch.** An outside check found that the file said `done` if a rank called `abort()` as or after the others left, and then exited without leaving. `relay run` now adds that too, for a member of its own that
-had aborted or seen the failure (`test_so_is_an_abort_by_one_that_then_exits_without_leaving`). The abort's message is not in the file. On another host than the file, or under another launcher, it is open, as told above for a crash.
+had aborted or seen the failure (`test_so_is_an_abort_by_one_that_then_exits_without_leaving`). The abort's message is not in the file. On another host than the file, or under another launcher, the limits are as told above.
 
 **An attempt to break the launcher's part.** Of twelve endings, crashes in an exit handler or after leaving were in the file, but not behind a wrapper. A rank that called `exit(0)` beside a crash was said to have crashed,
 and of two launchers that share the file only the first added its crash. All three are mended: a wrapper's code of 128 and a signal's number counts as that signal, reports say which ranks crashed, and each launcher adds,

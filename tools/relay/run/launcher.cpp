@@ -365,7 +365,14 @@ std::optional<insight::Incident> Launcher::late_failure() const {
     if (is_crash(exit)) crashed.insert(rank);
     if (agent_.standing(exit.serial).has_failed) failed.insert(rank);
   }
-  if (crashed.empty() && failed.empty()) return std::nullopt;
+  if (crashed.empty() && failed.empty()) {
+    // While any member is left, a regroup may yet make up for an abort elsewhere.
+    const std::optional<Aftermath> aftermath = agent_.aftermath();
+    if (!aftermath || !aftermath->has_quitter) return std::nullopt;
+    return incident_now(
+        *roster,
+        {.message = "a process on another host aborted the job, or saw it fail, as it ended"});
+  }
   Failure failure = explain({{Reason::lost, insight::late_crash}, crashed}, *roster);
   if (crashed.empty()) {
     failure.message =
@@ -382,8 +389,7 @@ std::optional<insight::Incident> Launcher::failure_of(const Aftermath& aftermath
     return agent_.program(exit.serial).has_unfinished_epoch &&
            roster.rank_of(agent_.standing(exit.serial).member.incarnation) != Roster::newcomer;
   };
-  if (!aftermath.has_alarm && !aftermath.has_quitter && std::ranges::none_of(exits_, is_unfinished))
-    return std::nullopt;
+  if (!aftermath.has_alarm && std::ranges::none_of(exits_, is_unfinished)) return std::nullopt;
   return incident_now(roster, {.message = "the job failed, and no process was left to say why"});
 }
 
