@@ -31,9 +31,13 @@ It costs, only with `RELAY_STATS`, one descriptor in each process and agent, and
 Past `ulimit -f` no more is kept. `Enrolment` has the program's name, `Enrolled` comes with a descriptor, and the ledger has a new flag.
 
 **Given up,** where the last writer is on another host than the holder (`known_bugs.140-accounts_stay_on_another_host`). No fix is possible in general. An owner may wait only 5 s for a paused process, and its agent ends with it. If the host that will survive is paused for those seconds, no copy can be put there.
-Once the owner's host has ended its part, and the holder's has too or is lost, the account is nowhere that the last writer can reach. To send every account to more hosts would make that rarer, and the end of every healthy job slower. It was not built.
+Once the owner's host has ended its part, and the holder's has too or is lost, the account is nowhere that the last writer can reach.
+Two things would make it rarer, and neither was built, since both make the end of a job slower: to send every account to more hosts, or to have a dead holder's launcher stay and hand them on.
 
 So it is for the file itself, if the holder ends last under another launcher. That may kill the agent with its last process, and only a parent can tell how an `exit()` ended (bug 134).
+
+**An attempt to break the store,** by its author. 400 jobs had random exits, crashes and aborts after the last epoch. Of the 170 on one host, 46 lacked an account or the file before, and none after. Of the 230 on several,
+72 did before and 38 after. No count was wrong, no exit code either, and jobs took as long. One file said `done` beside a late crash elsewhere, as before (bug 134). A job of 256 processes took 1.8 to 2.2 s, and 1.8 to 2.5 s before.
 
 **Attempt to break it.** In 16 schedules of pauses, wakings and kills, no account of a healthy rank was dropped, unless its holder was killed. But one was missing in 30% of jobs in which a rank called `exit(0)`
 just as the others left. The verdict on that exit also named those that were leaving, so they passed each other over. After an exit that fails nothing, nobody is passed over now
