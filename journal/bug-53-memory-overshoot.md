@@ -29,9 +29,14 @@ for each large allocation, and a run may be refused within the unused part of on
 right message. Pages become resident without any call that could refuse them. Only a control group limits them exactly, and that
 kills. A check against a lower figure would refuse runs that fit. `known_bugs.53-gradual_filling_passes_the_limit` shows it.
 
-**Left to try.** No check can be exact, since a run that will touch one more page and one that will not look the same at the last check. Only
-a handler of page faults could be, through `userfaultfd`. That was not built: it would stop at every new page, and
-containers and unprivileged users are often denied it.
+**A try that failed.** No check can be exact, since a run that will touch one more page and one that will not look the same at the last check. Only
+a handler of page faults could be, through `userfaultfd`. One was built in a small program of its own, and run without privileges on Linux 7.3:
+
+- The full form was refused. The form that is allowed serves no fault of the kernel's, so a `read()` into a fresh page failed with `EFAULT`. Any call that fills a new buffer would fail so.
+- A mapping of a file could not be registered, though its pages count as resident.
+- Touching 256 MiB, a page at a time, took 5.3 to 8.3 s, against 0.13 to 0.15 s, on a virtual machine in use by others.
+
+So it would be neither exact nor safe, and it was not put into `relay-kmer`.
 
 **Attempt to break it.** Ten limits from 100M to 520M, in counts, commits and unitigs, each gave one message, at most
 12% over the limit.
