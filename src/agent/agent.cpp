@@ -366,7 +366,8 @@ void Agent::listen_to(Guest& guest, Time now, bool checks_life) {
       if (std::holds_alternative<RegroupRequest>(*said))
         guest.regrouped_from = core_->standing(guest.member.incarnation).generation;
       core_->hear(guest.member.incarnation, *said, now);
-      is_leaving |= std::holds_alternative<Leave>(*said);
+      const auto* const leave = std::get_if<Leave>(said);
+      is_leaving |= leave != nullptr && !leave->awaits_ruling;
     }
   }
   const bool is_over = has_ended || guest.channel->is_closed();

@@ -96,7 +96,9 @@ void ControlPlane::take_ruling(Ruling ruling) {
     verdict.cause = std::min(verdict.cause, interim_cause());
     verdict.lost = interim_roster_->shown_ranks(verdict.lost) | interim_roster_->interim->seats;
   }
-  generation_->ledger.rule(verdict_for(generation_->self, ruling), ruling.done);
+  const bool is_leaver = awaits_ruling_ && verdict.left.contains(generation_->self);
+  generation_->ledger.rule(is_leaver ? verdict : verdict_for(generation_->self, ruling),
+                           ruling.done);
 }
 
 void ControlPlane::enter(Roster roster) {
@@ -152,7 +154,9 @@ void ControlPlane::tell_agent(const FromProcess& message) {
 }
 
 void ControlPlane::resign(Leave notice) {
-  if (std::exchange(has_resigned_, true)) return;
+  if (has_resigned_) return;
+  awaits_ruling_ = notice.awaits_ruling;
+  has_resigned_ = !awaits_ruling_;
   if (generation_) report_trouble();
   tell_agent(notice);
 }

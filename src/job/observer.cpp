@@ -89,7 +89,7 @@ void Observer::look_for_failure() {
   record_failure(Clock::now());
 }
 
-void Observer::close(bool has_finished, const std::function<void()>& resign) {
+void Observer::close(bool has_finished, const Resign& resign) {
   try {
     if (stats_path_ && current_) see_to_statistics(has_finished, resign);
   } catch (const std::exception& error) {
@@ -165,11 +165,14 @@ void Observer::hold(const Account& account) {
 }
 
 /// The verdict follows the alarm by a moment, and one that aborts may be leaving by then.
-bool Observer::await_verdict(bool has_finished) {
+bool Observer::await_verdict(bool has_finished, const Resign& resign) {
   const Ledger& ledger = current_->ledger;
   const Time limit = Clock::now() + patience_in(current_->roster);
-  while (ledger.is_halted() && !ledger.verdict() && Clock::now() < limit)
+  for (bool is_first = true; ledger.is_halted() && !ledger.verdict() && Clock::now() < limit;) {
+    // The verdict must know that this process is leaving, or it would be in no list.
+    if (std::exchange(is_first, false)) resign(/*awaits_ruling=*/true);
     std::this_thread::sleep_for(verdict_poll);
+  }
   const auto verdict = ledger.verdict();
   // An alarm that has come only just now is for the one that raised it to report.
   const bool has_failed = verdict ? !has_finished || verdict->cause != exit_cause()
@@ -184,15 +187,15 @@ bool Observer::await_verdict(bool has_finished) {
   return has_failed;
 }
 
-void Observer::see_to_statistics(bool has_finished, const std::function<void()>& resign) {
-  const bool has_failed = await_verdict(has_finished);
+void Observer::see_to_statistics(bool has_finished, const Resign& resign) {
+  const bool has_failed = await_verdict(has_finished, resign);
   const auto verdict = current_->ledger.verdict();
   const RankSet lost = verdict ? verdict->lost : RankSet{};
   // The others have gone on without it, and theirs is the story of the job.
-  if (lost.contains(current_->self)) return;
+  if (lost.contains(current_->self) && !verdict->left.contains(current_->self)) return;
   const Account account = logbook_.account(current_->own_entry());
   store_.keep(account);
-  resign();
+  resign(/*awaits_ruling=*/false);
 
   Edition edition{job_name(*secret_), program_invocation_short_name, current_->roster.generation,
                   has_failed};

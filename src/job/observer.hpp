@@ -28,6 +28,8 @@ class Observer {
  public:
   explicit Observer(const Attendance& attendance);
 
+  using Resign = std::function<void(bool awaits_ruling)>;
+
   // For the application's thread.
 
   insight::Logbook& logbook() { return logbook_; }
@@ -43,7 +45,7 @@ class Observer {
   /// for a bounded time. Trouble is logged, and never thrown. It calls `resign` before it waits for
   /// any, so that a paused one does not hold back the news that this one has left. A process
   /// `has_finished` if it has no epoch under way, and has been told of no failure.
-  void close(bool has_finished, const std::function<void()>& resign);
+  void close(bool has_finished, const Resign& resign);
 
   /// For the control thread. Nothing if the bytes are not an enquiry.
   std::optional<wire::Bytes> answer(std::span<const std::byte> bytes, Time now);
@@ -60,8 +62,8 @@ class Observer {
   std::vector<insight::Addressee> yet_to_report(const RankSet& absent);
 
   /// Returns whether the current generation has failed, with a verdict or without.
-  bool await_verdict(bool has_finished);
-  void see_to_statistics(bool has_finished, const std::function<void()>& resign);
+  bool await_verdict(bool has_finished, const Resign& resign);
+  void see_to_statistics(bool has_finished, const Resign& resign);
   /// Returns false if it falls to this process to write the file. It adds those that it has waited
   /// for in vain to `absent`, which starts as the lost.
   bool leave_it_to_a_lower_rank(const insight::Edition& edition, const insight::Account& account,

@@ -151,9 +151,9 @@ void Process::leave(Leave notice) {
   const bool has_finished =
       conduct().unfinished == 0 && last_failure_reported_ < latest_generation_;
   conduct().has_chosen_to_end = true;
-  observer_.close(has_finished, [&] {
+  observer_.close(has_finished, [&](bool awaits_ruling) {
     control_->run([&](ControlPlane& plane, Time) {
-      plane.resign(notice);
+      plane.resign({notice.is_by_exception, awaits_ruling});
       return true;
     });
   });

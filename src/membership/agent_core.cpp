@@ -81,6 +81,7 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
   } else if (const auto* const leave = std::get_if<Leave>(&message)) {
     process.has_left = true;
     process.has_left_by_exception = leave->is_by_exception;
+    process.awaits_ruling = leave->awaits_ruling && process.rank;
     note_exit(incarnation);
   }
 }
@@ -614,6 +615,8 @@ void AgentCore::tell_processes() {
   if (!membership_->ruling()) return;
   if (!std::exchange(has_told_ruling_, true)) tell_members(*membership_->ruling());
   for (auto& [incarnation, process] : processes_) {
+    if (std::exchange(process.awaits_ruling, false) && process.rank)
+      notices_.push_back({{incarnation}, *membership_->ruling()});
     if (!process.request) continue;
     if (membership_->is_excluded(*process.rank)) {
       refuse(process, excluded);

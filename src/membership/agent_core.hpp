@@ -94,6 +94,8 @@ class AgentCore {
     bool is_present = true;
     bool has_left = false;
     bool has_left_by_exception = false;
+    /// See Leave.
+    bool awaits_ruling = false;
     bool was_refused = false;
     /// See exit_cause().
     bool has_exited_in_order = false;

@@ -238,8 +238,10 @@ struct ProvenLink {
 
 struct Leave {
   bool is_by_exception = false;
+  /// It stays to hear the ruling, for the statistics, and then says this again.
+  bool awaits_ruling = false;
 
-  static auto fields(auto& self) { return std::tie(self.is_by_exception); }
+  static auto fields(auto& self) { return std::tie(self.is_by_exception, self.awaits_ruling); }
 };
 
 /// The application has been told that the generation failed.

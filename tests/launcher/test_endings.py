@@ -280,6 +280,14 @@ class Statistics(LauncherTest):
         self.assertEqual(launcher.finish(), 1)
         self.assertEqual(json.loads(path.read_text())["outcome"], "failed")
 
+    def test_one_that_leaves_just_after_an_alarm_is_named_as_it_is_without_them(self):
+        path = self.folder / "stats.json"
+        launcher = self.start("-n", 3, "--stats", path, "env", "REGROUP=1", ONE_EPOCH,
+                              "return-within", "1")
+        self.assertEqual(launcher.finish(), 0, launcher.errors)
+        stats = json.loads(path.read_text())
+        self.assertEqual([failure["lost"] for failure in stats["failures"]], [[1]])
+
     def test_a_crash_leaves_the_file_of_an_earlier_job_alone(self):
         path = self.folder / "stats.json"
         self.start("-n", 1, "--stats", path, ONE_EPOCH).finish()
