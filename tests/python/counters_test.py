@@ -36,6 +36,8 @@ class LikeCounters(unittest.TestCase):
 
 
 class BesideAConveyor(unittest.TestCase):
+    """A deadlock is found after about 7 s, so those who must not be taken for one wait 10 s."""
+
     def test_a_conveyor_may_be_made_after_updates_that_only_one_process_makes(self):
         def program():
             job = relay.Job.join()
@@ -111,7 +113,7 @@ class BesideAConveyor(unittest.TestCase):
             thread = threading.Thread(target=relay.Conveyor(job, np.int64).exchange, args=(0, [1]))
             if job.rank == 1:
                 thread.start()
-                time.sleep(6)
+                time.sleep(10)
             updates.finish()
             thread.join() if job.rank == 1 else thread.run()
 
@@ -131,7 +133,7 @@ class BesideAConveyor(unittest.TestCase):
                 updates.finish()
                 has_finished.set()
 
-            _thread.start_new_thread(finish_after, (6,)) if job.rank == 0 else finish_after(0)
+            _thread.start_new_thread(finish_after, (10,)) if job.rank == 0 else finish_after(0)
             conveyor.exchange(0, [1])
             has_finished.wait()
 
@@ -150,7 +152,7 @@ class BesideAConveyor(unittest.TestCase):
                 updates.finish()
             elif caller == "handler":
                 signal.signal(signal.SIGALRM, lambda *_: updates.finish())
-                signal.alarm(7)
+                signal.alarm(10)
             else:
                 # As the thread ends, the first destructor sleeps in C, and the second calls back.
                 keys = ctypes.c_uint(), ctypes.c_uint()
@@ -160,7 +162,7 @@ class BesideAConveyor(unittest.TestCase):
                 @ctypes.CFUNCTYPE(None, ctypes.c_void_p)
                 def start(_):
                     for key in keys:
-                        libc.pthread_setspecific(key, ctypes.c_void_p(7))
+                        libc.pthread_setspecific(key, ctypes.c_void_p(10))
 
                 libc.pthread_create(ctypes.byref(thread), None, start, None)
             conveyor.exchange(0, [1])
@@ -335,7 +337,7 @@ class OpenHangs(unittest.TestCase):
         def program():
             job = relay.Job.join()
             updates = relay.Updates(job)
-            signal.alarm(5)
+            signal.alarm(10)
             try:
                 if job.rank == 0:
                     relay.Array(updates, 2)

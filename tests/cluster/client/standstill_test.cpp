@@ -16,7 +16,7 @@ using Word = std::uint64_t;
 class Standstill : public UpdatesScenario {
  protected:
   /// Well over the time in which a deadlock is found, at the timeout that these run with.
-  static constexpr auto long_time = 7s;
+  static constexpr auto long_time = 10s;
 
   void close_epoch() {
     while (plain.advance(true) == relay::Status::working) continue;
