@@ -36,4 +36,8 @@ The two checkers had come to excuse any veteran that never joined, and missed a 
 `regrouping` or `broken_link` is no interim, and the simulator now checks the applicants whose nodes vote in one (`check_awaited`).
 
 **A second attempt to break it.** In ten jobs with a waiting replacement or spare and then a further fault, two sides never went on. But a majority of nothing but waiting replacements ends the job: [bug 218](bug-218-only-replacements-are-left.md).
-In an interim, the checkers of the soak and of `relay-chaos` can complain falsely of a refusal, if a replacement started too late to be awaited and further hosts are then lost. That was seen only in made-up records, and is not mended.
+
+**False complaints of the checkers.** In an interim, those of the soak and of `relay-chaos` took any replacement that had started for one that was awaited, and so could call a right refusal wrong.
+They could also call a majority a minority, if one host with only seats voted and another did not count. Both were seen only in made-up records.
+A record does not say when a replacement applied. One that is alive and had run for a second when the interim was entered must now give its host a vote. For a younger one,
+the checkers complain if the outcome is wrong whether it was awaited or not. The tests are the `Interims` of `independent.soak.Stories`, and those on replacements and interims in `fault.PlantedInFailure`.

@@ -349,20 +349,56 @@ TEST_F(PlantedInFailure, OnlyThoseLostBeforeARegroupCeaseToCount) {
   }
 }
 
+/// Node 0 has only a seat in an interim. Then others die with their agents, and the rest are
+/// refused.
+bool is_refusal_wrong(std::optional<Seconds> age_of_replacement, const Ranks& dead) {
+  PretendJob three{{0, 1, 2, 2}};
+  const Ranks refused = Ranks{1, 2, 3} - dead;
+  three.tell_failed({0, 1, 2, 3}, {}, relay::Reason::regrouping);
+  three.log_fault("kill 0");
+  const Seconds start = now();
+  if (age_of_replacement) three.start_replacement(0);
+  std::this_thread::sleep_for(std::chrono::duration<double>{age_of_replacement.value_or(0)});
+  three.enter_with_seats({1, 2, 3});
+  // After a stall, this is not the story that was asked for.
+  if (age_of_replacement == 0 && now() > start + 0.9) return is_refusal_wrong(0, dead);
+  std::this_thread::sleep_for(std::chrono::milliseconds{300});
+  for (const Rank rank : dead) {
+    if (rank != 0) three.log_fault("kill " + std::to_string(rank));
+    three.log_fault("kill-agent " + std::to_string(rank));
+  }
+  three.tell_failed(refused, dead | Ranks{0});
+  three[*refused.begin()].note_refusal("too few");
+  return testing::Value(three.check_after_leaving(refused), Finds("regroup", "had the right"));
+}
+
 TEST_F(PlantedInFailure, InAnInterimANodeVotesIfItsReplacementIsWaiting) {
+  EXPECT_TRUE(is_refusal_wrong(1.1, {1}));
+  EXPECT_FALSE(is_refusal_wrong(std::nullopt, {1}));
+}
+
+TEST_F(PlantedInFailure, AReplacementThatHasOnlyJustStartedMayOrMayNotBeWaiting) {
+  EXPECT_FALSE(is_refusal_wrong(0, {1}));
+  EXPECT_TRUE(is_refusal_wrong(0, {2, 3}));
+  EXPECT_FALSE(is_refusal_wrong(0, {0, 2, 3}));
+  EXPECT_TRUE(is_refusal_wrong(std::nullopt, {0, 2, 3}));
+}
+
+TEST_F(PlantedInFailure, InAnInterimOneVacantNodeMayVoteWhileAnotherDoesNotCount) {
   for (const bool is_replaced : {false, true}) {
-    PretendJob three{{0, 1, 2, 2}};
-    three.tell_failed(everyone, {}, relay::Reason::regrouping);
-    three.log_fault("kill 0");
-    if (is_replaced) three.start_replacement(0);
-    three.enter_with_seats({1, 2, 3});
+    PretendJob four;
+    four.tell_failed(everyone, {}, relay::Reason::regrouping);
+    four.log_fault("kill 0-1");
+    four.log_fault("kill-agent 0");
+    if (is_replaced) four.start_replacement(1);
+    four.enter_with_seats({2, 3});
     std::this_thread::sleep_for(std::chrono::milliseconds{300});
-    three.log_fault("kill 1");
-    three.log_fault("kill-agent 1");
-    three.tell_failed({2, 3}, {0, 1});
-    three[2].note_refusal("too few");
-    EXPECT_EQ(testing::Value(three.check_after_leaving({2, 3}), Finds("regroup", "had the right")),
-              is_replaced);
+    four.log_fault("kill 2");
+    four.log_fault("kill-agent 2");
+    four.tell_failed({3}, {0, 1, 2});
+    four.regroup({3}, 2);
+    EXPECT_EQ(testing::Value(four.check_after_leaving({3}), Finds("regroup", "the minority 3")),
+              !is_replaced);
   }
 }
 

@@ -8,6 +8,8 @@ from world import is_quorum
 
 # A newcomer that has been running this long before a failure is surely waiting.
 SETTLED_IN_S = 3
+# A replacement that has run this long when an interim is entered had applied in time for it.
+TIME_TO_APPLY_S = 1
 
 
 def check(world):
@@ -82,6 +84,7 @@ def check_majority(world, view):
     present = kept - {view.previous_ranks[seat] for seat in seats_in(world, view)}
     voters, electorate, left = votes_for(world, view, present or kept)
     counted = world.history.hosts_of(parent, set(range(parent.size)) - seats_in(world, parent))
+    counted |= voters & hosts_with_replacements(world, parent)
     if not (has_majority(voters, electorate, left)
             or has_majority(voters & counted, counted, left)):
         yield f"a minority regrouped: hosts {as_ranges(voters)} of {as_ranges(electorate)}"
@@ -106,6 +109,21 @@ def seats_in(world, view):
     hosts = {stint.process.host for stint in view.stints}
     lost = {rank for host in hosts for rank in world.losses(view.parent, host, view.entered)}
     return {rank for rank in absent if view.previous_ranks[rank] in lost}
+
+
+def hosts_with_replacements(world, view, surely_waiting=False):
+    """A seat in an interim gives its host a vote only if a replacement is waiting there."""
+    def may_count(process):
+        if not surely_waiting:
+            return process.started < view.entered
+        death = world.deaths.get(process)
+        return (process.started + TIME_TO_APPLY_S + world.skew_s < view.entered
+                and not (death and death.earliest < view.entered))
+
+    replaced = {seat for seat in seats_in(world, view) for dead in world.occupants(view, seat)[:1]
+                for other in world.by_launch_rank[view.launch_ranks[seat]]
+                if other.started > dead.started and may_count(other)}
+    return world.history.hosts_of(view, replaced)
 
 
 def votes_for(world, view, kept):
@@ -178,14 +196,14 @@ def has_quorum(world, view, losses, time):
     silent = {rank for rank in losses if any(loss.kind not in ("crash", "exit")
                                              for loss in losses[rank])}
     dead = {host for host, (earliest, _) in world.agent_deaths(view).items() if earliest < time}
-    # A seat in an interim gives its host a vote only if a replacement is waiting there.
-    vacant = {seat for seat in seats_in(world, view)
-              if not any(world.occupants(view, seat)[0].started < other.started < view.entered
-                         for other in world.by_launch_rank[view.launch_ranks[seat]]
-                         if world.occupants(view, seat))}
-    electorate = history.hosts_of(view, set(range(view.size)) - vacant)
     left = hosts_that_left(world, view, time)
-    voters = electorate - dead - left - history.hosts_of(view, silent)
+    absent = dead | left | history.hosts_of(view, silent)
+    # If it can't be told whether a replacement was in time, its host may count against the voters,
+    # and need not count for them.
+    electorate = (history.hosts_of(view, set(range(view.size)) - seats_in(world, view))
+                  | hosts_with_replacements(world, view, surely_waiting=True)
+                  | hosts_with_replacements(world, view) & absent)
+    voters = electorate - absent
     # A host that left behind a cut can't have said so.
     return is_quorum(voters, electorate - left) and (not silent or is_quorum(voters, electorate))
 

@@ -184,17 +184,43 @@ class Interims(Story):
         self.go_on_as_generation_2(12.4, range(6, 9))
         self.assertNotRegex(self.findings(), "a minority regrouped")
 
+    def is_refusal_wrong(self, dead_hosts, refused, *notes_of_host_0):
+        """Host 0 has only seats in the interim, and then some hosts die."""
+        self.setUp()
+        self.enter_with_seats(12, range(2, 9))
+        self.note(10.5, [0, 1], "killed")
+        self.records[0] += notes_of_host_0
+        for host in dead_hosts:
+            self.records[host].append("12.1 0 killed")
+        self.refuse(12.4, refused, "lost", sorted(set(range(9)) - set(refused)))
+        return "was refused" in self.findings()
+
     def test_a_host_whose_replacement_is_waiting_votes(self):
+        self.assertTrue(self.is_refusal_wrong((1, 2), range(6, 9), "10.9 200 started 0"))
+        self.assertFalse(self.is_refusal_wrong((1, 2), range(6, 9)))
+
+    def test_it_need_not_if_that_has_only_just_started_or_is_dead(self):
+        for notes in ["11.9 200 started 0"], ["10.9 200 started 0", "11 200 killed"]:
+            self.assertFalse(self.is_refusal_wrong((1, 2), range(6, 9), *notes))
+
+    def test_a_majority_that_does_not_need_its_vote_may_not_be_refused(self):
+        self.assertTrue(self.is_refusal_wrong((3, 4), range(2, 6), "11.9 200 started 0"))
+
+    def test_it_may_count_against_them_if_it_dies(self):
+        self.assertFalse(self.is_refusal_wrong((0, 3, 4), range(2, 6), "11.9 200 started 0"))
+        self.assertTrue(self.is_refusal_wrong((0, 3, 4), range(2, 6)))
+
+    def test_it_may_vote_while_another_that_has_only_seats_does_not_count(self):
         for is_replaced in (True, False):
             self.setUp()
-            self.enter_with_seats(12, range(2, 9))
+            self.enter_with_seats(12, range(4, 9))
             self.note(11, [0, 1], "killed")
             if is_replaced:
-                self.records[0].append("11.5 200 started 0")
-            for host in (1, 2):
-                self.records[host].append("12.1 0 killed")
-            self.refuse(12.4, range(6, 9), "lost", range(6))
-            self.assertEqual("was refused" in self.findings(), is_replaced)
+                self.records[0].append("11.9 200 started 0")
+            for host, time in ((1, 11), (2, 12.1), (3, 12.1)):
+                self.records[host].append(f"{time} 0 killed")
+            self.go_on_as_generation_2(12.4, [8])
+            self.assertEqual("a minority regrouped" in self.findings(), not is_replaced)
 
 
 class Lists(Story):

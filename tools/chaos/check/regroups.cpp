@@ -12,6 +12,8 @@ namespace chaos {
 namespace {
 
 constexpr int any_epoch = std::numeric_limits<int>::max();
+/// A replacement that has run for so long when a generation is formed had applied in time.
+constexpr Seconds time_to_apply = 1;
 
 /// The old ranks of those in a new generation.
 Ranks veterans_of(const Lineup& lineup) {
@@ -100,15 +102,13 @@ class RegroupCheck {
     Ranks veterans = veterans_of(*next.lineup);
     for (const Rank seat : seats_in(history_.generation_of(next)))
       veterans.erase(next.lineup->previous_ranks[seat]);
-    if (has_majority(old, next, veterans) || has_majority(old, next, veterans, vacant_nodes()))
-      return;
-    add(old, "went on with the minority " + to_text(veterans));
+    if (!has_majority(old, next, veterans))
+      add(old, "went on with the minority " + to_text(veterans));
   }
 
   /// A node that has no process left may have voted, unless its agent was dead or out of reach. One
   /// that was left out with a running process had no vote. A node that left may yet have counted.
-  bool has_majority(const Stint& old, const Stint& next, const Ranks& veterans,
-                    const Nodes& uncounted = {}) const {
+  bool has_majority(const Stint& old, const Stint& next, const Ranks& veterans) const {
     const Seconds time = next.joined_at;
     const Ranks running = everyone_ - losses_.killed_by(time) - losses_.past_pause_limit(time) -
                           (losses_.left_before(any_epoch, time) - refused_);
@@ -116,8 +116,11 @@ class RegroupCheck {
     const Ranks without_vote = running | losses_.surely_without_agent(old.rank, asked_at, time);
     const Nodes voters =
         quorum_.nodes_of(veterans) | (quorum_.nodes() - quorum_.nodes_of(without_vote));
-    return quorum_.is_met(voters, uncounted) ||
-           quorum_.is_met(voters, uncounted | quorum_.left_by(time));
+    const auto is_met_without = [&](const Nodes& uncounted) {
+      return quorum_.is_met(voters, uncounted) ||
+             quorum_.is_met(voters, uncounted | quorum_.left_by(time));
+    };
+    return is_met_without({}) || is_met_without(vacant_nodes() - (voters - unreplaced_nodes()));
   }
 
   /// The seats of an interim: veterans that were lost before it was formed, never joined it, and
@@ -150,18 +153,31 @@ class RegroupCheck {
     return seats;
   }
 
-  /// Those that have only seats. Whether an applicant there was in time can't be told.
+  /// Those that have only seats. One counts and votes if an applicant there was in time.
   Nodes vacant_nodes() const { return nodes_with_only(seats_in(generation_)); }
 
-  /// Of those, the ones where no replacement had been started, which would give the node its vote.
-  Nodes nodes_without_a_vote() const {
+  /// Of those, the ones where no replacement had been started.
+  Nodes unreplaced_nodes() const {
+    return vacant_but_for(
+        [&](const Process& process) { return process.started_at < generation_.formed_at; });
+  }
+
+  /// Those, and the ones where it can't be told whether an applicant was in time.
+  Nodes doubtful_nodes() const {
+    const Seconds formed_at = generation_.formed_at;
+    return vacant_but_for([&](const Process& process) {
+      return process.started_at + time_to_apply + history_.clock_skew() < formed_at &&
+             process.killed.earliest > formed_at;
+    });
+  }
+
+  Nodes vacant_but_for(const auto& is_applicant) const {
     Ranks unreplaced = seats_in(generation_);
     for (const Rank seat : Ranks{unreplaced}) {
       const Member& member = generation_.members[seat];
       for (const Process& process : history_.processes()) {
         if (process.launch_rank == member.launch_rank && member.process != nullptr &&
-            process.started_at > member.process->started_at &&
-            process.started_at < generation_.formed_at)
+            process.started_at > member.process->started_at && is_applicant(process))
           unreplaced.erase(seat);
       }
     }
@@ -188,10 +204,11 @@ class RegroupCheck {
     const Nodes voters =
         quorum_.nodes() - quorum_.nodes_of(losses_.maybe_without_agent(refused.rank, time));
     const Nodes left = quorum_.left_by(time);
+    // In doubt, a vacant node may count against the voters, and need not count for them.
+    const Nodes uncounted = unreplaced_nodes() | (doubtful_nodes() & (voters - left));
     // A node that left behind a cut can't have said so.
-    if (losses_.is_any_cut_long(time) && !quorum_.is_met(voters - left, nodes_without_a_vote()))
-      return;
-    if (quorum_.is_met(voters, left | nodes_without_a_vote())) {
+    if (losses_.is_any_cut_long(time) && !quorum_.is_met(voters - left, uncounted)) return;
+    if (quorum_.is_met(voters, left | uncounted)) {
       add(refused, fmt::format("was refused (\"{}\"), but its nodes {} had the right to go on",
                                refused.refusal->message, to_text(voters - left)));
     }
