@@ -113,10 +113,13 @@ class LauncherTest(unittest.TestCase):
         environment.setdefault("RELAY_SECRET", SECRET)
         return self.start(*place, *arguments, prefix=prefix, **environment)
 
-    def order(self, launcher, puppets, line):
+    def send_order(self, puppets, line):
         for puppet in puppets:
             with open(self.folder / str(puppet["pid"]), "a") as orders:
                 orders.write(line + "\n")
+
+    def order(self, launcher, puppets, line):
+        self.send_order(puppets, line)
         if not line.startswith(("exit", "regroup")):
             return launcher.events("obeyed", len(puppets))
         return None

@@ -1,5 +1,6 @@
 """Exit codes, replacements, spares and restarted launchers."""
 
+import json
 import os
 import signal
 import time
@@ -181,9 +182,11 @@ class LateLosses(RecoveryTest):
         self.order(launcher, [early], "leave")
         self.order(launcher, survivors, "regroup 0 0")
         self.order(launcher, [late], "await-failure")
-        self.order(launcher, [late], "leave")
-        self.assertEqual(values(launcher.events("regrouped", 2), "members"),
-                         [values(survivors, "incarnation")] * 2)
+        self.send_order([late], "leave")
+        # The others may have regrouped before it says that it has left.
+        events = sorted(map(json.loads, launcher.lines(3)), key=lambda event: event["rank"])
+        self.assertEqual(values(events, "event"), ["obeyed", "regrouped", "regrouped"])
+        self.assertEqual(values(events[1:], "members"), [values(survivors, "incarnation")] * 2)
 
 
 class Replacements(RecoveryTest):
