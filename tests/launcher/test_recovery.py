@@ -2,9 +2,12 @@
 
 import json
 import os
+import re
 import signal
+import subprocess
 import time
 import unittest
+from pathlib import Path
 
 from harness import ENDLESS, PUPPET, TIME_TO_APPLY_S, LauncherTest, unless_rank, values
 from programs import is_alive, state_of, wait_until
@@ -203,6 +206,26 @@ class Replacements(RecoveryTest):
             members[generation] = replacement
             self.regroup({launcher: members}, generation + 1, [replacement])
         self.assert_ends(launcher, members, 0)
+
+    def test_the_launcher_looks_up_no_strangers_while_it_has_deaths_to_report(self):
+        launcher, (_, dead) = self.start_job(2, "--restart")
+        counts = Path(f"/proc/{launcher.pid}/task/{launcher.pid}/io")
+        if not counts.exists():
+            self.skipTest("the kernel counts no reads")
+
+        def reads():
+            return int(re.search(r"syscr: (\d+)", counts.read_text())[1])
+
+        for _ in range(200):
+            stranger = subprocess.Popen(["sleep", "1000"])
+            self.addCleanup(stranger.wait)
+            self.addCleanup(stranger.kill)
+        start = time.monotonic()
+        before = reads()
+        self.kill([dead])
+        launcher.events("joined", 1)
+        # It also reads a few times a second, whatever happens.
+        self.assertLess(reads() - before, 100 + 50 * (time.monotonic() - start))
 
     def test_an_admitted_replacement_answers_for_itself(self):
         launcher, (survivor, dead) = self.start_job(2, "--restart")

@@ -129,21 +129,36 @@ bool has_fifo_as_argument(pid_t pid) {
   return false;
 }
 
+/// So it is if the kernel does not say.
+bool may_have_children(pid_t pid) {
+  const std::string folder = concat("/proc/", pid, "/task/");
+  const std::vector<int> threads = numbers_in(folder);
+  return threads.empty() || std::ranges::any_of(threads, [&](int thread) {
+           std::ifstream children{concat(folder, thread, "/children")};
+           return !children || children.peek() != EOF;
+         });
+}
+
 /// By serial: each group, and its descendants that have made groups of their own, as `timeout`
 /// and `setsid` do.
 std::map<int, Family> find_families(const std::map<pid_t, int>& groups) {
   std::map<int, Family> families;
   std::map<pid_t, int> serial_of;
-  std::vector<Process> others;
+  std::vector<pid_t> outsiders;
   for (const pid_t pid : numbers_in("/proc")) {
     const auto group = groups.find(::getpgid(pid));
-    const auto process = look_up(pid);
-    if (!process) continue;
     if (group == groups.end()) {
-      others.push_back(*process);
-    } else {
+      outsiders.push_back(pid);
+    } else if (const auto process = look_up(pid)) {
       families[serial_of[pid] = group->second][pid] = *process;
     }
+  }
+  // The agent stands still meanwhile, and a busy host's processes take long to look up.
+  const auto may_be_a_parent = [](const auto& entry) { return may_have_children(entry.first); };
+  if (std::ranges::none_of(serial_of, may_be_a_parent)) return families;
+  std::vector<Process> others;
+  for (const pid_t pid : outsiders) {
+    if (const auto process = look_up(pid)) others.push_back(*process);
   }
   for (std::size_t known = 0; std::exchange(known, serial_of.size()) < serial_of.size();) {
     for (const Process& process : others) {
