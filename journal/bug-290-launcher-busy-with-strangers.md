@@ -12,6 +12,8 @@ A replacement enrols within those 50 ms. The launcher then looked up every proce
 
 **Test.** `test_the_launcher_looks_up_no_strangers_while_it_has_deaths_to_report` in `launcher.test_recovery`.
 
+That seed did not fail again in over 100 runs each with and without the fix, twelve at a time on three cores. So it is not shown that this was the whole cause.
+
 **What remains** is bug 76. A rank behind a script costs the whole look. And a launcher that gets no processor for a second is a paused one, so that its crashes are in the next list.
 
 **Left to try.** To take the look in another thread, or to start replacements only once the report has gone.
