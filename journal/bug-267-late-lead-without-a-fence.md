@@ -25,4 +25,5 @@ and the run then fails and names it. A folder whose mode is changed between the 
 
 **Attempt to break it.** Ten kinds of folder (with access lists, a group, and modes 0300, 0733 and 1733) under four umasks, another user after a kill, three runs at once and three signals gave no wrong result.
 A signal could leave a hidden file, which is mended under bug 265. In a sticky folder, a hidden file of root or of the folder's owner makes another user's run refuse, as is meant.
-One fault was not mended: under `umask 777`, a run that needs notes exits with 1 and leaves their folder with mode 0. By reading, that fails later runs for that name until it is removed.
+Under `umask 777`, a run that needed notes exited with 1 and left their folder with mode 0, which failed later runs for that name. The mode was set through a descriptor that could
+not be opened. It is now set first, and a closed folder that is empty is removed, as after a kill between the two steps. In a sticky folder, only its owner can do that.

@@ -170,6 +170,30 @@ class LateLead(FaultTest):
         self.check_that_a_lost_lead_replaces_nothing("stop-at-rename")
         self.assertEqual(self.files(), {"reads.fa", "counts", "histo"})
 
+    def test_no_umask_shuts_a_writer_out_of_the_notes(self):
+        user = self.give_up("-dac_override,-dac_read_search")
+        self.directory.chmod(0o733)
+        for umask in ("777", "277", "022"):
+            self.succeed([*user, *launcher(2), "sh", "-c", f'umask {umask}; exec "$@"', "-", KMER,
+                          *self.COUNT])
+            self.assertEqual(self.files(), {"reads.fa", "counts", "histo"})
+            for name in ("counts", "histo"):
+                (self.directory / name).unlink()
+
+    def test_a_folder_of_notes_that_was_left_closed_is_replaced_unless_it_has_a_note(self):
+        count = [*self.give_up("-dac_override,-dac_read_search"), *launcher(2), KMER, *self.COUNT]
+        self.directory.chmod(0o733)
+        notes = self.directory / ".counts.kmer-writers"
+        for mode in (0, 0o500):
+            notes.mkdir(mode)
+            self.succeed(count)
+            self.assertEqual(self.files(), {"reads.fa", "counts", "histo"})
+        notes.mkdir()
+        (notes / "0123abcd").touch()
+        notes.chmod(0)
+        self.addCleanup(notes.chmod, 0o700)
+        self.assert_one_error(self.attempt(count), notes.name)
+
     def test_a_writer_that_may_list_the_folder_is_found_by_one_that_may_not(self):
         if os.geteuid() != 0:
             self.skipTest("needs root")

@@ -1,6 +1,7 @@
 #include "output/writer_notes.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -12,6 +13,17 @@
 namespace kmer {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+/// It need not be readable. A link that someone has put in its place is not followed.
+void change_mode_of_folder(const fs::path& path, mode_t mode) {
+  const File folder{::open(path.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC), path};
+  if (folder.descriptor() >= 0)
+    ::chmod(fmt::format("/proc/self/fd/{}", folder.descriptor()).c_str(), mode);
+}
+
+}  // namespace
 
 bool may_hide_writers(const fs::path& folder) {
   if (::faccessat(AT_FDCWD, folder.c_str(), R_OK, AT_EACCESS) != 0) return true;
@@ -31,7 +43,8 @@ std::vector<std::string> WriterNotes::tags() const {
     found.push_back(entry->path().filename());
   }
   errno = error.value();
-  if (error && errno != ENOENT) throw_file_error("read", folder_.string());
+  if (error && errno != ENOENT && !is_closed_and_now_gone())
+    throw_file_error("read", folder_.string());
   return found;
 }
 
@@ -42,16 +55,17 @@ void WriterNotes::add(const std::string& tag) const {
   for (int tries = 0; tries < most_tries; ++tries) {
     const bool is_new = ::mkdir(folder_.c_str(), open_to_all) == 0;
     if (!is_new && errno != EEXIST) break;
+    // The umask must not shut out other users who may write the output, nor this one.
+    if (is_new) change_mode_of_folder(folder_, open_to_all);
     const File folder{open_folder(), folder_};
     if (folder.descriptor() >= 0) {
-      // The umask must not shut out other users who may write the output.
-      if (is_new) ::fchmod(folder.descriptor(), open_to_all);
+      if (is_new) ::fchmod(folder.descriptor(), open_to_all);  // In case there is no /proc.
       const File note{
           ::openat(folder.descriptor(), tag.c_str(), O_CREAT | O_EXCL | O_WRONLY | O_CLOEXEC, 0600),
           tag};
       if (note.descriptor() >= 0) return;
     }
-    if (errno != ENOENT && errno != ESTALE) break;
+    if (errno != ENOENT && errno != ESTALE && !is_closed_and_now_gone()) break;
   }
   throw_file_error("write to", folder_.string());
 }
@@ -62,6 +76,14 @@ void WriterNotes::remove(const std::string& tag) const noexcept {
   ::unlinkat(folder, tag.c_str(), 0);
   ::close(folder);
   ::rmdir(folder_.c_str());
+}
+
+/// Its maker may have been killed before it set the mode. It then has no note, and so can go.
+bool WriterNotes::is_closed_and_now_gone() const {
+  if (errno != EACCES) return false;
+  if (::rmdir(folder_.c_str()) == 0 || errno == ENOENT) return true;
+  errno = EACCES;
+  return false;
 }
 
 int WriterNotes::open_folder() const {

@@ -24,6 +24,8 @@ class WriterNotes {
   void remove(const std::string& tag) const noexcept;
 
  private:
+  /// For a call that has just failed, and set errno.
+  bool is_closed_and_now_gone() const;
   int open_folder() const;
 
   std::filesystem::path folder_;
