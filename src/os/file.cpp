@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -91,6 +92,20 @@ bool could_have_made(const fs::path& folder) {
          own.st_dev == above.st_dev;
 }
 
+/// As squashfs and erofs are, where nothing waits to be written. A disk that an error has made
+/// read-only says EROFS or EIO instead, and may show names that it will lose.
+bool is_read_only_without_sync(const fs::path& path) {
+  const Descriptor folder = open_path(path, O_RDONLY | O_DIRECTORY);
+  struct statvfs status {};
+  if (uninterrupted([&] { return ::fstatvfs(folder.number(), &status); }) != 0 ||
+      (status.f_flag & ST_RDONLY) == 0)
+    return false;
+  if (uninterrupted([&] { return ::fsync(folder.number()); }) == 0) return false;
+  // A second sync may not report the same error again.
+  if (errno != EINVAL) fail_to("sync", path);
+  return true;
+}
+
 }  // namespace
 
 void sync_folder(const fs::path& path) {
@@ -154,6 +169,7 @@ std::optional<std::uint64_t> size_of_file(const fs::path& path) {
 void make_synced_folders(const fs::path& path) {
   fs::create_directories(path);
   fs::path folder = fs::canonical(path);
+  if (is_read_only_without_sync(folder)) return;
   sync_folder(folder);
   while (could_have_made(folder)) {
     folder = folder.parent_path();

@@ -34,7 +34,8 @@ bool is_read_only(const std::filesystem::path& path);
 std::optional<std::uint64_t> size_of_file(const std::filesystem::path& path);
 
 /// Makes what is missing of the path, and syncs the folder and the way to it. It does so even if
-/// they were there, since whoever made them may have died before syncing them.
+/// they were there, since whoever made them may have died before syncing them. A read-only file
+/// system that has no sync needs none.
 void make_synced_folders(const std::filesystem::path& path);
 
 /// The file must be new. It and its folder are synced.

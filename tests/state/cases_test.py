@@ -1,5 +1,6 @@
 """One small program for each way in which a commit could be lost or misread. They are in cases/."""
 
+import errno
 import base64
 import contextlib
 import ctypes
@@ -167,6 +168,25 @@ class Fence(CaseTest):
         result = run(command(2, "phases", self.directory, 4), preexec_fn=obey_permissions)
         lines = [line for line in result.stdout.splitlines() if line != "restored 3"]
         self.assert_all_fail(lines, 2, "aborted: .*is read-only")
+
+    def test_so_can_one_on_a_read_only_file_system_that_has_no_sync(self):
+        self.phases(3)
+
+        def restore(access, error):
+            script = f'mount --bind -o {access} "$0" "$0" && exec "$@"'
+            return run(["unshare", "-rm", "sh", "-c", script, self.directory,
+                        *command(2, "phases", self.directory, 3)], {"SYNC_ERROR": str(error)})
+
+        if run(["unshare", "-rm", "mount", "--bind", "-o", "ro", self.directory,
+                self.directory]).returncode != 0:
+            skip_case(self, "it can't mount a file system of its own")
+        result = restore("ro", errno.EINVAL)
+        self.assertEqual((result.returncode, result.stdout), (0, "restored 3\n"), result.stderr)
+        # In each of these, the commit that is shown may not outlast a power cut.
+        for access, error in [("ro", errno.EROFS), ("ro", errno.EIO), ("rw", errno.EINVAL)]:
+            with self.subTest(access=access, error=error):
+                lines = restore(access, error).stdout.splitlines()
+                self.assert_all_fail(lines, 2, "aborted: .*could not sync")
 
     def test_an_interrupted_call_is_made_again(self):
         self.assertEqual(self.phases(1, INTERRUPT="1"), ["restored 0", "committed 1"])

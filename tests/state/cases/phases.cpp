@@ -8,6 +8,7 @@
 //   FULL_IN_RESTORE  If set, no file of a commit can be synced in the restore after that loss.
 //   WAIT_TO_PUBLISH  A file for which rank 0 waits just before the rename that publishes a commit.
 //   INTERRUPT        If set, every other fsync() fails with EINTR.
+//   SYNC_ERROR       If set, every fsync() fails with the error of that number.
 //   GROUP_DIGITS     If set, the global locale does that.
 //   CHDIR            A folder to which all go after the first commit.
 #include <fcntl.h>
@@ -40,6 +41,10 @@ extern "C" int rename(const char* from, const char* to) noexcept {
 }
 
 extern "C" int fsync(int descriptor) {
+  if (const char* const number = std::getenv("SYNC_ERROR")) {
+    errno = std::stoi(number);
+    return -1;
+  }
   static int calls = 0;
   if (std::getenv("INTERRUPT") != nullptr && ++calls % 2 == 1) {
     errno = EINTR;
