@@ -6,6 +6,7 @@
 
 #include "bootstrap/launch.hpp"
 #include "bootstrap/listening.hpp"
+#include "bootstrap/rank_history.hpp"
 #include "insight/stats_file.hpp"
 #include "job/agent_launch.hpp"
 #include "os/cores.hpp"
@@ -33,12 +34,13 @@ std::uint32_t in_milliseconds(Duration duration) {
 AgentClient::AgentClient(const JobOptions& options, const std::optional<Group>& group)
     : ticket_{.secret = random_secret(), .suggested_ip = "127.0.0.1"} {
   if (group) {
-    if (group->size > 1) arrive(group->rank, group->size, *by_broadcast(*group), options);
+    if (group->size > 1)
+      arrive(group->rank, group->size, *by_broadcast(*group), options, /*may_be_ahead=*/false);
   } else if (auto ticket = Ticket::from_environment()) {
     // `srun relay run` has both, and the nearer launcher counts.
     ticket_ = std::move(*ticket);
   } else if (const auto launch = Launch::from_environment(); launch && launch->size > 1) {
-    arrive(launch->rank, launch->size, *by_file(launch->name), options);
+    arrive(launch->rank, launch->size, *by_file(launch->name), options, /*may_be_ahead=*/true);
   }
   if (!ticket_.agent.empty()) os::Lifeline::tie_if_strayed();
 }
@@ -69,7 +71,9 @@ Invitation AgentClient::host_rendezvous(int job_size, Courier& courier, const Jo
   return invitation;
 }
 
-void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOptions& options) {
+void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOptions& options,
+                         bool may_be_ahead) {
+  note_wish_to_join();
   is_side_process_ = true;
   ticket_.launch_rank = rank;
   os::raise_descriptor_limit();
@@ -80,7 +84,8 @@ void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOpt
       launch_agent(invitation, options, *local, nullptr);
     channel_ =
         Channel::dial(poller_, os::Address::local(name), Secret{invitation.secret}, agent_at(name));
-    channel_->send(wire::encode(ToAgent{Arrival{rank, job_size, os::cores_key()}}));
+    const RankTurn turn = may_be_ahead ? own_turn(invitation.secret) : RankTurn{};
+    channel_->send(wire::encode(ToAgent{Arrival{rank, job_size, os::cores_key(), turn}}));
   };
 
   const Time deadline = Clock::now() + invited_timeout();
@@ -120,6 +125,7 @@ void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOpt
   }
   const auto ticket = await<Ticket>(Clock::now() + invited_timeout() + patience_with_the_agent);
   if (!ticket) throw_about_agent("has gone, or is paused");
+  note_arrival();
   ticket_ = *ticket;
   ticket_.secret = invitation->secret;
 }
