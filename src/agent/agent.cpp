@@ -261,6 +261,13 @@ void Agent::greet(Caller caller) {
   const auto message = wire::decode<ToAgent>(caller.introduction);
   const auto* const arrival = message ? std::get_if<Arrival>(&*message) : nullptr;
   const auto* const enrolment = message ? std::get_if<Enrolment>(&*message) : nullptr;
+  // That rank has been told of the failure, so this is its next program, with an old invitation.
+  const auto has_its_rank = [&](const Guest& guest) {
+    return guest.member.launch_rank == arrival->rank;
+  };
+  if (is_side_process_ && arrival != nullptr && failure() &&
+      std::ranges::any_of(guests_, has_its_rank))
+    return;
   std::optional<std::string> objection =
       arrival != nullptr
           ? concat("the job on ", os::host_name(), " already has a rank ", arrival->rank,

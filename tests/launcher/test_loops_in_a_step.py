@@ -2,6 +2,9 @@
 it joined takes no part in the job that the others are still at."""
 
 import secrets
+import signal
+import subprocess
+import time
 import unittest
 
 import programs
@@ -97,6 +100,22 @@ class LoopsInAStep(unittest.TestCase):
         for rank, how in enumerate(["crash", "exit", "crash"]):
             self.end_before_joining(rank, "$PROGRAM A", how)
         self.assert_done(*["$PROGRAM B"] * SIZE)
+
+    def test_the_next_program_is_not_told_of_the_last_ones_failure(self):
+        # A wrong size fails the start. Rank 2 keeps the agent, and rank 0's abort leaves the file.
+        script = f"RELAY_JOB_NAME={self.step} exec $PROGRAM"
+        stopped = self.start(2, script)
+        first = self.start(0, script)
+        programs.wait_until(lambda: any(self.folder.glob("invitation-*")), "rank 0 has invited")
+        time.sleep(0.5)
+        stopped.send_signal(signal.SIGSTOP)
+        for rank in [first, self.start(1, "export OMPI_COMM_WORLD_SIZE=4; " + script)]:
+            self.assertIn("did not start", programs.finish(rank).stderr)
+        early = self.start(1, script)
+        with self.assertRaises(subprocess.TimeoutExpired):
+            early.wait(0.5)
+        for rank in [self.start(0, script), self.start(2, script), early]:
+            self.assertEqual(programs.finish(rank).stdout, "done\n")
 
     def test_a_name_makes_one_job_of_any_commands(self):
         self.end_before_joining(1, "$PROGRAM A")
