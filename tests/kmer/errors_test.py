@@ -217,6 +217,13 @@ class BadInput(ErrorTest):
     def test_lines_that_end_in_a_carriage_return_alone(self):
         self.refuses_content(fasta(self.reads).replace("\n", "\r"), "bad, record 1: .*CRLF")
 
+    def test_such_lines_after_those_of_a_sound_file(self):
+        for form in (fasta, fastq):
+            sound = form(self.reads)
+            for rest in ("", sound):
+                self.refuses_content(sound + form(self.reads[:9]).replace("\n", "\r") + rest,
+                                     "bad, record 2001: .*CRLF")
+
     def test_missing_files_and_pipes(self):
         self.refuses("cannot open absent on .*No such file", "count", "absent")
         os.mkfifo(self.directory / "pipe")
