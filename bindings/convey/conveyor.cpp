@@ -213,8 +213,12 @@ int Conveyor::fail(const char* call, int relay_result) {
   const char* const message =
       relay_result == RELAY_ERROR_MEMORY ? "out of memory" : relay_error_message();
   // So far only this process knows of the trouble, and the others would wait for it.
-  if (relay_result != RELAY_FAILED) relay_job_abort(job_, message);
-  if ((settings_.options & convey_opt_SURVIVE) == 0) give_up(call, message);
+  const bool is_local = relay_result != RELAY_FAILED;
+  if ((settings_.options & convey_opt_SURVIVE) == 0) {
+    if (is_local) relay_job_abort(job_, message);
+    give_up(call, message);
+  }
+  if (is_local) abort_and_wait(message);
   state_ = State::failed;
   close_windows();
   return epoch_failed;

@@ -50,6 +50,13 @@ relay_job* shared_job() {
   return job;
 }
 
+void abort_and_wait(const char* message) {
+  // A forked child can't abort the job, and would never hear of a failure.
+  if (relay_job_abort(joined_job, message) != RELAY_OK || ::getpid() != joined_process) return;
+  relay_failure failure;
+  while (relay_job_failure(joined_job, &failure) == 0) ::usleep(1000);
+}
+
 void give_up(const char* call, const char* message) {
   std::fprintf(stderr, "%s: rank %d gives up, because the epoch failed: %s\n", call,
                relay_job_rank(joined_job), message);

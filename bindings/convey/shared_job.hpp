@@ -8,6 +8,9 @@ namespace relay::convey {
 /// Joins at the first call. Prints why and returns null if that fails.
 relay_job* shared_job();
 
+/// Returns once relay_job_failure() has the failure, as it does after any epoch that failed.
+void abort_and_wait(const char* message);
+
 /// Prints the message and ends this process with exit code 1.
 [[noreturn]] void give_up(const char* call, const char* message);
 

@@ -51,6 +51,10 @@ class Failure(unittest.TestCase):
     def test_a_program_that_asks_for_the_error_and_misses_it_does_not_spin(self):
         self.assert_survivors_give_up("killed_and_the_error_is_missed", "missed")
 
+    def test_after_an_error_of_its_own_a_process_finds_the_job_failed(self):
+        self.run_victim("meets_an_error_of_its_own")
+        self.assertEqual(self.result.stdout.count("finished"), PROCESSES, self.result.stderr)
+
     def test_a_program_that_heeds_the_error_can_regroup(self):
         self.run_victim("killed_and_the_others_regroup")
         self.assertEqual(self.result.stdout.count("finished"), len(SURVIVORS), self.result.stderr)

@@ -104,6 +104,20 @@ static void killed_and_the_others_regroup(void) {
   puts("finished");
 }
 
+// No item can be that large, which only the victim finds out.
+static void meets_an_error_of_its_own(void) {
+  convey_t* const open = convey_new(SIZE_MAX, 0, NULL, convey_opt_SURVIVE);
+  convey_t* const second = convey_new(SIZE_MAX, 0, NULL, convey_opt_SURVIVE);
+  if (convey_begin(open, 8, 0) > 0) {
+    CHECK(convey_begin(second, is_victim() ? SIZE_MAX / 4 : 8, 0) == convey_error_FAILED);
+  }
+  relay_failure failure;
+  CHECK(relay_job_failure(convey_job(), &failure) == 1);
+  CHECK(failure.reason == RELAY_REASON_ABORTED);
+  CHECK(convey_free(open) == convey_OK && convey_free(second) == convey_OK);
+  puts("finished");
+}
+
 static void has_another_number_in_shmem(void) {
   if (is_victim()) pe_offset = 1;
   convey_t* const conveyor = convey_new(SIZE_MAX, 0, NULL, 0);
@@ -120,6 +134,7 @@ int main(int argc, char** argv) {
       SCENARIO(begins_with_another_size),
       SCENARIO(killed_and_the_error_is_missed),
       SCENARIO(killed_and_the_others_regroup),
+      SCENARIO(meets_an_error_of_its_own),
       SCENARIO(has_another_number_in_shmem),
   };
   run_scenario(argc, argv, scenarios, COUNT_OF(scenarios));
