@@ -115,6 +115,16 @@ void stop_rank_2_at_the_result(const char* path) {
   }
 }
 
+/// A part gets its name by a link, or by a rename where there are no nameless files.
+bool may_take_name(const char* path) {
+  stop_rank_2_at_the_result(path);
+  return !wants("refuse-later-parts") || !has(path, ".g1.part");
+}
+
+void note_name_taken(const char* path) {
+  if (wants("slow-after-part") && is_rank(1) && has(path, ".g0.part")) is_slow = true;
+}
+
 /// With "and-launcher" it is as if the whole host froze.
 void stop_rank_0_at(const char* fault) {
   if (!wants(fault) || !is_rank(0) || !leave_note("stopped")) return;
@@ -203,7 +213,10 @@ int remove(const char* path) noexcept {
 
 int linkat(int from_folder, const char* from, int to_folder, const char* to, int flags) noexcept {
   stop_rank_0_at("stop-at-link");
+  if (!may_take_name(to)) return fail_with(EIO);
   const auto result = ::syscall(SYS_linkat, from_folder, from, to_folder, to, flags);
+  note_name_taken(to);
+  if (wants("die-at-part-link") && is_rank(1) && has(to, ".part0")) std::raise(SIGKILL);
   if (wants("term-at-second-link") && !leave_note("linked")) {
     ::kill(::getpid(), SIGTERM);
     ::usleep(200'000);
@@ -214,10 +227,9 @@ int linkat(int from_folder, const char* from, int to_folder, const char* to, int
 int rename(const char* from, const char* to) noexcept {
   if (!has(to, ".part0") && !has(to, "/.counts")) stop_rank_0_at("stop-at-rename");
   if (wants("sleep-at-rename") && !has(to, ".kmer-ready") && leave_note("stopped")) ::sleep(600);
-  stop_rank_2_at_the_result(to);
-  if (wants("refuse-later-parts") && has(to, ".g1.part")) return fail_with(EIO);
+  if (!may_take_name(to)) return fail_with(EIO);
   const int result = ::renameat(AT_FDCWD, from, AT_FDCWD, to);
-  if (wants("slow-after-part") && is_rank(1) && has(to, ".g0.part")) is_slow = true;
+  note_name_taken(to);
   if (wants("host-dies-after-manifest") && is_rank(0) && has(to, ".manifest")) {
     ::usleep(200'000);
     ::kill(::getppid(), SIGKILL);

@@ -68,6 +68,12 @@ class Publishing(FaultTest):
         self.assertEqual(result.returncode, 0, result.stderr)
         self.assert_same_lines(self.read_parts("counts"), self.dump)
 
+    def test_a_kill_as_a_part_gets_its_name_leaves_no_hidden_file(self):
+        result = self.succeed([*launcher(3), *self.faulty("die-at-part-link"), *self.IN_PARTS])
+        self.assertIn("lost rank 1 ", result.stderr)
+        self.assert_same_lines(self.read_parts("counts"), self.dump)
+        self.assertEqual({name for name in self.files() if name.startswith(".")}, set())
+
     def test_listed_parts_stay_even_if_the_job_then_fails(self):
         """The lead dies after writing the manifest, and the survivor can't create its next part."""
         result = self.attempt([*launcher(2), *self.faulty("refuse-later-parts"), *self.IN_PARTS,

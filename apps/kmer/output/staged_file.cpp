@@ -200,11 +200,10 @@ void StagedFile::require_replaceable() const {
   require_renamable_onto(path_, file_.name());
 }
 
-void StagedFile::link_as(const fs::path& hidden) {
+void StagedFile::link_as(const fs::path& name) const {
   const std::string handle = fmt::format("/proc/self/fd/{}", file_.descriptor());
-  if (::linkat(AT_FDCWD, handle.c_str(), AT_FDCWD, hidden.c_str(), AT_SYMLINK_FOLLOW) != 0)
+  if (::linkat(AT_FDCWD, handle.c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW) != 0)
     throw_file_error("create", file_.name());
-  has_staging_name_ = true;
 }
 
 /// Looking comes first, so two writers never fence each other. The name is another than that of a
@@ -226,6 +225,7 @@ void StagedFile::announce() {
   fs::path announced = hidden_path_for(path_, tag_, announced_suffix);
   if (!has_staging_name_) {
     link_as(announced);
+    has_staging_name_ = true;
   } else if (::rename(staging_path_.c_str(), announced.c_str()) != 0) {
     throw_file_error("create", file_.name());
   }
@@ -251,9 +251,11 @@ void StagedFile::fence_earlier_writers() const {
 
 void StagedFile::publish() {
   require_replaceable();
-  if (!has_staging_name_) link_as(staging_path_);
   fence_earlier_writers();
-  if (::rename(staging_path_.c_str(), path_.c_str()) != 0) {
+  if (!has_staging_name_) {
+    // It was not announced, so its name is new. No later run would look for a hidden one.
+    link_as(path_);
+  } else if (::rename(staging_path_.c_str(), path_.c_str()) != 0) {
     if (errno != ENOENT || tag_.empty()) throw_file_error("create", file_.name());
     throw std::runtime_error(
         fmt::format("another run has written {} meanwhile, or its hidden file was removed. Give "

@@ -43,6 +43,7 @@ class StagedFile {
   void announce();
   /// After sync(). Replaces an older file of that name in one step, unless it is protected. Fences
   /// the writers that announce() has noted, and throws if a later one has fenced this one.
+  /// Without announce(), no file may have that name yet.
   void publish();
 
   /// From now on, Ctrl-C and the like remove the announced files before they end this process.
@@ -50,7 +51,7 @@ class StagedFile {
 
  private:
   File open_staging_file(const std::string& name);
-  void link_as(const std::filesystem::path& hidden);
+  void link_as(const std::filesystem::path& name) const;
   void remove_hidden_names() const noexcept;
   void fence_earlier_writers() const;
 
