@@ -9,6 +9,7 @@
 #include <exception>
 #include <optional>
 
+#include "command_line.hpp"
 #include "recovery.hpp"
 #include "relay/job.hpp"
 #include "self_launch.hpp"
@@ -18,9 +19,9 @@
 namespace kmer {
 namespace {
 
-/// Every process of a job finds the same mistake, and one message is enough.
+/// The processes of a host find the same mistake, and one message from them is enough.
 int exit_early(const EarlyExit& exit) {
-  if (relay::Job::rank_from_launcher().value_or(0) != 0) return exit.status;
+  if (!relay::cli::speaks_for_host()) return exit.status;
   if (exit.status == EXIT_SUCCESS) {
     std::fputs(exit.message.c_str(), stdout);
   } else {

@@ -51,15 +51,17 @@ struct Launcher {
   const char* sign;
   const char* rank;
   const char* size;
+  const char* rank_on_host;
   std::string (*job_name)();
 };
 
 /// Slurm is last, because the other two start their own daemons with srun.
 constexpr std::array<Launcher, 3> launchers{{
     {"openmpi", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE",
-     open_mpi_job_name},
-    {"mpich", "MPI_LOCALNRANKS", "PMI_RANK", "PMI_SIZE", mpich_job_name},
-    {"slurm", "SLURM_STEP_NUM_TASKS", "SLURM_PROCID", "SLURM_STEP_NUM_TASKS", slurm_step_name},
+     "OMPI_COMM_WORLD_LOCAL_RANK", open_mpi_job_name},
+    {"mpich", "MPI_LOCALNRANKS", "PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID", mpich_job_name},
+    {"slurm", "SLURM_STEP_NUM_TASKS", "SLURM_PROCID", "SLURM_STEP_NUM_TASKS", "SLURM_LOCALID",
+     slurm_step_name},
 }};
 
 const Launcher* find_launcher() {
@@ -92,7 +94,8 @@ std::optional<Launch> Launch::from_environment() {
     throw MisuseError(concat("the launcher seems to be ", launcher->name, ", but nothing tells ",
                              "this job from another. Give each run its own RELAY_JOB_NAME"));
   }
-  return Launch{*rank, *size, concat(launcher->name, ' ', name)};
+  const bool is_first = *rank == 0 || os::text_from_environment(launcher->rank_on_host) == "0";
+  return Launch{*rank, *size, concat(launcher->name, ' ', name), is_first};
 }
 
 }  // namespace relay::bootstrap

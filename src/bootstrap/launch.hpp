@@ -14,6 +14,7 @@ struct Launch {
   int size = 1;
   /// The same in all these processes, and in none of another job or step that runs at the time.
   std::string name;
+  bool is_first_on_host = false;
 
   /// Nothing under none of them, or with RELAY_LAUNCHER=none. Throws MisuseError if the variables
   /// make no sense.

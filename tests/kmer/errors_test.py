@@ -11,7 +11,7 @@ import unittest
 import zipfile
 
 from harness import KMER, KmerTest
-from programs import launcher, skip_case
+from programs import finish, launcher, program, reserve_port, skip_case
 from reads import (REAL_READS, bgzf, bgzf_block, bgzf_of_pieces, fasta, fastq, illumina_record,
                    random_bases)
 
@@ -289,6 +289,32 @@ class BadArguments(ErrorTest):
                          "--histo", name)
             self.write(name, ">a\nA\n")
             self.refuses("would overwrite", "count", name, "--dump", "q", "--parts")
+
+    def test_a_mistake_on_the_second_host_alone(self):
+        self.write("in.fa", ">a\nA\n")
+        meeting = f"127.0.0.1:{reserve_port(self)}"
+
+        def host(rank, histogram):
+            return self.started(
+                [program("relay"), "run", "-n", 2, "--no-pin", "--nodes", 2, "--node-rank", rank,
+                 "--rendezvous", meeting, KMER, "count", "in.fa", "--histo", histogram],
+                variables={"RELAY_SECRET": "0123456789abcdef" * 2, "RELAY_JOB_NAME": meeting})
+
+        with host(0, "h") as first, host(1, "in.fa") as second:
+            self.assertEqual(finish(second).stderr.count("would overwrite"), 1)
+            self.assertNotEqual(finish(first).returncode, 0)
+
+    def test_so_under_the_other_launchers(self):
+        for size, rank, on_host in (
+                ("OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_LOCAL_RANK"),
+                ("PMI_SIZE", "PMI_RANK", "MPI_LOCALRANKID"),
+                ("SLURM_STEP_NUM_TASKS", "SLURM_PROCID", "SLURM_LOCALID")):
+            sign = {"MPI_LOCALNRANKS": "2"} if size == "PMI_SIZE" else {}
+            for index, messages in ((0, 1), (1, 0)):
+                result = self.attempt([KMER, "count", "-k", 0, REAL_READS], variables={
+                    size: "4", rank: str(2 + index), on_host: str(index), "RELAY_JOB_NAME": "j",
+                    **sign})
+                self.assertEqual((result.returncode, result.stderr.count("-k: must")), (2, messages))
 
     def test_processes_with_different_options(self):
         script = f'exec "{KMER}" count -k $((21 + RELAY_RANK / 2)) {REAL_READS}'

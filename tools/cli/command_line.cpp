@@ -3,6 +3,8 @@
 #include <string>
 #include <type_traits>
 
+#include "bootstrap/launch.hpp"
+#include "bootstrap/ticket.hpp"
 #include "os/numbers.hpp"
 #include "os/text.hpp"
 
@@ -46,6 +48,12 @@ void read_numbers_as_decimal(CLI::App& app) {
 void parse(CLI::App& app, int argc, char** argv) {
   read_numbers_as_decimal(app);
   app.parse(argc, argv);
+}
+
+bool speaks_for_host() {
+  if (const auto ticket = bootstrap::Ticket::from_environment()) return ticket->serial == 0;
+  const auto launch = bootstrap::Launch::from_environment();
+  return !launch || launch->is_first_on_host;
 }
 
 CLI::Validator whole_number(std::int64_t least, std::int64_t most) {

@@ -12,6 +12,10 @@ namespace relay::cli {
 /// the help, use option_text() and not type_name().
 void parse(CLI::App& app, int argc, char** argv);
 
+/// Whether this process is to print a mistake on its command line. One on each host does, since
+/// each host may have a command of its own, and files of its own.
+bool speaks_for_host();
+
 /// A check, whose message says what a good value is.
 CLI::Validator whole_number(std::int64_t least, std::int64_t most);
 
