@@ -12,3 +12,9 @@ after one, and an emptied one is that of a first run. Those must go on. The job 
 A running job could claim the directory again. But it sees the same as a side that was paused and overtaken, whose directory the user has since
 emptied or put back in order to start another job there. If that side wrote its state, the new job would go on from it and give a wrong answer,
 which [the fence](bug-02-stale-side.md) is there to prevent. `known_bugs.261-old_directory` shows the first case.
+
+**A backup can be such a directory.** A tester of the operator's tools ran `tar` beside a job. Five of 380 copies restored as phase 0, and `tar` had
+failed for each. It lists the folders, and the job renames or removes them before they are read. What is left is the claim, just as
+after a job that was killed in its first phase, or after the last commit was removed in order to start afresh. A mark of the first commit, kept beside
+the commits, would catch most such copies, but would refuse that documented way to start afresh too. It was not tried.
+[The documents](../docs/state.md#a-directory) now say how to make a backup. Of 457 made so beside a running job, all restored.
