@@ -17,6 +17,13 @@ std::optional<Step> fatal_step_of(const relay::Job& job, const Settings& setting
   return std::nullopt;
 }
 
+int processes_on_this_host(const relay::Job& job) {
+  int count = 0;
+  for (relay::Rank rank = 0; rank < job.size(); ++rank)
+    count += job.host_of(rank) == job.host_of(job.rank()) ? 1 : 0;
+  return count;
+}
+
 class Recovery {
  public:
   Recovery(relay::Job& job, const Settings& settings)
@@ -36,7 +43,7 @@ class Recovery {
     try {
       errors_.run(job_, [&] {
         team.emplace(job_, memory_, errors_, fatal_step_, settings_.is_quiet);
-        const MemoryGate gate{memory_};
+        const MemoryGate gate{memory_, processes_on_this_host(job_)};
         Summary summary = run_pipeline(*team, settings_, kept_);
         add_job(summary);
         if (team->is_lead() && !settings_.is_quiet) summary.print();

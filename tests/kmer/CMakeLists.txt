@@ -3,6 +3,7 @@
 
 add_library(kmer-faults MODULE faults.cpp)
 target_compile_features(kmer-faults PRIVATE cxx_std_20)
+target_link_libraries(kmer-faults PRIVATE ${CMAKE_DL_LIBS})
 
 # Runs each of the named classes of a Python file as a test of its own.
 function(add_kmer_tests labels file)
@@ -21,5 +22,5 @@ add_kmer_tests("kmer;sanitize" errors BadInput BadArguments Replacing)
 add_kmer_tests(kmer errors Exhaustion Mounts)
 add_kmer_tests(kmer output Parts Access Presentation SeparateDisks)
 add_kmer_tests(kmer recovery Drills Checkpoints Resuming Outside)
-add_kmer_tests(kmer faults Publishing LateLead ChangingInput ErrorsBehindLosses PauseLimit
+add_kmer_tests(kmer faults Publishing LateLead ChangingInput ErrorsBehindLosses PauseLimit ControlGroup
                AllocationsInCount AllocationsInUpdates AllocationsInUnitigs)

@@ -2,6 +2,7 @@
 //
 // KMER_FAULTS lists the faults by the names below. Ranks are launch ranks, and the processes share
 // notes as files in the folder that KMER_NOTES names.
+#include <dlfcn.h>
 #include <execinfo.h>
 #include <fcntl.h>
 #include <sys/epoll.h>
@@ -132,9 +133,33 @@ void stop_rank_0_at(const char* fault) {
   std::raise(SIGSTOP);
 }
 
+std::FILE* file_with(const char* label, long number) {
+  const auto file = static_cast<int>(::syscall(SYS_memfd_create, "figure", MFD_CLOEXEC));
+  ::dprintf(file, "%s%ld\n", label, number);
+  ::lseek(file, 0, SEEK_SET);
+  return ::fdopen(file, "r");
+}
+
+long resident_bytes() {
+  std::array<char, 128> text{};
+  const int file = ::open("/proc/self/statm", O_RDONLY);
+  if (::read(file, text.data(), text.size() - 1) <= 0) std::abort();
+  ::close(file);
+  return std::atol(std::strchr(text.data(), ' ')) * ::getpagesize();
+}
+
 }  // namespace
 
 extern "C" {
+
+/// With "own-group", each process seems to be alone in a control group of KMER_MIB.
+std::FILE* fopen64(const char* path, const char* mode) {
+  if (wants("own-group") && has(path, "/sys/fs/cgroup/memory.max"))
+    return file_with("", long{number_in("KMER_MIB")} << 20);
+  if (wants("own-group") && has(path, "/sys/fs/cgroup/memory.stat"))
+    return file_with("anon ", resident_bytes());
+  return reinterpret_cast<decltype(&fopen64)>(::dlsym(RTLD_NEXT, "fopen64"))(path, mode);
+}
 
 void* malloc(std::size_t bytes) noexcept {
   return refuses_allocation() ? nullptr : __libc_malloc(bytes);

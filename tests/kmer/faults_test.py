@@ -283,6 +283,28 @@ class LateLead(FaultTest):
         self.assert_same_lines(self.read("counts"), self.dump)
 
 
+class ControlGroup(FaultTest):
+    def test_no_allocation_passes_its_limit(self):
+        """A large vector is filled or moved between two checks."""
+        self.write("big.fa", b">r\n" + self.rng.randbytes(8_000_000).translate(b"ACGT" * 64))
+
+        def run(mib):
+            with self.started([*launcher(1), *self.faulty("own-group", mib=mib), "unitigs", "big.fa",
+                               "--min-count", 1, "-o", "out.fa"]) as job:
+                errors = job.stderr.read()
+                _, status, usage = os.wait4(job.pid, 0)
+            return status, errors, usage.ru_maxrss // 1024
+
+        status, errors, need = run(1000)
+        self.assertEqual(status, 0, errors)
+        for limit in (need * percent // 100 for percent in (60, 70, 80, 90)):
+            _, errors, peak = run(limit)
+            self.assertRegex(errors, f"too little memory.*control group .* of {limit}.0 MiB")
+            self.assertLessEqual(peak, limit)
+        status, errors, _ = run(need * 115 // 100)
+        self.assertEqual(status, 0, errors)
+
+
 class ChangingInput(FaultTest):
     def count_while(self, change, *flags, times=2, before=lambda reads: None):
         """A file that is given twice is opened again after the change."""

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "system/memory_gate.hpp"
 #include "team/collectives.hpp"
 
 namespace kmer {
@@ -28,7 +29,9 @@ struct Extension {
 class Chains {
  public:
   Chains(Team& team, const std::vector<Partners>& partners)
-      : team_(team), partners_(partners), reaches_(partners.size()) {}
+      : team_(team),
+        partners_(partners),
+        reaches_(gated_vector<std::array<Reach, 2>>(partners.size())) {}
 
   std::vector<Place> place() && {
     for (std::size_t index = 0; index < partners_.size(); ++index) start(index, partners_[index]);

@@ -4,6 +4,7 @@
 
 #include "graph/compaction.hpp"
 #include "graph/meeting.hpp"
+#include "system/memory_gate.hpp"
 #include "team/collectives.hpp"
 
 namespace kmer {
@@ -65,7 +66,7 @@ std::vector<BothEnds> examine_all(Team& team, const Segments& unitigs) {
       if (is_short(end.details, k)) reply(end.port, examine(end, junction, k));
     }
   };
-  std::vector<BothEnds> findings(unitigs.size());
+  auto findings = gated_vector<BothEnds>(unitigs.size());
   answer_visits<Findings>(team, visits, judge, [&](Port port, const Findings& found) {
     findings[port.index()][port.end()] = found;
   });

@@ -8,6 +8,7 @@
 #include "graph/chains.hpp"
 #include "graph/meeting.hpp"
 #include "graph/shipping.hpp"
+#include "system/memory_gate.hpp"
 
 namespace kmer {
 namespace {
@@ -20,7 +21,7 @@ std::vector<Partners> find_partners(Team& team, const Segments& segments) {
     reply(ends[0].port, ends[1].port);
     reply(ends[1].port, ends[0].port);
   };
-  std::vector<Partners> partners(segments.size());
+  auto partners = gated_vector<Partners>(segments.size());
   answer_visits<Port>(team, visits, judge, [&](Port port, Port partner) {
     partners[port.index()][port.end()] = partner;
   });

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "graph/segments.hpp"
+#include "system/memory_gate.hpp"
 #include "team/epoch.hpp"
 
 namespace kmer {
@@ -61,7 +62,7 @@ Shipment<Label> ship(Team& team, const Segments& segments, AddressOf address_of)
 /// The indices of a shipment's segments, in the order of `key_of(label)`.
 template <typename Label, typename KeyOf>
 std::vector<std::size_t> order_by(Team& team, const Shipment<Label>& shipment, KeyOf key_of) {
-  std::vector<std::size_t> order(shipment.labels.size());
+  auto order = gated_vector<std::size_t>(shipment.labels.size());
   std::iota(order.begin(), order.end(), 0);
   sort_attending(team, order, [&](std::size_t index) { return key_of(shipment.labels[index]); });
   return order;

@@ -78,17 +78,15 @@ fs::path own_group(std::string_view marker) {
 
 constexpr std::string_view advice = "Allow more, or spread the job over more hosts";
 
-std::string need_beyond(std::uint64_t limit_bytes) {
-  return fmt::format("a process needs more than the {} of --max-memory",
-                     describe_bytes(limit_bytes));
+/// The reserve covers what the processes of a host may take between two checks.
+bool leaves_reserve(std::uint64_t used_bytes, std::uint64_t total_bytes) {
+  return used_bytes + std::min(total_bytes / 16, 2 * gib) <= total_bytes;
 }
 
-/// The reserve covers what the processes of a host may take between two checks.
-void require_reserve(std::uint64_t used_bytes, std::uint64_t total_bytes, std::string_view holder) {
-  const std::uint64_t reserve_bytes = std::min(total_bytes / 16, 2 * gib);
-  if (used_bytes + reserve_bytes <= total_bytes) return;
-  throw std::runtime_error(out_of_memory(fmt::format(
-      "{} has used {} of {}", holder, describe_bytes(used_bytes), describe_bytes(total_bytes))));
+std::string describe_use(std::string_view holder, std::uint64_t used_bytes,
+                         std::uint64_t total_bytes) {
+  return fmt::format("{} has used {} of {}", holder, describe_bytes(used_bytes),
+                     describe_bytes(total_bytes));
 }
 
 }  // namespace
@@ -105,12 +103,13 @@ std::string out_of_memory(const std::string& cause) {
   return fmt::format("too little memory on {}: {}. {}", host_name(), cause, advice);
 }
 
-std::string over_limit(std::uint64_t limit_bytes) {
-  return out_of_memory(need_beyond(limit_bytes));
+std::string with_advice(const std::string& cause) {
+  return fmt::format("{}. {}", cause, advice);
 }
 
-std::string advice_on_limit(std::uint64_t limit_bytes) {
-  return fmt::format("{}. {}", need_beyond(limit_bytes), advice);
+std::string need_beyond(std::uint64_t limit_bytes) {
+  return fmt::format("a process needs more than the {} of --max-memory",
+                     describe_bytes(limit_bytes));
 }
 
 std::optional<std::uint64_t> mapped_private_bytes() {
@@ -160,18 +159,26 @@ void MemoryGuard::check() const {
   const std::uint64_t peak = peak_bytes();
   if (limit_bytes_) {
     if (peak <= *limit_bytes_) return;
-    throw std::runtime_error(over_limit(*limit_bytes_));
+    throw std::runtime_error(out_of_memory(need_beyond(*limit_bytes_)));
   }
+  if (const auto cause = find_shortage(0)) throw std::runtime_error(out_of_memory(*cause));
+}
+
+std::optional<std::string> MemoryGuard::find_shortage(std::uint64_t more_bytes) const {
   if (const auto available_kib = read_figure("/proc/meminfo", "MemAvailable:")) {
-    require_reserve(host_bytes_ - *available_kib * kib, host_bytes_, "the host");
+    const std::uint64_t used_bytes = host_bytes_ - *available_kib * kib;
+    if (!leaves_reserve(used_bytes + more_bytes, host_bytes_))
+      return describe_use("the host", used_bytes, host_bytes_);
   }
   for (const LimitedGroup& group : groups_) {
     std::uint64_t used_bytes = 0;
     for (const char* const key : group.layout->used_keys) {
       used_bytes += read_figure(group.figures, key).value_or(0);
     }
-    require_reserve(used_bytes, group.limit_bytes, "the job's control group");
+    if (!leaves_reserve(used_bytes + more_bytes, group.limit_bytes))
+      return describe_use("the job's control group", used_bytes, group.limit_bytes);
   }
+  return std::nullopt;
 }
 
 }  // namespace kmer

@@ -15,9 +15,11 @@ std::string describe_bytes(std::uint64_t bytes);
 /// The message for a process that has run out, with `cause` as the middle of the sentence.
 std::string out_of_memory(const std::string& cause);
 
-std::string over_limit(std::uint64_t limit_bytes);
 /// The same without its beginning, which names the host.
-std::string advice_on_limit(std::uint64_t limit_bytes);
+std::string with_advice(const std::string& cause);
+
+/// The cause for a process that passes --max-memory.
+std::string need_beyond(std::uint64_t limit_bytes);
 
 /// What RLIMIT_DATA counts, touched or not.
 std::optional<std::uint64_t> mapped_private_bytes();
@@ -33,6 +35,8 @@ class MemoryGuard {
 
   /// Throws if memory is short.
   void check() const;
+  /// The cause, if the host or a control group would be short with that much more in use.
+  std::optional<std::string> find_shortage(std::uint64_t more_bytes) const;
   std::optional<std::uint64_t> limit_bytes() const { return limit_bytes_; }
   /// What this process has now, with its share of what it shares.
   std::uint64_t resident_bytes() const;

@@ -15,6 +15,7 @@ Pages::Pages(std::size_t bytes) : memory_(nullptr, Unmap{bytes}) {
   if (memory == MAP_FAILED) throw std::bad_alloc{};
   memory_.reset(memory);
   ::madvise(memory, bytes, MADV_HUGEPAGE);
+  MemoryGate::take(memory, bytes);
 }
 
 void Pages::Unmap::operator()(void* memory) const {

@@ -14,7 +14,7 @@ void ErrorGuard::run(relay::Job job, const std::function<void()>& work) {
     return work();
   } catch (const OverLimit& refusal) {
     error_ = std::current_exception();
-    job.abort(over_limit(refusal.limit_bytes()));
+    job.abort(refusal.message());
   } catch (const std::bad_alloc&) {
     error_ = std::current_exception();
     job.abort(out_of_memory("the system refused an allocation"));

@@ -4,11 +4,15 @@
 #include <future>
 
 #include "system/memory_brake.hpp"
+#include "system/memory_gate.hpp"
 
 namespace kmer {
 namespace {
 
 constexpr std::chrono::milliseconds check_interval{20};
+/// What a process can fill in that time. With less room than that, it looks more often.
+constexpr std::size_t most_bytes_between_checks = 64 << 20;
+constexpr std::chrono::milliseconds hasty_interval{1};
 constexpr int pause_limits_for_a_disk = 5;
 
 }  // namespace
@@ -89,6 +93,7 @@ bool Team::is_check_due() {
 
 void Team::check_self() {
   memory_.check();
+  if (MemoryGate::is_scarce(most_bytes_between_checks)) next_check_ = Clock::now() + hasty_interval;
   progress_.show(Clock::now());
 }
 
