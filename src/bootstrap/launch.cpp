@@ -4,6 +4,7 @@
 
 #include <array>
 #include <fstream>
+#include <vector>
 
 #include "os/environment.hpp"
 #include "os/process_status.hpp"
@@ -52,24 +53,60 @@ struct Launcher {
   const char* rank;
   const char* size;
   std::string (*job_name)();
+  /// The program that starts its processes. Open MPI's has too many names.
+  const char* daemon;
+  /// A variable that it sets anew for them, if its daemon may have another name.
+  const char* mark;
 };
 
-/// Slurm is last, because the other two start their own daemons with srun.
+/// In doubt the first counts. Slurm is last, because the others start their own daemons with srun.
 constexpr std::array<Launcher, 3> launchers{{
     {"openmpi", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE",
-     open_mpi_job_name},
-    {"mpich", "MPI_LOCALNRANKS", "PMI_RANK", "PMI_SIZE", mpich_job_name},
-    {"slurm", "SLURM_STEP_NUM_TASKS", "SLURM_PROCID", "SLURM_STEP_NUM_TASKS", slurm_step_name},
+     open_mpi_job_name, nullptr, "PMIX_NAMESPACE"},
+    {"mpich", "MPI_LOCALNRANKS", "PMI_RANK", "PMI_SIZE", mpich_job_name, "hydra_pmi_proxy",
+     "MPI_LOCALNRANKS"},
+    {"slurm", "SLURM_STEP_NUM_TASKS", "SLURM_PROCID", "SLURM_STEP_NUM_TASKS", slurm_step_name,
+     "slurmstepd", nullptr},
 }};
+
+bool has_passed_on(int ancestor, const char* variable) {
+  const auto value = os::text_from_environment(variable);
+  return !value || os::was_started_with(ancestor, concat(variable, '=', *value));
+}
+
+/// The variables of an outer launcher are inherited through an inner one. The inner one is the
+/// nearest ancestor that is a launcher's daemon, or that is not seen to have had a launcher's mark.
+const Launcher* nearest_of(const std::vector<const Launcher*>& present) {
+  for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
+    const std::string program = os::program_of(process);
+    for (const Launcher* const launcher : present) {
+      if (launcher->daemon != nullptr && program == launcher->daemon) return launcher;
+    }
+    for (const Launcher* const launcher : present) {
+      if (launcher->mark == nullptr) continue;
+      if (!has_passed_on(process, launcher->sign) || !has_passed_on(process, launcher->mark))
+        return launcher;
+    }
+  }
+  return present.front();
+}
+
+const Launcher* detect_launcher() {
+  std::vector<const Launcher*> present;
+  for (const Launcher& launcher : launchers) {
+    if (os::text_from_environment(launcher.sign)) present.push_back(&launcher);
+  }
+  if (present.empty()) return nullptr;
+  return present.size() == 1 ? present.front() : nearest_of(present);
+}
 
 const Launcher* find_launcher() {
   const auto chosen = os::text_from_environment("RELAY_LAUNCHER");
   if (chosen == "none") return nullptr;
+  if (!chosen) return detect_launcher();
   for (const Launcher& launcher : launchers) {
-    const bool is_present = os::text_from_environment(launcher.sign).has_value();
-    if (chosen ? chosen == launcher.name : is_present) return &launcher;
+    if (chosen == launcher.name) return &launcher;
   }
-  if (!chosen) return nullptr;
   throw MisuseError(
       concat("RELAY_LAUNCHER is \"", *chosen, "\", but must be slurm, openmpi, mpich or none"));
 }

@@ -40,4 +40,12 @@ std::string program_of(int process_id) {
   return name;
 }
 
+bool was_started_with(int process_id, const std::string& variable) {
+  std::ifstream file{concat("/proc/", process_id, "/environ")};
+  for (std::string entry; std::getline(file, entry, '\0');) {
+    if (entry == variable) return true;
+  }
+  return false;
+}
+
 }  // namespace relay::os

@@ -14,4 +14,7 @@ bool has_ended(int process_id);
 /// The first few letters of its program's name, in printable ASCII. Empty if it has gone.
 std::string program_of(int process_id);
 
+/// Whether its program began with that NAME=VALUE in its environment. False if that can't be read.
+bool was_started_with(int process_id, const std::string& variable);
+
 }  // namespace relay::os

@@ -26,10 +26,15 @@ class EitherMpi:
         run = self.start(*self.launcher, self.teams, RELAY_JOIN_DIR="/nowhere/at/all", **OVER_TCP)
         self.assertEqual(teams_in(self.succeed(run)), TEAMS)
 
+    def test_the_other_mpi_may_start_it(self):
+        run = self.start(*self.outer_launcher, "-n", 1, *self.launcher, *BRIEFLY)
+        self.check_verified(run, (6, 3))
+
 
 class OpenMpi(EitherMpi, SiteTest):
     launcher = MPIRUN
     local_launcher = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"]
+    outer_launcher = ["mpiexec.mpich"]
     rank_variable = "OMPI_COMM_WORLD_RANK"
     teams = "mpi-teams-ompi-c"
 
@@ -37,6 +42,7 @@ class OpenMpi(EitherMpi, SiteTest):
 class Mpich(EitherMpi, SiteTest):
     launcher = MPIEXEC
     local_launcher = ["mpiexec.mpich"]
+    outer_launcher = OpenMpi.local_launcher
     rank_variable = "PMI_RANK"
     teams = "mpi-teams-mpich"
 

@@ -72,6 +72,19 @@ class Starting(AsSlurmUser, SiteTest):
         for launcher in ("mpirun.openmpi", "mpiexec.mpich"):
             self.check_verified(self.start("salloc", *SRUN[1:], launcher, *BRIEFLY), (6, 3))
 
+    def test_an_srun_under_either_mpi_makes_one_job(self):
+        for launcher, plugin in (("mpirun.openmpi", "none"), ("mpiexec.mpich", "pmi2")):
+            step = f"srun --overlap -N3 -n6 --mpi={plugin} {BRIEFLY_IN_SHELL}"
+            run = self.start("salloc", *SRUN[1:], launcher, "-n", 1, "sh", "-c", step)
+            self.check_verified(run, (6, 3))
+
+    def test_either_mpi_counts_in_a_job_that_a_rank_of_it_asked_for(self):
+        inherited = {"mpirun.openmpi": {"OMPI_COMM_WORLD_SIZE": "6", "OMPI_COMM_WORLD_RANK": "0"},
+                     "mpiexec.mpich": {"MPI_LOCALNRANKS": "2"}}
+        for launcher, variables in inherited.items():
+            run = self.start("salloc", *SRUN[1:], launcher, *BRIEFLY, **variables)
+            self.check_verified(run, (6, 3))
+
     def test_an_mpi_program_joins_communicators_under_srun(self):
         run = self.start(*SRUN, "--mpi=pmix", "mpi-teams-ompi-c", **OVER_TCP)
         self.assertEqual(teams_in(self.succeed(run)), TEAMS)
