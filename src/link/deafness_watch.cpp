@@ -53,7 +53,21 @@ bool DeafnessWatch::examine(os::Socket& socket, Duration patience) {
     const Duration usual = longest_back_off(patience);
     socket.limit_back_off(needs_hurry ? std::min(hurried, usual) : usual);
   }
-  return look(signs, patience, Clock::now());
+  const Time now = Clock::now();
+  const bool is_deaf = look(signs, patience, now);
+  if (take_probe(signs, patience, now)) socket.probe_now();
+  return is_deaf;
+}
+
+/// Keepalive by itself asks so seldom that chance may lose every probe. But a cut must hold few,
+/// since they count towards tcp_retries2: these stop while the host is late, and about four fit
+/// into the time that it takes to notice that.
+bool DeafnessWatch::take_probe(const os::PeerSigns& signs, Duration patience, Time now) {
+  if (waiting_since_ == never || !signs.is_waiting || signs.backlog_bytes > 0) return false;
+  if (was_host_late_ || now - late_at_seen_ < agents_pause) return false;
+  if (now - std::max(waiting_since_, probed_at_) < patience / 40) return false;
+  probed_at_ = now;
+  return true;
 }
 
 void DeafnessWatch::report_silence() const {

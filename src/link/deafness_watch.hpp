@@ -57,10 +57,13 @@ class DeafnessWatch {
   /// How far apart they should be while they go unanswered.
   static Duration retry_interval(Duration patience);
 
-  /// Returns whether the connection is deaf. It also keeps one that is silent from backing off.
+  /// Returns whether the connection is deaf. It also keeps one that is silent from backing off,
+  /// and probes it more often if it is idle.
   bool examine(os::Socket& socket, Duration patience);
   /// The same without I/O. `now` must be read after the signs.
   bool look(const os::PeerSigns& signs, Duration patience, Time now);
+  /// After a look: whether to probe an idle connection now. If so, that is taken as done.
+  bool take_probe(const os::PeerSigns& signs, Duration patience, Time now);
   /// Between the last two looks, or else the agent was not there to tell.
   bool was_host_late() const { return was_host_late_; }
   /// For a link whose socket does not show these.
@@ -87,6 +90,7 @@ class DeafnessWatch {
   /// Half way from the peer's last acknowledgement to the last look.
   Time mid_silence_{};
   bool is_hurried_ = false;
+  Time probed_at_{};
   Time late_at_seen_{};
   bool was_host_late_ = false;
 

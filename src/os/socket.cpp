@@ -315,6 +315,15 @@ void Socket::keep_alive(std::chrono::seconds interval, std::chrono::seconds retr
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
+/// Setting the idle time, even to what it was, starts the timer anew with what is left of that
+/// time.
+void Socket::probe_now() {
+  int idle_s = 0;
+  socklen_t length = sizeof idle_s;
+  if (::getsockopt(descriptor_.number(), IPPROTO_TCP, TCP_KEEPIDLE, &idle_s, &length) == 0)
+    set_option(IPPROTO_TCP, TCP_KEEPIDLE, idle_s);
+}
+
 void Socket::stop_keeping_alive() {
   if (!is_local_) set_option(SOL_SOCKET, SO_KEEPALIVE, 0);
 }

@@ -41,6 +41,7 @@ struct Watched : testing::Test {
       if (is_host_late) late_at = now;
       if (!is_agent_paused) agent_ran_at = now;
       if (watch.look(signs, patience, now)) return true;
+      if (watch.take_probe(signs, patience, now)) ++probes;
     }
     return false;
   }
@@ -56,6 +57,7 @@ struct Watched : testing::Test {
   std::atomic<Time> agent_ran_at{};
   int reports = 0;
   int proofs = 0;
+  int probes = 0;
   DeafnessWatch watch{late_at, &agent_ran_at, [this] { ++reports; }, [this] { ++proofs; }};
 };
 
@@ -270,6 +272,56 @@ TEST_F(Watched, TheKernelsTicksDoNotMakeAnOldAcknowledgementNew) {
   }
   signs.silence = patience;
   EXPECT_TRUE(watch.look(signs, patience, agent_ran_at = now += 1s));
+}
+
+TEST_F(Watched, AnIdleOneIsProbedOftenAndIsDeafNoLater) {
+  send();
+  signs.backlog_bytes = 0;
+  EXPECT_FALSE(is_deaf_within(patience - 1s));
+  EXPECT_TRUE(is_deaf_within(1s));
+  EXPECT_EQ(probes, 30);
+}
+
+TEST_F(Watched, OnlyAnIdleOneThatWaitsIsProbed) {
+  EXPECT_FALSE(is_deaf_within(patience));
+  send();
+  EXPECT_TRUE(is_deaf_within(patience));
+  EXPECT_EQ(probes, 0);
+}
+
+TEST_F(Watched, FewProbesFitIntoACut) {
+  send();
+  signs.backlog_bytes = 0;
+  EXPECT_FALSE(is_deaf_within(6s));
+  // The agent's steps may be further apart than the looks.
+  for (int step = 0; step < 12; ++step) {
+    ASSERT_FALSE(is_deaf_in_a_cut_of(1s));
+    ASSERT_FALSE(is_deaf_within(1s));
+  }
+  is_agent_paused = true;
+  agent_ran_at = now - 2s;
+  EXPECT_FALSE(is_deaf_within(patience));
+  EXPECT_EQ(probes, 2);
+}
+
+TEST(DeafnessWatch, RepeatsTheLostProbeOfAnIdleSocketUntilItIsAnswered) {
+  os::Socket listener = test::listen_on_loopback();
+  os::Socket idle = test::connect_to(listener.own_address());
+  idle.reset_on_close();
+  os::Poller poller;
+  DeafnessWatch watch;
+  const auto comes_to = [&](auto condition) {
+    return test::eventually(poller, [&] {
+      watch.examine(idle, /*patience=*/10s);
+      return condition(idle.peer_signs());
+    });
+  };
+
+  test::hear_only(idle.descriptor().number(), test::no_port);
+  idle.keep_alive(1s, /*retry_interval=*/1h);
+  ASSERT_TRUE(comes_to([](const os::PeerSigns& signs) { return signs.unanswered >= 3; }));
+  test::hear_only(idle.descriptor().number(), listener.own_address().port());
+  EXPECT_TRUE(comes_to([](const os::PeerSigns& signs) { return !signs.is_waiting; }));
 }
 
 TEST(DeafnessWatch, KeepsASilentSocketFromBackingOffUntilItIsAnswered) {
