@@ -61,6 +61,7 @@ add_known_bug_script(266 hosts/late_handshake_stalls_a_conveyor.sh)
 add_known_bug_script(268 hosts/lost_retry_at_a_shrunk_window.sh)
 add_known_bug_script(300 launcher/rank_skips_a_sample.sh)
 add_known_bug_script(350 launcher/container_hides_the_inner_launcher.sh)
+add_known_bug_script(352 hosts/heavy_loss_names_a_host.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON)
 
