@@ -17,7 +17,9 @@
 # export RELAY_JOIN_DIR=/scratch/$USER/relay
 
 result=relay-$SLURM_JOB_ID.json
-srun --no-kill --kill-on-bad-exit=0 --wait=0 relay-bench --recover --json "$@" >"$result"
+# Without the shell, srun drops the end of the output once a process has died of a signal.
+srun --no-kill --kill-on-bad-exit=0 --wait=0 sh -c '"$@"; exit' - \
+  relay-bench --recover --json "$@" >"$result"
 
 # srun reports a killed process even if the others made up for it, so the result decides.
 grep '"verified":true' "$result"

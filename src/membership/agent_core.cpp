@@ -81,6 +81,7 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
   } else if (const auto* const leave = std::get_if<Leave>(&message)) {
     process.has_left = true;
     process.has_left_by_exception = leave->is_by_exception;
+    process.has_left_excluded = process.rank && membership_->is_excluded(*process.rank);
     process.awaits_ruling = leave->awaits_ruling && process.rank;
     note_exit(incarnation);
   }
@@ -669,10 +670,11 @@ bool AgentCore::has_members_left() const {
 }
 
 bool AgentCore::is_needed(bool can_be_replaced) const {
-  const auto has_crashed = [](const auto& entry) {
-    return entry.second.rank && !entry.second.is_present && !entry.second.has_left;
+  const auto was_lost = [](const auto& entry) {
+    const Process& process = entry.second;
+    return process.rank && !process.is_present && (!process.has_left || process.has_left_excluded);
   };
-  return membership_ && !farewell_ && std::ranges::any_of(processes_, has_crashed) &&
+  return membership_ && !farewell_ && std::ranges::any_of(processes_, was_lost) &&
          membership_->needs_own_vote(can_be_replaced) && has_members_left();
 }
 

@@ -79,7 +79,7 @@ class AgentCore {
   std::vector<Notice> step(Time now);
   Time deadline() const;
 
-  /// An agent whose processes have crashed still has a vote, which the survivors may need.
+  /// An agent whose processes have been lost still has a vote, which the survivors may need.
   bool is_needed(bool can_be_replaced = true) const;
   /// Says farewell. Any process that is still here is lost. Keep stepping until has_left().
   void leave(Time now);
@@ -94,6 +94,8 @@ class AgentCore {
     bool is_present = true;
     bool has_left = false;
     bool has_left_by_exception = false;
+    /// It had been named lost by then, as for the pause limit, so it did not choose to go.
+    bool has_left_excluded = false;
     /// See Leave.
     bool awaits_ruling = false;
     bool was_refused = false;

@@ -16,7 +16,8 @@ std::size_t checked_maximum(std::size_t max_item_bytes) {
 }  // namespace
 
 /// All must agree on who asks for a hall, and on whether there is a desk. Without halls, only an
-/// item beyond its target's bound does harm, and that is caught as it arrives.
+/// item beyond its target's bound does harm, and that is caught as it arrives. But a plain
+/// conveyor must never take cells for items.
 SizedConveyor::SizedConveyor(const Job& job, std::size_t max_item_bytes,
                              const ConveyorOptions& options, std::size_t assembly_bytes)
     : max_item_bytes_(checked_maximum(max_item_bytes)),
@@ -25,7 +26,7 @@ SizedConveyor::SizedConveyor(const Job& job, std::size_t max_item_bytes,
                       ? detail::labelled<Assembly>({.conveyor = options},
                                                    {max_item_bytes, assembly_bytes})
                             .conveyor
-                      : options) {
+                      : detail::labelled<Assembly>({.conveyor = options}, {}).conveyor) {
   if (assembly_.has_halls()) desk_.emplace(job, options, assembly_);
 }
 

@@ -49,6 +49,7 @@ add_c_scenarios(relay SHAPES 6:3 SCENARIOS
   a_group_keeps_its_ranks
   an_abort_reaches_everyone
   large_bounds_that_differ_are_misuse
+  a_plain_conveyor_beside_elastic_ones_is_misuse
   assembly_sizes_that_differ_are_misuse
   a_large_push_after_coming_to_rest_is_misuse
   an_item_beyond_the_targets_bound_fails_the_epoch)

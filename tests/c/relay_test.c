@@ -400,6 +400,19 @@ static void large_bounds_that_differ_are_misuse(void) {
   }
 }
 
+// Its items have the size of their cells.
+static void a_plain_conveyor_beside_elastic_ones_is_misuse(void) {
+  relay_conveyor* conveyor = NULL;
+  CHECK((rank == 0 ? relay_conveyor_new : relay_conveyor_new_elastic)(job, 32, NULL, &conveyor) ==
+        RELAY_OK);
+  CHECK(relay_begin(conveyor, 32, RELAY_WHEN_CLOSED) == RELAY_OK);
+  int status = RELAY_WORKING;
+  while (status == RELAY_WORKING) status = relay_advance(conveyor, true);
+  CHECK(status == RELAY_FAILED && error_mentions("different item sizes"));
+  relay_conveyor_free(conveyor);
+  CHECK(relay_job_regroup(job, NULL) == RELAY_OK);
+}
+
 static void a_large_push_after_coming_to_rest_is_misuse(void) {
   static char item[100000];
   relay_conveyor* conveyor = NULL;
@@ -463,6 +476,7 @@ int main(int argc, char** argv) {
       SCENARIO(an_abort_reaches_everyone),
       SCENARIO(an_item_beyond_the_targets_bound_fails_the_epoch),
       SCENARIO(large_bounds_that_differ_are_misuse),
+      SCENARIO(a_plain_conveyor_beside_elastic_ones_is_misuse),
       SCENARIO(assembly_sizes_that_differ_are_misuse),
       SCENARIO(a_large_push_after_coming_to_rest_is_misuse),
   };

@@ -1,8 +1,11 @@
 """The flags of docs/launchers.md keep survivors alive under srun, and the sbatch example has them."""
 
+import re
+import shlex
 import subprocess
 
 from losses import AT_LENGTH, ENDLESS, RANK_0_AND_A_NODE, RECOVERING, AgentFaults, LossTest, kill
+from programs import SOURCE
 from site_harness import BIN, main
 from slurm import ENVIRONMENT, SRUN, AsSlurmUser, start_slurm
 
@@ -17,6 +20,18 @@ class Losses(AsSlurmUser, AgentFaults, LossTest):
         run = self.start(*SRUN, "--kill-on-bad-exit=0", "--wait=0", *RECOVERING)
         self.kill_ranks(RANK_0_AND_A_NODE)
         self.check_recovered(run, RANK_0_AND_A_NODE, exit_code=137)
+
+    def test_the_output_is_whole_after_a_kill(self):
+        page = (SOURCE / "docs/launchers.md").read_text()
+        recipe = shlex.split(re.search(r"^    srun (--no-kill .*) PROGRAM ARGS$", page, re.M)[1])
+        script = """case $SLURM_PROCID in
+                      0) sleep 1; for line in $(seq 2000); do echo "line $line"; done ;;
+                      1) kill -KILL $$ ;;
+                    esac"""
+        for _ in range(3):
+            run = self.start(*SRUN, *recipe, "sh", "-c", script)
+            run.finish()
+            self.assertEqual(run.output.count("line "), 2000)
 
     def test_a_host_whose_processes_died_still_votes(self):
         run, agents = self.start_with_agents()
