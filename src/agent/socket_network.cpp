@@ -77,9 +77,12 @@ class SocketConnection final : public Connection {
     channel_->socket().retry_for(Duration::max());
   }
   void keep_alive(std::chrono::seconds interval) override {
+    probe_interval_ = interval;
     interval > 0s ? channel_->socket().keep_alive(interval)
                   : channel_->socket().stop_keeping_alive();
   }
+  /// Linux sets the timer anew, and counts from the last packet that arrived.
+  void probe_now() override { keep_alive(probe_interval_); }
 
   std::optional<Time> last_answer(Time now) const override {
     const os::PeerSigns signs = channel_->socket().peer_signs();
@@ -100,6 +103,7 @@ class SocketConnection final : public Connection {
   bool is_signed_;
   const bool& is_dying_;
   bool is_reading_ = false;
+  std::chrono::seconds probe_interval_{};
   mutable Time looked_at_{};
   mutable Time repeated_at_{};
   mutable std::uint32_t data_packets_ = 0;

@@ -16,6 +16,13 @@ constexpr Duration own_pause = 500ms;
 constexpr Duration longest_urgency = 60s;
 /// And for so long after its last answer, if a peer has no room for a ping.
 constexpr Duration longest_probing = 10s;
+/// For so long before the timeout, a silent peer is probed at each look. Linux answers two probes a
+/// second at the most, so this leaves time for one answer to be lost.
+constexpr Duration last_chance = 700ms;
+/// But less often among many, which may all be silent at once.
+constexpr Duration time_per_probe = 2ms;
+/// The kernel's timers may be an eighth late.
+constexpr Duration time_for_three_probes = 3500ms;
 /// A look comes this long after a write on any network, since acknowledgements are delayed too.
 constexpr Duration fast_round_trip = 100ms;
 /// For a peer that is running to answer a roll call, with TCP's second try.
@@ -632,6 +639,15 @@ void Mesh::look(Peer& peer, const wire::Bytes& ping, Time now) {
                        : rounded_up(now + 1ns, status.is_unreachable ? grace : look_interval);
 }
 
+/// A paused peer with no room for a ping answers only probes, and a short timeout spans just one or
+/// two. What answers on a plain call may be a stranger, so that earns it only a little more time.
+bool Mesh::may_have_lost_probes(const Peer& peer, Time now) const {
+  if (!peer.incoming || !peer.status.is_jammed || now >= peer.silent_since + time_for_three_probes)
+    return false;
+  return is_in(peer.call.connection, Connection::State::greeting) &&
+         peer.call.connection->last_answer(now) > now - timeout_;
+}
+
 void Mesh::judge(Peer& peer, Time now) {
   PeerStatus& status = peer.status;
   peer.silent_since = std::clamp(peer.silent_since, std::min(status.answered_at, now), now);
@@ -645,8 +661,9 @@ void Mesh::judge(Peer& peer, Time now) {
   const bool may_get_through =
       is_untried || (status.is_jammed && rung_at < due && now < rung_at + patience(peer) &&
                      (peer.heard_at + timeout_ > now || now < due + time_to_call));
+  const bool is_spared = now >= due && may_have_lost_probes(peer, now);
   // However old the last answer that this agent saw, a ping must have failed too.
-  const bool is_silent = status.is_late && now >= due && !may_get_through;
+  const bool is_silent = status.is_late && now >= due && !may_get_through && !is_spared;
   // Only the end that accepted a connection knows when it last worked, and only this one can tell
   // that new calls have failed too. The other's clock runs on while this one is paused.
   const bool is_barred =
@@ -672,6 +689,15 @@ void Mesh::judge(Peer& peer, Time now) {
                                            now < status.answered_at + longest_probing);
   if (std::exchange(peer.is_probed_often, is_often) != is_often && peer.incoming && keepalive_ > 1s)
     peer.incoming->keep_alive(is_often ? 1s : keepalive_);
+  if (peer.is_urgent && now >= due - last_chance && (now < due || is_spared)) probe_now(peer, now);
+}
+
+/// The kernel's next probe, and TCP's next try, may both come just too late.
+void Mesh::probe_now(Peer& peer, Time now) const {
+  if (now < peer.next_probe) return;
+  peer.next_probe = now + std::ssize(peers_) * time_per_probe;
+  if (peer.incoming) peer.incoming->probe_now();
+  if (is_in(peer.call.connection, Connection::State::greeting)) peer.call.connection->probe_now();
 }
 
 /// The peer is paused if its kernel takes one question, and another when the first would have been

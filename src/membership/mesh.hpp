@@ -179,6 +179,7 @@ class Mesh {
     /// The timeout draws near, so it is probed and called as often as can be.
     bool is_urgent = false;
     bool is_probed_often = false;
+    Time next_probe{};
     bool is_full = false;
     bool has_missed_messages = false;
 
@@ -222,7 +223,9 @@ class Mesh {
   /// What a network that is always slow adds to the timeout, so that a cut which heals in time is
   /// seen to have healed.
   Duration time_to_mend(const Peer& peer) const;
+  bool may_have_lost_probes(const Peer& peer, Time now) const;
   void judge(Peer& peer, Time now);
+  void probe_now(Peer& peer, Time now) const;
   void look_soon(Peer& peer, Time now);
   void write(Peer& peer, const wire::Bytes& message, Time now);
   /// After a cut, TCP may wait as long again before it retries. A new connection is quicker, and is

@@ -56,6 +56,8 @@ class Connection {
   virtual void limit_back_off(Duration /*interval*/) {}
   /// Has the kernel probe the peer after each such time in which nothing arrived. Zero stops that.
   virtual void keep_alive(std::chrono::seconds interval) = 0;
+  /// Has the kernel probe at once, if nothing has arrived for the interval that it was given.
+  virtual void probe_now() {}
   /// When the peer's kernel last answered. Nothing if data came last, since that does not show
   /// that the path works in both directions.
   virtual std::optional<Time> last_answer(Time now) const = 0;

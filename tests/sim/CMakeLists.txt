@@ -136,4 +136,13 @@ add_sim_test(pause_limit_ends_a_wait sim --seed 70012560 --scale mixed --timeout
 add_sim_test(leaver-behind-a-glitch sim --seed 1 --runs 1000 --story leaver-behind-a-glitch)
 add_sim_test(hang_up_behind_a_welcome sim --seed 728012107 --scale mixed --timeout 30 --signing all)
 add_sim_test(pause_as_a_cut_heals sim --seed 745014369 --scale mixed --timeout 10)
+foreach(seed 385370054 385414070 3069912166 611021265)
+  add_sim_test(lost_probe_${seed} sim --seed ${seed} --scale mixed --timeout 2)
+endforeach()
+foreach(seed 366328492 3347563805 634018928)
+  add_sim_test(cut_heals_between_tries_${seed} sim --seed ${seed} --scale mixed --timeout 2 --signing all)
+endforeach()
+add_sim_test(cut_hides_two_probes sim
+             --seed 336 --story paused-host-loses-its-connections --signing all --timeout 2)
+add_sim_test(paused-host-under-losses sim --seed 1 --runs 200 --story paused-host-under-losses --timeout 3)
 add_subdirectory(state)

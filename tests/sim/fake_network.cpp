@@ -63,6 +63,7 @@ class FakeNetwork::FakeConnection final : public Connection {
   bool carries_data() override { return socket_->count_unacknowledged() == 0; }
   bool is_signed() const override { return socket_->is_signed(); }
   void keep_alive(std::chrono::seconds interval) override { socket_->keep_alive(interval); }
+  void probe_now() override { socket_->probe_now(); }
   std::optional<Time> last_answer(Time /*now*/) const override { return socket_->last_answer(); }
   Time last_data(Time now) const override { return std::min(now, socket_->last_data()); }
 

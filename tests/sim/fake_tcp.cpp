@@ -9,6 +9,7 @@ namespace {
 constexpr Duration first_retransmission = 204ms;
 constexpr Duration first_call_retransmission = 1s;
 constexpr Duration longest_acknowledgement_delay = 40ms;
+constexpr Duration least_time_between_answers = 500ms;
 constexpr int most_retries = 15;
 /// Of 4,096 places in a listener's queue, each host of a job of 256 has this many.
 constexpr int backlog_per_host = 16;
@@ -117,6 +118,14 @@ void Socket::keep_alive(Duration interval) {
   schedule_probe(stage_.now());
 }
 
+void Socket::probe_now() {
+  catch_up_on_probes();
+  const Time now = stage_.now();
+  if (next_probe_at_ == never || now < std::max(answer_at_, data_at_) + keepalive_) return;
+  probe(now);
+  if (answer_at_ == now) schedule_probe(now);
+}
+
 std::optional<Time> Socket::last_answer() {
   catch_up_on_probes();
   if (answer_at_ <= data_at_ || answer_at_ > stage_.now()) return std::nullopt;
@@ -205,13 +214,19 @@ void Socket::catch_up_on_probes() {
   while (next_probe_at_ <= stage_.now()) {
     const Time time = next_probe_at_;
     schedule_probe(time);
-    // Retransmissions take their place while anything is unacknowledged.
-    if (!unsent_.empty() || acknowledged_at_ > time || finished_at_ != never) continue;
-    bool has_arrived = false;
-    const Fate fate = exchange(time, /*is_call=*/false, has_arrived);
-    if (fate == Fate::passes) answer_at_ = time;
-    if (fate == Fate::rejected) fail_at(time);
+    probe(time);
   }
+}
+
+void Socket::probe(Time time) {
+  // Retransmissions take their place while anything is unacknowledged.
+  if (!unsent_.empty() || acknowledged_at_ > time || finished_at_ != never) return;
+  if (time < probe_answered_at_ + least_time_between_answers) return;
+  bool has_arrived = false;
+  const Fate fate = exchange(time, /*is_call=*/false, has_arrived);
+  if (has_arrived) probe_answered_at_ = time;
+  if (fate == Fate::passes) answer_at_ = time;
+  if (fate == Fate::rejected) fail_at(time);
 }
 
 /// The kernel's timers may be an eighth late.

@@ -66,6 +66,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   /// A closed window is never probed again, as if the kernel had backed off for long.
   bool has_no_room() const { return !unsent_.empty() && !is_retrying_; }
   void keep_alive(Duration interval);
+  void probe_now();
   std::optional<Time> last_answer();
   Time last_data() const { return data_at_; }
 
@@ -82,6 +83,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void deliver();
   void retry(Duration first_wait, std::function<void(Socket&)> again);
   void catch_up_on_probes();
+  void probe(Time time);
   void schedule_probe(Time after);
   void fail_at(Time time);
   void wake_by(Time time) const;
@@ -114,6 +116,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   Duration keepalive_{};
   Time data_at_{};
   Time answer_at_{};
+  /// When the peer's kernel last sent an answer to a probe.
+  Time probe_answered_at_{};
 };
 
 }  // namespace relay::sim

@@ -559,6 +559,17 @@ Scenario paused_host_in_a_long_cut(std::uint64_t seed) {
   return scenario;
 }
 
+/// Reports fill the sockets of a paused host, so that only probes show it to be there.
+Scenario paused_host_under_losses(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_of_pairs(seed, random);
+  Fault losses = cut_around(1, 1, scenario, Cut::Manner::loses_packets);
+  losses.length = 10 * timeout;
+  scenario.faults = {losses, after_first_epoch(Kind::stop_launcher, 2, 10 * timeout),
+                     after_first_epoch(Kind::crash, 0)};
+  return scenario;
+}
+
 }  // namespace
 
 const std::map<std::string, Story>& stories() {
@@ -579,6 +590,7 @@ const std::map<std::string, Story>& stories() {
       {"troubled-ballots", troubled_ballots},
       {"paused-host-loses-its-connections", paused_host_loses_its_connections},
       {"paused-host-in-a-long-cut", paused_host_in_a_long_cut},
+      {"paused-host-under-losses", paused_host_under_losses},
       {"silent-stranger", silent_stranger},
       {"cut-in-regroup-after-many-crashes", cut_in_regroup_after_many_crashes},
       {"dead-link-after-exits", dead_link_after_exits},

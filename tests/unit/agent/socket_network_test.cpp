@@ -280,6 +280,27 @@ TEST_F(MeshOnLoopback, APausedPeerWithNoRoomAnswersThoughItCannotBeCalled) {
   EXPECT_FALSE(status.is_told);
 }
 
+TEST_F(MeshOnLoopback, TheKernelProbesWheneverItIsAskedTo) {
+  const os::Socket listener = test::listen_on_loopback();
+  const std::uint16_t port = listener.own_address().port();
+  const auto call = self.network.dial({3, "127.0.0.1", port});
+  ASSERT_TRUE(run_until([&] {
+    call->receive();
+    return call->state() == Connection::State::greeting && call->carries_data();
+  }));
+  const std::vector<int> dialled = sockets(End::dialled_to, port);
+  deafen(dialled);
+  const Time start = Clock::now();
+  call->keep_alive(1s);
+  EXPECT_TRUE(run_until([&] {
+    call->probe_now();
+    tcp_info info{};
+    socklen_t bytes = sizeof info;
+    ::getsockopt(dialled.front(), IPPROTO_TCP, TCP_INFO, &info, &bytes);
+    return info.tcpi_probes > (Clock::now() - start) / 1s + 2;
+  }));
+}
+
 TEST_F(MeshOnLoopback, APathThatPassesOnlyEmptyPacketsIsNoPause) {
   take_no_data(sockets(End::listener, peer->address.port));
   take_no_data(sockets(End::listener, self.address.port));

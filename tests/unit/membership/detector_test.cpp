@@ -92,6 +92,40 @@ TEST(Detector, ASlowNetworkAddsToTheTimeoutOnlyWhileItIsSlow) {
   EXPECT_LT(recovered.run_for(1min).value(), 10s + 100ms);
 }
 
+TEST(Detector, ACutThatHealsJustBeforeTheTimeoutIsSeenToHaveHealed) {
+  for (const Duration timeout : {2s, 30s}) {
+    Pair pair{timeout};
+    ASSERT_FALSE(pair.run_for(pair.status.answered_at + timeout - 150ms - pair.now));
+    pair.incoming->forced_probes = 0;
+    EXPECT_FALSE(pair.run_for(500ms, [&] {
+      if (pair.incoming->forced_probes > 0) pair.incoming->answered_at = pair.now;
+    }));
+  }
+}
+
+TEST(Detector, ALastingCutLeavesTheKernelMostOfItsProbes) {
+  Pair pair{2s};
+  pair.run_for(1min);
+  for (const Time end = pair.now + 1min; pair.now < end; pair.now += 10ms) pair.step();
+  EXPECT_LE(pair.incoming->forced_probes, 15);
+}
+
+TEST(Detector, AnswersOnAPlainCallMakeUpForLostProbesButNotForLong) {
+  Pair pair{2s};
+  const auto take_calls = [&] {
+    pair.set_new_calls(greeting);
+    pair.calls().back().answered_at = pair.now;
+  };
+  ASSERT_FALSE(pair.run_for(10s, [&] {
+    take_calls();
+    pair.send();
+    pair.incoming->answered_at = pair.now;
+  }));
+  const Duration time = pair.run_for(1min, take_calls).value();
+  EXPECT_GT(time, 3400ms);
+  EXPECT_LT(time, 3600ms);
+}
+
 TEST(Detector, WhatBrokeEarlyInALongPauseNeedsNoSecondTimeout) {
   Pair pair{30s};
   pair.incoming->state = pair.outgoing->state = failed;

@@ -22,6 +22,7 @@ struct Line {
   bool is_hung_up = false;
   bool carries_data = true;
   std::chrono::seconds probe_interval{};
+  int forced_probes = 0;
   bool keeps_back_off = false;
   int reads = 0;
   /// If so, the test must set `is_stirred` when it changes anything.
@@ -93,6 +94,7 @@ class ScriptedNetwork : public Network {
     bool carries_data() override { return line_.carries_data; }
     bool keeps_back_off() const override { return line_.keeps_back_off; }
     void keep_alive(std::chrono::seconds interval) override { line_.probe_interval = interval; }
+    void probe_now() override { ++line_.forced_probes; }
     std::optional<Time> last_answer(Time) const override { return line_.answered_at; }
     Time last_data(Time) const override { return line_.data_at; }
 
