@@ -1,11 +1,17 @@
-# Bug 236: the end that is named is told that the other was lost (open)
+# Bug 236: the end that is named was told that the other was lost
 
-**How it shows.** No packet of over 1,400 bytes passes between two hosts. At the second failure host 0 is told `lost`, rank 1. In 4 to 7 of 8 runs host 1 is told `lost`, rank 0, in place of `excluded`
-and the same list. Its regroup was refused in every run that was looked at, so the job does not split.
+**How it showed.** No packet of over 1,400 bytes passes between two hosts. At the second failure host 0 was told `lost`, rank 1. In 4 to 7 of 8 runs host 1 was told `lost`, rank 0, in place of `excluded`
+and the same list. Its regroup was refused, so the job did not split.
 
-**Cause.** Not traced. Each agent takes the other for unreachable once their links have gone deaf again ([bug 72](bug-72-only-small-packets.md)). One without a quorum may tell its processes a ruling of its own,
-as the smaller side of a cut must, and seems to do so before it has the other's complaint or decision.
+**Cause.** Each agent complains of the other, and a complaint is never taken back. So host 1 took itself for the smaller side of a cut, and gave a ruling of its own once the reports had settled.
+Host 0 decided at that same moment, and its decision came a millisecond sooner or later.
 
-**Left to try.** No fix has been built. An agent whose only complaints are of deaf links still hears the other ends, so it could wait for their decision. That changes when a ruling is given, and needs the simulator's runs.
+**Fixed.** An agent without a quorum waits 1.5 s for a decision, if those that it has complained of still answer it and would be a quorum with it. That holds after a cut that has healed too, which mends seed 631013049 of
+[bug 211](bug-211-rare-wrong-names-and-refusals.md). If none comes, and its processes had deaf or dead links, it works out the ruling as the other side will. If that side is a quorum that names it, its processes get that ruling.
 
-**Test.** `known_bugs.236-named_end_is_not_told_so`, expected to fail.
+**A try that fell short.** With the wait alone, the old answer came in 1 run of 3 in which host 0's launcher was stopped just after it had reported.
+
+**Tests.** `Membership.TheEndOfADeafLinkThatHasNoQuorumGivesTheOtherTimeToDecide` and the two after it, and `sim.minority_hears_the_decision`. The cluster's tests of lost large packets now want `excluded` at the named end.
+On real sockets it was told so in 12 runs of 12, and in 9 of 9 with that stop. The simulator has dead links between processes, but no deaf ones.
+
+**Cost.** Up to 1.5 s more before such an agent's processes are told, if the others are paused or have no quorum either. With `allow_minority`, a side whose cut heals just as it times out is more often excluded, where it went on by itself.

@@ -363,6 +363,7 @@ void Membership::seek_ruling(Time now) {
                             ? !staying().contains(self_) && !is_unexplained && are_most_paused(now)
                             : may_rule_alone(now);
   if (!may_tell) return;
+  if (!has_quorum) ruling = ruling_of_the_other_side().value_or(*ruling);
   // What it has voted for may have been decided, and others told so.
   told_ = judging_.vote().value.value_or(*ruling);
   own_.told = told_;
@@ -384,8 +385,39 @@ std::optional<Ruling> Membership::precedent() const {
   return std::nullopt;
 }
 
+/// A complaint is never taken back, but its other end may be in touch all the same: a cut has
+/// healed, or only the processes' links are dead.
+AgentSet Membership::accused_but_in_touch() const {
+  AgentSet agents;
+  for (const int agent : (timed_out_ - gone_ - given_up_ - left_).ranks()) {
+    if (!status_of(agent).is_unreachable && !status_of(agent).is_gone) agents.insert(agent);
+  }
+  return agents;
+}
+
+bool Membership::awaits_the_other_side(Time now) {
+  const AgentSet others = accused_but_in_touch();
+  Duration latency{};
+  for (const int agent : others.ranks()) latency = std::max(latency, status_of(agent).latency);
+  return !others.empty() && electorate_.is_quorum(staying() | others, left_) &&
+         !has_come(ruling_ready_at_ + time_to_decide + 3 * latency, now);
+}
+
+std::optional<Ruling> Membership::ruling_of_the_other_side() const {
+  // After a cut, the reports that this agent has of them may be old.
+  if (deaf_.empty() && uncallable_.empty()) return std::nullopt;
+  for (const int agent : accused_but_in_touch().ranks()) {
+    if (!reported_.contains(agent)) continue;
+    const AgentSet named = name_agents(reports_, electorate_, agent, {}, left_);
+    if (named.contains(self_) && electorate_.is_quorum(electorate_.everyone() - named, left_))
+      return assess(reports_, electorate_, named).ruling;
+  }
+  return std::nullopt;
+}
+
 bool Membership::may_rule_alone(Time now) {
   if (!are_paused(staying() - timed_out_ - reported_, ruling_ready_at_, now)) return false;
+  if (awaits_the_other_side(now)) return false;
   const std::vector<int> order = (reported_ - assessment_->ruling.named).ranks();
   return precedent() || order.empty() || order.front() == self_ ||
          has_come(ruling_ready_at_ + time_to_set_a_precedent + 2 * latency(), now);

@@ -129,6 +129,11 @@ class Membership {
   bool are_paused(const AgentSet& agents, Time since, Time now);
   /// What an agent that stays has told its processes without a decision, if this one can too.
   std::optional<Ruling> precedent() const;
+  AgentSet accused_but_in_touch() const;
+  /// For an agent without a quorum: whether those may be about to decide, and what they would if
+  /// they are a quorum that names this one.
+  bool awaits_the_other_side(Time now);
+  std::optional<Ruling> ruling_of_the_other_side() const;
   bool may_rule_alone(Time now);
   /// The most that a slow network adds to a round trip with any that stay.
   Duration latency() const;

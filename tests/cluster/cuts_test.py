@@ -165,6 +165,7 @@ class LargePacketsLost(unittest.TestCase):
         for survivors_lines in lines[:-1]:
             self.assertEqual(survivors_lines,
                              ["failed: broken_link, 0 named", "failed: lost, 1 named", "went on"])
+        self.assertIn("failed: excluded, 1 named", lines[-1])
         self.assertNotIn("went on", lines[-1])
 
 
@@ -217,6 +218,7 @@ class FaultFromTheStart(unittest.TestCase):
     def test_a_limit_just_under_the_full_size(self):
         lines = self.run_job(2, "MiddlingPacketsFirst", "meta length gt 1400")
         self.assertEqual(lines[0][-2:], ["failed: lost, 1 named", "went on"])
+        self.assertIn("failed: excluded, 1 named", lines[1])
         self.assertNotIn("went on", lines[1])
 
 

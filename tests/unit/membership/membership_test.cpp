@@ -100,6 +100,55 @@ TEST(Membership, ComplainsOfNoDeafLinkUntilItCanOfAll) {
   EXPECT_EQ(complaints_after_word_from(1), 2);
 }
 
+/// The last of some agents, whose links with all the others are deaf. They have reported.
+struct DeafEnd {
+  explicit DeafEnd(int size, const AgentSet& accused_by_all) : roster(spread_roster(size)) {
+    for (int agent = 1; agent < size; ++agent) mesh.add({static_cast<AgentId>(agent)}, now + 1h);
+    membership.emplace(roster, electorate, mesh);
+    membership->own_report() = {.cause = deafness_cause()};
+    for (int agent = 0; agent + 1 < size; ++agent) {
+      membership->note_deaf_link(agent);
+      const AgentSet accused = accused_by_all - set_of({agent});
+      membership->hear(
+          agent, Report{.version = 1, .cause = deafness_cause(), .unreachable = accused}, now);
+    }
+  }
+
+  const std::optional<Ruling>& ruling_after(Duration span) {
+    for (const Time end = now + span; now < end; now += 50ms) {
+      membership->look_for_trouble(now);
+      membership->step({}, now);
+    }
+    return membership->ruling();
+  }
+
+  const Roster roster;
+  const Electorate electorate{roster};
+  NoNetwork network;
+  Mesh mesh{network, {static_cast<AgentId>(roster.size())}, 4s};
+  Time now = Time{} + 1h;
+  std::optional<Membership> membership;
+};
+
+TEST(Membership, TheEndOfADeafLinkThatHasNoQuorumGivesTheOtherTimeToDecide) {
+  DeafEnd end{2, set_of({1})};
+  ASSERT_FALSE(end.ruling_after(1s));
+  end.membership->hear(0, Ruling{{deafness_cause(), set_of({1})}, set_of({1})}, end.now);
+  EXPECT_EQ(end.ruling_after(50ms).value().verdict.lost, set_of({1}));
+}
+
+TEST(Membership, AndNamesItselfIfTheOthersArePausedBeforeTheyDo) {
+  for (const int size : {2, 3}) {
+    DeafEnd end{size, set_of({size - 1})};
+    EXPECT_EQ(end.ruling_after(2s).value().verdict.lost, set_of({size - 1}));
+  }
+}
+
+TEST(Membership, ButNotIfTheyHaveNoQuorumEither) {
+  DeafEnd end{3, set_of({0, 1, 2})};
+  EXPECT_EQ(end.ruling_after(2s).value().verdict.lost, set_of({0, 1}));
+}
+
 TEST(Membership, APausedEndOfADeafLinkHoldsBackNoOtherNews) {
   for (const Reason reason : {Reason::broken_link, Reason::aborted}) {
     const Roster roster = spread_roster(4);
