@@ -12,6 +12,8 @@ constexpr Duration time_to_report = 600ms;
 constexpr Duration time_to_set_a_precedent = 150ms;
 /// For an agent whose clock is behind the accusers' to hear from the accused after all.
 constexpr Duration time_to_clear = 1s;
+/// For a write to get through to one that has complained of this agent, if their link has mended.
+constexpr Duration time_to_confirm = 1500ms;
 /// How long to wait for a decision, if those that have reported are a quorum.
 constexpr Duration time_to_decide = 1500ms;
 /// A report goes to everyone, so changes are gathered for this long.
@@ -165,7 +167,10 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
   std::optional<Cause> cause;
   for (int agent = 0; agent < electorate_.size(); ++agent) {
     const PeerStatus& status = status_of(agent);
-    if (status.is_unreachable && complain_of(agent, now)) {
+    // This agent's clock may be far behind the other end's, if it was paused while their link died.
+    const bool is_mutual = reports_[agent].unreachable.contains(self_) && !status.is_gone &&
+                           !status.is_callable && now - time_to_confirm >= status.pending_since;
+    if ((status.is_unreachable || is_mutual) && complain_of(agent, now)) {
       cause = {Reason::lost, "did not answer the network for the timeout"};
     }
     // Those that left are reported too, since their farewells may not have reached everyone.

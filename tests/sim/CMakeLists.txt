@@ -146,4 +146,5 @@ add_sim_test(cut_hides_two_probes sim
              --seed 336 --story paused-host-loses-its-connections --signing all --timeout 2)
 add_sim_test(paused-host-under-losses sim --seed 1 --runs 200 --story paused-host-under-losses --timeout 3)
 add_sim_test(minority_hears_the_decision sim --seed 631013049 --scale mixed --timeout 30)
+add_sim_test(woken_end_of_a_dead_link sim --seed 1736212837 --scale mixed --timeout 10 --signing all)
 add_subdirectory(state)
