@@ -1,6 +1,6 @@
 # Bug 211: rare seeds of the simulator have a wrong name or a refused majority (open)
 
-**How it shows.** In 4 of 146,000 fresh mixed seeds at timeouts of 2, 10 and 30 s, and in none of 171,000 at 4 s. They have four different causes.
+**How it shows.** In 4 of 146,000 fresh mixed seeds at timeouts of 2, 10 and 30 s, and in none of 171,000 at 4 s. They have four different causes. The second and the fourth are mended.
 
 | Seed | Timeout | What the checker says | Cause |
 |---|---|---|---|
@@ -9,12 +9,29 @@
 | 633024101 | 10 s | A majority was refused, although it was never parted | A firewall resets the unsigned connections of a host that is then paused, and it is named: [bug 69](bug-69-paused-host-named.md). Another host chooses to leave, and the third is no quorum. 727002946 at 30 s is the same with two paused hosts |
 | 634018928 | 2 s, signed | The same | A cut of 1.86 s heals between two calls, and its other end is paused and can't call back: [bug 190](bug-190-cut-just-under-the-timeout.md). The rest is as in the row above |
 
-Of 1,000,000 fresh mixed seeds at 7c30280, a quarter at each timeout, seven broke a rule. All seven do at 65b7d43 too, and none has been traced. Five have a wrong name, all at 2 s: 385370054, 385414070 and 3069912166, and with signing
-366328492 and 3347563805. Two have late news ([bug 142](bug-142-rare-late-news.md)), at 10 s with signing: 1736212837 and 1736232578.
+Of 1,000,000 fresh mixed seeds at 7c30280, a quarter at each timeout, seven broke a rule.
 
-**Given up**, for the table's last two, for the reasons that bugs 69 and 190 give. The refusal that follows is right: the named host has the lowest rank, so it wins a tie, and might go on by itself.
+| Seeds | Timeout | Cause | Now |
+|---|---|---|---|
+| 385370054, 385414070, 3069912166 | 2 s | One probe of a paused host with a full socket is lost | Mended: [bug 280](bug-280-one-lost-probe.md) |
+| 366328492, 3347563805 | 2 s, signed | A cut heals in time, and every next try comes too late | Mended by the same, as is 634018928 |
+| 1736212837 | 10 s, signed | All wait for the end of a dead link that was paused | Mended: [bug 281](bug-281-woken-end-of-a-dead-link.md) |
+| 1736232578 | 10 s, signed | A frozen machine wakes after the others have named it and finished. One has gone, and the other's agent is paused. It waits for that one until the pause limit | Given up |
 
-**Left to try.** For the first, limit the back-off of plain connections as is done for signed ones, where the kernel can. The simulator's TCP would have to learn that too.
-In the second, Relay names a process that it has put out of the job, and the checker counts that only from when the process has read its refusal. The checker may be wrong there, and has been left as it is.
+In 631013049 the refused process is still lost, as it must be: the succession was decided, and the refusal was right when it was given. But its neighbour was told `lost` by an agent that could hear the others again.
+Since the fix of [bug 236](bug-236-named-end-is-not-told-so.md) it gets their list and `excluded`. The checker is unchanged.
+
+**Given up.**
+
+- 633024101, for the reason that bug 69 gives. The refusal that follows is right: the named host has the lowest rank, so it wins a tie, and might go on by itself.
+- 1736232578. The woken agent sees just what it would if the one host had died and the other had been paused all along. Then the two are a quorum, and must hold one list: [bug 185](bug-185-crash-beside-paused-agents.md).
+- 631005659. To limit the back-off of plain connections would mend it from Linux 6.15, and was not built. With that limit the kernel ends a connection whose window has shrunk after a cut of twice the limit, a quarter of the timeout
+  ([measured here](18-packets-and-wake-ups.md#a-stall-after-a-long-pause)). A signed call then takes its place, but a plain one can't while the peer is paused, nor while calls are refused. So a pause and a short cut would name a host,
+  where it now takes a cut, lost packets and a firewall together. No limit avoids both: see [bug 200](bug-200-crowded-host-named.md).
+
+**Seen since, and not tried.** Both are late news, and older than these fixes.
+
+- In 2818005986, at 30 s and signed, a pause limit of 15 s strikes after 20 s. The paused agent's socket is full from the start, so it counts as late until a call is made a keepalive interval later. By reading, the limit runs only from there.
+- Seeds 245 and 882 of `paused-host-under-losses` are told up to 1.7 s late at 4 s. They have not been traced.
 
 **Tests.** `known_bugs.211-seed_*`, which are expected to fail.

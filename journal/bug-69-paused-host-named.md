@@ -36,10 +36,10 @@ says nothing. The packets are the same for ever. The first run must name nobody,
 dead alive. `known_bugs.69-paused_host_reset` shows it. And a paused agent's queue must have room for a call from each peer: see bug 71.
 Signing has been tried on one recent kernel only.
 
-**Open at a timeout of 2 s.** Though the agents sign, a paused host whose connections are silently dropped was named in 4 seeds of 200. A call that was kept for it had been dropped
+**At a timeout of 2 s.** Though the agents sign, a paused host whose connections are silently dropped was named in 4 seeds of 200. A call that was kept for it had been dropped
 too, and was replaced only after 2.5 s. That is now three quarters of the timeout at the most, on a fast network: `sim.kept_call_is_dropped_too`.
-One seed in 500 is left: `known_bugs.69-seed_336`. In it, a cut of 0.8 s begins just before a probe and hides the next, so that the last answer is 2 s old.
-That is [bug 190](bug-190-cut-just-under-the-timeout.md), whose fix mended it and was undone. At 3 s and above there is none.
+One seed in 500 was left, such as 336. In it, a cut of 0.8 s begins just before a probe and hides the next, so that the last answer is 2 s old.
+Since the fix of [bug 280](bug-280-one-lost-probe.md), none of 6,000 is.
 
 **Attempt to break it.** A paused host outlasted resets, forgotten connections, loss and a cut of 24.9 s, and was named in time when it was then cut off or killed.
 Jobs started at once and told a crash in 0.3 s with NAT, IPv6, SYN cookies, dropped or stripped signatures, firewalls that open only the range, and restarted launchers.
