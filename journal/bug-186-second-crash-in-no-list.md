@@ -35,5 +35,5 @@ ended a job that used to go on, and a process that died of an uncaught exception
 The two checkers had come to excuse any veteran that never joined, and missed a minority that entered an interim and ended there. That is mended too. A second reading added that a generation which fails as
 `regrouping` or `broken_link` is no interim, and the simulator now checks the applicants whose nodes vote in one (`check_awaited`).
 
-**A second attempt to break it.** In ten jobs with a waiting replacement or spare and then a further fault, two sides never went on. But a majority of nothing but waiting replacements ended the job: [bug 218](bug-218-only-replacements-are-left.md), which is mended.
+**A second attempt to break it.** In ten jobs with a waiting replacement or spare and then a further fault, two sides never went on. But a majority of nothing but waiting replacements ends the job: [bug 218](bug-218-only-replacements-are-left.md).
 In an interim, the checkers of the soak and of `relay-chaos` can complain falsely of a refusal, if a replacement started too late to be awaited and further hosts are then lost. That was seen only in made-up records, and is not mended.

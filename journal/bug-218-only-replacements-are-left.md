@@ -1,13 +1,18 @@
-# Bug 218: a majority of nothing but waiting replacements could not go on
+# Bug 218: a majority of nothing but waiting replacements can't go on (open)
 
 **How it showed.** On three hosts with `--restart`, one rank crashed. All ranks of two hosts crashed after the list, and were restarted. The third host's launcher died as the next generation began.
 The four replacements got `NotAdmitted`, and the job ended with an error. At 65b7d43 they finished from the directory.
 
-**Cause.** The fix of [bug 186](bug-186-second-crash-in-no-list.md) keeps replacements waiting through the interim. Their nodes vote there, but only a member could ask for the next regroup, and a succession had to keep a member.
+**Cause.** The fix of [bug 186](bug-186-second-crash-in-no-list.md) keeps replacements waiting through the interim. Their nodes vote there, but only a member can ask for the next regroup.
 
-**Fixed.** Once no member of an interim is left, an agent whose replacements it keeps waiting asks for the regroup itself, and the succession may then have only newcomers. That takes a quorum, whatever `allow_minority` says.
-They are still turned away if their agent is named, or if a member left on purpose, since the job may be meant to end. No message has changed.
+**Why that fix stays.** This takes the loss of every process of half the nodes between a list and the regroup, and then another fault within the interim. It ends promptly with an error. Bug 186 took
+two crashes a second apart, and could lose a rank's work in silence.
 
-**Tests.** `LateLosses.test_a_majority_of_nothing_but_waiting_replacements_goes_on` in `launcher.test_recovery` fails without the fix. The two after it show who is still turned away. The case that first showed it finished in 3 runs of 3.
+**A try that was undone.** Once no member of an interim was left, an agent with waiting replacements asked for the regroup itself, unless a member had left on purpose. A succession could then have only newcomers.
+The case below finished in 3 runs of 3, and a minority was still turned away. But the simulator said that a minority had formed a generation: in mixed seed 2846005072, at 10 s and signed, and in 9468 with silent cuts.
+Its checker counts the voters from the first member's request, and there is none. In the first seed, the only other agent had left with a farewell, so the quorum looks right. The second was not traced.
+So the rule against two sides could not judge such a regroup, and that is too much to risk for a job that now ends promptly with an error.
 
-**Cost.** A generation may now have nobody with a previous rank. By reading, its state then comes from the directory, or is reported as gone, as when all that had state are lost. That regroup waits for no further replacements.
+**Left to try.** The same again, once that checker can count the voters of a regroup that no member asked for, and a second reader has agreed with it. A story should then try it beside cuts.
+
+**Test.** `known_bugs.218-only_replacements_are_left` is expected to fail.

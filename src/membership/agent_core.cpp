@@ -266,8 +266,7 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
     if (succession == nullptr && !std::holds_alternative<PackedRoster>(body)) {
       bring_up_to_date(from, message.roster_id, now);
     }
-  } else if (succession != nullptr &&
-             roster_->can_be_followed_by(*succession, electorate_->size())) {
+  } else if (succession != nullptr && succession->fits(roster_->size(), electorate_->size())) {
     // A newcomer may be the only one awake that knows. What a quorum decided holds, whoever tells.
     if (membership_ && !agent && !succession->minority.empty()) return;
     if (membership_ && agent && membership_->is_secession(*agent, *succession))
@@ -573,10 +572,6 @@ Membership::Wishes AgentCore::wishes() const {
     wishes.replacements_due = std::max(due, wishes.replacements_due.value_or(due));
     wishes.allow_minority &= process.request->allow_minority;
   }
-  if (may_regroup_for_applicants() && !has_members_left()) {
-    wishes.replacements_due = Time{};
-    wishes.allow_minority = false;
-  }
   wishes.outsiders = outsiders();
   return wishes;
 }
@@ -643,7 +638,7 @@ void AgentCore::look_after_applicants(Time now) {
     std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });
   }
   JoinRequest request{applicants()};
-  if (!request.applicants.empty() && !has_members_left() && !may_regroup_for_applicants()) {
+  if (!request.applicants.empty() && !has_members_left()) {
     for (auto& [incarnation, process] : processes_) {
       if (!process.is_waiting_to_join()) continue;
       refuse(process, "no member of the job is left, or none can be reached");
@@ -667,17 +662,6 @@ bool AgentCore::has_members_left() const {
     if (!membership_) return !is_absent(mesh_.status_of(electorate_->id_of(agent)));
     return !is_absent(membership_->status_of(agent)) &&
            !membership_->lost().includes(electorate_->ranks_of(agent));
-  });
-}
-
-/// But for the interim they would be members, and could ask for the regroup. If a member has left
-/// on purpose, the job may be meant to end.
-bool AgentCore::may_regroup_for_applicants() const {
-  if (!membership_ || !roster_->interim || !membership_->own_report().cause) return false;
-  if (!membership_->may_stay() || membership_->has_leaver()) return false;
-  return std::ranges::any_of(roster_->interim->awaited, [&](const Member& member) {
-    const auto found = processes_.find(member.incarnation);
-    return found != processes_.end() && found->second.is_waiting_to_join();
   });
 }
 

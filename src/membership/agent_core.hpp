@@ -148,8 +148,6 @@ class AgentCore {
   Membership::Wishes wishes() const;
   Succession outsiders() const;
   std::vector<Member> applicants() const;
-  /// Whether an interim keeps some of them waiting, and they are to go on even with no member left.
-  bool may_regroup_for_applicants() const;
   void tell_processes();
   void look_after_applicants(Time now);
   void refuse(Process& process, std::string why);

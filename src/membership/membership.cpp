@@ -514,7 +514,7 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
     if (wishes.is_ready && may_go_on) succession = draw_succession(wishes);
   }
   // If no process stays, nobody is left to lead, and to tell those here that they are out.
-  if (succession && succession->lost.count() == roster_.size() && !staying().contains(self_))
+  if (succession && !is_well_formed(*succession) && !staying().contains(self_))
     own_.given_up.insert(self_);
   if (succession && !own_.is_ready) {
     // Replacements can be expected for those that exited, but not for those that were cut off.
@@ -626,17 +626,6 @@ std::optional<Leavers> Membership::leavers() const {
 
 bool Membership::has_quitter() const {
   return std::ranges::any_of(reports_, &Report::has_quitter);
-}
-
-bool Membership::has_leaver() const {
-  return has_quitter() || std::ranges::any_of(reports_, [](const Report& report) {
-           return !report.thrown_out.includes(report.left);
-         });
-}
-
-bool Membership::may_stay() const {
-  return !minority_ && staying_.contains(self_) && !own_.given_up.contains(self_) &&
-         !(told_ && told_->named.contains(self_));
 }
 
 RankSet Membership::crashed() const {

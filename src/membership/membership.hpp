@@ -31,7 +31,6 @@ class Membership {
 
   /// For the agent to add what it knows of its own processes. step() sends what has changed.
   Report& own_report() { return own_; }
-  const Report& own_report() const { return own_; }
   /// One that is not well formed is ignored.
   void hear(int from, const PeerMessage::Body& message, Time now);
   /// Whether that agent is going on with a minority that has no say over this one, since the rest
@@ -77,10 +76,6 @@ class Membership {
   const RankSet& lost() const { return lost_; }
   /// In any agent's Report.
   bool has_quitter() const;
-  /// The same, or any process has left in good order.
-  bool has_leaver() const;
-  /// Until it is plain that this agent is named, or has no quorum.
-  bool may_stay() const;
   /// Those that are known to have crashed, or whose agent has.
   RankSet crashed() const;
   /// The agents that any report has seen end without a farewell.
@@ -107,7 +102,7 @@ class Membership {
   bool is_well_formed(const Report& report) const;
   bool is_well_formed(const Ruling& ruling) const;
   bool is_well_formed(const Succession& succession) const {
-    return roster_.can_be_followed_by(succession, electorate_.size());
+    return succession.fits(roster_.size(), electorate_.size());
   }
   template <typename Value>
   void hear_about(Paxos<Value>& paxos, int from, const PeerMessage::Body& message, Time now);

@@ -88,13 +88,6 @@ Roster Roster::after(const Succession& succession) const {
   return next;
 }
 
-bool Roster::can_be_followed_by(const Succession& succession, int agent_count) const {
-  if (!succession.lost.fits(size()) || !succession.minority.fits(agent_count) ||
-      !succession.lost.includes(succession.unlisted))
-    return false;
-  return succession.lost.count() < size() || (interim && !after(succession).members.empty());
-}
-
 Roster Roster::shown() const {
   Roster roster = *this;
   if (!std::exchange(roster.interim, std::nullopt)) return roster;

@@ -59,6 +59,12 @@ struct Succession {
   /// Those of the lost that are not in the survivors' list, but for any that left on purpose.
   RankSet unlisted;
 
+  /// Whether it can follow a generation of that size, of which somebody must be left.
+  bool fits(int size, int agent_count) const {
+    return lost.fits(size) && lost.count() < size && minority.fits(agent_count) &&
+           lost.includes(unlisted);
+  }
+
   static auto fields(auto& self) {
     return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted);
   }
@@ -112,8 +118,6 @@ struct Roster {
   /// `newcomer` if that process is not a member.
   Rank rank_of(std::uint64_t incarnation) const;
   Roster after(const Succession& succession) const;
-  /// Some member must be left. After an interim it is enough that some applicant is admitted.
-  bool can_be_followed_by(const Succession& succession, int agent_count) const;
   /// As programs see it, with an interim's seats among the rest.
   Roster shown() const;
   Rank shown_rank(Rank rank) const;
