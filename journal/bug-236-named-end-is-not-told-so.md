@@ -6,12 +6,12 @@ and the same list. Its regroup was refused, so the job did not split.
 **Cause.** Each agent complains of the other, and a complaint is never taken back. So host 1 took itself for the smaller side of a cut, and gave a ruling of its own once the reports had settled.
 Host 0 decided at that same moment, and its decision came a millisecond sooner or later.
 
-**Fixed.** An agent without a quorum waits 1.5 s for a decision, if those that it has complained of still answer it and would be a quorum with it. That holds after a cut that has healed too, which mends seed 631013049 of
+**Fixed.** An agent without a quorum waits 1 s for a decision, if those that it has complained of still answer it, and the others in reach are a quorum without it. That holds after a cut that has healed too, which mends seed 631013049 of
 [bug 211](bug-211-rare-wrong-names-and-refusals.md). If none comes, and its processes had deaf or dead links, it works out the ruling as the other side will. If that side is a quorum that names it, its processes get that ruling.
 
-**A try that fell short.** With the wait alone, the old answer came in 1 run of 3 in which host 0's launcher was stopped just after it had reported.
+**Tries that fell short.** At first it waited 1.5 s, and counted its own vote. Two sides that both had no quorum then waited for each other, and their news was up to 0.2 s late (`sim.minorities_do_not_wait_*`). With the wait alone, the old answer came in 1 run of 3 in which host 0's launcher was stopped just after it had reported.
 
 **Tests.** `Membership.TheEndOfADeafLinkThatHasNoQuorumGivesTheOtherTimeToDecide` and the two after it, and `sim.minority_hears_the_decision`. The cluster's tests of lost large packets now want `excluded` at the named end.
-On real sockets it was told so in 12 runs of 12, and in 9 of 9 with that stop. The simulator has dead links between processes, but no deaf ones.
+On real sockets it was told so in 12 runs of 12, and in 9 of 9 with that stop, both with the longer wait. The simulator has dead links between processes, but no deaf ones.
 
-**Cost.** Up to 1.5 s more before such an agent's processes are told, if the others are paused or have no quorum either. With `allow_minority`, a side whose cut heals just as it times out is more often excluded, where it went on by itself.
+**Cost.** Up to 1 s more before such an agent's processes are told, if the others are paused or have no quorum either. With `allow_minority`, a side whose cut heals just as it times out is more often excluded, where it went on by itself.

@@ -16,6 +16,8 @@ constexpr Duration time_to_clear = 1s;
 constexpr Duration time_to_confirm = 1500ms;
 /// How long to wait for a decision, if those that have reported are a quorum.
 constexpr Duration time_to_decide = 1500ms;
+/// The same for an agent without a quorum, whose news is due 2 s after the timeout.
+constexpr Duration time_for_the_other_side = 1s;
 /// A report goes to everyone, so changes are gathered for this long.
 constexpr Duration report_interval = 50ms;
 
@@ -404,8 +406,10 @@ bool Membership::awaits_the_other_side(Time now) {
   const AgentSet others = accused_but_in_touch();
   Duration latency{};
   for (const int agent : others.ranks()) latency = std::max(latency, status_of(agent).latency);
-  return !others.empty() && electorate_.is_quorum(staying() | others, left_) &&
-         !has_come(ruling_ready_at_ + time_to_decide + 3 * latency, now);
+  AgentSet self;
+  self.insert(self_);
+  return !others.empty() && electorate_.is_quorum((staying() | others) - self, left_) &&
+         !has_come(ruling_ready_at_ + time_for_the_other_side + 3 * latency, now);
 }
 
 std::optional<Ruling> Membership::ruling_of_the_other_side() const {
