@@ -29,9 +29,11 @@ Since the fix of [bug 236](bug-236-named-end-is-not-told-so.md) it gets their li
   ([measured here](18-packets-and-wake-ups.md#a-stall-after-a-long-pause)). A signed call then takes its place, but a plain one can't while the peer is paused, nor while calls are refused. So a pause and a short cut would name a host,
   where it now takes a cut, lost packets and a firewall together. No limit avoids both: see [bug 200](bug-200-crowded-host-named.md).
 
-**Seen since, and not tried.** Both are late news, and older than these fixes.
+**Seen since, and not tried.** All are older than these fixes.
 
 - In 2818005986, at 30 s and signed, a pause limit of 15 s strikes after 20 s. The paused agent's socket is full from the start, so it counts as late until a call is made a keepalive interval later. By reading, the limit runs only from there.
 - Seeds 245 and 882 of `paused-host-under-losses` are told up to 1.7 s late at 4 s. They have not been traced.
+- In 807521611, with taken ports, a list lacks a rank whose launcher was killed in a cut. The cut heals just before the timeout, a new launcher is on that host, and the dead agent passes for a paused one until its close comes.
+  It looks like the first case that [bug 142](bug-142-rare-late-news.md) gives up.
 
 **Tests.** `known_bugs.211-seed_*`, which are expected to fail.
