@@ -111,17 +111,21 @@ Assessment assess(std::span<const Report> reports, const Electorate& electorate,
   RankSet dismissed;
   RankSet left;
   AgentSet accused;
-  for (const Report& report : reports) {
+  for (int agent = 0; agent < std::ssize(reports); ++agent) {
+    const Report& report = reports[agent];
     lost.merge(report.exited | report.expelled);
     if (named.includes(report.unreachable)) dismissed.merge(report.dismissed - report.expelled);
     left.merge(report.left);
     accused.merge(report.unreachable | report.given_up);
     raise_to(done, report.done);
     if (report.cause && (!cause || *report.cause < *cause)) cause = report.cause;
-    if (!report.is_final()) continue;
+    // One that is in an interim only for its applicants has no ledger, and no epoch waits for it.
+    if (!report.is_final() || electorate.ranks_of(agent).empty()) continue;
     if (!possible) possible = report.possible;
     lower_to(*possible, report.possible);
   }
+  // If only such agents have reported, nothing rules out a further epoch.
+  if (!possible) possible = EpochByConveyor{done.empty() ? 1 : done.front() + 1};
   // Those that have had their outcome and gone home are no loss, unless they were cut off.
   lost = lost - (dismissed - electorate.ranks_of(accused));
   // One that leaves lets go of its links too, and only that is cause for alarm.

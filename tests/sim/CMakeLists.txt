@@ -150,4 +150,6 @@ add_sim_test(woken_end_of_a_dead_link sim --seed 1736212837 --scale mixed --time
 foreach(seed 2841004153 2841005767)
   add_sim_test(minorities_do_not_wait_${seed} sim --seed ${seed} --scale mixed --timeout 2)
 endforeach()
+add_sim_test(voter_without_ledgers_10 sim --seed 2856004891 --scale mixed --timeout 10 --signing all)
+add_sim_test(voter_without_ledgers_30 sim --seed 2858005684 --scale mixed --timeout 30 --signing all)
 add_subdirectory(state)
