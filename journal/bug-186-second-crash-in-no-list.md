@@ -43,3 +43,6 @@ The two checkers had come to excuse any veteran that never joined, and missed a 
 They could also call a majority a minority, if one host with only seats voted and another did not count. Both were seen only in made-up records.
 A record does not say when a replacement applied. One that is alive and had run for a second when the interim was entered must now give its host a vote. For a younger one,
 the checkers complain if the outcome is wrong whether it was awaited or not. The tests are the `Interims` of `independent.soak.Stories`, and those on replacements and interims in `fault.PlantedInFailure`.
+
+A second reader found the changed checkers too lax twice: a host whose replacement was surely waiting could drop out of the count, and a replacement that was long dead gave a vote. Both are mended.
+They no longer notice a missing vote from a replacement that is under a second old, since a record can't show that it was in time.

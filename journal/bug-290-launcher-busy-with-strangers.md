@@ -17,3 +17,5 @@ That seed did not fail again in over 100 runs each with and without the fix, twe
 **What remains** is bug 76. A rank behind a script costs the whole look. And a launcher that gets no processor for a second is a paused one, so that its crashes are in the next list.
 
 **Left to try.** To take the look in another thread, or to start replacements only once the report has gone.
+
+**Attempt to break it.** Helpers in sessions of their own were treated as before, in four variants.

@@ -13,3 +13,6 @@ order. A process whose own digest is the same saves that text. Any other keeps i
 **Tests.** `python.test_state`: `test_dicts_keep_their_order`, `test_an_enum_is_refused`. `test_values_that_differ_in_more_than_order_are_misuse` is a guard, and passed before.
 
 **Cost.** In Python a commit or a restore has one more epoch for each factor of 16 in the job's size, and goes through the JSON twice more. C++ has no new step. Older commits are read as before.
+
+**Attempt to break it.** Four jobs of 18 processes with kills kept their order. But the first fix also left the keywords of `State` in each process's own order until the restore, so counters made from a set of names were swapped.
+The keywords are sorted again, as they always were.

@@ -13,3 +13,5 @@ An amount is still rounded to a float counter's precision, as the sum is.
 **Test.** `python.test_conveyor`: `test_no_wrapping_hides_a_conversion`.
 
 **Cost.** A column of `int64` for a field of `uint32` is now refused whatever its values, as such an array is. A list takes one more pass, and `float64` amounts for `float32` counters two. Neither was timed.
+
+**Attempt to break it.** An `IntFlag` in a list raised `RecursionError`, and `[np.ma.masked]` and `Decimal("1e400")` still passed as amounts. All three are mended and in the test. A `namedtuple` is still matched by place, as any tuple is.

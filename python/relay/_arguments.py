@@ -71,6 +71,8 @@ def _unwrapped(values):
 def _require_unmasked(values):
     if isinstance(values, np.ma.MaskedArray) and any(np.ma.getmask(values).tobytes()):
         raise ValueError("masked values can't be sent. Leave them out, or use filled()")
+    if isinstance(values, (list, tuple)) and type(np.ma.masked) in set(map(type, values)):
+        _require_unmasked(np.ma.masked)
 
 
 def _require_same_places(given, dtype):
@@ -95,7 +97,7 @@ def _require_arrays_fit(values, dtype):
         for part, name in zip(values, dtype.names):
             if type(part) not in _PLAIN:
                 _require_arrays_fit(part, dtype[name].base)
-    elif isinstance(values, Sized) and not isinstance(values, (str, bytes)):
+    elif isinstance(values, Sized) and not isinstance(values, (str, bytes, numbers.Number)):
         if not _PLAIN.issuperset(map(type, values)):
             for part in values:
                 _require_arrays_fit(part, dtype)
@@ -219,7 +221,9 @@ def amounts(values, dtype):
     array = np.asarray(values) if dtype.kind == "f" else as_array(values)
     if dtype.kind == "f" and array.dtype == object:
         if all(isinstance(value, numbers.Number) and not value.imag for value in array.flat):
-            array = array.astype(np.float64)
+            exact, array = array, array.astype(np.float64)
+            if (exact[np.isinf(array)] != array[np.isinf(array)]).any():
+                raise ValueError(f"an amount does not fit in {dtype}")
     if array.dtype.kind not in ("biuf" if dtype.kind == "f" else "biu") and array.size > 0:
         raise TypeError(f"can't add amounts of {array.dtype} to counters of {dtype}")
     if array.dtype.kind != "f" or array.itemsize <= dtype.itemsize:

@@ -122,7 +122,9 @@ class _Stream:
             raise
 
     def close(self):
-        self._epoch.close()
+        if inspect.getgeneratorstate(self._epoch) != inspect.GEN_CLOSED:
+            self._epoch.close()
+            self._refusal = MisuseError("this stream can't go on, since it was closed early")
 
     def _loop(self):
         try:
@@ -141,7 +143,7 @@ class _Stream:
         """A generator that has raised would just end, as if its epoch were done."""
         if isinstance(cause, JobFailed):
             self._refusal = JobFailed(*cause.args)  # Without the traceback, which holds the stream.
-        elif self._refusal is None:
+        elif self._refusal is None and not self._epoch.gi_running:  # If it is, in another thread.
             self._refusal = MisuseError(f"this stream can't go on, since it has raised {cause!r}")
 
 

@@ -46,7 +46,8 @@ class State:
         # A copy, since a retry must start from the same values. They are watched for changes.
         self._keywords = {name: (value, _unordered(value, f"values[{name!r}]"))
                           for name, value in values.items()}
-        self.values = {name: _decode(_encode(value, name)) for name, value in values.items()}
+        # Sorted, so that all processes see one order before the restore, and make counters alike.
+        self.values = {name: _decode(text) for name, (_, text) in sorted(self._keywords.items())}
         self._native = _native.State(checkpoints._native, updates._native)
         self._was_restored = False
 
@@ -81,7 +82,7 @@ class State:
                 continue
             kept = _unordered(self.values.get(name), name)
             if kept == text and not self._was_restored:
-                self.values[name] = _refill(self.values[name], _decode(_encode(value, name)))
+                self.values[name] = _refill(self.values[name], _decode(now))
             elif kept != now:
                 raise MisuseError(f"what was given to State as {name} has changed, but only its "
                                   f"copy is kept. Change values[{name!r}] instead")

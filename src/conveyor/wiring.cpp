@@ -220,7 +220,6 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
       process_.late_at(generation_.roster.members[id.peer].agent), &process_.agent_ran_at(),
       [&ledger = generation_.ledger, peer = id.peer] { ledger.note_silent_link(peer); },
       [&ledger = generation_.ledger, peer = id.peer] { ledger.note_proven_link(peer); }};
-  watch.note_call_end(socket.peer_signs());
 
   // The tree stays on TCP, where the kernel carries `done` on after its sender has stopped calling.
   const FrameSequences sequences = connection->frame_sequences();

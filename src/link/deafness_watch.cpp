@@ -127,13 +127,8 @@ bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now
   // The packet may have left just after the look before.
   const Duration waited = now - waiting_since_ + look_interval;
   const bool had_its_chance = !needs_fair_tries_ || fair_tries_ >= fair_tries_to_fail;
-  // A path that passes the call and nothing more is of no more use than one that loses large
-  // packets.
-  const bool says_something_of_the_path =
-      signs.backlog_bytes >= large_packet_bytes(signs) ||
-      (call_end_ > 0 && signs.backlog_bytes > 0 && signs.delivered_bytes <= call_end_);
   if (had_its_chance && waited >= patience / 2 && signs.unanswered >= fair_tries_to_fail &&
-      says_something_of_the_path)
+      signs.backlog_bytes >= large_packet_bytes(signs))
     report_silence(signs);
   if (!signs.is_deaf(patience) || waited < patience) return false;
   if (signs.is_resending && waited < time_for_slowing_retries(signs, patience)) return false;

@@ -26,7 +26,7 @@ class DeafnessWatch {
   DeafnessWatch() = default;
   /// When the node's agent last found the peer's host late, and when it last ran. Both must outlive
   /// this. `on_silence` is called at each look, from half way to the verdict on, if a large packet
-  /// or the link's first is waiting. `on_proof` is called once, when a large one got through.
+  /// is waiting. `on_proof` is called once, when one has got through.
   explicit DeafnessWatch(const std::atomic<Time>& host_late_at,
                          const std::atomic<Time>* agent_ran_at = nullptr,
                          std::function<void()> on_silence = {}, std::function<void()> on_proof = {})
@@ -39,10 +39,6 @@ class DeafnessWatch {
   void watch_full_packets(std::function<void()> on_silence, std::function<void()> on_proof) {
     on_full_silence_ = std::move(on_silence);
     on_full_proof_ = std::move(on_proof);
-  }
-  /// The kernel has taken all that belongs to the call, and nothing of the link yet.
-  void note_call_end(const os::PeerSigns& signs) {
-    call_end_ = signs.delivered_bytes + signs.backlog_bytes;
   }
   /// The kernel has just taken so many bytes at once.
   void note_write(const os::Socket& socket, std::size_t bytes) {
@@ -78,8 +74,6 @@ class DeafnessWatch {
   std::function<void()> on_full_silence_;
   std::function<void()> on_full_proof_;
   std::size_t packet_bytes_ = 1;
-  /// Where in the stream the link's own bytes begin, or 0 if that is not known.
-  std::uint64_t call_end_ = 0;
   /// Where in the stream the first write begins that filled a packet.
   std::optional<std::uint64_t> full_packet_at_;
   std::uint64_t delivered_bytes_ = 0;

@@ -124,7 +124,6 @@ add_drivers(waiting cuts
   OnlySmallPackets.test_arrive OnlySmallPackets.test_leave
   OnlySmallPackets.test_leave_for_one_host_at_a_time OnlySmallPackets.test_on_starved_links
   FaultFromTheStart.test_calls_that_connect_and_hear_nothing
-  FaultFromTheStart.test_calls_that_pass_the_handshake_and_hear_no_more
   FaultFromTheStart.test_a_limit_just_under_the_full_size)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   DeafLinks.TheTwoEndsOfAnIdleLinkDoNotProbeInStep DeafLinks.AnIdleLinkAsksSixTimesWithinThePatience

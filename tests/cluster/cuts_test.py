@@ -215,12 +215,6 @@ class FaultFromTheStart(unittest.TestCase):
         self.assertEqual(lines[:2], 2 * [["failed: lost, 1 named", "went on"]])
         self.assertNotIn("went on", lines[2])
 
-    def test_calls_that_pass_the_handshake_and_hear_no_more(self):
-        lines = self.run_job(3, "EmptyEpochs", "tcp sport 9102 meta length gt 100")
-        self.assertEqual(lines[:2], 2 * [["failed: broken_link, 0 named", "failed: lost, 1 named",
-                                          "went on"]])
-        self.assertNotIn("went on", lines[2])
-
     def test_a_limit_just_under_the_full_size(self):
         lines = self.run_job(2, "MiddlingPacketsFirst", "meta length gt 1400")
         self.assertEqual(lines[0][-2:], ["failed: lost, 1 named", "went on"])

@@ -384,6 +384,23 @@ TEST_F(PlantedInFailure, AReplacementThatHasOnlyJustStartedMayOrMayNotBeWaiting)
   EXPECT_TRUE(is_refusal_wrong(std::nullopt, {0, 2, 3}));
 }
 
+TEST_F(PlantedInFailure, ANodeWhoseReplacementWasSurelyWaitingCountsThoughItDies) {
+  PretendJob four;
+  four.tell_failed(everyone, {}, relay::Reason::regrouping);
+  four.log_fault("kill 0-1");
+  four.start_replacement(0);
+  four.start_replacement(1);
+  std::this_thread::sleep_for(std::chrono::milliseconds{2000});
+  four.enter_with_seats({2, 3});
+  std::this_thread::sleep_for(std::chrono::milliseconds{300});
+  four.log_fault("kill-agent 0");
+  four.log_fault("kill 2");
+  four.log_fault("kill-agent 2");
+  four.tell_failed({3}, {0, 1, 2});
+  four.regroup({3}, 2);
+  EXPECT_TRUE(testing::Value(four.check_after_leaving({3}), Finds("regroup", "the minority 3")));
+}
+
 TEST_F(PlantedInFailure, InAnInterimOneVacantNodeMayVoteWhileAnotherDoesNotCount) {
   for (const bool is_replaced : {false, true}) {
     PretendJob four;

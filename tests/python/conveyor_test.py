@@ -188,7 +188,7 @@ class Misuse(unittest.TestCase):
 
     def test_no_wrapping_hides_a_conversion(self):
         def program():
-            import collections, datetime
+            import collections, datetime, decimal, enum
             job = relay.Job.join()
 
             class Column:
@@ -215,6 +215,7 @@ class Misuse(unittest.TestCase):
             for dtype, items in [
                     ("i8,M8[ns]", list(timed)), ("i8", Column([1, 2])), ("u1", bytearray(b"ab")),
                     ("u4", range(3)), ("u4", collections.deque([1])), ("i8", np.ma.array([1, 2])),
+                    ("u4", [enum.IntFlag("Strand", "PLUS").PLUS]),
                     ("u4", Column(np.array([1], object))), (edge[::-1], memoryview(swapped)),
                     ("M8[ns]", ["2000-01-01T00:00:00.000000001", "NaT"])]:
                 arrived = relay.Conveyor(job, dtype).exchange(0, items).items
@@ -222,7 +223,8 @@ class Misuse(unittest.TestCase):
 
             updates = relay.Updates(job)
             sums = relay.Array(updates, 3, np.float32)
-            for amounts in masked, [None], [1e60], np.array([1 + 2j]), ["1"]:
+            for amounts in (masked, list(masked), [None], [1e60], [decimal.Decimal("1e400")],
+                            np.array([1 + 2j]), ["1"]):
                 raises((TypeError, ValueError), "", sums.add, [0] * len(amounts), amounts)
             raises(ValueError, "masked", sums.add, masked)
             sums.add([0, 1, 2], [0.5, 2**70, np.inf])
@@ -242,6 +244,9 @@ class Misuse(unittest.TestCase):
             stream = conveyor.stream(batches())
             raises(KeyboardInterrupt, "", list, stream)
             raises(relay.MisuseError, "KeyboardInterrupt", list, stream)
+            closed = other.stream([])
+            closed.close()
+            raises(relay.MisuseError, "closed early", list, closed)
             failed = other.stream([(0, [1])])
             for _ in range(2):
                 with raises(relay.JobFailed, "gave up"):

@@ -130,6 +130,7 @@ class State(unittest.TestCase):
             own_order = [(job.rank + step) % job.size for step in range(job.size)]
             state = relay.State(checkpoints, relay.Updates(job), first={"z": 0, "a": 0},
                                 any_order=dict.fromkeys(own_order))
+            assert list(state.values["any_order"]) == sorted(own_order, key=str)
             state.restore()
             state.values["added"] = {2: {"liver": 1, "brain": 2}, 10: 0, 1: 0}
             state.values["any_order"] = dict.fromkeys(own_order, 1)
@@ -140,7 +141,7 @@ class State(unittest.TestCase):
 
         # Enough for the order to be passed on by others than rank 0.
         size = 18
-        expected = {"first": {"z": 0, "a": 0}, "any_order": dict.fromkeys(range(size), 1),
+        expected = {"any_order": dict.fromkeys(range(size), 1), "first": {"a": 0, "z": 0},
                     "added": {2: {"liver": 1, "brain": 2}, 10: 0, 1: 0}}
         self.assertEqual(run_cleanly(program, processes=size), [repr(expected)] * size)
 

@@ -61,16 +61,6 @@ TEST(DeafLinks, Gather) {
   recover_without_someone(/*is_gather=*/true);
 }
 
-// No link has anything large to send.
-TEST(DeafLinks, EmptyEpochs) {
-  relay::Job job = relay::Job::join();
-  const auto phase = [](relay::Job& current) {
-    relay::Conveyor<std::uint64_t> conveyor{current};
-    return exchange(current, conveyor, /*is_gather=*/false, /*items=*/0);
-  };
-  if (!job.run_with_recovery(phase, {.max_regroups = 3})) std::cout << "went on" << std::endl;
-}
-
 // For two processes. Each generation begins with packets of about 1,300 bytes.
 TEST(DeafLinks, MiddlingPacketsFirst) {
   relay::Job job = relay::Job::join();

@@ -85,6 +85,7 @@ def check_majority(world, view):
     voters, electorate, left = votes_for(world, view, present or kept)
     counted = world.history.hosts_of(parent, set(range(parent.size)) - seats_in(world, parent))
     counted |= voters & hosts_with_replacements(world, parent)
+    counted |= hosts_with_replacements(world, parent, surely_waiting=True)
     if not (has_majority(voters, electorate, left)
             or has_majority(voters & counted, counted, left)):
         yield f"a minority regrouped: hosts {as_ranges(voters)} of {as_ranges(electorate)}"
@@ -114,9 +115,10 @@ def seats_in(world, view):
 def hosts_with_replacements(world, view, surely_waiting=False):
     """A seat in an interim gives its host a vote only if a replacement is waiting there."""
     def may_count(process):
-        if not surely_waiting:
-            return process.started < view.entered
         death = world.deaths.get(process)
+        if not surely_waiting:
+            return (process.started < view.entered
+                    and not (death and death.latest + TIME_TO_APPLY_S < view.entered))
         return (process.started + TIME_TO_APPLY_S + world.skew_s < view.entered
                 and not (death and death.earliest < view.entered))
 

@@ -199,24 +199,6 @@ TEST_F(Watched, ReportsNoSilenceOfSmallPackets) {
   EXPECT_EQ(reports, 0);
 }
 
-TEST_F(Watched, ReportsTheSilenceOfALinksFirstPacket) {
-  watch.note_call_end({.delivered_bytes = 70, .backlog_bytes = 50});
-  send();
-  signs.delivered_bytes = 120;
-  signs.backlog_bytes = 100;
-  EXPECT_TRUE(is_deaf_within(patience));
-  EXPECT_GT(reports, 0);
-}
-
-TEST_F(Watched, ReportsNoSilenceOfSmallPacketsOnceOneHasArrived) {
-  watch.note_call_end({.delivered_bytes = 70, .backlog_bytes = 50});
-  send();
-  signs.delivered_bytes = 184;
-  signs.backlog_bytes = 100;
-  EXPECT_TRUE(is_deaf_within(patience));
-  EXPECT_EQ(reports, 0);
-}
-
 TEST_F(Watched, OnlyLargePacketsProveThePath) {
   signs = {.delivered_bytes = 100'000, .delivered_packets = 1000, .packet_bytes = 1448};
   EXPECT_FALSE(is_deaf_within(2s));

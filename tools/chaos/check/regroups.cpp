@@ -120,7 +120,7 @@ class RegroupCheck {
       return quorum_.is_met(voters, uncounted) ||
              quorum_.is_met(voters, uncounted | quorum_.left_by(time));
     };
-    return is_met_without({}) || is_met_without(vacant_nodes() - (voters - unreplaced_nodes()));
+    return is_met_without({}) || is_met_without(doubtful_nodes() - (voters - unreplaced_nodes()));
   }
 
   /// The seats of an interim: veterans that were lost before it was formed, never joined it, and
@@ -156,10 +156,12 @@ class RegroupCheck {
   /// Those that have only seats. One counts and votes if an applicant there was in time.
   Nodes vacant_nodes() const { return nodes_with_only(seats_in(generation_)); }
 
-  /// Of those, the ones where no replacement had been started.
+  /// Of those, the ones where no replacement had been started, or only one that was long dead.
   Nodes unreplaced_nodes() const {
-    return vacant_but_for(
-        [&](const Process& process) { return process.started_at < generation_.formed_at; });
+    const Seconds formed_at = generation_.formed_at;
+    return vacant_but_for([&](const Process& process) {
+      return process.started_at < formed_at && process.killed.latest + time_to_apply >= formed_at;
+    });
   }
 
   /// Those, and the ones where it can't be told whether an applicant was in time.
