@@ -42,15 +42,19 @@ bool tags_fit(const Grid& grid) {
   return true;
 }
 
+/// What a link to another node is sure to get.
+enum class Shares { full, least_with_small_packets, least };
+
 class Search {
  public:
   Search(const Shape& shape, std::span<const std::size_t> tree_bytes, std::size_t max_item_bytes,
-         const ConveyorOptions& options)
+         const ConveyorOptions& options, Shares shares = Shares::full)
       : lineup_(std::make_shared<Lineup>(shape)),
         node_count_(shape.node_count()),
         tree_bytes_(tree_bytes),
         max_item_bytes_(max_item_bytes),
-        options_(options) {}
+        options_(options),
+        shares_(shares) {}
 
   std::optional<Choice> best_within(std::size_t bound_bytes) {
     least_bytes_.reset();
@@ -87,6 +91,13 @@ class Search {
     return std::nullopt;
   }
 
+  std::size_t least_for(const PeakDemand& peak, BufferSizes buffers) const {
+    if (shares_ == Shares::full) return peak.least_bytes(buffers);
+    // The kernel spends no more on a frame in packets of 1,280 bytes than on one this much larger.
+    if (shares_ == Shares::least_with_small_packets) buffers.frame_bytes += buffers.frame_bytes / 4;
+    return peak.memory_bytes(buffers, /*bound_bytes=*/0);
+  }
+
   std::optional<Choice> weigh(Candidate candidate, std::size_t bound_bytes, int limit) {
     auto grid = make_grid(candidate.hops, Groups{lineup_, std::move(candidate.borders)});
     if (!tags_fit(*grid)) return std::nullopt;
@@ -94,15 +105,15 @@ class Search {
     if (peak.neighbours() > limit) return std::nullopt;
 
     const BufferScale scale{bound_bytes, max_item_bytes_, options_.buffers};
-    const std::size_t needed_bytes = peak.least_bytes(scale.smallest());
+    const std::size_t needed_bytes = least_for(peak, scale.smallest());
     least_bytes_ = std::min(needed_bytes, least_bytes_.value_or(needed_bytes));
-    const auto unit_bytes = scale.largest_unit_for(peak);
-    if (!unit_bytes) return std::nullopt;
+    if (needed_bytes > bound_bytes) return std::nullopt;
+    const std::size_t unit_bytes = scale.largest_unit_for(peak).value_or(0);
     return Choice{.grid = std::move(grid),
                   .peak = std::move(peak),
                   .bound_bytes = bound_bytes,
-                  .unit_bytes = *unit_bytes,
-                  .buffers = scale.at(*unit_bytes)};
+                  .unit_bytes = unit_bytes,
+                  .buffers = scale.at(unit_bytes)};
   }
 
   std::shared_ptr<const Lineup> lineup_;
@@ -110,8 +121,26 @@ class Search {
   std::span<const std::size_t> tree_bytes_;
   std::size_t max_item_bytes_;
   const ConveyorOptions& options_;
+  Shares shares_;
   std::optional<std::size_t> least_bytes_;
 };
+
+/// Gives up the full shares, and then halves the rings and frames that were left to Relay.
+std::optional<Choice> squeeze_into(std::size_t bound_bytes, const Shape& shape,
+                                   std::span<const std::size_t> tree_bytes,
+                                   std::size_t max_item_bytes, const ConveyorOptions& options) {
+  for (const Shares shares : {Shares::least_with_small_packets, Shares::least}) {
+    for (std::size_t divisor = 1; divisor <= tuning::tightest_squeeze; divisor *= 2) {
+      ConveyorOptions squeezed = options;
+      BufferSizes& sizes = squeezed.buffers;
+      if (sizes.ring_bytes == 0) sizes.ring_bytes = tuning::min_ring_bytes / divisor;
+      if (sizes.frame_bytes == 0) sizes.frame_bytes = tuning::min_frame_bytes / divisor;
+      Search search{shape, tree_bytes, max_item_bytes, squeezed, shares};
+      if (auto choice = search.best_within(bound_bytes)) return choice;
+    }
+  }
+  return std::nullopt;
+}
 
 void check_ranges(std::size_t max_item_bytes, const ConveyorOptions& options) {
   if (options.hops && (*options.hops < 1 || *options.hops > max_hops)) {
@@ -138,7 +167,7 @@ std::string describe(const Shape& shape, std::size_t max_item_bytes,
 }  // namespace
 
 Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
-                   std::size_t max_item_bytes, const ConveyorOptions& options) {
+                   std::size_t max_item_bytes, const ConveyorOptions& options, Occasion occasion) {
   check_ranges(max_item_bytes, options);
   Search search{shape, tree_bytes, max_item_bytes, options};
   const std::size_t bound_bytes = options.memory_bytes.value_or(tuning::default_memory_bytes);
@@ -152,6 +181,13 @@ Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
   const bool is_left_to_relay = !options.memory_bytes && !options.hops;
   if (is_left_to_relay && shape.size() > tuning::largest_job_with_fixed_default) {
     return search.best_within(round_up(*least_bytes, tuning::default_memory_bytes)).value();
+  }
+  if (occasion == Occasion::regroup) {
+    if (auto choice = squeeze_into(bound_bytes, shape, tree_bytes, max_item_bytes, options)) {
+      return std::move(*choice);
+    }
+    if (!options.memory_bytes)
+      return search.best_within(round_up(*least_bytes, tuning::mib)).value();
   }
   throw MisuseError(concat("A memory bound of ", bound_bytes, " bytes is too small for ",
                            describe(shape, max_item_bytes, options),

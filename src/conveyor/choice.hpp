@@ -22,8 +22,13 @@ struct Choice {
   BufferSizes buffers;
 };
 
+/// A shape that a loss has left ragged may need more memory than the one that it came from. So
+/// after a regroup, if nothing fits the bound, buffers may be smaller than is otherwise worth
+/// while. If that is not enough, the default bound grows. One that was given never does.
+enum class Occasion { launch, regroup };
+
 /// Throws MisuseError if an option is out of range, or if nothing fits the bound.
 Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
-                   std::size_t max_item_bytes, const ConveyorOptions& options);
+                   std::size_t max_item_bytes, const ConveyorOptions& options, Occasion occasion);
 
 }  // namespace relay

@@ -35,12 +35,14 @@ ConveyorOptions with_environment(ConveyorOptions options) {
   return options;
 }
 
-Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options)
+Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options,
+           Occasion occasion)
     : tree_bytes_(tree_bytes_by_rank(shape)),
-      choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options)),
+      choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options, occasion)),
       may_pack_(options.packing.value_or(true)),
       fabric_(options.fabric.value_or(Fabric::tcp)),
-      label_(options.label) {}
+      label_(options.label),
+      occasion_(occasion) {}
 
 std::uint64_t Plan::fingerprint() const {
   const BufferSizes& sizes = buffers();
@@ -108,13 +110,14 @@ void refuse_small_packets(const Plan& plan, const Shape& shape, std::size_t max_
                           ConveyorOptions options, Rank rank, std::size_t packet_bytes) {
   const bool is_left_to_relay = !options.memory_bytes && !options.hops;
   if (is_left_to_relay && shape.size() > tuning::largest_job_with_fixed_default) return;
+  if (!options.memory_bytes && plan.occasion() == Occasion::regroup) return;
 
   // A larger bound may bring larger blocks, or another grid.
   constexpr int most_doublings = 10;
   options.memory_bytes = plan.bound_bytes();
   for (int doublings = 0; doublings < most_doublings; ++doublings) {
     *options.memory_bytes *= 2;
-    const Plan larger{shape, max_item_bytes, options};
+    const Plan larger{shape, max_item_bytes, options, plan.occasion()};
     if (larger.memory_bytes_of(shape, rank, packet_bytes) <= larger.bound_bytes()) break;
   }
   throw MisuseError(

@@ -22,13 +22,15 @@ ConveyorOptions with_environment(ConveyorOptions options);
 class Plan {
  public:
   /// Throws MisuseError if nothing fits the bound, saying how much would do.
-  Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options);
+  Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options,
+       Occasion occasion = Occasion::launch);
 
   int hops() const { return choice_.grid->hops(); }
   /// None is zero. A block and a frame hold at least one record of the largest item.
   const BufferSizes& buffers() const { return choice_.buffers; }
   bool may_pack() const { return may_pack_; }
   Fabric fabric() const { return fabric_; }
+  Occasion occasion() const { return occasion_; }
   /// Differs between two plans that could not work together.
   std::uint64_t fingerprint() const;
 
@@ -63,6 +65,7 @@ class Plan {
   bool may_pack_;
   Fabric fabric_;
   std::uint64_t label_;
+  Occasion occasion_;
 };
 
 /// For a process that needs more than `plan` allows because its packets are small. Throws

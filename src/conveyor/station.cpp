@@ -44,7 +44,10 @@ Station::~Station() {
 
 void Station::connect(const ConveyorOptions& options) {
   Generation& generation = *generation_;
-  const Plan plan{generation.shape, max_item_bytes_, options};
+  // Newcomers must choose alike, and they do not know what shapes the job has had.
+  const Occasion occasion =
+      generation.roster.generation == 0 ? Occasion::launch : Occasion::regroup;
+  const Plan plan{generation.shape, max_item_bytes_, options, occasion};
   max_nap_ = std::min(options.max_nap.value_or(default_max_nap), longest_max_nap);
   own_statistics_ = {.hops = plan.hops(),
                      .neighbours = plan.neighbours_of(generation.self),

@@ -47,6 +47,8 @@ inline constexpr std::size_t comfortable_unit_bytes = 100 * kib;
 inline constexpr std::size_t min_socket_bytes = 12 * kib;
 inline constexpr std::size_t min_frame_bytes = 2 * kib;
 inline constexpr std::size_t min_ring_bytes = 4 * kib;
+/// After a regroup, frames and rings may be smaller by this factor if nothing else fits.
+inline constexpr std::size_t tightest_squeeze = 4;
 
 // The caps on rings and sockets are for the default bound, and grow in proportion to a larger one,
 // up to the last.

@@ -88,6 +88,10 @@ add_scenarios(light SHAPES 6:3:2 SCENARIOS
   Recovery.DoesNotRetryMisuse
   Recovery.KeepsTheMessageOfAPhaseThatAbortsAndReturnsAtOnce
   Recovery.TellsTheOthersOfAPhaseThatFailsByItself)
+# The hops are left to Relay.
+add_cluster_test(Recovery.OutlivesALossThatRaisesTheNeedForMemory light
+  ${bin}/relay run -n 8 --emulate-nodes 2
+  ${bin}/cluster-client Recovery.OutlivesALossThatRaisesTheNeedForMemory)
 
 add_scenarios(heavy SHAPES 4:1:1 9:9:2 16:4:3 SCENARIOS
   Progress.StalledConveyorDoesNotStallAnother

@@ -70,6 +70,34 @@ class Recovery : public testing::Test {
   std::vector<std::string> reports;
 };
 
+TEST_F(Recovery, OutlivesALossThatRaisesTheNeedForMemory) {
+  std::size_t least = 0;
+  try {
+    relay::Conveyor<int>{job, {.memory_bytes = 1}};
+  } catch (const relay::MisuseError& error) {
+    const std::string message = error.what();
+    least = std::stoull(message.substr(message.rfind("least ") + 6));
+  }
+  EXPECT_FALSE(run([&](Job& current) {
+    const relay::ByteConveyor large{current, {}, 512 << 10};
+    relay::Conveyor<int> tight{current, {.memory_bytes = least}};
+    EXPECT_LE(tight.statistics().memory_bound_bytes, least);
+    if (current.generation() == 0 && current.rank() == 5) std::raise(SIGKILL);
+    const int count = 5000 * current.size();
+    int pushed = 0;
+    int pulled = 0;
+    tight.begin();
+    Status status = Status::working;
+    while ((status = tight.advance(pushed == count)) == Status::working) {
+      while (pushed < count && tight.push(pushed % current.size(), pushed)) ++pushed;
+      while (tight.pull()) ++pulled;
+    }
+    EXPECT_TRUE(status == Status::failed || pulled == count);
+    return status;
+  }));
+  EXPECT_EQ(job.size(), launched - 1);
+}
+
 TEST_F(Recovery, RedoesThePhaseAfterEachLoss) {
   EXPECT_FALSE(run([&](Job& current) { return lose_rank_0_down_to(launched - 2, current); }));
   EXPECT_EQ(job.size(), launched - 2);

@@ -127,6 +127,34 @@ TEST(Plan, ATooSmallBoundIsRefusedWithTheLeastThatWouldDo) {
   }
 }
 
+TEST(PlanAfterALoss, SmallItemsKeepTheBoundThatOnlyJustDid) {
+  for (const auto& [nodes, width] : {std::pair{2, 4}, {8, 8}, {16, 4}, {256, 16}}) {
+    const std::string message = refusal(uniform(nodes, width), {.memory_bytes = 1000});
+    const std::size_t least = std::stoull(message.substr(message.rfind("least ") + 6));
+    for (const int left : {1, width - 1}) {
+      std::vector<int> widths(nodes, width);
+      widths.back() = left;
+      const Plan plan{Shape::of_widths(widths), 16, {.memory_bytes = least}, Occasion::regroup};
+      EXPECT_LE(plan.max_memory_bytes(), least) << nodes << " nodes, the last with " << left;
+    }
+  }
+}
+
+TEST(PlanAfterALoss, TheDefaultBoundGrowsForLargeItemsButAGivenOneDoesNot) {
+  const Shape shape = Shape::even(7, 2);
+  const Plan plan{shape, 512 * kib, {}, Occasion::regroup};
+  EXPECT_GT(plan.bound_bytes(), 8 * mib);
+  EXPECT_LE(plan.max_memory_bytes(), plan.bound_bytes());
+  EXPECT_NO_THROW(refuse_small_packets(plan, shape, 512 * kib, {}, 0, 576));
+  EXPECT_THROW(Plan(shape, 512 * kib, {.memory_bytes = 8 * mib}, Occasion::regroup), MisuseError);
+  EXPECT_THROW(Plan(shape, 512 * kib, {}), MisuseError);
+}
+
+TEST(PlanAfterALoss, IsTheUsualOneIfThatFits) {
+  const Shape shape = Shape::even(4095, 256);
+  EXPECT_EQ(Plan(shape, 16, {}, Occasion::regroup).fingerprint(), plan_for(shape).fingerprint());
+}
+
 TEST(Plan, RefusesOptionsOutOfRange) {
   EXPECT_THAT(refusal(uniform(1, 4), {.hops = 0}), HasSubstr("1, 2 or 3"));
   EXPECT_THAT(refusal(uniform(1, 4), {.hops = 4}), HasSubstr("1, 2 or 3"));
