@@ -153,6 +153,12 @@ void require_own(const fs::path& path) {
   }
 }
 
+void require_own_if_known(const fs::path& path) {
+  struct stat status {};
+  if (uninterrupted([&] { return ::lstat(path.c_str(), &status); }) != 0) return;
+  require_owner(status.st_uid, path);
+}
+
 bool is_read_only(const fs::path& path) {
   const auto ask = [&] { return ::faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS); };
   return uninterrupted(ask) != 0 && (errno == EACCES || errno == EROFS || errno == EPERM);

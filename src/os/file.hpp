@@ -27,6 +27,9 @@ bool try_rename(const std::filesystem::path& from, const std::filesystem::path& 
 /// Throws if it is there and is another user's. A link is not followed.
 void require_own(const std::filesystem::path& path);
 
+/// The same, but it passes if the system can't tell, as with a damaged inode.
+void require_own_if_known(const std::filesystem::path& path);
+
 /// False if it is not there.
 bool is_read_only(const std::filesystem::path& path);
 

@@ -1,9 +1,11 @@
 #include "state/directory.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cinttypes>
 #include <cstdio>
 #include <exception>
+#include <new>
 
 #include "link/checksum.hpp"
 #include "os/file.hpp"
@@ -104,7 +106,15 @@ bool is_sound(const WrittenCommit& commit) {
 
 WrittenCommit read_manifest(const fs::path& folder, const char* name) {
   const fs::path path = folder / name;
-  const Bytes bytes = read_bytes(path, 0, os::size_of_file(path).value_or(0));
+  os::require_own(path);
+  const std::uint64_t size = os::size_of_file(path).value_or(0);
+  Bytes bytes;
+  try {
+    bytes = read_bytes(path, 0, size);
+  } catch (const std::bad_alloc&) {
+    throw Error(concat("too little memory for the ", size, " bytes of ", path.string(),
+                       ". It may be damaged"));
+  }
   if (bytes.starts_with(older_format_line)) {
     throw Error(concat(path.string(),
                        " was written by an older Relay, in a format that this one does not read. "
@@ -128,18 +138,28 @@ WrittenCommit read_manifest(const fs::path& folder, const char* name) {
   return commit;
 }
 
+/// The largest number if it can't be told.
+std::uintmax_t claimed_size(const fs::path& path) {
+  std::error_code unknown;
+  return fs::file_size(path, unknown);
+}
+
+/// If neither will do, the error is that of `manifest`.
 WrittenCommit read_either_manifest(const fs::path& folder) {
-  os::require_own(folder / manifest_name);
-  try {
-    return read_manifest(folder, manifest_name);
-  } catch (const Error&) {
-    const std::exception_ptr first_error = std::current_exception();
+  os::require_own_if_known(folder / manifest_name);
+  // Sound ones are of one size. A damaged size may be more than the machine's memory.
+  std::array names{manifest_name, spare_manifest_name};
+  if (claimed_size(folder / names[1]) < claimed_size(folder / names[0]))
+    std::ranges::reverse(names);
+  std::exception_ptr error;
+  for (const char* const name : names) {
     try {
-      return read_manifest(folder, spare_manifest_name);
+      return read_manifest(folder, name);
     } catch (const Error&) {
-      std::rethrow_exception(first_error);
+      if (name == manifest_name) error = std::current_exception();
     }
   }
+  std::rethrow_exception(error);
 }
 
 void remove_if_possible(const fs::path& folder) {

@@ -2,9 +2,25 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <cstdlib>
 #include <functional>
+
+namespace {
+thread_local std::filesystem::path damaged_inode;
+}
+
+// NOLINTBEGIN: the linker chooses these names.
+extern "C" int __real_lstat(const char* path, struct stat* status);
+extern "C" int __wrap_lstat(const char* path, struct stat* status) {
+  if (damaged_inode.empty() || damaged_inode != path) return __real_lstat(path, status);
+  errno = EUCLEAN;
+  return -1;
+}
+// NOLINTEND
 
 namespace relay::state {
 namespace {
@@ -101,6 +117,27 @@ TEST_F(CommitDirectory, AManifestWithImpossibleNumbersIsRefused) {
     EXPECT_THROW(directory_.newest(), Error) << serial;
   }
   EXPECT_THROW(directory_.read_shard(1, first, 0, {0, std::uint64_t{1} << 60, 0}), Error);
+}
+
+TEST_F(CommitDirectory, AManifestThatCannotBeLookedAtGivesWayToACopyOfThisUsers) {
+  directory_.publish(write(1, first));
+  const fs::path folder = directory_.path() / "commit-1-1";
+  damaged_inode = folder / "manifest";
+  EXPECT_NO_THROW(EXPECT_EQ(directory_.newest()->manifest.serial, 1U));
+  if (::chown((folder / "manifest-copy").c_str(), ::geteuid() + 1, -1) == 0) {
+    EXPECT_THROW(directory_.newest(), Error);
+  }
+  damaged_inode.clear();
+}
+
+TEST_F(CommitDirectory, AManifestWithAHugeSizeGivesWayToTheOther) {
+  std::uint64_t serial = 0;
+  for (const char* const name : {"manifest", "manifest-copy"}) {
+    directory_.publish(write(++serial, first));
+    const fs::path folder = directory_.path() / ("commit-" + std::to_string(serial) + "-1");
+    fs::resize_file(folder / name, std::uint64_t{1} << 40);
+    EXPECT_EQ(directory_.newest()->manifest.serial, serial);
+  }
 }
 
 TEST_F(CommitDirectory, ASerialFromWhichTheNumbersCouldRunOutIsRefused) {
