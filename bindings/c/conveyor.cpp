@@ -4,6 +4,7 @@
 #include <utility>
 #include <variant>
 
+#include "conveyor/wish.hpp"
 #include "elastic_conveyor.hpp"
 #include "errors.hpp"
 #include "fixed_conveyor.hpp"
@@ -108,6 +109,13 @@ int relay_conveyor_new_elastic(const relay_job* job, size_t max_item_bytes,
                                const relay_conveyor_options* options, relay_conveyor** conveyor) {
   return make<ElasticConveyor>(job, options, conveyor, max_item_bytes,
                                relay::c::assembly_bytes(options));
+}
+
+int relay_conveyor_new_by_wish(const relay_job* job, size_t max_item_bytes, bool is_elastic,
+                               const relay_conveyor_options* options, relay_conveyor** conveyor) {
+  const relay::BoundIsAWish wish;
+  return is_elastic ? relay_conveyor_new_elastic(job, max_item_bytes, options, conveyor)
+                    : relay_conveyor_new(job, max_item_bytes, options, conveyor);
 }
 
 void relay_conveyor_free(relay_conveyor* conveyor) {

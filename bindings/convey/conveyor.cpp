@@ -164,7 +164,9 @@ int Conveyor::make_inner(std::size_t max_item_bytes) {
   const auto make = is_elastic() ? relay_conveyor_new_elastic : relay_conveyor_new;
   while (true) {
     relay_conveyor* made = nullptr;
-    const int result = make(job_, max_item_bytes, &options, &made);
+    const int result =
+        has_wish ? relay_conveyor_new_by_wish(job_, max_item_bytes, is_elastic(), &options, &made)
+                 : make(job_, max_item_bytes, &options, &made);
     inner_.reset(made);
     const bool may_grow = has_wish && options.memory_bytes < most_memory_bytes;
     if (result != RELAY_ERROR_MISUSE || !may_grow) return result;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "conveyor/wiring.hpp"
+#include "conveyor/wish.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -45,8 +46,8 @@ Station::~Station() {
 void Station::connect(const ConveyorOptions& options) {
   Generation& generation = *generation_;
   // Newcomers must choose alike, and they do not know what shapes the job has had.
-  const Occasion occasion =
-      generation.roster.generation == 0 ? Occasion::launch : Occasion::regroup;
+  const bool may_squeeze = generation.roster.generation > 0 && !BoundIsAWish::holds();
+  const Occasion occasion = may_squeeze ? Occasion::regroup : Occasion::launch;
   const Plan plan{generation.shape, max_item_bytes_, options, occasion};
   max_nap_ = std::min(options.max_nap.value_or(default_max_nap), longest_max_nap);
   own_statistics_ = {.hops = plan.hops(),
@@ -68,7 +69,7 @@ void Station::connect(const ConveyorOptions& options) {
     probe_->attach(*engine_);
     has_sockets_ = wiring.has_sockets();
     own_statistics_.memory_bound_bytes += wiring.unplanned_bytes();
-    if (wiring.packet_bytes() < GatewaySizes::usual_packet_bytes &&
+    if (!BoundIsAWish::holds() && wiring.packet_bytes() < GatewaySizes::usual_packet_bytes &&
         own_statistics_.memory_bound_bytes > plan.bound_bytes()) {
       refuse_small_packets(plan, generation.shape, max_item_bytes_, options, generation.self,
                            wiring.packet_bytes());

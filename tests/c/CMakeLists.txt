@@ -69,6 +69,7 @@ add_c_scenarios(convey SHAPES 6:3 SCENARIOS
   items_that_outgrow_only_one_conveyor_are_misuse)
 
 add_c_script(convey.failure convey_failure_test.py)
+add_c_script(convey.small_packets convey_small_packets_test.py)
 
 foreach(example c-histogram convey-gather)
   add_c_test(${example} ${bin}/relay run -n 6 --emulate-nodes 2 ${bin}/${example})

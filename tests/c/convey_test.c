@@ -296,6 +296,12 @@ static void items_that_outgrow_only_one_conveyor_are_misuse(void) {
   regroup_after_misuse(conveyor);
 }
 
+static void a_small_bound_grows_to_fit(void) {
+  convey_t* const conveyor = convey_new(65536, 0, NULL, 0);
+  exchange(conveyor, 8192, 20);
+  CHECK(convey_free(conveyor) == convey_OK);
+}
+
 int main(int argc, char** argv) {
   const scenario scenarios[] = {
       SCENARIO(each_begin_chooses_an_item_size),
@@ -306,6 +312,7 @@ int main(int argc, char** argv) {
       SCENARIO(each_state_allows_what_bale_allows),
       SCENARIO(a_lone_item_arrives_without_a_close),
       SCENARIO(begin_and_reset_wait_for_everyone),
+      SCENARIO(a_small_bound_grows_to_fit),
       SCENARIO(an_item_beyond_a_small_bound_is_misuse),
       SCENARIO(items_that_outgrow_only_one_conveyor_are_misuse),
   };
