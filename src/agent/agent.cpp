@@ -50,7 +50,8 @@ Agent::Agent(os::Poller& poller, Config config, Time now)
       server_(open_server(poller, config)),
       client_(poller, config.rendezvous, now),
       on_enrolled_(std::move(config.on_enrolled)),
-      is_ending_with_zero_(std::move(config.is_ending_with_zero)) {
+      is_ending_with_zero_(std::move(config.is_ending_with_zero)),
+      serial_of_process_(std::move(config.serial_of_process)) {
   if (!is_side_process_) return;
   reception_.emplace(poller, std::move(*config.local_listener), Secret{config.rendezvous.secret},
                      Callees{agent_at(socket_name_)});
@@ -142,6 +143,12 @@ void Agent::join_the_mesh(Time now) {
   auto local = os::Socket::listen(os::Address::local(socket_name_));
   if (!local) throw Error(concat("the local socket ", socket_name_, " is already in use"));
   reception_.emplace(poller_, std::move(*local), secret, Callees{agent_at(socket_name_)});
+  if (!serial_of_process_) return;
+  // One of another version, or whose join has failed already, never says who it is.
+  reception_->watch_calls([this](const os::Socket& call) {
+    if (const auto serial = serial_of_process_(call.peer_process()))
+      guests_[*serial].has_called_in_vain = true;
+  });
 }
 
 int Agent::count_own_processes() const {
@@ -188,9 +195,10 @@ Standing Agent::standing(int serial) const {
 
 Agent::Program Agent::program(int serial) const {
   const Guest& guest = guests_[serial];
-  if (!guest.ledger) return {.was_turned_away = guest.was_turned_away};
+  if (!guest.ledger) return {.has_called_in_vain = guest.has_called_in_vain};
   const Conduct& conduct = guest.ledger->conduct();
   return {.has_joined = true,
+          .has_called_in_vain = guest.has_called_in_vain,
           .is_present = guest.channel != nullptr,
           .process_id = conduct.process_id,
           .has_unfinished_epoch = conduct.unfinished > 0,
@@ -278,7 +286,7 @@ void Agent::greet(Caller caller) {
       enrolment->serial < std::ssize(guests_)) {
     Guest& guest = guests_[enrolment->serial];
     objection = enrol(guest, *enrolment, *caller.channel);
-    guest.was_turned_away |= objection.has_value();
+    guest.has_called_in_vain = objection.has_value();
     if (!objection) guest.channel = std::move(caller.channel);
   }
   if (objection) tell(*caller.channel, StartFailure{*objection});

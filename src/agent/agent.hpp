@@ -30,13 +30,15 @@ class Agent {
     std::function<void(int)> on_enrolled;
     /// Whether the process with that id is known to have the exit code 0.
     std::function<bool(int)> is_ending_with_zero;
+    /// The serial of the ticket that the process with that id has inherited, if it is known.
+    std::function<std::optional<int>(int)> serial_of_process;
   };
 
   /// What is known of the program that a ticket went to, whatever wrapper it runs in.
   struct Program {
     bool has_joined = false;
-    /// It called, but could not enrol.
-    bool was_turned_away = false;
+    /// The last program to call with that ticket has not enrolled. An earlier one may have.
+    bool has_called_in_vain = false;
     /// It has joined, and has neither left nor ended.
     bool is_present = false;
     /// The rest is as in Conduct.
@@ -118,7 +120,7 @@ class Agent {
     std::unique_ptr<Channel> channel;
     std::optional<SharedLedger> ledger;
     bool has_gone = false;
-    bool was_turned_away = false;
+    bool has_called_in_vain = false;
     bool has_statistics = false;
     std::optional<Duration> pause_limit;
     /// The last generation in which it asked for a regroup.
@@ -153,6 +155,7 @@ class Agent {
   std::optional<Reception> reception_;
   std::function<void(int)> on_enrolled_;
   std::function<bool(int)> is_ending_with_zero_;
+  std::function<std::optional<int>(int)> serial_of_process_;
 
   /// By serial.
   std::deque<Guest> guests_;

@@ -21,11 +21,16 @@ Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generatio
     : process_(std::move(process)), generation_(std::move(generation)) {}
 
 Job Job::join(const JobOptions& options) {
-  // A wrapper may hide from `relay run` that what follows has failed.
-  if (bootstrap::Ticket::from_environment()) os::Lifeline::tug();
-  auto process = std::make_shared<Process>(options);
-  auto generation = process->join();
-  return {std::move(process), std::move(generation)};
+  try {
+    // A wrapper may hide from `relay run` that what follows has failed.
+    if (bootstrap::Ticket::from_environment()) os::Lifeline::tug();
+    auto process = std::make_shared<Process>(options);
+    auto generation = process->join();
+    return {std::move(process), std::move(generation)};
+  } catch (const std::exception&) {
+    bootstrap::show_failure_to_join();
+    throw;
+  }
 }
 
 Job Job::join(const Group& group, const JobOptions& options) {

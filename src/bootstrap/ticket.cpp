@@ -1,10 +1,14 @@
 #include "bootstrap/ticket.hpp"
 
+#include <poll.h>
+
 #include <cstdlib>
 #include <sstream>
 
 #include "link/checksum.hpp"
 #include "os/environment.hpp"
+#include "os/lifeline.hpp"
+#include "os/socket.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
 
@@ -39,6 +43,22 @@ void Ticket::put_in_environment() const {
   ::setenv(secret_variable, secret.c_str(), 1);
   ::setenv("RELAY_RANK", concat(launch_rank).c_str(), 1);
   ::setenv("RELAY_SIZE", concat(job_size).c_str(), 1);
+}
+
+void show_failure_to_join() noexcept {
+  try {
+    const auto ticket = Ticket::from_environment();
+    if (!ticket) return;
+    const os::Address address = os::Address::local(ticket->agent);
+    os::Socket call = os::Socket::open(address);
+    if (call.connect(address) != os::Connecting::connected) return;
+    // The launcher looks at who has called before it answers, and can't once this one has ended.
+    pollfd answer{.fd = call.descriptor().number(), .events = POLLIN};
+    ::poll(&answer, 1, -1);
+  } catch (const std::exception&) {
+    // The ticket is spoilt, or no descriptor is free.
+    os::Lifeline::tug();
+  }
 }
 
 Callee agent_at(const std::string& socket_name) {

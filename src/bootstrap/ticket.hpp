@@ -39,6 +39,10 @@ struct Ticket {
   void put_in_environment() const;
 };
 
+/// Leaves `relay run` a sign that a join has failed, if it started this process. A wrapper may hide
+/// the exit code and close the lifeline. It waits for a paused launcher, as the join would have.
+void show_failure_to_join() noexcept;
+
 /// The agent that has a local socket of that name.
 Callee agent_at(const std::string& socket_name);
 

@@ -87,6 +87,7 @@ void Reception::admit(Time now) {
     }
     readiness_.readable = socket.has_value();
     if (!socket) return;
+    if (watcher_) watcher_(*socket);
     auto channel = Channel::accept(poller_, std::move(*socket), secret_, answers_to_);
     const auto source = sources_.try_emplace(channel->socket().peer_source()).first;
     strangers_.push_back({std::move(channel), now, source});

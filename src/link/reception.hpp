@@ -2,6 +2,7 @@
 // bounded number of descriptors for a bounded time, and nothing else.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
@@ -31,6 +32,10 @@ class Reception {
   /// From now on, a caller that there is no descriptor for just waits. Until then, step() throws
   /// os::Exhausted.
   void tolerate_shortage() { tolerates_shortage_ = true; }
+  /// Has `watcher` see each call before anything is said on it.
+  void watch_calls(std::function<void(const os::Socket&)> watcher) {
+    watcher_ = std::move(watcher);
+  }
 
   /// Has the next step() ask the kernel for calls, whatever the poller has said.
   void recheck() { readiness_.readable = true; }
@@ -65,6 +70,7 @@ class Reception {
   os::Readiness readiness_;
   Secret secret_;
   Callees answers_to_;
+  std::function<void(const os::Socket&)> watcher_;
   std::size_t max_strangers_;
   /// Oldest first.
   Strangers strangers_;

@@ -442,6 +442,13 @@ Address Socket::own_address() const {
   return {reinterpret_cast<const sockaddr*>(&storage), length};
 }
 
+int Socket::peer_process() const {
+  ucred peer{};
+  socklen_t length = sizeof peer;
+  ::getsockopt(descriptor_.number(), SOL_SOCKET, SO_PEERCRED, &peer, &length);
+  return peer.pid;
+}
+
 std::string Socket::peer_source() const {
   if (is_local_) {
     ucred peer{};

@@ -153,6 +153,8 @@ class Socket {
   /// Equal for all connections from one IP address or, if they are local, from one user. The
   /// loopback addresses other than 127.0.0.1 count as one, since any user may call from them all.
   std::string peer_source() const;
+  /// Of a local connection: the process that made it. Zero if that can't be seen from here.
+  int peer_process() const;
   /// Of a TCP listener: whether the kernel's queue of calls is less than half full.
   bool has_room_for_calls() const;
   const Descriptor& descriptor() const { return descriptor_; }

@@ -23,6 +23,18 @@ with contextlib.suppress(BlockingIOError):
 os.dup2(near.fileno(), 1)
 os.execlp('cat', 'cat')
 """
+# Calls the launcher, and hangs up on its greeting, as a program of another version does.
+OTHER_VERSION = """
+import os, socket
+call = socket.socket(socket.AF_UNIX)
+call.connect("\\0" + os.environ["RELAY_TICKET"].split()[2])
+call.recv(1)
+"""
+
+
+def driver(call, options=""):
+    """A wrapper that closes the descriptors that it has inherited, and ignores exit codes."""
+    return [sys.executable, "-c", f"import subprocess, sys; subprocess.{call}(sys.argv[1:], {options})"]
 
 
 class Unfinished(LauncherTest):
@@ -65,6 +77,43 @@ class Unfinished(LauncherTest):
         launcher = self.start("-n", 2, "sh", "-c", 'mkfifo $1/$$; "$0" slow >$1/$$ & exec 3<$1/$$; '
                               'read joined <&3; cat <&3 &', ONE_EPOCH, self.folder)
         self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["done", "done"]))
+
+
+class HiddenJoins(LauncherTest):
+    def assert_ends(self, code, errors, *command):
+        launcher = self.start("-n", 2, *command, prefix=["prlimit", "--core=0"])
+        self.assertEqual(launcher.finish(), code, launcher.errors)
+        self.assertRegex(launcher.errors, errors)
+
+    def test_a_second_program_in_a_script_fails_the_job(self):
+        for setting in ("", "RELAY_INTERFACE=nosuch"):
+            self.assert_ends(1, "a second program", "sh", "-c", f'"$0"; {setting} "$0"; true',
+                             ONE_EPOCH)
+
+    def test_so_does_a_failed_join_behind_a_wrapper_that_closes_descriptors(self):
+        for options in ("", "start_new_session=True"):
+            self.assert_ends(1, "its program could not join", *driver("run", options), "env",
+                             "RELAY_INTERFACE=nosuch", ONE_EPOCH)
+
+    def test_or_a_program_of_another_version(self):
+        self.assert_ends(1, "its program could not join", *PIPED, sys.executable, "-c",
+                         OTHER_VERSION)
+
+    def test_or_a_spoilt_ticket(self):
+        self.assert_ends(1, "its program could not join", *PIPED, "env", "RELAY_TICKET_SECRET=",
+                         ONE_EPOCH)
+
+    def test_or_a_program_that_such_a_wrapper_did_not_wait_for(self):
+        self.assert_ends(1, "before it had joined", *driver("Popen"), "sleep", 1000)
+
+    def test_such_a_wrapper_is_no_failure_by_itself(self):
+        for command in ([*driver("run"), ONE_EPOCH], [*driver("run"), "true"],
+                        [*driver("run", "start_new_session=True"), ONE_EPOCH]):
+            self.assert_ends(0, "^$", *command)
+
+    def test_nor_is_a_join_that_succeeds_at_the_second_try(self):
+        self.assert_ends(0, "nosuch", "sh", "-c", 'RELAY_INTERFACE=nosuch "$0" || "$0"; true',
+                         ONE_EPOCH)
 
 
 class Output(LauncherTest):

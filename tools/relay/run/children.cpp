@@ -15,6 +15,7 @@
 #include "os/address.hpp"
 #include "os/cores.hpp"
 #include "os/log.hpp"
+#include "os/process_status.hpp"
 
 namespace relay::tool {
 namespace {
@@ -96,7 +97,8 @@ std::optional<Exit> Children::reap() {
     // A shell that became the launcher by exec may have left it children of its own.
     const auto child = serial_of_.extract(pid);
     if (!child) continue;
-    if (!has_descendants(child.mapped())) {
+    const Group& group = groups_.at(child.mapped());
+    if (!group.lifeline.is_held() && (group.has_joined || ::kill(-pid, 0) != 0)) {
       if (has_tried_to_join(child.mapped())) tried_to_join_.insert(child.mapped());
       groups_.erase(child.mapped());
     } else {
@@ -114,7 +116,9 @@ void Children::forget_empty_groups() {
     const auto exists = [](pid_t id) { return ::kill(id, 0) == 0 || errno != ESRCH; };
     Group& group = groups_.at(serial);
     // The kernel gives the id to no new process while anything is left in the group.
-    group.is_empty = !exists(-group.leader) || exists(group.leader);
+    group.is_empty =
+        !exists(-group.leader) || exists(group.leader) ||
+        (!group.has_joined && !group.lifeline.is_held() && !has_living_member(group.leader));
     return group.is_empty;
   });
 }
@@ -130,6 +134,19 @@ bool Children::is_ending_with_zero(pid_t pid) const {
   std::string word;
   for (int field = 3; field <= field_of_status; ++field) fields >> word;
   return fields && word == "0";
+}
+
+std::optional<int> Children::serial_of_descendant(pid_t pid) const {
+  // Any local user may call, and must not keep the launcher reading /proc.
+  constexpr int most_ancestors = 8;
+  for (int step = 0; pid > 1 && step <= most_ancestors; ++step, pid = os::parent_of(pid)) {
+    const pid_t leader = ::getpgid(pid);
+    if (const auto child = serial_of_.find(leader); child != serial_of_.end()) return child->second;
+    for (const int serial : leaderless_) {
+      if (groups_.at(serial).leader == leader) return serial;
+    }
+  }
+  return std::nullopt;
 }
 
 void Children::signal_all(int signal) const {
@@ -173,8 +190,10 @@ std::vector<Leftover> Children::all_leftovers(const std::set<int>& spared) {
 void Children::take_census(const std::vector<int>& serials) {
   std::map<pid_t, int> groups;
   for (const int serial : serials) {
-    if (groups_.contains(serial) && !groups_.at(serial).is_empty)
-      groups[groups_.at(serial).leader] = serial;
+    if (!groups_.contains(serial)) continue;
+    Group& group = groups_.at(serial);
+    group.has_joined = true;
+    if (!group.is_empty) groups[group.leader] = serial;
   }
   census_.take(groups);
 }
@@ -185,12 +204,14 @@ bool Children::has_tried_to_join(int serial) const {
 }
 
 bool Children::has_descendants(int serial) const {
-  return groups_.contains(serial) && groups_.at(serial).lifeline.is_held();
+  if (!groups_.contains(serial)) return false;
+  const Group& group = groups_.at(serial);
+  return group.lifeline.is_held() || (!group.has_joined && leaderless_.contains(serial));
 }
 
 bool Children::has_descendants() const {
   return std::ranges::any_of(groups_,
-                             [](const auto& entry) { return entry.second.lifeline.is_held(); });
+                             [this](const auto& entry) { return has_descendants(entry.first); });
 }
 
 void Children::become_child(const bootstrap::Ticket& ticket, std::optional<int> core,

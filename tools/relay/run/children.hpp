@@ -61,12 +61,15 @@ class Children {
   void forget_empty_groups();
   /// For a process that has closed its files as it ends, or that reap() has just returned.
   bool is_ending_with_zero(pid_t pid) const;
+  /// Of the child in whose group that process is, or one of its ancestors.
+  std::optional<int> serial_of_descendant(pid_t pid) const;
   bool is_empty() const { return serial_of_.empty(); }
 
   void signal_all(int signal) const;
   /// Kills what is left of the group of a child that has just been reaped, and returns that.
   std::vector<Leftover> kill_remains(const Exit& exit);
-  /// Whether anything that the children started is still running.
+  /// Whether anything that the children started is still running, and holds a lifeline or may be a
+  /// program that has yet to join.
   bool has_descendants() const;
   bool has_descendants(int serial) const;
   /// Those of them that would die with the launcher, or may have a program's output.
@@ -85,8 +88,10 @@ class Children {
     os::Lifeline lifeline;
     /// A daemon that has left it may still hold the lifeline.
     bool is_empty = false;
+    /// Until then anything in it may be the program, since a wrapper may have closed the lifeline.
+    bool has_joined = false;
 
-    bool is_tied() const { return !is_empty && lifeline.is_held(); }
+    bool is_tied() const { return !is_empty && (!has_joined || lifeline.is_held()); }
   };
 
   [[noreturn]] void become_child(const bootstrap::Ticket& ticket, std::optional<int> core,

@@ -99,6 +99,7 @@ Agent::Config Launcher::agent_config() {
   config.rendezvous.node.turn = history_.turn();
   config.on_enrolled = [this](int serial) { take_census(serial); };
   config.is_ending_with_zero = [this](pid_t pid) { return children_.is_ending_with_zero(pid); };
+  config.serial_of_process = [this](pid_t pid) { return children_.serial_of_descendant(pid); };
   if (options_.node_rank == 0) config.rendezvous_listener = options_.address.listen();
   return config;
 }
@@ -535,7 +536,8 @@ bool Launcher::give_up_on_leftovers(const std::vector<Leftover>& unfinished, boo
   };
   // It may be the program itself, in any process group. That may even have failed since.
   const auto came_too_late = [&](int serial) {
-    return !has_failed && children_.has_tried_to_join(serial);
+    return !has_failed &&
+           (children_.has_tried_to_join(serial) || agent_.program(serial).has_called_in_vain);
   };
   std::optional<int> late;
   for (int serial = 0; serial < std::ssize(posts_) && !late; ++serial) {
@@ -598,13 +600,16 @@ bool Launcher::has_ended_well(const Exit& exit) const {
 const char* Launcher::shortcoming_of(const Exit& exit) const {
   const Agent::Program program = agent_.program(exit.serial);
   if (!program.has_joined) {
-    const bool has_tried = program.was_turned_away || children_.has_tried_to_join(exit.serial);
+    const bool has_tried = program.has_called_in_vain || children_.has_tried_to_join(exit.serial);
     return has_tried ? "its program could not join" : nullptr;
   }
   if (agent_.standing(exit.serial).has_failed) return "it had been told of a failure";
   if (program.has_unfinished_epoch) return "its program did not finish an epoch that it began";
   if (program.process_id != exit.pid && !program.has_chosen_to_end)
     return "that was a wrapper, and its program neither left the job nor called exit()";
+  if (program.process_id != exit.pid && program.has_called_in_vain)
+    return "that was a wrapper, and a second program in it could not join. Give each its own "
+           "`relay run`";
   return nullptr;
 }
 

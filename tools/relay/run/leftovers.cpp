@@ -310,6 +310,12 @@ std::vector<Leftover> Census::find_leftovers(const std::map<pid_t, int>& groups)
   return leftovers;
 }
 
+bool has_living_member(pid_t group) {
+  return std::ranges::any_of(numbers_in("/proc"), [&](pid_t pid) {
+    return ::getpgid(pid) == group && !os::has_ended(pid);
+  });
+}
+
 bool is_at_work(const Leftover& leftover) {
   return states_of(leftover.pid).find_first_of("RD") != std::string::npos;
 }

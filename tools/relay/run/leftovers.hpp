@@ -61,6 +61,9 @@ class Census {
   std::set<std::pair<dev_t, ino_t>> programs_files_;
 };
 
+/// Whether that process group has any but zombies, which may never be reaped.
+bool has_living_member(pid_t group);
+
 /// Whether any of its threads is running, waits for a core, or waits for a disk.
 bool is_at_work(const Leftover& leftover);
 
