@@ -74,6 +74,7 @@ void Agent::step(Time now) {
 
   if (core_) {
     for (const AgentCore::Notice& notice : core_->step(now)) deliver(notice);
+    note_members();
     if (client_.directory() && !has_said_connected_ && core_->is_connected()) {
       has_said_connected_ = true;
       client_.send(Connected{});
@@ -107,7 +108,7 @@ void Agent::follow_start_up(Time now) {
   auto outcome = client_.take_outcome();
   if (!outcome) return;
   core_->start(std::move(outcome->roster), now);
-  if (statistics_) statistics_->first_roster = roster()->shown();
+  note_members();
   if (is_leaving_) core_->leave(now);
   // A stranger's call must not end a running job.
   reception_->tolerate_shortage();
@@ -337,6 +338,14 @@ void Agent::prepare_statistics(Guest& guest, const Enrolment& enrolment) {
   statistics_->launch_rank = guest.member.launch_rank;
   statistics_->path = *enrolment.stats_path;
   statistics_->program = enrolment.program;
+}
+
+void Agent::note_members() {
+  if (!statistics_ || roster() == nullptr) return;
+  if (statistics_->members && statistics_->generation == roster()->generation) return;
+  statistics_->generation = roster()->generation;
+  if (statistics_->members) return statistics_->members->admit(roster()->shown());
+  statistics_->members.emplace(roster()->shown());
 }
 
 void Agent::answer(int serial) {

@@ -55,8 +55,9 @@ class Agent {
     Rank launch_rank = 0;
     std::string path;
     std::string program;
-    /// As programs saw it.
-    std::optional<Roster> first_roster;
+    /// Without accounts. It has the members of every generation so far, as programs saw them.
+    std::optional<insight::Summary> members;
+    int generation = 0;
   };
 
   Agent(os::Poller& poller, Config config, Time now);
@@ -138,6 +139,7 @@ class Agent {
   std::optional<std::string> enrol(Guest& guest, const bootstrap::Enrolment& enrolment,
                                    Channel& channel);
   void prepare_statistics(Guest& guest, const bootstrap::Enrolment& enrolment);
+  void note_members();
   bootstrap::Ticket ticket_for(int serial) const;
   void answer(int serial);
   void listen_to(Guest& guest, Time now, bool checks_life);

@@ -220,13 +220,35 @@ void write_file(const fs::path& path, std::ios::openmode mode, const Edition& ed
   if (!file) os::throw_system_error(concat("write ", path));
 }
 
+/// Those that share the file end at about the same time. The lock is on whatever file has that
+/// name by the time that it is granted. One that can't be had in a second is done without.
+os::Descriptor lock_current(const fs::path& path) {
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    os::Descriptor file{::open(path.c_str(), O_RDWR | O_CLOEXEC)};
+    struct stat held {};
+    struct stat named {};
+    if (::fstat(file.number(), &held) != 0) break;
+    if (::flock(file.number(), LOCK_EX | LOCK_NB) != 0) {
+      if (errno != EWOULDBLOCK) break;
+      std::this_thread::sleep_for(std::chrono::milliseconds{10});
+    } else if (::stat(path.c_str(), &named) == 0 && named.st_ino == held.st_ino) {
+      return file;
+    }
+  }
+  return {};
+}
+
 void write_in_place(const fs::path& path, const Edition& edition, const Summary& summary) {
   const std::optional<fs::path> stream = stream_behind(path);
   const int named = stream ? std::atoi(stream->filename().c_str()) : STDOUT_FILENO;
   for (const int number : {named, STDOUT_FILENO, STDERR_FILENO}) {
     if (writes_to(number, path)) return write_to_descriptor(number, path, edition, summary);
   }
+  std::error_code absent;
+  const bool is_replaced = !stream && fs::is_regular_file(path, absent);
+  const os::Descriptor lock = is_replaced ? lock_current(path) : os::Descriptor{};
   if (!stream) require_no_other_content(path);
+  if (is_replaced && tells_more(path, edition, summary)) return;
   write_file(path, stream ? std::ios::app : std::ios::out, edition, summary);
 }
 
@@ -315,24 +337,6 @@ std::optional<std::string> with_crash(std::string text, const Incident& crash) {
                                       in_seconds(crash.noticed) - start_s, ", ", ending));
   if (done_at != std::string::npos) text.replace(done_at, done.size(), R"("outcome": "failed")");
   return text;
-}
-
-/// Launchers that share the file end at about the same time. The lock is on whatever file has that
-/// name by the time that it is granted. One that can't be had in a second is done without.
-os::Descriptor lock_current(const fs::path& path) {
-  for (int attempt = 0; attempt < 100; ++attempt) {
-    os::Descriptor file{::open(path.c_str(), O_RDWR | O_CLOEXEC)};
-    struct stat held {};
-    struct stat named {};
-    if (::fstat(file.number(), &held) != 0) break;
-    if (::flock(file.number(), LOCK_EX | LOCK_NB) != 0) {
-      if (errno != EWOULDBLOCK) break;
-      std::this_thread::sleep_for(std::chrono::milliseconds{10});
-    } else if (::stat(path.c_str(), &named) == 0 && named.st_ino == held.st_ino) {
-      return file;
-    }
-  }
-  return {};
 }
 
 }  // namespace

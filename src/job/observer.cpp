@@ -78,6 +78,8 @@ void Observer::enter(std::shared_ptr<const Generation> next) {
   announce(*next);
   const std::scoped_lock lock{mutex_};
   if (current_) record_failure(Clock::now());
+  // A summary that is made later knows only the first and the last generation.
+  if (stats_path_ && current_ != first_) summary();
   current_ = std::move(next);
   if (!first_ && stats_path_) first_ = current_;
   if (stats_path_) current_->ledger.ask_who_crashes();

@@ -237,6 +237,15 @@ class Statistics(SubjectTest):
                                      for name in ("first-writer", "last-writer")))
         self.assertIn("last-writer", self.report())
 
+    def test_unless_an_earlier_one_of_that_job_tells_more(self):
+        stats = self.finish(self.start_recorded_job(2, 1))
+        editions = (("older", [9, 9], "older-job"), ("job", [3, 1], "final-writer"),
+                    ("job", [0, 2], "stale-writer"))
+        self.path.write_text("".join(
+            json.dumps(stats | {"job": job, "edition": edition, "program": name}) + "\n"
+            for job, edition, name in editions))
+        self.assertIn("final-writer", self.report())
+
     def test_a_planted_file_passes_on_neither_its_owner_nor_its_mode(self):
         self.addCleanup(os.umask, os.umask(0o077))
         self.folder.chmod(0o1777)

@@ -581,6 +581,37 @@ class LostHolder(LauncherTest):
         self.assertEqual([path.name for path in self.folder.glob("*.json")], ["moved.json"])
 
 
+class PassingMember(LauncherTest):
+    """A replacement joins and leaves, and the rank that took its account crashes."""
+
+    def assert_it_is_reported(self, end):
+        path = self.folder / "stats.json"
+        launcher = self.start("-n", 3, "--restart", "--max-restarts", 1, "--stats", path,
+                              *self.obedient_puppet)
+        holder, last, dead = launcher.events("joined", 3)
+        self.kill([dead])
+        [passing] = launcher.events("joined", 1)
+        self.regroup({launcher: [holder, last, passing]}, 1, [passing])
+        self.order(launcher, [passing], "leave")
+        self.order(launcher, [passing], "exit 0")
+        self.kill([holder])
+        self.kill(launcher.events("joined", 1))
+        self.regroup({launcher: [last]}, 2)
+        end(launcher, last)
+        launcher.finish()
+        rows = json.loads(path.read_text())["processes"]
+        self.assertEqual([row["reported"] for row in rows if row["rank"] == 2], [False, True])
+
+    def test_the_last_writer_has_it(self):
+        self.assert_it_is_reported(lambda launcher, last: self.order(launcher, [last], "exit 0"))
+
+    def test_so_has_the_launcher(self):
+        def end(launcher, last):
+            self.kill([last])
+
+        self.assert_it_is_reported(end)
+
+
 class LateWriter(LauncherTest):
     """Rank 0 is paused while ranks 2 and 3 leave, so that they turn to rank 1."""
 

@@ -91,6 +91,22 @@ TEST(Summary, EachLauncherAddsTheCrashesThatTheOthersDidNotKnowOf) {
   EXPECT_THAT(text, HasSubstr(R"("lost": [2]}])"));
 }
 
+TEST(Summary, AStaleEditionDoesNotReplaceALaterOneThroughALink) {
+  const std::string path = concat(testing::TempDir(), "relay-linked-stats-", ::getpid());
+  const std::string link = path + ".link";
+  std::filesystem::create_symlink(path, link);
+  const auto after = [&](const Edition& edition) {
+    save_stats(link, edition, Summary{roster_of(4, 2)});
+    return concat(std::ifstream{path}.rdbuf());
+  };
+  EXPECT_THAT(after({"job", "first", 0}), HasSubstr("first"));
+  EXPECT_THAT(after({"job", "final", 1, true}), HasSubstr("final"));
+  EXPECT_THAT(after({"job", "stale", 0}), HasSubstr("final"));
+  EXPECT_THAT(after({"next job", "another", 0}), HasSubstr("another"));
+  std::filesystem::remove(link);
+  std::filesystem::remove(path);
+}
+
 TEST(Summary, ALauncherNamesTheCrashedUnlessTheJobHasGoneOnWithoutIt) {
   const std::string path = concat(testing::TempDir(), "relay-stats-", ::getpid());
   const auto amended = [&](const Edition& edition, const Summary& summary) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "relay/base/error.hpp"
@@ -72,14 +73,27 @@ Stats::Traffic traffic(const json& entry) {
   return read;
 }
 
+/// A stream can't be replaced, so each writer adds its edition, and a stale one may come last.
+json fullest_edition_of_last_job(std::istream& file) {
+  using Edition = std::vector<double>;
+  std::map<std::string, std::pair<Edition, json>> fullest;
+  std::string job;
+  do {
+    json next;
+    file >> next;
+    job = next.value("job", "");
+    Edition edition = next.value("edition", Edition{});
+    auto& known = fullest[job];
+    if (edition >= known.first) known = {std::move(edition), std::move(next)};
+  } while (!(file >> std::ws).eof());
+  return std::move(fullest[job].second);
+}
+
 }  // namespace
 
 Stats read_stats(std::istream& file) {
   try {
-    // A stream can't be replaced, so a later writer adds its edition after the earlier ones.
-    json root;
-    file >> root;
-    while (!(file >> std::ws).eof()) file >> root;
+    const json root = fullest_edition_of_last_job(file);
     if (root.at("format") != known_format) throw Error("it is of another version of Relay");
     return {.program = root.at("program"),
             .has_failed = root.at("outcome") == "failed",

@@ -398,7 +398,7 @@ std::optional<insight::Incident> Launcher::failure_of(const Aftermath& aftermath
 /// left the outcome is open, and one whose account is not here has gone to another writer.
 void Launcher::write_missing_statistics() const {
   const std::optional<Agent::Statistics>& kept = agent_.statistics();
-  if (!kept || agent_.roster() == nullptr) return;
+  if (!kept || !kept->members) return;
   const std::optional<Aftermath> aftermath = agent_.aftermath();
   const auto was_writer = [&](const Exit& exit) {
     return agent_.program(exit.serial).has_seen_to_statistics;
@@ -406,8 +406,7 @@ void Launcher::write_missing_statistics() const {
   if (!aftermath || std::ranges::any_of(exits_, was_writer)) return;
   try {
     const Roster& roster = *agent_.roster();
-    insight::Summary summary{kept->first_roster.value_or(roster)};
-    summary.admit(roster.shown());
+    insight::Summary summary = *kept->members;
     kept->store.add_to(summary);
     const auto is_here = [&](Rank rank) { return summary.has_account_of(roster.members[rank]); };
     if (summary.reported() == 0 || !std::ranges::all_of(aftermath->left.ranks(), is_here)) return;
