@@ -9,6 +9,8 @@ from harness import ENDLESS, PUPPET, TIME_TO_APPLY_S, LauncherTest, unless_rank,
 from programs import is_alive, state_of, wait_until
 
 KILLED = 128 + signal.SIGKILL
+# Goes before a puppet and its folder. A replacement never gets as far as joining.
+ONLY_ONCE = ["sh", "-c", 'mkdir "$1/began$RELAY_RANK" 2>/dev/null || exec sleep 1000; exec "$0" "$1"']
 
 
 class RecoveryTest(LauncherTest):
@@ -18,6 +20,12 @@ class RecoveryTest(LauncherTest):
 
     def start_pair_on(self, node, nodes, *flags):
         return self.start_node(node, nodes, "-n", 2, *flags, *self.obedient_puppet)
+
+    def start_impatient(self, nodes, *command, count=1):
+        """Launchers that give a replacement 6 s to apply."""
+        flags = ["--restart", "--startup-timeout", 5, "--timeout", 1]
+        return [self.start_node(node, nodes, "-n", count, *flags, *command, *self.obedient_puppet,
+                                RELAY_REPLACEMENT_WAIT_S="0") for node in range(nodes)]
 
     def assert_ends(self, launcher, puppets, code):
         self.order(launcher, puppets, "exit 0")
@@ -240,17 +248,36 @@ class Replacements(RecoveryTest):
         self.assert_ends(launchers[1], survivors, 0)
         self.assert_ends(launchers[2], replacements, 0)
 
-    def test_replacements_that_nobody_admits_are_ended(self):
-        flags = ["--restart", "--startup-timeout", 5, "--timeout", 1]
-        launchers = [self.start_node(node, 2, "-n", 1, *flags, *self.obedient_puppet,
-                                     RELAY_REPLACEMENT_WAIT_S="0") for node in range(2)]
+    def test_they_wait_for_a_regroup_however_late_it_comes(self):
+        launchers = self.start_impatient(3, count=2)
+        first, (leaver, dead), all_dead = [each.events("joined", 2) for each in launchers]
+        with self.in_one_list(launchers):
+            self.kill([dead, *all_dead])
+        nodes = {launchers[0]: first, launchers[1]: launchers[1].events("joined", 1),
+                 launchers[2]: launchers[2].events("joined", 2)}
+        self.order(launchers[1], [leaver], "exit 0")
+        time.sleep(8)
+        self.assertNotIn("sending SIGTERM", launchers[1].errors + launchers[2].errors)
+        self.regroup(nodes, 1, nodes[launchers[1]] + nodes[launchers[2]], wait_s=0)
+        for launcher, puppets in nodes.items():
+            self.assert_ends(launcher, puppets, 0)
+
+    def test_they_are_ended_once_no_member_is_left_though_every_launcher_has_one(self):
+        launchers = self.start_impatient(3, count=2)
+        puppets = [launcher.events("joined", 2) for launcher in launchers]
+        self.kill([puppets[0][0], puppets[1][0], *puppets[2]])
+        for launcher, count in zip(launchers, (1, 1, 2)):
+            launcher.events("joined", count)
+        self.order(None, [puppets[0][1], puppets[1][1]], "exit 0")
+        self.assertEqual([launcher.finish() for launcher in launchers], [KILLED] * 3)
+
+    def test_replacements_that_never_apply_are_ended(self):
+        launchers = self.start_impatient(2, *ONLY_ONCE)
         self.kill(launchers[1].events("joined", 1))
         self.assertEqual(launchers[1].finish(), KILLED)
 
     def test_a_node_keeps_its_vote_when_its_replacements_are_ended(self):
-        flags = ["--restart", "--startup-timeout", 5, "--timeout", 1]
-        launchers = [self.start_node(node, 3, "-n", 1, *flags, *self.obedient_puppet,
-                                     RELAY_REPLACEMENT_WAIT_S="0") for node in range(3)]
+        launchers = self.start_impatient(3, *ONLY_ONCE)
         puppets = [launcher.events("joined", 1) for launcher in launchers]
         self.kill(puppets[2])
         launchers[2].wait_for_error("sending SIGTERM")
@@ -289,9 +316,7 @@ class Spares(RecoveryTest):
 
 class Dismissals(RecoveryTest):
     def test_it_says_how_long_replacements_waited_for_a_job_elsewhere(self):
-        flags = ["--restart", "--startup-timeout", 5, "--timeout", 1]
-        launchers = [self.start_node(node, 2, "-n", 1, *flags, *self.obedient_puppet,
-                                     RELAY_REPLACEMENT_WAIT_S="0") for node in range(2)]
+        launchers = self.start_impatient(2, *ONLY_ONCE)
         self.kill(launchers[1].events("joined", 1))
         launchers[1].finish()
         self.assertRegex(launchers[1].errors,

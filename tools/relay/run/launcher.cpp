@@ -269,6 +269,17 @@ bool Launcher::awaits_an_orphan() const {
          });
 }
 
+/// Whether a replacement has applied, and the job still has a member that could admit it.
+bool Launcher::may_yet_be_admitted(bool counts_spares) const {
+  if (ending_signal_) return false;
+  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
+    const bool is_spare = posts_[serial].launch_rank >= agent_.placement()->job_size;
+    if (is_running_[serial] && agent_.program(serial).is_present && (counts_spares || !is_spare))
+      return agent_.has_members_left() && !agent_.aftermath();
+  }
+  return false;
+}
+
 void Launcher::dismiss_stragglers(Time now) {
   const auto patience = patience_with_stragglers();
   if (!patience) {
@@ -303,12 +314,16 @@ std::optional<Launcher::Patience> Launcher::patience_with_stragglers() const {
         .is_routine_for_spares = true};
   }
   if (last_member == exits_.rend()) return std::nullopt;
-  if (options_.node_count == 1 || has_ended_well(*last_member)) {
+  const bool has_left_well = has_ended_well(*last_member);
+  // A pause elsewhere may put off the regroup for any time.
+  if (options_.node_count > 1 && may_yet_be_admitted(/*counts_spares=*/!has_left_well))
+    return std::nullopt;
+  if (options_.node_count == 1 || has_left_well) {
     return Patience{.time = time_to_leave,
                     .reason = "the job has ended here, and no replacement or spare is needed",
-                    .is_routine_for_spares = has_ended_well(*last_member)};
+                    .is_routine_for_spares = has_left_well};
   }
-  // The job may live on elsewhere. A replacement must start, and the others must regroup.
+  // A replacement may still be starting, or have yet to learn that the job has ended.
   return Patience{
       startup_timeout(agent_.placement()->job_size) + options_.recovery_time,
       "only replacements or spares are left here, and the job has admitted none. See the other "
