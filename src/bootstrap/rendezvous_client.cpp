@@ -118,10 +118,10 @@ void RendezvousClient::keep_calling(Time now) {
   if (config_.is_invited && was_reached_)
     return blame_node_zero("rank 0 or its agent has gone before the job formed");
   if (channel_->state() == Channel::State::denied && !config_.is_invited) {
-    return fail({concat("the rendezvous ", config_.address.to_string(),
-                        " has a different secret, or "
-                        "is not Relay. Give every launcher the same RELAY_SECRET or "
-                        "--secret-file")});
+    return fail(
+        {concat("the rendezvous ", config_.address.to_string(),
+                " has a different secret, is of another version, or is not Relay. Give every "
+                "launcher the same RELAY_SECRET or --secret-file, and compare `relay --version`")});
   }
   last_obstacle_ = channel_->state() == Channel::State::refused ? "nobody listens" : "no answer";
   channel_.reset();

@@ -70,6 +70,8 @@ class Engine {
   Time deadline() const { return deadline_; }
   /// The counts that the engine keeps; the rest is left zero.
   Statistics statistics() const;
+  std::uint64_t pushed() const { return porters_.front().taken(); }
+  std::uint64_t pulled() const;
   std::vector<Link*> links() const;
   /// Of the links that carry items.
   Transit transit() const;
@@ -79,7 +81,6 @@ class Engine {
   enum class Phase { unused, open, closed, done, failed };
 
   bool is_running() const { return phase_ == Phase::open || phase_ == Phase::closed; }
-  std::uint64_t pulled() const;
   std::uint64_t passed_on() const;
   /// Whether the caller has just put an item back.
   bool has_unpulled() const { return pulled() == pulled_after_unpull_; }

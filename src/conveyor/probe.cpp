@@ -51,6 +51,9 @@ void Probe::look(const Call& call) {
   is_running_ = call.status == Status::working;
   if (call.now >= next_sample_ || call.now >= begun_ + short_epoch || logbook_.keeps_history()) {
     sample(call);
+  } else {
+    page_.set_unsampled(engine_->pushed() - recorded_.pushed,
+                        engine_->pulled() - recorded_.delivered);
   }
   const Phase running = call.is_closed ? Phase::closed : Phase::open;
   const Phase ended = call.status == Status::done ? Phase::done : Phase::failed;

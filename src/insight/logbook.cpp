@@ -33,6 +33,7 @@ Logbook::Page& Logbook::open_page(int generation, ConveyorId conveyor) {
 
 void Logbook::close_page(const Page& page) {
   const std::scoped_lock lock{mutex_};
+  counts_ += page.unsampled();
   pages_.remove_if([&](const Page& other) { return &other == &page; });
 }
 
@@ -41,6 +42,7 @@ void Logbook::record(Page& page, const Sample& sample) {
   const Microseconds full = sample.was_away ? 0 : in_microseconds(sample.to - sample.from);
   const std::scoped_lock lock{mutex_};
   counts_ += sample.counts;
+  page.set_unsampled(0, 0);
   page.queues_.resize(sample.links.size());
   for (std::size_t index = 0; index < sample.links.size(); ++index) {
     const LinkSample& link = sample.links[index];
@@ -63,6 +65,7 @@ Reading Logbook::reading(int generation, Time now) const {
   Reading reading{
       .generation = generation, .age = in_microseconds(now - opened_), .counts = counts_};
   for (const Page& page : pages_) {
+    reading.counts += page.unsampled();
     if (page.generation_ != generation) continue;
     const std::uint64_t position = page.position_.load(std::memory_order_relaxed);
     ConveyorReading conveyor{page.conveyor_, position >> Page::phase_bits,

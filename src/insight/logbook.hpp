@@ -45,14 +45,26 @@ class Logbook {
     void set_position(Epoch epoch, Phase phase) {
       position_.store(epoch << phase_bits | static_cast<Epoch>(phase), std::memory_order_relaxed);
     }
+    /// What has moved since the last sample. It takes no lock either.
+    void set_unsampled(std::uint64_t pushed, std::uint64_t delivered) {
+      unsampled_pushed_.store(pushed, std::memory_order_relaxed);
+      unsampled_delivered_.store(delivered, std::memory_order_relaxed);
+    }
 
    private:
     friend class Logbook;
     static constexpr int phase_bits = 8;
 
+    Counts unsampled() const {
+      return {unsampled_pushed_.load(std::memory_order_relaxed),
+              unsampled_delivered_.load(std::memory_order_relaxed)};
+    }
+
     int generation_;
     ConveyorId conveyor_;
     std::atomic<std::uint64_t> position_ = 0;
+    std::atomic<std::uint64_t> unsampled_pushed_ = 0;
+    std::atomic<std::uint64_t> unsampled_delivered_ = 0;
     std::vector<Queue> queues_;
   };
 

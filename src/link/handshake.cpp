@@ -11,8 +11,6 @@ namespace {
 
 using enum Secret::Use;
 
-/// The digits are the version of everything on the wire.
-constexpr std::string_view protocol_name = "RELAY013";
 constexpr std::size_t diallers_proof_bytes = Secret::shortest_signature_bytes;
 
 constexpr Secret::Digest call_again = [] {

@@ -18,6 +18,7 @@
 #include <array>
 #include <cstddef>
 #include <span>
+#include <string_view>
 #include <utility>
 
 #include "link/callee.hpp"
@@ -28,6 +29,9 @@
 #include "os/address.hpp"
 
 namespace relay {
+
+/// The digits are the version of everything on the wire.
+inline constexpr std::string_view protocol_name = "RELAY013";
 
 class Handshake {
  public:

@@ -61,12 +61,28 @@ class Status(SubjectTest):
         self.resume(0, 5)
         self.assert_ends_well(job)
 
+    def test_names_one_whose_death_a_paused_launcher_has_not_told(self):
+        job = self.start_job(4, 1)
+        self.wait_for_traffic(job)
+        with self.in_one_list([job]):
+            self.kill(self.members[3:])
+            self.wait_until_waiting_for(job, {"gone untold": [3]})
+
+    def test_counts_all_items_of_short_epochs(self):
+        for orders in (["brief"], ["brief", "discard"]):
+            self.tell(*orders)
+            job = self.start_job(1, 1)
+            job.events("finished", 1)
+            status = self.status_when(job.pid, lambda status: True)
+            self.assertEqual((status["pushed"], status["delivered"]), (100, 100))
+
     def test_says_so_if_all_on_this_host_are_paused(self):
         job = self.start_job(2, 1)
         self.pause(0, 1)
         answer = relay("status", "--pid", job.pid, "--wait", 0.2)
         self.assertEqual(answer.returncode, 1)
         self.assertIn("no answer from launch ranks 0-1", answer.stderr)
+        self.assertIn("another version", answer.stderr)
 
     def test_a_busy_application_answers_and_is_named(self):
         job = self.start_job(4, 2)

@@ -6,6 +6,7 @@
 //   close    push no more                           linger   do not leave after the epoch
 //   fitful   take uneven times between two calls
 //   twice    be in another job, which is joined first and does nothing
+//   brief    only run 100 epochs of one item, and stay. With `discard`, destroy the conveyor.
 //   again    begin a second epoch, and say when that has ended
 //   regroup  after a failure, regroup and start again. With `close` instead, leave.
 #include <fmt/core.h>
@@ -30,6 +31,7 @@ class Subject {
 
   void run() {
     say("joined");
+    if (is_told("brief")) return run_brief_epochs();
     while (run_epoch() == relay::Status::failed) {
       while (!is_told("regroup") && !is_told("close")) std::this_thread::sleep_for(5ms);
       if (!is_told("regroup")) break;
@@ -66,6 +68,20 @@ class Subject {
       if (!conveyor.push(is_hot && pushed_ % 4 != 0 ? 1 : in_turn, Item{pushed_})) return;
       ++pushed_;
     }
+  }
+
+  void run_brief_epochs() {
+    std::optional<relay::Conveyor<Item>> conveyor{std::in_place, job_};
+    for (std::uint64_t epoch = 1; epoch <= 100; ++epoch) {
+      conveyor->begin();
+      do {
+        if (pushed_ < epoch && conveyor->push(0, Item{})) ++pushed_;
+        while (conveyor->pull()) ++pulled_;
+      } while (conveyor->advance(pushed_ == epoch) == relay::Status::working);
+    }
+    if (is_told("discard")) conveyor.reset();
+    say("finished");
+    wait_while("brief");
   }
 
   relay::Status run_epoch() {

@@ -72,7 +72,8 @@ class Meeting(LauncherTest):
             stranger.sendall(random.Random(size).randbytes(size))
 
         for mistaken, named in [
-            (self.start_node(1, 3, *common, RELAY_SECRET="open, o barley"), "different secret"),
+            (self.start_node(1, 3, *common, RELAY_SECRET="open, o barley"), 
+             "different secret, is of another version"),
             (self.start_node(1, 4, *common), "--nodes 4"),
             (self.start_node(0, 3, *common), "only one launcher has node rank 0"),
         ]:

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 import shlex
 import subprocess
 import unittest
@@ -63,7 +64,8 @@ class Installed(unittest.TestCase):
 
     def test_the_launcher_tells_its_version(self):
         [version] = self.pkg_config("--modversion", "relay")
-        self.assertEqual(self.user.run(self.launcher, "--version"), f"relay {version}\n")
+        self.assertRegex(self.user.run(self.launcher, "--version"),
+                         rf"\Arelay {re.escape(version)} \(protocol RELAY\d{{3}}\)\n\Z")
 
     def test_nothing_refers_to_where_it_was_built_or_installed(self):
         descriptions = [path.read_text() for pattern in ["*.cmake", "*.pc"]

@@ -9,6 +9,7 @@
 
 #include "agent/side_process.hpp"
 #include "command_line.hpp"
+#include "link/handshake.hpp"
 #include "plan/plan_command.hpp"
 #include "report/report_command.hpp"
 #include "run/run_command.hpp"
@@ -16,7 +17,8 @@
 
 int main(int argc, char** argv) {
   CLI::App app{"Starts, watches and explains jobs that use Relay.", "relay"};
-  app.set_version_flag("--version", "relay " RELAY_VERSION);
+  app.set_version_flag("--version",
+                       fmt::format("relay {} (protocol {})", RELAY_VERSION, relay::protocol_name));
   app.require_subcommand(1);
   int exit_code = EXIT_SUCCESS;
   relay::tool::add_run_command(app, exit_code, {argv, argv + argc});

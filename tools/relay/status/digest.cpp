@@ -187,6 +187,9 @@ class Digest {
       if (witness.is_away() && !is_lost(witness.rank)) awaited["busy"].insert(witness.rank);
     }
     if (failure_ != nullptr) return awaited;
+    // The others would have been told by now, unless a launcher or an agent is paused.
+    if (awaited.empty() && absentees_.contains("gone") && std::string_view{state()} == "stalled")
+      awaited["gone untold"] = absentees_.at("gone");
     if (awaited.empty()) find_those_not_pulling(awaited);
     if (awaited.empty()) find_stragglers(awaited);
     return awaited;

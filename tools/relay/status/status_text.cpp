@@ -16,6 +16,7 @@ const std::map<std::string, std::string> explanations{
     {"paused", "paused, or too slow to answer"},
     {"unreachable", "no answer from the host"},
     {"gone", "exited or left the job"},
+    {"gone untold", "gone, and the others have not been told. Is a launcher or agent paused?"},
     {"regrouping", "in another generation"},
     {"busy", "busy, and not calling advance()"},
     {"not pulling", "not pulling what has arrived"},
