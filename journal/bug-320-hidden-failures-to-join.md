@@ -20,4 +20,4 @@ Until a rank has joined, any living process in its group counts as left over, wi
 **Cost.** Two system calls for each call to the launcher, and up to nine looks at `/proc` for a stranger's. A `join` that has failed waits for a paused launcher before it throws.
 A rank that never joins and leaves a process in its group now fails even if that has closed the lifeline, as the documents always said.
 
-**Left.** [Bug 324](bug-324-detached-program.md).
+**Attempt to break it,** by its author, found [bug 324](bug-324-detached-program.md).

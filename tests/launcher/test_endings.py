@@ -106,6 +106,18 @@ class HiddenJoins(LauncherTest):
     def test_or_a_program_that_such_a_wrapper_did_not_wait_for(self):
         self.assert_ends(1, "before it had joined", *driver("Popen"), "sleep", 1000)
 
+    def test_also_in_a_session_of_its_own(self):
+        detached = driver("Popen", "start_new_session=True")
+        script = 'exec "$@" sh -c "while kill -0 $PPID; do sleep 0.1; done 2>/dev/null"'
+        self.assert_ends(1, "before it had joined", "sh", "-c", script, "sh", *detached)
+        self.assert_ends(1, "before it had joined|could not join", *detached, "sh", "-c",
+                         'sleep 0.3; RELAY_INTERFACE=nosuch exec "$0"', ONE_EPOCH)
+
+    def test_a_daemon_beside_a_program_that_joins_is_no_failure(self):
+        script = '"$@" sh -c "while kill -0 $PPID; do sleep 0.1; done" 2>/dev/null; exec "$0"'
+        self.assert_ends(0, "^$", "sh", "-c", script, ONE_EPOCH,
+                         *driver("Popen", "start_new_session=True"))
+
     def test_such_a_wrapper_is_no_failure_by_itself(self):
         for command in ([*driver("run"), ONE_EPOCH], [*driver("run"), "true"],
                         [*driver("run", "start_new_session=True"), ONE_EPOCH]):

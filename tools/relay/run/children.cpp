@@ -11,6 +11,7 @@
 #include <cstring>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
 #include "os/address.hpp"
 #include "os/cores.hpp"
@@ -44,6 +45,11 @@ void leave_the_launchers_group(const bootstrap::Ticket& ticket) {
   }
 }
 
+bool has_any_child() {
+  siginfo_t child{};
+  return ::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
 }  // namespace
 
 CannotRun::CannotRun(const std::string& program, int error_number)
@@ -57,7 +63,10 @@ std::string Exit::describe() const {
 }
 
 Children::Children(std::vector<std::string> command, const Signals& signals)
-    : command_(std::move(command)), signals_(signals) {}
+    : command_(std::move(command)), signals_(signals) {
+  // Strangers could not be told from the children's orphans.
+  adopts_ = ::getpid() != 1 && !has_any_child() && ::prctl(PR_SET_CHILD_SUBREAPER, 1) == 0;
+}
 
 Children::~Children() {
   signal_all(SIGKILL);
@@ -136,10 +145,11 @@ bool Children::is_ending_with_zero(pid_t pid) const {
   return fields && word == "0";
 }
 
-std::optional<int> Children::serial_of_descendant(pid_t pid) const {
+std::optional<int> Children::identify_caller(pid_t pid) {
   // Any local user may call, and must not keep the launcher reading /proc.
   constexpr int most_ancestors = 8;
   for (int step = 0; pid > 1 && step <= most_ancestors; ++step, pid = os::parent_of(pid)) {
+    has_orphan_called_ |= pid == ::getpid();
     const pid_t leader = ::getpgid(pid);
     if (const auto child = serial_of_.find(leader); child != serial_of_.end()) return child->second;
     for (const int serial : leaderless_) {
@@ -188,6 +198,7 @@ std::vector<Leftover> Children::all_leftovers(const std::set<int>& spared) {
 }
 
 void Children::take_census(const std::vector<int>& serials) {
+  if (std::exchange(adopts_, false)) ::prctl(PR_SET_CHILD_SUBREAPER, 0);
   std::map<pid_t, int> groups;
   for (const int serial : serials) {
     if (!groups_.contains(serial)) continue;
@@ -209,9 +220,14 @@ bool Children::has_descendants(int serial) const {
   return group.lifeline.is_held() || (!group.has_joined && leaderless_.contains(serial));
 }
 
+bool Children::has_orphans() const {
+  return adopts_ && serial_of_.empty() && has_any_child();
+}
+
 bool Children::has_descendants() const {
-  return std::ranges::any_of(groups_,
-                             [this](const auto& entry) { return has_descendants(entry.first); });
+  return has_orphans() || std::ranges::any_of(groups_, [this](const auto& entry) {
+           return has_descendants(entry.first);
+         });
 }
 
 void Children::become_child(const bootstrap::Ticket& ticket, std::optional<int> core,

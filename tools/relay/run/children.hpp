@@ -61,8 +61,9 @@ class Children {
   void forget_empty_groups();
   /// For a process that has closed its files as it ends, or that reap() has just returned.
   bool is_ending_with_zero(pid_t pid) const;
-  /// Of the child in whose group that process is, or one of its ancestors.
-  std::optional<int> serial_of_descendant(pid_t pid) const;
+  /// For a process that has called the launcher: the serial of the child in whose group it is, or
+  /// one of its ancestors.
+  std::optional<int> identify_caller(pid_t pid);
   bool is_empty() const { return serial_of_.empty(); }
 
   void signal_all(int signal) const;
@@ -81,6 +82,8 @@ class Children {
   void take_census(const std::vector<int>& serials);
   /// Whether a program of that child's has called Job::join(), whatever came of it.
   bool has_tried_to_join(int serial) const;
+  /// Whether no program has joined, though something that is in no child's group has tried or may.
+  bool has_detached_program() const { return adopts_ && (has_orphan_called_ || has_orphans()); }
 
  private:
   struct Group {
@@ -94,6 +97,7 @@ class Children {
     bool is_tied() const { return !is_empty && (!has_joined || lifeline.is_held()); }
   };
 
+  bool has_orphans() const;
   [[noreturn]] void become_child(const bootstrap::Ticket& ticket, std::optional<int> core,
                                  pid_t launcher, const os::Lifeline& lifeline,
                                  const os::Descriptor& error_pipe);
@@ -109,6 +113,10 @@ class Children {
   std::set<int> tried_to_join_;
   /// The last to be reaped, if its code was 0.
   pid_t reaped_with_zero_ = 0;
+  /// Until a program has joined, the children's orphans become this process's children. Nothing
+  /// else shows one that has neither its group nor its lifeline.
+  bool adopts_ = false;
+  bool has_orphan_called_ = false;
   Census census_;
   int spawned_count_ = 0;
 };

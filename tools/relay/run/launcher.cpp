@@ -99,7 +99,7 @@ Agent::Config Launcher::agent_config() {
   config.rendezvous.node.turn = history_.turn();
   config.on_enrolled = [this](int serial) { take_census(serial); };
   config.is_ending_with_zero = [this](pid_t pid) { return children_.is_ending_with_zero(pid); };
-  config.serial_of_process = [this](pid_t pid) { return children_.serial_of_descendant(pid); };
+  config.serial_of_process = [this](pid_t pid) { return children_.identify_caller(pid); };
   if (options_.node_rank == 0) config.rendezvous_listener = options_.address.listen();
   return config;
 }
@@ -568,6 +568,12 @@ bool Launcher::give_up_on_leftovers(const std::vector<Leftover>& unfinished, boo
   }
   kill_leftovers(tied);
   if (late) return complain(*late, "a process running before it had joined");
+  if (!has_failed && children_.has_detached_program()) {
+    os::write_log_line(
+        concat("the job is not complete: a rank on ", os::host_name(),
+               " detached a process before it had joined. A script must wait for what it starts"));
+    return false;
+  }
   if (holders.empty()) return true;
   return complain(holders.front().serial,
                   describe({holders.front()}) + " running, which may have held its output");
