@@ -49,6 +49,7 @@ add_c_scenarios(relay SHAPES 6:3 SCENARIOS
   a_group_keeps_its_ranks
   an_abort_reaches_everyone
   large_bounds_that_differ_are_misuse
+  a_plain_conveyor_beside_elastic_ones_is_misuse
   assembly_sizes_that_differ_are_misuse
   a_large_push_after_coming_to_rest_is_misuse
   an_item_beyond_the_targets_bound_fails_the_epoch)
@@ -68,6 +69,7 @@ add_c_scenarios(convey SHAPES 6:3 SCENARIOS
   items_that_outgrow_only_one_conveyor_are_misuse)
 
 add_c_script(convey.failure convey_failure_test.py)
+add_c_script(convey.small_packets convey_small_packets_test.py)
 
 foreach(example c-histogram convey-gather)
   add_c_test(${example} ${bin}/relay run -n 6 --emulate-nodes 2 ${bin}/${example})

@@ -61,12 +61,16 @@ class Children {
   void forget_empty_groups();
   /// For a process that has closed its files as it ends, or that reap() has just returned.
   bool is_ending_with_zero(pid_t pid) const;
+  /// For a process that has called the launcher: the serial of the child in whose group it is, or
+  /// one of its ancestors.
+  std::optional<int> identify_caller(pid_t pid);
   bool is_empty() const { return serial_of_.empty(); }
 
   void signal_all(int signal) const;
   /// Kills what is left of the group of a child that has just been reaped, and returns that.
   std::vector<Leftover> kill_remains(const Exit& exit);
-  /// Whether anything that the children started is still running.
+  /// Whether anything that the children started is still running, and holds a lifeline or may be a
+  /// program that has yet to join.
   bool has_descendants() const;
   bool has_descendants(int serial) const;
   /// Those of them that would die with the launcher, or may have a program's output.
@@ -78,6 +82,8 @@ class Children {
   void take_census(const std::vector<int>& serials);
   /// Whether a program of that child's has called Job::join(), whatever came of it.
   bool has_tried_to_join(int serial) const;
+  /// Whether no program has joined, though something that is in no child's group has tried or may.
+  bool has_detached_program() const { return adopts_ && (has_orphan_called_ || has_orphans()); }
 
  private:
   struct Group {
@@ -85,10 +91,13 @@ class Children {
     os::Lifeline lifeline;
     /// A daemon that has left it may still hold the lifeline.
     bool is_empty = false;
+    /// Until then anything in it may be the program, since a wrapper may have closed the lifeline.
+    bool has_joined = false;
 
-    bool is_tied() const { return !is_empty && lifeline.is_held(); }
+    bool is_tied() const { return !is_empty && (!has_joined || lifeline.is_held()); }
   };
 
+  bool has_orphans() const;
   [[noreturn]] void become_child(const bootstrap::Ticket& ticket, std::optional<int> core,
                                  pid_t launcher, const os::Lifeline& lifeline,
                                  const os::Descriptor& error_pipe);
@@ -104,6 +113,10 @@ class Children {
   std::set<int> tried_to_join_;
   /// The last to be reaped, if its code was 0.
   pid_t reaped_with_zero_ = 0;
+  /// Until a program has joined, the children's orphans become this process's children. Nothing
+  /// else shows one that has neither its group nor its lifeline.
+  bool adopts_ = false;
+  bool has_orphan_called_ = false;
   Census census_;
   int spawned_count_ = 0;
 };
