@@ -30,13 +30,15 @@ class Agent {
     std::function<void(int)> on_enrolled;
     /// Whether the process with that id is known to have the exit code 0.
     std::function<bool(int)> is_ending_with_zero;
+    /// The serial of the ticket that the process with that id has inherited, if it is known.
+    std::function<std::optional<int>(int)> serial_of_process;
   };
 
   /// What is known of the program that a ticket went to, whatever wrapper it runs in.
   struct Program {
     bool has_joined = false;
-    /// It called, but could not enrol.
-    bool was_turned_away = false;
+    /// The last program to call with that ticket has not enrolled. An earlier one may have.
+    bool has_called_in_vain = false;
     /// It has joined, and has neither left nor ended.
     bool is_present = false;
     /// The rest is as in Conduct.
@@ -53,8 +55,9 @@ class Agent {
     Rank launch_rank = 0;
     std::string path;
     std::string program;
-    /// As programs saw it.
-    std::optional<Roster> first_roster;
+    /// Without accounts. It has the members of every generation so far, as programs saw them.
+    std::optional<insight::Summary> members;
+    int generation = 0;
   };
 
   Agent(os::Poller& poller, Config config, Time now);
@@ -118,7 +121,7 @@ class Agent {
     std::unique_ptr<Channel> channel;
     std::optional<SharedLedger> ledger;
     bool has_gone = false;
-    bool was_turned_away = false;
+    bool has_called_in_vain = false;
     bool has_statistics = false;
     std::optional<Duration> pause_limit;
     /// The last generation in which it asked for a regroup.
@@ -136,6 +139,7 @@ class Agent {
   std::optional<std::string> enrol(Guest& guest, const bootstrap::Enrolment& enrolment,
                                    Channel& channel);
   void prepare_statistics(Guest& guest, const bootstrap::Enrolment& enrolment);
+  void note_members();
   bootstrap::Ticket ticket_for(int serial) const;
   void answer(int serial);
   void listen_to(Guest& guest, Time now, bool checks_life);
@@ -153,6 +157,7 @@ class Agent {
   std::optional<Reception> reception_;
   std::function<void(int)> on_enrolled_;
   std::function<bool(int)> is_ending_with_zero_;
+  std::function<std::optional<int>(int)> serial_of_process_;
 
   /// By serial.
   std::deque<Guest> guests_;

@@ -53,7 +53,21 @@ bool DeafnessWatch::examine(os::Socket& socket, Duration patience) {
     const Duration usual = longest_back_off(patience);
     socket.limit_back_off(needs_hurry ? std::min(hurried, usual) : usual);
   }
-  return look(signs, patience, Clock::now());
+  const Time now = Clock::now();
+  const bool is_deaf = look(signs, patience, now);
+  if (take_probe(signs, patience, now)) socket.probe_now();
+  return is_deaf;
+}
+
+/// Keepalive by itself asks so seldom that chance may lose every probe. But a cut must hold few,
+/// since they count towards tcp_retries2: these stop while the host is late, and about four fit
+/// into the time that it takes to notice that.
+bool DeafnessWatch::take_probe(const os::PeerSigns& signs, Duration patience, Time now) {
+  if (waiting_since_ == never || !signs.is_waiting || signs.backlog_bytes > 0) return false;
+  if (was_host_late_ || now - late_at_seen_ < agents_pause) return false;
+  if (now - std::max(waiting_since_, probed_at_) < patience / 40) return false;
+  probed_at_ = now;
+  return true;
 }
 
 void DeafnessWatch::report_silence() const {
@@ -127,13 +141,8 @@ bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now
   // The packet may have left just after the look before.
   const Duration waited = now - waiting_since_ + look_interval;
   const bool had_its_chance = !needs_fair_tries_ || fair_tries_ >= fair_tries_to_fail;
-  // A path that passes the call and nothing more is of no more use than one that loses large
-  // packets.
-  const bool says_something_of_the_path =
-      signs.backlog_bytes >= large_packet_bytes(signs) ||
-      (call_end_ > 0 && signs.backlog_bytes > 0 && signs.delivered_bytes <= call_end_);
   if (had_its_chance && waited >= patience / 2 && signs.unanswered >= fair_tries_to_fail &&
-      says_something_of_the_path)
+      signs.backlog_bytes >= large_packet_bytes(signs))
     report_silence(signs);
   if (!signs.is_deaf(patience) || waited < patience) return false;
   if (signs.is_resending && waited < time_for_slowing_retries(signs, patience)) return false;

@@ -26,7 +26,7 @@ class DeafnessWatch {
   DeafnessWatch() = default;
   /// When the node's agent last found the peer's host late, and when it last ran. Both must outlive
   /// this. `on_silence` is called at each look, from half way to the verdict on, if a large packet
-  /// or the link's first is waiting. `on_proof` is called once, when a large one got through.
+  /// is waiting. `on_proof` is called once, when one has got through.
   explicit DeafnessWatch(const std::atomic<Time>& host_late_at,
                          const std::atomic<Time>* agent_ran_at = nullptr,
                          std::function<void()> on_silence = {}, std::function<void()> on_proof = {})
@@ -39,10 +39,6 @@ class DeafnessWatch {
   void watch_full_packets(std::function<void()> on_silence, std::function<void()> on_proof) {
     on_full_silence_ = std::move(on_silence);
     on_full_proof_ = std::move(on_proof);
-  }
-  /// The kernel has taken all that belongs to the call, and nothing of the link yet.
-  void note_call_end(const os::PeerSigns& signs) {
-    call_end_ = signs.delivered_bytes + signs.backlog_bytes;
   }
   /// The kernel has just taken so many bytes at once.
   void note_write(const os::Socket& socket, std::size_t bytes) {
@@ -57,10 +53,13 @@ class DeafnessWatch {
   /// How far apart they should be while they go unanswered.
   static Duration retry_interval(Duration patience);
 
-  /// Returns whether the connection is deaf. It also keeps one that is silent from backing off.
+  /// Returns whether the connection is deaf. It also keeps one that is silent from backing off,
+  /// and probes it more often if it is idle.
   bool examine(os::Socket& socket, Duration patience);
   /// The same without I/O. `now` must be read after the signs.
   bool look(const os::PeerSigns& signs, Duration patience, Time now);
+  /// After a look: whether to probe an idle connection now. If so, that is taken as done.
+  bool take_probe(const os::PeerSigns& signs, Duration patience, Time now);
   /// Between the last two looks, or else the agent was not there to tell.
   bool was_host_late() const { return was_host_late_; }
   /// For a link whose socket does not show these.
@@ -78,8 +77,6 @@ class DeafnessWatch {
   std::function<void()> on_full_silence_;
   std::function<void()> on_full_proof_;
   std::size_t packet_bytes_ = 1;
-  /// Where in the stream the link's own bytes begin, or 0 if that is not known.
-  std::uint64_t call_end_ = 0;
   /// Where in the stream the first write begins that filled a packet.
   std::optional<std::uint64_t> full_packet_at_;
   std::uint64_t delivered_bytes_ = 0;
@@ -87,6 +84,7 @@ class DeafnessWatch {
   /// Half way from the peer's last acknowledgement to the last look.
   Time mid_silence_{};
   bool is_hurried_ = false;
+  Time probed_at_{};
   Time late_at_seen_{};
   bool was_host_late_ = false;
 

@@ -12,8 +12,12 @@ constexpr Duration time_to_report = 600ms;
 constexpr Duration time_to_set_a_precedent = 150ms;
 /// For an agent whose clock is behind the accusers' to hear from the accused after all.
 constexpr Duration time_to_clear = 1s;
+/// For a write to get through to one that has complained of this agent, if their link has mended.
+constexpr Duration time_to_confirm = 1500ms;
 /// How long to wait for a decision, if those that have reported are a quorum.
 constexpr Duration time_to_decide = 1500ms;
+/// The same for an agent without a quorum, whose news is due 2 s after the timeout.
+constexpr Duration time_for_the_other_side = 1s;
 /// A report goes to everyone, so changes are gathered for this long.
 constexpr Duration report_interval = 50ms;
 
@@ -165,7 +169,10 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
   std::optional<Cause> cause;
   for (int agent = 0; agent < electorate_.size(); ++agent) {
     const PeerStatus& status = status_of(agent);
-    if (status.is_unreachable && complain_of(agent, now)) {
+    // This agent's clock may be far behind the other end's, if it was paused while their link died.
+    const bool is_mutual = reports_[agent].unreachable.contains(self_) && !status.is_gone &&
+                           !status.is_callable && now - time_to_confirm >= status.pending_since;
+    if ((status.is_unreachable || is_mutual) && complain_of(agent, now)) {
       cause = {Reason::lost, "did not answer the network for the timeout"};
     }
     // Those that left are reported too, since their farewells may not have reached everyone.
@@ -363,6 +370,7 @@ void Membership::seek_ruling(Time now) {
                             ? !staying().contains(self_) && !is_unexplained && are_most_paused(now)
                             : may_rule_alone(now);
   if (!may_tell) return;
+  if (!has_quorum) ruling = ruling_of_the_other_side().value_or(*ruling);
   // What it has voted for may have been decided, and others told so.
   told_ = judging_.vote().value.value_or(*ruling);
   own_.told = told_;
@@ -384,8 +392,41 @@ std::optional<Ruling> Membership::precedent() const {
   return std::nullopt;
 }
 
+/// A complaint is never taken back, but its other end may be in touch all the same: a cut has
+/// healed, or only the processes' links are dead.
+AgentSet Membership::accused_but_in_touch() const {
+  AgentSet agents;
+  for (const int agent : (timed_out_ - gone_ - given_up_ - left_).ranks()) {
+    if (!status_of(agent).is_unreachable && !status_of(agent).is_gone) agents.insert(agent);
+  }
+  return agents;
+}
+
+bool Membership::awaits_the_other_side(Time now) {
+  const AgentSet others = accused_but_in_touch();
+  Duration latency{};
+  for (const int agent : others.ranks()) latency = std::max(latency, status_of(agent).latency);
+  AgentSet self;
+  self.insert(self_);
+  return !others.empty() && electorate_.is_quorum((staying() | others) - self, left_) &&
+         !has_come(ruling_ready_at_ + time_for_the_other_side + 3 * latency, now);
+}
+
+std::optional<Ruling> Membership::ruling_of_the_other_side() const {
+  // After a cut, the reports that this agent has of them may be old.
+  if (deaf_.empty() && uncallable_.empty()) return std::nullopt;
+  for (const int agent : accused_but_in_touch().ranks()) {
+    if (!reported_.contains(agent)) continue;
+    const AgentSet named = name_agents(reports_, electorate_, agent, {}, left_);
+    if (named.contains(self_) && electorate_.is_quorum(electorate_.everyone() - named, left_))
+      return assess(reports_, electorate_, named).ruling;
+  }
+  return std::nullopt;
+}
+
 bool Membership::may_rule_alone(Time now) {
   if (!are_paused(staying() - timed_out_ - reported_, ruling_ready_at_, now)) return false;
+  if (awaits_the_other_side(now)) return false;
   const std::vector<int> order = (reported_ - assessment_->ruling.named).ranks();
   return precedent() || order.empty() || order.front() == self_ ||
          has_come(ruling_ready_at_ + time_to_set_a_precedent + 2 * latency(), now);

@@ -120,6 +120,8 @@ class Socket {
   void keep_alive(std::chrono::seconds interval) { keep_alive(interval, interval); }
   /// The same, but a probe that has no answer is repeated after `retry_interval`.
   void keep_alive(std::chrono::seconds interval, std::chrono::seconds retry_interval);
+  /// Has the kernel send its next probe at once, if the connection is idle and is being probed.
+  void probe_now();
   void stop_keeping_alive();
   /// Has the kernel retry for this long, but at most 20 days, whatever net.ipv4.tcp_retries2 says.
   /// It then also ends a connection whose peer has had no room for so long.
@@ -153,6 +155,8 @@ class Socket {
   /// Equal for all connections from one IP address or, if they are local, from one user. The
   /// loopback addresses other than 127.0.0.1 count as one, since any user may call from them all.
   std::string peer_source() const;
+  /// Of a local connection: the process that made it. Zero if that can't be seen from here.
+  int peer_process() const;
   /// Of a TCP listener: whether the kernel's queue of calls is less than half full.
   bool has_room_for_calls() const;
   const Descriptor& descriptor() const { return descriptor_; }

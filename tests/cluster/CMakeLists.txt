@@ -88,6 +88,10 @@ add_scenarios(light SHAPES 6:3:2 SCENARIOS
   Recovery.DoesNotRetryMisuse
   Recovery.KeepsTheMessageOfAPhaseThatAbortsAndReturnsAtOnce
   Recovery.TellsTheOthersOfAPhaseThatFailsByItself)
+# The hops are left to Relay.
+add_cluster_test(Recovery.OutlivesALossThatRaisesTheNeedForMemory light
+  ${bin}/relay run -n 8 --emulate-nodes 2
+  ${bin}/cluster-client Recovery.OutlivesALossThatRaisesTheNeedForMemory)
 
 add_scenarios(heavy SHAPES 4:1:1 9:9:2 16:4:3 SCENARIOS
   Progress.StalledConveyorDoesNotStallAnother
@@ -124,7 +128,6 @@ add_drivers(waiting cuts
   OnlySmallPackets.test_arrive OnlySmallPackets.test_leave
   OnlySmallPackets.test_leave_for_one_host_at_a_time OnlySmallPackets.test_on_starved_links
   FaultFromTheStart.test_calls_that_connect_and_hear_nothing
-  FaultFromTheStart.test_calls_that_pass_the_handshake_and_hear_no_more
   FaultFromTheStart.test_a_limit_just_under_the_full_size)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   DeafLinks.TheTwoEndsOfAnIdleLinkDoNotProbeInStep DeafLinks.AnIdleLinkAsksSixTimesWithinThePatience

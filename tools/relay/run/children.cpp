@@ -11,10 +11,12 @@
 #include <cstring>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
 #include "os/address.hpp"
 #include "os/cores.hpp"
 #include "os/log.hpp"
+#include "os/process_status.hpp"
 
 namespace relay::tool {
 namespace {
@@ -43,6 +45,11 @@ void leave_the_launchers_group(const bootstrap::Ticket& ticket) {
   }
 }
 
+bool has_any_child() {
+  siginfo_t child{};
+  return ::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
 }  // namespace
 
 CannotRun::CannotRun(const std::string& program, int error_number)
@@ -56,7 +63,10 @@ std::string Exit::describe() const {
 }
 
 Children::Children(std::vector<std::string> command, const Signals& signals)
-    : command_(std::move(command)), signals_(signals) {}
+    : command_(std::move(command)), signals_(signals) {
+  // Strangers could not be told from the children's orphans.
+  adopts_ = ::getpid() != 1 && !has_any_child() && ::prctl(PR_SET_CHILD_SUBREAPER, 1) == 0;
+}
 
 Children::~Children() {
   signal_all(SIGKILL);
@@ -96,7 +106,8 @@ std::optional<Exit> Children::reap() {
     // A shell that became the launcher by exec may have left it children of its own.
     const auto child = serial_of_.extract(pid);
     if (!child) continue;
-    if (!has_descendants(child.mapped())) {
+    const Group& group = groups_.at(child.mapped());
+    if (!group.lifeline.is_held() && (group.has_joined || ::kill(-pid, 0) != 0)) {
       if (has_tried_to_join(child.mapped())) tried_to_join_.insert(child.mapped());
       groups_.erase(child.mapped());
     } else {
@@ -114,7 +125,9 @@ void Children::forget_empty_groups() {
     const auto exists = [](pid_t id) { return ::kill(id, 0) == 0 || errno != ESRCH; };
     Group& group = groups_.at(serial);
     // The kernel gives the id to no new process while anything is left in the group.
-    group.is_empty = !exists(-group.leader) || exists(group.leader);
+    group.is_empty =
+        !exists(-group.leader) || exists(group.leader) ||
+        (!group.has_joined && !group.lifeline.is_held() && !has_living_member(group.leader));
     return group.is_empty;
   });
 }
@@ -130,6 +143,20 @@ bool Children::is_ending_with_zero(pid_t pid) const {
   std::string word;
   for (int field = 3; field <= field_of_status; ++field) fields >> word;
   return fields && word == "0";
+}
+
+std::optional<int> Children::identify_caller(pid_t pid) {
+  // Any local user may call, and must not keep the launcher reading /proc.
+  constexpr int most_ancestors = 8;
+  for (int step = 0; pid > 1 && step <= most_ancestors; ++step, pid = os::parent_of(pid)) {
+    has_orphan_called_ |= pid == ::getpid();
+    const pid_t leader = ::getpgid(pid);
+    if (const auto child = serial_of_.find(leader); child != serial_of_.end()) return child->second;
+    for (const int serial : leaderless_) {
+      if (groups_.at(serial).leader == leader) return serial;
+    }
+  }
+  return std::nullopt;
 }
 
 void Children::signal_all(int signal) const {
@@ -171,10 +198,13 @@ std::vector<Leftover> Children::all_leftovers(const std::set<int>& spared) {
 }
 
 void Children::take_census(const std::vector<int>& serials) {
+  if (std::exchange(adopts_, false)) ::prctl(PR_SET_CHILD_SUBREAPER, 0);
   std::map<pid_t, int> groups;
   for (const int serial : serials) {
-    if (groups_.contains(serial) && !groups_.at(serial).is_empty)
-      groups[groups_.at(serial).leader] = serial;
+    if (!groups_.contains(serial)) continue;
+    Group& group = groups_.at(serial);
+    group.has_joined = true;
+    if (!group.is_empty) groups[group.leader] = serial;
   }
   census_.take(groups);
 }
@@ -185,12 +215,19 @@ bool Children::has_tried_to_join(int serial) const {
 }
 
 bool Children::has_descendants(int serial) const {
-  return groups_.contains(serial) && groups_.at(serial).lifeline.is_held();
+  if (!groups_.contains(serial)) return false;
+  const Group& group = groups_.at(serial);
+  return group.lifeline.is_held() || (!group.has_joined && leaderless_.contains(serial));
+}
+
+bool Children::has_orphans() const {
+  return adopts_ && serial_of_.empty() && has_any_child();
 }
 
 bool Children::has_descendants() const {
-  return std::ranges::any_of(groups_,
-                             [](const auto& entry) { return entry.second.lifeline.is_held(); });
+  return has_orphans() || std::ranges::any_of(groups_, [this](const auto& entry) {
+           return has_descendants(entry.first);
+         });
 }
 
 void Children::become_child(const bootstrap::Ticket& ticket, std::optional<int> core,

@@ -99,6 +99,7 @@ Agent::Config Launcher::agent_config() {
   config.rendezvous.node.turn = history_.turn();
   config.on_enrolled = [this](int serial) { take_census(serial); };
   config.is_ending_with_zero = [this](pid_t pid) { return children_.is_ending_with_zero(pid); };
+  config.serial_of_process = [this](pid_t pid) { return children_.identify_caller(pid); };
   if (options_.node_rank == 0) config.rendezvous_listener = options_.address.listen();
   return config;
 }
@@ -268,6 +269,17 @@ bool Launcher::awaits_an_orphan() const {
          });
 }
 
+/// Whether a replacement has applied, and the job still has a member that could admit it.
+bool Launcher::may_yet_be_admitted(bool counts_spares) const {
+  if (ending_signal_) return false;
+  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
+    const bool is_spare = posts_[serial].launch_rank >= agent_.placement()->job_size;
+    if (is_running_[serial] && agent_.program(serial).is_present && (counts_spares || !is_spare))
+      return agent_.has_members_left() && !agent_.aftermath();
+  }
+  return false;
+}
+
 void Launcher::dismiss_stragglers(Time now) {
   const auto patience = patience_with_stragglers();
   if (!patience) {
@@ -302,12 +314,16 @@ std::optional<Launcher::Patience> Launcher::patience_with_stragglers() const {
         .is_routine_for_spares = true};
   }
   if (last_member == exits_.rend()) return std::nullopt;
-  if (options_.node_count == 1 || has_ended_well(*last_member)) {
+  const bool has_left_well = has_ended_well(*last_member);
+  // A pause elsewhere may put off the regroup for any time.
+  if (options_.node_count > 1 && may_yet_be_admitted(/*counts_spares=*/!has_left_well))
+    return std::nullopt;
+  if (options_.node_count == 1 || has_left_well) {
     return Patience{.time = time_to_leave,
                     .reason = "the job has ended here, and no replacement or spare is needed",
-                    .is_routine_for_spares = has_ended_well(*last_member)};
+                    .is_routine_for_spares = has_left_well};
   }
-  // The job may live on elsewhere. A replacement must start, and the others must regroup.
+  // A replacement may still be starting, or have yet to learn that the job has ended.
   return Patience{
       startup_timeout(agent_.placement()->job_size) + options_.recovery_time,
       "only replacements or spares are left here, and the job has admitted none. See the other "
@@ -397,7 +413,7 @@ std::optional<insight::Incident> Launcher::failure_of(const Aftermath& aftermath
 /// left the outcome is open, and one whose account is not here has gone to another writer.
 void Launcher::write_missing_statistics() const {
   const std::optional<Agent::Statistics>& kept = agent_.statistics();
-  if (!kept || agent_.roster() == nullptr) return;
+  if (!kept || !kept->members) return;
   const std::optional<Aftermath> aftermath = agent_.aftermath();
   const auto was_writer = [&](const Exit& exit) {
     return agent_.program(exit.serial).has_seen_to_statistics;
@@ -405,8 +421,7 @@ void Launcher::write_missing_statistics() const {
   if (!aftermath || std::ranges::any_of(exits_, was_writer)) return;
   try {
     const Roster& roster = *agent_.roster();
-    insight::Summary summary{kept->first_roster.value_or(roster)};
-    summary.admit(roster.shown());
+    insight::Summary summary = *kept->members;
     kept->store.add_to(summary);
     const auto is_here = [&](Rank rank) { return summary.has_account_of(roster.members[rank]); };
     if (summary.reported() == 0 || !std::ranges::all_of(aftermath->left.ranks(), is_here)) return;
@@ -535,7 +550,8 @@ bool Launcher::give_up_on_leftovers(const std::vector<Leftover>& unfinished, boo
   };
   // It may be the program itself, in any process group. That may even have failed since.
   const auto came_too_late = [&](int serial) {
-    return !has_failed && children_.has_tried_to_join(serial);
+    return !has_failed &&
+           (children_.has_tried_to_join(serial) || agent_.program(serial).has_called_in_vain);
   };
   std::optional<int> late;
   for (int serial = 0; serial < std::ssize(posts_) && !late; ++serial) {
@@ -552,6 +568,12 @@ bool Launcher::give_up_on_leftovers(const std::vector<Leftover>& unfinished, boo
   }
   kill_leftovers(tied);
   if (late) return complain(*late, "a process running before it had joined");
+  if (!has_failed && children_.has_detached_program()) {
+    os::write_log_line(
+        concat("the job is not complete: a rank on ", os::host_name(),
+               " detached a process before it had joined. A script must wait for what it starts"));
+    return false;
+  }
   if (holders.empty()) return true;
   return complain(holders.front().serial,
                   describe({holders.front()}) + " running, which may have held its output");
@@ -598,13 +620,16 @@ bool Launcher::has_ended_well(const Exit& exit) const {
 const char* Launcher::shortcoming_of(const Exit& exit) const {
   const Agent::Program program = agent_.program(exit.serial);
   if (!program.has_joined) {
-    const bool has_tried = program.was_turned_away || children_.has_tried_to_join(exit.serial);
+    const bool has_tried = program.has_called_in_vain || children_.has_tried_to_join(exit.serial);
     return has_tried ? "its program could not join" : nullptr;
   }
   if (agent_.standing(exit.serial).has_failed) return "it had been told of a failure";
   if (program.has_unfinished_epoch) return "its program did not finish an epoch that it began";
   if (program.process_id != exit.pid && !program.has_chosen_to_end)
     return "that was a wrapper, and its program neither left the job nor called exit()";
+  if (program.process_id != exit.pid && program.has_called_in_vain)
+    return "that was a wrapper, and a second program in it could not join. Give each its own "
+           "`relay run`";
   return nullptr;
 }
 
