@@ -18,7 +18,8 @@
 
 result=relay-$SLURM_JOB_ID.json
 # Without the shell, srun drops the end of the output once a process has died of a signal.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 sh -c '"$@"; exit' - \
+srun --no-kill --kill-on-bad-exit=0 --wait=0 \
+  sh -c 'trap : HUP INT TERM USR1 USR2; "$@"; exit' - \
   relay-bench --recover --json "$@" >"$result"
 
 # srun reports a killed process even if the others made up for it, so the result decides.

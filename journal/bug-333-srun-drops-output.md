@@ -11,3 +11,6 @@
 **Test.** `test_the_output_is_whole_after_a_kill` in `site.slurm_losses`, which takes the command from the page. With the old recipe it fails only now and then.
 
 **Cost.** A shell for each rank.
+
+**Attempt to break it.** The shell died of a signal that Slurm sends to a whole step, such as a warning by SIGUSR1, and that ended the job. It now has a `trap` (`test_its_shell_outlasts_a_signal_that_slurm_sends_to_all`).
+So has MPICH's, which was tried by hand. Open MPI's recipe has none, and was not tried.

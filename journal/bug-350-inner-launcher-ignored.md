@@ -19,3 +19,6 @@ That finds Open MPI's daemon under any of its names. An ancestor that can't be r
 Both orders set the same variables, so an error there would also refuse `mpirun` with containers in an allocation, which works.
 `SLURM_TASK_PID` means nothing in a PID namespace, and may have been inherited from another host.
 By reading, an agent whose processes inherited Open MPI's variables also takes itself to be out of Slurm's reach, as it did with `RELAY_LAUNCHER=slurm`.
+
+**Attempt to break it.** A batch script that a rank of `mpirun -n 1` had submitted took itself for a task of the submitter's step, and waited. It is now a job of one (`test_a_batch_script_that_a_rank_submitted_is_a_job_of_one`).
+The bug also remains behind a wrapper whose environment can't be read, from a user namespace or because it has set its title. To look past such a one would also pass Open MPI's daemon, and take a step's ranks for its own.

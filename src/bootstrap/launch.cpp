@@ -75,10 +75,18 @@ bool has_passed_on(int ancestor, const char* variable) {
   return !value || os::was_started_with(ancestor, concat(variable, '=', *value));
 }
 
+/// Such a script has whatever variables its submitter had.
+bool runs_a_batch_script(int daemon) {
+  std::string title;
+  std::getline(std::ifstream{concat("/proc/", daemon, "/cmdline")}, title, '\0');
+  return title.starts_with("slurmstepd: [") && title.find(".batch]") != std::string::npos;
+}
+
 /// The variables of an outer launcher are inherited through an inner one. The inner one is the
 /// nearest ancestor that is a launcher's daemon, or that is not seen to have had a launcher's mark.
 const Launcher* nearest_of(const std::vector<const Launcher*>& present) {
   for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
+    if (runs_a_batch_script(process)) return nullptr;
     const std::string program = os::program_of(process);
     for (const Launcher* const launcher : present) {
       if (launcher->daemon != nullptr && program == launcher->daemon) return launcher;

@@ -10,6 +10,8 @@ from site_harness import BIN, main
 from slurm import ENVIRONMENT, SRUN, AsSlurmUser, start_slurm
 
 EXAMPLE = ["sbatch", "--wait", BIN / "relay.sbatch", *AT_LENGTH]
+RECIPE = shlex.split(re.search(r"^    srun (--no-kill .*) PROGRAM ARGS$",
+                               (SOURCE / "docs/launchers.md").read_text(), re.M)[1])
 
 
 class Losses(AsSlurmUser, AgentFaults, LossTest):
@@ -22,16 +24,17 @@ class Losses(AsSlurmUser, AgentFaults, LossTest):
         self.check_recovered(run, RANK_0_AND_A_NODE, exit_code=137)
 
     def test_the_output_is_whole_after_a_kill(self):
-        page = (SOURCE / "docs/launchers.md").read_text()
-        recipe = shlex.split(re.search(r"^    srun (--no-kill .*) PROGRAM ARGS$", page, re.M)[1])
         script = """case $SLURM_PROCID in
                       0) sleep 1; for line in $(seq 2000); do echo "line $line"; done ;;
                       1) kill -KILL $$ ;;
                     esac"""
         for _ in range(3):
-            run = self.start(*SRUN, *recipe, "sh", "-c", script)
+            run = self.start(*SRUN, *RECIPE, "sh", "-c", script)
             run.finish()
             self.assertEqual(run.output.count("line "), 2000)
+
+    def test_its_shell_outlasts_a_signal_that_slurm_sends_to_all(self):
+        self.succeed(self.start(*SRUN, *RECIPE, "sh", "-c", "kill -USR1 $PPID"))
 
     def test_a_host_whose_processes_died_still_votes(self):
         run, agents = self.start_with_agents()

@@ -78,6 +78,11 @@ class Starting(AsSlurmUser, SiteTest):
             run = self.start("salloc", *SRUN[1:], launcher, "-n", 1, "sh", "-c", step)
             self.check_verified(run, (6, 3))
 
+    def test_a_batch_script_that_a_rank_submitted_is_a_job_of_one(self):
+        inherited = {"OMPI_COMM_WORLD_SIZE": "1", "OMPI_COMM_WORLD_RANK": "0",
+                     "SLURM_STEP_NUM_TASKS": "3", "RELAY_STARTUP_TIMEOUT_S": "5"}
+        self.succeed(self.start("sbatch", "--wait", "-n1", "--wrap", BRIEFLY_IN_SHELL, **inherited))
+
     def test_either_mpi_counts_in_a_job_that_a_rank_of_it_asked_for(self):
         inherited = {"mpirun.openmpi": {"OMPI_COMM_WORLD_SIZE": "6", "OMPI_COMM_WORLD_RANK": "0"},
                      "mpiexec.mpich": {"MPI_LOCALNRANKS": "2"}}
