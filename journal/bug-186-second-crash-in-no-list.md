@@ -46,3 +46,5 @@ the checkers complain if the outcome is wrong whether it was awaited or not. The
 
 A second reader found the changed checkers too lax twice: a host whose replacement was surely waiting could drop out of the count, and a replacement that was long dead gave a vote. Both are mended.
 They no longer notice a missing vote from a replacement that is under a second old, since a record can't show that it was in time.
+
+A third reader found that a replacement which had ended by itself still gave a vote. That is mended in both.

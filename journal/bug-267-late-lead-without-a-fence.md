@@ -27,3 +27,5 @@ and the run then fails and names it. A folder whose mode is changed between the 
 A signal could leave a hidden file, which is mended under bug 265. In a sticky folder, a hidden file of root or of the folder's owner makes another user's run refuse, as is meant.
 Under `umask 777`, a run that needed notes exited with 1 and left their folder with mode 0, which failed later runs for that name. The mode was set through a descriptor that could
 not be opened. It is now set first, and a closed folder that is empty is removed, as after a kill between the two steps. In a sticky folder, only its owner can do that.
+
+**An attempt to break the umask's mend.** 64 rounds of three writers at once, under four umasks, found nothing.

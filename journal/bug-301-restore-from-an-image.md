@@ -14,3 +14,5 @@ may be only in memory, so a job would go on from a commit that is gone after the
 **Test.** `state.cases`, `test_so_can_one_on_a_read_only_file_system_that_has_no_sync`.
 
 **Cost.** Three more system calls in rank 0 at a restore.
+
+**Attempt to break it.** 17 cases on real squashfs and erofs, with overlays and links, found nothing.

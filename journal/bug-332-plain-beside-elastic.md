@@ -11,3 +11,5 @@
 **Test.** `a_plain_conveyor_beside_elastic_ones_is_misuse` in `c.relay`.
 
 **Cost.** None.
+
+**Attempt to break it.** It was only read, beside elastic jobs that ran as before.

@@ -23,3 +23,5 @@ were refused before, and none is now. With 4 KiB it was 26 and is 17, and from 8
 or refuse jobs that work. `known_bugs.340-given_bound_after_a_loss` shows it.
 On an MTU below 1,500, the usual plan for the survivors may also fit a given bound so tightly that it is refused for its packets, as bug 79 tells.
 That plan is right on a larger MTU, and the processes do not agree on theirs before they plan.
+
+**Attempt to break it.** 293 jobs, most with squeezed buffers, delivered exactly, with hot targets, containers and pauses, and used at most 72% of their bound. Over UCX a bound that only just did is still refused after a loss, even with small items.

@@ -17,3 +17,5 @@ there is no memory for a manifest, the error names it.
 **Cost.** Three more `stat` calls in a restore.
 
 **What is left.** Damage that gives `manifest` another owner can't be told from a stranger's file. The error names the file, which can then be removed.
+
+**Attempt to break it.** Each of 27 kinds of damage to a file, and of 10 damaged inodes on ext4, was restored from or named the path.

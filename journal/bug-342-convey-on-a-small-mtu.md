@@ -14,3 +14,5 @@ the doubled bound. A wish is also not squeezed after a loss ([bug 340](bug-340-b
 **Test.** `c.convey.small_packets`.
 
 **Cost.** `librelay` exports one more function. No plan changes.
+
+**Attempt to break it.** 90 jobs at MTUs of 1,500, 1,450 and 576 found nothing.

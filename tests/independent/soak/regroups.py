@@ -117,6 +117,8 @@ def hosts_with_replacements(world, view, surely_waiting=False):
     def may_count(process):
         death = world.deaths.get(process)
         if not surely_waiting:
+            if death and death.kind == "exit":
+                death = death._replace(latest=process.ending.time + world.skew_s)
             return (process.started < view.entered
                     and not (death and death.latest + TIME_TO_APPLY_S < view.entered))
         return (process.started + TIME_TO_APPLY_S + world.skew_s < view.entered

@@ -160,7 +160,9 @@ class RegroupCheck {
   Nodes unreplaced_nodes() const {
     const Seconds formed_at = generation_.formed_at;
     return vacant_but_for([&](const Process& process) {
-      return process.started_at < formed_at && process.killed.latest + time_to_apply >= formed_at;
+      const Seconds gave_up_at = process.failure_to_start ? process.failure_to_start->at : never;
+      const Seconds ended_at = std::min({process.killed.latest, process.left_at, gave_up_at});
+      return process.started_at < formed_at && ended_at + time_to_apply >= formed_at;
     });
   }
 
