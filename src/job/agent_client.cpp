@@ -7,7 +7,6 @@
 
 #include "bootstrap/launch.hpp"
 #include "bootstrap/listening.hpp"
-#include "bootstrap/rank_history.hpp"
 #include "insight/stats_file.hpp"
 #include "job/agent_launch.hpp"
 #include "os/cores.hpp"
@@ -35,13 +34,12 @@ std::uint32_t in_milliseconds(Duration duration) {
 AgentClient::AgentClient(const JobOptions& options, const std::optional<Group>& group)
     : ticket_{.secret = random_secret(), .suggested_ip = "127.0.0.1"} {
   if (group) {
-    if (group->size > 1)
-      arrive(group->rank, group->size, *by_broadcast(*group), options, /*may_be_ahead=*/false);
+    if (group->size > 1) arrive(group->rank, group->size, *by_broadcast(*group), options);
   } else if (auto ticket = Ticket::from_environment()) {
     // `srun relay run` has both, and the nearer launcher counts.
     ticket_ = std::move(*ticket);
   } else if (const auto launch = Launch::from_environment(); launch && launch->size > 1) {
-    arrive(launch->rank, launch->size, *by_file(launch->name), options, /*may_be_ahead=*/true);
+    arrive(launch->rank, launch->size, *by_file(launch->name), options);
   }
   if (!ticket_.agent.empty()) os::Lifeline::tie_if_strayed();
 }
@@ -72,9 +70,7 @@ Invitation AgentClient::host_rendezvous(int job_size, Courier& courier, const Jo
   return invitation;
 }
 
-void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOptions& options,
-                         bool may_be_ahead) {
-  note_wish_to_join();
+void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOptions& options) {
   is_side_process_ = true;
   ticket_.launch_rank = rank;
   os::raise_descriptor_limit();
@@ -85,8 +81,7 @@ void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOpt
       launch_agent(invitation, options, *local, nullptr);
     channel_ =
         Channel::dial(poller_, os::Address::local(name), Secret{invitation.secret}, agent_at(name));
-    const RankTurn turn = may_be_ahead ? own_turn(invitation.secret) : RankTurn{};
-    channel_->send(wire::encode(ToAgent{Arrival{rank, job_size, os::cores_key(), turn}}));
+    channel_->send(wire::encode(ToAgent{Arrival{rank, job_size, os::cores_key()}}));
   };
 
   const Time deadline = Clock::now() + invited_timeout();
@@ -126,7 +121,6 @@ void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOpt
   }
   const auto ticket = await<Ticket>(Clock::now() + invited_timeout() + patience_with_the_agent);
   if (!ticket) throw_about_agent("has gone, or is paused");
-  note_arrival();
   ticket_ = *ticket;
   ticket_.secret = invitation->secret;
 }

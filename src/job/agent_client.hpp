@@ -49,8 +49,7 @@ class AgentClient {
   AgentConnection release();
 
  private:
-  void arrive(Rank rank, int job_size, bootstrap::Courier& courier, const JobOptions& options,
-              bool may_be_ahead);
+  void arrive(Rank rank, int job_size, bootstrap::Courier& courier, const JobOptions& options);
   bootstrap::Invitation host_rendezvous(int job_size, bootstrap::Courier& courier,
                                         const JobOptions& options);
   /// Nothing at the deadline, or if the channel closes. A StartFailure is thrown.

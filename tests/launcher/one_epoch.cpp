@@ -1,7 +1,7 @@
 // A process for the launcher's tests that runs one epoch, prints "done", and ends. Its argument
 // says how it strays from that, and a second one names the only rank that does. After a failure it
 // exits with 3, or with REGROUP set regroups and ends well. With BEFORE_JOINING set to "crash"
-// or "exit", it does that instead.
+// or "exit", it does that instead, and with "exec" it first starts itself again.
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/inotify.h>
@@ -20,6 +20,10 @@ int main(int argc, char** argv) {
   if (argc > 1 && argv[1] == std::string{"crash-at-exit"}) std::atexit([] { std::raise(SIGKILL); });
   if (const char* const ending = std::getenv("BEFORE_JOINING"); ending && *ending) {
     if (ending == std::string{"crash"}) std::raise(SIGKILL);
+    if (ending == std::string{"exec"}) {
+      ::unsetenv("BEFORE_JOINING");
+      ::execl(argv[0], argv[0], "again", nullptr);
+    }
     return 1;
   }
   auto job = relay::Job::join();

@@ -1,5 +1,5 @@
-"""Under another launcher, programs follow each other in one step. A rank whose program ended before
-it joined takes no part in the job that the others are still at."""
+"""Under another launcher, programs follow each other in one step. Ranks that are at one job get into
+it, whatever became of their earlier programs."""
 
 import secrets
 import signal
@@ -11,6 +11,8 @@ import programs
 from harness import ONE_EPOCH
 
 SIZE = 3
+CRASH = "BEFORE_JOINING=crash $PROGRAM"
+EXIT = "BEFORE_JOINING=exit $PROGRAM"
 
 
 class LoopsInAStep(unittest.TestCase):
@@ -18,88 +20,54 @@ class LoopsInAStep(unittest.TestCase):
         self.folder = programs.temporary_folder(self)
         self.step = secrets.token_hex()
 
-    def start(self, rank, script, **variables):
-        variables |= {"RELAY_JOIN_DIR": str(self.folder), "PMIX_NAMESPACE": self.step,
-                      "OMPI_COMM_WORLD_SIZE": str(SIZE), "OMPI_COMM_WORLD_RANK": str(rank),
-                      "RANK": str(rank), "PROGRAM": ONE_EPOCH}
-        return self.enterContext(programs.started(["sh", "-c", script], variables, cwd=self.folder))
+    def start(self, rank, script):
+        variables = {"RELAY_JOIN_DIR": str(self.folder), "PMIX_NAMESPACE": self.step,
+                     "OMPI_COMM_WORLD_SIZE": str(SIZE), "OMPI_COMM_WORLD_RANK": str(rank),
+                     "RANK": str(rank), "PROGRAM": ONE_EPOCH}
+        command = ["bash", "-c", script]
+        return self.enterContext(programs.started(command, variables, cwd=self.folder))
 
-    def end_before_joining(self, rank, script, how="crash"):
-        self.assertEqual(programs.finish(self.start(rank, script, BEFORE_JOINING=how)).stdout, "")
-
-    def job(self, *scripts):
-        ranks = [self.start(rank, script) for rank, script in enumerate(scripts)]
-        return [programs.finish(rank) for rank in ranks]
-
-    def assert_done(self, *scripts):
-        for result in self.job(*scripts):
-            self.assertEqual((result.returncode, result.stdout), (0, "done\n"), result.stderr)
-
-    def assert_refused(self, ahead, own, others):
-        for result in self.job(*(own if rank == ahead else others for rank in range(SIZE))):
-            self.assertEqual(result.stdout, "")
-            self.assertRegex(result.stderr, f"for lack of rank {ahead}: .*further on in a loop")
-
-    def check_loop(self, script, ahead=1, how="crash"):
-        first, second, third = (script.replace("@", sample) for sample in "ABC")
-        self.end_before_joining(ahead, first, how)
-        self.assert_refused(ahead, second, first)
-        self.assert_refused(ahead, third, second)
-        self.assert_done(*[third] * SIZE)
-
-    def test_the_sample_is_an_argument(self):
-        for ahead, how in [(1, "crash"), (0, "crash"), (2, "exit")]:
-            with self.subTest(ahead=ahead, how=how):
-                self.setUp()
-                self.check_loop("$PROGRAM @", ahead, how)
-
-    def test_each_rank_has_its_own_part_of_the_sample(self):
-        self.check_loop("$PROGRAM @.$RANK")
-
-    def test_a_command_may_come_again_in_the_loop(self):
-        steps = [f"$PROGRAM {word}.$RANK" for word in ["A", "merge", "B", "merge"]]
-        self.end_before_joining(1, steps[0])
-        for own, others in zip(steps[1:], steps):
-            self.assert_refused(1, own, others)
-
-    def test_the_sample_is_a_variable(self):
-        self.check_loop("SAMPLE=@ $PROGRAM")
-
-    def test_the_sample_is_the_working_folder(self):
-        self.check_loop("mkdir -p @; env -C @ $PROGRAM")
-
-    def test_the_sample_is_standard_input(self):
-        self.check_loop("touch @; $PROGRAM <@")
-
-    def test_the_last_program_takes_the_place_of_its_shell(self):
-        self.assert_refused(1, "BEFORE_JOINING=crash $PROGRAM A; exec $PROGRAM B", "$PROGRAM A")
-
-    def test_a_helper_that_was_killed_has_missed_no_job(self):
-        # The subshell becomes a child of the program, and then a helper that crashes.
-        helper = ("mkfifo cue; (until [ -e started ]; do sleep 0.01; done; exec 3>cue; "
-                  "BEFORE_JOINING=crash exec $PROGRAM helper) & exec $PROGRAM A")
-        late = ("until ls $RELAY_JOIN_DIR/invitation-* >/dev/null; do sleep 0.01; done; "
-                "touch started; cat cue; $PROGRAM A")
-        self.assert_done(helper, late, "$PROGRAM A")
-        self.assert_done(*["$PROGRAM B.$RANK"] * SIZE)
+    def assert_done(self, *scripts, jobs=1):
+        for rank in [self.start(rank, script) for rank, script in enumerate(scripts)]:
+            result = programs.finish(rank)
+            self.assertEqual((result.returncode, result.stdout), (0, "done\n" * jobs), result.stderr)
 
     def test_ranks_may_run_different_commands_and_trade_them(self):
-        for order in ["abc", "bca", "aab"]:
-            self.assert_done(*(f"$PROGRAM {word}" for word in order))
+        self.assert_done(*(f"for word in {words}; do $PROGRAM $word; done"
+                           for words in ["a b a", "b c a", "c a b"]), jobs=3)
 
     def test_one_rank_may_run_a_program_that_needs_no_job(self):
-        self.end_before_joining(0, "$PROGRAM --version", "exit")
-        self.assert_done(*["$PROGRAM A.$RANK"] * SIZE)
+        job = "$PROGRAM A.$RANK"
+        self.assert_done(f"{EXIT} --version; {job}", job, job)
+
+    def test_an_earlier_launch_with_the_same_name_counts_for_nothing(self):
+        for rank, script in enumerate([f"{EXIT} A-lead", f"{CRASH} A", f"{CRASH} A"]):
+            self.assertEqual(programs.finish(self.start(rank, script)).stdout, "")
+        self.assert_done("$PROGRAM B-lead", "$PROGRAM B", "$PROGRAM B")
 
     def test_a_program_that_crashed_may_be_run_again(self):
-        self.end_before_joining(1, "$PROGRAM A.$RANK")
-        for sample in "AB":
-            self.assert_done(*[f"$PROGRAM {sample}.$RANK"] * SIZE)
+        # bash lowers SHLVL for its last command.
+        job = "$PROGRAM A || $PROGRAM A"
+        self.assert_done(job, f"{CRASH} A || $PROGRAM A", job)
+
+    def test_it_may_be_run_again_with_other_arguments(self):
+        self.assert_done("$PROGRAM A", f"{CRASH} A || $PROGRAM A-in-less-memory", "$PROGRAM A")
+
+    def test_a_rank_may_start_itself_again(self):
+        rest = "A.$RANK; $PROGRAM B.$RANK"
+        self.assert_done(f"BEFORE_JOINING=exec $PROGRAM {rest}", *[f"$PROGRAM {rest}"] * 2, jobs=2)
+
+    def test_a_helper_of_a_helper_may_be_killed(self):
+        # The subshell becomes a child of the program, as the server of a pool is.
+        pool = ("mkfifo cue; (until [ -e started ]; do sleep 0.01; done; exec 3>cue; "
+                f"{CRASH} helper; true) & exec $PROGRAM A.$RANK")
+        cue = ("until ls $RELAY_JOIN_DIR/invitation-* >/dev/null; do sleep 0.01; done; "
+               "touch started; cat cue")
+        jobs = "$PROGRAM A.$RANK; $PROGRAM B.$RANK"
+        self.assert_done(f"({pool}); $PROGRAM B.$RANK", f"{cue}; {jobs}", jobs, jobs=2)
 
     def test_the_loop_goes_on_after_a_sample_that_ends_every_rank(self):
-        for rank, how in enumerate(["crash", "exit", "crash"]):
-            self.end_before_joining(rank, "$PROGRAM A", how)
-        self.assert_done(*["$PROGRAM B"] * SIZE)
+        self.assert_done(*(f"{ending} A.$RANK; $PROGRAM B.$RANK" for ending in [EXIT, CRASH, EXIT]))
 
     def test_the_next_program_is_not_told_of_the_last_ones_failure(self):
         # A wrong size fails the start. Rank 2 keeps the agent, and rank 0's abort leaves the file.
@@ -116,10 +84,6 @@ class LoopsInAStep(unittest.TestCase):
             early.wait(0.5)
         for rank in [self.start(0, script), self.start(2, script), early]:
             self.assertEqual(programs.finish(rank).stdout, "done\n")
-
-    def test_a_name_makes_one_job_of_any_commands(self):
-        self.end_before_joining(1, "$PROGRAM A")
-        self.assert_done(*(f"RELAY_JOB_NAME={self.step} $PROGRAM {word}" for word in "ABA"))
 
 
 if __name__ == "__main__":
