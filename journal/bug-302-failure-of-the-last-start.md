@@ -8,6 +8,7 @@
 
 **Fix.** An agent whose start has failed hangs up on a rank that it has had before. That one keeps looking for a newer invitation.
 
-**Test.** `launcher.test_loops_in_a_step`, `test_the_next_program_is_not_told_of_the_last_ones_failure`.
+**Test.** `launcher.test_loops_in_a_step`, `test_the_next_program_is_not_told_of_the_last_ones_failure`. It had come to pass without the fix,
+since a rank 0 that aborts after a failed start no longer leaves its invitation. It now puts that file back.
 
 **Cost.** A second process with one rank that comes after a failed start waits out its timeout.

@@ -2,6 +2,7 @@
 it, whatever became of their earlier programs."""
 
 import secrets
+import shutil
 import signal
 import subprocess
 import time
@@ -70,15 +71,20 @@ class LoopsInAStep(unittest.TestCase):
         self.assert_done(*(f"{ending} A.$RANK; $PROGRAM B.$RANK" for ending in [EXIT, CRASH, EXIT]))
 
     def test_the_next_program_is_not_told_of_the_last_ones_failure(self):
-        # A wrong size fails the start. Rank 2 keeps the agent, and rank 0's abort leaves the file.
+        # A wrong size fails the start. Rank 2 keeps the agent.
         script = f"RELAY_JOB_NAME={self.step} exec $PROGRAM"
         stopped = self.start(2, script)
         first = self.start(0, script)
-        programs.wait_until(lambda: any(self.folder.glob("invitation-*")), "rank 0 has invited")
+        no_draft = "invitation-" + "?" * 32
+        programs.wait_until(lambda: any(self.folder.glob(no_draft)), "rank 0 has invited")
         time.sleep(0.5)
         stopped.send_signal(signal.SIGSTOP)
+        [invitation] = self.folder.glob(no_draft)
+        shutil.copy(invitation, self.folder / "kept")
         for rank in [first, self.start(1, "export OMPI_COMM_WORLD_SIZE=4; " + script)]:
             self.assertIn("did not start", programs.finish(rank).stderr)
+        # As if rank 0 had not yet removed it, or had been killed.
+        (self.folder / "kept").replace(invitation)
         early = self.start(1, script)
         with self.assertRaises(subprocess.TimeoutExpired):
             early.wait(0.5)
