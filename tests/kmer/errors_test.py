@@ -11,7 +11,7 @@ import unittest
 import zipfile
 
 from harness import KMER, KmerTest
-from programs import launcher, skip_case
+from programs import finish, launcher, program, reserve_port, skip_case
 from reads import (REAL_READS, bgzf, bgzf_block, bgzf_of_pieces, fasta, fastq, illumina_record,
                    random_bases)
 
@@ -217,6 +217,13 @@ class BadInput(ErrorTest):
     def test_lines_that_end_in_a_carriage_return_alone(self):
         self.refuses_content(fasta(self.reads).replace("\n", "\r"), "bad, record 1: .*CRLF")
 
+    def test_such_lines_after_those_of_a_sound_file(self):
+        for form in (fasta, fastq):
+            sound = form(self.reads)
+            for rest in ("", sound):
+                self.refuses_content(sound + form(self.reads[:9]).replace("\n", "\r") + rest,
+                                     "bad, record 2001: .*CRLF")
+
     def test_missing_files_and_pipes(self):
         self.refuses("cannot open absent on .*No such file", "count", "absent")
         os.mkfifo(self.directory / "pipe")
@@ -282,6 +289,32 @@ class BadArguments(ErrorTest):
                          "--histo", name)
             self.write(name, ">a\nA\n")
             self.refuses("would overwrite", "count", name, "--dump", "q", "--parts")
+
+    def test_a_mistake_on_the_second_host_alone(self):
+        self.write("in.fa", ">a\nA\n")
+        meeting = f"127.0.0.1:{reserve_port(self)}"
+
+        def host(rank, histogram):
+            return self.started(
+                [program("relay"), "run", "-n", 2, "--no-pin", "--nodes", 2, "--node-rank", rank,
+                 "--rendezvous", meeting, KMER, "count", "in.fa", "--histo", histogram],
+                variables={"RELAY_SECRET": "0123456789abcdef" * 2, "RELAY_JOB_NAME": meeting})
+
+        with host(0, "h") as first, host(1, "in.fa") as second:
+            self.assertEqual(finish(second).stderr.count("would overwrite"), 1)
+            self.assertNotEqual(finish(first).returncode, 0)
+
+    def test_so_under_the_other_launchers(self):
+        for size, rank, on_host in (
+                ("OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_LOCAL_RANK"),
+                ("PMI_SIZE", "PMI_RANK", "MPI_LOCALRANKID"),
+                ("SLURM_STEP_NUM_TASKS", "SLURM_PROCID", "SLURM_LOCALID")):
+            sign = {"MPI_LOCALNRANKS": "2"} if size == "PMI_SIZE" else {}
+            for index, messages in ((0, 1), (1, 0)):
+                result = self.attempt([KMER, "count", "-k", 0, REAL_READS], variables={
+                    size: "4", rank: str(2 + index), on_host: str(index), "RELAY_JOB_NAME": "j",
+                    **sign})
+                self.assertEqual((result.returncode, result.stderr.count("-k: must")), (2, messages))
 
     def test_processes_with_different_options(self):
         script = f'exec "{KMER}" count -k $((21 + RELAY_RANK / 2)) {REAL_READS}'

@@ -68,6 +68,12 @@ class Publishing(FaultTest):
         self.assertEqual(result.returncode, 0, result.stderr)
         self.assert_same_lines(self.read_parts("counts"), self.dump)
 
+    def test_a_kill_as_a_part_gets_its_name_leaves_no_hidden_file(self):
+        result = self.succeed([*launcher(3), *self.faulty("die-at-part-link"), *self.IN_PARTS])
+        self.assertIn("lost rank 1 ", result.stderr)
+        self.assert_same_lines(self.read_parts("counts"), self.dump)
+        self.assertEqual({name for name in self.files() if name.startswith(".")}, set())
+
     def test_listed_parts_stay_even_if_the_job_then_fails(self):
         """The lead dies after writing the manifest, and the survivor can't create its next part."""
         result = self.attempt([*launcher(2), *self.faulty("refuse-later-parts"), *self.IN_PARTS,
@@ -275,6 +281,28 @@ class LateLead(FaultTest):
         result = self.overtake("counts", fail)
         self.assertEqual(result.returncode, 0, result.stderr)
         self.assert_same_lines(self.read("counts"), self.dump)
+
+
+class ControlGroup(FaultTest):
+    def test_no_allocation_passes_its_limit(self):
+        """A large vector is filled or moved between two checks."""
+        self.write("big.fa", b">r\n" + self.rng.randbytes(8_000_000).translate(b"ACGT" * 64))
+
+        def run(mib):
+            with self.started([*launcher(1), *self.faulty("own-group", mib=mib), "unitigs", "big.fa",
+                               "--min-count", 1, "-o", "out.fa"]) as job:
+                errors = job.stderr.read()
+                _, status, usage = os.wait4(job.pid, 0)
+            return status, errors, usage.ru_maxrss // 1024
+
+        status, errors, need = run(1000)
+        self.assertEqual(status, 0, errors)
+        for limit in (need * percent // 100 for percent in (60, 70, 80, 90)):
+            _, errors, peak = run(limit)
+            self.assertRegex(errors, f"too little memory.*control group .* of {limit}.0 MiB")
+            self.assertLessEqual(peak, limit)
+        status, errors, _ = run(need * 115 // 100)
+        self.assertEqual(status, 0, errors)
 
 
 class ChangingInput(FaultTest):
