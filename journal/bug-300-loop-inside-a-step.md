@@ -1,4 +1,4 @@
-# Bug 300: A rank that is one program ahead joins the others' job (open)
+# Bug 300: A rank that is one program ahead joins the others' job (narrowed)
 
 **Found by** a tester of the clients.
 
@@ -22,17 +22,29 @@ And samples still mixed: if each rank had its own part on standard input, in a v
 timeout; if only the later job had the variable; and if `/tmp` filled up between two notes. It was known that they did if a rank skipped a program, if that ended
 before it had loaded Relay, or if the jobs differed only in what a file held. The try was undone.
 
-**Given up.** A narrower form was thought through, and not built: notes that are tied to the rank's shell by id, start time and boot, and that hold only the command.
-That would mend the four refusals as they were found, and still stop the first case. But that case has a legal twin:
+**Fix, in a narrower form.** A note holds only the command, and is tied to the process that the launcher started for the rank, by id, start time and boot.
+The rendezvous refuses a job only if an earlier program under one rank's shell never got into a job, had another command than that rank has now, and another rank has
+exactly that command. A program that exits without asking for a job, or starts itself again, takes its note back. A rank's notes go when it gets into a job,
+and the first rank on each host removes those of shells that have ended.
+
+**Cost.** The first case has a legal twin:
 
     prog A; prog B                    # a loop
     prog A || prog --less-memory A    # a second try
 
-If rank 1's `prog A` is killed, both show Relay the same: that rank has gone on to another command, and the others are still at the first. Only the program knows
-whether the new arguments mean the same sample. So whatever refuses the loop refuses the second try, which works today, and after the very fault that it is written for.
-The same holds for a sample in a variable, a folder or standard input. A rank that skips a program looks like one of a job whose ranks have different arguments.
-Only a name for each job parts them, and to demand one would refuse every job that starts unchanged today.
+If rank 1's `prog A` is killed, both show Relay the same. So the second try, which worked before, now needs `RELAY_JOB_NAME`, and the error says so. A silent wrong
+answer is worse. Two rarer jobs look the same too, and need a name: one whose ranks trade commands just after a job that did not start, and one in which a rank first
+runs exactly another's command as a helper that is killed or ends by `_exit()`. A loop that is out of step fails all of its later jobs. An `Arrival` has grown by
+a fingerprint and a list of them, and a program under a shell makes one empty file before `main()`.
 
-The narrower form is the one to build if it is ever agreed that a second try with other arguments must have a name.
+**Given up.** The rest still mixes, since each case shows Relay the same as an ordinary legal job:
 
-**Tests.** `known_bugs.300-rank_is_a_sample_ahead` and `300-rank_skips_a_sample` show the bug. `launcher.test_loops_in_a_step` has the legal jobs that another try must let run.
+- A rank that skips a program, or whose program is killed before it has loaded Relay, or in which each rank has its own arguments, looks like one of a job whose
+  ranks have different commands. Counting missed jobs was bugs 305 and 306.
+- A program that exits without asking for a job looks like a helper.
+- A sample in a variable, a folder, a file or standard input looks like a second try with the same command. Comparing those was bug 304.
+
+Only a name for each job parts them, and to demand one would refuse every job that starts unchanged today. Nor is a note found if `/tmp` can't be written, if each program
+has its own container, or if a program is killed between two joins.
+
+**Tests.** `launcher.test_loops_in_a_step` has the refusal and the legal jobs. `known_bugs.300-rank_is_a_sample_ahead` and `300-rank_skips_a_sample` show what is left.

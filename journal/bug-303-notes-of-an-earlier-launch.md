@@ -6,6 +6,6 @@
 
 **Cause.** Notes were kept by the launch's name, which differs only between launches that run at once.
 
-**Fix.** That try was undone. **Cost.** Bug 300 is wholly open again.
+**Fix.** That try was undone. **Cost.** Bug 300 was open again, until a narrower fix.
 
 **Test.** `launcher.test_loops_in_a_step`, `test_an_earlier_launch_with_the_same_name_counts_for_nothing`.

@@ -6,6 +6,6 @@
 
 **Cause.** Any change between two programs passed for another sample, even that bash lowers `SHLVL` for its last command.
 
-**Fix.** That try was undone. **Cost.** Bug 300 is wholly open again.
+**Fix.** That try was undone. **Cost.** Bug 300 was open again, until a narrower fix. With that, a second try with other arguments needs a name.
 
-**Test.** `launcher.test_loops_in_a_step`, `test_a_program_that_crashed_may_be_run_again` and `test_it_may_be_run_again_with_other_arguments`.
+**Test.** `launcher.test_loops_in_a_step`, `test_a_program_that_crashed_may_be_run_again` and `test_a_second_try_with_other_arguments_needs_a_name`.

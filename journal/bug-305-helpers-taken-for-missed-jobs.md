@@ -6,6 +6,6 @@
 
 **Cause.** The helpers, and the program before its `exec`, had loaded Relay and never joined. Each counted as a job that this rank had missed.
 
-**Fix.** That try was undone. **Cost.** Bug 300 is wholly open again.
+**Fix.** That try was undone. **Cost.** Bug 300 was open again, until a narrower fix.
 
 **Test.** `launcher.test_loops_in_a_step`, `test_a_helper_of_a_helper_may_be_killed` and `test_a_rank_may_start_itself_again`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only the signal counted as a missed job, so that rank seemed to be ahead.
 
-**Fix.** That try was undone. **Cost.** Bug 300 is wholly open again.
+**Fix.** That try was undone. **Cost.** Bug 300 was open again, until a narrower fix.
 
 **Test.** `launcher.test_loops_in_a_step`, `test_the_loop_goes_on_after_a_sample_that_ends_every_rank`.

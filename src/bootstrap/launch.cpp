@@ -134,4 +134,17 @@ std::optional<Launch> Launch::from_environment() {
   return Launch{*rank, *size, concat(launcher->name, ' ', name), is_first};
 }
 
+int first_process_of_rank() {
+  int first = ::getpid();
+  const Launcher* const launcher = find_launcher();
+  if (launcher == nullptr) return first;
+  for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
+    if (!has_passed_on(process, launcher->rank)) break;
+    // A daemon may have the same rank from an outer launch.
+    if (launcher->daemon != nullptr && os::program_of(process) == launcher->daemon) break;
+    first = process;
+  }
+  return first;
+}
+
 }  // namespace relay::bootstrap

@@ -21,4 +21,7 @@ struct Launch {
   static std::optional<Launch> from_environment();
 };
 
+/// The one that the launcher started for this rank: this process, or an ancestor such as a shell.
+int first_process_of_rank();
+
 }  // namespace relay::bootstrap

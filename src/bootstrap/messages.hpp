@@ -30,6 +30,7 @@
 #include "bootstrap/job_identity.hpp"
 #include "bootstrap/loop_turn.hpp"
 #include "bootstrap/rank_layout.hpp"
+#include "bootstrap/rank_turn.hpp"
 #include "bootstrap/ticket.hpp"
 #include "membership/messages.hpp"
 #include "os/text.hpp"
@@ -76,8 +77,11 @@ struct Arrival {
   Rank rank = 0;
   int job_size = 1;
   std::uint64_t cores_key = 0;
+  RankTurn turn{};
 
-  static auto fields(auto& self) { return std::tie(self.rank, self.job_size, self.cores_key); }
+  static auto fields(auto& self) {
+    return std::tie(self.rank, self.job_size, self.cores_key, self.turn);
+  }
 };
 
 struct Directory {

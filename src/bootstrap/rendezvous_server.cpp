@@ -40,6 +40,7 @@ RendezvousServer::RendezvousServer(os::Poller& poller, os::Socket listener, cons
       turn_(std::move(expecting.turn)),
       seats_(expecting.node_count),
       members_(expecting.job_size),
+      rank_turns_(expecting.job_size),
       is_awaited_(takes_arrivals_) {}
 
 void RendezvousServer::step(Time now) {
@@ -285,6 +286,7 @@ void RendezvousServer::note_arrival(Seat& seat, const Arrival& arrival) {
     return abandon({concat(who, ", and so is one on ", member.host, advice)});
   member.host = seat.node.host;
   seat.ranks.push_back(arrival.rank);
+  rank_turns_[arrival.rank] = arrival.turn;
   ++arrived_count_;
 }
 
@@ -347,6 +349,16 @@ void RendezvousServer::note_absence(const std::vector<Rank>& ranks,
 }
 
 void RendezvousServer::place_nodes() {
+  // Only now that all have come, so that every rank moves on by one program.
+  if (const auto ahead = ranks_ahead(std::exchange(rank_turns_, {})); !ahead.empty()) {
+    return abandon(
+        {concat("an earlier program of rank ", ahead.front(), " on ", members_[ahead.front()].host,
+                " ended without joining, and another rank still runs that command, so this one "
+                "seems to be further on in a loop. "
+                "Give each job its own RELAY_JOB_NAME, the same in all its ranks. A second try "
+                "with other arguments needs one too"),
+         ahead});
+  }
   // An agent may have outlived the processes that it was started for.
   if (takes_arrivals_) std::erase_if(seats_, [](const Seat& seat) { return seat.ranks.empty(); });
   RankLayout layout{.run_id = random_number()};

@@ -115,6 +115,8 @@ class RendezvousServer {
 
   /// By launch rank, with incarnation 0 until the process enrols, and no host until it arrives.
   std::vector<Member> members_;
+  /// By launch rank, until the nodes are placed.
+  std::vector<RankTurn> rank_turns_;
   int arrived_count_ = 0;
   int enrolled_count_ = 0;
   /// A program that never joins may end when it likes, so an absence counts only once some process

@@ -7,6 +7,7 @@
 
 #include "bootstrap/launch.hpp"
 #include "bootstrap/listening.hpp"
+#include "bootstrap/rank_history.hpp"
 #include "insight/stats_file.hpp"
 #include "job/agent_launch.hpp"
 #include "os/cores.hpp"
@@ -39,8 +40,10 @@ AgentClient::AgentClient(const JobOptions& options, const std::optional<Group>& 
     // `srun relay run` has both, and the nearer launcher counts.
     ticket_ = std::move(*ticket);
   } else if (const auto launch = Launch::from_environment(); launch && launch->size > 1) {
+    note_wish_to_join();
     arrive(launch->rank, launch->size, *by_file(launch->name), options);
   }
+  note_arrival();
   if (!ticket_.agent.empty()) os::Lifeline::tie_if_strayed();
 }
 
@@ -81,7 +84,8 @@ void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOpt
       launch_agent(invitation, options, *local, nullptr);
     channel_ =
         Channel::dial(poller_, os::Address::local(name), Secret{invitation.secret}, agent_at(name));
-    channel_->send(wire::encode(ToAgent{Arrival{rank, job_size, os::cores_key()}}));
+    const Arrival arrival{rank, job_size, os::cores_key(), own_turn(invitation.secret)};
+    channel_->send(wire::encode(ToAgent{arrival}));
   };
 
   const Time deadline = Clock::now() + invited_timeout();

@@ -1,6 +1,9 @@
 """Under another launcher, programs follow each other in one step. Ranks that are at one job get into
-it, whatever became of their earlier programs."""
+it, whatever became of their earlier programs, but not one that has left their command behind."""
 
+import os
+import pathlib
+import re
 import secrets
 import shutil
 import signal
@@ -33,6 +36,51 @@ class LoopsInAStep(unittest.TestCase):
             result = programs.finish(rank)
             self.assertEqual((result.returncode, result.stdout), (0, "done\n" * jobs), result.stderr)
 
+    def assert_refused(self, ahead, own, others, jobs=1):
+        for rank in [self.start(rank, own if rank == ahead else others) for rank in range(SIZE)]:
+            result = programs.finish(rank)
+            self.assertEqual(result.stdout, "")
+            refusal = f"(?m)^(?!relay:).* lack of rank {ahead}: .*RELAY_JOB_NAME.*second try with other"
+            self.assertEqual(len(re.findall(refusal, result.stderr)), jobs, result.stderr)
+
+    def test_a_rank_that_is_a_sample_ahead_is_refused(self):
+        # Its B is behind a wrapper, and its C takes the place of the shell.
+        for ahead in [0, 1]:
+            with self.subTest(ahead=ahead):
+                self.setUp()
+                self.assert_refused(ahead, f"{CRASH} A; timeout 100 $PROGRAM B; exec $PROGRAM C",
+                                    "$PROGRAM A; $PROGRAM B", jobs=2)
+
+    def test_a_rank_may_first_run_a_helper_with_the_command_of_another(self):
+        helpers = f"{CRASH} work --help; {EXIT} work"
+        self.assert_done(f"{helpers}; $PROGRAM lead", "$PROGRAM work", "$PROGRAM work")
+
+    def test_an_earlier_shell_with_the_same_name_counts_for_nothing(self):
+        programs.finish(self.start(1, f"{CRASH} lead; true"))
+        self.assert_done("$PROGRAM lead", "$PROGRAM work; true", "$PROGRAM work")
+
+    def test_a_job_puts_the_ranks_in_step(self):
+        job = "$PROGRAM A; $PROGRAM A"
+        self.assert_done(job, f"{CRASH} A; $PROGRAM A; $PROGRAM B", job, jobs=2)
+
+    def test_a_rank_that_starts_itself_again_may_be_run_again(self):
+        # The second image is killed as it waits for the others.
+        again = "BEFORE_JOINING=exec $PROGRAM A"
+        invited = "until ls $RELAY_JOIN_DIR/invitation-* >/dev/null; do sleep 0.01; done"
+        first = f"{again} & {invited}; kill -KILL $!; wait; rm $RELAY_JOIN_DIR/invitation-*; touch cue"
+        others = "until [ -e cue ]; do sleep 0.01; done; $PROGRAM A"
+        self.assert_done(f"{first}; {again}", others, others)
+
+    def test_notes_do_not_pile_up(self):
+        killed = self.start(1, f"{CRASH} A; true")
+        programs.finish(killed)
+        ranks = [self.start(rank, f"{CRASH} B; $PROGRAM B; {EXIT} C; true") for rank in range(SIZE)]
+        for rank in ranks:
+            self.assertEqual(programs.finish(rank).stdout, "done\n")
+        notes = pathlib.Path(f"/tmp/relay-ranks-{os.geteuid()}")
+        for shell in [killed, *ranks]:
+            self.assertEqual(list(notes.glob(f"{shell.pid} *")), [])
+
     def test_ranks_may_run_different_commands_and_trade_them(self):
         self.assert_done(*(f"for word in {words}; do $PROGRAM $word; done"
                            for words in ["a b a", "b c a", "c a b"]), jobs=3)
@@ -51,8 +99,11 @@ class LoopsInAStep(unittest.TestCase):
         job = "$PROGRAM A || $PROGRAM A"
         self.assert_done(job, f"{CRASH} A || $PROGRAM A", job)
 
-    def test_it_may_be_run_again_with_other_arguments(self):
-        self.assert_done("$PROGRAM A", f"{CRASH} A || $PROGRAM A-in-less-memory", "$PROGRAM A")
+    def test_a_second_try_with_other_arguments_needs_a_name(self):
+        own = f"{CRASH} A || $PROGRAM A-in-less-memory"
+        self.assert_refused(1, own, "$PROGRAM A")
+        name = f"export RELAY_JOB_NAME={self.step}; "
+        self.assert_done(name + "$PROGRAM A", name + own, name + "$PROGRAM A")
 
     def test_a_rank_may_start_itself_again(self):
         rest = "A.$RANK; $PROGRAM B.$RANK"

@@ -1,0 +1,173 @@
+#include "bootstrap/rank_history.hpp"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "bootstrap/launch.hpp"
+#include "link/checksum.hpp"
+#include "link/secret.hpp"
+#include "os/environment.hpp"
+#include "os/process_status.hpp"
+#include "os/text.hpp"
+
+namespace relay::bootstrap {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t most_left_behind = 1024;
+
+std::uint64_t hash_of(std::string_view text) {
+  return checksum(std::as_bytes(std::span{text}), 0);
+}
+
+std::string contents_of(const fs::path& path) {
+  // Unlike an iterator, this does not throw if a file of /proc goes while it is read.
+  std::ostringstream bytes;
+  bytes << std::ifstream{path}.rdbuf();
+  return bytes.str();
+}
+
+struct Process {
+  int id = 0;
+  /// Of the boot and the start time, since ids are used again.
+  std::uint64_t birth = 0;
+
+  static Process with_id(int id) {
+    constexpr int place_after_the_name = 20;
+    const std::string status = contents_of(concat("/proc/", id, "/stat"));
+    std::istringstream words{status.substr(status.rfind(')') + 1)};
+    std::string start_time;
+    for (int place = 0; place < place_after_the_name; ++place) words >> start_time;
+    return {id, hash_of(contents_of("/proc/sys/kernel/random/boot_id") + start_time)};
+  }
+  bool operator==(const Process&) const = default;
+  bool is_over() const { return with_id(id) != *this || os::has_ended(id); }
+};
+
+/// All of it is in the file's name.
+struct Note {
+  Process shell;
+  /// Of the launch and the rank.
+  std::uint64_t seat = 0;
+  Process program;
+  std::uint64_t command = 0;
+
+  bool has_the_rank_of(const Note& other) const {
+    return shell == other.shell && seat == other.seat;
+  }
+};
+
+struct History {
+  /// Not under TMPDIR, which a loop may change.
+  fs::path folder = concat("/tmp/relay-ranks-", ::geteuid());
+  Note own;
+  std::atomic<bool> has_asked = false;
+
+  /// Another user may have taken the name.
+  bool has_private_folder() const {
+    struct stat status {};
+    return ::lstat(folder.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+           status.st_uid == ::geteuid() && (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
+  }
+
+  fs::path path_of(const Note& note) const {
+    return folder / concat(note.shell.id, ' ', note.shell.birth, ' ', note.seat, ' ',
+                           note.program.id, ' ', note.program.birth, ' ', note.command);
+  }
+
+  std::vector<Note> notes() const {
+    std::vector<Note> found;
+    if (!has_private_folder()) return found;
+    std::error_code error;
+    for (fs::directory_iterator file{folder, error}; file != fs::end(file); file.increment(error)) {
+      std::istringstream words{file->path().filename().string()};
+      if (Note note; words >> note.shell.id >> note.shell.birth >> note.seat >> note.program.id >>
+                     note.program.birth >> note.command)
+        found.push_back(note);
+    }
+    return found;
+  }
+
+  void remove(const Note& note) const { ::unlink(path_of(note).c_str()); }
+};
+
+bool has_name() {
+  return os::text_from_environment("RELAY_JOB_NAME").has_value();
+}
+
+History* history();
+
+void note_exit() {
+  const History* const kept = history();
+  if (kept->own.program.id == ::getpid() && !kept->has_asked) kept->remove(kept->own);
+}
+
+History* start_history() try {
+  // A name is the user's own word for which processes are one job.
+  if (has_name() || os::text_from_environment("RELAY_TICKET")) return nullptr;
+  const auto launch = Launch::from_environment();
+  if (!launch || launch->size == 1) return nullptr;
+  const Note own{Process::with_id(first_process_of_rank()),
+                 hash_of(concat(launch->name, ' ', launch->rank)), Process::with_id(::getpid()),
+                 hash_of(contents_of("/proc/self/cmdline"))};
+  auto* const started = new History{.own = own};
+  for (const Note& note : started->notes()) {
+    // A program that has started itself again with exec() has missed nothing.
+    if (note.program == own.program || (launch->is_first_on_host && note.shell.is_over()))
+      started->remove(note);
+  }
+  // Without a shell, no program can follow.
+  if (own.shell == own.program) return started;
+  if (::mkdir(started->folder.c_str(), S_IRWXU) == 0) ::chmod(started->folder.c_str(), S_IRWXU);
+  if (started->has_private_folder() && std::ofstream{started->path_of(own)}) std::atexit(note_exit);
+  return started;
+} catch (const std::exception&) {
+  // This is before main(). Job::join() will say what is wrong with the variables.
+  return nullptr;
+}
+
+/// Null if none is kept. It is never destroyed, since a program may join as it exits.
+History* history() {
+  static History* const kept = start_history();
+  return kept;
+}
+
+[[maybe_unused]] const History* const history_from_the_start = history();
+
+}  // namespace
+
+void note_wish_to_join() {
+  if (History* const kept = history()) kept->has_asked = true;
+}
+
+RankTurn own_turn(const std::string& secret) {
+  const History* const kept = history();
+  if (kept == nullptr || !kept->has_asked || has_name()) return {};
+  const auto fingerprint = [&](const Note& note) {
+    return hash_of(Secret{concat(secret, note.command)}.fingerprint());
+  };
+  RankTurn turn{fingerprint(kept->own), {}};
+  for (const Note& note : kept->notes()) {
+    if (note.has_the_rank_of(kept->own) && note.command != kept->own.command &&
+        note.program.is_over() && turn.left_behind.size() < most_left_behind)
+      turn.left_behind.push_back(fingerprint(note));
+  }
+  return turn;
+}
+
+void note_arrival() {
+  const History* const kept = history();
+  if (kept == nullptr) return;
+  for (const Note& note : kept->notes()) {
+    if (note.has_the_rank_of(kept->own)) kept->remove(note);
+  }
+}
+
+}  // namespace relay::bootstrap

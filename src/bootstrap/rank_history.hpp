@@ -1,0 +1,22 @@
+// What a program leaves for the next one under its rank's shell, so that this one knows its
+// RankTurn. It is an empty file in a private folder, made as the library is loaded, since a program
+// may be killed long before it joins. It goes when the rank gets into a job, or the program exits
+// without having asked for one, or else with the next launch after the shell has ended.
+#pragma once
+
+#include <string>
+
+#include "bootstrap/rank_turn.hpp"
+
+namespace relay::bootstrap {
+
+/// From now on, this program has missed a job unless note_arrival() follows.
+void note_wish_to_join();
+
+/// Empty unless it has wished to join. Nobody without the secret can test a guess against it.
+RankTurn own_turn(const std::string& secret);
+
+/// This program has got into a job.
+void note_arrival();
+
+}  // namespace relay::bootstrap
