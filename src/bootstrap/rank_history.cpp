@@ -1,24 +1,17 @@
 #include "bootstrap/rank_history.hpp"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <atomic>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
-#include <iomanip>
-#include <set>
 #include <sstream>
-#include <utility>
 
 #include "bootstrap/launch.hpp"
 #include "link/checksum.hpp"
 #include "link/secret.hpp"
-#include "link/wire.hpp"
-#include "os/descriptor.hpp"
 #include "os/environment.hpp"
 #include "os/process_status.hpp"
 #include "os/text.hpp"
@@ -28,35 +21,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Of a note whose program counts as no missed job: it exited without asking for one, or its rank
-/// has been in one since.
-constexpr const char* settled_suffix = ".settled";
 constexpr std::size_t most_left_behind = 1024;
-constexpr auto time_to_keep = std::chrono::days{30};
-constexpr int starts_for_each_tidying = 64;
 
-struct Note {
-  int process = 0;
-  /// Process ids are used again, and at once if each program has a container.
-  std::string start_time;
-  int parent = 0;
-  /// As in RankTurn.
-  std::vector<std::uint64_t> marks;
-
-  static auto fields(auto& self) {
-    return std::tie(self.process, self.start_time, self.parent, self.marks);
-  }
-};
-
-struct History {
-  Note own;
-  /// Empty if no note could be left.
-  fs::path path;
-  std::atomic<bool> has_asked = false;
-};
-
-std::uint64_t hash_of(std::string_view text, std::uint64_t seed = 0) {
-  return checksum(std::as_bytes(std::span{text}), seed);
+std::uint64_t hash_of(std::string_view text) {
+  return checksum(std::as_bytes(std::span{text}), 0);
 }
 
 std::string contents_of(const fs::path& path) {
@@ -66,97 +34,69 @@ std::string contents_of(const fs::path& path) {
   return bytes.str();
 }
 
-/// Empty if it has gone.
-std::string start_time_of(int process) {
-  constexpr int place_after_the_name = 20;
-  const std::string status = contents_of(concat("/proc/", process, "/stat"));
-  std::istringstream words{status.substr(status.rfind(')') + 1)};
-  std::string word;
-  for (int place = 0; place < place_after_the_name; ++place) words >> word;
-  return word;
-}
+struct Process {
+  int id = 0;
+  /// Of the boot and the start time, since ids are used again.
+  std::uint64_t birth = 0;
 
-std::vector<std::uint64_t> own_marks() {
-  const std::uint64_t command = hash_of(contents_of("/proc/self/cmdline"));
-  std::vector<std::uint64_t> marks{command};
-  std::error_code ignored;
-  for (const char* const link : {"/proc/self/cwd", "/proc/self/fd/0"}) {
-    marks.push_back(hash_of(link + fs::read_symlink(link, ignored).string(), command));
+  static Process with_id(int id) {
+    constexpr int place_after_the_name = 20;
+    const std::string status = contents_of(concat("/proc/", id, "/stat"));
+    std::istringstream words{status.substr(status.rfind(')') + 1)};
+    std::string start_time;
+    for (int place = 0; place < place_after_the_name; ++place) words >> start_time;
+    return {id, hash_of(contents_of("/proc/sys/kernel/random/boot_id") + start_time)};
   }
-  for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
-    marks.push_back(hash_of(*entry, command));
+  bool operator==(const Process&) const = default;
+  bool is_over() const { return with_id(id) != *this || os::has_ended(id); }
+};
+
+/// All of it is in the file's name.
+struct Note {
+  Process shell;
+  /// Of the launch and the rank.
+  std::uint64_t seat = 0;
+  Process program;
+  std::uint64_t command = 0;
+
+  bool has_the_rank_of(const Note& other) const {
+    return shell == other.shell && seat == other.seat;
   }
-  return marks;
-}
+};
 
-/// It may be there already.
-bool make_private_folder(const fs::path& folder) {
-  if (::mkdir(folder.c_str(), S_IRWXU) == 0) ::chmod(folder.c_str(), S_IRWXU);
-  struct stat status {};
-  return ::lstat(folder.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
-         status.st_uid == ::geteuid() && (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
-}
+struct History {
+  /// Not under TMPDIR, which a loop may change.
+  fs::path folder = concat("/tmp/relay-ranks-", ::geteuid());
+  Note own;
+  std::atomic<bool> has_asked = false;
 
-/// The newest first, if they are notes.
-std::vector<fs::path> paths_in(const fs::path& folder) {
-  std::vector<fs::path> paths;
-  std::error_code error;
-  for (fs::directory_iterator file{folder, error}; file != fs::end(file); file.increment(error)) {
-    paths.push_back(file->path());
+  /// Another user may have taken the name.
+  bool has_private_folder() const {
+    struct stat status {};
+    return ::lstat(folder.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+           status.st_uid == ::geteuid() && (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
   }
-  std::ranges::sort(paths, std::greater{});
-  return paths;
-}
 
-void remove_old_folders(const fs::path& parent) {
-  const auto limit = fs::file_time_type::clock::now() - time_to_keep;
-  for (const fs::path& folder : paths_in(parent)) {
+  fs::path path_of(const Note& note) const {
+    return folder / concat(note.shell.id, ' ', note.shell.birth, ' ', note.seat, ' ',
+                           note.program.id, ' ', note.program.birth, ' ', note.command);
+  }
+
+  std::vector<Note> notes() const {
+    std::vector<Note> found;
+    if (!has_private_folder()) return found;
     std::error_code error;
-    if (fs::last_write_time(folder, error) < limit && !error) fs::remove_all(folder, error);
+    for (fs::directory_iterator file{folder, error}; file != fs::end(file); file.increment(error)) {
+      std::istringstream words{file->path().filename().string()};
+      if (Note note; words >> note.shell.id >> note.shell.birth >> note.seat >> note.program.id >>
+                     note.program.birth >> note.command)
+        found.push_back(note);
+    }
+    return found;
   }
-}
 
-/// Not under TMPDIR, which a loop may change. Another user may have taken the name in /tmp.
-fs::path leave_note(const Launch& launch, const Note& note) {
-  const wire::Bytes bytes = wire::encode(note);
-  const std::string seat = concat(launch.name, ' ', launch.rank, '/', launch.size);
-  for (const char* const place : {"/tmp", "/dev/shm"}) {
-    const fs::path parent = concat(place, "/relay-ranks-", ::geteuid());
-    if (!make_private_folder(parent)) continue;
-    if (note.process % starts_for_each_tidying == 0) remove_old_folders(parent);
-    const fs::path folder = parent / concat(hash_of(seat));
-    if (!make_private_folder(folder)) continue;
-    const auto now = std::chrono::steady_clock::now().time_since_epoch();
-    fs::path path =
-        folder / concat(std::setfill('0'), std::setw(20), now.count(), '-', note.process);
-    const os::Descriptor file{
-        ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR)};
-    if (!file) continue;
-    ::fchmod(file.number(), S_IRUSR);
-    if (::write(file.number(), bytes.data(), bytes.size()) == std::ssize(bytes)) return path;
-    ::unlink(path.c_str());
-  }
-  return {};
-}
-
-std::optional<Note> read_note(const fs::path& path) {
-  const std::string bytes = contents_of(path);
-  return wire::decode<Note>(std::as_bytes(std::span{bytes}));
-}
-
-/// Nothing unless it is of a program that came before this one, and is over.
-std::optional<Note> read_predecessor(const fs::path& path, const History& kept) {
-  if (path >= kept.path) return std::nullopt;
-  auto note = read_note(path);
-  if (!note || note->marks.empty()) return std::nullopt;
-  const bool is_over =
-      start_time_of(note->process) != note->start_time || os::has_ended(note->process);
-  return is_over ? note : std::nullopt;
-}
-
-void settle(const fs::path& path) {
-  if (!path.has_extension()) ::rename(path.c_str(), (path.string() + settled_suffix).c_str());
-}
+  void remove(const Note& note) const { ::unlink(path_of(note).c_str()); }
+};
 
 bool has_name() {
   return os::text_from_environment("RELAY_JOB_NAME").has_value();
@@ -166,15 +106,7 @@ History* history();
 
 void note_exit() {
   const History* const kept = history();
-  if (kept->own.process != ::getpid()) return;
-  if (!kept->has_asked) settle(kept->path);
-  // Its helpers may have loaded the library too, and been killed, as those of a pool are.
-  for (const fs::path& path : paths_in(kept->path.parent_path())) {
-    if (path <= kept->path) break;
-    const auto note = read_note(path);
-    if (note && note->parent == kept->own.process) ::unlink(path.c_str());
-  }
-  ::rmdir(kept->path.parent_path().c_str());
+  if (kept->own.program.id == ::getpid() && !kept->has_asked) kept->remove(kept->own);
 }
 
 History* start_history() try {
@@ -182,10 +114,19 @@ History* start_history() try {
   if (has_name() || os::text_from_environment("RELAY_TICKET")) return nullptr;
   const auto launch = Launch::from_environment();
   if (!launch || launch->size == 1) return nullptr;
-  auto* const started =
-      new History{{::getpid(), start_time_of(::getpid()), ::getppid(), own_marks()}};
-  started->path = leave_note(*launch, started->own);
-  if (!started->path.empty()) std::atexit(note_exit);
+  const Note own{Process::with_id(first_process_of_rank()),
+                 hash_of(concat(launch->name, ' ', launch->rank)), Process::with_id(::getpid()),
+                 hash_of(contents_of("/proc/self/cmdline"))};
+  auto* const started = new History{.own = own};
+  for (const Note& note : started->notes()) {
+    // A program that has started itself again with exec() has missed nothing.
+    if (note.program == own.program || (launch->is_first_on_host && note.shell.is_over()))
+      started->remove(note);
+  }
+  // Without a shell, no program can follow.
+  if (own.shell == own.program) return started;
+  if (::mkdir(started->folder.c_str(), S_IRWXU) == 0) ::chmod(started->folder.c_str(), S_IRWXU);
+  if (started->has_private_folder() && std::ofstream{started->path_of(own)}) std::atexit(note_exit);
   return started;
 } catch (const std::exception&) {
   // This is before main(). Job::join() will say what is wrong with the variables.
@@ -208,40 +149,25 @@ void note_wish_to_join() {
 
 RankTurn own_turn(const std::string& secret) {
   const History* const kept = history();
-  if (kept == nullptr || has_name()) return {};
-
-  const std::vector<std::uint64_t>& own = kept->own.marks;
-  RankTurn turn{.marks = own};
-  std::set<std::uint64_t> seen{own.begin(), own.end()};
-  std::uint64_t next_command = own.front();
-  for (const fs::path& path : paths_in(kept->path.parent_path())) {
-    std::optional<Note> note = read_predecessor(path, *kept);
-    if (!note) continue;
-    const std::uint64_t command = note->marks.front();
-    // A command that is run again at once is another try at one job.
-    if (!path.has_extension() && std::exchange(next_command, command) != command)
-      ++turn.missed_jobs;
-    if (command != own.front()) note->marks.resize(1);
-    for (const std::uint64_t mark : note->marks) {
-      if (turn.left_behind.size() < most_left_behind && seen.insert(mark).second)
-        turn.left_behind.push_back(mark);
-    }
-  }
-  for (auto* const marks : {&turn.marks, &turn.left_behind}) {
-    for (std::uint64_t& mark : *marks) mark = hash_of(Secret{concat(secret, mark)}.fingerprint());
+  if (kept == nullptr || !kept->has_asked || has_name()) return {};
+  const auto fingerprint = [&](const Note& note) {
+    return hash_of(Secret{concat(secret, note.command)}.fingerprint());
+  };
+  RankTurn turn{fingerprint(kept->own), {}};
+  for (const Note& note : kept->notes()) {
+    if (note.has_the_rank_of(kept->own) && note.command != kept->own.command &&
+        note.program.is_over() && turn.left_behind.size() < most_left_behind)
+      turn.left_behind.push_back(fingerprint(note));
   }
   return turn;
 }
 
 void note_arrival() {
   const History* const kept = history();
-  if (kept == nullptr || kept->path.empty()) return;
-  ::unlink(kept->path.c_str());
-  // The others stay, since a rank may be ahead by a command that the loop runs twice.
-  for (const fs::path& path : paths_in(kept->path.parent_path())) {
-    if (read_predecessor(path, *kept)) settle(path);
+  if (kept == nullptr) return;
+  for (const Note& note : kept->notes()) {
+    if (note.has_the_rank_of(kept->own)) kept->remove(note);
   }
-  ::rmdir(kept->path.parent_path().c_str());
 }
 
 }  // namespace relay::bootstrap

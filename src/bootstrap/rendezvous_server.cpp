@@ -352,10 +352,11 @@ void RendezvousServer::place_nodes() {
   // Only now that all have come, so that every rank moves on by one program.
   if (const auto ahead = ranks_ahead(std::exchange(rank_turns_, {})); !ahead.empty()) {
     return abandon(
-        {concat(
-             "an earlier program of rank ", ahead.front(), " on ", members_[ahead.front()].host,
-             " ended without joining, so that rank seems to be further on in a loop than others. "
-             "Give each job its own RELAY_JOB_NAME, the same in all its ranks"),
+        {concat("an earlier program of rank ", ahead.front(), " on ", members_[ahead.front()].host,
+                " ended without joining, and another rank still runs that command, so this one "
+                "seems to be further on in a loop. "
+                "Give each job its own RELAY_JOB_NAME, the same in all its ranks. A second try "
+                "with other arguments needs one too"),
          ahead});
   }
   // An agent may have outlived the processes that it was started for.
