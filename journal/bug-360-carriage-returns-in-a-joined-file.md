@@ -12,3 +12,5 @@ with such a file in its middle.
 **Test.** `kmer.errors.BadInput`, `test_such_lines_after_those_of_a_sound_file`.
 
 **Cost.** One more scan of each header. A stray carriage return in a header is now refused in any record, as it was in the first.
+
+**Attempt to break it.** 44 legal files with CRLF were counted as before, and 44 with such a record in the middle were refused.

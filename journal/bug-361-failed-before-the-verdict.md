@@ -12,3 +12,5 @@ So `convey_free` refused its other open conveyors, which the documents tell it t
 **Test.** `c.convey.failure`, `test_after_an_error_of_its_own_a_process_finds_the_job_failed`.
 
 **Cost.** That wait, after such an error only.
+
+**Attempt to break it.** Twelve jobs with a local error did not hang. It found the older [bug 365](bug-365-convey-free-frees-the-failure.md). A paused agent and a cut were not tried.

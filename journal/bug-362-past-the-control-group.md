@@ -17,3 +17,6 @@ In 18 runs of the tester's script, the worst is now 0.96. No real control group 
 
 **Cost.** One more look at the figures in each check, and one for each allocation of several MiB. Near the limit there are more, and a run may be refused
 for memory that it had reserved and would not have filled, such as the rest of a slab of 8 MiB. A run of 244 MiB passed under a limit of 268.
+
+**Attempt to break it.** In about 140 runs with limits above 100 MiB the worst peak was 1.01 of the limit. Below that it saw up to 1.36, which could not be told from the lag of the stand-in for a control group.
+Touching whole slabs costs up to 8 MiB a process, so 32 processes that need 155 MiB are now refused at a limit of 256 MiB. That stays: it is a clear error, and a job that passes its limit is killed.

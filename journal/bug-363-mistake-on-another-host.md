@@ -14,3 +14,5 @@ won't do, since the mistake may be that the statistics would overwrite an input.
 **Cost.** A mistake that all hosts have is printed once for each, and so is the help.
 
 **Limit.** If a wrapper gives the processes of one host different arguments, only the first explains its mistake. The launcher names the others and their code.
+
+**Attempt to break it.** Nine ways of launching printed one message for each host. By reading, a replacement under `--restart` prints none.

@@ -120,10 +120,17 @@ const char* relay_job_host_of(const relay_job* job, int rank) {
 int relay_job_failure(relay_job* job, relay_failure* failure) {
   return guarded([&] {
     required(failure, "the place for the failure");
-    job->failure = job_of(job).failure();
-    if (!job->failure) return 0;
-    *failure = {reason_for_c(job->failure->reason), job->failure->lost.data(),
-                job->failure->lost.size(), job->failure->message.c_str()};
+    std::optional<relay::Failure> found = job_of(job).failure();
+    if (!found) return 0;
+    const auto is_same = [&](const relay::Failure& known) {
+      return known.reason == found->reason && known.lost == found->lost &&
+             known.message == found->message;
+    };
+    if (job->failures.empty() || !is_same(job->failures.back()))
+      job->failures.push_back(std::move(*found));
+    const relay::Failure& kept = job->failures.back();
+    *failure = {reason_for_c(kept.reason), kept.lost.data(), kept.lost.size(),
+                kept.message.c_str()};
     return 1;
   });
 }

@@ -1,12 +1,13 @@
 // What a relay_job handle points to.
 #pragma once
 
-#include <optional>
+#include <list>
 
 #include "relay/job.hpp"
 
 struct relay_job {
   relay::Job job;
-  /// Owns what the last relay_failure points to.
-  std::optional<relay::Failure> failure;
+  /// Owns what each relay_failure points to. None is dropped, since convey.h asks for them too,
+  /// unknown to a caller that still holds one.
+  std::list<relay::Failure> failures;
 };

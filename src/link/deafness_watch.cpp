@@ -60,10 +60,12 @@ bool DeafnessWatch::examine(os::Socket& socket, Duration patience) {
 }
 
 /// Keepalive by itself asks so seldom that chance may lose every probe. But a cut must hold few,
-/// since they count towards tcp_retries2: these stop while the host is late, and about four fit
-/// into the time that it takes to notice that.
+/// since they count towards tcp_retries2. So these begin only once keepalive has asked in vain for
+/// a whole timeout, and stop while the host is late.
 bool DeafnessWatch::take_probe(const os::PeerSigns& signs, Duration patience, Time now) {
   if (waiting_since_ == never || !signs.is_waiting || signs.backlog_bytes > 0) return false;
+  constexpr int probes_in_a_timeout = 5;
+  if (signs.unanswered < probes_in_a_timeout) return false;
   if (was_host_late_ || now - late_at_seen_ < agents_pause) return false;
   if (now - std::max(waiting_since_, probed_at_) < patience / 40) return false;
   probed_at_ = now;
@@ -116,7 +118,9 @@ bool DeafnessWatch::look(const os::PeerSigns& signs, Duration patience, Time now
   // The kernel counts in ticks, so an old acknowledgement seems to move a little from look to look.
   const Time heard_at = now - signs.silence;
   const bool is_news = heard_at > std::exchange(mid_silence_, now - signs.silence / 2);
-  if (waiting_since_ == never || (is_news && heard_at > waiting_since_)) {
+  // An answer may have come within a tick of the look that began the wait.
+  const bool is_idle = !signs.is_waiting && signs.backlog_bytes == 0;
+  if (waiting_since_ == never || is_idle || (is_news && heard_at > waiting_since_)) {
     waiting_since_ = signs.is_waiting ? now : never;
     // A packet that acknowledges nothing new shows that the peer is heard, but leaves the kernel's
     // count of retries as it was, and the next one far off.

@@ -3,6 +3,7 @@
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 
 #include "convey.h"
 #include "harness.h"
@@ -114,7 +115,10 @@ static void meets_an_error_of_its_own(void) {
   relay_failure failure;
   CHECK(relay_job_failure(convey_job(), &failure) == 1);
   CHECK(failure.reason == RELAY_REASON_ABORTED);
+  char message[256];
+  snprintf(message, sizeof message, "%s", failure.message);
   CHECK(convey_free(open) == convey_OK && convey_free(second) == convey_OK);
+  CHECK(strncmp(message, failure.message, sizeof message - 1) == 0);
   puts("finished");
 }
 

@@ -261,7 +261,23 @@ TEST_F(Watched, AnIdleOneIsProbedOftenAndIsDeafNoLater) {
   signs.backlog_bytes = 0;
   EXPECT_FALSE(is_deaf_within(patience - 1s));
   EXPECT_TRUE(is_deaf_within(1s));
-  EXPECT_EQ(probes, 30);
+  EXPECT_EQ(probes, 25);
+}
+
+TEST_F(Watched, NoProbeIsAddedToTheFourThatFitIntoATimeout) {
+  signs.is_waiting = true;
+  signs.unanswered = signs.tries = 4;
+  EXPECT_FALSE(is_deaf_within(30s));
+  EXPECT_EQ(probes, 0);
+}
+
+TEST_F(Watched, AWaitEndsWithItsAnswerThoughThatSeemsNoNewerThanTheLook) {
+  send();
+  EXPECT_FALSE(is_deaf_within(1s));
+  acknowledge();
+  EXPECT_FALSE(is_deaf_within(30s));
+  send();
+  EXPECT_FALSE(is_deaf_within(patience - 1s));
 }
 
 TEST_F(Watched, OnlyAnIdleOneThatWaitsIsProbed) {
@@ -283,7 +299,7 @@ TEST_F(Watched, FewProbesFitIntoACut) {
   is_agent_paused = true;
   agent_ran_at = now - 2s;
   EXPECT_FALSE(is_deaf_within(patience));
-  EXPECT_EQ(probes, 2);
+  EXPECT_EQ(probes, 0);
 }
 
 TEST(DeafnessWatch, RepeatsTheLostProbeOfAnIdleSocketUntilItIsAnswered) {
@@ -300,8 +316,10 @@ TEST(DeafnessWatch, RepeatsTheLostProbeOfAnIdleSocketUntilItIsAnswered) {
   };
 
   test::hear_only(idle.descriptor().number(), test::no_port);
+  idle.keep_alive(1s);
+  ASSERT_TRUE(comes_to([](const os::PeerSigns& signs) { return signs.unanswered >= 5; }));
   idle.keep_alive(1s, /*retry_interval=*/1h);
-  ASSERT_TRUE(comes_to([](const os::PeerSigns& signs) { return signs.unanswered >= 3; }));
+  ASSERT_TRUE(comes_to([](const os::PeerSigns& signs) { return signs.unanswered >= 9; }));
   test::hear_only(idle.descriptor().number(), listener.own_address().port());
   EXPECT_TRUE(comes_to([](const os::PeerSigns& signs) { return !signs.is_waiting; }));
 }
