@@ -32,11 +32,12 @@ ConveyorBase::ConveyorBase(ConveyorBase&& other) noexcept : job_(other.job_) {
 }
 
 ConveyorBase& ConveyorBase::operator=(ConveyorBase&& other) noexcept {
+  // First, since the old station takes its last counts from the cursors.
+  abandon_if_inherited(station_);
+  station_ = std::move(other.station_);
   push_ = std::exchange(other.push_, {});
   pull_ = std::exchange(other.pull_, {});
   was_peek_empty_ = other.was_peek_empty_;
-  abandon_if_inherited(station_);
-  station_ = std::move(other.station_);
   job_ = other.job_;
   if (station_) station_->engine().attach(push_, pull_);
   return *this;

@@ -1,5 +1,7 @@
 #include "conveyor/probe.hpp"
 
+#include <algorithm>
+#include <new>
 #include <utility>
 
 namespace relay {
@@ -17,11 +19,12 @@ constexpr Duration short_epoch = 1ms;
 
 Probe::Probe(insight::Logbook& logbook, const Roster& roster, ConveyorId conveyor, Duration max_nap)
     : logbook_(logbook),
-      page_(logbook.open_page(roster.generation, conveyor)),
+      page_(logbook.open_page(roster.generation, conveyor, [this] { catch_up(); })),
       roster_(roster),
       absence_(max_nap + scheduling_allowance) {}
 
 Probe::~Probe() {
+  catch_up();
   logbook_.idle_meter().remove(*this);
   logbook_.close_page(page_);
 }
@@ -61,6 +64,22 @@ void Probe::look(const Call& call) {
 }
 
 void Probe::sample(const Call& call) {
+  record(call.now, logbook_.idle_meter().take());
+  next_sample_ = call.now + sample_interval;
+}
+
+void Probe::catch_up() noexcept {
+  if (!logbook_.keeps_history() || epoch_ == 0) return;
+  if (engine_->pushed() == recorded_.pushed && engine_->pulled() == recorded_.delivered) return;
+  try {
+    // Nobody knows how the time since the last sample was spent, so this one covers none.
+    record(since_, {});
+  } catch (const std::bad_alloc&) {
+    // The statistics are not worth the process.
+  }
+}
+
+void Probe::record(Time until, insight::Idleness idleness) {
   auto link = links_.begin();
   for (Porter& porter : engine_->porters()) {
     for (LinkLoad& load : porter.loads()) {
@@ -70,16 +89,17 @@ void Probe::sample(const Call& call) {
     }
   }
   const Statistics statistics = engine_->statistics();
-  const insight::Counts counts{statistics.pushed, statistics.pulled, statistics.wire_bytes};
+  // An unpull() may follow catch_up().
+  const insight::Counts counts{statistics.pushed, std::max(statistics.pulled, recorded_.delivered),
+                               statistics.wire_bytes};
   logbook_.record(page_, {.from = since_,
-                          .to = call.now,
-                          .was_away = call.now - since_ > absence_,
-                          .idleness = logbook_.idle_meter().take(),
+                          .to = until,
+                          .was_away = until - since_ > absence_,
+                          .idleness = idleness,
                           .counts = counts - recorded_,
                           .links = links_});
   recorded_ = counts;
-  since_ = call.now;
-  next_sample_ = call.now + sample_interval;
+  since_ = until;
 }
 
 }  // namespace relay

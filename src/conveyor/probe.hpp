@@ -44,6 +44,9 @@ class Probe final : private insight::IdleMeter::Source {
 
   void look(const Call& call);
   void sample(const Call& call);
+  /// For an epoch that may see no further advance().
+  void catch_up() noexcept;
+  void record(Time until, insight::Idleness idleness);
 
   insight::Logbook& logbook_;
   insight::Logbook::Page& page_;

@@ -26,9 +26,17 @@ Logbook::Logbook(bool keeps_history)
     : keeps_history_(keeps_history),
       opening_date_(in_microseconds(std::chrono::system_clock::now().time_since_epoch())) {}
 
-Logbook::Page& Logbook::open_page(int generation, ConveyorId conveyor) {
+Logbook::Page& Logbook::open_page(int generation, ConveyorId conveyor,
+                                  std::function<void()> catch_up) {
   const std::scoped_lock lock{mutex_};
-  return pages_.emplace_back(generation, conveyor);
+  return pages_.emplace_back(generation, conveyor, std::move(catch_up));
+}
+
+void Logbook::catch_up() {
+  // No other thread changes the list, and each record takes the lock.
+  for (const Page& page : pages_) {
+    if (page.catch_up_) page.catch_up_();
+  }
 }
 
 void Logbook::close_page(const Page& page) {
@@ -95,7 +103,7 @@ Microseconds Logbook::date_of(Time time) const {
 void Logbook::add_to_history(const Sample& sample, Microseconds full) {
   const Microseconds to = date_of(sample.to);
   const Microseconds from = date_of(std::clamp(accounted_until_, sample.from, sample.to));
-  accounted_until_ = sample.to;
+  accounted_until_ = std::max(accounted_until_, sample.to);
 
   const TimeSpent time = divide(to - from, sample);
   timeline_.spread(from, to, {.time = time});

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <list>
 #include <map>
 #include <mutex>
@@ -39,7 +40,8 @@ class Logbook {
   /// A conveyor's place in the logbook.
   class Page {
    public:
-    Page(int generation, ConveyorId conveyor) : generation_(generation), conveyor_(conveyor) {}
+    Page(int generation, ConveyorId conveyor, std::function<void()> catch_up)
+        : generation_(generation), conveyor_(conveyor), catch_up_(std::move(catch_up)) {}
 
     /// Takes no lock, since an epoch may last only microseconds.
     void set_position(Epoch epoch, Phase phase) {
@@ -62,6 +64,7 @@ class Logbook {
 
     int generation_;
     ConveyorId conveyor_;
+    std::function<void()> catch_up_;
     std::atomic<std::uint64_t> position_ = 0;
     std::atomic<std::uint64_t> unsampled_pushed_ = 0;
     std::atomic<std::uint64_t> unsampled_delivered_ = 0;
@@ -75,7 +78,9 @@ class Logbook {
   /// For the application's thread alone. Only the history needs it.
   IdleMeter& idle_meter() { return idle_meter_; }
 
-  Page& open_page(int generation, ConveyorId conveyor);
+  Page& open_page(int generation, ConveyorId conveyor, std::function<void()> catch_up = {});
+  /// Has every conveyor record what has moved since its last sample. For the application's thread.
+  void catch_up();
   void close_page(const Page& page);
   void record(Page& page, const Sample& sample);
   /// Only the first for each generation counts. Its time is filled in.

@@ -151,6 +151,7 @@ void Process::leave(Leave notice) {
   const bool has_finished =
       conduct().unfinished == 0 && last_failure_reported_ < latest_generation_;
   conduct().has_chosen_to_end = true;
+  logbook().catch_up();
   observer_.close(has_finished, [&](bool awaits_ruling) {
     control_->run([&](ControlPlane& plane, Time) {
       plane.resign({notice.is_by_exception, awaits_ruling});
@@ -200,6 +201,8 @@ void Process::count_unfinished(const Generation& generation, int change) {
 void Process::note_failure(const Generation& generation) {
   if (generation.roster.generation <= last_failure_reported_) return;
   last_failure_reported_ = generation.roster.generation;
+  // The writer may ask for the account before this process leaves.
+  logbook().catch_up();
   observer_.look_for_failure();
   if (!control_) return;
   control_->run([&](ControlPlane& plane, Time) {

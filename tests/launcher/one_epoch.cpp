@@ -1,7 +1,8 @@
 // A process for the launcher's tests that runs one epoch, prints "done", and ends. Its argument
 // says how it strays from that, and a second one names the only rank that does. After a failure it
 // exits with 3, or with REGROUP set regroups and ends well. With BEFORE_JOINING set to "crash"
-// or "exit", it does that instead.
+// or "exit", it does that instead. With AFTER_TRAFFIC set, it moves some items, prints its rank and
+// counts, and gives up the epoch in that way.
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/inotify.h>
@@ -49,6 +50,20 @@ int main(int argc, char** argv) {
     if (::syscall(SYS_clone, flags, 0, 0, 0, 0) != 0) std::raise(SIGKILL);
     char letter = 0;
     ::_exit(static_cast<int>(::read(STDIN_FILENO, &letter, 1)));
+  }
+  if (const char* const ending = std::getenv("AFTER_TRAFFIC")) {
+    int pushed = 0, pulled = 0;
+    while (pulled < 1000 && conveyor.advance(false) == relay::Status::working) {
+      for (int turn = 0; turn < 100 && conveyor.push(job.rank(), 0); ++turn) ++pushed;
+      while (pulled < 1000 && conveyor.pull()) ++pulled;
+    }
+    std::printf("%d %d %d\n", job.rank(), pushed, pulled);
+    std::fflush(stdout);
+    if (ending == std::string{"abort"}) job.abort("bad item");
+    if (ending == std::string{"leave"}) job.leave();
+    if (ending == std::string{"replace"}) conveyor = relay::Conveyor<int>{job};
+    while (is_told("hang")) ::pause();
+    return 1;
   }
   if (is_told("return-within")) return 0;
   if (is_told("quit-within")) std::_Exit(0);

@@ -487,6 +487,26 @@ class Statistics(LauncherTest):
         self.assertEqual([rows[rank]["reported"] for rank in (0, 2)], [True, True])
 
 
+class LastCounts(LauncherTest):
+    def assert_exact(self, ending, size, *how):
+        path = self.folder / f"{ending}{size}.json"
+        launcher = self.start("-n", size, "--stats", path, "env", f"AFTER_TRAFFIC={ending}",
+                              ONE_EPOCH, *how)
+        counts = sorted(launcher.lines(size))
+        wait_until(path.exists, "the statistics are written")
+        rows = json.loads(path.read_text())["processes"]
+        self.assertEqual([f"{row['rank']} {row['pushed']} {row['delivered']}" for row in rows],
+                         counts)
+
+    def test_they_are_exact_though_no_advance_follows(self):
+        for ending in ("return", "abort", "leave", "replace"):
+            with self.subTest(ending=ending):
+                self.assert_exact(ending, 1)
+
+    def test_also_if_one_that_has_aborted_is_asked_for_them(self):
+        self.assert_exact("abort", 2, "hang", 1)
+
+
 class LostHolder(LauncherTest):
     """The process that has the others' accounts does not write the last edition."""
 
