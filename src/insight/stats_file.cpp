@@ -157,18 +157,22 @@ bool tells_more(const fs::path& path, const Edition& edition, const Summary& sum
          std::pair{stage, reported} > std::pair{edition.stage(), summary.reported()};
 }
 
+bool begins_like_stats(std::istream& file) {
+  std::string head(64, ' ');
+  file.read(head.data(), std::ssize(head));
+  // It may have been indented since, or be in the middle of another writer's turn.
+  std::erase_if(head, [](char letter) { return std::isspace(letter, std::locale::classic()); });
+  constexpr std::string_view opening = R"({"format":1,"job":")";
+  return head.starts_with(opening) || (file.eof() && opening.starts_with(head));
+}
+
 /// A slip may have named the program's input, or a result that it has just written.
 void require_no_other_content(const fs::path& path) {
   std::error_code absent;
   if (!fs::is_regular_file(path, absent) || fs::is_empty(path, absent)) return;
   std::ifstream file{path};
   if (!file) os::throw_system_error(concat("read ", path, ", which the statistics would replace"));
-  std::string head(64, ' ');
-  file.read(head.data(), std::ssize(head));
-  // It may have been indented since, or be in the middle of another writer's turn.
-  std::erase_if(head, [](char letter) { return std::isspace(letter, std::locale::classic()); });
-  constexpr std::string_view opening = R"({"format":1,"job":")";
-  if (head.starts_with(opening) || (file.eof() && opening.starts_with(head))) return;
+  if (begins_like_stats(file)) return;
   throw Error(concat(path, " holds something else, and is left as it is. Name another file"));
 }
 
@@ -381,6 +385,12 @@ bool lacks_stats(const fs::path& path, const std::string& job) {
   std::string opening(expected.size(), ' ');
   std::ifstream{path}.read(opening.data(), std::ssize(opening));
   return opening != expected;
+}
+
+bool has_other_stats(const fs::path& path, const std::string& job) {
+  if (!lacks_stats(path, job)) return false;
+  std::ifstream file{path};
+  return begins_like_stats(file) && file.good();
 }
 
 void add_crash_to_stats(const fs::path& path, const std::string& job, const Incident& crash) {

@@ -34,6 +34,9 @@ void save_stats(const std::filesystem::path& path, const Edition& edition, const
 /// For a launcher: whether `path` is no stream, and is without that job's statistics.
 bool lacks_stats(const std::filesystem::path& path, const std::string& job);
 
+/// For a launcher: whether `path` is no stream, and holds the statistics of some other job.
+bool has_other_stats(const std::filesystem::path& path, const std::string& job);
+
 /// The message of a writer that has heard of a crash, and not whose.
 constexpr const char* unnamed_crash = "a process that has not reported crashed as the others left";
 

@@ -487,6 +487,36 @@ class Statistics(LauncherTest):
         self.assertEqual([rows[rank]["reported"] for rank in (0, 2)], [True, True])
 
 
+class EarlierFile(LauncherTest):
+    def setUp(self):
+        super().setUp()
+        self.path = self.folder / "stats.json"
+        self.start("-n", 1, "--stats", self.path, ONE_EPOCH).finish()
+
+    def test_it_does_not_pass_for_that_of_a_job_that_wrote_none(self):
+        before = self.path.read_text()
+        for command in ([ONE_EPOCH, "hang-after"], [ONE_EPOCH, "exit-after"], ["false"]):
+            launcher = self.start("-n", 2, "--stats", self.path, *command)
+            if "hang-after" in command:
+                launcher.lines(2)
+                launcher.process.terminate()
+            launcher.finish()
+            self.assertIn("statistics of an earlier job", launcher.errors)
+            self.assertEqual(self.path.read_text(), before)
+
+    def test_nothing_is_said_once_it_is_replaced(self):
+        for how in ("end", "abort-within"):
+            launcher = self.start("-n", 2, "--stats", self.path, ONE_EPOCH, how)
+            launcher.finish()
+            self.assertNotIn("earlier job", launcher.errors)
+
+    def test_nor_if_a_healthy_job_writes_on_another_host(self):
+        launchers = [self.start_node(node, 2, "-n", 1, "--stats", path, ONE_EPOCH,
+                                     RELAY_JOB_NAME="two")
+                     for node, path in enumerate((self.folder / "other.json", self.path))]
+        self.assertEqual([(each.finish(), each.errors) for each in launchers], [(0, "")] * 2)
+
+
 class LastCounts(LauncherTest):
     def assert_exact(self, ending, size, *how):
         path = self.folder / f"{ending}{size}.json"

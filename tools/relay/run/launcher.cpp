@@ -73,6 +73,7 @@ int Launcher::run() {
   write_missing_statistics();
   add_crashes_to_statistics();
   leave(code == 0);
+  disown_other_statistics(code != 0);
   const std::vector<Leftover> unfinished = code == 0 ? await_helpers() : std::vector<Leftover>{};
   // They may keep a filter's input from ending.
   kill_leftovers(unfinished);
@@ -447,6 +448,29 @@ void Launcher::add_crashes_to_statistics() const {
   } catch (const std::exception& error) {
     os::write_log_line(concat("the statistics do not tell of a crash: ", error.what()));
   }
+}
+
+/// An earlier job's file is kept if this job writes none, and must not pass for this job's.
+void Launcher::disown_other_statistics(bool has_failed) const try {
+  const std::optional<Agent::Statistics>& kept = agent_.statistics();
+  if (!has_failed) {
+    const auto was_writer = [&](const Exit& exit) {
+      return agent_.program(exit.serial).has_seen_to_statistics;
+    };
+    if (!kept || std::ranges::any_of(exits_, was_writer)) return;
+    // Any member elsewhere that leaves in good order may be the writer.
+    const std::optional<Aftermath> aftermath = agent_.aftermath();
+    if (options_.node_count > 1 && (!aftermath || !aftermath->left.empty())) return;
+  }
+  const std::optional<std::filesystem::path> path =
+      kept ? std::filesystem::path{kept->path} : insight::stats_path_from_environment();
+  if (!path || !insight::has_other_stats(*path, agent_.placement() ? job_name() : "")) return;
+  os::write_log_line(
+      concat(*path, " on ", os::host_name(),
+             " holds the statistics of an earlier job. This job has written none there",
+             options_.node_count > 1 ? " so far" : ""));
+} catch (const std::exception&) {
+  // The working folder has gone, and the file with it.
 }
 
 /// The other launchers may not have heard the last word yet, which the poller does not report.

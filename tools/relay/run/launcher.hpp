@@ -67,6 +67,7 @@ class Launcher {
   std::optional<insight::Incident> failure_of(const Aftermath& aftermath) const;
   void write_missing_statistics() const;
   void add_crashes_to_statistics() const;
+  void disown_other_statistics(bool has_failed) const;
   void leave(bool ended_well);
   std::vector<Leftover> await_helpers();
   void await_filters();
