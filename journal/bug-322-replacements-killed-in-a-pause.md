@@ -7,7 +7,7 @@
 **Cause.** A launcher with only replacements or spares gave them a fixed time, though its agent knew that the job was alive. If its last member had left in good order, that time was 3 s.
 
 **Fix.** No time runs while one of them has joined and the job has a member anywhere that answers. It starts when the last member has gone, and it still runs for one that never joins, and after a signal to end.
-Spares are still ended 3 s after their host's last member has ended well, unless a replacement waits there too.
+Spares whose host's last member had ended well were left out, which was [bug 383](bug-383-spares-ended-early.md).
 
 **Tests.** In `launcher.test_recovery`: `test_they_wait_for_a_regroup_however_late_it_comes`, and `test_they_are_ended_once_no_member_is_left_though_every_launcher_has_one`.
 Three older tests required the bug: they had a replacement killed beside a living job. They now have one that never joins, with the same limits and assertions.

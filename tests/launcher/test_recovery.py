@@ -326,6 +326,17 @@ class Spares(RecoveryTest):
         for launcher in launchers:
             self.assertEqual((launcher.finish(), launcher.errors), (0, ""))
 
+    def test_a_spare_waits_for_a_regroup_though_its_hosts_ranks_have_ended_well(self):
+        first, second = [self.start_pair_on(node, 2, "--spares", node) for node in range(2)]
+        members = first.events("joined", 2)
+        *leavers, spare = second.events("joined", 3)
+        self.order(second, leavers, "exit 0")
+        time.sleep(5)  # Longer than a spare gets when the job is plainly over.
+        self.assertTrue(is_alive(spare["pid"]))
+        self.regroup({first: members, second: [spare]}, 1, [spare], wait_s=0)
+        self.assert_ends(first, members, 0)
+        self.assert_ends(second, [spare], 0)
+
     def test_a_spare_that_crashes_at_once_does_not_matter(self):
         script = '[ $RELAY_RANK = 2 ] && kill -KILL $$; exec "$0"'
         self.assertEqual(self.start("-n", 2, "--spares", 1, "sh", "-c", script, PUPPET).finish(), 0)

@@ -271,12 +271,12 @@ bool Launcher::awaits_an_orphan() const {
          });
 }
 
-/// Whether a replacement has applied, and the job still has a member that could admit it.
-bool Launcher::may_yet_be_admitted(bool counts_spares) const {
+/// Whether a replacement or a spare has applied, and the job still has a member that could admit
+/// it.
+bool Launcher::may_yet_be_admitted() const {
   if (ending_signal_) return false;
   for (int serial = 0; serial < std::ssize(posts_); ++serial) {
-    const bool is_spare = posts_[serial].launch_rank >= agent_.placement()->job_size;
-    if (is_running_[serial] && agent_.program(serial).is_present && (counts_spares || !is_spare))
+    if (is_running_[serial] && agent_.program(serial).is_present)
       return agent_.has_members_left() && !agent_.aftermath();
   }
   return false;
@@ -318,8 +318,7 @@ std::optional<Launcher::Patience> Launcher::patience_with_stragglers() const {
   if (last_member == exits_.rend()) return std::nullopt;
   const bool has_left_well = has_ended_well(*last_member);
   // A pause elsewhere may put off the regroup for any time.
-  if (options_.node_count > 1 && may_yet_be_admitted(/*counts_spares=*/!has_left_well))
-    return std::nullopt;
+  if (options_.node_count > 1 && may_yet_be_admitted()) return std::nullopt;
   if (options_.node_count == 1 || has_left_well) {
     return Patience{.time = time_to_leave,
                     .reason = "the job has ended here, and no replacement or spare is needed",

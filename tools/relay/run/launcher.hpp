@@ -54,7 +54,7 @@ class Launcher {
   bool has_hung_child() const;
   bool has_abandoned_child() const;
   bool awaits_an_orphan() const;
-  bool may_yet_be_admitted(bool counts_spares) const;
+  bool may_yet_be_admitted() const;
 
   void dismiss_stragglers(Time now);
   std::optional<Patience> patience_with_stragglers() const;
