@@ -51,8 +51,10 @@ std::optional<os::Socket> listen_if_room(const os::Address& address, int other_p
 }
 
 Timeouts timeouts_from(const JobOptions& options) {
-  const auto chosen = [](std::optional<Duration> from_code, const char* variable) {
-    return from_code ? from_code : os::seconds_from_environment(variable);
+  const auto chosen = [](std::optional<std::chrono::milliseconds> from_code,
+                         const char* variable) -> std::optional<Duration> {
+    if (from_code) return bounded(*from_code);
+    return os::seconds_from_environment(variable);
   };
   // The pause limit is off by default: see JobOptions, and
   // journal/bug-43-pause-limit-expels-healthy.md.

@@ -117,7 +117,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
   if (!control_) throw MisuseError("regroup: this process has left the job");
   // Off by default: see RegroupOptions::replacement_wait. No journal entry covers it.
   const Duration wait = options.replacement_wait
-                            ? *options.replacement_wait
+                            ? bounded(*options.replacement_wait)
                             : os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);
   const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
                                options.allow_minority};

@@ -23,7 +23,10 @@ int main(int argc, char** argv) {
     if (ending == std::string{"crash"}) std::raise(SIGKILL);
     return 1;
   }
-  auto job = relay::Job::join();
+  relay::JobOptions options;
+  if (argc > 1 && argv[1] == std::string{"endless-timeouts"})
+    options.timeout = options.pause_limit = std::chrono::milliseconds::max();
+  auto job = relay::Job::join(options);
   const auto is_told = [&](const std::string& word) {
     return argc > 1 && argv[1] == word && (argc < 3 || std::stoi(argv[2]) == job.rank());
   };

@@ -717,6 +717,13 @@ class LateWriter(LauncherTest):
         self.assert_all_report_if_it_wakes_and_these_leave(0, 1)
 
 
+class EndlessTimeouts(LauncherTest):
+    def test_the_longest_that_a_program_can_give_are_taken(self):
+        launchers = [self.start_node(node, 2, "-n", 2, ONE_EPOCH, "endless-timeouts")
+                     for node in range(2)]
+        self.assertEqual([(each.finish(), each.errors) for each in launchers], [(0, "")] * 2)
+
+
 class SlowRank(LauncherTest):
     def test_it_is_told_of_no_loss_if_the_jobs_last_act_is_to_make_a_conveyor(self):
         # Those that are not its neighbours leave without waiting for it. Several tries, so that a

@@ -1,0 +1,13 @@
+# Bug 384: the longest timeout was refused as not above zero
+
+**Found by** a tester.
+
+**How it showed.** `join` with `JobOptions::timeout = milliseconds::max()` threw "must be above zero".
+
+**Cause.** It overflowed as it became nanoseconds. So could `pause_limit` and `replacement_wait`.
+
+**Fix.** All three are cut to 100 million seconds, the most that their variables take. An agent still goes by at most 49 days for the first two.
+
+**Test.** `launcher.test_endings.EndlessTimeouts`. `replacement_wait` has none.
+
+**Cost.** None.
