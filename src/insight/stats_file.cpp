@@ -22,6 +22,7 @@
 #include <thread>
 
 #include "link/handshake.hpp"
+#include "os/clock.hpp"
 #include "os/descriptor.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"
@@ -242,6 +243,22 @@ os::Descriptor lock_current(const fs::path& path) {
   return {};
 }
 
+/// A plain open() would wait for a reader for ever, and the job's end with it.
+os::Descriptor open_fifo(const fs::path& path) {
+  const Time limit = Clock::now() + 5s;
+  while (true) {
+    os::Descriptor fifo{::open(path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC)};
+    if (fifo) {
+      ::fcntl(fifo.number(), F_SETFL, 0);
+      return fifo;
+    }
+    if (errno != ENXIO) os::throw_system_error(concat("write ", path));
+    if (Clock::now() >= limit)
+      throw Error(concat("nobody reads the FIFO ", path, ". Start its reader before the job ends"));
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
 void write_in_place(const fs::path& path, const Edition& edition, const Summary& summary) {
   const std::optional<fs::path> stream = stream_behind(path);
   const int named = stream ? std::atoi(stream->filename().c_str()) : STDOUT_FILENO;
@@ -249,6 +266,8 @@ void write_in_place(const fs::path& path, const Edition& edition, const Summary&
     if (writes_to(number, path)) return write_to_descriptor(number, path, edition, summary);
   }
   std::error_code absent;
+  if (fs::is_fifo(path, absent))
+    return write_to_descriptor(open_fifo(path).number(), path, edition, summary);
   const bool is_replaced = !stream && fs::is_regular_file(path, absent);
   const os::Descriptor lock = is_replaced ? lock_current(path) : os::Descriptor{};
   if (!stream) require_no_other_content(path);

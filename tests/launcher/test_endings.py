@@ -517,6 +517,23 @@ class EarlierFile(LauncherTest):
         self.assertEqual([(each.finish(), each.errors) for each in launchers], [(0, "")] * 2)
 
 
+class Fifo(LauncherTest):
+    def setUp(self):
+        super().setUp()
+        self.path = self.folder / "stats"
+        os.mkfifo(self.path)
+
+    def test_one_without_a_reader_does_not_keep_the_job_from_ending(self):
+        launcher = self.start("-n", 2, "--stats", self.path, ONE_EPOCH)
+        self.assertEqual(launcher.finish(), 0)
+        self.assertIn("nobody reads the FIFO", launcher.errors)
+
+    def test_a_reader_gets_the_statistics(self):
+        launcher = self.start("-n", 2, "--stats", self.path, ONE_EPOCH)
+        self.assertEqual(json.loads(self.path.read_text())["outcome"], "done")
+        self.assertEqual((launcher.finish(), launcher.errors), (0, ""))
+
+
 class LastCounts(LauncherTest):
     def assert_exact(self, ending, size, *how):
         path = self.folder / f"{ending}{size}.json"
