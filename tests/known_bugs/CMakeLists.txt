@@ -61,6 +61,7 @@ add_known_bug_script(266 hosts/late_handshake_stalls_a_conveyor.sh)
 add_known_bug_script(268 hosts/lost_retry_at_a_shrunk_window.sh)
 add_known_bug_script(300 launcher/rank_skips_a_sample.sh)
 add_known_bug_script(340 routes/given_bound_after_a_loss.sh)
+add_known_bug_script(386 launcher/replacement_writes_without_earlier_rows.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON)
 
