@@ -18,6 +18,7 @@ header is 16 bytes longer, so the launcher and the library must be of one versio
 `_exit(0)` without leaving now fails, since it looks like a crash.
 
 **Left.** A wrapper can still hide the exit code of a program that finished every epoch and ended by choice.
+That breaks no promise: the job has finished, the process that the launcher started has exited with 0, and a script may mean to handle that code itself.
 
 **Attempt to break it.** Python scripts with pools, `sys.exit` and unfinished phases got the documented codes.
 But a `join` that threw before it had called the launcher, as for a bad setting, gave 0 behind a pipe, and so did
