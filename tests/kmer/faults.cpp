@@ -2,6 +2,7 @@
 //
 // KMER_FAULTS lists the faults by the names below. Ranks are launch ranks, and the processes share
 // notes as files in the folder that KMER_NOTES names.
+#include <dlfcn.h>
 #include <execinfo.h>
 #include <fcntl.h>
 #include <sys/epoll.h>
@@ -115,6 +116,16 @@ void stop_rank_2_at_the_result(const char* path) {
   }
 }
 
+/// A part gets its name by a link, or by a rename where there are no nameless files.
+bool may_take_name(const char* path) {
+  stop_rank_2_at_the_result(path);
+  return !wants("refuse-later-parts") || !has(path, ".g1.part");
+}
+
+void note_name_taken(const char* path) {
+  if (wants("slow-after-part") && is_rank(1) && has(path, ".g0.part")) is_slow = true;
+}
+
 /// With "and-launcher" it is as if the whole host froze.
 void stop_rank_0_at(const char* fault) {
   if (!wants(fault) || !is_rank(0) || !leave_note("stopped")) return;
@@ -122,9 +133,33 @@ void stop_rank_0_at(const char* fault) {
   std::raise(SIGSTOP);
 }
 
+std::FILE* file_with(const char* label, long number) {
+  const auto file = static_cast<int>(::syscall(SYS_memfd_create, "figure", MFD_CLOEXEC));
+  ::dprintf(file, "%s%ld\n", label, number);
+  ::lseek(file, 0, SEEK_SET);
+  return ::fdopen(file, "r");
+}
+
+long resident_bytes() {
+  std::array<char, 128> text{};
+  const int file = ::open("/proc/self/statm", O_RDONLY);
+  if (::read(file, text.data(), text.size() - 1) <= 0) std::abort();
+  ::close(file);
+  return std::atol(std::strchr(text.data(), ' ')) * ::getpagesize();
+}
+
 }  // namespace
 
 extern "C" {
+
+/// With "own-group", each process seems to be alone in a control group of KMER_MIB.
+std::FILE* fopen64(const char* path, const char* mode) {
+  if (wants("own-group") && has(path, "/sys/fs/cgroup/memory.max"))
+    return file_with("", long{number_in("KMER_MIB")} << 20);
+  if (wants("own-group") && has(path, "/sys/fs/cgroup/memory.stat"))
+    return file_with("anon ", resident_bytes());
+  return reinterpret_cast<decltype(&fopen64)>(::dlsym(RTLD_NEXT, "fopen64"))(path, mode);
+}
 
 void* malloc(std::size_t bytes) noexcept {
   return refuses_allocation() ? nullptr : __libc_malloc(bytes);
@@ -203,7 +238,10 @@ int remove(const char* path) noexcept {
 
 int linkat(int from_folder, const char* from, int to_folder, const char* to, int flags) noexcept {
   stop_rank_0_at("stop-at-link");
+  if (!may_take_name(to)) return fail_with(EIO);
   const auto result = ::syscall(SYS_linkat, from_folder, from, to_folder, to, flags);
+  note_name_taken(to);
+  if (wants("die-at-part-link") && is_rank(1) && has(to, ".part0")) std::raise(SIGKILL);
   if (wants("term-at-second-link") && !leave_note("linked")) {
     ::kill(::getpid(), SIGTERM);
     ::usleep(200'000);
@@ -214,10 +252,9 @@ int linkat(int from_folder, const char* from, int to_folder, const char* to, int
 int rename(const char* from, const char* to) noexcept {
   if (!has(to, ".part0") && !has(to, "/.counts")) stop_rank_0_at("stop-at-rename");
   if (wants("sleep-at-rename") && !has(to, ".kmer-ready") && leave_note("stopped")) ::sleep(600);
-  stop_rank_2_at_the_result(to);
-  if (wants("refuse-later-parts") && has(to, ".g1.part")) return fail_with(EIO);
+  if (!may_take_name(to)) return fail_with(EIO);
   const int result = ::renameat(AT_FDCWD, from, AT_FDCWD, to);
-  if (wants("slow-after-part") && is_rank(1) && has(to, ".g0.part")) is_slow = true;
+  note_name_taken(to);
   if (wants("host-dies-after-manifest") && is_rank(0) && has(to, ".manifest")) {
     ::usleep(200'000);
     ::kill(::getppid(), SIGKILL);
