@@ -22,6 +22,7 @@
 #include <thread>
 
 #include "link/handshake.hpp"
+#include "os/clock.hpp"
 #include "os/descriptor.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"
@@ -157,18 +158,22 @@ bool tells_more(const fs::path& path, const Edition& edition, const Summary& sum
          std::pair{stage, reported} > std::pair{edition.stage(), summary.reported()};
 }
 
+bool begins_like_stats(std::istream& file) {
+  std::string head(64, ' ');
+  file.read(head.data(), std::ssize(head));
+  // It may have been indented since, or be in the middle of another writer's turn.
+  std::erase_if(head, [](char letter) { return std::isspace(letter, std::locale::classic()); });
+  constexpr std::string_view opening = R"({"format":1,"job":")";
+  return head.starts_with(opening) || (file.eof() && opening.starts_with(head));
+}
+
 /// A slip may have named the program's input, or a result that it has just written.
 void require_no_other_content(const fs::path& path) {
   std::error_code absent;
   if (!fs::is_regular_file(path, absent) || fs::is_empty(path, absent)) return;
   std::ifstream file{path};
   if (!file) os::throw_system_error(concat("read ", path, ", which the statistics would replace"));
-  std::string head(64, ' ');
-  file.read(head.data(), std::ssize(head));
-  // It may have been indented since, or be in the middle of another writer's turn.
-  std::erase_if(head, [](char letter) { return std::isspace(letter, std::locale::classic()); });
-  constexpr std::string_view opening = R"({"format":1,"job":")";
-  if (head.starts_with(opening) || (file.eof() && opening.starts_with(head))) return;
+  if (begins_like_stats(file)) return;
   throw Error(concat(path, " holds something else, and is left as it is. Name another file"));
 }
 
@@ -238,6 +243,22 @@ os::Descriptor lock_current(const fs::path& path) {
   return {};
 }
 
+/// A plain open() would wait for a reader for ever, and the job's end with it.
+os::Descriptor open_fifo(const fs::path& path) {
+  const Time limit = Clock::now() + 5s;
+  while (true) {
+    os::Descriptor fifo{::open(path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC)};
+    if (fifo) {
+      ::fcntl(fifo.number(), F_SETFL, 0);
+      return fifo;
+    }
+    if (errno != ENXIO) os::throw_system_error(concat("write ", path));
+    if (Clock::now() >= limit)
+      throw Error(concat("nobody reads the FIFO ", path, ". Start its reader before the job ends"));
+    std::this_thread::sleep_for(10ms);
+  }
+}
+
 void write_in_place(const fs::path& path, const Edition& edition, const Summary& summary) {
   const std::optional<fs::path> stream = stream_behind(path);
   const int named = stream ? std::atoi(stream->filename().c_str()) : STDOUT_FILENO;
@@ -245,6 +266,8 @@ void write_in_place(const fs::path& path, const Edition& edition, const Summary&
     if (writes_to(number, path)) return write_to_descriptor(number, path, edition, summary);
   }
   std::error_code absent;
+  if (fs::is_fifo(path, absent))
+    return write_to_descriptor(open_fifo(path).number(), path, edition, summary);
   const bool is_replaced = !stream && fs::is_regular_file(path, absent);
   const os::Descriptor lock = is_replaced ? lock_current(path) : os::Descriptor{};
   if (!stream) require_no_other_content(path);
@@ -381,6 +404,12 @@ bool lacks_stats(const fs::path& path, const std::string& job) {
   std::string opening(expected.size(), ' ');
   std::ifstream{path}.read(opening.data(), std::ssize(opening));
   return opening != expected;
+}
+
+bool has_other_stats(const fs::path& path, const std::string& job) {
+  if (!lacks_stats(path, job)) return false;
+  std::ifstream file{path};
+  return begins_like_stats(file) && file.good();
 }
 
 void add_crash_to_stats(const fs::path& path, const std::string& job, const Incident& crash) {

@@ -487,6 +487,73 @@ class Statistics(LauncherTest):
         self.assertEqual([rows[rank]["reported"] for rank in (0, 2)], [True, True])
 
 
+class EarlierFile(LauncherTest):
+    def setUp(self):
+        super().setUp()
+        self.path = self.folder / "stats.json"
+        self.start("-n", 1, "--stats", self.path, ONE_EPOCH).finish()
+
+    def test_it_does_not_pass_for_that_of_a_job_that_wrote_none(self):
+        before = self.path.read_text()
+        for command in ([ONE_EPOCH, "hang-after"], [ONE_EPOCH, "exit-after"], ["false"]):
+            launcher = self.start("-n", 2, "--stats", self.path, *command)
+            if "hang-after" in command:
+                launcher.lines(2)
+                launcher.process.terminate()
+            launcher.finish()
+            self.assertIn("statistics of an earlier job", launcher.errors)
+            self.assertEqual(self.path.read_text(), before)
+
+    def test_nothing_is_said_once_it_is_replaced(self):
+        for how in ("end", "abort-within"):
+            launcher = self.start("-n", 2, "--stats", self.path, ONE_EPOCH, how)
+            launcher.finish()
+            self.assertNotIn("earlier job", launcher.errors)
+
+    def test_nor_if_a_healthy_job_writes_on_another_host(self):
+        launchers = [self.start_node(node, 2, "-n", 1, "--stats", path, ONE_EPOCH,
+                                     RELAY_JOB_NAME="two")
+                     for node, path in enumerate((self.folder / "other.json", self.path))]
+        self.assertEqual([(each.finish(), each.errors) for each in launchers], [(0, "")] * 2)
+
+
+class Fifo(LauncherTest):
+    def setUp(self):
+        super().setUp()
+        self.path = self.folder / "stats"
+        os.mkfifo(self.path)
+
+    def test_one_without_a_reader_does_not_keep_the_job_from_ending(self):
+        launcher = self.start("-n", 2, "--stats", self.path, ONE_EPOCH)
+        self.assertEqual(launcher.finish(), 0)
+        self.assertIn("nobody reads the FIFO", launcher.errors)
+
+    def test_a_reader_gets_the_statistics(self):
+        launcher = self.start("-n", 2, "--stats", self.path, ONE_EPOCH)
+        self.assertEqual(json.loads(self.path.read_text())["outcome"], "done")
+        self.assertEqual((launcher.finish(), launcher.errors), (0, ""))
+
+
+class LastCounts(LauncherTest):
+    def assert_exact(self, ending, size, *how):
+        path = self.folder / f"{ending}{size}.json"
+        launcher = self.start("-n", size, "--stats", path, "env", f"AFTER_TRAFFIC={ending}",
+                              ONE_EPOCH, *how)
+        counts = sorted(launcher.lines(size))
+        wait_until(path.exists, "the statistics are written")
+        rows = json.loads(path.read_text())["processes"]
+        self.assertEqual([f"{row['rank']} {row['pushed']} {row['delivered']}" for row in rows],
+                         counts)
+
+    def test_they_are_exact_though_no_advance_follows(self):
+        for ending in ("return", "abort", "leave", "replace"):
+            with self.subTest(ending=ending):
+                self.assert_exact(ending, 1)
+
+    def test_also_if_one_that_has_aborted_is_asked_for_them(self):
+        self.assert_exact("abort", 2, "hang", 1)
+
+
 class LostHolder(LauncherTest):
     """The process that has the others' accounts does not write the last edition."""
 
@@ -665,6 +732,13 @@ class LateWriter(LauncherTest):
 
     def test_or_asks_for_it(self):
         self.assert_all_report_if_it_wakes_and_these_leave(0, 1)
+
+
+class EndlessTimeouts(LauncherTest):
+    def test_the_longest_that_a_program_can_give_are_taken(self):
+        launchers = [self.start_node(node, 2, "-n", 2, ONE_EPOCH, "endless-timeouts")
+                     for node in range(2)]
+        self.assertEqual([(each.finish(), each.errors) for each in launchers], [(0, "")] * 2)
 
 
 class SlowRank(LauncherTest):

@@ -73,6 +73,8 @@ int Launcher::run() {
   write_missing_statistics();
   add_crashes_to_statistics();
   leave(code == 0);
+  disown_other_statistics(code != 0);
+  if (code == 0 && !await_anchored_programs()) return 128 + *ending_signal_;
   const std::vector<Leftover> unfinished = code == 0 ? await_helpers() : std::vector<Leftover>{};
   // They may keep a filter's input from ending.
   kill_leftovers(unfinished);
@@ -269,12 +271,12 @@ bool Launcher::awaits_an_orphan() const {
          });
 }
 
-/// Whether a replacement has applied, and the job still has a member that could admit it.
-bool Launcher::may_yet_be_admitted(bool counts_spares) const {
+/// Whether a replacement or a spare has applied, and the job still has a member that could admit
+/// it.
+bool Launcher::may_yet_be_admitted() const {
   if (ending_signal_) return false;
   for (int serial = 0; serial < std::ssize(posts_); ++serial) {
-    const bool is_spare = posts_[serial].launch_rank >= agent_.placement()->job_size;
-    if (is_running_[serial] && agent_.program(serial).is_present && (counts_spares || !is_spare))
+    if (is_running_[serial] && agent_.program(serial).is_present)
       return agent_.has_members_left() && !agent_.aftermath();
   }
   return false;
@@ -316,8 +318,7 @@ std::optional<Launcher::Patience> Launcher::patience_with_stragglers() const {
   if (last_member == exits_.rend()) return std::nullopt;
   const bool has_left_well = has_ended_well(*last_member);
   // A pause elsewhere may put off the regroup for any time.
-  if (options_.node_count > 1 && may_yet_be_admitted(/*counts_spares=*/!has_left_well))
-    return std::nullopt;
+  if (options_.node_count > 1 && may_yet_be_admitted()) return std::nullopt;
   if (options_.node_count == 1 || has_left_well) {
     return Patience{.time = time_to_leave,
                     .reason = "the job has ended here, and no replacement or spare is needed",
@@ -449,6 +450,29 @@ void Launcher::add_crashes_to_statistics() const {
   }
 }
 
+/// An earlier job's file is kept if this job writes none, and must not pass for this job's.
+void Launcher::disown_other_statistics(bool has_failed) const try {
+  const std::optional<Agent::Statistics>& kept = agent_.statistics();
+  if (!has_failed) {
+    const auto was_writer = [&](const Exit& exit) {
+      return agent_.program(exit.serial).has_seen_to_statistics;
+    };
+    if (!kept || std::ranges::any_of(exits_, was_writer)) return;
+    // Any member elsewhere that leaves in good order may be the writer.
+    const std::optional<Aftermath> aftermath = agent_.aftermath();
+    if (options_.node_count > 1 && (!aftermath || !aftermath->left.empty())) return;
+  }
+  const std::optional<std::filesystem::path> path =
+      kept ? std::filesystem::path{kept->path} : insight::stats_path_from_environment();
+  if (!path || !insight::has_other_stats(*path, agent_.placement() ? job_name() : "")) return;
+  os::write_log_line(
+      concat(*path, " on ", os::host_name(),
+             " holds the statistics of an earlier job. This job has written none there",
+             options_.node_count > 1 ? " so far" : ""));
+} catch (const std::exception&) {
+  // The working folder has gone, and the file with it.
+}
+
 /// The other launchers may not have heard the last word yet, which the poller does not report.
 void Launcher::leave(bool ended_well) {
   const Time limit = Clock::now() + time_to_clean_up;
@@ -457,6 +481,21 @@ void Launcher::leave(bool ended_well) {
                               : !agent_.has_left() && !ending_signal_) {
     wait_and_step(Clock::now() + 5ms);
   }
+}
+
+/// One that has left the job may have yet to write its output, and would die with the launcher.
+/// Returns false if a signal ends the wait.
+bool Launcher::await_anchored_programs() {
+  std::set<pid_t> programs;
+  for (const Exit& exit : exits_) {
+    const Agent::Program program = agent_.program(exit.serial);
+    if (program.has_joined && has_ended_well(exit)) programs.insert(program.process_id);
+  }
+  while (children_.is_any_anchored(programs)) {
+    if (ending_signal_) return false;
+    wait_and_step(Clock::now() + leftover_poll);
+  }
+  return true;
 }
 
 /// Anything may have been given the output, through a file or a socket or by fork(). Returns those

@@ -54,7 +54,7 @@ class Launcher {
   bool has_hung_child() const;
   bool has_abandoned_child() const;
   bool awaits_an_orphan() const;
-  bool may_yet_be_admitted(bool counts_spares) const;
+  bool may_yet_be_admitted() const;
 
   void dismiss_stragglers(Time now);
   std::optional<Patience> patience_with_stragglers() const;
@@ -67,7 +67,9 @@ class Launcher {
   std::optional<insight::Incident> failure_of(const Aftermath& aftermath) const;
   void write_missing_statistics() const;
   void add_crashes_to_statistics() const;
+  void disown_other_statistics(bool has_failed) const;
   void leave(bool ended_well);
+  bool await_anchored_programs();
   std::vector<Leftover> await_helpers();
   void await_filters();
   bool give_up_on_leftovers(const std::vector<Leftover>& unfinished, bool has_failed);
