@@ -13,3 +13,6 @@ Spares are still ended 3 s after their host's last member has ended well, unless
 Three older tests required the bug: they had a replacement killed beside a living job. They now have one that never joins, with the same limits and assertions.
 
 **Cost.** If the job regroups without these processes, their launcher stays until the next regroup or the job's end, as one that was started again does.
+
+**Attempt to break it.** 300 random jobs with restarts, spares and pauses had no new hang. The changed tests of this bug and of bug 323 were judged as strict as before, and caught three planted faults.
+But beside a rank that hung past the pause limit, the replacement's launcher never ended: [bug 325](bug-325-replacement-beside-a-hung-rank.md).

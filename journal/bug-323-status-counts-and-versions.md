@@ -10,3 +10,5 @@
 **Tests.** In `insight.status`: `test_counts_all_items_of_short_epochs` and `test_names_one_whose_death_a_paused_launcher_has_not_told`. The tests of `--version` and of the two errors require the new words.
 
 **Cost.** Two counts are read and stored as a short epoch ends. An `advance` that returns `working` does no more than before. `waiting_for` has a new reason, and `--version` a longer line.
+
+**Attempt to break it.** The counts of `relay status` were exact. The changed tests of this bug and of bug 322 were judged as strict as before, and caught three planted faults.

@@ -94,6 +94,7 @@ class Agent {
     return roster() != nullptr && core_->is_needed(/*can_be_replaced=*/!is_side_process_);
   }
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
+  bool is_regroup_overdue(Time now) const { return core_ && core_->is_regroup_overdue(now); }
   RankSet crashed() const { return core_->crashed(); }
   std::optional<Aftermath> aftermath() const { return core_->aftermath(); }
   void note_crash(Rank rank) { core_->note_crash(rank); }

@@ -669,6 +669,11 @@ bool AgentCore::has_members_left() const {
   });
 }
 
+bool AgentCore::is_regroup_overdue(Time now) const {
+  return membership_ && timeouts_.pause_limit &&
+         membership_->alarmed_at() < now - 2 * *timeouts_.pause_limit;
+}
+
 bool AgentCore::is_needed(bool can_be_replaced) const {
   const auto was_lost = [](const auto& entry) {
     const Process& process = entry.second;

@@ -74,6 +74,9 @@ class AgentCore {
   }
   /// Anywhere that answers.
   bool has_members_left() const;
+  /// Whether the job failed longer ago than pauses within the limit can explain: one before the
+  /// first survivor asks for a regroup, and one for which that waits.
+  bool is_regroup_overdue(Time now) const;
 
   /// Call after any of the above, after anything on the network, and at the deadline.
   std::vector<Notice> step(Time now);

@@ -84,6 +84,8 @@ class Membership {
   std::optional<Leavers> leavers() const;
   /// The ranks that any report or ruling has given up, so far.
   const RankSet& lost() const { return lost_; }
+  /// When this agent first halted its processes, or never.
+  Time alarmed_at() const { return alarmed_at_; }
   /// In any agent's Report.
   bool has_quitter() const;
   /// Those that are known to have crashed, or whose agent has.

@@ -297,6 +297,14 @@ class Replacements(RecoveryTest):
         self.order(None, [puppets[0][1], puppets[1][1]], "exit 0")
         self.assertEqual([launcher.finish() for launcher in launchers], [KILLED] * 3)
 
+    def test_and_after_the_pause_limit_if_the_only_survivor_hangs(self):
+        launchers = self.start_impatient(2, "--pause-limit", 1)
+        dead, [hung] = [launcher.events("joined", 1) for launcher in launchers]
+        os.kill(hung["pid"], signal.SIGSTOP)
+        self.kill(dead)
+        launchers[0].events("joined", 1)
+        self.assertEqual(launchers[0].finish(), KILLED)
+
     def test_replacements_that_never_apply_are_ended(self):
         launchers = self.start_impatient(2, *ONLY_ONCE)
         self.kill(launchers[1].events("joined", 1))

@@ -272,6 +272,8 @@ bool Launcher::awaits_an_orphan() const {
 /// Whether a replacement has applied, and the job still has a member that could admit it.
 bool Launcher::may_yet_be_admitted(bool counts_spares) const {
   if (ending_signal_) return false;
+  // If all survivors hang, none waits for another, and so none is named.
+  if (agent_.is_regroup_overdue(Clock::now() - options_.recovery_time)) return false;
   for (int serial = 0; serial < std::ssize(posts_); ++serial) {
     const bool is_spare = posts_[serial].launch_rank >= agent_.placement()->job_size;
     if (is_running_[serial] && agent_.program(serial).is_present && (counts_spares || !is_spare))
