@@ -147,8 +147,9 @@ void Agent::join_the_mesh(Time now) {
   if (!serial_of_process_) return;
   // One of another version, or whose join has failed already, never says who it is.
   reception_->watch_calls([this](const os::Socket& call) {
-    if (const auto serial = serial_of_process_(call.peer_process()))
-      guests_[*serial].has_called_in_vain = true;
+    const int caller = call.peer_process();
+    const auto serial = serial_of_process_(caller);
+    if (serial && guests_[*serial].caller != caller) guests_[*serial].has_called_in_vain = true;
   });
 }
 
@@ -294,7 +295,10 @@ void Agent::greet(Caller caller) {
       enrolment->serial < std::ssize(guests_)) {
     Guest& guest = guests_[enrolment->serial];
     objection = enrol(guest, *enrolment, *caller.channel);
-    guest.has_called_in_vain = objection.has_value();
+    const int process = caller.channel->socket().peer_process();
+    // One that has joined answers for its own second try, by how it ends.
+    if (process == 0 || process != guest.caller) guest.has_called_in_vain = objection.has_value();
+    if (!objection) guest.caller = process;
     if (!objection) guest.channel = std::move(caller.channel);
   }
   if (objection) tell(*caller.channel, StartFailure{*objection});

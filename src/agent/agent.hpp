@@ -123,6 +123,8 @@ class Agent {
     std::optional<SharedLedger> ledger;
     bool has_gone = false;
     bool has_called_in_vain = false;
+    /// The id of the process that has enrolled, as it is seen from here, or zero.
+    int caller = 0;
     bool has_statistics = false;
     std::optional<Duration> pause_limit;
     /// The last generation in which it asked for a regroup.

@@ -26,6 +26,13 @@ int main(int argc, char** argv) {
   const auto is_told = [&](const std::string& word) {
     return argc > 1 && argv[1] == word && (argc < 3 || std::stoi(argv[2]) == job.rank());
   };
+  if (is_told("join-again")) {
+    try {
+      job = relay::Job::join();
+    } catch (const relay::Error&) {
+      std::fputs("caught\n", stderr);
+    }
+  }
   if (is_told("stop-before")) std::raise(SIGSTOP);
   if (is_told("only-make")) ::sleep(2);
   relay::Conveyor<int> conveyor{job};

@@ -123,6 +123,9 @@ class HiddenJoins(LauncherTest):
                         [*driver("run", "start_new_session=True"), ONE_EPOCH]):
             self.assert_ends(0, "^$", *command)
 
+    def test_nor_is_a_second_join_that_the_program_itself_catches(self):
+        self.assert_ends(0, "^(caught\\s*){2}$", *PIPED, ONE_EPOCH, "join-again")
+
     def test_nor_is_a_join_that_succeeds_at_the_second_try(self):
         self.assert_ends(0, "nosuch", "sh", "-c", 'RELAY_INTERFACE=nosuch "$0" || "$0"; true',
                          ONE_EPOCH)
