@@ -21,3 +21,5 @@ Until a rank has joined, any living process in its group counts as left over, wi
 A rank that never joins and leaves a process in its group now fails even if that has closed the lifeline, as the documents always said.
 
 **Attempt to break it,** by its author, found [bug 324](bug-324-detached-program.md).
+
+**Attempt to break it.** A program that caught its own second join was failed behind a wrapper ([bug 326](bug-326-caught-second-join.md)), and three more wrappers hid a failed join ([bug 327](bug-327-more-hidden-failures-to-join.md)).

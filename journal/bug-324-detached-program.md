@@ -13,3 +13,5 @@
 **Cost.** A daemon that a script starts before the join has the launcher as its parent while that runs. A job that never joins and leaves a daemon now fails.
 
 **Left.** A launcher that is process 1, or was given children by `exec`, gets strangers' orphans too, and would fail for them. It adopts none (`known_bugs.324-detached_program_goes_unseen`).
+
+**Attempt to break it.** The attack on bug 320 found nothing more of this kind. The wrappers that still hid a failed join are [bug 327](bug-327-more-hidden-failures-to-join.md).

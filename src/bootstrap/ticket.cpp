@@ -47,17 +47,23 @@ void Ticket::put_in_environment() const {
 
 void show_failure_to_join() noexcept {
   try {
-    const auto ticket = Ticket::from_environment();
-    if (!ticket) return;
-    const os::Address address = os::Address::local(ticket->agent);
+    const auto text = os::text_from_environment(ticket_variable);
+    if (!text) return;
+    os::Lifeline::tug();
+    // The call needs no more than this, and the rest may be spoilt or the secret withheld.
+    Ticket ticket;
+    if (!(in_plain_locale(std::istringstream{*text}) >> ticket.launch_rank >> ticket.job_size >>
+          ticket.agent))
+      return;
+    const os::Address address = os::Address::local(ticket.agent);
     os::Socket call = os::Socket::open(address);
     if (call.connect(address) != os::Connecting::connected) return;
     // The launcher looks at who has called before it answers, and can't once this one has ended.
     pollfd answer{.fd = call.descriptor().number(), .events = POLLIN};
     ::poll(&answer, 1, -1);
   } catch (const std::exception&) {
-    // The ticket is spoilt, or no descriptor is free.
-    os::Lifeline::tug();
+    // No descriptor is free. The lifeline has had its sign.
+    return;
   }
 }
 

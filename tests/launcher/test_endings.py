@@ -103,6 +103,19 @@ class HiddenJoins(LauncherTest):
         self.assert_ends(1, "its program could not join", *PIPED, "env", "RELAY_TICKET_SECRET=",
                          ONE_EPOCH)
 
+    def test_also_behind_a_wrapper_that_closes_descriptors(self):
+        self.assert_ends(1, "its program could not join", *driver("run"), "env", "-u",
+                         "RELAY_TICKET_SECRET", ONE_EPOCH)
+
+    def test_or_a_second_program_that_comes_while_the_launcher_waits_for_helpers(self):
+        script = 'cd "$1"; "$0"; (until [ -e cue ]; do sleep 0.1; done; "$0"; true) &'
+        launcher = self.start("-n", 1, "sh", "-c", script, ONE_EPOCH, self.folder,
+                              prefix=["prlimit", "--core=0"])
+        launcher.wait_for_error("Waiting for")
+        (self.folder / "cue").touch()
+        self.assertEqual(launcher.finish(), 1, launcher.errors)
+        self.assertIn("a second program", launcher.errors)
+
     def test_or_a_program_that_such_a_wrapper_did_not_wait_for(self):
         self.assert_ends(1, "before it had joined", *driver("Popen"), "sleep", 1000)
 

@@ -576,6 +576,13 @@ bool Launcher::give_up_on_leftovers(const std::vector<Leftover>& unfinished, boo
                " detached a process before it had joined. A script must wait for what it starts"));
     return false;
   }
+  for (const Exit& exit : exits_) {
+    const Agent::Program program = agent_.program(exit.serial);
+    if (!has_failed && program.has_joined && program.process_id != exit.pid &&
+        program.has_called_in_vain && !agent_.standing(exit.serial).is_applicant &&
+        !is_forgiven(exit.serial))
+      return complain(exit.serial, "a second program running, which could not join");
+  }
   if (holders.empty()) return true;
   return complain(holders.front().serial,
                   describe({holders.front()}) + " running, which may have held its output");
