@@ -334,20 +334,22 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   if (enrolment.pause_limit_ms)
     timeouts.pause_limit = std::max(*enrolment.pause_limit_ms, 1U) * 1ms;
   guest.pause_limit = timeouts.pause_limit;
-  if (enrolment.stats_path) prepare_statistics(guest, enrolment);
+  if (enrolment.stats_path) prepare_statistics(guest, enrolment, channel.socket());
   core_->enrol(member, guest.is_applicant, timeouts, *guest.ledger);
   if (!enrolments_) enrolments_.emplace();
   if (!guest.is_applicant) enrolments_->members.push_back(member);
   return std::nullopt;
 }
 
-void Agent::prepare_statistics(Guest& guest, const Enrolment& enrolment) {
+void Agent::prepare_statistics(Guest& guest, const Enrolment& enrolment, const os::Socket& call) {
   guest.has_statistics = true;
-  stats_paths_.insert(*enrolment.stats_path);
+  // The launcher writes there with its own rights, which another user must not borrow.
+  const std::string path = call.is_from_own_user() ? *enrolment.stats_path : "";
+  stats_paths_.insert(path);
   if (statistics_ && statistics_->launch_rank < guest.member.launch_rank) return;
   if (!statistics_) statistics_ = Statistics{insight::AccountStore::create()};
   statistics_->launch_rank = guest.member.launch_rank;
-  statistics_->path = *enrolment.stats_path;
+  statistics_->path = path;
   statistics_->program = enrolment.program;
 }
 

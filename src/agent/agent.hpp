@@ -53,6 +53,7 @@ class Agent {
     insight::AccountStore store;
     /// These three are of the lowest rank that has statistics.
     Rank launch_rank = 0;
+    /// Empty if that process is another user's.
     std::string path;
     std::string program;
     /// Without accounts. It has the members of every generation so far, as programs saw them.
@@ -141,7 +142,8 @@ class Agent {
   /// Returns why not, if it can't be.
   std::optional<std::string> enrol(Guest& guest, const bootstrap::Enrolment& enrolment,
                                    Channel& channel);
-  void prepare_statistics(Guest& guest, const bootstrap::Enrolment& enrolment);
+  void prepare_statistics(Guest& guest, const bootstrap::Enrolment& enrolment,
+                          const os::Socket& call);
   void note_members();
   bootstrap::Ticket ticket_for(int serial) const;
   void answer(int serial);

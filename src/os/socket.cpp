@@ -4,6 +4,7 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -456,6 +457,13 @@ int Socket::peer_process() const {
   socklen_t length = sizeof peer;
   ::getsockopt(descriptor_.number(), SOL_SOCKET, SO_PEERCRED, &peer, &length);
   return peer.pid;
+}
+
+bool Socket::is_from_own_user() const {
+  ucred peer{};
+  socklen_t length = sizeof peer;
+  return ::getsockopt(descriptor_.number(), SOL_SOCKET, SO_PEERCRED, &peer, &length) == 0 &&
+         peer.uid == ::geteuid();
 }
 
 std::string Socket::peer_source() const {

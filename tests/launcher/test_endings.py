@@ -609,6 +609,23 @@ class LostHolder(LauncherTest):
         self.end_hosts(0, 1)
         self.assertEqual(shared.read_text(), before)
 
+    def test_the_launcher_writes_nothing_for_another_user(self):
+        # It may read the build, wherever that is, and write only what anybody may.
+        nobody = ["setpriv", "--reuid=65534", "--inh-caps=+dac_read_search",
+                  "--ambient-caps=+dac_read_search", "--pdeathsig=keep"]
+        probe = subprocess.run(["env", *nobody, "true"], capture_output=True)
+        if os.geteuid() != 0 or probe.returncode != 0:
+            self.skipTest("it takes root to be another user")
+        self.folder.chmod(0o755)
+        launcher = self.start("-n", 2, *nobody, "env", f"RELAY_STATS={self.folder}/stats.json",
+                              "sh", "-pc", 'shift $RELAY_RANK; exec "$0" $1', ONE_EPOCH,
+                              "exit-on-cue", "leave-on-cue", prefix=["env", "--chdir", self.folder],
+                              ASAN_OPTIONS="detect_leaks=0")
+        self.pids, self.homes = pids_on_cue(launcher.lines(4)), [self.folder] * 2
+        self.end(1, 0)
+        self.assertEqual(launcher.finish(), 0, launcher.errors)
+        self.assertFalse((self.folder / "stats.json").exists())
+
     def test_the_launcher_does_not_write_again_what_a_script_has_moved(self):
         script = 'cd $1; "$0" && { [ $RELAY_RANK != 0 ] || mv stats.json moved.json; }'
         launcher = self.start("-n", 2, "--stats", "stats.json", "sh", "-c", script, ONE_EPOCH,

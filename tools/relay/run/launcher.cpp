@@ -415,7 +415,7 @@ std::optional<insight::Incident> Launcher::failure_of(const Aftermath& aftermath
 /// left the outcome is open, and one whose account is not here has gone to another writer.
 void Launcher::write_missing_statistics() const {
   const std::optional<Agent::Statistics>& kept = agent_.statistics();
-  if (!kept || !kept->members) return;
+  if (!kept || !kept->members || kept->path.empty()) return;
   const std::optional<Aftermath> aftermath = agent_.aftermath();
   const auto was_writer = [&](const Exit& exit) {
     return agent_.program(exit.serial).has_seen_to_statistics;
