@@ -23,8 +23,8 @@ still called (`test_a_crash_while_the_writer_collects_costs_no_other_account`). 
 Each agent shares one piece of memory with its processes, the `AccountStore`. A process appends its own account as it leaves, and every one that is handed in to it. A writer adds from there
 what it still lacks, under any launcher. An account that was only asked for is not kept, since its owner may go on counting.
 
-If no process on its host has written, `relay run` does, but only once every member anywhere is known to have gone, and it has the account of each that left in good order. Before that the outcome
-is open, and a missing account means that there is another writer. It waits for nothing, and never replaces a file of the same job, nor writes to a stream.
+If no process on its host has written in the last generation, `relay run` does, but only once every member anywhere is known to have gone, and it has the account of each that left in good order. Before that the outcome
+is open, and a missing account means that there is another writer. It waits for nothing, and never replaces a file of the same job and generation, nor writes to a stream.
 
 The tests are `launcher.test_endings.LostHolder` and `AccountStore.*`. `test_a_paused_writer_is_passed_over_and_spoils_nothing_later` required that the woken rank 0 stay missing. It now
 requires that until the waking, and then a whole file with exact counts. That a poorer file replaces no fuller one is tested across hosts.
@@ -52,3 +52,7 @@ A writer now sends its own account with its request for the others', and each ke
 request about as large as its reply. One that is paused throughout the asking does not get it.
 
 **An attempt to break the early writer's fix.** It was in the later edition after an abort and after a regroup. By reading, nothing can be counted twice.
+
+**Attempt to break it,** the store and the launcher's part. 400 random endings counted nothing twice, and none hung. With `--stats` a rank needs one more descriptor. A rank of another user could choose where the launcher wrote ([bug 328](bug-328-statistics-for-another-user.md)).
+And if a rank had written as it left an earlier generation, the launcher wrote nothing for a last writer that called `exit()`: the file said `failed` for a job that had recovered, or had old counts. Now only a writer or a file of the last generation
+keeps it from writing (`launcher.test_endings.EarlierGeneration`). The figures that the earlier file had of that last writer go with it.

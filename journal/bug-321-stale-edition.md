@@ -13,6 +13,8 @@ In the same run rank 0 was `reported: false`, even in a plain file. The store of
 
 **Tests.** `Summary.AStaleEditionDoesNotReplaceALaterOneThroughALink`, `test_unless_an_earlier_one_of_that_job_tells_more` in `insight.stats`, and `launcher.test_endings.PassingMember`.
 
+**Attempt to break it.** 400 random endings counted nothing twice. An earlier generation's file stayed if the last writer called `exit()`, which is mended under bug 140.
+
 **Cost.** Only with `RELAY_STATS`: a row for each member in each agent, and after two regroups in each process. That is a few hundred bytes a member.
 
 **Left.** The stale edition is still last in the stream itself, so another reader must go by `edition`. A writer that is itself a replacement has no rows for those that had gone before it joined.

@@ -20,6 +20,7 @@
 #include <set>
 #include <sstream>
 #include <thread>
+#include <utility>
 
 #include "link/handshake.hpp"
 #include "os/descriptor.hpp"
@@ -373,6 +374,17 @@ void save_stats(const fs::path& path, const Edition& edition, const Summary& sum
     throw;
   }
   fs::remove(draft);
+}
+
+bool has_earlier_generation(const fs::path& path, const Edition& edition) {
+  if (is_stream(path)) return false;
+  std::ifstream file{path};
+  file.imbue(std::locale::classic());
+  const std::string expected = opening_of(edition);
+  std::string opening(expected.size(), ' ');
+  std::uint64_t stage = 0;
+  file.read(opening.data(), std::ssize(opening)) >> stage;
+  return file && opening == expected && std::cmp_less(stage / 2, edition.generation);
 }
 
 bool lacks_stats(const fs::path& path, const std::string& job) {

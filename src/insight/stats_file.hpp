@@ -31,6 +31,9 @@ void write_stats(std::ostream& out, const Edition& edition, const Summary& summa
 /// or if the file holds anything but statistics.
 void save_stats(const std::filesystem::path& path, const Edition& edition, const Summary& summary);
 
+/// For a launcher: whether `path` has that job's statistics of an earlier generation.
+bool has_earlier_generation(const std::filesystem::path& path, const Edition& edition);
+
 /// For a launcher: whether `path` is no stream, and is without that job's statistics.
 bool lacks_stats(const std::filesystem::path& path, const std::string& job);
 

@@ -665,6 +665,24 @@ class PassingMember(LauncherTest):
         self.assert_it_is_reported(end)
 
 
+class EarlierGeneration(LauncherTest):
+    def test_the_launcher_replaces_the_file_of_a_failure_that_a_regroup_made_up_for(self):
+        path = self.folder / "stats.json"
+        script = ('case $RELAY_RANK in 0) exec "$0";; 3) exec "$0" crash-within;; esac; '
+                  'export REGROUP=minority; [ $RELAY_RANK = 1 ] && exec "$0" exit-on-cue; '
+                  'exec "$0" leave-on-cue')
+        launcher = self.start("-n", 4, "--stats", path, "sh", "-c", script, ONE_EPOCH,
+                              prefix=["env", "--chdir", self.folder])
+        pids = pids_on_cue(launcher.lines(4))
+        wait_until(path.exists, "rank 0 has written")
+        for rank in (1, 0):
+            (self.folder / f"leave{rank}").touch()
+            wait_until(lambda: not is_alive(pids[rank]), f"rank {rank} has ended")
+        self.assertEqual(launcher.finish(), 0, launcher.errors)
+        stats = json.loads(path.read_text())
+        self.assertEqual((stats["outcome"], stats["generation"]), ("done", 1))
+
+
 class LateWriter(LauncherTest):
     """Rank 0 is paused while ranks 2 and 3 leave, so that they turn to rank 1."""
 

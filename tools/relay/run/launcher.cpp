@@ -418,7 +418,8 @@ void Launcher::write_missing_statistics() const {
   if (!kept || !kept->members || kept->path.empty()) return;
   const std::optional<Aftermath> aftermath = agent_.aftermath();
   const auto was_writer = [&](const Exit& exit) {
-    return agent_.program(exit.serial).has_seen_to_statistics;
+    return agent_.program(exit.serial).has_seen_to_statistics &&
+           agent_.standing(exit.serial).generation == kept->generation;
   };
   if (!aftermath || std::ranges::any_of(exits_, was_writer)) return;
   try {
@@ -432,7 +433,8 @@ void Launcher::write_missing_statistics() const {
                                    summary.incidents().contains(roster.generation)};
     // `ulimit -f` must not change the exit code. No child is started after this.
     std::signal(SIGXFSZ, SIG_IGN);
-    if (insight::lacks_stats(kept->path, edition.job))
+    if (insight::lacks_stats(kept->path, edition.job) ||
+        insight::has_earlier_generation(kept->path, edition))
       insight::save_stats(kept->path, edition, summary);
   } catch (const std::exception& error) {
     os::write_log_line(concat("no statistics from the launcher: ", error.what()));
