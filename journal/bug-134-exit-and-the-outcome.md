@@ -53,3 +53,6 @@ under a lock, an entry for the ranks that the others did not know of. A wrapper 
 By reading, a file that no other host shares says `failed` if its launcher ends between a crash elsewhere and the regroup that makes up for it.
 
 After an abort, `lost` still named ranks that had left in good order. That is mended as for a crash (`test_a_writer_that_left_early_is_in_the_next_edition`).
+
+**Attempt to break it,** the part for an abort elsewhere. In 400 random endings nothing hung. But the file stayed at `done` if the process that aborted ended by `_exit(0)`, which is neither a crash nor known to be its choice.
+Once all have gone, an abort in any agent's report now counts (`test_even_if_that_process_quits_with_zero`). To count `_exit(0)` as giving up would have changed who is ended under bug 135.

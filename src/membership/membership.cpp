@@ -644,7 +644,8 @@ std::optional<Aftermath> Membership::aftermath() const {
   const auto take = [&](const Report& report) {
     gone.merge(report.exited);
     aftermath.left.merge(report.left);
-    aftermath.has_quitter |= report.has_quitter;
+    aftermath.has_quitter |=
+        report.has_quitter || (report.cause && report.cause->reason == Reason::aborted);
     aftermath.has_alarm |= report.cause && *report.cause != exit_cause();
   };
   for (const Report& report : reports_) take(report);

@@ -20,7 +20,7 @@ namespace relay {
 struct Aftermath {
   /// Those that left in good order.
   RankSet left;
-  /// See Report.
+  /// As in Report, or one aborted the job, however it ended then.
   bool has_quitter = false;
   /// For any cause but an exit() with no epoch under way.
   bool has_alarm = false;

@@ -115,7 +115,8 @@ int main(int argc, char** argv) {
     std::_Exit(0);
   }
   if (is_told("linger-after")) ::sleep(3);
-  if (is_told("leave-on-cue") || is_told("exit-on-cue") || is_told("abort-on-cue")) {
+  if (is_told("leave-on-cue") || is_told("exit-on-cue") || is_told("abort-on-cue") ||
+      is_told("abort-and-quit-on-cue")) {
     // The cue is a file in the working folder.
     const std::string cue = "leave" + std::to_string(job.rank());
     std::printf("%d %d\n", job.rank(), ::getpid());
@@ -123,6 +124,11 @@ int main(int argc, char** argv) {
     while (::access(cue.c_str(), F_OK) != 0) ::usleep(10000);
   }
   if (is_told("abort-on-cue")) job.abort("bad result"), std::exit(1);
+  if (is_told("abort-and-quit-on-cue")) {
+    job.abort("bad result");
+    while (!job.failure()) ::usleep(10000);
+    std::_Exit(0);
+  }
   while (is_told("hang-after")) ::pause();
   if (is_told("crash-after")) std::raise(SIGKILL);
   if (is_told("leave-and-crash")) job.leave(), std::raise(SIGKILL);

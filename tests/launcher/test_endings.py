@@ -588,6 +588,13 @@ class LostHolder(LauncherTest):
         self.end(1)
         self.assert_ends(0, "failed", [0, 1, 2])
 
+    def test_even_if_that_process_quits_with_zero(self):
+        self.start_ranks(["leave-on-cue", "exit-on-cue"], ["abort-and-quit-on-cue"])
+        self.end(0, 2)
+        self.launchers[1].wait_for_error("rank 2")
+        self.end(1)
+        self.assert_ends(0, "failed", [0, 1, 2])
+
     def test_it_gives_no_outcome_while_a_member_elsewhere_may_yet_fail(self):
         self.start_ranks(["exit-on-cue", "leave-on-cue"], ["abort-on-cue"], ["leave-on-cue"])
         self.end(1, 0)
