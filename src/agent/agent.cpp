@@ -147,8 +147,9 @@ void Agent::join_the_mesh(Time now) {
   if (!serial_of_process_) return;
   // One of another version, or whose join has failed already, never says who it is.
   reception_->watch_calls([this](const os::Socket& call) {
-    if (const auto serial = serial_of_process_(call.peer_process()))
-      guests_[*serial].has_called_in_vain = true;
+    const int caller = call.peer_process();
+    const auto serial = serial_of_process_(caller);
+    if (serial && guests_[*serial].caller != caller) guests_[*serial].has_called_in_vain = true;
   });
 }
 
@@ -294,7 +295,10 @@ void Agent::greet(Caller caller) {
       enrolment->serial < std::ssize(guests_)) {
     Guest& guest = guests_[enrolment->serial];
     objection = enrol(guest, *enrolment, *caller.channel);
-    guest.has_called_in_vain = objection.has_value();
+    const int process = caller.channel->socket().peer_process();
+    // One that has joined answers for its own second try, by how it ends.
+    if (process == 0 || process != guest.caller) guest.has_called_in_vain = objection.has_value();
+    if (!objection) guest.caller = process;
     if (!objection) guest.channel = std::move(caller.channel);
   }
   if (objection) tell(*caller.channel, StartFailure{*objection});
@@ -330,20 +334,22 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   if (enrolment.pause_limit_ms)
     timeouts.pause_limit = std::max(*enrolment.pause_limit_ms, 1U) * 1ms;
   guest.pause_limit = timeouts.pause_limit;
-  if (enrolment.stats_path) prepare_statistics(guest, enrolment);
+  if (enrolment.stats_path) prepare_statistics(guest, enrolment, channel.socket());
   core_->enrol(member, guest.is_applicant, timeouts, *guest.ledger);
   if (!enrolments_) enrolments_.emplace();
   if (!guest.is_applicant) enrolments_->members.push_back(member);
   return std::nullopt;
 }
 
-void Agent::prepare_statistics(Guest& guest, const Enrolment& enrolment) {
+void Agent::prepare_statistics(Guest& guest, const Enrolment& enrolment, const os::Socket& call) {
   guest.has_statistics = true;
-  stats_paths_.insert(*enrolment.stats_path);
+  // The launcher writes there with its own rights, which another user must not borrow.
+  const std::string path = call.is_from_own_user() ? *enrolment.stats_path : "";
+  stats_paths_.insert(path);
   if (statistics_ && statistics_->launch_rank < guest.member.launch_rank) return;
   if (!statistics_) statistics_ = Statistics{insight::AccountStore::create()};
   statistics_->launch_rank = guest.member.launch_rank;
-  statistics_->path = *enrolment.stats_path;
+  statistics_->path = path;
   statistics_->program = enrolment.program;
 }
 

@@ -53,6 +53,7 @@ class Agent {
     insight::AccountStore store;
     /// These three are of the lowest rank that has statistics.
     Rank launch_rank = 0;
+    /// Empty if that process is another user's.
     std::string path;
     std::string program;
     /// Without accounts. It has the members of every generation so far, as programs saw them.
@@ -94,6 +95,7 @@ class Agent {
     return roster() != nullptr && core_->is_needed(/*can_be_replaced=*/!is_side_process_);
   }
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
+  bool is_regroup_overdue(Time now) const { return core_ && core_->is_regroup_overdue(now); }
   RankSet crashed() const { return core_->crashed(); }
   std::optional<Aftermath> aftermath() const { return core_->aftermath(); }
   void note_crash(Rank rank) { core_->note_crash(rank); }
@@ -122,6 +124,8 @@ class Agent {
     std::optional<SharedLedger> ledger;
     bool has_gone = false;
     bool has_called_in_vain = false;
+    /// The id of the process that has enrolled, as it is seen from here, or zero.
+    int caller = 0;
     bool has_statistics = false;
     std::optional<Duration> pause_limit;
     /// The last generation in which it asked for a regroup.
@@ -138,7 +142,8 @@ class Agent {
   /// Returns why not, if it can't be.
   std::optional<std::string> enrol(Guest& guest, const bootstrap::Enrolment& enrolment,
                                    Channel& channel);
-  void prepare_statistics(Guest& guest, const bootstrap::Enrolment& enrolment);
+  void prepare_statistics(Guest& guest, const bootstrap::Enrolment& enrolment,
+                          const os::Socket& call);
   void note_members();
   bootstrap::Ticket ticket_for(int serial) const;
   void answer(int serial);

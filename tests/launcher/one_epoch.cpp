@@ -34,6 +34,13 @@ int main(int argc, char** argv) {
   const auto is_told = [&](const std::string& word) {
     return argc > 1 && argv[1] == word && (argc < 3 || std::stoi(argv[2]) == job.rank());
   };
+  if (is_told("join-again")) {
+    try {
+      job = relay::Job::join();
+    } catch (const relay::Error&) {
+      std::fputs("caught\n", stderr);
+    }
+  }
   if (is_told("stop-before")) std::raise(SIGSTOP);
   if (is_told("only-make")) ::sleep(2);
   relay::Conveyor<int> conveyor{job};
@@ -130,7 +137,8 @@ int main(int argc, char** argv) {
     std::_Exit(0);
   }
   if (is_told("linger-after")) ::sleep(3);
-  if (is_told("leave-on-cue") || is_told("exit-on-cue") || is_told("abort-on-cue")) {
+  if (is_told("leave-on-cue") || is_told("exit-on-cue") || is_told("abort-on-cue") ||
+      is_told("abort-and-quit-on-cue")) {
     // The cue is a file in the working folder.
     const std::string cue = "leave" + std::to_string(job.rank());
     std::printf("%d %d\n", job.rank(), ::getpid());
@@ -138,6 +146,11 @@ int main(int argc, char** argv) {
     while (::access(cue.c_str(), F_OK) != 0) ::usleep(10000);
   }
   if (is_told("abort-on-cue")) job.abort("bad result"), std::exit(1);
+  if (is_told("abort-and-quit-on-cue")) {
+    job.abort("bad result");
+    while (!job.failure()) ::usleep(10000);
+    std::_Exit(0);
+  }
   while (is_told("hang-after")) ::pause();
   if (is_told("crash-after")) std::raise(SIGKILL);
   if (is_told("leave-and-crash")) job.leave(), std::raise(SIGKILL);

@@ -103,6 +103,19 @@ class HiddenJoins(LauncherTest):
         self.assert_ends(1, "its program could not join", *PIPED, "env", "RELAY_TICKET_SECRET=",
                          ONE_EPOCH)
 
+    def test_also_behind_a_wrapper_that_closes_descriptors(self):
+        self.assert_ends(1, "its program could not join", *driver("run"), "env", "-u",
+                         "RELAY_TICKET_SECRET", ONE_EPOCH)
+
+    def test_or_a_second_program_that_comes_while_the_launcher_waits_for_helpers(self):
+        script = 'cd "$1"; "$0"; (until [ -e cue ]; do sleep 0.1; done; "$0"; true) &'
+        launcher = self.start("-n", 1, "sh", "-c", script, ONE_EPOCH, self.folder,
+                              prefix=["prlimit", "--core=0"])
+        launcher.wait_for_error("Waiting for")
+        (self.folder / "cue").touch()
+        self.assertEqual(launcher.finish(), 1, launcher.errors)
+        self.assertIn("a second program", launcher.errors)
+
     def test_or_a_program_that_such_a_wrapper_did_not_wait_for(self):
         self.assert_ends(1, "before it had joined", *driver("Popen"), "sleep", 1000)
 
@@ -122,6 +135,9 @@ class HiddenJoins(LauncherTest):
         for command in ([*driver("run"), ONE_EPOCH], [*driver("run"), "true"],
                         [*driver("run", "start_new_session=True"), ONE_EPOCH]):
             self.assert_ends(0, "^$", *command)
+
+    def test_nor_is_a_second_join_that_the_program_itself_catches(self):
+        self.assert_ends(0, "^(caught\\s*){2}$", *PIPED, ONE_EPOCH, "join-again")
 
     def test_nor_is_a_join_that_succeeds_at_the_second_try(self):
         self.assert_ends(0, "nosuch", "sh", "-c", 'RELAY_INTERFACE=nosuch "$0" || "$0"; true',
@@ -639,6 +655,13 @@ class LostHolder(LauncherTest):
         self.end(1)
         self.assert_ends(0, "failed", [0, 1, 2])
 
+    def test_even_if_that_process_quits_with_zero(self):
+        self.start_ranks(["leave-on-cue", "exit-on-cue"], ["abort-and-quit-on-cue"])
+        self.end(0, 2)
+        self.launchers[1].wait_for_error("rank 2")
+        self.end(1)
+        self.assert_ends(0, "failed", [0, 1, 2])
+
     def test_it_gives_no_outcome_while_a_member_elsewhere_may_yet_fail(self):
         self.start_ranks(["exit-on-cue", "leave-on-cue"], ["abort-on-cue"], ["leave-on-cue"])
         self.end(1, 0)
@@ -659,6 +682,23 @@ class LostHolder(LauncherTest):
         self.end(0)
         self.end_hosts(0, 1)
         self.assertEqual(shared.read_text(), before)
+
+    def test_the_launcher_writes_nothing_for_another_user(self):
+        # It may read the build, wherever that is, and write only what anybody may.
+        nobody = ["setpriv", "--reuid=65534", "--inh-caps=+dac_read_search",
+                  "--ambient-caps=+dac_read_search", "--pdeathsig=keep"]
+        probe = subprocess.run(["env", *nobody, "true"], capture_output=True)
+        if os.geteuid() != 0 or probe.returncode != 0:
+            self.skipTest("it takes root to be another user")
+        self.folder.chmod(0o755)
+        launcher = self.start("-n", 2, *nobody, "env", f"RELAY_STATS={self.folder}/stats.json",
+                              "sh", "-pc", 'shift $RELAY_RANK; exec "$0" $1', ONE_EPOCH,
+                              "exit-on-cue", "leave-on-cue", prefix=["env", "--chdir", self.folder],
+                              ASAN_OPTIONS="detect_leaks=0")
+        self.pids, self.homes = pids_on_cue(launcher.lines(4)), [self.folder] * 2
+        self.end(1, 0)
+        self.assertEqual(launcher.finish(), 0, launcher.errors)
+        self.assertFalse((self.folder / "stats.json").exists())
 
     def test_the_launcher_does_not_write_again_what_a_script_has_moved(self):
         script = 'cd $1; "$0" && { [ $RELAY_RANK != 0 ] || mv stats.json moved.json; }'
@@ -697,6 +737,24 @@ class PassingMember(LauncherTest):
             self.kill([last])
 
         self.assert_it_is_reported(end)
+
+
+class EarlierGeneration(LauncherTest):
+    def test_the_launcher_replaces_the_file_of_a_failure_that_a_regroup_made_up_for(self):
+        path = self.folder / "stats.json"
+        script = ('case $RELAY_RANK in 0) exec "$0";; 3) exec "$0" crash-within;; esac; '
+                  'export REGROUP=minority; [ $RELAY_RANK = 1 ] && exec "$0" exit-on-cue; '
+                  'exec "$0" leave-on-cue')
+        launcher = self.start("-n", 4, "--stats", path, "sh", "-c", script, ONE_EPOCH,
+                              prefix=["env", "--chdir", self.folder])
+        pids = pids_on_cue(launcher.lines(4))
+        wait_until(path.exists, "rank 0 has written")
+        for rank in (1, 0):
+            (self.folder / f"leave{rank}").touch()
+            wait_until(lambda: not is_alive(pids[rank]), f"rank {rank} has ended")
+        self.assertEqual(launcher.finish(), 0, launcher.errors)
+        stats = json.loads(path.read_text())
+        self.assertEqual((stats["outcome"], stats["generation"]), ("done", 1))
 
 
 class LateWriter(LauncherTest):

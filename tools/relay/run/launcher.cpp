@@ -275,6 +275,8 @@ bool Launcher::awaits_an_orphan() const {
 /// it.
 bool Launcher::may_yet_be_admitted() const {
   if (ending_signal_) return false;
+  // If all survivors hang, none waits for another, and so none is named.
+  if (agent_.is_regroup_overdue(Clock::now() - options_.recovery_time)) return false;
   for (int serial = 0; serial < std::ssize(posts_); ++serial) {
     if (is_running_[serial] && agent_.program(serial).is_present)
       return agent_.has_members_left() && !agent_.aftermath();
@@ -414,10 +416,11 @@ std::optional<insight::Incident> Launcher::failure_of(const Aftermath& aftermath
 /// left the outcome is open, and one whose account is not here has gone to another writer.
 void Launcher::write_missing_statistics() const {
   const std::optional<Agent::Statistics>& kept = agent_.statistics();
-  if (!kept || !kept->members) return;
+  if (!kept || !kept->members || kept->path.empty()) return;
   const std::optional<Aftermath> aftermath = agent_.aftermath();
   const auto was_writer = [&](const Exit& exit) {
-    return agent_.program(exit.serial).has_seen_to_statistics;
+    return agent_.program(exit.serial).has_seen_to_statistics &&
+           agent_.standing(exit.serial).generation == kept->generation;
   };
   if (!aftermath || std::ranges::any_of(exits_, was_writer)) return;
   try {
@@ -431,7 +434,8 @@ void Launcher::write_missing_statistics() const {
                                    summary.incidents().contains(roster.generation)};
     // `ulimit -f` must not change the exit code. No child is started after this.
     std::signal(SIGXFSZ, SIG_IGN);
-    if (insight::lacks_stats(kept->path, edition.job))
+    if (insight::lacks_stats(kept->path, edition.job) ||
+        insight::has_earlier_generation(kept->path, edition))
       insight::save_stats(kept->path, edition, summary);
   } catch (const std::exception& error) {
     os::write_log_line(concat("no statistics from the launcher: ", error.what()));
@@ -612,6 +616,13 @@ bool Launcher::give_up_on_leftovers(const std::vector<Leftover>& unfinished, boo
         concat("the job is not complete: a rank on ", os::host_name(),
                " detached a process before it had joined. A script must wait for what it starts"));
     return false;
+  }
+  for (const Exit& exit : exits_) {
+    const Agent::Program program = agent_.program(exit.serial);
+    if (!has_failed && program.has_joined && program.process_id != exit.pid &&
+        program.has_called_in_vain && !agent_.standing(exit.serial).is_applicant &&
+        !is_forgiven(exit.serial))
+      return complain(exit.serial, "a second program running, which could not join");
   }
   if (holders.empty()) return true;
   return complain(holders.front().serial,
