@@ -33,9 +33,11 @@ Since the fix of [bug 236](bug-236-named-end-is-not-told-so.md) it gets their li
 
 **Seen since, and not tried.** All are older than these fixes.
 
-- In 2818005986, at 30 s and signed, a pause limit of 15 s strikes after 20 s. The paused agent's socket is full from the start, so it counts as late until a call is made a keepalive interval later. By reading, the limit runs only from there.
+- In 2818005986, at 30 s and signed, a pause limit of 15 s strikes after 20 s. The paused agent's socket is full from the start, so it counts as late until a call is made a keepalive interval later. The trace bears that out: the call is taken at 3.05 s,
+  the limit runs from the review at 3.75 s, and the kernel's answer after 18.75 s is seen at the review at 20 s. So it may strike a keepalive interval and two reviews late. To count from when the socket had no room would
+  spare the first of those. But the kernel's word on that may be from before a cut, so a running host might be named ([bug 67](bug-67-cut-and-pause-limit.md)).
 - Seeds 245 and 882 of `paused-host-under-losses` are told up to 1.7 s late at 4 s. They have not been traced.
-- In 807521611, with taken ports, a list lacks a rank whose launcher was killed in a cut. The cut heals just before the timeout, a new launcher is on that host, and the dead agent passes for a paused one until its close comes.
-  It looks like the first case that [bug 142](bug-142-rare-late-news.md) gives up.
+
+Seed 807521611, whose list lacked a launcher that was killed in a cut, is mended: [bug 370](bug-370-dead-agent-passes-for-paused.md).
 
 **Tests.** `known_bugs.211-seed_*`, which are expected to fail.

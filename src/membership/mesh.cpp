@@ -245,6 +245,8 @@ void Mesh::read(Peer& peer, std::vector<Event>& events, Duration pause, Time now
     // A leaver can't tell the reset of the other connection from a firewall's.
     if (peer.status.is_gone && !is_finished && peer.outgoing)
       peer.outgoing->send(encode(FarewellHeard{}));
+    peer.is_challenge_reset =
+        !is_finished && now < peer.challenged_at + time_to_answer + 3 * peer.status.latency;
     peer.incoming.reset();
     if (peer.status.is_gone) peer = {.address = peer.address, .status = peer.status};
     peer.next_look = now;
@@ -448,6 +450,7 @@ void Mesh::review_calls(Peer& peer, Time now) {
       call->connection.reset();
       peer.next_look = now;
     } else if (was_connecting && call->connection->state() != connecting) {
+      call->taken_at = now;
       if (call->made_at >= peer.woken_at) note_round_trip(peer, now - call->made_at);
     }
   }
@@ -538,8 +541,11 @@ void Mesh::note_answers(Peer& peer, Time now) {
     peer.writes.erase(peer.writes.begin(), rest);
     if (now - peer.unacknowledged_since > 2 * (status.latency + fast_round_trip))
       status.troubled_at = now;
-    // There is no telling when in a pause the answer came.
-    if (peer.received_at >= peer.woken_at)
+    // There is no telling when in a pause the answer came. And a cut that held up both a call and a
+    // write must not pass for a slow network.
+    const bool is_same_delay = is_in(peer.call.connection, Connection::State::greeting) &&
+                               peer.call.taken_at > peer.received_at;
+    if (peer.received_at >= peer.woken_at && !is_same_delay)
       note_round_trip(peer, now - std::max(peer.received_at, peer.unacknowledged_since));
     peer.is_backed_off = peer.outgoing->keeps_back_off() && peer.heard_at < peer.received_at &&
                          now - peer.received_at > allowance(peer) &&
@@ -680,7 +686,8 @@ void Mesh::judge(Peer& peer, Time now) {
                            now >= peer.held_up_since + limit - timeout_ / 2 &&
                            now >= peer.inbound_at + limit;
   status.is_unreachable = is_shut_out || is_silent || is_barred || is_broken ||
-                          peer.takes_no_data || peer.has_timed_out;
+                          peer.takes_no_data || peer.has_timed_out ||
+                          has_failed_challenge(peer, now);
 
   peer.is_urgent = status.is_late && !status.is_unreachable &&
                    now >= due - std::min(limit - timeout_ / 2, longest_urgency);
@@ -698,6 +705,44 @@ void Mesh::probe_now(Peer& peer, Time now) const {
   peer.next_probe = now + std::ssize(peers_) * time_per_probe;
   if (peer.incoming) peer.incoming->probe_now();
   if (is_in(peer.call.connection, Connection::State::greeting)) peer.call.connection->probe_now();
+}
+
+/// Until a dead agent's close is sent again, its kernel answers probes, and a stranger may take
+/// plain calls. It takes data on an old connection to tell that from a paused agent.
+bool Mesh::may_be_a_stranger(const Peer& peer, Time now) const {
+  return peer.status.is_jammed && peer.outgoing && signed_call(peer, now) == nullptr &&
+         !peer.outgoing->has_no_room();
+}
+
+/// TCP's next try on `outgoing` would do, but may come long after the timeout. To write to
+/// `incoming` is the last resort: left unread, it turns the peer's close into a reset. And it must
+/// follow an answer at once, since in a cut it would stop the probes.
+void Mesh::challenge(Peer& peer, Time now) const {
+  if (is_challenged(peer) || !peer.incoming || peer.incoming->count_unacknowledged() > 0 ||
+      now < std::max(peer.sound_at, peer.received_at) + timeout_ + time_to_mend(peer) ||
+      peer.incoming->last_answer(now) < now - fast_round_trip)
+    return;
+  peer.challenged_at = now;
+  peer.is_challenge_reset = false;
+  peer.incoming->send(encode(Ping{}));
+}
+
+bool Mesh::is_challenged(const Peer& peer) const {
+  return peer.challenged_at >
+         std::max({peer.heard_at, peer.moved_at, peer.accepted_at, peer.opened_at});
+}
+
+bool Mesh::has_passed_challenge(const Peer& peer, Time now) const {
+  return is_challenged(peer) && now >= peer.challenged_at + time_to_answer && peer.incoming &&
+         peer.incoming->count_unacknowledged() == 0;
+}
+
+/// One that woke and replaced that connection would have taken up the call, too.
+bool Mesh::has_failed_challenge(const Peer& peer, Time now) const {
+  const Time due = peer.challenged_at + time_to_answer + 3 * peer.status.latency;
+  return is_challenged(peer) && peer.is_challenge_reset && now >= due &&
+         is_in(peer.call.connection, Connection::State::greeting) &&
+         peer.call.made_at < peer.challenged_at;
 }
 
 /// The peer is paused if its kernel takes one question, and another when the first would have been
@@ -718,8 +763,11 @@ void Mesh::inquire(Peer& peer, Time now) {
     inquiry.answered_at = std::min(inquiry.answered_at, status.answered_at);
   if (!is_taken && !peer.outgoing && inquiry.answered_at != never)
     rung_at = std::max(rung_at, inquiry.answered_at);
-  inquiry.is_ignored = peer.received_at - time_to_answer >= inquiry.taken_at ||
-                       (status.is_jammed && status.answered_at >= rung_at + time_to_answer);
+  const bool is_in_doubt = may_be_a_stranger(peer, now) && !has_passed_challenge(peer, now);
+  if (is_in_doubt) challenge(peer, now);
+  inquiry.is_ignored =
+      peer.received_at - time_to_answer >= inquiry.taken_at ||
+      (status.is_jammed && !is_in_doubt && status.answered_at >= rung_at + time_to_answer);
   if (inquiry.is_ignored) {
     status.is_held_up = false;
   } else if (peer.outgoing && peer.writes.empty()) {
@@ -756,6 +804,7 @@ void Mesh::write(Peer& peer, const wire::Bytes& message, Time now) {
   peer.outgoing->send(message);
   peer.is_stirred = true;
   peer.is_backed_off = false;
+  if (peer.writes.empty()) peer.sound_at = peer.status.answered_at;
   peer.writes.push_back(now);
   peer.unacknowledged_since = std::min(peer.unacknowledged_since, now);
   look_soon(peer, now);

@@ -13,7 +13,7 @@
 //
 // So a peer that answers and says nothing is either paused, or held up: running, with its own
 // connection stalled. A roll call tells which. One that is held up says so on the connection that
-// it accepted, which is the only thing ever written there.
+// it accepted. Nothing else is written there, but a ping to one that may have died in a cut.
 //
 // Where the kernels and the path allow it, connections are signed. What the peer's kernel
 // acknowledges on a call is then an answer too, so a paused peer outlasts the loss of its
@@ -95,6 +95,8 @@ class Mesh {
   struct Call {
     std::unique_ptr<Connection> connection;
     Time made_at{};
+    /// When some kernel was seen to have answered it.
+    Time taken_at{};
     /// When it was first asked whether it carries data.
     Time tried_at = never;
     /// The same for awaits_trial(), and the answer.
@@ -145,6 +147,8 @@ class Mesh {
     std::vector<Time> writes;
     Time unacknowledged_since = never;
     Time received_at{};
+    /// The last answer before `writes` began to pile up.
+    Time sound_at{};
     /// When an acknowledgement was last seen.
     Time moved_at{};
     Duration last_round_trip{};
@@ -165,6 +169,9 @@ class Mesh {
     Time inbound_at{};
     Time unheard_since = never;
     std::optional<Inquiry> inquiry;
+    /// When a ping was written to `incoming`, and whether a reset was the answer.
+    Time challenged_at{};
+    bool is_challenge_reset = false;
     Time roll_called_at{};
     Time held_up_since{};
     bool has_called_the_roll = false;
@@ -211,6 +218,12 @@ class Mesh {
   bool probe_early(Peer& peer, bool is_ping_due, Time now) const;
   void note_answers(Peer& peer, Time now);
   void note_round_trip(Peer& peer, Duration round_trip) const;
+  bool may_be_a_stranger(const Peer& peer, Time now) const;
+  void challenge(Peer& peer, Time now) const;
+  /// And nothing has come of either connection since, but the answer to that.
+  bool is_challenged(const Peer& peer) const;
+  bool has_passed_challenge(const Peer& peer, Time now) const;
+  bool has_failed_challenge(const Peer& peer, Time now) const;
   void inquire(Peer& peer, Time now);
   void call_the_roll(Peer& peer, Time now);
   void answer_the_roll(Peer& peer, Time now);

@@ -152,4 +152,13 @@ foreach(seed 2841004153 2841005767)
 endforeach()
 add_sim_test(voter_without_ledgers_10 sim --seed 2856004891 --scale mixed --timeout 10 --signing all)
 add_sim_test(voter_without_ledgers_30 sim --seed 2858005684 --scale mixed --timeout 30 --signing all)
+add_sim_test(dead_agent_beside_a_stranger sim --seed 807521611 --taken-ports)
+foreach(timeout 4 30)
+  add_sim_test(launcher-dies-in-a-cut_${timeout} sim
+               --seed 1 --runs 300 --story launcher-dies-in-a-cut --timeout ${timeout})
+endforeach()
+foreach(timeout 10 20)
+  add_sim_test(launcher-stops-in-a-cut_${timeout} sim
+               --seed 1 --runs 300 --story launcher-stops-in-a-cut --timeout ${timeout})
+endforeach()
 add_subdirectory(state)

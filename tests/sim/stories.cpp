@@ -570,6 +570,31 @@ Scenario paused_host_under_losses(std::uint64_t seed) {
   return scenario;
 }
 
+/// A launcher is killed or stopped in a cut that heals, and a process elsewhere crashes. A stranger
+/// that never speaks may take the port of the dead.
+Scenario crash_beside(Kind fate, std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = job_of_pairs(seed, random);
+  scenario.has_taken_ports = true;
+  scenario.usurpers_per_stranger = 1;
+  Fault cut = cut_around(1, 1, scenario, Cut::Manner::silent);
+  cut.length = harmless_cut() - random.up_to(harmless_cut() / 2);
+  Fault blow = after_first_epoch(fate, 2, 5 * timeout);
+  blow.delay = random.up_to(100ms);
+  Fault crash = after_first_epoch(Kind::crash, 4);
+  crash.delay = 200ms + random.up_to(*cut.length);
+  scenario.faults = {cut, blow, crash};
+  return scenario;
+}
+
+Scenario launcher_dies_in_a_cut(std::uint64_t seed) {
+  return crash_beside(Kind::kill_launcher, seed);
+}
+
+Scenario launcher_stops_in_a_cut(std::uint64_t seed) {
+  return crash_beside(Kind::stop_launcher, seed);
+}
+
 }  // namespace
 
 const std::map<std::string, Story>& stories() {
@@ -591,6 +616,8 @@ const std::map<std::string, Story>& stories() {
       {"paused-host-loses-its-connections", paused_host_loses_its_connections},
       {"paused-host-in-a-long-cut", paused_host_in_a_long_cut},
       {"paused-host-under-losses", paused_host_under_losses},
+      {"launcher-dies-in-a-cut", launcher_dies_in_a_cut},
+      {"launcher-stops-in-a-cut", launcher_stops_in_a_cut},
       {"silent-stranger", silent_stranger},
       {"cut-in-regroup-after-many-crashes", cut_in_regroup_after_many_crashes},
       {"dead-link-after-exits", dead_link_after_exits},

@@ -66,6 +66,16 @@ void take_no_data(const std::vector<int>& sockets) {
   take_at_most(0, sockets);
 }
 
+/// Drops the packets that have FIN set.
+void drop_closes(const std::vector<int>& sockets) {
+  sock_filter code[] = {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 13),
+                        BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, TH_FIN, 0, 1),
+                        BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, 0xffff)};
+  const sock_fprog program{std::size(code), code};
+  for (const int socket : sockets)
+    ASSERT_EQ(::setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+}
+
 void reset(int socket) {
   const sockaddr nowhere{.sa_family = AF_UNSPEC};
   ASSERT_EQ(::connect(socket, &nowhere, sizeof nowhere), 0);
@@ -330,6 +340,32 @@ TEST_F(MeshOnLoopback, APausedPeerTakesDataOnANewCallThoughTheOldConnectionTakes
   expect_an_answer_for(3 * timeout);
   is_peer_paused = false;
   EXPECT_TRUE(run_until([&] { return self.repeats_asked > 1; }));
+}
+
+TEST_F(MeshOnLoopback, AndIsFoundToBePausedByAWriteToTheOtherConnection) {
+  is_peer_paused = true;
+  // Not its listener, so the old connection alone is dead.
+  deafen(sockets(End::dialled_to, peer->address.port));
+  const Time start = Clock::now();
+  ASSERT_TRUE(run_until(
+      [&] { return self.mesh.is_paused(2, start, Clock::now()) || status.is_unreachable; }));
+  EXPECT_FALSE(status.is_unreachable);
+  is_peer_paused = false;
+  EXPECT_TRUE(run_until([&] { return self.repeats_asked > 1; }));
+  EXPECT_FALSE(status.is_unreachable);
+}
+
+TEST_F(MeshOnLoopback, ADeadPeerWhoseCloseIsLostDoesNotPassForPausedBesideAStranger) {
+  const os::Address address = *os::Address::parse(peer->address.ip, peer->address.port);
+  drop_closes(sockets(End::any_connection));
+  deafen(sockets(End::dialled_to, peer->address.port));
+  peer->network.die();
+  peer.reset();
+  const os::Socket stranger = os::Socket::listen(address).value();
+  const Time start = Clock::now();
+  ASSERT_TRUE(run_until(
+      [&] { return self.mesh.is_paused(2, start, Clock::now()) || status.is_unreachable; }));
+  EXPECT_TRUE(status.is_unreachable);
 }
 
 TEST(Signing, APathThatPassesNoSignedCallLeavesThePlainOnes) {
