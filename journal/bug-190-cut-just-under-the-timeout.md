@@ -23,5 +23,5 @@ It was undone for what it cost:
 In the other it began just before the next probe, and lasted a little less. The same packets pass in both, so no detector can both outlast every cut that is shorter than the timeout and name for every cut that is longer.
 More probes narrow the doubt, and can't close it. Relay settles it on the side of telling.
 
-**Test.** `known_bugs.190-cut_just_under_the_timeout`, which is expected to fail. So is `known_bugs.190-seed_1552`, where lost packets do the same at a timeout of 2 s:
+**Test.** `known_bugs.190-cut_just_under_the_timeout`, which is expected to fail. So is `known_bugs.190-seed_2749`, where lost packets do the same at a timeout of 2 s:
 a paused host has no room for a ping, and the answers to several probes in a row are lost. [Bug 280](bug-280-one-lost-probe.md) made that rarer, and has a cut that heals just before the timeout seen sooner.

@@ -23,4 +23,4 @@ A paused agent that has been sent that ping and is then killed resets its connec
 **Tries that failed.** To wait only for TCP's next try made the news beside a paused agent late in 29 runs of 300 at a timeout of 20 s. To end that wait when the news was due left 26 lists of 300 short.
 
 **Left.** Where the old connection is reset first, the list is whole but may wait for the close: the first case of [bug 142](bug-142-rare-late-news.md). `launcher-dies-in-a-cut` is late in that way in about one run of seven at timeouts of 10 s and 20 s.
-The same ping might mend it. By reading, an agent that was paused with a full socket and is then killed in a cut may still pass for paused, since the kernel's word that it has no room may be old. No run has shown that.
+The same ping might mend it. The word that there is no room was no proof either: [bug 371](bug-371-full-socket-hides-a-death.md).

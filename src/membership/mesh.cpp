@@ -708,18 +708,22 @@ void Mesh::probe_now(Peer& peer, Time now) const {
 }
 
 /// Until a dead agent's close is sent again, its kernel answers probes, and a stranger may take
-/// plain calls. It takes data on an old connection to tell that from a paused agent.
-bool Mesh::may_be_a_stranger(const Peer& peer, Time now) const {
-  return peer.status.is_jammed && peer.outgoing && signed_call(peer, now) == nullptr &&
-         !peer.outgoing->has_no_room();
+/// plain calls. Its word that it has no room may be old. It takes data on an old connection to tell
+/// that from a paused agent.
+bool Mesh::may_be_dead(const Peer& peer, Time now) const {
+  return peer.status.is_jammed && peer.outgoing && signed_call(peer, now) == nullptr;
 }
 
-/// TCP's next try on `outgoing` would do, but may come long after the timeout. To write to
+bool Mesh::is_stuck_for_the_timeout(const Peer& peer, Time now) const {
+  return now >= std::max(peer.sound_at, peer.received_at) + timeout_ + time_to_mend(peer);
+}
+
+/// TCP's next try on `outgoing` would do, if there is room and it comes in time. To write to
 /// `incoming` is the last resort: left unread, it turns the peer's close into a reset. And it must
 /// follow an answer at once, since in a cut it would stop the probes.
 void Mesh::challenge(Peer& peer, Time now) const {
   if (is_challenged(peer) || !peer.incoming || peer.incoming->count_unacknowledged() > 0 ||
-      now < std::max(peer.sound_at, peer.received_at) + timeout_ + time_to_mend(peer) ||
+      !(is_stuck_for_the_timeout(peer, now) || peer.outgoing->has_no_room()) ||
       peer.incoming->last_answer(now) < now - fast_round_trip)
     return;
   peer.challenged_at = now;
@@ -741,6 +745,7 @@ bool Mesh::has_passed_challenge(const Peer& peer, Time now) const {
 bool Mesh::has_failed_challenge(const Peer& peer, Time now) const {
   const Time due = peer.challenged_at + time_to_answer + 3 * peer.status.latency;
   return is_challenged(peer) && peer.is_challenge_reset && now >= due &&
+         is_stuck_for_the_timeout(peer, now) &&
          is_in(peer.call.connection, Connection::State::greeting) &&
          peer.call.made_at < peer.challenged_at;
 }
@@ -763,7 +768,7 @@ void Mesh::inquire(Peer& peer, Time now) {
     inquiry.answered_at = std::min(inquiry.answered_at, status.answered_at);
   if (!is_taken && !peer.outgoing && inquiry.answered_at != never)
     rung_at = std::max(rung_at, inquiry.answered_at);
-  const bool is_in_doubt = may_be_a_stranger(peer, now) && !has_passed_challenge(peer, now);
+  const bool is_in_doubt = may_be_dead(peer, now) && !has_passed_challenge(peer, now);
   if (is_in_doubt) challenge(peer, now);
   inquiry.is_ignored =
       peer.received_at - time_to_answer >= inquiry.taken_at ||

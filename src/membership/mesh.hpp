@@ -218,7 +218,8 @@ class Mesh {
   bool probe_early(Peer& peer, bool is_ping_due, Time now) const;
   void note_answers(Peer& peer, Time now);
   void note_round_trip(Peer& peer, Duration round_trip) const;
-  bool may_be_a_stranger(const Peer& peer, Time now) const;
+  bool may_be_dead(const Peer& peer, Time now) const;
+  bool is_stuck_for_the_timeout(const Peer& peer, Time now) const;
   void challenge(Peer& peer, Time now) const;
   /// And nothing has come of either connection since, but the answer to that.
   bool is_challenged(const Peer& peer) const;

@@ -368,6 +368,25 @@ TEST_F(MeshOnLoopback, ADeadPeerWhoseCloseIsLostDoesNotPassForPausedBesideAStran
   EXPECT_TRUE(status.is_unreachable);
 }
 
+TEST_F(MeshOnLoopback, NorDoesOneThatHadNoRoomWhenItDied) {
+  is_peer_paused = true;
+  const Time end = Clock::now() + 3 * timeout;
+  const wire::Bytes large = encode(Report{.cause = Cause{.detail = std::string(50'000, 'x')}});
+  ASSERT_TRUE(run_until([&] {
+    self.mesh.send(2, large, Clock::now());
+    return Clock::now() >= end;
+  }));
+  drop_closes(sockets(End::any_connection));
+  deafen(sockets(End::dialled_to, peer->address.port));
+  peer->network.die();
+  peer.reset();
+  const Time start = Clock::now();
+  ASSERT_TRUE(run_until([&] {
+    return self.mesh.is_paused(2, start, Clock::now()) || status.is_unreachable || status.is_gone;
+  }));
+  EXPECT_TRUE(status.is_unreachable || status.is_gone) << "it passes for paused";
+}
+
 TEST(Signing, APathThatPassesNoSignedCallLeavesThePlainOnes) {
   os::Poller poller;
   Node self{poller, 1, test::listen_on_loopback(), test::listen_on_loopback()};
