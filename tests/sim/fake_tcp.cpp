@@ -123,7 +123,8 @@ void Socket::probe_now() {
   const Time now = stage_.now();
   if (next_probe_at_ == never || now < std::max(answer_at_, data_at_) + keepalive_) return;
   probe(now);
-  if (answer_at_ == now) schedule_probe(now);
+  // Linux restarts its timer after every forced probe, answered or not.
+  schedule_probe(now);
 }
 
 std::optional<Time> Socket::last_answer() {
