@@ -17,3 +17,9 @@ Host 0 decided at that same moment, and its decision came a millisecond sooner o
 On real sockets it was told so in 12 runs of 12, and in 9 of 9 with that stop, both with the longer wait. The simulator has dead links between processes, but no deaf ones.
 
 **Cost.** Up to 1 s more before such an agent's processes are told, if the others are paused or have no quorum either. With `allow_minority`, a side whose cut heals just as it times out is more often excluded, where it went on by itself.
+
+**Attempt to break it.** About 215 runs on real sockets, against the fixes of bugs 236, 280, 281, 330 and 331, gave no job with two sides, no differing lists and no hung launcher. The changes to tests and to the simulator's TCP were approved.
+Of those runs, 114 had dead or deaf links, and they found a new bug. If the other side lost power in the 0.25 s between its reports and its decision, the only survivor was told `excluded`, and could not go on with `allow_minority`: 7 of 7 runs.
+It had taken "not yet timed out" for "alive". Now it writes to that side halfway through its wait, and takes that side's ruling only if all of their kernels have answered since. A paused agent's does.
+The survivor then regrouped in 7 of 7 runs, and was still told `excluded` in 8 of 8 where the others were only paused. The test is `Membership.ButNotIfTheyHaveFallenSilent`.
+If they are paused before they decide, and die after that answer, it is still excluded, as if they had decided and then died.

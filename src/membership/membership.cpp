@@ -408,8 +408,17 @@ bool Membership::awaits_the_other_side(Time now) {
   for (const int agent : others.ranks()) latency = std::max(latency, status_of(agent).latency);
   AgentSet self;
   self.insert(self_);
-  return !others.empty() && electorate_.is_quorum((staying() | others) - self, left_) &&
-         !has_come(ruling_ready_at_ + time_for_the_other_side + 3 * latency, now);
+  const AgentSet other_side = (staying() | others) - self;
+  if (others.empty() || !electorate_.is_quorum(other_side, left_)) return false;
+  const Time halfway = ruling_ready_at_ + time_for_the_other_side / 2;
+  if ((!deaf_.empty() || !uncallable_.empty()) && has_come(halfway, now)) {
+    // A paused agent's kernel acknowledges this, and that of a host without power does not.
+    for (const int agent : other_side.ranks()) {
+      const PeerStatus& status = status_of(agent);
+      if (status.is_told && status.answered_at < halfway) send(agent, Pong{}, now);
+    }
+  }
+  return !has_come(ruling_ready_at_ + time_for_the_other_side + 3 * latency, now);
 }
 
 std::optional<Ruling> Membership::ruling_of_the_other_side() const {
@@ -418,8 +427,12 @@ std::optional<Ruling> Membership::ruling_of_the_other_side() const {
   for (const int agent : accused_but_in_touch().ranks()) {
     if (!reported_.contains(agent)) continue;
     const AgentSet named = name_agents(reports_, electorate_, agent, {}, left_);
-    if (named.contains(self_) && electorate_.is_quorum(electorate_.everyone() - named, left_))
+    const AgentSet other_side = electorate_.everyone() - named - left_;
+    // If they have died since they reported, this side may be the only one that can go on.
+    if (named.contains(self_) && electorate_.is_quorum(other_side, left_) &&
+        have_answered(other_side, ruling_ready_at_ + time_for_the_other_side / 2)) {
       return assess(reports_, electorate_, named).ruling;
+    }
   }
   return std::nullopt;
 }

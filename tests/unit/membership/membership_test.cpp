@@ -102,8 +102,10 @@ TEST(Membership, ComplainsOfNoDeafLinkUntilItCanOfAll) {
 
 /// The last of some agents, whose links with all the others are deaf. They have reported.
 struct DeafEnd {
-  explicit DeafEnd(int size, const AgentSet& accused_by_all) : roster(spread_roster(size)) {
-    for (int agent = 1; agent < size; ++agent) mesh.add({static_cast<AgentId>(agent)}, now + 1h);
+  explicit DeafEnd(int size, const AgentSet& accused_by_all, Duration others_answer_for = 1h)
+      : roster(spread_roster(size)) {
+    for (int agent = 1; agent < size; ++agent)
+      mesh.add({static_cast<AgentId>(agent)}, now + others_answer_for);
     membership.emplace(roster, electorate, mesh);
     membership->own_report() = {.cause = deafness_cause()};
     for (int agent = 0; agent + 1 < size; ++agent) {
@@ -141,6 +143,13 @@ TEST(Membership, AndNamesItselfIfTheOthersArePausedBeforeTheyDo) {
   for (const int size : {2, 3}) {
     DeafEnd end{size, set_of({size - 1})};
     EXPECT_EQ(end.ruling_after(2s).value().verdict.lost, set_of({size - 1}));
+  }
+}
+
+TEST(Membership, ButNotIfTheyHaveFallenSilent) {
+  for (const Duration answer_for : {0ms, 250ms}) {
+    DeafEnd end{3, set_of({2}), answer_for};
+    EXPECT_EQ(end.ruling_after(2s).value().verdict.lost, set_of({0, 1}));
   }
 }
 
