@@ -670,9 +670,11 @@ bool AgentCore::has_members_left() const {
 }
 
 bool AgentCore::is_needed(bool can_be_replaced) const {
-  const auto was_lost = [](const auto& entry) {
+  const auto was_lost = [&](const auto& entry) {
     const Process& process = entry.second;
-    return process.rank && !process.is_present && (!process.has_left || process.has_left_excluded);
+    // Of two agents, each is a quorum once the other has left, but not if that stays and dies.
+    return process.rank && !process.is_present &&
+           (!process.has_left || (process.has_left_excluded && electorate_->size() > 2));
   };
   return membership_ && !farewell_ && std::ranges::any_of(processes_, was_lost) &&
          membership_->needs_own_vote(can_be_replaced) && has_members_left();

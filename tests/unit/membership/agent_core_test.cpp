@@ -29,10 +29,10 @@ class AgentAmongPeers : public testing::Test {
   static constexpr std::uint64_t process = 1;
   static AgentId id_of(int agent) { return agent + 1; }
 
-  AgentAmongPeers() {
+  explicit AgentAmongPeers(int size = 4) : roster(spread_roster(size)) {
     core.enrol(roster.members[0], /*is_applicant=*/false, {30s}, ledger);
     core.start(roster, now);
-    for (const int agent : {1, 2, 3}) connect(agent);
+    for (int agent = 1; agent < size; ++agent) connect(agent);
   }
 
   void connect(int agent) {
@@ -64,6 +64,14 @@ class AgentAmongPeers : public testing::Test {
     return reports.empty() ? Report{} : reports.back();
   }
 
+  bool stays_once_its_process_has_left_excluded() {
+    say(1, Report{.version = 1, .cause = crash_cause(), .expelled = set_of({0})});
+    run_for(100ms);
+    core.hear(process, Leave{}, now);
+    run_for(100ms);
+    return core.is_needed();
+  }
+
   template <typename Kind>
   bool was_told() const {
     return std::ranges::any_of(notices,
@@ -71,7 +79,7 @@ class AgentAmongPeers : public testing::Test {
   }
 
   Time now = Time{} + 1h;
-  const Roster roster = spread_roster(4);
+  const Roster roster;
   EmptyLedger ledger;
   ScriptedNetwork network;
   AgentCore core{network, {id_of(0)}, {30s}};
@@ -99,6 +107,19 @@ TEST_F(AgentAmongPeers, PassesOnOneQuestionAboutAQueueAtATimeAndCountsTheAnswers
   core.hear(process, QueueEmptied{}, now);
   EXPECT_EQ(ask(), 1U);
   EXPECT_EQ(count_questions(), 2);
+}
+
+TEST_F(AgentAmongPeers, KeepsItsVoteIfItsProcessWasExcluded) {
+  EXPECT_TRUE(stays_once_its_process_has_left_excluded());
+}
+
+class AgentWithOnePeer : public AgentAmongPeers {
+ protected:
+  AgentWithOnePeer() : AgentAmongPeers(2) {}
+};
+
+TEST_F(AgentWithOnePeer, LeavesIfItsProcessWasExcluded) {
+  EXPECT_FALSE(stays_once_its_process_has_left_excluded());
 }
 
 TEST_F(AgentAmongPeers, HasNoDoubtsOfOneThatAnotherSawDie) {
