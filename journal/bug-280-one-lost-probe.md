@@ -26,3 +26,7 @@ What is left belongs to bug 190: enough answers in a row can still be lost, and 
 `sim.cut_hides_two_probes` and `sim.paused-host-under-losses`. Only one recent kernel was tried.
 
 **Cost.** Up to 14 more probes for each connection that is about to time out, or 44 in the longer wait. Where agents can't sign, a stranger at a dead agent's port can put off the news until 3.5 s after the last answer.
+
+**Attempt to break it.** In about 215 runs on real sockets, shared with [bug 236](bug-236-named-end-is-not-told-so.md), no job had two sides or differing lists, and no launcher hung.
+Among them were 14 cuts that healed near the timeout, 12 cuts of a paused host, and 30 with a woken end. Three of the last were told late, as before the fix, which is bug 142.
+The simulator's TCP was approved, with one correction: Linux restarts its keepalive timer after every forced probe, answered or not. The simulator now does so too; the table above is from before that.

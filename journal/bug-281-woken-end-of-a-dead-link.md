@@ -12,3 +12,6 @@ The other end complained in time, but everyone waited for the woken agent's doub
 **Test.** `sim.woken_end_of_a_dead_link`.
 
 **Cost.** If that link would have mended before the second end's timeout, both now complain where one did. One of the two is named either way, but it may be the other.
+
+**Attempt to break it.** In about 215 runs on real sockets, shared with [bug 236](bug-236-named-end-is-not-told-so.md), no job had two sides or differing lists, and no launcher hung.
+Among them were 14 cuts that healed near the timeout, 12 cuts of a paused host, and 30 with a woken end. Three of the last were told late, as before the fix, which is bug 142.

@@ -10,3 +10,5 @@ so the ruling did not wait for the paused agent. Real processes halt an interim 
 **Fixed.** Such an agent's report sets no bound. If no other has reported, the ruling waits for all that stay.
 
 **Tests.** `sim.voter_without_ledgers_*`. **Cost.** That wait, if every agent that has a member is paused.
+
+**Attempt to break it.** The fix was only read, and nothing was found. No real run was aimed at it.

@@ -14,3 +14,6 @@ The regroup then dropped rank 1, so a program that shares out the work of the lo
 **Cost.** `Leave` has a new field, and such a process sends it twice. The protocol is `RELAY014`.
 
 A process that ends its conveyor and leaves only after the verdict is in no list, with statistics or without. That is [bug 216](bug-216-error-exit-instead-of-regrouping.md).
+
+**Attempt to break it.** In about 215 runs on real sockets, shared with [bug 236](bug-236-named-end-is-not-told-so.md), no job had two sides or differing lists, and no launcher hung.
+Ten kinds of ending were tried for this fix, and only the lists changed.
