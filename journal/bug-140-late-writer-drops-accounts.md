@@ -56,3 +56,6 @@ request about as large as its reply. One that is paused throughout the asking do
 **Attempt to break it,** the store and the launcher's part. 400 random endings counted nothing twice, and none hung. With `--stats` a rank needs one more descriptor. A rank of another user could choose where the launcher wrote ([bug 328](bug-328-statistics-for-another-user.md)).
 And if a rank had written as it left an earlier generation, the launcher wrote nothing for a last writer that called `exit()`: the file said `failed` for a job that had recovered, or had old counts. Now only a writer or a file of the last generation
 keeps it from writing (`launcher.test_endings.EarlierGeneration`). The figures that the earlier file had of that last writer go with it.
+
+**An attempt to break that mend.** Among several hosts, a launcher with one old account replaced a fuller file, and a crash vanished from it. So only a job's sole launcher now replaces an earlier generation's file
+(`test_but_not_with_the_few_accounts_of_one_host_among_several`). On several hosts that file stays.

@@ -48,3 +48,7 @@ Only a name for each job parts them, and to demand one would refuse every job th
 has its own container, or if a program is killed between two joins.
 
 **Tests.** `launcher.test_loops_in_a_step` has the refusal and the legal jobs. `known_bugs.300-rank_is_a_sample_ahead` and `300-rank_skips_a_sample` show what is left.
+
+**An attempt to break the narrow form.** The code before `main()` left `errno` set, and after 1,024 refused jobs the note that mattered could be left out, so that later jobs mixed. Both are mended and tested.
+It also mixes if the loop's driver sets its own title, or a launch in another PID namespace shares `/tmp` and removes the note; the README's row has those. A sample in the folder, or an `exit()` before the join, has no case of its own.
+The second reader noted that the test of a second try with other arguments was right, and was turned round because that use is now refused on purpose.

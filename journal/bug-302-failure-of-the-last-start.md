@@ -12,3 +12,5 @@
 since a rank 0 that aborts after a failed start no longer leaves its invitation. It now puts that file back.
 
 **Cost.** A second process with one rank that comes after a failed start waits out its timeout.
+
+**Attempt to break it.** 230 loops of 8 samples, with kills around the join under three launchers, found nothing. Delay on the network was not tried.

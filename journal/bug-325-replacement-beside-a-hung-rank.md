@@ -13,3 +13,6 @@
 **Cost.** If no survivor asks for a regroup in all that time, the job goes on without these replacements, as it did sooner before bug 322's fix. No survivor is ended.
 
 **Left.** The hung rank's own launcher still waits, and so does one whose vote it needs (bug 135). Without a pause limit, a pause may last for ever, and so may the wait.
+
+**Attempt to break it.** A replacement was ended while the survivors waited for it, if only their program knew how long they would wait. It now stays (`test_but_not_while_a_survivor_waits_for_replacements`).
+Beside a hung rank, a launcher that was started again still waits, and since bug 383 so does one with a spare if nothing has failed. The hung rank's own launcher does too: that is bug 135.

@@ -11,3 +11,5 @@
 **Test.** `launcher.test_endings.HiddenJoins`, `test_nor_is_a_second_join_that_the_program_itself_catches`.
 
 **Cost.** A system call for each enrolment. If that process leaves the job and then dies of a second join, also after an `exec`, a wrapper can hide that, as it can any crash after `leave()`.
+
+**Attempt to break it.** A caught second join passed behind `timeout`, in a PID namespace and after `leave()`.

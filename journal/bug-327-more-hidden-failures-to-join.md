@@ -12,3 +12,5 @@
 
 **Why the third is left.** Neither the socket nor the lifeline can be reached, so the launcher sees the same run as with a wrapper that uses no Relay and succeeds, which is legal. A sign by a file or a signal would
 narrow that, and was not tried. It can't close it: a container that has its own network usually has its own files and process ids too. The program does print its error, and its own exit code tells.
+
+**Attempt to break it.** Retries, a nested launcher and `relay status` in the script all exit with 0. A late second program is still unnoticed after an `exec` of the first, or in a process group of its own.

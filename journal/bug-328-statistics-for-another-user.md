@@ -13,3 +13,5 @@ It could also replace an empty file, or another job's statistics.
 
 **Cost.** For such ranks the launcher neither writes a missing file nor corrects one, as under any other launcher (bugs 134 and 140). Even the path of its own `--stats` is not used, since they may have put a link there.
 A rank of the same user is trusted, even in a container.
+
+**Attempt to break it.** The check of the user was only read. For such ranks the launcher also does not say that the file is an earlier job's (bug 381).

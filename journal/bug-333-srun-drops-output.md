@@ -13,6 +13,6 @@
 **Cost.** A shell for each rank.
 
 **Attempt to break it.** The shell died of a signal that Slurm sends to a whole step, such as a warning by SIGUSR1, and that ended the job. It now has a `trap` (`test_its_shell_outlasts_a_signal_that_slurm_sends_to_all`).
-So has MPICH's, which was tried by hand. Open MPI's recipe has none, and was not tried.
+So has MPICH's, which was tried by hand. A second tester showed the same for Open MPI's, and that the `trap` mends it.
 
 The same tester lost a node: the output was whole in 7 of 7 runs. But `srun --no-kill` exits with 0 even if every node was lost, and the page had said that 0 speaks for every rank. That is Slurm's code to give, so the page now says to judge by the output.

@@ -22,3 +22,5 @@ By reading, an agent whose processes inherited Open MPI's variables also takes i
 
 **Attempt to break it.** A batch script that a rank of `mpirun -n 1` had submitted took itself for a task of the submitter's step, and waited. It is now a job of one (`test_a_batch_script_that_a_rank_submitted_is_a_job_of_one`).
 The bug also remains behind a wrapper whose environment can't be read, from a user namespace or because it has set its title. To look past such a one would also pass Open MPI's daemon, and take a step's ranks for its own.
+
+With the variables of only one launcher, such a script still takes the submitter's ranks and fails, as it always has. Eleven nestings behind five ordinary wrappers each made one job.

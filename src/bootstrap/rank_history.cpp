@@ -3,7 +3,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
+#include <cerrno>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -135,7 +137,13 @@ History* start_history() try {
 
 /// Null if none is kept. It is never destroyed, since a program may join as it exits.
 History* history() {
-  static History* const kept = start_history();
+  static History* const kept = [] {
+    // A program may count on errno being zero as main() begins.
+    const int before = errno;
+    History* const started = start_history();
+    errno = before;
+    return started;
+  }();
   return kept;
 }
 
@@ -154,9 +162,16 @@ RankTurn own_turn(const std::string& secret) {
     return hash_of(Secret{concat(secret, note.command)}.fingerprint());
   };
   RankTurn turn{fingerprint(kept->own), {}};
+  std::vector<std::pair<fs::file_time_type, Note>> missed;
   for (const Note& note : kept->notes()) {
-    if (note.has_the_rank_of(kept->own) && note.command != kept->own.command &&
-        note.program.is_over() && turn.left_behind.size() < most_left_behind)
+    std::error_code gone;
+    if (note.has_the_rank_of(kept->own) && note.command != kept->own.command)
+      missed.emplace_back(fs::last_write_time(kept->path_of(note), gone), note);
+  }
+  // The others are at one of the latest.
+  std::ranges::sort(missed, std::greater{}, [](const auto& each) { return each.first; });
+  for (const auto& [time, note] : missed) {
+    if (turn.left_behind.size() < most_left_behind && note.program.is_over())
       turn.left_behind.push_back(fingerprint(note));
   }
   return turn;

@@ -670,7 +670,7 @@ bool AgentCore::has_members_left() const {
 }
 
 bool AgentCore::is_regroup_overdue(Time now) const {
-  return membership_ && timeouts_.pause_limit &&
+  return membership_ && timeouts_.pause_limit && !membership_->awaits_replacements() &&
          membership_->alarmed_at() < now - 2 * *timeouts_.pause_limit;
 }
 

@@ -667,11 +667,15 @@ std::optional<Aftermath> Membership::aftermath() const {
   return aftermath;
 }
 
+bool Membership::awaits_replacements() const {
+  return std::ranges::any_of(reports_, &Report::awaits_replacements);
+}
+
 bool Membership::needs_own_vote(bool can_be_replaced) const {
   if (minority_) return false;
   // Even one that is to be named may be what the ruling lacks, if others are paused.
   if (!staying_.contains(self_)) return !judging_.decision();
-  if (!can_be_replaced || std::ranges::none_of(reports_, &Report::awaits_replacements)) return true;
+  if (!can_be_replaced || !awaits_replacements()) return true;
   // Every agent that has no process may be leaving at this very moment.
   AgentSet leaving = left_;
   for (const int agent : staying_.ranks()) {

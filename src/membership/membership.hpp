@@ -84,6 +84,8 @@ class Membership {
   std::optional<Leavers> leavers() const;
   /// The ranks that any report or ruling has given up, so far.
   const RankSet& lost() const { return lost_; }
+  /// Whether any agent's processes have asked to regroup, and wait for newcomers.
+  bool awaits_replacements() const;
   /// When this agent first halted its processes, or never.
   Time alarmed_at() const { return alarmed_at_; }
   /// In any agent's Report.

@@ -9,6 +9,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <chrono>
 #include <csignal>
 #include <cstdio>
@@ -18,6 +19,7 @@
 #include <string>
 
 int main(int argc, char** argv) {
+  if (argc > 1 && argv[1] == std::string{"check-errno"} && errno != 0) return 4;
   if (argc > 1 && argv[1] == std::string{"crash-at-exit"}) std::atexit([] { std::raise(SIGKILL); });
   if (const char* const ending = std::getenv("BEFORE_JOINING"); ending && *ending) {
     if (ending == std::string{"crash"}) std::raise(SIGKILL);

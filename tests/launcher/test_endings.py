@@ -756,6 +756,22 @@ class EarlierGeneration(LauncherTest):
         stats = json.loads(path.read_text())
         self.assertEqual((stats["outcome"], stats["generation"]), ("done", 1))
 
+    def test_but_not_with_the_few_accounts_of_one_host_among_several(self):
+        path = self.folder / "stats.json"
+        script = ('case $RELAY_RANK in 0) exec "$0";; 1) exec "$0" leave-on-cue;; '
+                  '3) exec "$0" crash-within;; esac; REGROUP=minority exec "$0" exit-on-cue')
+        launchers = [self.start_node(node, 2, "-n", count, "--stats", path, "sh", "-c", script,
+                                     ONE_EPOCH, prefix=["env", "--chdir", self.folder])
+                     for node, count in enumerate((1, 3))]
+        launchers[1].lines(2)
+        wait_until(path.exists, "rank 0 has written")
+        before = [row["reported"] for row in json.loads(path.read_text())["processes"]]
+        (self.folder / "leave0").touch()
+        for launcher in launchers:
+            launcher.finish()
+        after = [row["reported"] for row in json.loads(path.read_text())["processes"]]
+        self.assertEqual((before[0], after[0]), (True, True))
+
 
 class LateWriter(LauncherTest):
     """Rank 0 is paused while ranks 2 and 3 leave, so that they turn to rank 1."""

@@ -51,6 +51,15 @@ class LoopsInAStep(unittest.TestCase):
                 self.assert_refused(ahead, f"{CRASH} A; timeout 100 $PROGRAM B; exec $PROGRAM C",
                                     "$PROGRAM A; $PROGRAM B", jobs=2)
 
+    def test_so_it_is_after_thousands_of_missed_jobs(self):
+        older = ('for note in /tmp/relay-ranks-$UID/"$$ "*; do '
+                 'seq -f "${note% *} %g" 8000 | xargs -d "\\n" touch -d @1; done')
+        tidy = 'find /tmp/relay-ranks-$UID -name "$$ *" -delete'
+        self.assert_refused(1, f"{CRASH} A; {older}; $PROGRAM B; {tidy}", "$PROGRAM A")
+
+    def test_the_note_leaves_errno_alone(self):
+        self.assert_done(*["$PROGRAM check-errno; exit"] * SIZE)
+
     def test_a_rank_may_first_run_a_helper_with_the_command_of_another(self):
         helpers = f"{CRASH} work --help; {EXIT} work"
         self.assert_done(f"{helpers}; $PROGRAM lead", "$PROGRAM work", "$PROGRAM work")

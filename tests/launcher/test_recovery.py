@@ -305,6 +305,17 @@ class Replacements(RecoveryTest):
         launchers[0].events("joined", 1)
         self.assertEqual(launchers[0].finish(), KILLED)
 
+    def test_but_not_while_a_survivor_waits_for_replacements(self):
+        flags = ["-n", 1, "--timeout", 1, "--startup-timeout", 5, "--pause-limit", 1]
+        launchers = [self.start_node(node, 3, *flags, *more, *self.obedient_puppet,
+                                     RELAY_REPLACEMENT_WAIT_S="0")
+                     for node, more in enumerate([[], [], ["--restart"]])]
+        survivor, *dead = [launcher.events("joined", 1) for launcher in launchers]
+        with self.in_one_list(launchers):
+            self.kill(dead[0] + dead[1])
+        replacement = launchers[2].events("joined", 1)
+        self.regroup({launchers[0]: survivor, launchers[2]: replacement}, 1, replacement, wait_s=15)
+
     def test_replacements_that_never_apply_are_ended(self):
         launchers = self.start_impatient(2, *ONLY_ONCE)
         self.kill(launchers[1].events("joined", 1))

@@ -434,8 +434,9 @@ void Launcher::write_missing_statistics() const {
                                    summary.incidents().contains(roster.generation)};
     // `ulimit -f` must not change the exit code. No child is started after this.
     std::signal(SIGXFSZ, SIG_IGN);
+    // Among several hosts, that file may have accounts and failures that never came here.
     if (insight::lacks_stats(kept->path, edition.job) ||
-        insight::has_earlier_generation(kept->path, edition))
+        (options_.node_count == 1 && insight::has_earlier_generation(kept->path, edition)))
       insight::save_stats(kept->path, edition, summary);
   } catch (const std::exception& error) {
     os::write_log_line(concat("no statistics from the launcher: ", error.what()));
