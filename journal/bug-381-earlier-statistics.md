@@ -1,4 +1,4 @@
-# Bug 381: an earlier job's statistics passed for those of a job that wrote none
+# Bug 381: an earlier job's statistics passed for those of a job that wrote none (open)
 
 **Found by** a tester of the operator's tools.
 
@@ -6,11 +6,18 @@
 
 **Cause.** The file is replaced only as a job is left, and an earlier one is kept on purpose.
 
-**Fix.** As it ends, `relay run` says if the file is another job's. On several hosts it does so only if it fails or nobody left in good order, since the writer may be elsewhere.
+**A warning, which is no fix.** As it ends, `relay run` says if the file is another job's. On several hosts it does so only if it fails or nobody left in good order, since the writer may be elsewhere.
+Other launchers say nothing, and a script that ignores both that line and the exit code still reads `done`.
 
-The file stays where it is, so a script that ignores both that line and the exit code can still read it. To remove it would lose the earlier job's figures.
-To move it aside could take a new file from under a writer on another host, or from another job. Other launchers say nothing.
+**Why there is no fix.** The name holds either the earlier job's figures or something else. A job that writes none must leave them there, unchanged (`test_a_crash_leaves_the_file_of_an_earlier_job_alone`),
+since they may be the only copy, and that job's readers look for them by that name. Both can't be had. These ways to give up the second were weighed, and none was built:
 
-**Test.** `launcher.test_endings.EarlierFile`.
+- To remove the file, or write a stub over it, destroys the figures.
+- To move it aside, or mark it, takes it from its readers. No call renames a file only if it is still the one that was read, so on a shared file system that can also hit the new file of a writer on another host, or of another job.
+- Neither would be whole. Nothing can be done at the end if the launcher is killed, or kills the agent. Nothing can be done at the start if the job fails before Relay runs, or the file and its folder are read-only.
+
+So only whoever chooses the name can rule it out.
+
+**Tests.** `launcher.test_endings.EarlierFile` for the warning, and `known_bugs.381-earlier_statistics_stay`.
 
 **Cost.** A launcher that has failed, or had no writer, reads the head of the file.
