@@ -24,3 +24,10 @@ A paused agent that has been sent that ping and is then killed resets its connec
 
 **Left.** Where the old connection is reset first, the list is whole but may wait for the close: the first case of [bug 142](bug-142-rare-late-news.md). `launcher-dies-in-a-cut` is late in that way in about one run of seven at timeouts of 10 s and 20 s.
 The same ping might mend it. The word that there is no room was no proof either: [bug 371](bug-371-full-socket-hides-a-death.md).
+
+**Attempt to break it.** Both finds need agents that can't sign, and neither has a case of its own.
+
+- If a second cut begins within 50 ms of the new ping, that ping stops the probes, and the paused host was named after 7 s at a timeout of 10 s. It is in the README's row for bug 69.
+- If a firewall has forgotten the connections to a paused launcher, a crash elsewhere is told after 28 s of 30, not 4 s. So is the death of a launcher that got the ping. They are in the row for bug 142.
+
+The fix stays. The old bug gave a short list in a third of the runs of its story, and a right list wins over a prompt one.

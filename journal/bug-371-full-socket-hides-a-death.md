@@ -14,3 +14,5 @@
 And a cut that begins in the 0.1 s between the answer and the ping leaves only TCP's next try to show that it has healed, so one of over half the timeout might name the paused host. No run has shown that.
 
 Of 16,000 runs of `paused-host-under-losses` at 2 s, 11 name a healthy host (bug 190), against 14 before. Seed 1552 is no longer among them, so that bug's case is now 2749.
+
+**Attempt to break it.** See [bug 370](bug-370-dead-agent-passes-for-paused.md).

@@ -6,7 +6,6 @@
 #include <sstream>
 
 #include "link/checksum.hpp"
-#include "link/secret.hpp"
 #include "os/environment.hpp"
 #include "os/lifeline.hpp"
 #include "os/socket.hpp"
@@ -44,10 +43,6 @@ void Ticket::put_in_environment() const {
   ::setenv(secret_variable, secret.c_str(), 1);
   ::setenv("RELAY_RANK", concat(launch_rank).c_str(), 1);
   ::setenv("RELAY_SIZE", concat(job_size).c_str(), 1);
-}
-
-std::string Ticket::anchor() const {
-  return "relay-anchor-" + Secret{secret + agent}.fingerprint();
 }
 
 void show_failure_to_join() noexcept {

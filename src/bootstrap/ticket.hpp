@@ -37,8 +37,6 @@ struct Ticket {
   static std::optional<Ticket> from_environment();
   /// Changes this process's own environment.
   void put_in_environment() const;
-  /// The name of the launcher's os::Anchor.
-  std::string anchor() const;
 };
 
 /// Leaves `relay run` a sign that a join has failed, if it started this process. A wrapper may hide

@@ -39,7 +39,6 @@ AgentClient::AgentClient(const JobOptions& options, const std::optional<Group>& 
   } else if (auto ticket = Ticket::from_environment()) {
     // `srun relay run` has both, and the nearer launcher counts.
     ticket_ = std::move(*ticket);
-    os::Anchor::tie_unless_on_a_lifeline(ticket_.anchor());
   } else if (const auto launch = Launch::from_environment(); launch && launch->size > 1) {
     note_wish_to_join();
     arrive(launch->rank, launch->size, *by_file(launch->name), options);

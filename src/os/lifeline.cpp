@@ -11,7 +11,6 @@
 #include <optional>
 
 #include "os/environment.hpp"
-#include "os/process_status.hpp"
 #include "os/socket.hpp"
 #include "os/text.hpp"
 
@@ -84,43 +83,6 @@ void Lifeline::tie_if_strayed() {
   if (way.send(anything, near_end).result != Transfer::Result::moved) return;
   const int kept = ::fcntl(own.far_end_.number(), F_DUPFD_CLOEXEC, lowest_number);
   tie(kept, ::getpid());
-}
-
-Anchor::Anchor(const std::string& name) : listener_(Socket::listen(Address::local(name))) {}
-
-Anchor::~Anchor() {
-  if (listener_) listener_->stop_listening();
-}
-
-bool Anchor::holds_any_of(const std::set<int>& process_ids) try {
-  const auto is_tied = [&](const Socket& call) {
-    pollfd end{.fd = call.descriptor().number()};
-    // A fork may hold the call, and is not tied by it.
-    return process_ids.contains(call.peer_process()) && ::poll(&end, 1, 0) <= 0 &&
-           !has_ended(call.peer_process());
-  };
-  // A stranger who keeps calling must not keep the launcher.
-  constexpr int most_calls = 1 << 16;
-  for (int calls = 0; listener_ && calls < most_calls; ++calls) {
-    if (call_ && is_tied(*call_)) return true;
-    call_.reset();
-    call_ = listener_->accept();
-    if (!call_) break;
-  }
-  return false;
-} catch (const Exhausted&) {
-  // A launcher may have no descriptor to spare, and that must not fail a finished job.
-  return false;
-}
-
-void Anchor::tie_unless_on_a_lifeline(const std::string& name) {
-  if (inherited_end()) return;
-  const Address address = Address::local(name);
-  Socket call = Socket::open(address);
-  if (call.connect(address) != Connecting::connected) return;
-  // The launcher sends none. Otherwise an older kernel has `call` shut down as it is destroyed.
-  call.allow_descriptors();
-  tie(::fcntl(call.descriptor().number(), F_DUPFD_CLOEXEC, lowest_number), ::getpid());
 }
 
 }  // namespace relay::os

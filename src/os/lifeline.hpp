@@ -9,12 +9,7 @@
 // all its other readers.
 #pragma once
 
-#include <optional>
-#include <set>
-#include <string>
-
 #include "os/descriptor.hpp"
-#include "os/socket.hpp"
 
 namespace relay::os {
 
@@ -42,27 +37,6 @@ class Lifeline {
  private:
   Descriptor near_end_;
   Descriptor far_end_;
-};
-
-/// For a process whose wrapper has closed the lifeline. It calls a local socket at which the
-/// launcher does not answer, and the kernel ends that call as the launcher ends.
-class Anchor {
- public:
-  /// Nobody else may be able to guess the name.
-  explicit Anchor(const std::string& name);
-  Anchor(const Anchor&) = delete;
-  Anchor& operator=(const Anchor&) = delete;
-  ~Anchor();
-
-  /// Whether one of these processes is still tied. Any other that is may be killed.
-  bool holds_any_of(const std::set<int>& process_ids);
-
-  /// Ties this process unless it has inherited a lifeline. The tie lasts until the process ends.
-  static void tie_unless_on_a_lifeline(const std::string& name);
-
- private:
-  std::optional<Socket> listener_;
-  std::optional<Socket> call_;
 };
 
 }  // namespace relay::os

@@ -72,7 +72,7 @@ class LeftInAListener(LingeringTest):
         job = self.start_job("epochs")
         job.pids(RANKS)
         pid = job.launchers[0].pid
-        addresses = list(filter(attacks.is_local, listeners_of([pid], 3, anchors=True)))
+        addresses = list(filter(attacks.is_local, listeners_of([pid], 2)))
         # Without descriptors it accepts nobody, so they are left in its listeners.
         _, most = resource.prlimit(pid, resource.RLIMIT_NOFILE)
         resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, most))

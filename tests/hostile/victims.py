@@ -55,12 +55,12 @@ def ignores_plain_calls(address):
         return True
 
 
-def listeners_of(pids, count, signed=0, anchors=False):
+def listeners_of(pids, count, signed=0):
     """Addresses for socket.connect(): (ip, port), or a name in the abstract namespace.
 
     There must be exactly `count`. The kernel's list skips rows while other sockets come and go,
     so it is read until they have all appeared. Where it can sign, there must be `signed` more,
-    which no stranger can call. A launcher's anchor answers nobody, and counts only if asked for."""
+    which no stranger can call."""
     if signed and can_sign():
         found = [address for address in listeners_of(pids, count + signed)
                  if not ignores_plain_calls(address)]
@@ -70,8 +70,7 @@ def listeners_of(pids, count, signed=0, anchors=False):
     found = set()
     deadline = time.monotonic() + PATIENCE_S
     while len(found) < count and time.monotonic() < deadline:
-        found.update(address for address in listed_among(held)
-                     if anchors or "relay-anchor-" not in str(address))
+        found.update(listed_among(held))
     assert len(found) == count, found
     return sorted(found, key=str)
 

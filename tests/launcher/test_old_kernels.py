@@ -28,11 +28,6 @@ class OldKernel(LauncherTest):
                          prefix=OLD, REGROUP="1")
         self.assertEqual((job.finish(), job.remaining_lines()), (0, ["done"] * 5))
 
-    def test_a_program_survives_tying_itself_without_a_lifeline(self):
-        driver = "import subprocess, sys; sys.exit(subprocess.call(sys.argv[1:]))"
-        job = self.start("-n", 2, sys.executable, "-c", driver, ONE_EPOCH, prefix=OLD)
-        self.assertEqual((job.finish(), job.remaining_lines()), (0, ["done"] * 2))
-
     def test_a_side_agent_starts_from_memory(self):
         ranks = [self.enterContext(started([*OLD, ONE_EPOCH], env=clean_environment(
             RELAY_JOIN_DIR=str(self.folder), OMPI_COMM_WORLD_SIZE="3",

@@ -4,7 +4,6 @@ import contextlib
 import os
 import pty
 import signal
-import subprocess
 import sys
 import unittest
 from pathlib import Path
@@ -97,27 +96,6 @@ class NothingLeftBehind(LauncherTest):
     def test_a_member_that_left_its_process_group_dies_with_it(self):
         launcher = self.start("-n", 2, "sh", "-c", 'setsid "$@"; true', "sh", *self.obedient_puppet)
         self.assert_killing_the_launcher_ends(launcher, values(launcher.events("joined", 2), "pid"))
-
-    def test_also_if_its_wrapper_has_closed_the_inherited_descriptors(self):
-        driver = "import subprocess, sys; subprocess.run(sys.argv[1:], start_new_session=True)"
-        launcher = self.start("-n", 2, sys.executable, "-c", driver, *self.obedient_puppet)
-        puppets = launcher.events("joined", 2)
-        self.addCleanup(self.send_order, puppets, "exit 0")
-        self.order(launcher, puppets[:1], "leave")
-        self.assert_killing_the_launcher_ends(launcher, values(puppets, "pid"))
-
-    def test_such_a_member_is_awaited_if_it_has_left_the_job_and_outlives_its_wrapper(self):
-        driver = ("import subprocess, sys; subprocess.Popen(sys.argv[1:], start_new_session=True);"
-                  "input()")
-        launcher = self.start("-n", 1, sys.executable, "-c", driver, *self.obedient_puppet)
-        puppets = launcher.events("joined", 1)
-        self.addCleanup(self.send_order, puppets, "exit 0")
-        self.order(launcher, puppets, "leave")
-        print(file=launcher.process.stdin, flush=True)
-        self.assertRaises(subprocess.TimeoutExpired, launcher.process.wait, 3)
-        self.assertTrue(is_alive(puppets[0]["pid"]))
-        self.order(launcher, puppets, "exit 0")
-        self.assertEqual(launcher.finish(), 0, launcher.errors)
 
     def test_no_two_ties_share_a_pipe_or_a_socket(self):
         """Before Linux 5.6, the first to close its end of a shared pipe would kill the other."""

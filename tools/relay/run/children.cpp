@@ -74,7 +74,6 @@ Children::~Children() {
 }
 
 void Children::spawn(const bootstrap::Ticket& ticket, std::optional<int> core) {
-  if (!anchor_) anchor_.emplace(ticket.anchor());
   os::Lifeline lifeline;
   // Waiting for every child's exec would start them one by one, and the first speaks for the rest.
   const bool must_wait = spawned_count_++ == 0 || reads_input(ticket);

@@ -73,10 +73,6 @@ class Children {
   /// program that has yet to join.
   bool has_descendants() const;
   bool has_descendants(int serial) const;
-  /// Whether one of these programs is still running, and has a wrapper that closed the lifeline.
-  bool is_any_anchored(const std::set<pid_t>& programs) {
-    return anchor_ && anchor_->holds_any_of(programs);
-  }
   /// Those of them that would die with the launcher, or may have a program's output.
   std::vector<Leftover> leftovers();
   /// The same, but none is missed for being forked during the look: it stops the groups for a
@@ -121,7 +117,6 @@ class Children {
   /// else shows one that has neither its group nor its lifeline.
   bool adopts_ = false;
   bool has_orphan_called_ = false;
-  std::optional<os::Anchor> anchor_;
   Census census_;
   int spawned_count_ = 0;
 };

@@ -74,7 +74,6 @@ int Launcher::run() {
   add_crashes_to_statistics();
   leave(code == 0);
   disown_other_statistics(code != 0);
-  if (code == 0 && !await_anchored_programs()) return 128 + *ending_signal_;
   const std::vector<Leftover> unfinished = code == 0 ? await_helpers() : std::vector<Leftover>{};
   // They may keep a filter's input from ending.
   kill_leftovers(unfinished);
@@ -486,21 +485,6 @@ void Launcher::leave(bool ended_well) {
                               : !agent_.has_left() && !ending_signal_) {
     wait_and_step(Clock::now() + 5ms);
   }
-}
-
-/// One that has left the job may have yet to write its output, and would die with the launcher.
-/// Returns false if a signal ends the wait.
-bool Launcher::await_anchored_programs() {
-  std::set<pid_t> programs;
-  for (const Exit& exit : exits_) {
-    const Agent::Program program = agent_.program(exit.serial);
-    if (program.has_joined && has_ended_well(exit)) programs.insert(program.process_id);
-  }
-  while (children_.is_any_anchored(programs)) {
-    if (ending_signal_) return false;
-    wait_and_step(Clock::now() + leftover_poll);
-  }
-  return true;
 }
 
 /// Anything may have been given the output, through a file or a socket or by fork(). Returns those
