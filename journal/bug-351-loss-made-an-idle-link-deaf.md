@@ -20,5 +20,7 @@ An interface that was down for 15 s of 18, or 25 s of 30, met three probes as be
 To wait for more would tell of a deaf link later. To count the peer's own probes as answers would hide a link that is deaf one way.
 
 **Attempt to break it.** At first the extra probes began with the first that was lost. A flapping interface, or a cut of the processes' connections alone, then gathered enough for the kernel to end the link, as in bug 167.
-They now begin after five, and those three schedules only delay again. The tester also saw an idle link told after half the wait: an answer within a tick of a look left the clock running. That is mended too.
+They now begin after five, and two of those three schedules only delay again. The third, an interface that flaps in step with keepalive for a minute, still broke the link in 5 runs of 15, and never did before: see the README's row for bug 68. That is rarer than this bug was. The tester also saw an idle link told after half the wait: an answer within a tick of a look left the clock running. That is mended too.
 `Watched.NoProbeIsAddedToTheFourThatFitIntoATimeout` and `.AWaitEndsWithItsAnswerThoughThatSeemsNoNewerThanTheLook` show both. The job that found the bug was done in 3 runs of 3. The other results above are of the first fix.
+
+**A second attempt.** Links that are really deaf were found after 6, 21 and 64 s at timeouts of 2, 10 and 30 s. The changed unit tests caught eight planted bugs.

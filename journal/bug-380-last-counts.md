@@ -12,3 +12,5 @@ A move assignment now destroys the old conveyor before it overwrites the cursors
 **Test.** `launcher.test_endings.LastCounts`.
 
 **Cost.** Two more comparisons in each sample, and none between samples. The account of a process that is still in an epoch when the writer asks can lack its last moments, as before.
+
+**Attempt to break it.** 48 Python runs with threads, forks and aborts did not crash, and four C++ runs with moves, swaps and forks counted exactly.

@@ -11,3 +11,5 @@
 **Test.** `launcher.test_recovery`, `test_a_spare_waits_for_a_regroup_though_its_hosts_ranks_have_ended_well`.
 
 **Cost.** Such a launcher stays until the next regroup or the job's end.
+
+**Attempt to break it.** 18 jobs with spares and several launchers did not hang. But a spare's launcher now waits beside a rank that hangs for ever, as that rank's own does (bug 135).

@@ -11,3 +11,5 @@
 **Test.** `launcher.test_endings.EndlessTimeouts`. `replacement_wait` has none.
 
 **Cost.** None.
+
+**Attempt to break it.** Eleven runs with odd paths for the statistics, FIFOs and endless timeouts found nothing.

@@ -9,3 +9,5 @@
 **Test.** `launcher.test_endings.Fifo`.
 
 **Cost.** A reader that comes later than that gets no statistics.
+
+**Attempt to break it.** Eleven runs with odd paths for the statistics, FIFOs and endless timeouts found nothing.
