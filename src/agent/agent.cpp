@@ -205,7 +205,8 @@ Agent::Program Agent::program(int serial) const {
           .process_id = conduct.process_id,
           .has_unfinished_epoch = conduct.unfinished > 0,
           .has_chosen_to_end = conduct.has_chosen_to_end,
-          .has_seen_to_statistics = conduct.has_seen_to_statistics};
+          .has_seen_to_statistics = conduct.has_seen_to_statistics,
+          .caller = guest.caller};
 }
 
 bool Agent::is_hung(int serial, Time now) const {

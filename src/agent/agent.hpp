@@ -46,6 +46,8 @@ class Agent {
     bool has_unfinished_epoch = false;
     bool has_chosen_to_end = false;
     bool has_seen_to_statistics = false;
+    /// Its process id as it is seen from here, or zero.
+    int caller = 0;
   };
 
   /// What is needed to write the statistics in place of the processes here.

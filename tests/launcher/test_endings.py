@@ -767,6 +767,21 @@ class NewWriter(LauncherTest):
         self.assert_all_have_rows([1, 2, 0, 1, 2, 0])
 
 
+class Detached(LauncherTest):
+    def test_a_program_that_has_left_the_job_is_awaited_if_it_outlives_its_wrapper(self):
+        driver = ("import subprocess, sys;"
+                  "subprocess.Popen(sys.argv[1:], start_new_session=True, close_fds=False); input()")
+        launcher = self.start("-n", 1, sys.executable, "-c", driver, *self.obedient_puppet)
+        puppets = launcher.events("joined", 1)
+        self.addCleanup(self.send_order, puppets, "exit 0")
+        self.order(launcher, puppets, "leave")
+        print(file=launcher.process.stdin, flush=True)
+        self.assertRaises(subprocess.TimeoutExpired, launcher.process.wait, 5)
+        self.assertTrue(is_alive(puppets[0]["pid"]))
+        self.order(launcher, puppets, "exit 0")
+        self.assertEqual(launcher.finish(), 0, launcher.errors)
+
+
 class EarlierGeneration(LauncherTest):
     def test_the_launcher_replaces_the_file_of_a_failure_that_a_regroup_made_up_for(self):
         path = self.folder / "stats.json"

@@ -74,6 +74,7 @@ int Launcher::run() {
   add_crashes_to_statistics();
   leave(code == 0);
   disown_other_statistics(code != 0);
+  if (code == 0 && !await_programs()) return 128 + *ending_signal_;
   const std::vector<Leftover> unfinished = code == 0 ? await_helpers() : std::vector<Leftover>{};
   // They may keep a filter's input from ending.
   kill_leftovers(unfinished);
@@ -485,6 +486,30 @@ void Launcher::leave(bool ended_well) {
                               : !agent_.has_left() && !ending_signal_) {
     wait_and_step(Clock::now() + 5ms);
   }
+}
+
+/// One that has left the job and outlives its wrapper may have yet to write its output, and would
+/// die with the launcher. Returns false if a signal ends the wait.
+bool Launcher::await_programs() {
+  for (const Exit& exit : exits_) {
+    const pid_t program = agent_.program(exit.serial).caller;
+    const Rank rank = posts_[exit.serial].launch_rank;
+    // The variable tells it from a stranger that has got its id since.
+    const auto is_running = [&] {
+      return children_.has_descendants(exit.serial) && !os::has_ended(program) &&
+             os::was_started_with(program, concat("RELAY_RANK=", rank));
+    };
+    if (program == 0 || program == exit.pid || !has_ended_well(exit) || is_forgiven(exit.serial) ||
+        agent_.standing(exit.serial).is_applicant || !is_running())
+      continue;
+    os::write_log_line(concat("waiting for the program of rank ", rank, " on ", os::host_name(),
+                              ", which has left the job and outlives its wrapper"));
+    while (is_running()) {
+      if (ending_signal_) return false;
+      wait_and_step(Clock::now() + leftover_poll);
+    }
+  }
+  return true;
 }
 
 /// Anything may have been given the output, through a file or a socket or by fork(). Returns those

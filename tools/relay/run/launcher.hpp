@@ -69,6 +69,7 @@ class Launcher {
   void add_crashes_to_statistics() const;
   void disown_other_statistics(bool has_failed) const;
   void leave(bool ended_well);
+  bool await_programs();
   std::vector<Leftover> await_helpers();
   void await_filters();
   bool give_up_on_leftovers(const std::vector<Leftover>& unfinished, bool has_failed);
