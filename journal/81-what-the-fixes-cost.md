@@ -66,3 +66,25 @@ Commits 149963b and d08540e ran in turn, four times each. The host was busy duri
 Signed connections doubled the start of 1,000 launchers on one machine, and put off the news of a crash there. So they are no longer used on such a machine: see [bug 65](bug-65-many-agents.md).
 
 Each bug's own file has its other costs, such as the second read of `relay-kmer`'s input (16), and news that waits for paused agents (60).
+
+## With the fixes up to bug 387
+
+Commits 149963b and 425bb3a ran in turn, four times each. One try was undone afterwards, which ran only with statistics.
+
+| Seconds | 149963b | 425bb3a |
+|---|---|---|
+| `relay-bench`, 1 x 32, 3 epochs of 20 million | 0.72 (0.69 to 0.76) | 0.70 (0.67 to 0.71) |
+| 8 x 4, 20 million | 0.72 (0.69 to 0.73) | 0.75 (0.72 to 0.80) |
+| 256 x 16, 100,000 | 1.21 (1.19 to 1.23) | 1.25 (1.25 to 1.29) |
+| ... that whole job, with its start and end | 13.0 (12.5 to 14.2) | 15.2 (14.1 to 16.0) |
+| 20,000 empty epochs, 1 x 32 | 0.26 (0.24 to 0.29) | 0.30 (0.28 to 0.35) |
+| `--resume`, 8 x 4, 20 million | 0.78 (0.76 to 0.81) | 0.79 (0.75 to 0.83) |
+| An array's commit in memory, 4 x 4 | 0.12 (0.11 to 0.13) | 0.12 (0.11 to 0.13) |
+| A hash map's commit | 0.14 (0.13 to 0.14) | 0.15 (0.13 to 0.15) |
+| An array's restore | 0.49 (0.47 to 0.57) | 0.51 (0.48 to 0.55) |
+| A hash map's restore | 0.40 (0.37 to 0.41) | 0.96 (0.93 to 1.00) |
+| `relay-kmer count`, 300 million bases on 32 processes | 0.31 (0.30 to 0.33) | 0.31 (0.31 to 0.31) |
+| `relay-kmer unitigs` | 1.33 (1.30 to 1.43) | 1.46 (1.44 to 1.48) |
+| 1,000 tiny commits from Python, 8 x 4 | 0.93 (0.90 to 1.02) | 1.98 (1.96 to 2.09) |
+
+**The main job is 3% to 4% slower on several nodes, an empty epoch about 2 us slower, and `unitigs` 10%.** Which fixes cost that was not traced. A commit from Python takes 1 ms more (8, 310).

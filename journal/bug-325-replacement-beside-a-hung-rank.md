@@ -16,3 +16,5 @@
 
 **Attempt to break it.** A replacement was ended while the survivors waited for it, if only their program knew how long they would wait. It now stays (`test_but_not_while_a_survivor_waits_for_replacements`).
 Beside a hung rank, a launcher that was started again still waits, and since bug 383 so does one with a spare if nothing has failed. The hung rank's own launcher does too: that is bug 135.
+
+**A second attempt.** If the launcher of a survivor that waits for replacements is then killed or stopped, and another rank hangs, the replacement's launcher waits with that rank's, as in bug 135.

@@ -30,13 +30,8 @@ struct AskAccount {
   static auto fields(auto& self) { return std::tie(self.stage, self.position, self.own); }
 };
 
-/// The asker has joined a running job, and may come to write the statistics file.
-struct AskPastMembers {
-  static auto fields(auto&) { return std::tuple{}; }
-};
-
 /// An Account is handed in by a process that is leaving.
-using Question = std::variant<AskReading, AskRoster, AskAccount, Account, AskPastMembers>;
+using Question = std::variant<AskReading, AskRoster, AskAccount, Account>;
 
 /// To an account that was handed in, or to an enquiry that this process can't serve.
 struct Acknowledgement {
@@ -45,13 +40,6 @@ struct Acknowledgement {
   static auto fields(auto& self) { return std::tie(self.is_accepted); }
 };
 
-/// Every process that has been a member, in the order of admission.
-struct PastMembers {
-  std::vector<Member> members;
-
-  static auto fields(auto& self) { return std::tie(self.members); }
-};
-
-using Reply = std::variant<Acknowledgement, Reading, Roster, Account, PastMembers>;
+using Reply = std::variant<Acknowledgement, Reading, Roster, Account>;
 
 }  // namespace relay::insight

@@ -25,9 +25,6 @@ constexpr std::size_t most_in_roll_call = 256;
 /// For a silent writer that may have woken. The roll call is shorter by what these can add up to.
 constexpr Duration second_chance = 500ms;
 constexpr Duration verdict_poll = 5ms;
-/// One answer is enough, but some of those that are asked may be paused or lost.
-constexpr std::size_t most_asked_for_past_members = 8;
-constexpr Duration patience_for_past_members = 3s;
 
 bool is_silence(Response response) {
   return response == Response::silent || response == Response::unreachable;
@@ -48,24 +45,6 @@ Failure explain_by_launch_ranks(Verdict verdict, const Roster& roster) {
   return failure;
 }
 
-/// A few that were in the generation before. They are far apart, so as to be on several hosts, and
-/// differ from one newcomer to the next.
-std::vector<Addressee> some_survivors(const Generation& generation) {
-  const Roster& roster = generation.roster;
-  std::vector<const Member*> survivors;
-  for (Rank step = 1; step < roster.size(); ++step) {
-    const Rank rank = (generation.self + step) % roster.size();
-    if (roster.previous_ranks[rank] != Roster::newcomer) survivors.push_back(&roster.members[rank]);
-  }
-  std::vector<Addressee> chosen;
-  const std::size_t count = std::min(survivors.size(), most_asked_for_past_members);
-  for (std::size_t index = 0; index < count; ++index) {
-    const Member& member = *survivors[index * survivors.size() / count];
-    chosen.push_back({member.incarnation, address_of(member, generation.own_entry())});
-  }
-  return chosen;
-}
-
 void announce(const Generation& generation) {
   if (generation.self != 0) return;
   os::log(os::LogLevel::info, "generation ", generation.roster.generation,
@@ -82,8 +61,6 @@ Observer::Observer(const Attendance& attendance)
 
 void Observer::open(const Secret& secret, std::shared_ptr<const Generation> first) {
   secret_ = secret;
-  // Until enter(), no account is taken, so none is dropped for want of a row.
-  if (stats_path_ && first->roster.generation > 0) learn_past_members(*first);
   enter(std::move(first));
   try {
     card_ = post_card({secret, current_->own_entry()});
@@ -95,26 +72,6 @@ void Observer::open(const Secret& secret, std::shared_ptr<const Generation> firs
     os::log(os::LogLevel::warn, "rank 0 won't be able to write the statistics to ", *stats_path_,
             ". Make its folder before the job ends");
   }
-}
-
-void Observer::learn_past_members(const Generation& joined) {
-  Roster past{.launch_size = joined.roster.launch_size};
-  try {
-    canvass(*secret_, some_survivors(joined), AskPastMembers{}, patience_for_past_members,
-            [&](std::size_t, Reply reply) {
-              if (auto* const answer = std::get_if<PastMembers>(&reply))
-                past.members = std::move(answer->members);
-              return past.members.empty();
-            });
-  } catch (const Error& error) {
-    os::log(os::LogLevel::info, "could not ask who was in the job before: ", error.what());
-  }
-  if (past.members.empty()) return;
-  // Generation 0 decides between which places traffic is counted.
-  Roster at_launch = past;
-  at_launch.members.resize(std::min(past.size(), past.launch_size));
-  const std::scoped_lock lock{mutex_};
-  summary_.emplace(at_launch).admit(past);
 }
 
 void Observer::enter(std::shared_ptr<const Generation> next) {
@@ -162,11 +119,6 @@ Reply Observer::reply_to(const Question& question, Time now) {
     return reading;
   }
   if (!stats_path_) return Acknowledgement{false};
-  if (std::holds_alternative<AskPastMembers>(question)) {
-    PastMembers past;
-    for (const Summary::Row& row : summary().rows()) past.members.push_back(row.member);
-    return past;
-  }
   if (const auto* const request = std::get_if<AskAccount>(&question)) {
     if (request->own) earlier_writers_[request->own->incarnation] = *request->own;
     if (request->position < held_.size()) return held_[request->position];

@@ -35,7 +35,7 @@ class Observer {
   insight::Logbook& logbook() { return logbook_; }
   /// Before there is a control thread.
   void use(insight::AccountStore store) { store_ = std::move(store); }
-  /// The process has joined. With RELAY_STATS a newcomer waits for a survivor, for a bounded time.
+  /// The process has joined.
   void open(const Secret& secret, std::shared_ptr<const Generation> first);
   /// The process has regrouped.
   void enter(std::shared_ptr<const Generation> next);
@@ -52,9 +52,6 @@ class Observer {
 
  private:
   enum class Handover { accepted, declined, unanswered };
-
-  /// Starts the summary with the members of the generations before `joined`, if anyone tells.
-  void learn_past_members(const Generation& joined);
 
   // These need the lock.
   insight::Reply reply_to(const insight::Question& question, Time now);

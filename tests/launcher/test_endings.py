@@ -739,34 +739,6 @@ class PassingMember(LauncherTest):
         self.assert_it_is_reported(end)
 
 
-class NewWriter(LauncherTest):
-    """Rank 3 leaves, rank 0 is replaced, and its replacement writes the file."""
-
-    def assert_all_have_rows(self, replaced):
-        path = self.folder / "stats.json"
-        launcher = self.start("-n", 4, "--restart", "--max-restarts", 9, "--stats", path,
-                              *self.obedient_puppet)
-        *members, leaver = launcher.events("joined", 4)
-        self.order(launcher, [leaver], "leave")
-        self.order(launcher, [leaver], "exit 0")
-        self.regroup({launcher: members}, 1)
-        for generation, rank in enumerate(replaced, 2):
-            self.kill([members[rank]])
-            [members[rank]] = launcher.events("joined", 1)
-            self.regroup({launcher: members}, generation, [members[rank]])
-        self.order(launcher, members, "exit 0")
-        self.assertEqual(launcher.finish(), 0, launcher.errors)
-        rows = json.loads(path.read_text())["processes"]
-        self.assertEqual([row["rank"] for row in rows], [0, 1, 2, 3, *replaced])
-        self.assertEqual(sorted(row["rank"] for row in rows if row["reported"]), [0, 1, 2, 3])
-
-    def test_it_has_those_that_had_gone_before_it_came(self):
-        self.assert_all_have_rows([0])
-
-    def test_so_it_has_if_none_of_the_first_members_is_left(self):
-        self.assert_all_have_rows([1, 2, 0, 1, 2, 0])
-
-
 class Detached(LauncherTest):
     def test_a_program_that_has_left_the_job_is_awaited_if_it_outlives_its_wrapper(self):
         driver = ("import subprocess, sys;"

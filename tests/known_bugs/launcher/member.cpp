@@ -1,6 +1,6 @@
 // For the cases in this folder. Runs short epochs, with recovery, until the file "stop" exists.
 // Notes its process id in pid.LAUNCH_RANK. SIGUSR1 makes it crash with exit code 3, and SIGUSR2
-// hang. It stops itself as a generation begins if the file pause.LAUNCH_RANK exists.
+// hang.
 #include <unistd.h>
 
 #include <csignal>
@@ -12,8 +12,6 @@
 volatile std::sig_atomic_t order = 0;
 
 relay::Status work(relay::Job& job) {
-  const std::string pause = "pause." + std::to_string(job.launch_rank(job.rank()));
-  if (::unlink(pause.c_str()) == 0) std::raise(SIGSTOP);
   relay::Conveyor<int> conveyor{job};
   for (int epoch = 1;; ++epoch) {
     while (order == SIGUSR2) ::pause();
