@@ -6,7 +6,7 @@
 
 **Cause.** A writer makes its rows from the rosters that it has seen, and drops an account that has no row. A newcomer has seen none before its own.
 
-**No fix has been tried.** Its agent could send it the members so far as it enrols, but an agent that was itself restarted does not know them. A whole fix has the survivors hand in their rows with their accounts, which changes the messages.
+**Why it is hard.** Its agent could send it the members so far as it enrols, but an agent that was itself restarted does not know them. A whole fix has the survivors hand in their rows with their accounts, which changes the messages.
 
 **Test.** `known_bugs.386-replacement_writes_without_earlier_rows`.
 
