@@ -43,12 +43,24 @@ The fake leaves out that `Reception` still hears a caller for 0.1 s past its tim
 **Given up.** These have been traced.
 
 - An agent ends in a cut that heals. Until its close is sent again, its kernel answers probes and a stranger takes calls at its port, which without signing is just what a paused agent looks like. `known_bugs.142-seed_70008152` shows it, as does 544124023 at the same timeout.
-- An agent raises the alarm for a timeout, and is paused before it says whose. The others have nobody to name until it wakes. The same holds for a crash whose report a cut held up until the pause. No seed is known on this commit.
+- An agent raises the alarm for a timeout, and is paused before it says whose. The others have nobody to name until it wakes. The same holds for a crash whose report a cut held up until the pause. `known_bugs.142-seed_1677626766` shows the former.
 
 Of 317,000 fresh seeds, 7 broke a rule, and each of those did so before these fixes too: 1 of 171,000 at a timeout of 4 s, 1 of 44,000 at 2 s, 2 of 42,000 at 10 s and 3 of 60,000 at 30 s. Four are [bug 211](bug-211-rare-wrong-names-and-refusals.md).
 Three mixed seeds are late news. 625068817, with taken ports, and 631007928 at 30 s are the first case above. So is 707000520 at 30 s. The news comes with TCP's next try, which at that timeout is about 20 s late.
 In 633004479 at 10 s, by 0.1 s, neither end of a dead link can gather a quorum beside a paused host, and the agent that can gives their third round 2.8 s first.
 In 725009713 at 10 s, by 1.1 s, it takes a leader longer to find that an agent is paused than the next in turn waits, so six rounds pass. Only a change to the turns of a ballot would mend these two, and none has been tried.
+
+Of 1,000,000 fresh mixed seeds at ba473ba, four were late. Three of them pass at b42480d. Each was traced on both commits, and run on builds from between them, which narrows it to a group of fixes.
+Which fix of a group it is, and the causes inside an agent, are by reading. No fix has been tried.
+
+| Seed | Late by | Cause | From a recent fix? | Left to try |
+|---|---|---|---|---|
+| 1930086323, at 30 s | 19.7 s | The first case above. An agent is killed behind a dead link that heals, and a new one starts on its host. The news comes with TCP's next try | No | The ping of [bug 370](bug-370-dead-agent-passes-for-paused.md), here too |
+| 1677626766, at 30 s, signed | 296 s | The second case above. A cut of 29.97 s heals, and the host that was cut off times out on one of three peers. Its report names nobody while it has doubts, and 19 ms later it is paused for 300 s. The others hold ballots until it wakes. Then that peer is named | The gap is old, but [bug 280](bug-280-one-lost-probe.md)'s probes lead this seed into it. Before, both sides timed out, and the paused host was named at once | Let a report with doubts say who has timed out so far, and use that if its agent is paused |
+| 1833695697, at 4 s | 0.76 s | A process crashes and another host's launcher is stopped, with no cut. Two leaders are outbid before they find that it is paused, as in 725009713. The news takes 6.3 s, where it took 2.2 s | Yes: the proof of a pause that bug 370 or [371](bug-371-full-socket-hides-a-death.md) asks for takes longer | Have the next in turn wait for as long as that proof may take |
+| 2183920572, at 10 s | 0.1 s | A cut heals just at the timeout, another host loses power, and no side has a quorum. One agent waits for the decision of three that would be a quorum if they did not accuse each other. It rules 2.8 s later than before: 1 s, and probably three latencies that the cut has swollen | Yes: the wait of [bug 236](bug-236-named-end-is-not-told-so.md) | Bound that wait, or skip it if the other side's reports show that it is split |
+
+The last three are `known_bugs.142-seed_*`. The first has the cause of 70008152.
 
 With `--blocked-ports`, 5 mixed seeds of 15,000 are late at a timeout of 30 s, and 4 at 10 s, as they were before these fixes. In the two that have been traced, the agent whose calls are barred is paused,
 and complains only when its calls have failed for half a timeout after it wakes. `known_bugs.142-seed_801001257` shows it. No fix has been tried.

@@ -38,6 +38,14 @@ Since the fix of [bug 236](bug-236-named-end-is-not-told-so.md) it gets their li
   spare the first of those. But the kernel's word on that may be from before a cut, so a running host might be named ([bug 67](bug-67-cut-and-pause-limit.md)).
 - Seeds 245 and 882 of `paused-host-under-losses` are told up to 1.7 s late at 4 s. They have not been traced.
 
+Of 1,000,000 fresh mixed seeds at ba473ba, half of them signed and a quarter at each timeout, five broke a rule. None named a healthy host. Four are late news: see [bug 142](bug-142-rare-late-news.md).
+In the fifth, 2183947415 at 10 s, a list lacks a lost rank. It does so at b42480d too.
+
+- A host's three processes crash. Its agent reports two, and a cut holds up the report of the third. Another machine then freezes for 100 s, and the rest name it, regroup and finish. It wakes, finds four of its five peers unreachable,
+  and gives a ruling of its own 0.3 s later. That takes the fifth agent, which ended 90 s before, to be on its side, and names only the two ranks of its old report. The woken process is refused as a minority. The majority's list was whole.
+- The cause is from the trace and by reading. That agent's last answer is older than the freeze but newer than the alarm, which is all that `has_settled` asks. And a write to it is not yet late: without the freeze it has waited 0.49 s of the 0.5 s allowed.
+- Left to try: after a pause of its own, an agent gives no ruling by itself until each agent that it would keep has answered since it woke, or has timed out.
+
 Seed 807521611, whose list lacked a launcher that was killed in a cut, is mended: [bug 370](bug-370-dead-agent-passes-for-paused.md).
 
 **Tests.** `known_bugs.211-seed_*`, which are expected to fail.
