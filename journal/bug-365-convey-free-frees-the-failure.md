@@ -11,3 +11,5 @@
 **Test.** `test_after_an_error_of_its_own_a_process_finds_the_job_failed` in `c.convey`'s failure tests now reads the message after the free.
 
 **Cost.** The memory of one list and one message for each failure.
+
+**Attempt to break it.** None is on record.
