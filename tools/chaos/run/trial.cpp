@@ -222,6 +222,8 @@ void Trial::expect(bool holds, const std::string& what) {
 
 void Trial::expect_job_of(const Ranks& ranks) {
   const Ranks actual = await_steady();
+  // One that ended just after its record was read has written its last words since.
+  cluster_.clients();
   expect(actual == ranks, fmt::format("a job of {}, not of {}", to_text(ranks), to_text(actual)));
 }
 
