@@ -11,3 +11,5 @@
 **Test.** It has none of its own: the window is a few milliseconds.
 
 In the same run a case of bug 14 was skipped, because its random secret was under 12 characters. Those of that folder are now longer.
+
+**A second reader** checked the records and the change, and found each scenario as strict as before. The cause is inferred, since the reads are not logged. Why that process asked 0.3 s after the others is not known.
