@@ -3,7 +3,7 @@
 [The list of promises](../docs/promises.md) ends with 18 such places. This says of each what has been fixed, and why the rest has not.
 The numbers are those of [the bugs](README.md#bugs).
 
-**D1, a paused agent whose connections are reset.** Where agents can sign, this is fixed (bug 69), but for one simulated run in 500 at a timeout of 2 s, which is bug 190. The simulator no longer excuses a full socket. Where they can't sign, no fix is possible: once the old connections are gone, a paused agent's kernel and a stranger's at a dead agent's port both take a call and acknowledge its bytes, and only a running agent can show the secret. The one run needs a wait and the other a name.
+**D1, a paused agent whose connections are reset.** Where agents can sign, this is fixed (bugs 69 and 280). The simulator no longer excuses a full socket. Where they can't sign, no fix is possible: once the old connections are gone, a paused agent's kernel and a stranger's at a dead agent's port both take a call and acknowledge its bytes, and only a running agent can show the secret. The one run needs a wait and the other a name.
 
 **D2, a full queue of new connections.** A process's full queue only delays, since its agent tells the callers, and `relay status` no longer fills one (bug 71). What is left is a paused agent whose own queue is full, and whose connections are lost or backed off (bug 200). Its kernel then ignores calls exactly as a firewall does, and nothing on that host is running to say otherwise. While its old connections stand, their probes answer for it. This part was not run again.
 

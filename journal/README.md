@@ -23,6 +23,6 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 ## Bugs
 
 Each file `bug-NN-*.md` tells how one bug showed, its cause, its fix, its test, what the fix cost, and what an attempt to break the fix found.
-Numbers up to 79 were known at commit 149963b. Those from 80 were found later, and not every number was used.
+Numbers up to 79 were known at commit 149963b. Those from 80 were found later, or had been seen there only once or by reading. Not every number was used.
 The open ones are [the README's known issues](../README.md#known-issues). [What the fixes cost](81-what-the-fixes-cost.md) has the timings.
 [Where the documents promise less than the brief](82-where-the-documents-promise-less.md) goes through rows D1 to D18 of the list of promises.
