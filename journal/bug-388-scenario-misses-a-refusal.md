@@ -8,7 +8,7 @@
 
 **Fix.** The records are read once more before they are judged. Nothing waits longer, and no expectation has changed.
 
-**Test.** It has none of its own: the window is a few milliseconds.
+**Test.** `fault.Trial.SeesTheRefusalOfOneThatEndsJustAfterItsRecordWasRead` has a process write its refusal and end at just that moment. Without the fix it fails with the scenario's words.
 
 In the same run a case of bug 14 was skipped, because its random secret was under 12 characters. Those of that folder are now longer.
 

@@ -6,6 +6,15 @@ target_link_libraries(checker-tests PRIVATE chaos_checker GTest::gmock GTest::gt
 gtest_discover_tests(checker-tests TEST_PREFIX fault. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS fault)
 
+set(trial_sources run/trial.cpp run/cluster.cpp run/network.cpp run/processes.cpp
+                  client/orders.cpp client/traffic.cpp)
+list(TRANSFORM trial_sources PREPEND ${PROJECT_SOURCE_DIR}/tools/chaos/)
+add_executable(trial-tests trial_test.cpp ${trial_sources})
+target_link_libraries(trial-tests PRIVATE chaos_checker GTest::gtest_main)
+target_link_options(trial-tests PRIVATE LINKER:--wrap=poll)
+gtest_discover_tests(trial-tests TEST_PREFIX fault. DISCOVERY_MODE PRE_TEST
+                     PROPERTIES LABELS fault TIMEOUT 600)
+
 foreach(case Recover Resume Outside Interrupted Unprivileged)
   add_python_test(fault.${case} programs_test.py ARGS ${case} LABELS fault TIMEOUT 600 PROCESSORS 2)
 endforeach()
