@@ -8,7 +8,7 @@
 
 **Fix.** All three are cut to 100 million seconds, the most that their variables take. An agent still goes by at most 49 days for the first two.
 
-**Test.** `launcher.test_endings.EndlessTimeouts`. `replacement_wait` has none.
+**Test.** `launcher.test_endings.EndlessTimeouts`. Its case for `replacement_wait` fails without the fix: the wait overflowed to none, and the survivor went on alone.
 
 **Cost.** None.
 

@@ -4,6 +4,8 @@
 //   regroup WAIT_S ALLOW_MINORITY    await-failure    fail GENERATION    leave    throw    exit
 //   CODE
 //
+// A negative WAIT_S stands for the longest wait that a program can give.
+//
 // Unlike a real program, it can exit while it waits to be admitted, and stays if it is refused.
 #include <unistd.h>
 
@@ -62,7 +64,8 @@ class Puppet {
   void obey(const std::string& verb, int number, bool flag) {
     if (waiting_.valid()) waiting_.get();
     if (verb == "regroup") {
-      const RegroupOptions options{.replacement_wait = number * 1s, .allow_minority = flag};
+      RegroupOptions options{.replacement_wait = number * 1s, .allow_minority = flag};
+      if (number < 0) options.replacement_wait = std::chrono::milliseconds::max();
       return begin([this, options] { return process_.regroup(latest(), options); });
     }
     while (verb == "await-failure" && !latest().ledger.verdict()) std::this_thread::sleep_for(10ms);

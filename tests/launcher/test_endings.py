@@ -829,6 +829,21 @@ class EndlessTimeouts(LauncherTest):
                      for node in range(2)]
         self.assertEqual([(each.finish(), each.errors) for each in launchers], [(0, "")] * 2)
 
+    def test_the_longest_wait_for_a_replacement_is_a_wait(self):
+        held = ('mkdir "$1/began$RELAY_RANK" || until [ -e "$1/cue" ]; do sleep 0.05; done; '
+                'exec "$0" "$1"')
+        launcher = self.start("-n", 2, "--restart", "sh", "-c", held, *self.obedient_puppet)
+        survivor, dead = launcher.events("joined", 2)
+        self.kill([dead])
+        self.order(launcher, [survivor], "await-failure")
+        self.order(launcher, [survivor], "regroup -1 0")
+        time.sleep(1)  # With no wait, it would have gone on alone by now.
+        (self.folder / "cue").touch()
+        # The replacement may print that it has joined before or after this.
+        events = (json.loads(launcher.lines(1)[0]) for _ in range(3))
+        regrouped = next(event for event in events if event["pid"] == survivor["pid"])
+        self.assertEqual((regrouped["event"], len(regrouped["members"])), ("regrouped", 2))
+
 
 class SlowRank(LauncherTest):
     def test_it_is_told_of_no_loss_if_the_jobs_last_act_is_to_make_a_conveyor(self):
