@@ -9,6 +9,8 @@ so the ruling did not wait for the paused agent. Real processes halt an interim 
 
 **Fixed.** Such an agent's report sets no bound. If no other has reported, the ruling waits for all that stay.
 
-**Tests.** `sim.voter_without_ledgers_*`. **Cost.** That wait, if every agent that has a member is paused.
+**Tests.** `Assessment.AnAgentWithOnlyAnApplicantRulesOutNoEpoch` fails with either half of the fix taken out. Of `sim.voter_without_ledgers_*`, only the seed at 30 s still fails without the first half, and neither without the second.
+
+**Cost.** That wait, if every agent that has a member is paused.
 
 **Attempt to break it.** The fix was only read, and nothing was found. No real run was aimed at it.

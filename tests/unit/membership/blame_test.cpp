@@ -176,5 +176,20 @@ TEST(Assessment, AnEpochIsDoneIfAnyKnowsSoAndPossibleOnlyIfAllThatHaltedHadVoted
   EXPECT_EQ(verdict_for(2, assessment.ruling).cause.reason, Reason::excluded);
 }
 
+TEST(Assessment, AnAgentWithOnlyAnApplicantRulesOutNoEpoch) {
+  const Roster first = spread_roster(3);
+  Member replacement = first.members[0];
+  replacement.incarnation = 50;
+  const Electorate electorate{
+      first.after({.lost = set_of({0}), .applicants = {replacement}, .unlisted = set_of({0})})};
+  ASSERT_TRUE(electorate.ranks_of(0).empty());
+  std::vector<Report> reports(3);
+  reports[0] = {.cause = crash_cause()};
+  EXPECT_THAT(assess(reports, electorate, {}).possible, ElementsAre(1));
+
+  reports[1] = {.cause = crash_cause(), .done = {1}, .possible = {2}};
+  EXPECT_THAT(assess(reports, electorate, {}).possible, ElementsAre(2));
+}
+
 }  // namespace
 }  // namespace relay::test
