@@ -15,6 +15,7 @@ Host 0 decided at that same moment, and its decision came a millisecond sooner o
 
 **Tests.** `Membership.TheEndOfADeafLinkThatHasNoQuorumGivesTheOtherTimeToDecide` and the two after it, and `sim.minority_hears_the_decision`. The cluster's tests of lost large packets now want `excluded` at the named end.
 On real sockets it was told so in 12 runs of 12, and in 9 of 9 with that stop, both with the longer wait. The simulator has dead links between processes, but no deaf ones.
+The wait, the other side's ruling, the check that it is a quorum and the check that it still answers were each taken out in turn. Each time the unit test of that part failed, and without the wait so did the simulator's.
 
 **Cost.** Up to 1 s more before such an agent's processes are told, if the others are paused or have no quorum either. With `allow_minority`, a side whose cut heals just as it times out is more often excluded, where it went on by itself.
 

@@ -24,6 +24,7 @@ What is left belongs to bug 190: enough answers in a row can still be lost, and 
 
 **Tests.** `Detector.ACutThatHealsJustBeforeTheTimeoutIsSeenToHaveHealed` and the two after it, `MeshOnLoopback.TheKernelProbesWheneverItIsAskedTo`, `sim.lost_probe_*`, `sim.cut_heals_between_tries_*`,
 `sim.cut_hides_two_probes` and `sim.paused-host-under-losses`. Only one recent kernel was tried.
+Each of the four unit tests was seen to fail, with one of these taken out: the probes, the end to them, the longer wait, or the call to the kernel. Seven of the simulator's nine fail without the probes or without the longer wait.
 
 **Cost.** Up to 14 more probes for each connection that is about to time out, or 44 in the longer wait. Where agents can't sign, a stranger at a dead agent's port can put off the news until 3.5 s after the last answer.
 

@@ -9,7 +9,7 @@ The other end complained in time, but everyone waited for the woken agent's doub
 
 **Fixed.** An agent complains of one that has complained of it, once its own writes to that one have been stuck for 1.5 s and no call is taken. The link already counted as dead.
 
-**Test.** `sim.woken_end_of_a_dead_link`.
+**Test.** `sim.woken_end_of_a_dead_link`, which was seen to fail with the fix taken out. There is no unit test.
 
 **Cost.** If that link would have mended before the second end's timeout, both now complain where one did. One of the two is named either way, but it may be the other.
 

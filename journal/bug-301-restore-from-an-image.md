@@ -11,7 +11,7 @@
 **Left as it is.** The tester also saw a restore fail on an ext4 that a disk error had made read-only. There the sync matters: the newest commit's name
 may be only in memory, so a job would go on from a commit that is gone after the next mount. The job fails with the system's error, and nothing is lost.
 
-**Test.** `state.cases`, `test_so_can_one_on_a_read_only_file_system_that_has_no_sync`.
+**Test.** `state.cases`, `test_so_can_one_on_a_read_only_file_system_that_has_no_sync`. With the fix taken out it fails with `could not sync`.
 
 **Cost.** Three more system calls in rank 0 at a restore.
 

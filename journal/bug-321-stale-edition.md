@@ -12,6 +12,7 @@ and could say `done` for a failed job. In a stream it came last, and `relay repo
 In the same run rank 0 was `reported: false`, even in a plain file. The store of bug 140 mends that on one host. If the last writer is on another, it is what is left of that bug.
 
 **Tests.** `Summary.AStaleEditionDoesNotReplaceALaterOneThroughALink`, `test_unless_an_earlier_one_of_that_job_tells_more` in `insight.stats`, and `launcher.test_endings.PassingMember`.
+The first was seen to fail with the comparison behind a link taken out. It does not try the lock.
 
 **Attempt to break it.** 400 random endings counted nothing twice. An earlier generation's file stayed if the last writer called `exit()`, which is mended under bug 140.
 
