@@ -62,6 +62,13 @@ Which fix of a group it is, and the causes inside an agent, are by reading. No f
 
 The last three are `known_bugs.142-seed_*`. The first has the cause of 70008152.
 
+Those three were looked at again, and no fix was built, since none is plainly safe.
+
+- In 1833695697 the paused agent's socket fills up during the inquiry. The proof then takes the second leader 2.4 s, and it is outbid after 2.3 s. It waits for a call and two probes, and the kernel sends no probe within a second of an answer.
+  So either the proof must be weaker, which risks a short list, or the turns longer, which delays the news whenever it is the leader that is paused.
+- In 2183920572 a shorter wait would bring back [bug 236](bug-236-named-end-is-not-told-so.md) on a slow network, for 0.1 s.
+- 1677626766 needs a change to what a report says.
+
 With `--blocked-ports`, 5 mixed seeds of 15,000 are late at a timeout of 30 s, and 4 at 10 s, as they were before these fixes. In the two that have been traced, the agent whose calls are barred is paused,
 and complains only when its calls have failed for half a timeout after it wakes. `known_bugs.142-seed_801001257` shows it. No fix has been tried.
 

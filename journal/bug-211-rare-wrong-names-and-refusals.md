@@ -39,12 +39,20 @@ Since the fix of [bug 236](bug-236-named-end-is-not-told-so.md) it gets their li
 - Seeds 245 and 882 of `paused-host-under-losses` are told up to 1.7 s late at 4 s. They have not been traced.
 
 Of 1,000,000 fresh mixed seeds at ba473ba, half of them signed and a quarter at each timeout, five broke a rule. None named a healthy host. Four are late news: see [bug 142](bug-142-rare-late-news.md).
-In the fifth, 2183947415 at 10 s, a list lacks a lost rank. It does so at b42480d too.
+In the fifth, 2183947415 at 10 s, a list lacked a lost rank, as it did at b42480d. That is mended.
 
 - A host's three processes crash. Its agent reports two, and a cut holds up the report of the third. Another machine then freezes for 100 s, and the rest name it, regroup and finish. It wakes, finds four of its five peers unreachable,
   and gives a ruling of its own 0.3 s later. That takes the fifth agent, which ended 90 s before, to be on its side, and names only the two ranks of its old report. The woken process is refused as a minority. The majority's list was whole.
 - The cause is from the trace and by reading. That agent's last answer is older than the freeze but newer than the alarm, which is all that `has_settled` asks. And a write to it is not yet late: without the freeze it has waited 0.49 s of the 0.5 s allowed.
-- Left to try: after a pause of its own, an agent gives no ruling by itself until each agent that it would keep has answered since it woke, or has timed out.
+- **Fix.** An agent without a quorum now rules only when the kernel of each agent that it would keep has answered since it woke, or that agent has timed out. It calls the roll to get that answer.
+  An answer since the ruling was ready does too, or an agent that is paused after every step would never rule. No message and no timeout has changed.
+- **Tests.** `sim.whole_list_after_a_freeze` and `WokenAgent.*`. The last of those fails if only an answer since waking counts.
+- **Cost.** Such an agent's news may wait for one more answer, or for the timeout of a peer that gives none. In this seed it is 0.35 s later.
+- **Left.** By reading, the same short list could come with no pause. A cut would have to hold up a second report in the half second before an agent rules alone, just as its other peers time out. No seed has shown that.
+
+With that fix, one of 320,000 fresh mixed seeds broke a rule, over the same timeouts and half of them signed. It is 1963465242, at 2 s and signed, and its trace is the same without the fix.
+A paused host has a dead link to a newcomer, and is named in the generation that admits that one. It wakes and is refused, which the checker calls a refusal outside a minority. The checker may be wrong, since it allows the name. That has not been settled.
+Another 200,000 seeds were drawn with far more freezes, stopped launchers and splits. The same two failed with and without the fix: a healthy process was left behind at 2 s, and news was 36 s late at 4 s, both signed. They have not been traced.
 
 Seed 807521611, whose list lacked a launcher that was killed in a cut, is mended: [bug 370](bug-370-dead-agent-passes-for-paused.md).
 

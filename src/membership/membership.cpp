@@ -438,7 +438,14 @@ std::optional<Ruling> Membership::ruling_of_the_other_side() const {
 }
 
 bool Membership::may_rule_alone(Time now) {
-  if (!are_paused(staying() - timed_out_ - reported_, ruling_ready_at_, now)) return false;
+  // A report from before this agent's own pause may not be the last of one that has ended since.
+  // But to be paused again and again must not put off the ruling for ever.
+  const Time since = std::min(mesh_.woken_at(), ruling_ready_at_);
+  AgentSet awaited = staying() - reported_;
+  for (const int agent : staying().ranks()) {
+    if (status_of(agent).answered_at < since) awaited.insert(agent);
+  }
+  if (!are_paused(awaited - timed_out_, ruling_ready_at_, now)) return false;
   if (awaits_the_other_side(now)) return false;
   const std::vector<int> order = (reported_ - assessment_->ruling.named).ranks();
   return precedent() || order.empty() || order.front() == self_ ||

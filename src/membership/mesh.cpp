@@ -106,6 +106,7 @@ std::vector<AgentId> Mesh::peers() const {
 
 std::vector<Mesh::Event> Mesh::step(const wire::Bytes& ping, Time now) {
   const Duration pause = now - std::min(now, deadline_);
+  if (pause >= own_pause) woken_at_ = now;
   accept(now);
   deadline_ = never;
   std::vector<Event> events;

@@ -146,6 +146,7 @@ add_sim_test(cut_hides_two_probes sim
              --seed 336 --story paused-host-loses-its-connections --signing all --timeout 2)
 add_sim_test(paused-host-under-losses sim --seed 1 --runs 200 --story paused-host-under-losses --timeout 3)
 add_sim_test(minority_hears_the_decision sim --seed 631013049 --scale mixed --timeout 30)
+add_sim_test(whole_list_after_a_freeze sim --seed 2183947415 --scale mixed --timeout 10 --signing none)
 add_sim_test(woken_end_of_a_dead_link sim --seed 1736212837 --scale mixed --timeout 10 --signing all)
 foreach(seed 2841004153 2841005767)
   add_sim_test(minorities_do_not_wait_${seed} sim --seed ${seed} --scale mixed --timeout 2)

@@ -154,6 +154,49 @@ TEST_F(AgentAmongPeers, ButWaitsForAFarewellThatAnotherHasHad) {
   EXPECT_TRUE(last_report().has_doubts);
 }
 
+/// It has no quorum, and was paused just before it would have ruled. Agent 1 is on its side, and
+/// answers only when the test says so.
+class WokenAgent : public AgentAmongPeers {
+ protected:
+  WokenAgent() : AgentAmongPeers(5) {
+    say(1, Report{.version = 1, .cause = crash_cause(), .given_up = set_of({2, 3, 4})});
+    run_for(200ms);
+    to_ally = out.extract(1).mapped();
+    in.erase(1);
+    now += 10s;
+  }
+
+  std::optional<RankSet> lost() const {
+    for (const ToProcess& notice : notices) {
+      if (const auto* const ruling = std::get_if<Ruling>(&notice)) return ruling->verdict.lost;
+    }
+    return std::nullopt;
+  }
+
+  Line* to_ally = nullptr;
+};
+
+TEST_F(WokenAgent, KeepsNobodyWhoHasNotAnsweredSince) {
+  run_for(35s);
+  EXPECT_EQ(lost(), set_of({1, 2, 3, 4}));
+}
+
+TEST_F(WokenAgent, RulesAsSoonAsTheRestOfItsSideHaveAnswered) {
+  run_for(1s);
+  EXPECT_FALSE(lost());
+  to_ally->acknowledge();
+  run_for(100ms);
+  EXPECT_EQ(lost(), set_of({2, 3, 4}));
+}
+
+TEST_F(WokenAgent, RulesEvenIfItIsPausedAfterEveryStep) {
+  for (int round = 0; round < 3; ++round, now += 10s) {
+    step();
+    to_ally->acknowledge();
+  }
+  EXPECT_EQ(lost(), set_of({2, 3, 4}));
+}
+
 TEST_F(AgentAmongPeers, SaysWhatALeaverKnewToBeDoneWhenItSaysThatThatHasGone) {
   const EpochByConveyor done{1};
   say(1, Report{.version = 1, .cause = crash_cause()});
