@@ -59,10 +59,26 @@ struct Note {
   /// Of the launch and the rank.
   std::uint64_t seat = 0;
   Process program;
+  /// Of the program below the shell, as it began.
+  int depth = 0;
   std::uint64_t command = 0;
 
   bool has_the_rank_of(const Note& other) const {
     return shell == other.shell && seat == other.seat;
+  }
+
+  /// A program that still runs may be a helper. But the shell may have waited only for a wrapper,
+  /// whose end leaves the program an orphan, or not at all.
+  bool is_given_up() const {
+    // The end comes last, since the others can't be seen after it.
+    return os::is_being_killed(program.id) || is_orphan() || program.is_over();
+  }
+
+  bool is_orphan() const {
+    const bool is_kin =
+        os::depth_below(program.id, ::getpid()) > 0 || os::depth_below(::getpid(), program.id) > 0;
+    // The shell itself may adopt it, as in a container.
+    return !is_kin && os::depth_below(shell.id, program.id) != depth;
   }
 };
 
@@ -81,7 +97,8 @@ struct History {
 
   fs::path path_of(const Note& note) const {
     return folder / concat(note.shell.id, ' ', note.shell.birth, ' ', note.seat, ' ',
-                           note.program.id, ' ', note.program.birth, ' ', note.command);
+                           note.program.id, ' ', note.program.birth, ' ', note.depth, ' ',
+                           note.command);
   }
 
   std::vector<Note> notes() const {
@@ -91,7 +108,7 @@ struct History {
     for (fs::directory_iterator file{folder, error}; file != fs::end(file); file.increment(error)) {
       std::istringstream words{file->path().filename().string()};
       if (Note note; words >> note.shell.id >> note.shell.birth >> note.seat >> note.program.id >>
-                     note.program.birth >> note.command)
+                     note.program.birth >> note.depth >> note.command)
         found.push_back(note);
     }
     return found;
@@ -116,8 +133,9 @@ History* start_history() try {
   if (has_name() || os::text_from_environment("RELAY_TICKET")) return nullptr;
   const auto launch = Launch::from_environment();
   if (!launch || launch->size == 1) return nullptr;
-  const Note own{Process::with_id(first_process_of_rank()),
-                 hash_of(concat(launch->name, ' ', launch->rank)), Process::with_id(::getpid()),
+  const int shell = first_process_of_rank();
+  const Note own{Process::with_id(shell), hash_of(concat(launch->name, ' ', launch->rank)),
+                 Process::with_id(::getpid()), os::depth_below(shell, ::getpid()),
                  hash_of(contents_of("/proc/self/cmdline"))};
   auto* const started = new History{.own = own};
   for (const Note& note : started->notes()) {
@@ -171,7 +189,7 @@ RankTurn own_turn(const std::string& secret) {
   // The others are at one of the latest.
   std::ranges::sort(missed, std::greater{}, [](const auto& each) { return each.first; });
   for (const auto& [time, note] : missed) {
-    if (turn.left_behind.size() < most_left_behind && note.program.is_over())
+    if (turn.left_behind.size() < most_left_behind && note.is_given_up())
       turn.left_behind.push_back(fingerprint(note));
   }
   return turn;

@@ -1,6 +1,7 @@
 """Under another launcher, programs follow each other in one step. Ranks that are at one job get into
 it, whatever became of their earlier programs, but not one that has left their command behind."""
 
+import ctypes
 import os
 import pathlib
 import re
@@ -8,6 +9,7 @@ import secrets
 import shutil
 import signal
 import subprocess
+import sys
 import time
 import unittest
 
@@ -17,6 +19,9 @@ from harness import ONE_EPOCH
 SIZE = 3
 CRASH = "BEFORE_JOINING=crash $PROGRAM"
 EXIT = "BEFORE_JOINING=exit $PROGRAM"
+# It makes the file "hanging", with its id, and stays until that goes.
+HANG = ">/dev/null 2>&1 BEFORE_JOINING=hang $PROGRAM"
+AWAIT_HANG = "until [ -s hanging ]; do sleep 0.01; done"
 
 
 class LoopsInAStep(unittest.TestCase):
@@ -50,6 +55,45 @@ class LoopsInAStep(unittest.TestCase):
                 self.setUp()
                 self.assert_refused(ahead, f"{CRASH} A; timeout 100 $PROGRAM B; exec $PROGRAM C",
                                     "$PROGRAM A; $PROGRAM B", jobs=2)
+
+    def test_so_it_is_while_the_last_program_outlives_its_wrapper(self):
+        own = f"(({HANG} A; true); true) & {AWAIT_HANG}; kill -KILL $!; wait; $PROGRAM B; rm hanging"
+        self.assert_refused(1, own, "$PROGRAM A")
+        # This shell adopts orphans, as the first process of a container does.
+        self.setUp()
+        adopt = ("import ctypes, os, sys; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); "
+                 'os.execvp("bash", sys.argv[1:])')
+        self.assert_refused(1, f"exec {sys.executable} -c '{adopt}' bash -c '{own}'", "$PROGRAM A")
+
+    def test_so_it_is_while_the_last_program_is_still_dying(self):
+        ptrace = ctypes.CDLL(None).ptrace
+        seize, detach, stop_at_exit = 0x4206, 17, 0x40
+        for ending in [signal.SIGKILL, signal.SIGTERM]:
+            self.setUp()
+            own = f"{HANG} A & until [ -e cue ]; do sleep 0.01; done; $PROGRAM B; exit"
+            ranks = [self.start(rank, own if rank == 1 else "$PROGRAM A") for rank in range(SIZE)]
+            hanging = self.folder / "hanging"
+            programs.wait_until(lambda: hanging.exists() and hanging.read_text(), "A hangs")
+            program = int(hanging.read_text())
+            if ptrace(seize, program, None, ctypes.c_void_p(stop_at_exit)) != 0:
+                self.skipTest("processes can't be traced here")
+            try:
+                os.kill(program, ending)
+                if ending != signal.SIGKILL:
+                    os.waitpid(program, 0)
+                    ptrace(7, program, None, ctypes.c_void_p(ending))  # PTRACE_CONT
+                os.waitpid(program, 0)
+                (self.folder / "cue").touch()
+                results = [programs.finish(rank) for rank in ranks]
+            finally:
+                ptrace(detach, program, None, None)
+            for result in results:
+                self.assertEqual(result.stdout, "")
+                self.assertIn("further on in a loop", result.stderr)
+
+    def test_a_helper_with_the_command_of_another_may_still_run(self):
+        own = f"({HANG} work; true) & {AWAIT_HANG}; $PROGRAM lead; rm hanging"
+        self.assert_done(own, "$PROGRAM work", "$PROGRAM work")
 
     def test_so_it_is_after_thousands_of_missed_jobs(self):
         older = ('for note in /tmp/relay-ranks-$UID/"$$ "*; do '
