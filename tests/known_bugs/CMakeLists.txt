@@ -69,6 +69,7 @@ add_known_bug_script(352 hosts/heavy_loss_names_a_host.sh)
 add_known_bug_script(381 launcher/earlier_statistics_stay.sh)
 add_known_bug_script(382 launcher/rank_outlives_its_launcher.sh)
 add_known_bug_script(386 launcher/replacement_writes_without_earlier_rows.sh)
+add_known_bug_script(421 launcher/loop_runs_each_sample_twice.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON)
 
