@@ -10,7 +10,7 @@ pybind11_add_module(relay_python NO_EXTRAS ${native_sources})
 set_target_properties(relay_python PROPERTIES OUTPUT_NAME _native
                                               LIBRARY_OUTPUT_DIRECTORY ${package_folder})
 target_compile_definitions(relay_python PRIVATE RELAY_VERSION_TEXT="${PROJECT_VERSION}")
-target_link_libraries(relay_python PRIVATE Relay::relay)
+target_link_libraries(relay_python PRIVATE relay_internals)
 # Another module in the same interpreter may hold another version of Relay.
 target_link_options(relay_python PRIVATE LINKER:--exclude-libs,ALL)
 

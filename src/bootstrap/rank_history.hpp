@@ -10,7 +10,8 @@
 
 namespace relay::bootstrap {
 
-/// From now on, this program has missed a job unless note_arrival() follows.
+/// From now on, this program has missed a job unless note_arrival() follows. Call it before
+/// anything that can fail, such as a look at the options.
 void note_wish_to_join();
 
 /// Empty unless it has wished to join. Nobody without the secret can test a guess against it.

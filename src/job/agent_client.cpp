@@ -40,7 +40,6 @@ AgentClient::AgentClient(const JobOptions& options, const std::optional<Group>& 
     // `srun relay run` has both, and the nearer launcher counts.
     ticket_ = std::move(*ticket);
   } else if (const auto launch = Launch::from_environment(); launch && launch->size > 1) {
-    note_wish_to_join();
     arrive(launch->rank, launch->size, *by_file(launch->name), options);
   }
   note_arrival();

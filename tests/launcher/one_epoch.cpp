@@ -2,8 +2,9 @@
 // says how it strays from that, and a second one names the only rank that does. After a failure it
 // exits with 3, or with REGROUP set regroups and ends well. With BEFORE_JOINING set to "crash"
 // or "exit", it does that instead, and with "exec" it first starts itself again. With "hang" it
-// writes its id to the file "hanging", and exits when that goes. With AFTER_TRAFFIC set, it moves
-// some items, prints its rank and counts, and gives up the epoch in that way.
+// writes its id to the file "hanging", and exits when that goes. With "ask" it exits after a join
+// that fails. With AFTER_TRAFFIC set, it moves some items, prints its rank and counts, and gives up
+// the epoch in that way.
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/inotify.h>
@@ -24,6 +25,13 @@ int main(int argc, char** argv) {
   if (argc > 1 && argv[1] == std::string{"crash-at-exit"}) std::atexit([] { std::raise(SIGKILL); });
   if (const char* const ending = std::getenv("BEFORE_JOINING"); ending && *ending) {
     if (ending == std::string{"crash"}) std::raise(SIGKILL);
+    if (ending == std::string{"ask"}) {
+      try {
+        relay::Job::join();
+      } catch (const relay::Error&) {
+        return 1;
+      }
+    }
     if (ending == std::string{"hang"}) {
       ::dprintf(::creat("hanging", 0600), "%d", ::getpid());
       while (::access("hanging", F_OK) == 0) ::usleep(10000);

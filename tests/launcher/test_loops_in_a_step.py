@@ -91,6 +91,16 @@ class LoopsInAStep(unittest.TestCase):
                 self.assertEqual(result.stdout, "")
                 self.assertIn("further on in a loop", result.stderr)
 
+    def test_so_it_is_after_a_join_that_failed_at_once(self):
+        own = "RELAY_TIMEOUT_S=30s BEFORE_JOINING=ask $PROGRAM A; $PROGRAM B"
+        self.assert_refused(1, own, "$PROGRAM A")
+
+    def test_so_it_is_after_options_that_the_c_interface_refused(self):
+        program = pathlib.Path(ONE_EPOCH).with_name("launcher-bad-options")
+        if not program.exists():
+            self.skipTest("the C interface is not built")
+        self.assert_refused(1, f"(exec -a $PROGRAM {program} A); $PROGRAM B", "$PROGRAM A")
+
     def test_a_helper_with_the_command_of_another_may_still_run(self):
         own = f"({HANG} work; true) & {AWAIT_HANG}; $PROGRAM lead; rm hanging"
         self.assert_done(own, "$PROGRAM work", "$PROGRAM work")
