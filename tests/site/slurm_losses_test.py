@@ -12,6 +12,9 @@ from slurm import ENVIRONMENT, SRUN, AsSlurmUser, start_slurm
 EXAMPLE = ["sbatch", "--wait", BIN / "relay.sbatch", *AT_LENGTH]
 RECIPE = shlex.split(re.search(r"^    srun (--no-kill .*) PROGRAM ARGS$",
                                (SOURCE / "docs/launchers.md").read_text(), re.M)[1])
+MPICH_RECIPE = shlex.split(re.search(r"^    (.*mpiexec sh .*) PROGRAM ARGS$",
+                                     (SOURCE / "docs/launchers.md").read_text(), re.M)[1]
+                           .replace("mpiexec", "mpiexec.mpich"))
 
 
 class Losses(AsSlurmUser, AgentFaults, LossTest):
@@ -35,6 +38,12 @@ class Losses(AsSlurmUser, AgentFaults, LossTest):
 
     def test_its_shell_outlasts_a_signal_that_slurm_sends_to_all(self):
         self.succeed(self.start(*SRUN, *RECIPE, "sh", "-c", "kill -USR1 $PPID"))
+
+    def test_mpich_in_an_allocation_outlives_a_hosts_only_rank(self):
+        script = "case $PMI_RANK in 1) kill -KILL $$ ;; *) sleep 4; echo survived ;; esac"
+        run = self.start("salloc", "-N3", "-n3", "env", *MPICH_RECIPE, "sh", "-c", script)
+        run.finish()
+        self.assertEqual(run.output.count("survived"), 2, run.output)
 
     def test_a_host_whose_processes_died_still_votes(self):
         run, agents = self.start_with_agents()
