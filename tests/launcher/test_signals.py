@@ -76,6 +76,15 @@ class Signals(LauncherTest):
         os.write(terminal, b"hello\n")
         self.assertEqual(os.waitpid(pid, 0)[1], 0)
 
+    def test_every_rank_writes_to_a_terminal_that_stops_background_jobs(self):
+        pid, terminal = pty.fork()
+        if pid == 0:
+            signal.alarm(PATIENCE_S)
+            script = 'stty tostop; exec "$0" run -n 2 echo hello'
+            os.execve("/bin/sh", ["sh", "-c", script, RELAY], clean_environment())
+        self.addCleanup(os.close, terminal)
+        self.assertEqual(os.waitpid(pid, 0)[1], 0)
+
 
 class NothingLeftBehind(LauncherTest):
     def assert_killing_the_launcher_ends(self, launcher, pids):

@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
+#include <termios.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <csignal>
 #include <cstring>
 #include <fstream>
 #include <sstream>
@@ -36,12 +38,20 @@ bool reads_input(const bootstrap::Ticket& ticket) {
   return ticket.launch_rank == 0;
 }
 
+bool stops_background_writers(int stream) {
+  termios settings{};
+  return ::tcgetattr(stream, &settings) == 0 && (settings.c_lflag & TOSTOP) != 0;
+}
+
 void leave_the_launchers_group(const bootstrap::Ticket& ticket) {
   // A background group that reads its terminal is stopped, but another session may read it freely.
   if (reads_input(ticket) && ::isatty(STDIN_FILENO) != 0) {
     ::setsid();
   } else {
     ::setpgid(0, 0);
+    // After `stty tostop`, the first line that it printed would stop it for good.
+    if (stops_background_writers(STDOUT_FILENO) || stops_background_writers(STDERR_FILENO))
+      std::signal(SIGTTOU, SIG_IGN);
   }
 }
 
