@@ -1,10 +1,12 @@
 // The courier under srun, mpirun and mpiexec: a private file in a folder that all hosts share.
 #include <fcntl.h>
+#include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <filesystem>
+#include <vector>
 
 #include "bootstrap/invitation.hpp"
 #include "link/handshake.hpp"
@@ -23,6 +25,13 @@ constexpr const char* advice = "Set RELAY_JOIN_DIR to a folder of yours that all
 fs::path shared_folder() {
   if (const auto chosen = os::text_from_environment("RELAY_JOIN_DIR")) return fs::absolute(*chosen);
   if (const auto home = os::text_from_environment("HOME")) return fs::path{*home} / ".relay";
+  // `srun --export=NONE` passes neither on.
+  passwd account{};
+  passwd* found = nullptr;
+  std::vector<char> strings(64 * 1024);
+  ::getpwuid_r(::geteuid(), &account, strings.data(), strings.size(), &found);
+  if (found != nullptr && found->pw_dir != nullptr && found->pw_dir[0] == '/')
+    return fs::path{found->pw_dir} / ".relay";
   throw StartupError(concat("the job did not start: HOME is not set. ", advice));
 }
 
