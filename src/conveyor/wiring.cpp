@@ -247,11 +247,12 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
 std::unique_ptr<Stream> Wiring::make_fabric_stream(std::unique_ptr<Channel> connection,
                                                    DeafnessWatch watch) {
   if (!adapter_) {
-    adapter_ = open_adapter(process_.waiter().poller(),
-                            {.fabric = plan_.fabric(),
-                             .buffers = plan_.buffers(),
-                             .timeout = process_.timeouts().timeout,
-                             .own_address = connection->socket().own_address()});
+    adapter_ =
+        open_adapter(process_.waiter().poller(), {.fabric = plan_.fabric(),
+                                                  .buffers = plan_.buffers(),
+                                                  .timeout = process_.timeouts().timeout,
+                                                  .own_address = connection->socket().own_address(),
+                                                  .is_newcomer = process_.first_generation() > 0});
   }
   return adapter_->make_stream(std::move(connection), watch);
 }

@@ -20,6 +20,8 @@ class Adapter {
     Duration timeout{};
     /// Where this process has its TCP connections to other nodes.
     os::Address own_address;
+    /// This process has joined a job that was running, so others know that there is such a fabric.
+    bool is_newcomer = false;
   };
 
   Adapter() = default;
@@ -38,7 +40,8 @@ class Adapter {
 
 /// Throws MisuseError if this build of Relay lacks the fabric.
 void check_built(Fabric fabric);
-/// Throws Error if this host lacks it.
+/// Throws Error if this host lacks it. But if this process has used it before, or is a newcomer, a
+/// missing device is taken for a port that is down: the streams carry nothing until it is back.
 std::unique_ptr<Adapter> open_adapter(os::Poller& poller, const Adapter::Settings& settings);
 
 }  // namespace relay

@@ -8,6 +8,7 @@ import os
 import pathlib
 import re
 import socket
+import subprocess
 import time
 import unittest
 
@@ -172,6 +173,40 @@ class LargePacketsLost(unittest.TestCase):
 class DeadFabric(LargePacketsLost):
     def test_costs_one_end(self):
         self.assert_only_the_last_goes(self.run_job(2, "AllToAll"))
+
+
+class FabricPortDown(LargePacketsLost):
+    """UCX lists only the ports that are up, and each conveyor asks it anew."""
+
+    def run_with_ports(self, scenario):
+        shell("ip link set lo up && ip link add others type veth peer name others-switch && "
+              "ip link add last type veth peer name last-switch")
+        self.addCleanup(shell, "ip link del others && ip link del last")
+        for number, port in enumerate(("others", "last"), 1):
+            shell(f"ip address add 10.9.{number}.1/24 dev {port} && "
+                  f"ip link set {port}-switch up && ip link set {port} up")
+        while shell("ip -o link show").count("state UP") < 4:
+            time.sleep(0.1)
+        variables = {"RELAY_SECRET": os.urandom(16).hex(), "RELAY_JOB_NAME": scenario}
+        # UCX reads the names of the interfaces in /sys.
+        own_sys = ["unshare", "--mount", "sh", "-c", 'mount -t sysfs sysfs /sys && exec "$@"', "-"]
+        if subprocess.run([*own_sys, "true"], check=False).returncode != 0:
+            self.skipTest("this needs a mount of its own on /sys")
+        launchers = [self.enterContext(programs.started(
+            [*own_sys, programs.program("relay"), "run", "-n", "1", "--nodes", "3",
+             "--node-rank", str(node), "--rendezvous", "127.0.0.1:7000", "--timeout", "4",
+             programs.program("cluster-client"), f"DeafLinks.{scenario}"],
+            {**variables, "UCX_NET_DEVICES": port}))
+            for node, port in enumerate(("others", "others", "last"))]
+        results = [programs.finish(launcher) for launcher in launchers]
+        self.assertIn("no device with a port that is up", results[-1].stderr)
+        return [result.stdout.splitlines() for result in results]
+
+    def test_for_a_moment_only_delays(self):
+        self.assertEqual(self.run_with_ports("PortFlaps"), 3 * [["went on"]])
+
+    def test_for_good_costs_only_its_host(self):
+        self.assert_only_the_last_goes(self.run_with_ports("PortStaysDown"))
 
 
 class OnlySmallPackets(LargePacketsLost):

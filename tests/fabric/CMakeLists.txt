@@ -38,7 +38,7 @@ gtest_discover_tests(ucx-users-tests TEST_PREFIX fabric. DISCOVERY_MODE PRE_TEST
                      PROPERTIES LABELS unit TIMEOUT 300)
 
 add_fabric_drivers(4 ucx_test.py FromOutside Errors)
-add_fabric_drivers(1 ../cluster/cuts_test.py RefusedFabric DeadFabric)
+add_fabric_drivers(1 ../cluster/cuts_test.py RefusedFabric DeadFabric FabricPortDown)
 add_fabric_drivers(8 ../cluster/memory_test.py Memory.test_three_hops Memory.test_sockets_only)
 # Packed, that scenario's items would take so little room that UCX's buffers would never fill.
 set_property(TEST fabric.Memory.test_three_hops fabric.Memory.test_sockets_only

@@ -99,7 +99,7 @@ void configure_tcp(Configuration& configuration, const Adapter::Settings& settin
 
 }  // namespace
 
-Context make_context(const Adapter::Settings& settings) {
+Context make_context(const Adapter::Settings& settings, bool may_lack_device) {
   if (settings.fabric != Fabric::ucx && !has_tcp_transport) {
     throw MisuseError(
         "can't use UCX's TCP transport: whoever reached its port could take this process over, so "
@@ -120,6 +120,7 @@ Context make_context(const Adapter::Settings& settings) {
   ucp_context_h context = nullptr;
   const ucs_status_t status =
       ucx.ucp_init_version(UCP_API_MAJOR, UCP_API_MINOR, &wishes, configuration.values(), &context);
+  if (status == UCS_ERR_NO_DEVICE && may_lack_device) return {nullptr, ucx.ucp_cleanup};
   if (status == UCS_ERR_NO_DEVICE && settings.fabric == Fabric::ucx) {
     throw Error(
         "could not start UCX: it finds no InfiniBand or RoCE device. See what `ucx_info -d` lists "

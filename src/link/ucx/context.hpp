@@ -10,7 +10,8 @@ namespace relay::ucx {
 
 using Context = std::unique_ptr<ucp_context, decltype(&ucp_cleanup)>;
 
-/// Throws Error if this host has no device for the fabric.
-Context make_context(const Adapter::Settings& settings);
+/// If this host has no device for the fabric with a port that is up, returns null if
+/// `may_lack_device`, and otherwise throws Error.
+Context make_context(const Adapter::Settings& settings, bool may_lack_device);
 
 }  // namespace relay::ucx

@@ -13,23 +13,22 @@ constexpr Duration least_patience = 12s;
 
 }  // namespace
 
-Escort::Escort(std::unique_ptr<Channel> connection, DeafnessWatch watch, os::Poller& poller,
-               const Introduction& own)
+Escort::Escort(std::unique_ptr<Channel> connection, DeafnessWatch watch, os::Poller& poller)
     : connection_(std::move(connection)), watch_(std::move(watch)) {
   connection_->move_to(poller);
   connection_->socket().limit_buffers(escort_socket_bytes);
-  connection_->send(wire::encode(own));
 }
 
 std::optional<Introduction> Escort::listen() {
   std::optional<Introduction> introduction;
   while (const auto message = connection_->receive()) {
-    if (!std::exchange(is_introduced_, true)) {
-      introduction = wire::decode<Introduction>(*message);
-      if (!introduction) fault_ = LinkFault::damaged;
-    } else if (const auto counts = wire::decode<MessageCounts>(*message)) {
+    // No introduction is as short as the counts.
+    if (const auto counts = wire::decode<MessageCounts>(*message)) {
       peers_counts_ = *counts;
       has_fresh_counts_ = true;
+    } else if (!std::exchange(is_introduced_, true)) {
+      introduction = wire::decode<Introduction>(*message);
+      if (!introduction) fault_ = LinkFault::damaged;
     } else {
       fault_ = LinkFault::damaged;
     }

@@ -10,6 +10,7 @@
 #include "link/channel.hpp"
 #include "link/deafness_watch.hpp"
 #include "link/link.hpp"
+#include "link/wire.hpp"
 
 namespace relay::ucx {
 
@@ -32,9 +33,10 @@ struct MessageCounts {
 
 class Escort {
  public:
-  Escort(std::unique_ptr<Channel> connection, DeafnessWatch watch, os::Poller& poller,
-         const Introduction& own);
+  Escort(std::unique_ptr<Channel> connection, DeafnessWatch watch, os::Poller& poller);
 
+  /// Call once. Counts may go before it.
+  void introduce(const Introduction& own) { connection_->send(wire::encode(own)); }
   /// Reads what has come. Returns the peer's introduction, once.
   std::optional<Introduction> listen();
   /// Call once a second, for as long as this end is being polled.

@@ -20,9 +20,10 @@ UcxStream::UcxStream(Worker& worker, std::unique_ptr<Channel> connection, Deafne
                      os::Poller& poller, const BufferSizes& sizes)
     : worker_(worker),
       token_(random_number()),
-      escort_(std::move(connection), watch, poller, {worker.address(), token_}),
+      escort_(std::move(connection), watch, poller),
       inbox_(ucx_window_bytes(sizes)),
       window_bytes_(ucx_window_bytes(sizes)) {
+  if (worker_.is_started()) introduce();
   worker_.add(token_, *this);
 }
 
@@ -38,9 +39,13 @@ void UcxStream::examine(Duration patience) {
   escort_.examine({std::max<std::uint64_t>(counts_.sent, is_needed_), counts_.received}, patience);
 }
 
+void UcxStream::introduce() {
+  escort_.introduce({worker_.address(), token_});
+}
+
 void UcxStream::connect() {
   const bool is_first_attempt = !endpoint_;
-  endpoint_.emplace(worker_.handle(), peer_.worker_address, is_first_attempt);
+  endpoint_.emplace(worker_.handle(), peer_->worker_address, is_first_attempt);
   endpoint_->await_connection();
 }
 
@@ -58,12 +63,9 @@ void UcxStream::accept(const Envelope& envelope, std::span<const std::byte> piec
 }
 
 void UcxStream::tend() {
-  const auto peer = escort_.listen();
+  if (auto peer = escort_.listen()) peer_ = std::move(peer);
   note_fault(escort_.fault());
-  if (peer && fault_ == LinkFault::none) {
-    peer_ = *peer;
-    connect();
-  }
+  if (peer_ && !endpoint_ && worker_.is_started() && fault_ == LinkFault::none) connect();
   pay_credit();
   if (counts_.sent > 0 && endpoint_->has_failed()) note_fault(LinkFault::reset);
 }
@@ -92,7 +94,7 @@ bool UcxStream::can_send() {
 }
 
 void UcxStream::send_message(std::span<const std::byte> piece) {
-  Envelope envelope{.token = peer_.token, .offset = sent_bytes_, .read_bytes = inbox_.announce()};
+  Envelope envelope{.token = peer_->token, .offset = sent_bytes_, .read_bytes = inbox_.announce()};
   envelope.checksum = checksum_of(envelope);
   sent_bytes_ += piece.size();
   ++counts_.sent;

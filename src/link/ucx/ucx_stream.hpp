@@ -24,6 +24,8 @@ class UcxStream final : public Stream {
 
   // The rest is for the worker.
 
+  /// Tells the peer where the worker is, which has just started.
+  void introduce();
   /// A message has come with this link's token.
   void accept(const Envelope& envelope, std::span<const std::byte> piece);
   /// Connects, sends credit that had to wait, and notices faults.
@@ -42,8 +44,8 @@ class UcxStream final : public Stream {
   Inbox inbox_;
   MessageCounts counts_;
 
-  Introduction peer_;
-  /// Once the peer has introduced itself.
+  std::optional<Introduction> peer_;
+  /// Once the peer has introduced itself, and the worker has started.
   std::optional<Endpoint> endpoint_;
   /// There has been something to send, whether or not it could be sent.
   bool is_needed_ = false;

@@ -3,18 +3,19 @@
 #include <fcntl.h>
 #include <poll.h>
 
+#include <atomic>
 #include <cstring>
 
 #include "link/ucx/ucx_stream.hpp"
+#include "os/log.hpp"
 #include "os/signals.hpp"
+#include "relay/base/error.hpp"
 
 namespace relay {
 
 void check_built(Fabric) {}
 
 std::unique_ptr<Adapter> open_adapter(os::Poller& poller, const Adapter::Settings& settings) {
-  // UCX starts a thread.
-  const os::BlockedSignals blocked;
   return std::make_unique<ucx::Worker>(poller, settings);
 }
 
@@ -23,14 +24,43 @@ std::unique_ptr<Adapter> open_adapter(os::Poller& poller, const Adapter::Setting
 namespace relay::ucx {
 
 Worker::Worker(os::Poller& poller, const Settings& settings)
-    : poller_(poller),
-      settings_(settings),
-      context_(make_context(settings)),
-      handle_(create_worker()),
-      events_(copy_event_descriptor()),
-      readiness_(poller, events_, os::Readiness::Interest::reading) {
+    : poller_(poller), settings_(settings) {
+  static std::atomic<Fabric> last_used = Fabric::tcp;
+  start(/*may_lack_device=*/settings.is_newcomer || last_used == settings.fabric);
+  if (is_started()) {
+    last_used = settings.fabric;
+  } else {
+    os::log(os::LogLevel::warn, "UCX finds no device with a port that is up. Waiting for one");
+  }
+}
+
+void Worker::start(bool may_lack_device) {
+  // UCX starts a thread.
+  const os::BlockedSignals blocked;
+  context_ = make_context(settings_, may_lack_device);
+  next_try_ = Clock::now() + 500ms;
+  if (!context_) return;
+  handle_ = create_worker();
+  events_ = copy_event_descriptor();
   learn_attributes();
   ask_for_messages();
+  readiness_.emplace(poller_, events_, os::Readiness::Interest::reading);
+}
+
+/// If no try succeeds, the links fail as they do on any fabric that carries nothing.
+void Worker::try_to_start_again() {
+  if (Clock::now() < next_try_) return;
+  try {
+    start(/*may_lack_device=*/true);
+  } catch (const Error& error) {
+    os::log(os::LogLevel::warn, error.what());
+    next_try_ = Clock::now() + 1s;
+    events_ = {};
+    handle_.reset();
+    context_.reset();
+  }
+  if (!is_started()) return;
+  for (const auto& [token, link] : links_) link->introduce();
 }
 
 Worker::~Worker() {
@@ -46,16 +76,18 @@ std::unique_ptr<Stream> Worker::make_stream(std::unique_ptr<Channel> connection,
 }
 
 bool Worker::poll() {
+  if (!is_started()) try_to_start_again();
   // Credit limits what peers can send meanwhile, but not what strangers can.
   constexpr int most_rounds = 64;
   int rounds = 0;
-  while (rounds < most_rounds && ucx_.ucp_worker_progress(handle()) > 0) ++rounds;
+  while (is_started() && rounds < most_rounds && ucx_.ucp_worker_progress(handle()) > 0) ++rounds;
   for (const auto& [token, link] : links_) link->tend();
   if (rounds > 0) refusals_to_arm_ = 0;
   return rounds > 0;
 }
 
 bool Worker::arm() {
+  if (!is_started()) return true;
   if (ucx_.ucp_worker_arm(handle()) != UCS_OK) return false;
   // The poller reports only changes, and would sleep through an event that is already there. But
   // one that a few polls have not cleared is UCX waiting for a paused peer to answer its call.

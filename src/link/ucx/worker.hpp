@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "link/adapter.hpp"
@@ -29,6 +30,8 @@ class Worker final : public Adapter {
   void add(std::uint64_t token, UcxStream& link) { links_.emplace(token, &link); }
   void remove(std::uint64_t token) { links_.erase(token); }
 
+  /// False for as long as the port is down that was down when the conveyor was made.
+  bool is_started() const { return readiness_.has_value(); }
   ucp_worker_h handle() const { return handle_.get(); }
   const std::string& address() const { return address_; }
   /// The most that goes in one of the fabric's packets, so that UCX has nothing to reassemble.
@@ -37,6 +40,8 @@ class Worker final : public Adapter {
  private:
   using Handle = std::unique_ptr<ucp_worker, decltype(&ucp_worker_destroy)>;
 
+  void start(bool may_lack_device);
+  void try_to_start_again();
   Handle create_worker() const;
   os::Descriptor copy_event_descriptor() const;
   void learn_attributes();
@@ -48,10 +53,11 @@ class Worker final : public Adapter {
   Settings settings_;
   /// By token.
   std::map<std::uint64_t, UcxStream*> links_;
-  Context context_;
-  Handle handle_;
+  Context context_{nullptr, ucx_.ucp_cleanup};
+  Handle handle_{nullptr, ucx_.ucp_worker_destroy};
   os::Descriptor events_;
-  os::Readiness readiness_;
+  std::optional<os::Readiness> readiness_;
+  Time next_try_;
   std::string address_;
   std::size_t max_piece_bytes_ = 0;
   /// In a row, for an event that no poll has dealt with.

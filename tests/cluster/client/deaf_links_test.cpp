@@ -61,6 +61,32 @@ TEST(DeafLinks, Gather) {
   recover_without_someone(/*is_gather=*/true);
 }
 
+/// The last host's port on the fabric goes down between two conveyors.
+void lose_the_port(bool comes_back) {
+  relay::Job job = relay::Job::join();
+  ASSERT_EQ(exchange(job, /*is_gather=*/false), relay::Status::done);
+  std::jthread mender;
+  if (job.rank() == job.size() - 1) {
+    ASSERT_EQ(std::system("ip link set last down"), 0);
+  }
+  const auto phase = [&](relay::Job& current) {
+    relay::Conveyor<std::uint64_t> conveyor{current};
+    if (comes_back && current.rank() == current.size() - 1) {
+      mender = std::jthread{[] { EXPECT_EQ(std::system("sleep 1 && ip link set last up"), 0); }};
+    }
+    return exchange(current, conveyor, /*is_gather=*/false);
+  };
+  if (!job.run_with_recovery(phase, {.max_regroups = 5})) std::cout << "went on" << std::endl;
+}
+
+TEST(DeafLinks, PortFlaps) {
+  lose_the_port(/*comes_back=*/true);
+}
+
+TEST(DeafLinks, PortStaysDown) {
+  lose_the_port(/*comes_back=*/false);
+}
+
 // For two processes. Each generation begins with packets of about 1,300 bytes.
 TEST(DeafLinks, MiddlingPacketsFirst) {
   relay::Job job = relay::Job::join();
