@@ -2,6 +2,7 @@
 #include "link/ucx/ucx_stream.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -125,6 +126,25 @@ class UcxStream : public testing::Test {
   End near;
   End far;
 };
+
+[[noreturn]] void start_with_spare_descriptors(int count) {
+  const rlimit limit{.rlim_cur = 100, .rlim_max = 100};
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  while (::dup(STDERR_FILENO) >= 0) continue;
+  for (int number = 100 - count; number < 100; ++number) ::close(number);
+  try {
+    const End end;
+  } catch (const Error&) {
+    ::_exit(0);
+  }
+  ::_exit(0);
+}
+
+TEST(UcxDeathTest, TooFewDescriptorsAbortNobody) {
+  for (int count = 0; count <= 20; ++count) {
+    EXPECT_EXIT(start_with_spare_descriptors(count), testing::ExitedWithCode(0), "") << count;
+  }
+}
 
 TEST_F(UcxStream, OneThatIsNotReadTakesOnlyItsCreditAndHoldsUpNoOther) {
   Flow stalled = connect();

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 
+#include <array>
 #include <atomic>
 #include <cstring>
 
@@ -22,6 +24,17 @@ std::unique_ptr<Adapter> open_adapter(os::Poller& poller, const Adapter::Setting
 }  // namespace relay
 
 namespace relay::ucx {
+namespace {
+
+/// UCX aborts the process if it runs out of them while it starts. This is enough for one port.
+void require_spare_descriptors() {
+  std::array<os::Descriptor, 12> spare;
+  for (os::Descriptor& each : spare) {
+    each = os::Descriptor::checked(::eventfd(0, EFD_CLOEXEC), "start UCX");
+  }
+}
+
+}  // namespace
 
 Worker::Worker(os::Poller& poller, const Settings& settings)
     : poller_(poller), settings_(settings) {
@@ -35,6 +48,7 @@ Worker::Worker(os::Poller& poller, const Settings& settings)
 }
 
 void Worker::start(bool may_lack_device) {
+  require_spare_descriptors();
   // UCX starts a thread.
   const os::BlockedSignals blocked;
   context_ = make_context(settings_, may_lack_device);
