@@ -33,6 +33,8 @@ int exit_early(const EarlyExit& exit) {
 int run(const Settings& settings, std::span<char* const> arguments) {
   // A limit on the size of files then fails a write, like a full disk, and kills nobody.
   std::signal(SIGXFSZ, SIG_IGN);
+  // Nor does a log whose reader has gone.
+  std::signal(SIGPIPE, SIG_IGN);
   // Only joining tells whether a launcher has started more processes. Without one it is left out,
   // since even a job that does nothing writes statistics.
   std::optional<relay::Job> job;

@@ -26,6 +26,7 @@
 #include "os/clock.hpp"
 #include "os/descriptor.hpp"
 #include "os/environment.hpp"
+#include "os/signals.hpp"
 #include "os/text.hpp"
 
 namespace relay::insight {
@@ -261,6 +262,7 @@ os::Descriptor open_fifo(const fs::path& path) {
 }
 
 void write_in_place(const fs::path& path, const Edition& edition, const Summary& summary) {
+  const os::MutedSigpipe muted;
   const std::optional<fs::path> stream = stream_behind(path);
   const int named = stream ? std::atoi(stream->filename().c_str()) : STDOUT_FILENO;
   for (const int number : {named, STDOUT_FILENO, STDERR_FILENO}) {

@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <cerrno>
+
 namespace relay::os {
 
 BlockedSignals::BlockedSignals() {
@@ -12,6 +14,23 @@ BlockedSignals::BlockedSignals() {
 
 BlockedSignals::~BlockedSignals() {
   ::pthread_sigmask(SIG_SETMASK, &mask_before_, nullptr);
+}
+
+MutedSigpipe::MutedSigpipe() {
+  ::sigemptyset(&sigpipe_);
+  ::sigaddset(&sigpipe_, SIGPIPE);
+  ::pthread_sigmask(SIG_BLOCK, &sigpipe_, &mask_before_);
+  sigset_t pending;
+  ::sigpending(&pending);
+  was_pending_ = ::sigismember(&pending, SIGPIPE) == 1;
+}
+
+MutedSigpipe::~MutedSigpipe() {
+  const int code = errno;
+  const timespec at_once{};
+  if (!was_pending_) ::sigtimedwait(&sigpipe_, nullptr, &at_once);
+  ::pthread_sigmask(SIG_SETMASK, &mask_before_, nullptr);
+  errno = code;
 }
 
 KeptSignalHandlers::KeptSignalHandlers() {

@@ -18,6 +18,21 @@ class BlockedSignals {
   sigset_t mask_before_{};
 };
 
+/// While it lives, this thread's write to a pipe that nobody reads only fails.
+class MutedSigpipe {
+ public:
+  MutedSigpipe();
+  MutedSigpipe(const MutedSigpipe&) = delete;
+  MutedSigpipe& operator=(const MutedSigpipe&) = delete;
+  ~MutedSigpipe();
+
+ private:
+  sigset_t sigpipe_{};
+  sigset_t mask_before_{};
+  /// Then it is the application's.
+  bool was_pending_ = false;
+};
+
 /// Puts back every handler that changes while it lives, and this thread's stack for handlers.
 class KeptSignalHandlers {
  public:

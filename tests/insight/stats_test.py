@@ -219,6 +219,15 @@ class Statistics(SubjectTest):
             run([SUBJECT, self.folder], stdout=log, env=clean_environment(RELAY_STATS="/dev/stdout"))
         self.assertRegex(self.path.read_text(), r'(?s)^earlier\n.*"processes"')
 
+    def test_a_pipe_that_nobody_reads_kills_nobody(self):
+        self.tell("close")
+        reader, pipe = os.pipe()
+        self.addCleanup(os.close, pipe)
+        os.close(reader)
+        result = run([SUBJECT, self.folder], stderr=pipe,
+                     env=clean_environment(RELAY_STATS="/dev/stderr"))
+        self.assertEqual(result.returncode, 0)
+
     def test_it_harms_no_log_on_any_descriptor(self):
         self.tell("close")
         for script in ('exec 3>"$0"; echo earlier >&3; RELAY_STATS=/dev/fd/3 "$@"; echo later >&3',

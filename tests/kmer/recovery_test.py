@@ -51,6 +51,13 @@ class Drills(RecoveryTest):
         self.assertIn("1 process on 1 node, after 3 regroups", result.stderr)
         self.assert_same(self.take_output(), self.expected)
 
+    def test_a_death_while_nobody_reads_the_log(self):
+        reader, log = os.pipe()
+        os.close(reader)
+        self.addCleanup(os.close, log)
+        self.succeed([*launcher(4), KMER, *UNITIGS, "--kill", "3@reading"], stderr=log)
+        self.assert_same(self.take_output(), self.expected)
+
     def test_a_replacement_takes_part(self):
         result = self.succeed([*launcher(4), "--restart", KMER, *UNITIGS, "--kill", "0@cleaning"])
         self.assertIn("4 processes on 1 node, after 1 regroup", result.stderr)
