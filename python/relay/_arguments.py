@@ -262,6 +262,27 @@ def steady(array):
     return array.copy() if any(np.may_share_memory(array, part) for part in parts) else array
 
 
+def keep_views(batches):
+    """Copies the views of counters in a list or tuple of batches. Returns a function that gives
+    the copy for such a view, and anything else as it is. Other iterables are not read ahead."""
+    def place(array):
+        return array.__array_interface__["data"][0], array.shape, array.strides, array.dtype
+
+    def is_view(array):
+        return isinstance(array, np.ndarray) and not array.flags.owndata
+
+    copies = {}
+    for batch in batches if isinstance(batches, (list, tuple)) and _holders_of_parts else ():
+        for array in batch if isinstance(batch, (list, tuple)) else ():
+            if is_view(array) and place(array) not in copies and (kept := steady(array)) is not array:
+                copies[place(array)] = array, kept  # The view keeps its memory from being reused.
+
+    def as_it_was(array):
+        return copies.get(place(array), [array])[-1] if copies and is_view(array) else array
+
+    return as_it_was
+
+
 class LocalParts:
     """Makes the arrays in `parts` known to steady(), for as long as it lives."""
 

@@ -182,7 +182,8 @@ class Conveyor:
         loop early fails the job. Raises JobFailed.
         """
         # The loop's body may add to the counters that are being sent.
-        batches = (_Batch(*map(_arguments.steady, self._batch(targets, items)))
+        as_it_was = _arguments.keep_views(batches)
+        batches = (_Batch(*map(_arguments.steady, self._batch(as_it_was(targets), as_it_was(items))))
                    for targets, items in batches)
         epoch = self._run_epoch(batches, lambda: _room_for(self._batch_items, self.dtype),
                                 _native.CallerKind.awaits_items)

@@ -430,6 +430,23 @@ class Counters(unittest.TestCase):
 
         self.assertEqual(run_alone(program), 2_000_000)
 
+    def test_so_it_does_with_a_list_of_views(self):
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.Array(updates, 2_000_000)
+            counts.local[:] = 1
+            batches = [(0, part) for part in np.array_split(counts.local, 4)] * 2
+            total = 0
+            for items, _ in relay.Conveyor(job, np.int64).stream(batches):
+                total += int(items.sum())
+                counts.add(np.arange(0, counts.size, 1000))
+                updates.progress()
+            updates.finish()
+            return total
+
+        self.assertEqual(run_alone(program), 4_000_000)
+
     def test_reserving_keeps_the_entries_and_refuses_the_impossible(self):
         def program():
             job = relay.Job.join()
