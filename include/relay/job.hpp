@@ -18,6 +18,7 @@ namespace relay {
 
 class Generation;
 class Process;
+class State;
 
 namespace python {
 class Session;
@@ -93,6 +94,7 @@ class Job {
 
  private:
   friend class ConveyorBase;
+  friend class State;
   friend class python::Session;
   friend class state::Keeper;
 

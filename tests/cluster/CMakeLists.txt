@@ -123,7 +123,7 @@ add_drivers(light cuts ImpatientKernel RepeatedCuts DeafLink)
 # These only wait for timeouts.
 set(waiting_labels cluster)
 set(waiting_processors 1)
-add_drivers(waiting cuts
+add_drivers(waiting cuts AwaitedVerdict
   CutsThatNoAgentSees.test_beside_paused_agents CutsThatNoAgentSees.test_short_ones
   OnlySmallPackets.test_arrive OnlySmallPackets.test_leave
   OnlySmallPackets.test_leave_for_one_host_at_a_time OnlySmallPackets.test_on_starved_links

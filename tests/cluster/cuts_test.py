@@ -119,6 +119,21 @@ class CutsThatNoAgentSees(TwoHosts):
         self.assert_finishes()
 
 
+class AwaitedVerdict(unittest.TestCase):
+    def test_is_no_pause(self):
+        shell("ip link set lo up")
+        variables = {"RELAY_SECRET": os.urandom(16).hex(), "CUT": CUT, "HEAL": f"sleep 15; {HEAL}"}
+        launchers = [self.enterContext(programs.started(
+            [programs.program("relay"), "run", "-n", "2", "--nodes", "2", "--node-rank", str(node),
+             "--rendezvous", "127.0.0.1:7000", "--timeout", "60", "--pause-limit", "10",
+             programs.program("cluster-client"), "DeafLinks.AbortDuringACut"], variables))
+            for node in range(2)]
+        for launcher in launchers:
+            result = programs.finish(launcher)
+            self.assertIn("failed: aborted, 0 named", result.stdout, result.stderr)
+            self.assertNotIn("Failure", result.stdout + result.stderr)
+
+
 class RefusedFabric(TwoHosts):
     """For UCX, whose own calls go to ports that open only with a conveyor."""
 

@@ -87,6 +87,27 @@ TEST(DeafLinks, PortStaysDown) {
   lose_the_port(/*comes_back=*/false);
 }
 
+// For two hosts, with a pause limit that is shorter than the cut. The cut holds up the verdict.
+TEST(DeafLinks, AbortDuringACut) {
+  relay::Job job = relay::Job::join();
+  std::jthread mender;
+  const auto phase = [&](relay::Job& current) {
+    relay::Conveyor<std::uint64_t> conveyor{current};
+    relay::Status status = exchange(current, conveyor, /*is_gather=*/false);
+    if (current.rank() == 0) {
+      EXPECT_EQ(std::system(std::getenv("CUT")), 0);
+      mender = std::jthread{[] { EXPECT_EQ(std::system(std::getenv("HEAL")), 0); }};
+      current.abort("bad input");
+      return relay::Status::failed;
+    }
+    while (status == relay::Status::done) status = exchange(current, conveyor, /*is_gather=*/false);
+    return status;
+  };
+  const relay::Failure failure = job.run_with_recovery(phase).value();
+  EXPECT_EQ(failure.reason, relay::Reason::aborted);
+  EXPECT_THAT(failure.lost, testing::IsEmpty());
+}
+
 // For two processes. Each generation begins with packets of about 1,300 bytes.
 TEST(DeafLinks, MiddlingPacketsFirst) {
   relay::Job job = relay::Job::join();
