@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <functional>
 #include <limits>
+#include <nlohmann/json.hpp>
 
 #include "command_line.hpp"
 #include "dna/hash.hpp"
@@ -43,8 +44,11 @@ Drill parse_drill(const std::string& text) {
   return {std::stoi(rank), static_cast<Step>(name - step_names.begin())};
 }
 
-/// An unset variable in a script must not pass for "no such output".
+/// An unset variable in a script must not pass for "no such output", nor swallow the next flag.
 std::string refuse_empty(const std::string& path) {
+  if (path.size() > 1 && path.starts_with('-')) {
+    return fmt::format("a name is missing before {0}. If that is the name, write ./{0}", path);
+  }
   return path.empty() ? "the name is empty" : "";
 }
 
@@ -147,6 +151,16 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
   });
 }
 
+/// The manifest is JSON, and is written only after all the work.
+void refuse_unlistable_parts(const Settings& settings) {
+  if (!settings.writes_parts) return;
+  try {
+    nlohmann::json(fs::path{settings.result_path}.filename().string()).dump();
+  } catch (const nlohmann::json::type_error&) {
+    throw CLI::ValidationError("--parts: the output's name must be UTF-8, for the manifest");
+  }
+}
+
 /// Files are compared, and not paths, since one folder may be mounted in two places.
 struct Place {
   explicit Place(const std::string& given) : path(given), file(FileVersion::at(given)) {
@@ -238,8 +252,16 @@ std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
   app.require_subcommand(1)->footer(examples);
   add_count_command(app, settings);
   add_unitigs_command(app, settings);
+  // CLI11 would take a name in brackets for a list of names.
+  std::vector<std::string> words(argv, argv + argc);
+  std::vector<char*> pointers;
+  for (std::string& word : words) {
+    if (word.starts_with('[') && word.ends_with(']')) word.insert(0, "./");
+    pointers.push_back(word.data());
+  }
   try {
-    relay::cli::parse(app, argc, argv);
+    relay::cli::parse(app, argc, pointers.data());
+    refuse_unlistable_parts(settings);
     refuse_overwriting(settings);
   } catch (const CLI::CallForHelp&) {
     return EarlyExit{0, app.help()};

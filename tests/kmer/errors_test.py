@@ -263,6 +263,18 @@ class BadArguments(ErrorTest):
             self.refuses("the name is empty", "count", REAL_READS, flag, "")
         self.refuses("the name is empty", "unitigs", REAL_READS, "-o", "u.fa", "--checkpoint", "")
 
+    def test_a_flag_in_place_of_a_name(self):
+        self.refuses("a name is missing before --clean", "unitigs", REAL_READS, "-o", "u.fa",
+                     "--checkpoint", "--clean")
+        self.refuses("a name is missing before -q", "count", REAL_READS, "--plot=", "-q")
+
+    def test_a_name_in_brackets_is_no_list(self):
+        self.write("in.fa", ">a\nA\n")
+        self.refuses(r"\[in.fa\]", "count", "[in.fa]")
+
+    def test_parts_with_a_name_that_no_manifest_can_hold(self):
+        self.refuses("must be UTF-8", "count", REAL_READS, "--parts", "--dump", "caf\udce9")
+
     def test_a_name_that_is_too_long_fails_before_anything_is_published(self):
         self.refuses("too long", "count", REAL_READS, "--dump", "d", "--histo", "h" * 256)
         self.refuses("too long", "count", REAL_READS, "--dump", "d" * 250, "--parts")
