@@ -239,10 +239,12 @@ void refuse_overwriting(const Settings& settings) {
 }  // namespace
 
 std::uint64_t Settings::fingerprint() const {
-  const std::string text = fmt::format(
-      "{} {} {} {} {} {} {} {} {} {} {} {}", static_cast<int>(command), reads.size(), k, min_count,
-      sends_updates, resumes_updates, cleans, result_path.empty(), static_cast<int>(graph_format),
-      writes_parts, histogram_max, checkpoint_directory.empty());
+  const std::string text =
+      fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", static_cast<int>(command),
+                  reads.size(), k, min_count, sends_updates, resumes_updates, cleans,
+                  result_path.empty(), static_cast<int>(graph_format), writes_parts, histogram_max,
+                  checkpoint_directory.empty(), histogram_path.empty(), plot_path.empty(),
+                  writes_parts ? fs::path{result_path}.filename().string() : "");
   return hash_text(text);
 }
 
