@@ -17,4 +17,4 @@ In the same run rank 0 was `reported: false`, even in a plain file. The store of
 
 **Cost.** Only with `RELAY_STATS`: a row for each member in each agent, and after two regroups in each process. That is a few hundred bytes a member.
 
-**Left.** The stale edition is still last in the stream itself, so another reader must go by `edition`. A writer that is itself a replacement has no rows for those that had gone before it joined ([bug 386](bug-386-replacement-lacks-earlier-rows.md)).
+**Left.** The stale edition is still last in the stream itself, so another reader must go by `edition`. A writer that is itself a replacement had no rows for those that had gone before it joined ([bug 386](bug-386-replacement-lacks-earlier-rows.md)).

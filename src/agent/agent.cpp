@@ -73,8 +73,10 @@ void Agent::step(Time now) {
   for (int serial = 0; serial < std::ssize(guests_); ++serial) answer(serial);
 
   if (core_) {
-    for (const AgentCore::Notice& notice : core_->step(now)) deliver(notice);
+    const auto notices = core_->step(now);
+    // Before a newcomer hears that it is in, since it may write the statistics at once.
     note_members();
+    for (const AgentCore::Notice& notice : notices) deliver(notice);
     if (client_.directory() && !has_said_connected_ && core_->is_connected()) {
       has_said_connected_ = true;
       client_.send(Connected{});
@@ -358,8 +360,15 @@ void Agent::note_members() {
   if (!statistics_ || roster() == nullptr) return;
   if (statistics_->members && statistics_->generation == roster()->generation) return;
   statistics_->generation = roster()->generation;
-  if (statistics_->members) return statistics_->members->admit(roster()->shown());
-  statistics_->members.emplace(roster()->shown());
+  if (!statistics_->members) statistics_->members.emplace(roster()->shown());
+  statistics_->members->admit(roster()->shown());
+
+  insight::PastMembers past = statistics_->members->past_members();
+  const std::ptrdiff_t count = std::ssize(past.members);
+  if (!past.has_newcomers() || count == statistics_->stored_members) return;
+  past.members.erase(past.members.begin(),
+                     past.members.begin() + std::exchange(statistics_->stored_members, count));
+  statistics_->store.keep_members(std::move(past));
 }
 
 void Agent::answer(int serial) {

@@ -61,6 +61,8 @@ class Agent {
     /// Without accounts. It has the members of every generation so far, as programs saw them.
     std::optional<insight::Summary> members;
     int generation = 0;
+    /// How many of them the store has.
+    std::ptrdiff_t stored_members = 0;
   };
 
   Agent(os::Poller& poller, Config config, Time now);

@@ -6,6 +6,8 @@
 
 #include <cerrno>
 #include <cstring>
+#include <functional>
+#include <iterator>
 
 #include "link/checksum.hpp"
 #include "link/wire.hpp"
@@ -16,6 +18,8 @@ namespace relay::insight {
 namespace {
 
 constexpr std::uint64_t record_mark = 0xACC0'0917'5A7E'D14B;
+/// In place of an incarnation, in a record that has only members.
+constexpr std::uint64_t of_the_agent = 0;
 
 struct Header {
   std::uint64_t mark = record_mark;
@@ -33,6 +37,23 @@ std::optional<std::span<const std::byte>> first_record(std::span<const std::byte
   rest = rest.first(header.bytes);
   if (checksum(rest, record_mark) != header.sum) return std::nullopt;
   return rest;
+}
+
+void for_each_account(const os::Descriptor& memory, const std::function<void(Account)>& visit) {
+  if (!memory) return;
+  os::Mapping mapping;
+  try {
+    mapping = os::Mapping::shared(memory);
+  } catch (const Error&) {
+    // So it is if it is empty.
+    return;
+  }
+  for (std::span<const std::byte> rest = mapping.bytes(); !rest.empty();) {
+    const auto body = first_record(rest);
+    if (auto account = body ? wire::decode<Account>(*body) : std::nullopt)
+      visit(std::move(*account));
+    rest = rest.subspan(body ? sizeof(Header) + body->size() : 1);
+  }
 }
 
 }  // namespace
@@ -61,21 +82,32 @@ void AccountStore::keep(const Account& account) const {
   ::sigtimedwait(&too_large, nullptr, &at_once);
 }
 
+void AccountStore::keep_members(PastMembers more) const {
+  keep({.incarnation = of_the_agent, .past = std::move(more)});
+}
+
+void AccountStore::add_members_to(Summary& summary) const {
+  if (summary.reaches_launch()) return;
+  std::optional<PastMembers> agents;
+  for_each_account(memory_, [&](Account account) {
+    if (!account.past) return;
+    if (account.incarnation != of_the_agent) {
+      summary.reach_back(*account.past);
+    } else if (agents) {
+      std::ranges::move(account.past->members, std::back_inserter(agents->members));
+    } else {
+      agents = std::move(account.past);
+    }
+  });
+  if (agents) summary.reach_back(*agents);
+}
+
 void AccountStore::add_to(Summary& summary) const {
-  if (!memory_ || summary.reported() == summary.rows().size()) return;
-  os::Mapping mapping;
-  try {
-    mapping = os::Mapping::shared(memory_);
-  } catch (const Error&) {
-    // So it is if it is empty.
-    return;
-  }
-  for (std::span<const std::byte> rest = mapping.bytes(); !rest.empty();) {
-    const auto body = first_record(rest);
-    if (const auto account = body ? wire::decode<Account>(*body) : std::nullopt)
-      summary.add(*account);
-    rest = rest.subspan(body ? sizeof(Header) + body->size() : 1);
-  }
+  add_members_to(summary);
+  if (summary.reported() == summary.rows().size()) return;
+  for_each_account(memory_, [&](const Account& account) {
+    if (account.incarnation != of_the_agent) summary.add(account);
+  });
 }
 
 }  // namespace relay::insight

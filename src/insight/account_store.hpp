@@ -1,6 +1,6 @@
 // The final accounts that have reached one host: those of its own processes, and those that were
 // handed in to them. They lie in memory that the host's agent shares with its processes, and so
-// outlast whichever process took them.
+// outlast whichever process took them. The agent adds who has been a member, for a newcomer.
 //
 // Each is appended in one call, so there is no lock that a paused process could keep. One that a
 // crash has cut short fails its checksum, and is passed over.
@@ -22,7 +22,11 @@ class AccountStore {
 
   const os::Descriptor& memory() const { return memory_; }
   void keep(const Account& account) const;
-  /// The summary counts none twice.
+  /// For the agent. Each call continues the list of the one before.
+  void keep_members(PastMembers more) const;
+  /// Gives the summary the members of generations before its first, as far as they are known here.
+  void add_members_to(Summary& summary) const;
+  /// Does that too. The summary counts none twice.
   void add_to(Summary& summary) const;
 
  private:

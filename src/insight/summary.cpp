@@ -4,23 +4,47 @@
 
 namespace relay::insight {
 
-Summary::Summary(const Roster& first) {
-  admit(first);
+Summary::Summary(const Roster& first)
+    : Summary(first.generation, first.launch_size, first.members) {}
+
+Summary::Summary(int since, int launch_size, std::span<const Member> first)
+    : since_(since), first_size_(static_cast<int>(first.size())), launch_size_(launch_size) {
+  for (const Member& member : first) admit(member);
   are_places_ranks_ = node_count() == 1;
-  const int units = are_places_ranks_ ? first.launch_size : node_count();
+  const int units = are_places_ranks_ ? launch_size : node_count();
   place_width_ = (units + max_places - 1) / max_places;
 }
 
 void Summary::admit(const Roster& roster) {
-  for (const Member& member : roster.members) {
-    if (!row_of_incarnation_.try_emplace(member.incarnation, rows_.size()).second) continue;
-    row_of_launch_rank_[member.launch_rank] = rows_.size();
-    const int node = nodes_.try_emplace(member.node_key, node_count()).first->second;
-    rows_.push_back({member, node});
-  }
+  for (const Member& member : roster.members) admit(member);
+}
+
+void Summary::admit(const Member& member) {
+  if (!row_of_incarnation_.try_emplace(member.incarnation, rows_.size()).second) return;
+  row_of_launch_rank_[member.launch_rank] = rows_.size();
+  const int node = nodes_.try_emplace(member.node_key, node_count()).first->second;
+  rows_.push_back({member, node});
+}
+
+void Summary::reach_back(const PastMembers& past) {
+  if (!past.is_well_formed() || past.since >= since_) return;
+  // The numbers of nodes and the places depend on who came first, so all is summed anew.
+  Summary longer{past.since, launch_size_, std::span{past.members}.first(past.first_size)};
+  for (const Member& member : past.members) longer.admit(member);
+  for (const Row& row : rows_) longer.admit(row.member);
+  longer.incidents_ = incidents_;
+  for (const Account& account : kept_) longer.add(account);
+  *this = std::move(longer);
+}
+
+PastMembers Summary::past_members() const {
+  PastMembers past{since_, first_size_};
+  for (const Row& row : rows_) past.members.push_back(row.member);
+  return past;
 }
 
 void Summary::add(const Account& account) {
+  if (account.past) reach_back(*account.past);
   const auto found = row_of_incarnation_.find(account.incarnation);
   if (found == row_of_incarnation_.end() || !account.timeline.is_well_formed()) return;
   // A process may fail the job after its account was asked for, and then hands in another.
@@ -28,6 +52,7 @@ void Summary::add(const Account& account) {
   Row& row = rows_[found->second];
   if (std::exchange(row.has_reported, true)) return;
   ++reported_;
+  if (!reaches_launch()) kept_.emplace_back(account).past.reset();
 
   for (const Slice& slice : account.timeline.slices()) row.total += slice;
   timeline_.add(account.timeline);

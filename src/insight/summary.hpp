@@ -1,8 +1,10 @@
 // The sum of the processes' accounts. Each is added as it arrives and then dropped, so the memory
-// is one row for each process and a matrix of bounded size. No I/O.
+// is one row for each process and a matrix of bounded size. Only a summary that does not reach back
+// to the launch keeps them, to add them anew once it learns of earlier members. No I/O.
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 #include <utility>
 
@@ -30,12 +32,16 @@ class Summary {
 
   /// Takes in those members that are new.
   void admit(const Roster& roster);
+  /// Puts those members before its own, if they go back further.
+  void reach_back(const PastMembers& past);
   /// Ignores one that is malformed, a stranger's, or a process's second.
   void add(const Account& account);
   /// Of those of one generation, the earliest counts.
   void add_incident(const Incident& incident);
   bool has_account_of(const Member& member) const;
 
+  bool reaches_launch() const { return since_ == 0; }
+  PastMembers past_members() const;
   /// In the order of admission.
   const std::vector<Row>& rows() const { return rows_; }
   std::size_t reported() const { return reported_; }
@@ -53,7 +59,17 @@ class Summary {
   std::uint64_t bytes_between(int from_place, int to_place) const;
 
  private:
+  Summary(int since, int launch_size, std::span<const Member> first);
+
+  void admit(const Member& member);
   void add_flows(const Row& sender, const std::vector<Flow>& flows);
+
+  /// The first generation that it knows.
+  int since_ = 0;
+  int first_size_ = 0;
+  int launch_size_ = 0;
+  /// Those that it has counted, unless it reaches the launch.
+  std::vector<Account> kept_;
 
   std::vector<Row> rows_;
   std::map<std::uint64_t, std::size_t> row_of_incarnation_;

@@ -25,6 +25,8 @@ constexpr std::size_t most_in_roll_call = 256;
 /// For a silent writer that may have woken. The roll call is shorter by what these can add up to.
 constexpr Duration second_chance = 500ms;
 constexpr Duration verdict_poll = 5ms;
+/// One would do, but it may crash or be a newcomer itself. A list takes some 60 bytes a member.
+constexpr int most_that_tell_of_members = 64;
 
 bool is_silence(Response response) {
   return response == Response::silent || response == Response::unreachable;
@@ -123,7 +125,7 @@ Reply Observer::reply_to(const Question& question, Time now) {
     if (request->own) earlier_writers_[request->own->incarnation] = *request->own;
     if (request->position < held_.size()) return held_[request->position];
     collected_stage_ = std::max(collected_stage_.value_or(0), request->stage);
-    return logbook_.account(current_->own_entry());
+    return account_for_writer();
   }
   const auto& account = std::get<Account>(question);
   // It comes too late for this file, so its sender must write the next.
@@ -149,6 +151,16 @@ void Observer::record_failure(Time now, bool overlooks_exits) {
 Summary& Observer::summary() {
   if (!summary_) summary_.emplace(first_->roster).admit(current_->roster);
   return *summary_;
+}
+
+Account Observer::account_for_writer() {
+  Account account = logbook_.account(current_->own_entry());
+  const int stride = (current_->roster.size() - 1) / most_that_tell_of_members + 1;
+  if (current_->roster.generation == 0 || current_->self % stride != 0) return account;
+  store_.add_members_to(summary());
+  if (PastMembers past = summary().past_members(); past.has_newcomers())
+    account.past = std::move(past);
+  return account;
 }
 
 void Observer::hold(const Account& account) {
@@ -195,7 +207,9 @@ void Observer::see_to_statistics(bool has_finished, const Resign& resign) {
   const RankSet lost = verdict ? verdict->lost : RankSet{};
   // The others have gone on without it, and theirs is the story of the job.
   if (lost.contains(current_->self) && !verdict->left.contains(current_->self)) return;
-  const Account account = logbook_.account(current_->own_entry());
+  std::unique_lock lock{mutex_};
+  const Account account = account_for_writer();
+  lock.unlock();
   store_.keep(account);
   resign(/*awaits_ruling=*/false);
 
@@ -207,7 +221,7 @@ void Observer::see_to_statistics(bool has_finished, const Resign& resign) {
   collect_accounts(edition, absent);
 
   // A slow disk must not hold up the control thread, so the file is written without the lock.
-  std::unique_lock lock{mutex_};
+  lock.lock();
   // The writer has waited a second for the account of any that crashed, so its agent knows by now.
   if (!has_failed && current_->ledger.has_heard_of_crash() && !yet_to_report({}).empty()) {
     RankSet crashed = current_->ledger.crashed();
@@ -218,8 +232,8 @@ void Observer::see_to_statistics(bool has_finished, const Resign& resign) {
     logbook_.record({edition.generation, 0, failure.message, failure.lost}, Clock::now());
     summary().add(logbook_.account(current_->own_entry()));
   }
-  Summary finished = std::move(summary());
-  summary_.reset();
+  // A later writer may yet ask, and is told of the members in it.
+  Summary finished = summary();
   // Another process may have failed the job while this one was collecting.
   edition.has_failed |= finished.incidents().contains(edition.generation);
   is_written_as_done_ = !edition.has_failed;

@@ -5,6 +5,8 @@
 // hands its account in, and those that have not yet left are asked for theirs. One that
 // takes accounts while a lower rank is paused passes them on, should that one wake in time.
 // Final accounts also go into the host's AccountStore, for a later writer there or for `relay run`.
+// A writer that has joined since the launch learns of earlier members from there, and from the
+// accounts of a few others. Nothing is asked for that.
 #pragma once
 
 #include <condition_variable>
@@ -58,6 +60,8 @@ class Observer {
   /// A program may end with exit(). That is no failure until a process needs the job again.
   void record_failure(Time now, bool overlooks_exits = false);
   insight::Summary& summary();
+  /// With the members so far, if this is one of the few that tell a newcomer of them.
+  insight::Account account_for_writer();
   void hold(const insight::Account& account);
   std::vector<insight::Addressee> yet_to_report(const RankSet& absent);
 

@@ -754,6 +754,63 @@ class Detached(LauncherTest):
         self.assertEqual(launcher.finish(), 0, launcher.errors)
 
 
+class NewWriter(LauncherTest):
+    """The last rank goes, rank 0 is replaced later, and its replacement writes the file."""
+
+    def setUp(self):
+        super().setUp()
+        self.path = self.folder / "stats.json"
+
+    def assert_rows(self, ranks, reported):
+        rows = json.loads(self.path.read_text())["processes"]
+        self.assertEqual([row["rank"] for row in rows], ranks)
+        self.assertEqual([row["rank"] for row in rows if row["reported"]], reported)
+
+    def test_its_launcher_tells_it_who_had_gone_even_if_no_first_member_is_left(self):
+        launcher = self.start("-n", 3, "--restart", "--stats", self.path, *self.obedient_puppet)
+        *members, leaver = launcher.events("joined", 3)
+        self.order(launcher, [leaver], "leave")
+        self.order(launcher, [leaver], "exit 0")
+        self.regroup({launcher: members}, 1)
+        for generation, rank in enumerate([1, 0], 2):
+            self.kill([members[rank]])
+            [members[rank]] = launcher.events("joined", 1)
+            self.regroup({launcher: members}, generation, [members[rank]])
+        self.order(launcher, members, "exit 0")
+        self.assertEqual(launcher.finish(), 0, launcher.errors)
+        self.assert_rows([0, 1, 2, 1, 0], [2, 1, 0])
+
+    def replace_the_first_launcher(self):
+        def start(node, count):
+            return self.start_node(node, 3, "-n", count, "--stats", self.path,
+                                   *self.obedient_puppet)
+
+        first, second, third = start(0, 1), start(1, 1), start(2, 2)
+        nodes = {each: each.events("joined", 1) for each in (first, second)}
+        survivor, dead = third.events("joined", 2)
+        nodes[third] = [survivor]
+        self.kill([dead])
+        self.regroup(nodes, 1)
+        first.process.kill()
+        first.finish()
+        del nodes[first]
+        late = start(0, 1)
+        nodes[late] = late.events("joined", 1)
+        self.regroup(nodes, 2, nodes[late])
+        return nodes, late
+
+    def test_if_its_launcher_is_new_too_the_others_tell_it_as_they_leave(self):
+        nodes, _ = self.replace_the_first_launcher()
+        for launcher, puppets in nodes.items():
+            self.order(launcher, puppets, "leave")
+        self.assert_rows([0, 1, 2, 3, 0], [1, 2, 0])
+
+    def test_or_as_it_asks_for_their_accounts(self):
+        nodes, late = self.replace_the_first_launcher()
+        self.order(late, nodes[late], "leave")
+        self.assert_rows([0, 1, 2, 3, 0], [1, 2, 0])
+
+
 class EarlierGeneration(LauncherTest):
     def test_the_launcher_replaces_the_file_of_a_failure_that_a_regroup_made_up_for(self):
         path = self.folder / "stats.json"

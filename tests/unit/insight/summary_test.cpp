@@ -36,6 +36,52 @@ TEST(Summary, AnAccountCountsOnceAndAStrangersNotAtAll) {
   EXPECT_EQ(summary.bytes_between(0, 1), 10U);
 }
 
+/// Generation 2 of roster_of(4, 2). Its first node is lost, and rank 2 has been replaced.
+Roster after_two_regroups() {
+  Roster roster = roster_of(4, 2);
+  roster.generation = 2;
+  roster.members = {{9, 2, 1, "host"}, roster.members[3]};
+  return roster;
+}
+
+std::string text_of(const Summary& summary) {
+  std::ostringstream file;
+  write_stats(file, {}, summary);
+  return file.str();
+}
+
+TEST(Summary, ANewcomersIsThatOfAFirstMemberOnceAnyAccountTellsOfEarlierMembers) {
+  Summary whole{roster_of(4, 2)};
+  whole.admit(after_two_regroups());
+  const Account own{.incarnation = 9, .flows = {{0, 10, 5}}, .incidents = {{2, 0, "lost"}}};
+  const Account told{.incarnation = 4, .flows = {{1, 20, 5}}, .past = whole.past_members()};
+  Summary late{after_two_regroups()};
+  for (const Account& account : {own, told, own, told}) {
+    whole.add(account);
+    late.add(account);
+  }
+  EXPECT_EQ(late.bytes_between(1, 0), 30U);
+  EXPECT_EQ(text_of(late), text_of(whole));
+}
+
+TEST(Summary, AMalformedListOfMembersIsIgnored) {
+  Summary late{after_two_regroups()};
+  for (const auto& [since, first_size] : {std::pair{0, 0}, {0, -1}, {0, 5}, {-1, 4}})
+    late.reach_back({since, first_size, roster_of(4, 2).members});
+  EXPECT_EQ(late.rows().size(), 2U);
+}
+
+TEST(AccountStore, AnAccountCountsEvenIfItCameBeforeItsRow) {
+  const AccountStore store = AccountStore::create();
+  store.keep({.incarnation = 8});
+  store.keep_members({0, 4, roster_of(4, 2).members});
+  store.keep_members({0, 4, {{8, 2, 1, "host"}}});
+  Summary late{after_two_regroups()};
+  store.add_to(late);
+  ASSERT_EQ(late.rows().size(), 6U);
+  EXPECT_TRUE(late.rows()[4].has_reported);
+}
+
 TEST(AccountStore, AnAccountThatACrashCutShortCostsNoOtherAndNoneCountsTwice) {
   const auto account_of = [](std::uint64_t incarnation) {
     return Account{.incarnation = incarnation, .flows = {{.launch_rank = 3, .bytes = 10}}};
