@@ -32,9 +32,18 @@ requires that until the waking, and then a whole file with exact counts. That a 
 It costs, only with `RELAY_STATS`, one descriptor in each process and agent, and shared memory on the writer's host as the job ends: some 20 KB for each process, so about 80 MB at 4,096.
 Past `ulimit -f` no more is kept. `Enrolment` has the program's name, `Enrolled` comes with a descriptor, and the ledger has a new flag.
 
-**Given up,** where the last writer is on another host than the holder (`known_bugs.140-accounts_stay_on_another_host`). No fix is possible in general. An owner may wait only 5 s for a paused process, and its agent ends with it. If the host that will survive is paused for those seconds, no copy can be put there.
+**The last writer is on another host than the holder.** Once all of its processes have ended, a `relay run` whose host had a writer or took an account sends its store to the lowest rank elsewhere that has not gone.
+That one puts it into its own store, so it goes on from host to host. The launcher makes one call at a time, from a thread, so that its agent still votes and no process waits.
+Accounts that came that way never make a launcher write, or a slow rank's host would have a second file.
+
+Of 500 jobs on two to four hosts with random exits, crashes and aborts, 33 lacked an account or the file before, and 4 after. In those four, ranks on different hosts ended within some 20 ms. No exit code differed. Three files said `done` beside a late crash or abort, and four before (bug 134).
+The tests are three more in `LostHolder`. `test_a_paused_writer_that_wakes_on_another_host_does_not_spoil_a_fuller_file` now wakes rank 0 only after the other launcher has ended, since it would else be given the accounts, and write a whole file.
+
+Such a launcher ends up to 4 s later if those that it calls are paused. It and the next host need memory for the accounts, as the writer's host does. There is a new question, `PassedOn`, within `RELAY015`.
+
+**Given up,** if the holder's host is lost, has another launcher, or ends too late for the next writer (`known_bugs.140-accounts_stay_on_another_host`). No fix is possible in general. An owner may wait only 5 s for a paused process, and its agent ends with it. If the host that will survive is paused for those seconds, no copy can be put there.
 Once the owner's host has ended its part, and the holder's has too or is lost, the account is nowhere that the last writer can reach.
-Two things would make it rarer, and neither was built, since both make the end of a job slower: to send every account to more hosts, or to have a dead holder's launcher stay and hand them on.
+To have each process send its account to more hosts would make it rarer still. That was not built: every leaver would wait for one more process, and many at once could use up the descriptors of one that is regrouping, as in bug 386.
 
 So it is for the file itself, if the holder ends last under another launcher. That may kill the agent with its last process, and only a parent can tell how an `exit()` ended (bug 134).
 

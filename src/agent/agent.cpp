@@ -371,6 +371,17 @@ void Agent::note_members() {
   statistics_->store.keep_members(std::move(past));
 }
 
+std::vector<Member> Agent::members_left_elsewhere() const {
+  std::vector<Member> members;
+  if (!has_members_left()) return members;
+  const RankSet lost = core_->lost();
+  for (Rank rank = 0; rank < roster()->size(); ++rank) {
+    const Member& member = roster()->members[rank];
+    if (member.agent != id_ && !lost.contains(rank)) members.push_back(member);
+  }
+  return members;
+}
+
 void Agent::answer(int serial) {
   Guest& guest = guests_[serial];
   if (!guest.channel || guest.told == Told::outcome) return;

@@ -101,6 +101,8 @@ class Agent {
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
   bool is_regroup_overdue(Time now) const { return core_ && core_->is_regroup_overdue(now); }
   RankSet crashed() const { return core_->crashed(); }
+  /// By rank, those of other agents that are not known to have gone.
+  std::vector<Member> members_left_elsewhere() const;
   std::optional<Aftermath> aftermath() const { return core_->aftermath(); }
   void note_crash(Rank rank) { core_->note_crash(rank); }
   bool is_hung(int serial, Time now) const;

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <functional>
 #include <iterator>
+#include <set>
 
 #include "link/checksum.hpp"
 #include "link/wire.hpp"
@@ -27,6 +28,13 @@ struct Header {
   std::uint64_t sum = 0;
 };
 
+struct Record {
+  AccountStore::Origin origin = AccountStore::Origin::own;
+  Account account;
+
+  static auto fields(auto& self) { return std::tie(self.origin, self.account); }
+};
+
 /// The body of the record that `rest` begins with, if it does.
 std::optional<std::span<const std::byte>> first_record(std::span<const std::byte> rest) {
   Header header;
@@ -39,7 +47,7 @@ std::optional<std::span<const std::byte>> first_record(std::span<const std::byte
   return rest;
 }
 
-void for_each_account(const os::Descriptor& memory, const std::function<void(Account)>& visit) {
+void for_each_record(const os::Descriptor& memory, const std::function<void(Record)>& visit) {
   if (!memory) return;
   os::Mapping mapping;
   try {
@@ -50,8 +58,7 @@ void for_each_account(const os::Descriptor& memory, const std::function<void(Acc
   }
   for (std::span<const std::byte> rest = mapping.bytes(); !rest.empty();) {
     const auto body = first_record(rest);
-    if (auto account = body ? wire::decode<Account>(*body) : std::nullopt)
-      visit(std::move(*account));
+    if (auto record = body ? wire::decode<Record>(*body) : std::nullopt) visit(std::move(*record));
     rest = rest.subspan(body ? sizeof(Header) + body->size() : 1);
   }
 }
@@ -64,9 +71,9 @@ AccountStore AccountStore::create() {
   return AccountStore{std::move(memory)};
 }
 
-void AccountStore::keep(const Account& account) const {
+void AccountStore::keep(const Account& account, Origin origin) const {
   if (!memory_) return;
-  const wire::Bytes body = wire::encode(account);
+  const wire::Bytes body = wire::encode(Record{origin, account});
   const Header header{.bytes = body.size(), .sum = checksum(body, record_mark)};
   wire::Bytes record(sizeof header + body.size());
   std::memcpy(record.data(), &header, sizeof header);
@@ -89,7 +96,8 @@ void AccountStore::keep_members(PastMembers more) const {
 void AccountStore::add_members_to(Summary& summary) const {
   if (summary.reaches_launch()) return;
   std::optional<PastMembers> agents;
-  for_each_account(memory_, [&](Account account) {
+  for_each_record(memory_, [&](Record record) {
+    Account& account = record.account;
     if (!account.past) return;
     if (account.incarnation != of_the_agent) {
       summary.reach_back(*account.past);
@@ -102,12 +110,29 @@ void AccountStore::add_members_to(Summary& summary) const {
   if (agents) summary.reach_back(*agents);
 }
 
-void AccountStore::add_to(Summary& summary) const {
+void AccountStore::add_to(Summary& summary, bool with_those_passed_on) const {
   add_members_to(summary);
   if (summary.reported() == summary.rows().size()) return;
-  for_each_account(memory_, [&](const Account& account) {
-    if (account.incarnation != of_the_agent) summary.add(account);
+  for_each_record(memory_, [&](const Record& record) {
+    if (record.account.incarnation == of_the_agent) return;
+    if (with_those_passed_on || record.origin != Origin::passed_on) summary.add(record.account);
   });
+}
+
+bool AccountStore::has_taken_any() const {
+  bool has_any = false;
+  for_each_record(memory_, [&](const Record& record) { has_any |= record.origin != Origin::own; });
+  return has_any;
+}
+
+std::vector<Account> AccountStore::accounts() const {
+  std::vector<Account> accounts;
+  std::set<std::uint64_t> seen{of_the_agent};
+  for_each_record(memory_, [&](Record record) {
+    if (seen.insert(record.account.incarnation).second)
+      accounts.push_back(std::move(record.account));
+  });
+  return accounts;
 }
 
 }  // namespace relay::insight

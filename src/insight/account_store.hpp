@@ -14,6 +14,9 @@ namespace relay::insight {
 /// Nothing here throws Error: without memory for it, the statistics do without it.
 class AccountStore {
  public:
+  /// How an account came to this host.
+  enum class Origin : std::uint64_t { own, handed_in, passed_on };
+
   /// One that keeps nothing.
   AccountStore() = default;
   /// A process's view of its agent's.
@@ -21,13 +24,17 @@ class AccountStore {
   static AccountStore create();
 
   const os::Descriptor& memory() const { return memory_; }
-  void keep(const Account& account) const;
+  void keep(const Account& account, Origin origin = Origin::own) const;
   /// For the agent. Each call continues the list of the one before.
   void keep_members(PastMembers more) const;
   /// Gives the summary the members of generations before its first, as far as they are known here.
   void add_members_to(Summary& summary) const;
   /// Does that too. The summary counts none twice.
-  void add_to(Summary& summary) const;
+  void add_to(Summary& summary, bool with_those_passed_on = true) const;
+  /// Whether a process here has taken another's account.
+  bool has_taken_any() const;
+  /// Each process's first.
+  std::vector<Account> accounts() const;
 
  private:
   os::Descriptor memory_;

@@ -30,8 +30,15 @@ struct AskAccount {
   static auto fields(auto& self) { return std::tie(self.stage, self.position, self.own); }
 };
 
+/// From a launcher whose processes have all ended, for a later writer on the other's host.
+struct PassedOn {
+  std::vector<Account> accounts;
+
+  static auto fields(auto& self) { return std::tie(self.accounts); }
+};
+
 /// An Account is handed in by a process that is leaving.
-using Question = std::variant<AskReading, AskRoster, AskAccount, Account>;
+using Question = std::variant<AskReading, AskRoster, AskAccount, Account, PassedOn>;
 
 /// To an account that was handed in, or to an enquiry that this process can't serve.
 struct Acknowledgement {

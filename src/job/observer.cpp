@@ -127,13 +127,18 @@ Reply Observer::reply_to(const Question& question, Time now) {
     collected_stage_ = std::max(collected_stage_.value_or(0), request->stage);
     return account_for_writer();
   }
+  if (const auto* const passed = std::get_if<PassedOn>(&question)) {
+    for (const Account& account : passed->accounts)
+      store_.keep(account, AccountStore::Origin::passed_on);
+    return Acknowledgement{true};
+  }
   const auto& account = std::get<Account>(question);
   // It comes too late for this file, so its sender must write the next.
   if (is_written_as_done_ && !account.incidents.empty() &&
       account.incidents.back().generation >= current_->roster.generation)
     return Acknowledgement{false};
   if (has_handed_in_) return Acknowledgement{false};
-  store_.keep(account);
+  store_.keep(account, AccountStore::Origin::handed_in);
   hold(account);
   summary().add(account);
   account_arrived_.notify_one();
@@ -368,7 +373,7 @@ void Observer::collect_accounts(const Edition& edition, const RankSet& absent) {
               const std::scoped_lock relock{mutex_};
               summary().add(*account);
               if (account->incarnation == stragglers[index].incarnation) return true;
-              store_.keep(*account);
+              store_.keep(*account, AccountStore::Origin::handed_in);
               holders.push_back(stragglers[index]);
               return true;
             });

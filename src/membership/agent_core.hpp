@@ -64,6 +64,7 @@ class AgentCore {
   bool has_any_given_up() const;
   /// In this generation. See Membership.
   RankSet crashed() const { return membership_ ? membership_->crashed() : RankSet{}; }
+  RankSet lost() const { return membership_ ? membership_->lost() : RankSet{}; }
   std::optional<Aftermath> aftermath() const {
     return membership_ ? membership_->aftermath() : std::nullopt;
   }

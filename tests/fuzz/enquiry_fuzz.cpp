@@ -15,8 +15,9 @@ using namespace insight;
 
 std::vector<Script> seeds() {
   Script script;
-  for (const Question& question : std::vector<Question>{AskReading{}, AskRoster{}, AskAccount{1},
-                                                        sample_account(2), sample_account(4)}) {
+  for (const Question& question :
+       std::vector<Question>{AskReading{}, AskRoster{}, AskAccount{1}, sample_account(2),
+                             sample_account(4), PassedOn{{sample_account(3)}}}) {
     script.push_back(step_of(0, question));
   }
   return {script};

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 import unittest
+from pathlib import Path
 
 from harness import ONE_EPOCH, PUPPET, RELAY, LauncherTest
 from programs import is_alive, reserve_port, state_of, wait_until
@@ -625,6 +626,47 @@ class LostHolder(LauncherTest):
         self.end(2)
         self.assert_ends(1, "failed", [0, 2, 3, 4])
 
+    def reported_on_host_of(self, rank):
+        rows = json.loads((self.homes[rank] / "stats.json").read_text())["processes"]
+        return [row["rank"] for row in rows if row["reported"]]
+
+    def await_accounts_on(self, node):
+        """A launcher may stay for its vote, so its end can't be awaited."""
+        def has_any():
+            for path in Path(f"/proc/{self.launchers[node].pid}/fd").iterdir():
+                with contextlib.suppress(FileNotFoundError):
+                    if "relay-accounts" in os.readlink(path) and path.stat().st_size > 0:
+                        return True
+            return False
+
+        wait_until(has_any, f"host {node} has an account")
+
+    def test_its_launcher_passes_that_on_from_host_to_host(self):
+        self.start_ranks(["exit-on-cue", "leave-on-cue"], ["exit-on-cue"], ["leave-on-cue"])
+        self.end(1, 0)
+        self.await_accounts_on(1)
+        self.end(2)
+        self.await_accounts_on(2)
+        self.end(3)
+        self.assertEqual(self.reported_on_host_of(3), [1, 3])
+
+    def test_and_an_early_writers_accounts_for_one_that_fails_later(self):
+        self.start_ranks(["leave-on-cue"] * 2, ["abort-on-cue", "leave-on-cue"])
+        self.end(1, 0)
+        self.end_hosts(0)
+        self.end(2)
+        self.launchers[1].wait_for_error("rank 2")
+        self.end(3)
+        self.assertEqual(self.reported_on_host_of(3), [0, 1, 3])
+
+    def test_which_make_no_second_file_if_nothing_fails(self):
+        self.start_ranks(["leave-on-cue"], ["leave-on-cue"])
+        self.end(0)
+        self.end_hosts(0)
+        self.end(1)
+        self.end_hosts(1)
+        self.assertFalse((self.homes[1] / "stats.json").exists())
+
     def test_the_launcher_writes_if_the_last_calls_exit(self):
         self.start_ranks(["exit-on-cue", "leave-on-cue"], ["leave-on-cue"])
         self.end(1, 2)
@@ -677,6 +719,8 @@ class LostHolder(LauncherTest):
         os.kill(self.pids[0], signal.SIGSTOP)
         (self.homes[2] / "leave2").touch()
         self.end(1, 2)
+        # Until then, its launcher tries to give rank 0 the accounts for a whole file.
+        self.end_hosts(1)
         before = shared.read_text()
         os.kill(self.pids[0], signal.SIGCONT)
         self.end(0)

@@ -11,6 +11,7 @@
 #include "os/cores.hpp"
 #include "os/log.hpp"
 #include "os/process_status.hpp"
+#include "run/passing_on.hpp"
 
 namespace relay::tool {
 namespace {
@@ -64,6 +65,7 @@ int Launcher::run() {
     replace_the_dead();
     dismiss_stragglers(Clock::now());
   }
+  const std::future<void> passing_on = pass_on_statistics();
   let_descendants_finish();
   const int code = exit_code();
   // The survivors may need this node's vote. One other node, which has had its time, is a quorum
@@ -412,6 +414,18 @@ std::optional<insight::Incident> Launcher::failure_of(const Aftermath& aftermath
   return incident_now(roster, {.message = "the job failed, and no process was left to say why"});
 }
 
+std::future<void> Launcher::pass_on_statistics() const {
+  const std::optional<Agent::Statistics>& kept = agent_.statistics();
+  if (!kept || ending_signal_) return {};
+  std::vector<Member> members = agent_.members_left_elsewhere();
+  if (members.empty()) return {};
+  const auto was_writer = [&](const Exit& exit) {
+    return agent_.program(exit.serial).has_seen_to_statistics;
+  };
+  return pass_on_accounts(kept->store, Secret{options_.secret}.narrowed(agent_.placement()->run_id),
+                          std::move(members), std::ranges::any_of(exits_, was_writer));
+}
+
 /// For when the process that was to write them has crashed or called exit(). While any member is
 /// left the outcome is open, and one whose account is not here has gone to another writer.
 void Launcher::write_missing_statistics() const {
@@ -426,9 +440,11 @@ void Launcher::write_missing_statistics() const {
   try {
     const Roster& roster = *agent_.roster();
     insight::Summary summary = *kept->members;
-    kept->store.add_to(summary);
+    // Those say nothing of where the writer is, which may be the host that they came from.
+    kept->store.add_to(summary, /*with_those_passed_on=*/false);
     const auto is_here = [&](Rank rank) { return summary.has_account_of(roster.members[rank]); };
     if (summary.reported() == 0 || !std::ranges::all_of(aftermath->left.ranks(), is_here)) return;
+    kept->store.add_to(summary);
     if (const auto failure = failure_of(*aftermath)) summary.add_incident(*failure);
     const insight::Edition edition{job_name(), kept->program, roster.generation,
                                    summary.incidents().contains(roster.generation)};

@@ -2,6 +2,7 @@
 // replace, and when to stop waiting for those that will never take part.
 #pragma once
 
+#include <future>
 #include <optional>
 #include <vector>
 
@@ -65,6 +66,7 @@ class Launcher {
   std::string job_name() const;
   std::optional<insight::Incident> late_failure() const;
   std::optional<insight::Incident> failure_of(const Aftermath& aftermath) const;
+  std::future<void> pass_on_statistics() const;
   void write_missing_statistics() const;
   void add_crashes_to_statistics() const;
   void disown_other_statistics(bool has_failed) const;
