@@ -18,4 +18,4 @@ The first was seen to fail with the comparison behind a link taken out. It does 
 
 **Cost.** Only with `RELAY_STATS`: a row for each member in each agent, and after two regroups in each process. That is a few hundred bytes a member.
 
-**Left.** The stale edition is still last in the stream itself, so another reader must go by `edition`. A writer that is itself a replacement has no rows for those that had gone before it joined ([bug 386](bug-386-replacement-lacks-earlier-rows.md)).
+**Left.** The stale edition is still last in the stream itself, so another reader must go by `edition`. A writer that is itself a replacement had no rows for those that had gone before it joined ([bug 386](bug-386-replacement-lacks-earlier-rows.md)).

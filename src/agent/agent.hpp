@@ -61,6 +61,8 @@ class Agent {
     /// Without accounts. It has the members of every generation so far, as programs saw them.
     std::optional<insight::Summary> members;
     int generation = 0;
+    /// How many of them the store has.
+    std::ptrdiff_t stored_members = 0;
   };
 
   Agent(os::Poller& poller, Config config, Time now);
@@ -99,6 +101,8 @@ class Agent {
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
   bool is_regroup_overdue(Time now) const { return core_ && core_->is_regroup_overdue(now); }
   RankSet crashed() const { return core_->crashed(); }
+  /// By rank, those of other agents that are not known to have gone.
+  std::vector<Member> members_left_elsewhere() const;
   std::optional<Aftermath> aftermath() const { return core_->aftermath(); }
   void note_crash(Rank rank) { core_->note_crash(rank); }
   bool is_hung(int serial, Time now) const;

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 import unittest
+from pathlib import Path
 
 from harness import ONE_EPOCH, PUPPET, RELAY, LauncherTest
 from programs import is_alive, reserve_port, state_of, wait_until
@@ -625,6 +626,47 @@ class LostHolder(LauncherTest):
         self.end(2)
         self.assert_ends(1, "failed", [0, 2, 3, 4])
 
+    def reported_on_host_of(self, rank):
+        rows = json.loads((self.homes[rank] / "stats.json").read_text())["processes"]
+        return [row["rank"] for row in rows if row["reported"]]
+
+    def await_accounts_on(self, node):
+        """A launcher may stay for its vote, so its end can't be awaited."""
+        def has_any():
+            for path in Path(f"/proc/{self.launchers[node].pid}/fd").iterdir():
+                with contextlib.suppress(FileNotFoundError):
+                    if "relay-accounts" in os.readlink(path) and path.stat().st_size > 0:
+                        return True
+            return False
+
+        wait_until(has_any, f"host {node} has an account")
+
+    def test_its_launcher_passes_that_on_from_host_to_host(self):
+        self.start_ranks(["exit-on-cue", "leave-on-cue"], ["exit-on-cue"], ["leave-on-cue"])
+        self.end(1, 0)
+        self.await_accounts_on(1)
+        self.end(2)
+        self.await_accounts_on(2)
+        self.end(3)
+        self.assertEqual(self.reported_on_host_of(3), [1, 3])
+
+    def test_and_an_early_writers_accounts_for_one_that_fails_later(self):
+        self.start_ranks(["leave-on-cue"] * 2, ["abort-on-cue", "leave-on-cue"])
+        self.end(1, 0)
+        self.end_hosts(0)
+        self.end(2)
+        self.launchers[1].wait_for_error("rank 2")
+        self.end(3)
+        self.assertEqual(self.reported_on_host_of(3), [0, 1, 3])
+
+    def test_which_make_no_second_file_if_nothing_fails(self):
+        self.start_ranks(["leave-on-cue"], ["leave-on-cue"])
+        self.end(0)
+        self.end_hosts(0)
+        self.end(1)
+        self.end_hosts(1)
+        self.assertFalse((self.homes[1] / "stats.json").exists())
+
     def test_the_launcher_writes_if_the_last_calls_exit(self):
         self.start_ranks(["exit-on-cue", "leave-on-cue"], ["leave-on-cue"])
         self.end(1, 2)
@@ -677,6 +719,8 @@ class LostHolder(LauncherTest):
         os.kill(self.pids[0], signal.SIGSTOP)
         (self.homes[2] / "leave2").touch()
         self.end(1, 2)
+        # Until then, its launcher tries to give rank 0 the accounts for a whole file.
+        self.end_hosts(1)
         before = shared.read_text()
         os.kill(self.pids[0], signal.SIGCONT)
         self.end(0)
@@ -752,6 +796,63 @@ class Detached(LauncherTest):
         self.assertTrue(is_alive(puppets[0]["pid"]))
         self.order(launcher, puppets, "exit 0")
         self.assertEqual(launcher.finish(), 0, launcher.errors)
+
+
+class NewWriter(LauncherTest):
+    """The last rank goes, rank 0 is replaced later, and its replacement writes the file."""
+
+    def setUp(self):
+        super().setUp()
+        self.path = self.folder / "stats.json"
+
+    def assert_rows(self, ranks, reported):
+        rows = json.loads(self.path.read_text())["processes"]
+        self.assertEqual([row["rank"] for row in rows], ranks)
+        self.assertEqual([row["rank"] for row in rows if row["reported"]], reported)
+
+    def test_its_launcher_tells_it_who_had_gone_even_if_no_first_member_is_left(self):
+        launcher = self.start("-n", 3, "--restart", "--stats", self.path, *self.obedient_puppet)
+        *members, leaver = launcher.events("joined", 3)
+        self.order(launcher, [leaver], "leave")
+        self.order(launcher, [leaver], "exit 0")
+        self.regroup({launcher: members}, 1)
+        for generation, rank in enumerate([1, 0], 2):
+            self.kill([members[rank]])
+            [members[rank]] = launcher.events("joined", 1)
+            self.regroup({launcher: members}, generation, [members[rank]])
+        self.order(launcher, members, "exit 0")
+        self.assertEqual(launcher.finish(), 0, launcher.errors)
+        self.assert_rows([0, 1, 2, 1, 0], [2, 1, 0])
+
+    def replace_the_first_launcher(self):
+        def start(node, count):
+            return self.start_node(node, 3, "-n", count, "--stats", self.path,
+                                   *self.obedient_puppet)
+
+        first, second, third = start(0, 1), start(1, 1), start(2, 2)
+        nodes = {each: each.events("joined", 1) for each in (first, second)}
+        survivor, dead = third.events("joined", 2)
+        nodes[third] = [survivor]
+        self.kill([dead])
+        self.regroup(nodes, 1)
+        first.process.kill()
+        first.finish()
+        del nodes[first]
+        late = start(0, 1)
+        nodes[late] = late.events("joined", 1)
+        self.regroup(nodes, 2, nodes[late])
+        return nodes, late
+
+    def test_if_its_launcher_is_new_too_the_others_tell_it_as_they_leave(self):
+        nodes, _ = self.replace_the_first_launcher()
+        for launcher, puppets in nodes.items():
+            self.order(launcher, puppets, "leave")
+        self.assert_rows([0, 1, 2, 3, 0], [1, 2, 0])
+
+    def test_or_as_it_asks_for_their_accounts(self):
+        nodes, late = self.replace_the_first_launcher()
+        self.order(late, nodes[late], "leave")
+        self.assert_rows([0, 1, 2, 3, 0], [1, 2, 0])
 
 
 class EarlierGeneration(LauncherTest):
