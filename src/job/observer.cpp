@@ -168,6 +168,16 @@ Account Observer::account_for_writer() {
   return account;
 }
 
+/// Accounts that were only asked for are not kept, but a later edition must not lack their
+/// failures.
+void Observer::keep_failures(Account own, const Summary& written) const {
+  if (written.incidents().empty()) return;
+  own.past.reset();
+  own.incidents.clear();
+  for (const auto& [generation, incident] : written.incidents()) own.incidents.push_back(incident);
+  store_.keep(own);
+}
+
 void Observer::hold(const Account& account) {
   const auto verdict = current_->ledger.verdict();
   Rank lowest = 0;
@@ -246,6 +256,7 @@ void Observer::see_to_statistics(bool has_finished, const Resign& resign) {
   // Their holder has crashed, called exit(), or written an earlier edition.
   store_.add_to(finished);
   edition.has_failed |= finished.incidents().contains(edition.generation);
+  keep_failures(account, finished);
   try {
     save_stats(*stats_path_, edition, finished);
   } catch (const std::exception&) {

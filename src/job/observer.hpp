@@ -62,6 +62,7 @@ class Observer {
   insight::Summary& summary();
   /// With the members so far, if this is one of the few that tell a newcomer of them.
   insight::Account account_for_writer();
+  void keep_failures(insight::Account own, const insight::Summary& written) const;
   void hold(const insight::Account& account);
   std::vector<insight::Addressee> yet_to_report(const RankSet& absent);
 

@@ -10,7 +10,7 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import ONE_EPOCH, PUPPET, RELAY, LauncherTest
+from harness import ONE_EPOCH, PUPPET, RELAY, LauncherTest, values
 from programs import is_alive, reserve_port, state_of, wait_until
 
 PIPED = ["sh", "-c", '"$@" | cat', "sh"]
@@ -871,6 +871,22 @@ class EarlierGeneration(LauncherTest):
         self.assertEqual(launcher.finish(), 0, launcher.errors)
         stats = json.loads(path.read_text())
         self.assertEqual((stats["outcome"], stats["generation"]), ("done", 1))
+
+    def test_and_keeps_a_failure_that_the_first_writer_had_only_from_others(self):
+        path = self.folder / "stats.json"
+        launcher = self.start("-n", 4, "--stats", path, *self.obedient_puppet)
+        writer, dead, *survivors = launcher.events("joined", 4)
+        # The writer has taken its own account by the kill, and asks for the rest a second later.
+        self.send_order([writer], "leave")
+        time.sleep(0.2)
+        self.kill([dead])
+        launcher.events("obeyed", 1)
+        before = json.loads(path.read_text())["failures"]
+        self.regroup({launcher: survivors}, 1)
+        self.kill([writer, *survivors])
+        launcher.finish()
+        after = json.loads(path.read_text())["failures"]
+        self.assertEqual(values(after[:len(before)], "lost"), values(before, "lost"))
 
     def test_but_not_with_the_few_accounts_of_one_host_among_several(self):
         path = self.folder / "stats.json"

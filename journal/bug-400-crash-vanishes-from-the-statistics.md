@@ -1,0 +1,16 @@
+# Bug 400: a crash vanished from the statistics when the launcher wrote them again
+
+**Found by** someone attacking the fix of bug 140.
+
+**How it showed.** On one host, rank 0 left and wrote the file, and another rank was killed meanwhile. The rest regrouped, and ended by `exit(0)`. The launcher's file said `done`, with no failure at all.
+
+**Cause.** The launcher has only what is in the host's store. Rank 0 knew of the crash from accounts that it had asked for, and those are not kept.
+
+**Fix.** A writer also keeps there the failures that it writes. The figures that it had of ranks that went on are still dropped, and those ranks show as not reported.
+
+**Test.** `launcher.test_endings.EarlierGeneration`: `test_and_keeps_a_failure_that_the_first_writer_had_only_from_others`.
+
+**Cost.** One more account in the store.
+
+**Seen beside it, and not mended.** A rank that leaves just before a regroup can be missing on one host too, if the next generation ends within milliseconds: it keeps its account only after the verdict.
+To keep it sooner would also count a rank that the verdict then excludes. It is part of [bug 140](bug-140-late-writer-drops-accounts.md), and has no case of its own.
