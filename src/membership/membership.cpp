@@ -684,6 +684,21 @@ bool Membership::needs_own_vote(bool can_be_replaced) const {
   return !electorate_.is_quorum(staying_, leaving);
 }
 
+AgentSet Membership::vacant_but_needed() const {
+  if (!own_.cause) return {};
+  AgentSet occupied;
+  AgentSet vacant;
+  AgentSet unready;
+  for (const int agent : (staying_ - gone_ - given_up_).ranks()) {
+    if (reports_[agent].has_left) continue;
+    const RankSet& ranks = electorate_.ranks_of(agent);
+    (!ranks.empty() && lost_.includes(ranks) ? vacant : occupied).insert(agent);
+    if (!reports_[agent].is_ready) unready.insert(agent);
+  }
+  // One that is ready has only its vote left to give.
+  return electorate_.is_quorum(occupied, left_) ? vacant - (vacant - unready) : vacant;
+}
+
 bool Membership::is_excluded(Rank rank) const {
   return lost_.contains(rank) || own_.given_up.contains(self_);
 }

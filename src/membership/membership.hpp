@@ -104,6 +104,8 @@ class Membership {
   /// Not if it is out of the job, nor if the others wait for its launcher to be started again and
   /// are a quorum without it.
   bool needs_own_vote(bool can_be_replaced = true) const;
+  /// The agents whose ranks are all lost, but without whose word the rest can't rule or regroup.
+  AgentSet vacant_but_needed() const;
   /// Whether that rank can't be in the next generation.
   bool is_excluded(Rank rank) const;
   /// Set once it is plain that those that stay have no quorum: how many votes they have.

@@ -24,6 +24,8 @@ std::optional<std::string> PauseMonitor::review(const Presence& own, Time now) {
 
   awaited_ = {};
   longest_absence_ = {};
+  const AgentSet needed = membership_.vacant_but_needed();
+  unawaited_ = membership_.lost() - membership_.electorate().ranks_of(needed);
   const int self = membership_.self();
   hear(self, own, now);
   judge(self, now);
@@ -32,8 +34,16 @@ std::optional<std::string> PauseMonitor::review(const Presence& own, Time now) {
   for (int step = 1; step < std::ssize(peers_) && !(is_covered && step == 2); ++step) {
     const int agent = (self + step) % static_cast<int>(peers_.size());
     const RankSet& ranks = membership_.electorate().ranks_of(agent);
-    if (!ranks.empty() && membership_.lost().includes(ranks)) continue;
-    is_covered = is_covered || judge(agent, now);
+    if (ranks.empty() || !membership_.lost().includes(ranks)) {
+      is_covered = is_covered || judge(agent, now);
+    } else if (!needed.contains(agent)) {
+      // Nobody looks at what holds up its answer meanwhile, so this time must not count later.
+      peers_[agent].late_at = now;
+      continue;
+    } else if (!is_covered && peers_[agent].asked_at != never) {
+      // Only its silence matters. It has no caller, and covers nobody.
+      judge(agent, now);
+    }
     if (peers_[agent].asked_at != never) continue;
     peers_[agent].asked_at = now;
     membership_.send(agent, PresenceQuery{}, now);
@@ -85,7 +95,7 @@ bool PauseMonitor::judge(int agent, Time now) {
 }
 
 void PauseMonitor::note_absence(Rank rank, Duration absence) {
-  if (absence < long_wait_ || membership_.lost().contains(rank)) return;
+  if (absence < long_wait_ || unawaited_.contains(rank)) return;
   awaited_.insert(rank);
   longest_absence_ = std::max(longest_absence_, absence);
 }

@@ -56,6 +56,8 @@ class PauseMonitor {
 
   // Of the current review.
   RankSet awaited_;
+  /// The lost, but for those whose agent is waited for in their place.
+  RankSet unawaited_;
   Duration longest_absence_{};
 };
 

@@ -27,6 +27,17 @@ struct Waiting {
     }
   }
 
+  /// That agent's only process has gone.
+  void hear_of_exit(int agent, bool is_ready = false) {
+    Report report;
+    report.version = 1;
+    report.exited.insert(agent);
+    report.is_ready = is_ready;
+    membership->hear(agent, report, now);
+  }
+
+  void raise_alarm() { membership->own_report().cause = crash_cause(); }
+
   std::vector<Rank> past_limit() {
     return (membership->own_report().given_up | membership->own_report().expelled).ranks();
   }
@@ -78,6 +89,63 @@ TEST(PauseMonitor, BlamesNobodyForItsOwnPause) {
   waiting.wait_for(1s);
   waiting.now += 1h;
   waiting.wait_for(1s);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre());
+}
+
+TEST(PauseMonitor, ThePauseLimitStrikesAnAgentWithoutProcessesThatHoldsUpARegroup) {
+  Waiting waiting{20s};
+  waiting.hear_of_exit(1);
+  waiting.raise_alarm();
+  waiting.wait_for(19s);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre());
+  waiting.wait_for(4s);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre(1));
+}
+
+TEST(PauseMonitor, ALongWaitForAnAgentWithoutProcessesIsLogged) {
+  Waiting waiting{std::nullopt};
+  waiting.hear_of_exit(1);
+  waiting.raise_alarm();
+  waiting.wait_for(5min);
+  EXPECT_THAT(waiting.last_line, HasSubstr("waiting for rank 1 ("));
+  EXPECT_THAT(waiting.past_limit(), ElementsAre());
+}
+
+TEST(PauseMonitor, AnAgentWithoutProcessesHasTheWholeLimitFromTheAlarm) {
+  Waiting waiting{20s};
+  waiting.wait_for(1s);
+  waiting.hear_of_exit(1);
+  waiting.wait_for(1min);
+  EXPECT_EQ(waiting.last_line, "");
+  waiting.raise_alarm();
+  waiting.wait_for(19s);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre());
+  waiting.wait_for(4s);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre(1));
+}
+
+TEST(PauseMonitor, AReadyAgentWithoutProcessesIsGivenUpOnlyIfItsVoteIsNeeded) {
+  Waiting waiting{20s};
+  waiting.hear_of_exit(1, true);
+  waiting.raise_alarm();
+  waiting.wait_for(1min);
+  EXPECT_THAT(waiting.past_limit(), ElementsAre());
+  // This one answers, and so it stays.
+  waiting.hear_of_exit(2);
+  waiting.wait_for(23s, {});
+  EXPECT_THAT(waiting.past_limit(), ElementsAre(1));
+}
+
+TEST(PauseMonitor, AnAgentThatHasSaidFarewellIsNotWaitedFor) {
+  Waiting waiting{20s};
+  Farewell farewell;
+  farewell.report.version = 1;
+  farewell.report.exited.insert(1);
+  farewell.report.has_left = true;
+  waiting.membership->hear(1, farewell, waiting.now);
+  waiting.raise_alarm();
+  waiting.wait_for(1min);
+  EXPECT_EQ(waiting.last_line, "");
   EXPECT_THAT(waiting.past_limit(), ElementsAre());
 }
 
