@@ -110,8 +110,10 @@ std::optional<Rank> Job::rank_of_previous(Rank previous) const {
 
 std::optional<Failure> Job::failure() const {
   const auto verdict = generation_->ledger.verdict();
-  if (!verdict) return std::nullopt;
-  return explain(*verdict, generation_->roster);
+  if (verdict) return explain(*verdict, generation_->roster);
+  // To ask for a verdict that is on its way is to wait for it, which is no pause.
+  if (generation_->ledger.is_halted()) process_->show_life();
+  return std::nullopt;
 }
 
 void Job::abort(const std::string& message, Reason reason) {

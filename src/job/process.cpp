@@ -54,6 +54,10 @@ Process::~Process() {
   leave({.is_by_exception = std::uncaught_exceptions() > exceptions_at_start_});
 }
 
+void Process::show_life() {
+  if (!is_inherited()) ledger_memory_->header().attendance.last_call.store(Clock::now());
+}
+
 void Process::show_life_during(const std::function<void()>& work) {
   if (!timeouts_.pause_limit) return work();
   const SignsOfLife signs{ledger_memory_->header().attendance, *timeouts_.pause_limit};

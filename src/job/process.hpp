@@ -42,6 +42,7 @@ class Process {
   /// The application has been told that this generation failed.
   void note_failure(const Generation& generation);
 
+  void show_life();
   void show_life_during(const std::function<void()>& work);
 
   int first_generation() const { return first_generation_; }

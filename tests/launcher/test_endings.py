@@ -872,6 +872,17 @@ class HungProcesses(LauncherTest):
             for launcher in launchers[1:]:
                 self.assertIn("sending SIGTERM to rank", launcher.errors)
 
+    def test_one_that_asks_for_the_verdict_of_its_abort_is_waiting_and_not_paused(self):
+        paused, other = [self.start_node(node, 2, "-n", 1, "--pause-limit", 5, "sh", "-c",
+                                         f'cd {self.folder}; exec "$0" abort-and-quit-on-cue',
+                                         ONE_EPOCH) for node in range(2)]
+        paused.lines(2)
+        aborter = int(other.lines(2)[1].split()[1])
+        # The verdict needs its vote, and only a process that waits has the limit applied.
+        os.kill(paused.pid, signal.SIGSTOP)
+        (self.folder / "leave1").touch()
+        wait_until(lambda: not is_alive(aborter), "it has had the verdict")
+
 
 class BusySurvivor(LauncherTest):
     def stopped(self, launcher, count):
