@@ -10,5 +10,5 @@ wait in the same way. Nor did such a process count as waiting, so the limit did 
 
 **Fixed.** Between the alarm and the verdict, `Job::failure()` counts as a call to Relay. At any other time it still does not.
 
-**Test.** `launcher.test_endings.HungProcesses` has the case of the paused agent. The case of the cut was run by hand.
+**Test.** `launcher.test_endings.HungProcesses` has the case of the paused agent. `cluster.cuts.AwaitedVerdict` has that of the cut.
 **Cost.** None was measured: in a healthy job, `failure()` reads two more flags.

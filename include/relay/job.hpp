@@ -18,7 +18,6 @@ namespace relay {
 
 class Generation;
 class Process;
-class State;
 
 namespace python {
 class Session;
@@ -94,7 +93,6 @@ class Job {
 
  private:
   friend class ConveyorBase;
-  friend class State;
   friend class python::Session;
   friend class state::Keeper;
 

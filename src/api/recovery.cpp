@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "job/generation.hpp"
-#include "job/process.hpp"
 #include "membership/verdict.hpp"
 #include "os/log.hpp"
 #include "relay/job.hpp"
@@ -83,7 +82,6 @@ Failure Job::await_failure() {
   }
   while (true) {
     if (auto settled = failure()) return *settled;
-    process_->waiter().note_presence();
     std::this_thread::sleep_for(std::chrono::milliseconds{1});
   }
 }

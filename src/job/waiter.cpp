@@ -97,10 +97,6 @@ void Waiter::disarm() {
   if (std::exchange(is_armed_, false)) doorbell_.disarm();
 }
 
-void Waiter::note_presence() {
-  attendance_.last_call.store(Clock::now(), std::memory_order_relaxed);
-}
-
 bool Waiter::nap(const Call& call) {
   Time until = call.now + std::min(shortest_nap_, call.max_nap);
   for (Client* const client : clients_) {

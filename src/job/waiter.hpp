@@ -65,8 +65,6 @@ class Waiter {
   void disarm();
   /// Call at the end of every advance() that returns `working`. Returns whether it napped.
   bool rest(Client& client, const Call& call);
-  /// For a wait of Relay's own that takes no naps here, and must not pass for a pause.
-  void note_presence();
   /// When rest() last returned.
   Time last_return() const { return last_return_; }
 

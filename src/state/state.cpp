@@ -1,8 +1,10 @@
 // State and Checkpoints: the order of calls, and how an error in one process reaches them all.
 #include "relay/state/state.hpp"
 
+#include <chrono>
 #include <exception>
 #include <new>
+#include <thread>
 
 #include "os/text.hpp"
 #include "state/keeper.hpp"
@@ -26,9 +28,14 @@ Failure describe_exception() {
   }
 }
 
-void abort_for(Job& job, const Failure& error) {
+/// Returns once the job's failure() is set, as it is after an epoch that failed. False means that
+/// a failure came first after which the job may well go on.
+bool abort_for(Job job, const Failure& error) {
   const Rank rank = job.rank();
   job.abort(concat("rank ", rank, " (on ", job.host_of(rank), "): ", error.message), error.reason);
+  while (!job.failure()) std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  const Reason verdict = job.failure()->reason;
+  return verdict == Reason::aborted || verdict == Reason::misuse;
 }
 
 }  // namespace
@@ -113,11 +120,7 @@ Status State::finish_phase_and(const std::function<void()>& step) {
     if (!std::current_exception()) throw;
     // First, since what follows needs memory.
     store_.untold_error = std::current_exception();
-    Job job = updates_.job();
-    abort_for(job, describe_exception());
-    // Any other failure came first, and the job may well go on after it.
-    const Reason verdict = job.await_failure().reason;
-    if (verdict == Reason::aborted || verdict == Reason::misuse) store_.untold_error = nullptr;
+    if (abort_for(updates_.job(), describe_exception())) store_.untold_error = nullptr;
   }
   return Status::failed;
 }
