@@ -216,9 +216,14 @@ ssize_t pwrite(int file, const void* bytes, std::size_t count, off_t offset) {
   return ::syscall(SYS_pwrite64, file, bytes, count, offset);
 }
 
+/// Files that have got their first name, and have not been synced since.
+static std::atomic<int> unsynced_links{0};
+
 int fsync(int file) {
   struct stat status {};
   const bool is_folder = ::fstat(file, &status) == 0 && S_ISDIR(status.st_mode);
+  if (!is_folder && status.st_nlink > 0) --unsynced_links;
+  if (is_folder && wants("no-journal") && unsynced_links > 0) return fail_with(EIO);
   if (is_folder && wants("folder-fails")) return fail_with(EIO);
   if (is_folder && wants("folder-cannot-sync")) return fail_with(EINVAL);
   if (wants("slow-sync") && is_rank(0) && leave_note("struck")) ::sleep(8);
@@ -240,6 +245,7 @@ int linkat(int from_folder, const char* from, int to_folder, const char* to, int
   stop_rank_0_at("stop-at-link");
   if (!may_take_name(to)) return fail_with(EIO);
   const auto result = ::syscall(SYS_linkat, from_folder, from, to_folder, to, flags);
+  ++unsynced_links;
   note_name_taken(to);
   if (wants("die-at-part-link") && is_rank(1) && has(to, ".part0")) std::raise(SIGKILL);
   if (wants("term-at-second-link") && !leave_note("linked")) {

@@ -103,6 +103,11 @@ class Publishing(FaultTest):
         self.assertNotRegex(result.stderr, "(?m)^job .* [1-4] process")
         self.assert_same_lines(self.read_parts("counts"), self.dump)
 
+    def test_a_file_is_synced_between_its_first_name_and_its_folder(self):
+        for flags in ((), ("--parts",)):
+            self.succeed([*launcher(2), *self.faulty("no-journal"), "count", "reads.fa", "--histo",
+                          "histo", "--dump", f"dump{len(flags)}", *flags])
+
     def test_a_folder_that_fails_to_sync_is_an_error_unless_it_never_can(self):
         count = ("count", "reads.fa", "--histo", "histo")
         self.assert_one_error(self.attempt([*launcher(2), *self.faulty("folder-fails"), *count]),

@@ -114,6 +114,12 @@ void refuse_if_it_could_replace_ours(const fs::path& unremovable, const std::str
                   name, unremovable.string()));
 }
 
+void sync_file(const File& file) {
+  while (::fsync(file.descriptor()) != 0) {
+    if (errno != EINTR) throw_file_error("write", file.name());
+  }
+}
+
 /// Not every folder may be read, and not every file system can sync one.
 void sync_folder(const fs::path& folder, const std::string& name) {
   const int descriptor = ::open(folder.c_str(), O_RDONLY | O_CLOEXEC);
@@ -188,9 +194,7 @@ void StagedFile::write_at(std::uint64_t offset, std::string_view bytes) {
 
 void StagedFile::sync() const {
   inherit_access(file_, path_);
-  while (::fsync(file_.descriptor()) != 0) {
-    if (errno != EINTR) throw_file_error("write", file_.name());
-  }
+  sync_file(file_);
 }
 
 void StagedFile::require_replaceable() const {
@@ -220,6 +224,12 @@ void StagedFile::announce() {
     if (is_kept_by_sticky_folder(hidden)) refuse_if_it_could_replace_ours(hidden, file_.name());
   }
 
+  take_announced_name();
+  // Without a journal, a sync of the folder leaves the file's count of links at 0 on the disk.
+  sync_file(file_);
+}
+
+void StagedFile::take_announced_name() {
   const HeldSignals held;
   tag_ = draw_tag();
   fs::path announced = hidden_path_for(path_, tag_, announced_suffix);
@@ -255,6 +265,7 @@ void StagedFile::publish() {
   if (!has_staging_name_) {
     // It was not announced, so its name is new. No later run would look for a hidden one.
     link_as(path_);
+    sync_file(file_);
   } else if (::rename(staging_path_.c_str(), path_.c_str()) != 0) {
     if (errno != ENOENT || tag_.empty()) throw_file_error("create", file_.name());
     throw std::runtime_error(

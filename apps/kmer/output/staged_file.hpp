@@ -52,6 +52,7 @@ class StagedFile {
  private:
   File open_staging_file(const std::string& name);
   void link_as(const std::filesystem::path& name) const;
+  void take_announced_name();
   void remove_hidden_names() const noexcept;
   void fence_earlier_writers() const;
 
