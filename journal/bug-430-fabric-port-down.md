@@ -15,3 +15,6 @@ A port that is down at the first conveyor of a process that started the job is s
 **Test.** `fabric.FabricPortDown`, over UCX's TCP transport. It was not run on RDMA.
 
 **Cost.** A link's counts may now come before its introduction. A replacement on a host without a device is named after two failed epochs, where it aborted the job at once.
+
+**Attempt to break it.** A port that went down between UCX's listing and the worker's start still aborted the job, within 30 flaps of 50 ms. That is now waited for too, and the job outlasted 104 flaps.
+That mend has no test, since the window can't be hit at will.

@@ -54,7 +54,8 @@ void Worker::start(bool may_lack_device) {
   context_ = make_context(settings_, may_lack_device);
   next_try_ = Clock::now() + 500ms;
   if (!context_) return;
-  handle_ = create_worker();
+  handle_ = create_worker(may_lack_device);
+  if (!handle_) return context_.reset();
   events_ = copy_event_descriptor();
   learn_attributes();
   ask_for_messages();
@@ -116,12 +117,15 @@ bool Worker::arm() {
   return false;
 }
 
-Worker::Handle Worker::create_worker() const {
+Worker::Handle Worker::create_worker(bool may_lack_device) const {
   // A program may move from thread to thread, if it uses a conveyor from only one at a time.
   const ucp_worker_params_t wishes{.field_mask = UCP_WORKER_PARAM_FIELD_THREAD_MODE,
                                    .thread_mode = UCS_THREAD_MODE_SERIALIZED};
   ucp_worker_h worker = nullptr;
-  ucx_.check(ucx_.ucp_worker_create(context_.get(), &wishes, &worker), "create a UCX worker");
+  const ucs_status_t status = ucx_.ucp_worker_create(context_.get(), &wishes, &worker);
+  // The port may have gone down since the context listed it.
+  if (status == UCS_ERR_NO_DEVICE && may_lack_device) return {nullptr, ucx_.ucp_worker_destroy};
+  ucx_.check(status, "create a UCX worker");
   return {worker, ucx_.ucp_worker_destroy};
 }
 

@@ -42,7 +42,7 @@ class Worker final : public Adapter {
 
   void start(bool may_lack_device);
   void try_to_start_again();
-  Handle create_worker() const;
+  Handle create_worker(bool may_lack_device) const;
   os::Descriptor copy_event_descriptor() const;
   void learn_attributes();
   void ask_for_messages();
