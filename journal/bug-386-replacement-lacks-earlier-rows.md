@@ -20,3 +20,6 @@ If all who knew are lost, only a list that was sent while the job ran could help
 **A try that was undone** (f872601). As it joined, a newcomer asked up to eight survivors who had been members, and waited up to 3 s. All rows were then right in 160 random jobs.
 But a tester found that the wait counted as a pause, so a healthy replacement was named lost under a pause limit, and that many newcomers at once could use up a survivor's descriptors.
 Statistics must not change a job's outcome.
+
+**Attempt to break that.** A rank that had left early kept a list that went back to the launch, and so hid the agent's, which was longer. The writer lacked those who had come and gone since.
+The agent's list now comes first, and then the longest of the others (`AccountStore.AnEarlyLeaversListHidesNoLaterOne`). Under a launcher that was started again, a stale list can still hide a fuller one that comes later.

@@ -63,6 +63,11 @@ void for_each_record(const os::Descriptor& memory, const std::function<void(Reco
   }
 }
 
+/// Of lists that go equally far back, the longest ends latest.
+std::pair<int, std::size_t> reach_of(const PastMembers& past) {
+  return {-past.since, past.members.size()};
+}
+
 }  // namespace
 
 AccountStore AccountStore::create() {
@@ -96,18 +101,22 @@ void AccountStore::keep_members(PastMembers more) const {
 void AccountStore::add_members_to(Summary& summary) const {
   if (summary.reaches_launch()) return;
   std::optional<PastMembers> agents;
+  std::optional<PastMembers> others;
   for_each_record(memory_, [&](Record record) {
     Account& account = record.account;
     if (!account.past) return;
     if (account.incarnation != of_the_agent) {
-      summary.reach_back(*account.past);
+      if (!account.past->is_well_formed()) return;
+      if (!others || reach_of(*account.past) > reach_of(*others)) others = std::move(account.past);
     } else if (agents) {
       std::ranges::move(account.past->members, std::back_inserter(agents->members));
     } else {
       agents = std::move(account.past);
     }
   });
+  // The first that reaches the launch counts, and an early leaver's lacks those that came later.
   if (agents) summary.reach_back(*agents);
+  if (others) summary.reach_back(*others);
 }
 
 void AccountStore::add_to(Summary& summary, bool with_those_passed_on) const {

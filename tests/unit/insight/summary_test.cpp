@@ -82,6 +82,20 @@ TEST(AccountStore, AnAccountCountsEvenIfItCameBeforeItsRow) {
   EXPECT_TRUE(late.rows()[4].has_reported);
 }
 
+TEST(AccountStore, AnEarlyLeaversListHidesNoLaterOne) {
+  const PastMembers early{0, 4, roster_of(4, 2).members};
+  PastMembers whole = early;
+  whole.members.push_back({8, 2, 1, "host"});
+  for (const bool is_the_agents : {true, false}) {
+    const AccountStore store = AccountStore::create();
+    store.keep({.incarnation = 1, .past = early});
+    is_the_agents ? store.keep_members(whole) : store.keep({.incarnation = 2, .past = whole});
+    Summary late{after_two_regroups()};
+    store.add_to(late);
+    EXPECT_EQ(late.rows().size(), 6U);
+  }
+}
+
 TEST(AccountStore, AnAccountThatACrashCutShortCostsNoOtherAndNoneCountsTwice) {
   const auto account_of = [](std::uint64_t incarnation) {
     return Account{.incarnation = incarnation, .flows = {{.launch_rank = 3, .bytes = 10}}};
