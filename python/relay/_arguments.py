@@ -94,13 +94,22 @@ def _require_arrays_fit(values, dtype):
         _require_same_places(values.dtype, dtype)
         _require_same_times(np.asarray(values), dtype)
     elif isinstance(values, tuple) and dtype.names is not None and len(values) == len(dtype):
+        for old, new in zip(getattr(values, "_fields", ()), dtype.names):
+            if old != new and (old in dtype.names or new in values._fields):
+                raise TypeError(f"the field {old!r} of {values} would become {new!r} of {dtype}")
         for part, name in zip(values, dtype.names):
-            if type(part) not in _PLAIN:
-                _require_arrays_fit(part, dtype[name].base)
+            field = dtype[name]
+            if type(part) not in _PLAIN or field.base.names is not None:
+                _require_arrays_fit(part, field.base)
+            is_list = isinstance(part, (list, tuple)) and field.base.names is None
+            if is_list and field.shape and np.array(part, object).shape != field.shape:
+                raise ValueError(f"{part!r} has another shape than the field {name!r} of {dtype}")
     elif isinstance(values, Sized) and not isinstance(values, (str, bytes, numbers.Number)):
-        if not _PLAIN.issuperset(map(type, values)):
+        if dtype.names is not None or not _PLAIN.issuperset(map(type, values)):
             for part in values:
                 _require_arrays_fit(part, dtype)
+    elif len(dtype.names or ()) > 1:
+        raise TypeError(f"{values!r} would fill every field of {dtype}. Give a tuple for each item")
 
 
 def _require_same_times(given, dtype):
@@ -168,6 +177,8 @@ def _require_fit(exact, dtype):
     elif dtype.kind in "mM":
         for value in exact.flat:
             is_count = isinstance(value, (int, np.integer)) and type(value) is not np.timedelta64
+            if is_count and not -2**63 <= int(value) < 2**63:
+                raise OverflowError(f"{value} does not fit in {dtype}")
             if value is not None and not is_count:
                 given = np.array([value], dtype.kind + "8")
                 if _has_lost_digits(value, given):
@@ -271,9 +282,13 @@ def keep_views(batches):
     def is_view(array):
         return isinstance(array, np.ndarray) and not array.flags.owndata
 
+    def parts_of(batch):
+        is_pair = isinstance(batch, np.ndarray) and batch.shape[:1] == (2,)
+        return batch if is_pair or isinstance(batch, (list, tuple)) else ()
+
     copies = {}
     for batch in batches if isinstance(batches, (list, tuple)) and _holders_of_parts else ():
-        for array in batch if isinstance(batch, (list, tuple)) else ():
+        for array in parts_of(batch):
             if is_view(array) and place(array) not in copies and (kept := steady(array)) is not array:
                 copies[place(array)] = array, kept  # The view keeps its memory from being reused.
 

@@ -210,12 +210,17 @@ class Misuse(unittest.TestCase):
                     (edge, collections.deque(swapped)), (edge, memoryview(swapped)),
                     ("f8", list(np.array([1 + 2j]))), ("i8", masked), (("i8", 2), [masked]),
                     ("M8[ns]", ["3000-01-01T00:00:00.000000001"]),
-                    ("M8[ns]", [Timestamp(2020, 1, 1)])]:
+                    ("M8[ns]", [Timestamp(2020, 1, 1)]),
+                    (edge, [collections.namedtuple("Edge", "target source")(2, 1)]), (edge, [1, 2]),
+                    ([("v", "i8", 3)], [([5],)])]:
                 raises((TypeError, ValueError), "", relay.Conveyor(job, dtype).exchange, 0, items)
+            raises(OverflowError, "", relay.Conveyor(job, "m8[s]").exchange, 0, [np.uint64(2**63)])
             for dtype, items in [
                     ("i8,M8[ns]", list(timed)), ("i8", Column([1, 2])), ("u1", bytearray(b"ab")),
                     ("u4", range(3)), ("u4", collections.deque([1])), ("i8", np.ma.array([1, 2])),
                     ("u4", [enum.IntFlag("Strand", "PLUS").PLUS]),
+                    (edge, [collections.namedtuple("Edge", "source target")(1, 2)]),
+                    ([("v", "i8", 2)], [([5, 6],)]), ("m8[s]", [np.uint64(5)]),
                     ("u4", Column(np.array([1], object))), (edge[::-1], memoryview(swapped)),
                     ("M8[ns]", ["2000-01-01T00:00:00.000000001", "NaT"])]:
                 arrived = relay.Conveyor(job, dtype).exchange(0, items).items
