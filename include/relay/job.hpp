@@ -1,6 +1,7 @@
 // A job: the processes that were started together, and this process's place among them.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -18,6 +19,7 @@ namespace relay {
 
 class Generation;
 class Process;
+class Updates;
 
 namespace python {
 class Session;
@@ -93,6 +95,7 @@ class Job {
 
  private:
   friend class ConveyorBase;
+  friend class Updates;
   friend class python::Session;
   friend class state::Keeper;
 
@@ -109,6 +112,8 @@ class Job {
   std::vector<std::uint64_t>& claims_heard();
   /// For long work of Relay's own outside an epoch, which a pause limit must not take for a pause.
   void show_life_during(const std::function<void()>& work);
+  /// See detail::WorkFlag.
+  std::atomic<bool>* work_flag() const;
 
   std::shared_ptr<Process> process_;
   std::shared_ptr<Generation> generation_;

@@ -93,6 +93,10 @@ void Job::show_life_during(const std::function<void()>& work) {
   process_->show_life_during(work);
 }
 
+std::atomic<bool>* Job::work_flag() const {
+  return process_->work_flag();
+}
+
 Rank Job::launch_rank(Rank rank) const {
   return generation_->roster.members[checked(rank, *generation_)].launch_rank;
 }

@@ -2,6 +2,7 @@
 // never touches the control plane: it hands over an errand, and sleeps until that is finished.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <exception>
 #include <functional>
@@ -18,9 +19,9 @@ class ControlThread {
   /// Run on the control thread after each step, until it returns true.
   using Errand = std::function<bool(ControlPlane& plane, Time now)>;
 
-  /// `ledger` is the memory that `parts` has.
+  /// `ledger` is the memory that `parts` has. For `work_flag`, see detail::WorkFlag.
   ControlThread(const Secret& secret, const Timeouts& timeouts, SharedLedger& ledger,
-                ControlPlane::Parts parts);
+                std::atomic<bool>* work_flag, ControlPlane::Parts parts);
   /// Leaves the job in good order.
   ~ControlThread();
   /// What the destructor tells the agent.
@@ -32,10 +33,13 @@ class ControlThread {
 
  private:
   void serve(SharedLedger& ledger);
+  void look_at_work_flag(Time now);
   void continue_errand(Time now);
   void finish_errand(std::exception_ptr error);
 
   Attendance& attendance_;
+  std::atomic<bool>* work_flag_;
+  Time next_look_{};
   Switchboard switchboard_;
   /// Shared with the ledgers, which may outlive this.
   std::shared_ptr<os::Bell> bell_;

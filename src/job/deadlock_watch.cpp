@@ -19,8 +19,6 @@ constexpr Duration shortest_deadlock = 3s;
 constexpr std::size_t most_calls_at_once = 8;
 /// A call has no time limit, since each would stay in the queue of a paused process.
 constexpr std::chrono::seconds keepalive = 30s;
-/// A process that has not called Relay for longer has left its wait.
-constexpr Duration longest_absence = 100ms;
 
 bool is_at_allowance(const Wait& wait) {
   return std::ranges::any_of(wait.stances, &Stance::is_at_allowance);

@@ -17,6 +17,9 @@ namespace relay {
 
 class DeadlockWatch {
  public:
+  /// A process that has not called Relay for longer has left its wait.
+  static constexpr Duration longest_absence = 100ms;
+
   DeadlockWatch(Switchboard& switchboard, Generation& generation, const LinkBroker& link_broker,
                 const Attendance& attendance);
 

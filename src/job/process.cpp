@@ -89,7 +89,7 @@ bootstrap::Enrolled Process::enrol() {
   witness_exit(ledger_memory_);
   observer_.use(agent_.take_account_store());
   control_ = std::make_unique<ControlThread>(
-      agent_.secret(), timeouts_, *ledger_memory_,
+      agent_.secret(), timeouts_, *ledger_memory_, work_flag(),
       ControlPlane::Parts{enrolled.member, std::move(listeners), agent_.release(), ledger_memory_,
                           doorbell_, observer_});
   return enrolled;

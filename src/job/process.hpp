@@ -2,6 +2,7 @@
 // leaves. It belongs to the application's thread.
 #pragma once
 
+#include <atomic>
 #include <exception>
 #include <functional>
 #include <map>
@@ -43,6 +44,8 @@ class Process {
   void note_failure(const Generation& generation);
 
   void show_life_during(const std::function<void()>& work);
+  /// Null without a pause limit.
+  std::atomic<bool>* work_flag() { return timeouts_.pause_limit ? &has_worked_ : nullptr; }
 
   int first_generation() const { return first_generation_; }
   std::vector<std::uint64_t>& claims_heard() { return claims_heard_; }
@@ -76,6 +79,7 @@ class Process {
   int last_failure_reported_ = -1;
   int first_generation_ = 0;
   std::vector<std::uint64_t> claims_heard_;
+  std::atomic<bool> has_worked_ = false;
   /// Null before joining and after leaving.
   std::unique_ptr<ControlThread> control_;
 };

@@ -38,7 +38,8 @@ enum class Packet { large, full };
 
 /// What the application's thread is up to.
 struct Attendance {
-  /// When it last called advance(), or until when it is waiting in Relay.
+  /// When it last called advance(), or until when it is waiting in Relay. With a pause limit, other
+  /// work in Relay counts too.
   std::atomic<Time> last_call{};
 };
 

@@ -47,6 +47,7 @@ class SizedChute final : public detail::Chute {
     if (has_set_aside() && !deliver_set_aside(handle)) return;
     while (const auto arrival = items_.pull()) {
       handler_(arrival->item, arrival->from);
+      work_flag().raise();
       if (should_yield()) break;
     }
   }

@@ -22,6 +22,7 @@ constexpr const char* advice_on_walks = "Update another container, or walk a cop
 
 Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
     : updates_(updates),
+      work_flag_(updates.work_flag_),
       reach_(reach),
       backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach)),
                /*may_grow=*/!options.overflow_bytes),
@@ -92,6 +93,7 @@ bool Chute::deliver_set_aside(const std::function<void(Backlog::Entry)>& handle)
     const std::optional<Backlog::Entry> entry = oldest_set_aside();
     if (!entry) return false;
     handle(*entry);
+    work_flag_.raise();
     set_aside_.pop();
   }
   return !has_set_aside() && !should_yield();
@@ -110,7 +112,7 @@ bool Chute::replay_set_aside(const std::function<void()>& pull_one) {
 void Chute::begin_walk() {
   ++walks_;
   // The next send that is allowed clears the way again.
-  if (is_clear_) is_clear_ = false;
+  if (clearance_ != Clearance::none) clearance_ = Clearance::none;
 }
 
 void Chute::reject_if_walked() const {
@@ -154,6 +156,7 @@ void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
 /// keeps the order, and admits new work only as old work leaves.
 void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
   reject_if_walked();
+  work_flag_.raise();
   updates_.begin_phase_if_needed();
   if (updates_.failure()) return;
   waiting_ = {.entry = {target, item}, .entries_ahead = backlog_.size()};
@@ -183,11 +186,11 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
   }
   if (updates_.has_given_up_) return;
   const bool may_pass = may_pass_program(target);
-  if ((is_clear_ || may_pass) && offer(target, item) == Offer::taken) return;
+  if ((clearance_ != Clearance::none || may_pass) && offer(target, item) == Offer::taken) return;
   // The offer may have started it.
   if (may_pass) waiting_->entries_ahead = 1;
 
-  is_clear_ = false;
+  clearance_ = Clearance::none;
   if (!add_to_backlog(target, item)) return;
   // A handler that feeds its own chute can't stop: all might then wait for each other. Past half
   // of the capacity it slows to an item a turn, which holds back those who send to it.
@@ -234,8 +237,12 @@ void Chute::drain_backlog() {
 }
 
 void Chute::update_clearance() {
-  is_clear_ = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
-              !waiting_ && !is_walked() && updates_.may_send_on(*this);
+  const bool is_clear = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
+                        !waiting_ && !is_walked() && updates_.may_send_on(*this);
+  const bool needs_flag = work_flag_.is_watched() && updates_.handling_ == nullptr;
+  clearance_ = !is_clear    ? Clearance::none
+               : needs_flag ? Clearance::clear_with_flag
+                            : Clearance::clear;
 }
 
 }  // namespace relay::detail

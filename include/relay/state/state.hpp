@@ -66,7 +66,8 @@ class State {
   [[nodiscard]] Status run_resumable(Container<Part, Operation, Argument>& container,
                                      std::uint64_t slices, auto make) {
     const auto send_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
-      return detail::send_slice<Part, Argument>(container, make, slice, attempts);
+      return detail::send_slice<Part, Argument>(container, make, slice, attempts,
+                                                container.chute_.work_flag());
     };
     auto* const counts = detail::is_combining<Operation> ? nullptr : &container.applied_by_sender_;
     return run_feed(

@@ -61,6 +61,7 @@ class Combiner final : public detail::Holder {
     if (seat == nullptr) return false;
     merge(seat->value, value);
     ++merged_in_watch_;
+    work_flag().raise();
     return true;
   }
 
@@ -75,6 +76,7 @@ class Combiner final : public detail::Holder {
 
   [[gnu::noinline]] bool absorb_outside_a_watch(Key key, Value value) {
     if (is_letting_go() || has_given_up()) return false;
+    work_flag().raise();
     if (!hot_keys_.empty()) {
       if (watches_left_ > 0 && merged_in_watch_ >= fewest_merged_) {
         start_watch();
@@ -125,6 +127,7 @@ class Combiner final : public detail::Holder {
   /// After an exception, what has left is still on the books, and must not be sent again.
   void let_go(const Key& key, const Value& value) {
     if (has_given_up()) return;
+    work_flag().raise();
     const LettingGo letting_go{*this};
     try {
       send_(key, value);

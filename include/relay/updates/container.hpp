@@ -110,10 +110,12 @@ class Container {
         chute_(updates, detail::Reach::nowhere, detail::labelled<Container>(options, {extent...}),
                detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
                  const Arrivals<Update> batch = conveyor.pull_batch();
-                 if (applied_by_sender_.empty()) {
-                   apply(batch, operation, [](const Update& /*update*/, Rank /*from*/) {});
-                 } else {
+                 if (!applied_by_sender_.empty()) {
                    apply_and_count(batch, operation);
+                 } else if (chute_.work_flag().is_watched()) {
+                   apply_and_show_life(batch, operation);
+                 } else {
+                   apply(batch, operation, [](const Update& /*update*/, Rank /*from*/) {});
                  }
                  return !batch.empty();
                }}) {
@@ -162,10 +164,19 @@ class Container {
   [[gnu::noinline, gnu::flatten]] void apply_and_count(const Arrivals<Update> batch,
                                                        Operation& operation) {
     apply(batch, operation,
-          [this, tallies = applied_by_sender_.data()](const Update& update, Rank from) {
+          [this, tallies = applied_by_sender_.data(), flag = chute_.work_flag()](
+              const Update& update, Rank from) {
+            flag.raise();
             ++tallies[from].count;
             tallies[from].mix_in(part_.key_of(update.local_key), update.argument);
           });
+  }
+
+  /// A batch of slow operations may take longer than the pause limit.
+  [[gnu::noinline, gnu::flatten]] void apply_and_show_life(const Arrivals<Update> batch,
+                                                           Operation& operation) {
+    apply(batch, operation,
+          [flag = chute_.work_flag()](const Update& /*update*/, Rank /*from*/) { flag.raise(); });
   }
 
   Part part_;

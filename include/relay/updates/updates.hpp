@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "relay/job.hpp"
+#include "relay/updates/detail/work_flag.hpp"
 
 namespace relay {
 
@@ -34,7 +35,7 @@ class Keeper;
 /// makes and destroys the same containers in the same order, between phases.
 class Updates {
  public:
-  explicit Updates(const Job& job) : job_(job) {}
+  explicit Updates(const Job& job) : job_(job), work_flag_(job.work_flag()) {}
   Updates(const Updates&) = delete;
   Updates& operator=(const Updates&) = delete;
   ~Updates();
@@ -90,6 +91,7 @@ class Updates {
   void give_up(Reason reason, const std::string& what);
 
   Job job_;
+  detail::WorkFlag work_flag_;
   /// In the order in which they were made.
   std::vector<detail::Chute*> chutes_;
   std::vector<detail::Holder*> holders_;

@@ -62,6 +62,10 @@ void Job::show_life_during(const std::function<void()>& work) {
   work();
 }
 
+std::atomic<bool>* Job::work_flag() const {
+  return nullptr;
+}
+
 std::optional<Rank> Job::previous_rank(Rank rank) const {
   return generation_->previous_ranks.at(rank);
 }

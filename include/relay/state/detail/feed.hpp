@@ -9,6 +9,7 @@
 #include "relay/updates/detail/divisor.hpp"
 #include "relay/updates/detail/kept_part.hpp"
 #include "relay/updates/detail/tally.hpp"
+#include "relay/updates/detail/work_flag.hpp"
 
 namespace relay::detail {
 
@@ -42,7 +43,7 @@ struct Feed {
 /// saw only what those before it had not.
 template <typename Part, typename Argument>
 std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
-                         std::span<const Skips> attempts) {
+                         std::span<const Skips> attempts, WorkFlag flag) {
   using Key = typename Part::Key;
   std::uint64_t sent = 0;
   const auto send = [&container, &sent](const Key& key, const Argument& argument) {
@@ -54,8 +55,9 @@ std::uint64_t send_slice(auto& container, auto& make, std::uint64_t slice,
     return sent;
   }
   // The first attempt is copied, so that a replay can keep it in registers.
-  make(slice, [send, first = attempts.front(), later = attempts.subspan(1)](
+  make(slice, [send, flag, first = attempts.front(), later = attempts.subspan(1)](
                   const Key& key, const Argument& argument) {
+    flag.raise();
     if (first.template take<Part>(key, argument)) return;
     for (const Skips& skips : later) {
       if (skips.take<Part>(key, argument)) return;

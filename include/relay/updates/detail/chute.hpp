@@ -36,6 +36,8 @@ class Chute {
   /// Counts the chutes that were made before this one.
   std::size_t number() const { return number_; }
 
+  WorkFlag work_flag() const { return work_flag_; }
+
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
 
@@ -55,8 +57,9 @@ class Chute {
   /// Call once the conveyors have been made.
   void note_connected();
 
-  /// Whether a send may go straight to the conveyor.
-  bool is_clear() const { return is_clear_; }
+  /// Whether a send may go straight to the conveyor, and if so whether it must raise the work flag.
+  enum class Clearance : unsigned char { clear, clear_with_flag, none };
+  Clearance clearance() const { return clearance_; }
   /// For an item that arrives while is_walked().
   void fail_for_arrival_in_walk();
   /// Ask between two deliveries, and stop delivering if so.
@@ -108,7 +111,8 @@ class Chute {
   void update_clearance();
 
   Updates& updates_;
-  bool is_clear_ = false;
+  Clearance clearance_ = Clearance::none;
+  WorkFlag work_flag_;
   Reach reach_;
   Backlog backlog_;
   /// Its entries name senders. They come before all that the conveyor still has.

@@ -41,6 +41,8 @@ class Holder {
   bool spend_allowance() { return --allowance_ >= 0; }
   void allow(std::int64_t count) { (may_hold() ? allowance_ : allowance_set_aside_) = count; }
 
+  WorkFlag work_flag() const { return updates_.work_flag_; }
+
   /// For when held updates are lost, so that the phase must not be done.
   void fail_phase(Reason reason, const std::string& what);
   /// The same, inside a catch block. `thrower` is the part of the program's that threw.

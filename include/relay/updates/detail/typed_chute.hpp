@@ -32,7 +32,11 @@ class TypedChute final : public Chute {
   }
 
   [[gnu::always_inline]] void send(Rank target, const T& item) {
-    if (try_send(target, item)) [[likely]] {
+    if (clearance() != Clearance::clear) [[unlikely]] {
+      if (clearance() == Clearance::none) return send_copy(target, item);
+      work_flag().raise();
+    }
+    if (push(target, item)) [[likely]] {
       return;
     }
     send_copy(target, item);
@@ -40,10 +44,12 @@ class TypedChute final : public Chute {
 
   /// False where send() would have had to wait, or to begin the phase.
   [[gnu::always_inline]] bool try_send(Rank target, const T& item) {
-    if (!is_clear()) [[unlikely]] {
+    if (clearance() == Clearance::none || !push(target, item)) [[unlikely]] {
       return false;
     }
-    return push(target, item);
+    // Only now, since a loop that does nothing but be refused is stuck.
+    if (clearance() == Clearance::clear_with_flag) work_flag().raise();
+    return true;
   }
 
   using Chute::should_yield;
@@ -55,9 +61,16 @@ class TypedChute final : public Chute {
   // size. Flattening these two keeps that from happening.
   [[gnu::flatten]] bool push(Rank target, const T& item) { return conveyor_.push(target, item); }
 
-  [[gnu::flatten]] void deliver_to(auto& handle) {
+  /// Two loops, since even a test an item slows the smallest handlers by a tenth.
+  void deliver_to(auto& handle) {
+    if (!work_flag().is_watched()) return deliver_each(handle, [] {});
+    deliver_each(handle, [flag = work_flag()] { flag.raise(); });
+  }
+
+  [[gnu::noinline, gnu::flatten]] void deliver_each(auto& handle, auto after_each) {
     while (const auto arrival = conveyor_.pull()) {
       handle(arrival->item, arrival->from);
+      after_each();
       if (should_yield()) [[unlikely]] {
         break;
       }
@@ -66,8 +79,7 @@ class TypedChute final : public Chute {
 
   template <typename Function>
   [[gnu::flatten]] void deliver_to(Puller<Function>& puller) {
-    while (puller.pull_from(conveyor_) && !should_yield()) {
-    }
+    while (puller.pull_from(conveyor_) && !should_yield()) work_flag().raise();
   }
 
   /// By value, so that the item need not be in memory on the fast path.

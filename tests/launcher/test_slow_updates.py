@@ -1,0 +1,34 @@
+"""Under a pause limit, making and applying updates is no pause (bugs 450 and 451)."""
+
+import unittest
+
+from harness import LauncherTest
+from programs import program
+
+SLOW_UPDATES = program("launcher-slow-updates")
+
+
+class PauseLimit(LauncherTest):
+    def expect(self, outcome, *ways, size=2):
+        """The jobs mostly sleep, so they run side by side."""
+        launchers = [self.start("-n", size, "--no-pin", "--pause-limit", 2, SLOW_UPDATES, way)
+                     for way in ways]
+        for way, launcher in zip(ways, launchers):
+            with self.subTest(way):
+                self.assertRegex(launcher.lines(1)[0], outcome)
+
+    def test_many_short_handler_calls_are_no_pause(self):
+        self.expect("^done$", "handler", "byte-handler", "operation")
+
+    def test_updates_that_fill_no_buffer_are_no_pause(self):
+        self.expect("^done$", "update", "try-update", "byte-send", "survey", "hot-key")
+
+    def test_a_replay_that_sends_nothing_is_no_pause(self):
+        self.expect("^done with 2$", "replay", size=3)
+
+    def test_a_process_that_is_stuck_is_named(self):
+        self.expect("rank 1 .*pause limit", "stuck-handler", "stuck-program", "stuck-refused")
+
+
+if __name__ == "__main__":
+    unittest.main()
