@@ -14,3 +14,6 @@
 
 **Seen beside it, and not mended.** A rank that leaves just before a regroup can be missing on one host too, if the next generation ends within milliseconds: it keeps its account only after the verdict.
 To keep it sooner would also count a rank that the verdict then excludes. It is part of [bug 140](bug-140-late-writer-drops-accounts.md), and has no case of its own.
+
+**Attempt to break it.** The failure that was kept could be a guess, made before the verdict. Being earlier, it displaced the verdict, and a lost host was named nowhere. Accounts that are passed on (bug 140) did the same with
+"left before they knew why", as some always had. A verdict now replaces a guess, and keeps its time (`Summary.AVerdictReplacesAnEarlierGuess`).

@@ -45,6 +45,8 @@ constexpr const char* unnamed_crash = "a process that has not reported crashed a
 
 /// How the message of a crash that a launcher adds ends.
 constexpr const char* late_crash = "crashed as the job ended";
+constexpr const char* unknown_failure =
+    "the job failed, and the processes left before they knew why";
 
 /// For a launcher, which outlives the writer. Makes a file of that job tell of the crash, if it
 /// says `done`, names nobody, or has only other launchers' crashes. Any other file, one of a later

@@ -2,7 +2,18 @@
 
 #include <algorithm>
 
+#include "insight/stats_file.hpp"
+
 namespace relay::insight {
+namespace {
+
+/// What a process says that did not wait for the verdict is earlier than that, and tells less.
+int vagueness_of(const Incident& incident) {
+  if (incident.message == unknown_failure || incident.message == unnamed_crash) return 2;
+  return incident.message.ends_with(late_crash) ? 1 : 0;
+}
+
+}  // namespace
 
 Summary::Summary(const Roster& first)
     : Summary(first.generation, first.launch_size, first.members) {}
@@ -63,7 +74,11 @@ void Summary::add(const Account& account) {
 
 void Summary::add_incident(const Incident& incident) {
   Incident& known = incidents_.try_emplace(incident.generation, incident).first->second;
-  if (incident.noticed < known.noticed) known = incident;
+  const auto earliest = std::min(incident.noticed, known.noticed);
+  if (std::pair{vagueness_of(incident), incident.noticed} <
+      std::pair{vagueness_of(known), known.noticed})
+    known = incident;
+  known.noticed = earliest;
   if (incidents_.size() > Account::max_incidents) incidents_.erase(incidents_.begin());
 }
 

@@ -36,7 +36,7 @@ class Summary {
   void reach_back(const PastMembers& past);
   /// Ignores one that is malformed, a stranger's, or a process's second.
   void add(const Account& account);
-  /// Of those of one generation, the earliest counts.
+  /// Of those of one generation, the earliest counts. But a verdict has the last word over a guess.
   void add_incident(const Incident& incident);
   bool has_account_of(const Member& member) const;
 

@@ -209,9 +209,7 @@ bool Observer::await_verdict(bool has_finished, const Resign& resign) {
   if (has_failed) {
     look_for_failure();
     // Only the first record of a generation counts.
-    logbook_.record({current_->roster.generation, 0,
-                     "the job failed, and the processes left before they knew why"},
-                    Clock::now());
+    logbook_.record({current_->roster.generation, 0, unknown_failure}, Clock::now());
   }
   return has_failed;
 }

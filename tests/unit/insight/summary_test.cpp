@@ -36,6 +36,17 @@ TEST(Summary, AnAccountCountsOnceAndAStrangersNotAtAll) {
   EXPECT_EQ(summary.bytes_between(0, 1), 10U);
 }
 
+TEST(Summary, AVerdictReplacesAnEarlierGuess) {
+  const Incident verdict{0, 20, "lost ranks 1-2: did not answer", {1, 2}};
+  for (const Incident& guess : {Incident{0, 10, unknown_failure}, Incident{0, 10, unnamed_crash},
+                                Incident{0, 10, concat("lost rank 1: ", late_crash), {1}}}) {
+    Summary summary{roster_of(4, 2)};
+    for (const Incident& incident : {guess, verdict, guess}) summary.add_incident(incident);
+    EXPECT_EQ(summary.incidents().at(0).lost, verdict.lost);
+    EXPECT_EQ(summary.incidents().at(0).noticed, guess.noticed);
+  }
+}
+
 /// Generation 2 of roster_of(4, 2). Its first node is lost, and rank 2 has been replaced.
 Roster after_two_regroups() {
   Roster roster = roster_of(4, 2);
