@@ -56,4 +56,8 @@ Another 200,000 seeds were drawn with far more freezes, stopped launchers and sp
 
 Seed 807521611, whose list lacked a launcher that was killed in a cut, is mended: [bug 370](bug-370-dead-agent-passes-for-paused.md).
 
+Seed 4410600461, at 10 s and signed, names a healthy host, as it does at dd3a7274. It is of the kind of 631005659. A firewall refuses calls between hosts 3 and 4 for good, and host 4 is cut off for 4.8 s.
+Its machine then freezes for 1.2 s. Agent 3 says that it is held up from 8.7 s, can't replace its connection, and times out at 11.05 s; the others vouch for both, and host 3 is named.
+That TCP had backed off and the freeze took its one try in between is inferred: the trace shows no packets. No fix was tried.
+
 **Tests.** `known_bugs.211-seed_*`, which are expected to fail.
