@@ -1,4 +1,4 @@
-# Bug 424: A job hung on a terminal with `stty tostop`
+# Bug 424: A job hung on a terminal with `stty tostop` (narrowed)
 
 **Found by** a tester of the operator's tools.
 
@@ -11,3 +11,7 @@
 **Cost.** The ranks of a job that really is in the background print there too, as rank 0 did already. A `tostop` that is set later still stops them.
 
 **Test.** `launcher.test_signals`, `test_every_rank_writes_to_a_terminal_that_stops_background_jobs`.
+
+**What is left,** found by a tester attacking the fix. GNU `timeout` sets SIGTTOU back to its default in its child, so `relay run -n 2 timeout 4 echo hi` still stops rank 1.
+So is a rank stopped that writes to `/dev/tty` while its output and errors go elsewhere. No fix was built. Left to try: block the signal, though a shell may clear the mask,
+or give every rank a session of its own, which takes `/dev/tty` from it. `known_bugs.424-wrapped_rank_is_stopped_by_the_terminal` is expected to fail.

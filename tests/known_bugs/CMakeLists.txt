@@ -71,6 +71,7 @@ add_known_bug_script(381 launcher/earlier_statistics_stay.sh)
 add_known_bug_script(382 launcher/rank_outlives_its_launcher.sh)
 add_known_bug_script(386 launcher/replacement_writes_without_earlier_rows.sh)
 add_known_bug_script(421 launcher/loop_runs_each_sample_twice.sh)
+add_known_bug_script(424 launcher/wrapped_rank_is_stopped_by_the_terminal.sh)
 add_known_bug_script(426 hosts/names_have_only_ipv6.sh)
 add_known_bug_script(427 launcher/mpich_with_a_pmi_port.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late
