@@ -41,7 +41,7 @@ a fingerprint and a list of them, and a program under a shell makes one empty fi
 
 - A rank that skips a program, or whose program is killed before it has loaded Relay, or in which each rank has its own arguments, looks like one of a job whose
   ranks have different commands. Counting missed jobs was bugs 305 and 306.
-- A program that exits without asking for a job looks like a helper.
+- A program that exits without asking for a job looks like a helper. So does one whose fork is killed before it asks: `known_bugs.300-fork_is_killed_before_it_joins`.
 - A sample in a variable, a folder, a file or standard input looks like a second try with the same command. Comparing those was bug 304.
 
 Only a name for each job parts them, and to demand one would refuse every job that starts unchanged today. Nor is a note found if `/tmp` can't be written, if each program
