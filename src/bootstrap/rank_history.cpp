@@ -9,6 +9,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <optional>
 #include <sstream>
 
 #include "bootstrap/launch.hpp"
@@ -86,6 +87,8 @@ struct History {
   /// Not under TMPDIR, which a loop may change.
   fs::path folder = concat("/tmp/relay-ranks-", ::geteuid());
   Note own;
+  /// Empty if no note could be made.
+  std::optional<fs::file_time_type> noted_at{};
   std::atomic<bool> has_asked = false;
 
   /// Another user may have taken the name.
@@ -115,6 +118,16 @@ struct History {
   }
 
   void remove(const Note& note) const { ::unlink(path_of(note).c_str()); }
+
+  /// A fork, or a second copy of the library, has the same note but its own `has_asked`. The mark
+  /// is in the file's mode, since a program may have no descriptors left.
+  void mark_as_asked() const {
+    if (noted_at && has_private_folder()) ::chmod(path_of(own).c_str(), S_IRWXU);
+  }
+  bool is_marked_as_asked() const {
+    struct stat status {};
+    return ::lstat(path_of(own).c_str(), &status) == 0 && (status.st_mode & S_IXUSR) != 0;
+  }
 };
 
 bool has_name() {
@@ -125,7 +138,8 @@ History* history();
 
 void note_exit() {
   const History* const kept = history();
-  if (kept->own.program.id == ::getpid() && !kept->has_asked) kept->remove(kept->own);
+  if (kept->own.program.id == ::getpid() && !kept->has_asked && !kept->is_marked_as_asked())
+    kept->remove(kept->own);
 }
 
 History* start_history() try {
@@ -146,7 +160,11 @@ History* start_history() try {
   // Without a shell, no program can follow.
   if (own.shell == own.program) return started;
   if (::mkdir(started->folder.c_str(), S_IRWXU) == 0) ::chmod(started->folder.c_str(), S_IRWXU);
-  if (started->has_private_folder() && std::ofstream{started->path_of(own)}) std::atexit(note_exit);
+  if (started->has_private_folder() && std::ofstream{started->path_of(own)}) {
+    std::error_code gone;
+    started->noted_at = fs::last_write_time(started->path_of(own), gone);
+    std::atexit(note_exit);
+  }
   return started;
 } catch (const std::exception&) {
   // This is before main(). Job::join() will say what is wrong with the variables.
@@ -170,7 +188,10 @@ History* history() {
 }  // namespace
 
 void note_wish_to_join() {
-  if (History* const kept = history()) kept->has_asked = true;
+  History* const kept = history();
+  if (kept == nullptr) return;
+  kept->has_asked = true;
+  kept->mark_as_asked();
 }
 
 RankTurn own_turn(const std::string& secret) {

@@ -3,12 +3,14 @@
 // exits with 3, or with REGROUP set regroups and ends well. With BEFORE_JOINING set to "crash"
 // or "exit", it does that instead, and with "exec" it first starts itself again. With "hang" it
 // writes its id to the file "hanging", and exits when that goes. With "ask" it exits after a join
-// that fails. With AFTER_TRAFFIC set, it moves some items, prints its rank and counts, and gives up
-// the epoch in that way.
+// that fails, and with "ask-in-fork" after a child's. With "ask-alone" it joins a job of one. With
+// "dawdle" it hangs and then goes on. With AFTER_TRAFFIC set, it moves some items, prints its rank
+// and counts, and gives up the epoch in that way.
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/inotify.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -25,14 +27,16 @@ int main(int argc, char** argv) {
   if (argc > 1 && argv[1] == std::string{"crash-at-exit"}) std::atexit([] { std::raise(SIGKILL); });
   if (const char* const ending = std::getenv("BEFORE_JOINING"); ending && *ending) {
     if (ending == std::string{"crash"}) std::raise(SIGKILL);
-    if (ending == std::string{"ask"}) {
+    if (ending == std::string{"ask-in-fork"} && ::fork() != 0) return ::wait(nullptr), 1;
+    if (ending == std::string{"ask-alone"}) ::setenv("RELAY_LAUNCHER", "none", 1);
+    if (std::string{ending}.starts_with("ask")) {
       try {
         relay::Job::join();
       } catch (const relay::Error&) {
         return 1;
       }
     }
-    if (ending == std::string{"hang"}) {
+    if (ending == std::string{"hang"} || ending == std::string{"dawdle"}) {
       ::dprintf(::creat("hanging", 0600), "%d", ::getpid());
       while (::access("hanging", F_OK) == 0) ::usleep(10000);
     }
@@ -40,7 +44,7 @@ int main(int argc, char** argv) {
       ::unsetenv("BEFORE_JOINING");
       ::execl(argv[0], argv[0], "again", nullptr);
     }
-    return 1;
+    if (ending != std::string{"dawdle"}) return 1;
   }
   relay::JobOptions options;
   if (argc > 1 && argv[1] == std::string{"endless-timeouts"})

@@ -95,6 +95,16 @@ class LoopsInAStep(unittest.TestCase):
         own = "RELAY_TIMEOUT_S=30s BEFORE_JOINING=ask $PROGRAM A; $PROGRAM B"
         self.assert_refused(1, own, "$PROGRAM A")
 
+    def test_so_it_is_after_a_join_that_failed_in_a_fork(self):
+        own = "RELAY_TIMEOUT_S=30s BEFORE_JOINING=ask-in-fork $PROGRAM A; $PROGRAM B"
+        self.assert_refused(1, own, "$PROGRAM A")
+
+    def test_a_fork_may_join_and_may_be_run_again(self):
+        job = "BEFORE_JOINING=ask-in-fork $PROGRAM"
+        trade = "$PROGRAM lead; exit"
+        self.assert_done(f"RELAY_TIMEOUT_S=30s {job} A; {job} A; {trade}",
+                         *[f"{job} A; $PROGRAM A"] * 2)
+
     def test_so_it_is_after_options_that_the_c_interface_refused(self):
         program = pathlib.Path(ONE_EPOCH).with_name("launcher-bad-options")
         if not program.exists():
