@@ -128,6 +128,12 @@ struct History {
     struct stat status {};
     return ::lstat(path_of(own).c_str(), &status) == 0 && (status.st_mode & S_IXUSR) != 0;
   }
+
+  bool is_later_than_own(const Note& note) const {
+    std::error_code gone;
+    return noted_at && note.program != own.program &&
+           fs::last_write_time(path_of(note), gone) > *noted_at;
+  }
 };
 
 bool has_name() {
@@ -219,8 +225,12 @@ RankTurn own_turn(const std::string& secret) {
 void note_arrival() {
   const History* const kept = history();
   if (kept == nullptr) return;
+  // The shell may have gone on without this program, and those that followed may miss their jobs.
+  const bool is_orphan =
+      os::depth_below(kept->own.shell.id, kept->own.program.id) != kept->own.depth;
   for (const Note& note : kept->notes()) {
-    if (note.has_the_rank_of(kept->own)) kept->remove(note);
+    if (note.has_the_rank_of(kept->own) && !(is_orphan && kept->is_later_than_own(note)))
+      kept->remove(note);
   }
 }
 

@@ -65,6 +65,19 @@ class LoopsInAStep(unittest.TestCase):
                  'os.execvp("bash", sys.argv[1:])')
         self.assert_refused(1, f"exec {sys.executable} -c '{adopt}' bash -c '{own}'", "$PROGRAM A")
 
+    def test_so_it_is_after_an_orphan_has_joined_late(self):
+        # The pause is for the coarse times of files.
+        late = "BEFORE_JOINING=dawdle $PROGRAM A; touch ended"
+        own = (f"( ( ({late}) >/dev/null; true); true) & {AWAIT_HANG}; kill -KILL $!; wait; sleep 0.1; "
+               f"{CRASH} B; rm hanging; until [ -e ended ]; do sleep 0.01; done; $PROGRAM C; exit")
+        self.assert_refused(1, own, "$PROGRAM A >/dev/null && $PROGRAM B")
+
+    def test_a_program_may_outlive_a_helper_that_began_after_it(self):
+        own = (f"BEFORE_JOINING=dawdle $PROGRAM lead & lead=$!; {AWAIT_HANG}; sleep 0.1; "
+               f"mkdir aside; cd aside; {HANG} work & {AWAIT_HANG}; cd ..; "
+               "rm hanging; wait $lead; kill -KILL $!; wait; $PROGRAM lead")
+        self.assert_done(own, *["$PROGRAM work; $PROGRAM work"] * 2, jobs=2)
+
     def test_so_it_is_while_the_last_program_is_still_dying(self):
         ptrace = ctypes.CDLL(None).ptrace
         seize, detach, stop_at_exit = 0x4206, 17, 0x40
