@@ -222,9 +222,10 @@ RankTurn own_turn(const std::string& secret) {
   return turn;
 }
 
-void note_arrival() {
+void note_arrival(bool is_alone) {
   const History* const kept = history();
   if (kept == nullptr) return;
+  if (is_alone) return kept->remove(kept->own);
   // The shell may have gone on without this program, and those that followed may miss their jobs.
   const bool is_orphan =
       os::depth_below(kept->own.shell.id, kept->own.program.id) != kept->own.depth;

@@ -17,7 +17,7 @@ void note_wish_to_join();
 /// Empty unless it has wished to join. Nobody without the secret can test a guess against it.
 RankTurn own_turn(const std::string& secret);
 
-/// This program has got into a job.
-void note_arrival();
+/// This program has got into a job. One that it is alone in does not put its rank in step.
+void note_arrival(bool is_alone);
 
 }  // namespace relay::bootstrap

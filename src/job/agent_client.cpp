@@ -42,7 +42,7 @@ AgentClient::AgentClient(const JobOptions& options, const std::optional<Group>& 
   } else if (const auto launch = Launch::from_environment(); launch && launch->size > 1) {
     arrive(launch->rank, launch->size, *by_file(launch->name), options);
   }
-  note_arrival();
+  note_arrival(/*is_alone=*/ticket_.agent.empty());
   if (!ticket_.agent.empty()) os::Lifeline::tie_if_strayed();
 }
 

@@ -112,6 +112,10 @@ class LoopsInAStep(unittest.TestCase):
         own = "RELAY_TIMEOUT_S=30s BEFORE_JOINING=ask-in-fork $PROGRAM A; $PROGRAM B"
         self.assert_refused(1, own, "$PROGRAM A")
 
+    def test_so_it_is_after_a_job_of_one_in_between(self):
+        own = f"{CRASH} A; BEFORE_JOINING=ask-alone $PROGRAM tidy; $PROGRAM B"
+        self.assert_refused(1, own, "$PROGRAM A")
+
     def test_a_fork_may_join_and_may_be_run_again(self):
         job = "BEFORE_JOINING=ask-in-fork $PROGRAM"
         trade = "$PROGRAM lead; exit"
