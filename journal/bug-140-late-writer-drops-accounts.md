@@ -68,3 +68,6 @@ keeps it from writing (`launcher.test_endings.EarlierGeneration`). The figures t
 
 **An attempt to break that mend.** Among several hosts, a launcher with one old account replaced a fuller file, and a crash vanished from it. So only a job's sole launcher now replaces an earlier generation's file
 (`test_but_not_with_the_few_accounts_of_one_host_among_several`). On several hosts that file stays.
+
+**Attempt to break the passing on.** 79 jobs with a host cut off or paused, 56 with a waking writer and about 40 settings of `ulimit` changed no outcome or exit code, and ThreadSanitizer reported nothing.
+At 300 processes no account was missing, where 198 were. It made an old fault likelier, which is mended ([bug 400](bug-400-crash-vanishes-from-the-statistics.md)). A signal does not cut it short. The changed test was found as strict as before.

@@ -61,3 +61,6 @@ Its machine then freezes for 1.2 s. Agent 3 says that it is held up from 8.7 s, 
 That TCP had backed off and the freeze took its one try in between is inferred: the trace shows no packets. No fix was tried.
 
 **Tests.** `known_bugs.211-seed_*`, which are expected to fail.
+
+**Attempt to break the fix of the short list.** 439 real jobs with about 2,900 faults, aimed at an agent that wakes without a quorum, gave no wrong list and no hang. They did not reproduce the seed's held-up report.
+An agent that wakes behind a one-way cut to its only ally is told a timeout after it wakes, as it was before.

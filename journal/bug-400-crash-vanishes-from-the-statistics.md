@@ -17,3 +17,9 @@ To keep it sooner would also count a rank that the verdict then excludes. It is 
 
 **Attempt to break it.** The failure that was kept could be a guess, made before the verdict. Being earlier, it displaced the verdict, and a lost host was named nowhere. Accounts that are passed on (bug 140) did the same with
 "left before they knew why", as some always had. A verdict now replaces a guess, and keeps its time (`Summary.AVerdictReplacesAnEarlierGuess`).
+
+**Two more attempts** found three older faults, which are mended.
+
+- The cut-off side's verdict could reach the writer after the cut had healed, and displace the job's own. The file then named the survivors as lost. The writer's own verdict now has the last word (`Summary.TheWritersVerdictReplacesThatOfTheOtherSide`).
+- The kept failures were not passed on to other hosts (`AccountStore.PassesOnTheFailuresThatAWriterKeptLater`).
+- A file that passed `ulimit -f` killed its writer (`test_a_limit_on_the_size_of_files_kills_nobody`).

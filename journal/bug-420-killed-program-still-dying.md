@@ -18,3 +18,5 @@ That shows Relay the same as a helper, which `test_a_helper_with_the_command_of_
 
 **Tests.** `launcher.test_loops_in_a_step`: `test_so_it_is_while_the_last_program_outlives_its_wrapper`, and `..._is_still_dying`, which holds the program
 in its exit with `ptrace`. `known_bugs.300-rank_leaves_a_sample_running` shows what is left.
+
+**Attempt to break it.** The finder's cases no longer mix under either MPI or Slurm. Two more ways did: bugs 460 and 465.

@@ -12,3 +12,5 @@ Its `prog B` joined the others' `prog A`, and the job ended with `done`.
 **Cost.** After such a failure, a second try with other arguments needs a name, as it does after any other.
 
 **Tests.** In `launcher.test_loops_in_a_step`, `test_so_it_is_after_a_join_that_failed_at_once` and `..._after_options_that_the_c_interface_refused`; and `python.test_loops`.
+
+**Attempt to break it.** Three more ways to lose the note were found: bugs 461 and 464.

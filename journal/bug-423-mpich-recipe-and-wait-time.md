@@ -9,3 +9,5 @@
 **Fix.** The recipe in docs/launchers.md sets `SLURM_WAIT=0`. **Cost.** None.
 
 **Test.** `site.slurm_losses`, `test_mpich_in_an_allocation_outlives_a_hosts_only_rank`, which reads the recipe from that page.
+
+**Attempt to break it.** Five real jobs under `salloc` and `sbatch` recovered after whole hosts' ranks were killed.

@@ -9,3 +9,5 @@
 **Fix.** Without it, the user's account is asked. **Cost.** None.
 
 **Test.** `launcher.test_join_folder`.
+
+**Attempt to break it.** Eight launches under Slurm passed, among them `--export=NONE` and an empty `HOME`.

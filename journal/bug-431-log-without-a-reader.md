@@ -12,3 +12,5 @@ What a program prints itself is still its own affair, and so it is in `relay-ben
 **Tests.** `Log.*`, `kmer.recovery` (`test_a_death_while_nobody_reads_the_log`), and `test_a_pipe_that_nobody_reads_kills_nobody` of the statistics.
 
 **Cost.** Four system calls for a log line. If the reader of `relay-kmer`'s output goes, it now reports an error, where it died in silence.
+
+**Attempt to break it.** 13 runs into a dead pipe ended as they should. A mistake on `relay-kmer`'s command line still gives 141 there, and not 2.

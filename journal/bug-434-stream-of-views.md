@@ -12,3 +12,6 @@ Their batches are read as they are when they are fetched, and the page now says 
 **Test.** `python`: `test_so_it_does_with_a_list_of_views`.
 
 **Cost.** Memory for all those views at once, and not for one at a time.
+
+**Attempt to break it.** Eight other shapes of batch were right. A `memoryview` of counters, or a list of rows, inside a list of batches is still read when its turn comes, as from a generator; the page says so.
+A batch that is itself a view of two rows was too, and is now copied, with no test.

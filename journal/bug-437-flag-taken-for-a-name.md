@@ -12,3 +12,5 @@ With `--parts`, a name that is not UTF-8 failed after all the work.
 **Tests.** `kmer.errors`: `test_a_flag_in_place_of_a_name` and the two after it.
 
 **Cost.** An output whose name starts with `-` needs the `./`.
+
+**Attempt to break it.** Seven more odd command lines showed that `-o` lacked the check. It has it now.

@@ -11,3 +11,5 @@
 **Test.** `kmer.errors`: `test_processes_with_different_outputs`.
 
 **Cost.** A job in which only rank 0 has `--histo` or `--plot` is refused, though it worked without a loss.
+
+**Attempt to break it.** The six cases of its finder's script pass for another tester, who found nothing more.

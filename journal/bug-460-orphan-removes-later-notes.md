@@ -13,3 +13,5 @@ B was then killed or given up too. Its C joined the others' B, and the job ended
 By reading, a note still goes if it was made within one tick of the file system's clock, or after the clock was put back.
 
 **Tests.** In `launcher.test_loops_in_a_step`, `test_so_it_is_after_an_orphan_has_joined_late`, with `test_a_program_may_outlive_a_helper_that_began_after_it` for the legal use.
+
+**Attempt to break it.** No loop with the same command on all ranks was newly refused, but for a second try with other arguments. A few jobs whose ranks have different commands now need a name. For what still mixed, see [bug 465](bug-465-orphan-joins-a-later-sample.md).

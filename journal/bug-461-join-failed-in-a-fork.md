@@ -16,3 +16,5 @@ or if a second copy of the library is loaded only after the join has failed.
 
 **Tests.** In `launcher.test_loops_in_a_step`, `test_so_it_is_after_a_join_that_failed_in_a_fork`, with `test_a_fork_may_join_and_may_be_run_again` for the legal use;
 and `python.test_loops` for the second copy.
+
+**Attempt to break it.** No loop with the same command on all ranks was newly refused, but for a second try with other arguments. A few jobs whose ranks have different commands now need a name. For what still mixed, see [bug 465](bug-465-orphan-joins-a-later-sample.md).

@@ -12,3 +12,5 @@ Rank 1's `prog A` failed to join, and its `prog B` joined the others' `prog A`. 
 **Cost.** None is known, but that the missed job now counts, as it does without the job of one.
 
 **Test.** `launcher.test_loops_in_a_step`, `test_so_it_is_after_a_job_of_one_in_between`.
+
+**Attempt to break it.** No loop with the same command on all ranks was newly refused, but for a second try with other arguments. A few jobs whose ranks have different commands now need a name. For what still mixed, see [bug 465](bug-465-orphan-joins-a-later-sample.md).

@@ -11,3 +11,6 @@
 **Test.** New cases in `python.test_conveyor`.
 
 **Cost.** A script that gave one number for a whole record, such as 0, must give a tuple.
+
+**Attempt to break it.** An array or a range that was too short, a short list of records, and a number for a nested record were still stretched. Those are refused now too.
+Two lossless oddities are refused as well: numbers for a union dtype, and a flat list for a field of shape `(1, 3)`. A list of named tuples takes about 1.8 times as long to convert.

@@ -133,6 +133,7 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
   CLI::App& command = *app.add_subcommand("unitigs", "Build the compacted de Bruijn graph");
   add_common_flags(command, settings, /*least_k=*/2);
   command.add_option("-o,--output", settings.result_path, "FASTA (.fa) or GFA (.gfa)")
+      ->check(refuse_empty)
       ->required()
       ->type_name("FILE");
   const CLI::Option* const min_count = add_min_count(

@@ -101,15 +101,18 @@ def _require_arrays_fit(values, dtype):
             field = dtype[name]
             if type(part) not in _PLAIN or field.base.names is not None:
                 _require_arrays_fit(part, field.base)
-            is_list = isinstance(part, (list, tuple)) and field.base.names is None
-            if is_list and field.shape and np.array(part, object).shape != field.shape:
+            if field.shape and np.array(part, _with_objects(field.base)).shape not in ((), field.shape):
                 raise ValueError(f"{part!r} has another shape than the field {name!r} of {dtype}")
     elif isinstance(values, Sized) and not isinstance(values, (str, bytes, numbers.Number)):
         if dtype.names is not None or not _PLAIN.issuperset(map(type, values)):
             for part in values:
                 _require_arrays_fit(part, dtype)
-    elif len(dtype.names or ()) > 1:
+    elif _count_of_fields(dtype) > 1:
         raise TypeError(f"{values!r} would fill every field of {dtype}. Give a tuple for each item")
+
+
+def _count_of_fields(dtype):
+    return sum(_count_of_fields(dtype[name].base) for name in dtype.names or ()) or 1
 
 
 def _require_same_times(given, dtype):

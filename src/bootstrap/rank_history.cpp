@@ -18,6 +18,7 @@
 #include "os/environment.hpp"
 #include "os/process_status.hpp"
 #include "os/text.hpp"
+#include "relay/base/error.hpp"
 
 namespace relay::bootstrap {
 namespace {
@@ -90,6 +91,7 @@ struct History {
   /// Empty if no note could be made.
   std::optional<fs::file_time_type> noted_at{};
   std::atomic<bool> has_asked = false;
+  std::atomic<bool> has_arrived = false;
 
   /// Another user may have taken the name.
   bool has_private_folder() const {
@@ -128,6 +130,8 @@ struct History {
     struct stat status {};
     return ::lstat(path_of(own).c_str(), &status) == 0 && (status.st_mode & S_IXUSR) != 0;
   }
+
+  bool is_orphan() const { return os::depth_below(own.shell.id, own.program.id) != own.depth; }
 
   bool is_later_than_own(const Note& note) const {
     std::error_code gone;
@@ -197,7 +201,21 @@ void note_wish_to_join() {
   History* const kept = history();
   if (kept == nullptr) return;
   kept->has_asked = true;
+  // Its first job took the note, and it may miss the next.
+  if (kept->has_arrived && kept->noted_at && kept->has_private_folder()) {
+    const std::ofstream note{kept->path_of(kept->own)};
+  }
   kept->mark_as_asked();
+}
+
+void refuse_if_overtaken() {
+  const History* const kept = history();
+  if (kept == nullptr || !kept->noted_at || kept->has_arrived) return;
+  if (kept->own.program.id != ::getpid() || !kept->is_orphan()) return;
+  if (::access(kept->path_of(kept->own).c_str(), F_OK) == 0) return;
+  throw StartupError(
+      "this program has outlived its wrapper, and its rank has been in a later job since. If it is "
+      "meant to join now, give each job its own RELAY_JOB_NAME");
 }
 
 RankTurn own_turn(const std::string& secret) {
@@ -223,12 +241,12 @@ RankTurn own_turn(const std::string& secret) {
 }
 
 void note_arrival(bool is_alone) {
-  const History* const kept = history();
+  History* const kept = history();
   if (kept == nullptr) return;
+  kept->has_arrived = true;
   if (is_alone) return kept->remove(kept->own);
   // The shell may have gone on without this program, and those that followed may miss their jobs.
-  const bool is_orphan =
-      os::depth_below(kept->own.shell.id, kept->own.program.id) != kept->own.depth;
+  const bool is_orphan = kept->is_orphan();
   for (const Note& note : kept->notes()) {
     if (note.has_the_rank_of(kept->own) && !(is_orphan && kept->is_later_than_own(note)))
       kept->remove(note);

@@ -14,6 +14,9 @@ namespace relay::bootstrap {
 /// anything that can fail, such as a look at the options.
 void note_wish_to_join();
 
+/// Throws StartupError if this program was given up, and would take the seat of a later one.
+void refuse_if_overtaken();
+
 /// Empty unless it has wished to join. Nobody without the secret can test a guess against it.
 RankTurn own_turn(const std::string& secret);
 

@@ -8,7 +8,7 @@
 #include <cstring>
 #include <functional>
 #include <iterator>
-#include <set>
+#include <map>
 
 #include "link/checksum.hpp"
 #include "link/wire.hpp"
@@ -136,10 +136,14 @@ bool AccountStore::has_taken_any() const {
 
 std::vector<Account> AccountStore::accounts() const {
   std::vector<Account> accounts;
-  std::set<std::uint64_t> seen{of_the_agent};
+  std::map<std::uint64_t, std::size_t> places;
   for_each_record(memory_, [&](Record record) {
-    if (seen.insert(record.account.incarnation).second)
-      accounts.push_back(std::move(record.account));
+    Account& account = record.account;
+    if (account.incarnation == of_the_agent) return;
+    const auto [place, is_first] = places.try_emplace(account.incarnation, accounts.size());
+    if (is_first) return accounts.push_back(std::move(account));
+    std::vector<Incident>& known = accounts[place->second].incidents;
+    if (account.incidents.size() > known.size()) known = std::move(account.incidents);
   });
   return accounts;
 }

@@ -33,7 +33,7 @@ class AccountStore {
   void add_to(Summary& summary, bool with_those_passed_on = true) const;
   /// Whether a process here has taken another's account.
   bool has_taken_any() const;
-  /// Each process's first.
+  /// Each process's first, with the longest of its lists of failures.
   std::vector<Account> accounts() const;
 
  private:

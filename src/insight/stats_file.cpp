@@ -262,7 +262,7 @@ os::Descriptor open_fifo(const fs::path& path) {
 }
 
 void write_in_place(const fs::path& path, const Edition& edition, const Summary& summary) {
-  const os::MutedSigpipe muted;
+  const os::MutedSignal muted{SIGPIPE};
   const std::optional<fs::path> stream = stream_behind(path);
   const int named = stream ? std::atoi(stream->filename().c_str()) : STDOUT_FILENO;
   for (const int number : {named, STDOUT_FILENO, STDERR_FILENO}) {
@@ -382,6 +382,7 @@ void write_stats(std::ostream& out, const Edition& edition, const Summary& summa
 }
 
 void save_stats(const fs::path& path, const Edition& edition, const Summary& summary) {
+  const os::MutedSignal muted{SIGXFSZ};
   // A link, a pipe or a device such as /dev/stdout must be written to, and not replaced.
   const fs::file_status status = fs::symlink_status(path);
   if (fs::exists(status) && !fs::is_regular_file(status))

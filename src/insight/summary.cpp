@@ -72,6 +72,13 @@ void Summary::add(const Account& account) {
   keep_longest(absences_, max_absences);
 }
 
+void Summary::insist_on(const Incident& incident) {
+  const auto known = incidents_.find(incident.generation);
+  if (known == incidents_.end() || vagueness_of(incident) > 0) return;
+  known->second.message = incident.message;
+  known->second.lost = incident.lost;
+}
+
 void Summary::add_incident(const Incident& incident) {
   Incident& known = incidents_.try_emplace(incident.generation, incident).first->second;
   const auto earliest = std::min(incident.noticed, known.noticed);

@@ -38,6 +38,8 @@ class Summary {
   void add(const Account& account);
   /// Of those of one generation, the earliest counts. But a verdict has the last word over a guess.
   void add_incident(const Incident& incident);
+  /// For the writer's own verdict, which that of another side of a cut must not displace.
+  void insist_on(const Incident& incident);
   bool has_account_of(const Member& member) const;
 
   bool reaches_launch() const { return since_ == 0; }

@@ -40,6 +40,7 @@ AgentClient::AgentClient(const JobOptions& options, const std::optional<Group>& 
     // `srun relay run` has both, and the nearer launcher counts.
     ticket_ = std::move(*ticket);
   } else if (const auto launch = Launch::from_environment(); launch && launch->size > 1) {
+    refuse_if_overtaken();
     arrive(launch->rank, launch->size, *by_file(launch->name), options);
   }
   note_arrival(/*is_alone=*/ticket_.agent.empty());

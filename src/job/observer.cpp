@@ -254,6 +254,7 @@ void Observer::see_to_statistics(bool has_finished, const Resign& resign) {
   // Their holder has crashed, called exit(), or written an earlier edition.
   store_.add_to(finished);
   edition.has_failed |= finished.incidents().contains(edition.generation);
+  for (const Incident& own : account.incidents) finished.insist_on(own);
   keep_failures(account, finished);
   try {
     save_stats(*stats_path_, edition, finished);

@@ -62,7 +62,7 @@ bool is_logged(LogLevel level) {
 void write_log_line(const std::string& line) {
   const std::string whole = "relay: " + line + "\n";
   if (background_log != nullptr && background_log->take(whole)) return;
-  const MutedSigpipe muted;
+  const MutedSignal muted{SIGPIPE};
   [[maybe_unused]] const auto ignored = ::write(STDERR_FILENO, whole.data(), whole.size());
 }
 

@@ -16,19 +16,19 @@ BlockedSignals::~BlockedSignals() {
   ::pthread_sigmask(SIG_SETMASK, &mask_before_, nullptr);
 }
 
-MutedSigpipe::MutedSigpipe() {
-  ::sigemptyset(&sigpipe_);
-  ::sigaddset(&sigpipe_, SIGPIPE);
-  ::pthread_sigmask(SIG_BLOCK, &sigpipe_, &mask_before_);
+MutedSignal::MutedSignal(int signal) {
+  ::sigemptyset(&signal_);
+  ::sigaddset(&signal_, signal);
+  ::pthread_sigmask(SIG_BLOCK, &signal_, &mask_before_);
   sigset_t pending;
   ::sigpending(&pending);
-  was_pending_ = ::sigismember(&pending, SIGPIPE) == 1;
+  was_pending_ = ::sigismember(&pending, signal) == 1;
 }
 
-MutedSigpipe::~MutedSigpipe() {
+MutedSignal::~MutedSignal() {
   const int code = errno;
   const timespec at_once{};
-  if (!was_pending_) ::sigtimedwait(&sigpipe_, nullptr, &at_once);
+  if (!was_pending_) ::sigtimedwait(&signal_, nullptr, &at_once);
   ::pthread_sigmask(SIG_SETMASK, &mask_before_, nullptr);
   errno = code;
 }

@@ -18,16 +18,17 @@ class BlockedSignals {
   sigset_t mask_before_{};
 };
 
-/// While it lives, this thread's write to a pipe that nobody reads only fails.
-class MutedSigpipe {
+/// While it lives, this thread's write only fails where it would raise that signal: SIGPIPE or
+/// SIGXFSZ.
+class MutedSignal {
  public:
-  MutedSigpipe();
-  MutedSigpipe(const MutedSigpipe&) = delete;
-  MutedSigpipe& operator=(const MutedSigpipe&) = delete;
-  ~MutedSigpipe();
+  explicit MutedSignal(int signal);
+  MutedSignal(const MutedSignal&) = delete;
+  MutedSignal& operator=(const MutedSignal&) = delete;
+  ~MutedSignal();
 
  private:
-  sigset_t sigpipe_{};
+  sigset_t signal_{};
   sigset_t mask_before_{};
   /// Then it is the application's.
   bool was_pending_ = false;

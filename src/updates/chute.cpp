@@ -156,9 +156,9 @@ void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
 /// keeps the order, and admits new work only as old work leaves.
 void Chute::send_from_program(Rank target, std::span<const std::byte> item) {
   reject_if_walked();
-  work_flag_.raise();
   updates_.begin_phase_if_needed();
   if (updates_.failure()) return;
+  work_flag_.raise();
   waiting_ = {.entry = {target, item}, .entries_ahead = backlog_.size()};
   try {
     if (!updates_.has_given_up_ && backlog_.empty()) drain_backlog();

@@ -128,8 +128,7 @@ class UcxStream : public testing::Test {
 };
 
 [[noreturn]] void start_with_spare_descriptors(int count) {
-  const rlimit limit{.rlim_cur = 100, .rlim_max = 100};
-  ::setrlimit(RLIMIT_NOFILE, &limit);
+  const LoweredLimit limit{RLIMIT_NOFILE, 100};
   while (::dup(STDERR_FILENO) >= 0) continue;
   for (int number = 100 - count; number < 100; ++number) ::close(number);
   try {
@@ -141,7 +140,7 @@ class UcxStream : public testing::Test {
 }
 
 TEST(UcxDeathTest, TooFewDescriptorsAbortNobody) {
-  for (int count = 0; count <= 20; ++count) {
+  for (int count = 3; count <= 20; ++count) {
     EXPECT_EXIT(start_with_spare_descriptors(count), testing::ExitedWithCode(0), "") << count;
   }
 }

@@ -228,6 +228,14 @@ class Statistics(SubjectTest):
                      env=clean_environment(RELAY_STATS="/dev/stderr"))
         self.assertEqual(result.returncode, 0)
 
+    def test_a_limit_on_the_size_of_files_kills_nobody(self):
+        self.tell("close")
+        self.path.write_text("." * (64 << 20))
+        result = run(["bash", "-c", 'ulimit -f 65536; exec "$@" 3>>"$0"', self.path, SUBJECT,
+                      self.folder], env=clean_environment(RELAY_STATS="/dev/fd/3"))
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertIn("File too large", result.stderr)
+
     def test_it_harms_no_log_on_any_descriptor(self):
         self.tell("close")
         for script in ('exec 3>"$0"; echo earlier >&3; RELAY_STATS=/dev/fd/3 "$@"; echo later >&3',

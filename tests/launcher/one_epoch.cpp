@@ -155,6 +155,14 @@ int main(int argc, char** argv) {
     for (int line = 0; line < 15 && ::write(STDOUT_FILENO, "more\n", 5) > 0; ++line) ::sleep(1);
     std::_Exit(0);
   }
+  if (is_told("fail-again")) {
+    try {
+      options.timeout = std::chrono::milliseconds{0};
+      relay::Job::join(options);
+    } catch (const relay::Error&) {
+      return 1;
+    }
+  }
   if (is_told("linger-after")) ::sleep(3);
   if (is_told("leave-on-cue") || is_told("exit-on-cue") || is_told("abort-on-cue") ||
       is_told("abort-and-quit-on-cue")) {

@@ -71,10 +71,10 @@ Status run_phase(relay::Job& job, const std::string& way) {
   if (way == "hot-key" || way == "survey") slowly([&] { combined.add(0, 1); });
   if (way == "stuck-program") hang(job, [] {});
   if (way == "stuck-refused") {
-    while (array.try_update(0, 1)) {
+    while (array.try_update(1, 1)) {
     }
-    // The target's room is limited without a turn here, so nearly all of these are refused.
-    hang(job, [&] { repeat(1 << 16, [&] { static_cast<void>(array.try_update(0, 1)); }); });
+    // They are for this rank itself, which makes no room without a turn.
+    hang(job, [&] { repeat(1 << 16, [&] { static_cast<void>(array.try_update(1, 1)); }); });
   }
   return updates.finish();
 }
@@ -97,11 +97,29 @@ Status replay(relay::Job& job, relay::Checkpoints& checkpoints) {
   });
 }
 
+/// Rank 2 crashes, and rank 1 goes on updating though it has been told. Rank 0 regroups.
+void ignore_a_failure(relay::Job& job) {
+  relay::Updates updates{job};
+  relay::Array<long> array{updates, 3};
+  if (job.rank() == 2) std::raise(SIGKILL);
+  static_cast<void>(updates.finish());
+  while (job.rank() == 1) {
+    array.add(0, 1);
+    take_a_step();
+  }
+  job = job.regroup();
+  std::puts("regrouped");
+}
+
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
   const std::string way = argv[1];
   relay::Job job = relay::Job::join();
+  if (way == "ignore-a-failure") {
+    ignore_a_failure(job);
+    return 0;
+  }
   if (way == "replay") {
     relay::Checkpoints checkpoints;
     const auto failure =

@@ -72,6 +72,17 @@ class LoopsInAStep(unittest.TestCase):
                f"{CRASH} B; rm hanging; until [ -e ended ]; do sleep 0.01; done; $PROGRAM C; exit")
         self.assert_refused(1, own, "$PROGRAM A >/dev/null && $PROGRAM B")
 
+    def test_an_orphan_that_wakes_after_its_ranks_next_job_is_refused(self):
+        late = "BEFORE_JOINING=dawdle RELAY_STARTUP_TIMEOUT_S=1 $PROGRAM A 2>errors; touch ended"
+        own = (f"( ( ({late}) >/dev/null; true); true) & {AWAIT_HANG}; kill -KILL $!; wait; "
+               "$PROGRAM B; rm hanging; until [ -e ended ]; do sleep 0.01; done")
+        self.assert_done("$PROGRAM B", own, "$PROGRAM B")
+        self.assertIn("has outlived its wrapper", (self.folder / "errors").read_text())
+
+    def test_a_programs_second_join_that_fails_is_a_missed_job(self):
+        self.assert_refused(1, "$PROGRAM fail-again >/dev/null; $PROGRAM B",
+                            "$PROGRAM A >/dev/null; $PROGRAM fail-again")
+
     def test_a_program_may_outlive_a_helper_that_began_after_it(self):
         own = (f"BEFORE_JOINING=dawdle $PROGRAM lead & lead=$!; {AWAIT_HANG}; sleep 0.1; "
                f"mkdir aside; cd aside; {HANG} work & {AWAIT_HANG}; cd ..; "

@@ -29,6 +29,9 @@ class PauseLimit(LauncherTest):
     def test_a_process_that_is_stuck_is_named(self):
         self.expect("rank 1 .*pause limit", "stuck-handler", "stuck-program", "stuck-refused")
 
+    def test_updates_that_are_dropped_after_a_failure_are_no_sign_of_life(self):
+        self.expect("^regrouped", "ignore-a-failure", size=3)
+
 
 if __name__ == "__main__":
     unittest.main()

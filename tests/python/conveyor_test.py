@@ -212,7 +212,8 @@ class Misuse(unittest.TestCase):
                     ("M8[ns]", ["3000-01-01T00:00:00.000000001"]),
                     ("M8[ns]", [Timestamp(2020, 1, 1)]),
                     (edge, [collections.namedtuple("Edge", "target source")(2, 1)]), (edge, [1, 2]),
-                    ([("v", "i8", 3)], [([5],)])]:
+                    ([("v", "i8", 3)], [([5],)]), ([("v", "i8", 3)], [(np.array([5]),)]),
+                    ([("e", edge, 2)], [([(1, 2)],)]), ([("e", edge)], [1, 2])]:
                 raises((TypeError, ValueError), "", relay.Conveyor(job, dtype).exchange, 0, items)
             raises(OverflowError, "", relay.Conveyor(job, "m8[s]").exchange, 0, [np.uint64(2**63)])
             for dtype, items in [
@@ -220,6 +221,8 @@ class Misuse(unittest.TestCase):
                     ("u4", range(3)), ("u4", collections.deque([1])), ("i8", np.ma.array([1, 2])),
                     ("u4", [enum.IntFlag("Strand", "PLUS").PLUS]),
                     (edge, [collections.namedtuple("Edge", "source target")(1, 2)]),
+                    ([("e", edge, 2)], [([(1, 2), (3, 4)],)]), ([("v", "i8", 2)], [(5,)]),
+                    ([("v", "i8", 2)], [(np.array([5, 6]),)]),
                     ([("v", "i8", 2)], [([5, 6],)]), ("m8[s]", [np.uint64(5)]),
                     ("u4", Column(np.array([1], object))), (edge[::-1], memoryview(swapped)),
                     ("M8[ns]", ["2000-01-01T00:00:00.000000001", "NaT"])]:

@@ -47,6 +47,16 @@ TEST(Summary, AVerdictReplacesAnEarlierGuess) {
   }
 }
 
+TEST(Summary, TheWritersVerdictReplacesThatOfTheOtherSide) {
+  const Incident own{0, 20, "lost ranks 2-3: did not answer", {2, 3}};
+  Summary summary{roster_of(4, 2)};
+  summary.add_incident({0, 10, "lost ranks 0-1: did not answer", {0, 1}});
+  summary.add_incident(own);
+  summary.insist_on(own);
+  summary.insist_on({0, 5, unknown_failure});
+  EXPECT_EQ(summary.incidents().at(0).lost, own.lost);
+}
+
 /// Generation 2 of roster_of(4, 2). Its first node is lost, and rank 2 has been replaced.
 Roster after_two_regroups() {
   Roster roster = roster_of(4, 2);
@@ -105,6 +115,14 @@ TEST(AccountStore, AnEarlyLeaversListHidesNoLaterOne) {
     store.add_to(late);
     EXPECT_EQ(late.rows().size(), 6U);
   }
+}
+
+TEST(AccountStore, PassesOnTheFailuresThatAWriterKeptLater) {
+  const AccountStore store = AccountStore::create();
+  store.keep({.incarnation = 1});
+  store.keep({.incarnation = 1, .incidents = {{0, 10, "lost rank 1", {1}}}});
+  ASSERT_EQ(store.accounts().size(), 1U);
+  EXPECT_EQ(store.accounts()[0].incidents.size(), 1U);
 }
 
 TEST(AccountStore, AnAccountThatACrashCutShortCostsNoOtherAndNoneCountsTwice) {
