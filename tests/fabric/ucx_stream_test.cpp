@@ -140,7 +140,7 @@ class UcxStream : public testing::Test {
 }
 
 TEST(UcxDeathTest, TooFewDescriptorsAbortNobody) {
-  for (int count = 3; count <= 20; ++count) {
+  for (int count = 3; count <= 70; ++count) {
     EXPECT_EXIT(start_with_spare_descriptors(count), testing::ExitedWithCode(0), "") << count;
   }
 }

@@ -26,9 +26,9 @@ std::unique_ptr<Adapter> open_adapter(os::Poller& poller, const Adapter::Setting
 namespace relay::ucx {
 namespace {
 
-/// UCX aborts the process if it runs out of them while it starts. This is enough for one port.
+/// UCX aborts the process if it runs out of them while it starts. It takes 12 for one port.
 void require_spare_descriptors() {
-  std::array<os::Descriptor, 12> spare;
+  std::array<os::Descriptor, 64> spare;
   for (os::Descriptor& each : spare) {
     each = os::Descriptor::checked(::eventfd(0, EFD_CLOEXEC), "start UCX");
   }
