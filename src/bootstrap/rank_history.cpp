@@ -244,12 +244,13 @@ void note_arrival(bool is_alone) {
   History* const kept = history();
   if (kept == nullptr) return;
   kept->has_arrived = true;
-  if (is_alone) return kept->remove(kept->own);
+  if (is_alone) kept->remove(kept->own);
   // The shell may have gone on without this program, and those that followed may miss their jobs.
   const bool is_orphan = kept->is_orphan();
   for (const Note& note : kept->notes()) {
-    if (note.has_the_rank_of(kept->own) && !(is_orphan && kept->is_later_than_own(note)))
-      kept->remove(note);
+    if (!note.has_the_rank_of(kept->own)) continue;
+    // Otherwise the later ones are its helpers'.
+    if (kept->is_later_than_own(note) ? !is_orphan : !is_alone) kept->remove(note);
   }
 }
 

@@ -36,6 +36,12 @@ int main(int argc, char** argv) {
         return 1;
       }
     }
+    if (ending == std::string{"help-and-join-alone"}) {
+      ::usleep(100'000);  // For the coarse times of files.
+      static_cast<void>(!std::system("BEFORE_JOINING=crash $PROGRAM work 2>/dev/null"));
+      ::setenv("RELAY_LAUNCHER", "none", 1);
+      relay::Job::join();
+    }
     if (ending == std::string{"hang"} || ending == std::string{"dawdle"}) {
       ::dprintf(::creat("hanging", 0600), "%d", ::getpid());
       while (::access("hanging", F_OK) == 0) ::usleep(10000);

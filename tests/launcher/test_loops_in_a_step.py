@@ -83,6 +83,10 @@ class LoopsInAStep(unittest.TestCase):
         self.assert_refused(1, "$PROGRAM fail-again >/dev/null; $PROGRAM B",
                             "$PROGRAM A >/dev/null; $PROGRAM fail-again")
 
+    def test_a_job_of_one_may_have_had_a_helper_that_was_killed(self):
+        own = "BEFORE_JOINING=help-and-join-alone $PROGRAM; $PROGRAM lead"
+        self.assert_done(own, "$PROGRAM work", "$PROGRAM work")
+
     def test_a_program_may_outlive_a_helper_that_began_after_it(self):
         own = (f"BEFORE_JOINING=dawdle $PROGRAM lead & lead=$!; {AWAIT_HANG}; sleep 0.1; "
                f"mkdir aside; cd aside; {HANG} work & {AWAIT_HANG}; cd ..; "
