@@ -18,3 +18,5 @@ A port that is down at the first conveyor of a process that started the job is s
 
 **Attempt to break it.** A port that went down between UCX's listing and the worker's start still aborted the job, within 30 flaps of 50 ms. That is now waited for too, and the job outlasted 104 flaps.
 That mend has no test, since the window can't be hit at will.
+
+Another tester then made 1,913 flaps of three kinds, with no abort and no regroup.

@@ -17,3 +17,6 @@ With or without a limit, a long wait for it logs `waiting for` with the ranks th
 
 **Cost.** One more question at a time for such an agent, between an alarm and the regroup. One that is given up loses its vote, like any
 paused host. If the rest are then no quorum, as when it is the first of two hosts, they are refused where they used to wait.
+
+**Attempt to break it.** In 160 random jobs with cuts, resets, loss and delay, no running launcher without processes was given up. In 122 with launchers stopped at random, no survivor was stuck.
+Aimed runs found [bug 442](bug-442-short-cut-counts-as-a-pause.md), which is older, and which this fix extends to such launchers.

@@ -14,3 +14,5 @@ wait in the same way. Nor did such a process count as waiting, so the limit did 
 **Cost.** None was measured: in a healthy job, `failure()` reads two more flags.
 
 **Attempt to break it.** A first fix covered only `run_with_recovery()` and `State`. A tester then had a rank of `relay-kmer` named, so this one took its place.
+
+The attempt on this one found nothing.

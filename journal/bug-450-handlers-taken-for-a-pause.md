@@ -16,3 +16,6 @@ takes it for a wait. What a handler sends raises no flag, so one call that does 
 
 **Tries that failed.** One delivery loop with a test for the flag cost an empty handler 0.26 ns an item (15%) even without a limit.
 So there are two loops.
+
+**Attempt to break it.** 1,263 jobs with and without a limit were exact and in order. Stuck handlers and stopped processes were still named, and deadlocks still told. The flag is seen up to 0.2 s late, which the advice now allows for.
+With a limit, each process wakes ten times a second. For the rest, see [bug 451](bug-451-updates-taken-for-a-pause.md).

@@ -11,3 +11,5 @@
 **Test.** `kmer.faults`: `test_a_file_is_synced_between_its_first_name_and_its_folder`. The tester's loop device now keeps the output too.
 
 **Cost.** One more sync for each output, with no data to write.
+
+**Attempt to break it.** Single files and parts survived 4 of 4 cuts, where none had. The test fails without either of the two syncs.
