@@ -88,3 +88,32 @@ Commits 149963b and 425bb3a ran in turn, four times each. One try was undone aft
 | 1,000 tiny commits from Python, 8 x 4 | 0.93 (0.90 to 1.02) | 1.98 (1.96 to 2.09) |
 
 **The main job is 3% to 4% slower on several nodes, an empty epoch about 2 us slower, and `unitigs` 10%.** Which fixes cost that was not traced. A commit from Python takes 1 ms more (8, 310).
+
+## With the fixes up to bug 471
+
+Commits 149963b and fbaa0ee ran in turn, four times each. Of the later mends, only one touches an update, and it moves one line of the slow path.
+For the commits to a directory, `relay-updates-cost` was built with one in its `Checkpoints`.
+
+| Seconds | 149963b | fbaa0ee |
+|---|---|---|
+| `relay-bench`, 1 x 32, 3 epochs of 20 million | 0.71 (0.69 to 0.74) | 0.71 (0.68 to 0.77) |
+| 8 x 4, 20 million | 0.74 (0.70 to 0.80) | 0.77 (0.72 to 0.81) |
+| 256 x 16, 100,000 | 1.30 (1.24 to 1.32) | 1.30 (1.28 to 1.34) |
+| ... that whole job, with its start and end | 12.8 (11.8 to 13.5) | 15.4 (14.7 to 15.9) |
+| 20,000 empty epochs, 1 x 32 | 0.29 (0.26 to 0.30) | 0.28 (0.26 to 0.30) |
+| `--resume`, 8 x 4, 20 million | 0.78 (0.78 to 0.81) | 0.79 (0.77 to 0.85) |
+| An array's commit in memory, 4 x 4, 64 MB each | 0.12 (0.11 to 0.13) | 0.11 (0.11 to 0.12) |
+| A hash map's commit | 0.14 (0.12 to 0.14) | 0.12 (0.12 to 0.14) |
+| An array's restore | 0.53 (0.47 to 0.56) | 0.52 (0.50 to 0.57) |
+| A hash map's restore | 0.39 (0.35 to 0.41) | 0.92 (0.86 to 0.97) |
+| An array's commit to a directory on the local disk, 16 MB each | 0.18 (0.17 to 0.21) | 0.17 (0.17 to 0.18) |
+| A hash map's commit there | 0.17 (0.15 to 0.17) | 0.17 (0.16 to 0.17) |
+| 20 million updates of an `Array`, 4 x 4 | 0.30 (0.26 to 0.31) | 0.27 (0.22 to 0.31) |
+| ... with a pause limit | 0.31 (0.24 to 0.32) | 0.31 (0.30 to 0.34) |
+| As many questions of a `Gather` | 1.08 (0.90 to 1.29) | 1.02 (0.96 to 1.27) |
+| ... with a pause limit | 1.00 (0.98 to 1.18) | 1.17 (1.02 to 1.27) |
+| `relay-kmer count`, 300 million bases on 32 processes | 0.30 (0.29 to 0.31) | 0.32 (0.31 to 0.32) |
+| `relay-kmer unitigs` | 1.28 (1.25 to 1.30) | 1.40 (1.36 to 1.47) |
+
+The main job's medians are 1% to 4% slower, and every range overlaps. Commits are level, to a directory too. **A job of 4,096 processes on one machine takes 2.5 s longer to start and end, a hash map's restore 2.3 times as long,
+`unitigs` 10% longer and `count` 5%.** With a pause limit, containers may be up to a sixth slower (450, 451), though those ranges overlap too. A commit from Python was not timed again.

@@ -1,5 +1,7 @@
 // Sound, damaged, repeated and missing messages and loose bytes arrive at a Channel, in pieces,
 // with or without a handshake. It returns exactly the messages that came before the first flaw.
+#include <sys/socket.h>
+
 #include <algorithm>
 
 #include "peers.hpp"
@@ -44,6 +46,8 @@ class Wiretap {
   }
 
   void finish() {
+    // A close alone may take effect later, while another process looks at this one in /proc.
+    ::shutdown(socket_.descriptor().number(), SHUT_RDWR);
     socket_ = {};
     listen();
     require(channel_->is_closed(), "a channel closes when its peer does");
