@@ -12,3 +12,5 @@ And a process without a limit of its own gives no such sign, so it can be named 
 **Left to try.** The control thread could ask for a turn ten times a second, which the next update would take. That changes when handlers run, and was not built.
 
 **Test.** `known_bugs.452-slow_updater_passes_the_limit`.
+
+**Beside it.** Updates after a failure show no life, or one that ignores the failure would hang the regroup. So a healthy process that goes on updating past the limit is then named, as it was before bug 451. That has no case of its own.

@@ -14,4 +14,4 @@ Rank 1's `prog A` failed to join, and its `prog B` joined the others' `prog A`. 
 **Test.** `launcher.test_loops_in_a_step`, `test_so_it_is_after_a_job_of_one_in_between`.
 
 **Attempt to break it.** No loop with the same command on all ranks was newly refused, but for a second try with other arguments. A few jobs whose ranks have different commands now need a name. For what still mixed, see [bug 465](bug-465-orphan-joins-a-later-sample.md).
-A job of one also left the notes of its own killed helpers, so a legal script was refused. It removes those again (`test_a_job_of_one_may_have_had_a_helper_that_was_killed`).
+A job of one also leaves the notes of its own killed helpers, so one more legal script needs a name. To remove all later notes was tried (8a6de2a) and undone: a driver's samples are its children too, and mixed again.

@@ -15,3 +15,6 @@ And if a program's second join failed, the next sample joined the others' second
 
 **Not mended,** and part of [bug 300](../README.md#known-issues), with no cases of their own: a program that is killed between two jobs of its own looks like one that has finished. One that falls back to a job of one
 removes the note of the job that it missed. And bug 460 remains for a program in its shell's background. The last two were not tried.
+
+**Attempt to break it.** Two legal orphans were refused: one that sets `RELAY_JOB_NAME` itself, and one whose shell had ended, and whose note another launch had swept away. Both are mended, with tests.
+A detached program whose own fork or child has had a job first still needs a name.

@@ -210,8 +210,10 @@ void note_wish_to_join() {
 
 void refuse_if_overtaken() {
   const History* const kept = history();
-  if (kept == nullptr || !kept->noted_at || kept->has_arrived) return;
+  if (kept == nullptr || !kept->noted_at || kept->has_arrived || has_name()) return;
   if (kept->own.program.id != ::getpid() || !kept->is_orphan()) return;
+  // Any launch removes the notes of a shell that has ended.
+  if (kept->own.shell.is_over()) return;
   if (::access(kept->path_of(kept->own).c_str(), F_OK) == 0) return;
   throw StartupError(
       "this program has outlived its wrapper, and its rank has been in a later job since. If it is "
@@ -244,13 +246,12 @@ void note_arrival(bool is_alone) {
   History* const kept = history();
   if (kept == nullptr) return;
   kept->has_arrived = true;
-  if (is_alone) kept->remove(kept->own);
+  if (is_alone) return kept->remove(kept->own);
   // The shell may have gone on without this program, and those that followed may miss their jobs.
   const bool is_orphan = kept->is_orphan();
   for (const Note& note : kept->notes()) {
-    if (!note.has_the_rank_of(kept->own)) continue;
-    // Otherwise the later ones are its helpers'.
-    if (kept->is_later_than_own(note) ? !is_orphan : !is_alone) kept->remove(note);
+    if (note.has_the_rank_of(kept->own) && !(is_orphan && kept->is_later_than_own(note)))
+      kept->remove(note);
   }
 }
 

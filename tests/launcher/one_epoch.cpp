@@ -36,12 +36,6 @@ int main(int argc, char** argv) {
         return 1;
       }
     }
-    if (ending == std::string{"help-and-join-alone"}) {
-      ::usleep(100'000);  // For the coarse times of files.
-      static_cast<void>(!std::system("BEFORE_JOINING=crash $PROGRAM work 2>/dev/null"));
-      ::setenv("RELAY_LAUNCHER", "none", 1);
-      relay::Job::join();
-    }
     if (ending == std::string{"hang"} || ending == std::string{"dawdle"}) {
       ::dprintf(::creat("hanging", 0600), "%d", ::getpid());
       while (::access("hanging", F_OK) == 0) ::usleep(10000);
@@ -52,6 +46,7 @@ int main(int argc, char** argv) {
     }
     if (ending != std::string{"dawdle"}) return 1;
   }
+  if (argc > 1 && argv[1] == std::string{"name-itself"}) ::setenv("RELAY_JOB_NAME", "own", 1);
   relay::JobOptions options;
   if (argc > 1 && argv[1] == std::string{"endless-timeouts"})
     options.timeout = options.pause_limit = std::chrono::milliseconds::max();

@@ -79,13 +79,24 @@ class LoopsInAStep(unittest.TestCase):
         self.assert_done("$PROGRAM B", own, "$PROGRAM B")
         self.assertIn("has outlived its wrapper", (self.folder / "errors").read_text())
 
+    def test_but_not_if_it_has_named_its_job(self):
+        late = "BEFORE_JOINING=dawdle $PROGRAM name-itself; touch ended"
+        own = (f"( ( ({late}) >/dev/null; true); true) & {AWAIT_HANG}; kill -KILL $!; wait; "
+               "$PROGRAM B; rm hanging; until [ -e ended ]; do sleep 0.01; done")
+        others = "$PROGRAM B; $PROGRAM name-itself >/dev/null"
+        self.assert_done(others, own, others)
+
+    def test_nor_if_its_shell_has_ended_and_another_launch_has_come(self):
+        shell = self.start(1, f">out 2>&1 BEFORE_JOINING=dawdle $PROGRAM A & {AWAIT_HANG}")
+        programs.finish(shell)
+        programs.finish(self.start(0, f"{EXIT} other; true"))
+        (self.folder / "hanging").unlink()
+        for rank in [self.start(rank, "$PROGRAM A") for rank in (0, 2)]:
+            self.assertEqual(programs.finish(rank).stdout, "done\n")
+
     def test_a_programs_second_join_that_fails_is_a_missed_job(self):
         self.assert_refused(1, "$PROGRAM fail-again >/dev/null; $PROGRAM B",
                             "$PROGRAM A >/dev/null; $PROGRAM fail-again")
-
-    def test_a_job_of_one_may_have_had_a_helper_that_was_killed(self):
-        own = "BEFORE_JOINING=help-and-join-alone $PROGRAM; $PROGRAM lead"
-        self.assert_done(own, "$PROGRAM work", "$PROGRAM work")
 
     def test_a_program_may_outlive_a_helper_that_began_after_it(self):
         own = (f"BEFORE_JOINING=dawdle $PROGRAM lead & lead=$!; {AWAIT_HANG}; sleep 0.1; "
