@@ -81,3 +81,6 @@ It is probably the cost of [bug 67](bug-67-cut-and-pause-limit.md)'s fix, which 
 
 **Attempt to break it.** The two seeds that first showed it pass, as do 2,500 fresh ones of `troubled-ballots` at 30 s. On real sockets, a host whose peers died
 while it was paused kept every promise. It was broken no further than is said above.
+
+**Five more seeds,** of 1,000,000 at 1e597f6, are late, and are so at dd3a727 too. All are signed and have a pause; none was traced. At a timeout of 10 s, 2421412559 is 0.3 s late. At 2 s, 2978787657 is 1.7 s late,
+2978766750 3.5 s, 2978827960 13.5 s and 2978816353 15.4 s. The last three have a freeze of 20 s, and the last has a case.

@@ -64,3 +64,10 @@ That TCP had backed off and the freeze took its one try in between is inferred: 
 
 **Attempt to break the fix of the short list.** 439 real jobs with about 2,900 faults, aimed at an agent that wakes without a quorum, gave no wrong list and no hang. They did not reproduce the seed's held-up report.
 An agent that wakes behind a one-way cut to its only ally is told a timeout after it wakes, as it was before.
+
+**Of 1,000,000 fresh mixed seeds at 1e597f6, seven broke a rule,** each just as it does at dd3a727. None named a healthy host. Five are late news ([bug 142](bug-142-rare-late-news.md)).
+
+- In 3061707999, at 10 s, a list lacks a lost rank, with no pause. Rank 7 crashes, its agent reports a broken link, and its host loses power before it has seen the crash. Then four of the other five agents are killed.
+  The last has no quorum, and rules alone 0.35 s later, on that old report. Its processes can't regroup, but their list lacks that host.
+  **Left to try:** an agent that rules alone waits for a fresh answer, or the timeout, from each agent that it would keep, whether it was paused or not. That was not built.
+- In 2978813106, at 2 s and signed, a machine freezes for 1.988 s, a launcher is stopped, and a majority is refused. It was not traced, and looks like [bug 190](bug-190-cut-just-under-the-timeout.md).

@@ -23,3 +23,5 @@ To keep it sooner would also count a rank that the verdict then excludes. It is 
 - The cut-off side's verdict could reach the writer after the cut had healed, and displace the job's own. The file then named the survivors as lost. The writer's own verdict now has the last word (`Summary.TheWritersVerdictReplacesThatOfTheOtherSide`).
 - The kept failures were not passed on to other hosts (`AccountStore.PassesOnTheFailuresThatAWriterKeptLater`).
 - A file that passed `ulimit -f` killed its writer (`test_a_limit_on_the_size_of_files_kills_nobody`).
+
+Those mends were attacked with 166 random cuts and pauses, and every `done` file agreed with what the survivors were told.

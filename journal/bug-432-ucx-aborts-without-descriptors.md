@@ -14,3 +14,5 @@ That transport, which only test builds have, also takes one or two for each link
 **Cost.** 128 system calls for each conveyor over UCX, and a process with fewer spare descriptors than that 64 is refused one.
 
 **Attempt to break it.** At first Relay made sure of twelve. No limit then gave an abort on one port, but two did with two ports.
+
+A second tester found no abort at 16 limits. A job of two nodes now needs a `ulimit -n` of 82, where 32 did.

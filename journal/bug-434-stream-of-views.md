@@ -1,4 +1,4 @@
-# Bug 434: Python's `stream` sent altered values from a list of views
+# Bug 434: Python's `stream` sent altered values from a list of views (partly open)
 
 **Found by** a tester of the clients.
 
@@ -15,3 +15,5 @@ Their batches are read as they are when they are fetched, and the page now says 
 
 **Attempt to break it.** Eight other shapes of batch were right. A `memoryview` of counters, or a list of rows, inside a list of batches is still read when its turn comes, as from a generator; the page says so.
 A batch that is itself a view of two rows was too, and is now copied, with no test.
+
+**Left to try.** To unwrap those two first, and to copy them too. `known_bugs.434-stream_of_memoryviews` shows the first.

@@ -26,3 +26,5 @@ And while one makes updates, another that computes for longer than the limit is 
 
 **Attempt to break it.** Updates that were dropped after a failure counted too, so a process that ignored one held up the regroup for ever. That is mended, with a test. Bug 452 is not.
 The fix stays, since to name healthy processes with no fault was worse. One case of the new test failed on a single core, from a wrong assumption; it now updates its own rank, as its tester proposed.
+
+A second reader found that case as strict as before, and the hang mended for four kinds of update.

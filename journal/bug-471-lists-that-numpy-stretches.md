@@ -1,4 +1,4 @@
-# Bug 471: Python still altered some lists as it converted them
+# Bug 471: Python still altered some lists as it converted them (partly open)
 
 **Found by** a tester of the clients.
 
@@ -14,3 +14,7 @@
 
 **Attempt to break it.** An array or a range that was too short, a short list of records, and a number for a nested record were still stretched. Those are refused now too.
 Two lossless oddities are refused as well: numbers for a union dtype, and a flat list for a field of shape `(1, 3)`. A list of named tuples takes about 1.8 times as long to convert.
+
+A second tester had 33,357 well-formed lists pass unaltered. An array of integers for a field that holds several records is still stretched, which was not mended.
+
+**Left to try.** To refuse a plain array where a field holds records. `known_bugs.471-integers_for_a_field_of_records` shows it.

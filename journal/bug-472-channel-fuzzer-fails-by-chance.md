@@ -8,3 +8,5 @@
 Beside a loop that does so, it failed within 2 s, twice of twice.
 
 **Fix.** The fuzzer shuts the socket down before it closes it. It then passed 30 s beside that loop. No check has changed.
+
+**A second reader** found it as strict as before.

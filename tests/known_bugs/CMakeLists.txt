@@ -98,6 +98,8 @@ if(TARGET relay_python)
   add_known_bug_of_python(169 bystander_slows_the_loop)
   add_known_bug_of_python(171 deadlocks_that_are_not_certain)
   add_known_bug_of_python(192 progress_between_phases)
+  add_known_bug_of_python(434 stream_of_memoryviews)
+  add_known_bug_of_python(471 integers_for_a_field_of_records)
   add_known_bug_of_python(216 error_exit_instead_of_regrouping)
 endif()
 
