@@ -114,8 +114,13 @@ int relay_job_join_group(const relay_group* group, const relay_job_options* opti
                          relay_job** job);
 
 /* Leaves the job in good order. To exit without this, or without freeing the job and all of its
- * conveyors, counts as a crash. */
+ * conveyors, counts as a crash. To call it instead of regrouping is the only way to drop out
+ * without being in a list. */
 int relay_job_leave(relay_job* job);
+
+/* For an exit handler, which can't know how the program ended. Leaves as freeing the job and its
+ * conveyors does: in good order, but any that go on are told that this process was lost. */
+int relay_job_leave_at_exit(relay_job* job);
 
 /* NULL is ignored. Conveyors may outlive the handle that they were made from. */
 void relay_job_free(relay_job* job);

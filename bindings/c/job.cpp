@@ -90,6 +90,13 @@ int relay_job_leave(relay_job* job) {
   });
 }
 
+int relay_job_leave_at_exit(relay_job* job) {
+  return guarded([&]() -> int {
+    job_of(job).leave_at_exit();
+    return RELAY_OK;
+  });
+}
+
 void relay_job_free(relay_job* job) {
   delete job;
 }

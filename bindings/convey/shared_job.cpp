@@ -17,7 +17,7 @@ pid_t joined_process = 0;
 
 void leave() {
   // A forked child inherits the exit handlers, but has no part in the job.
-  if (::getpid() == joined_process) relay_job_leave(joined_job);
+  if (::getpid() == joined_process) relay_job_leave_at_exit(joined_job);
 }
 
 /// Otherwise the program would push to one PE and Relay would deliver to another.
@@ -60,7 +60,7 @@ void abort_and_wait(const char* message) {
 void give_up(const char* call, const char* message) {
   std::fprintf(stderr, "%s: rank %d gives up, because the epoch failed: %s\n", call,
                relay_job_rank(joined_job), message);
-  // In good order, so that the others don't count this process among the lost.
+  // In good order, so that the others don't count this process in the same list.
   leave();
   // Without the exit handlers of MPI or OpenSHMEM, which may wait for a process that is gone.
   std::fflush(nullptr);

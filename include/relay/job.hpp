@@ -88,10 +88,14 @@ class Job {
   [[nodiscard]] std::optional<Failure> run_with_recovery(const std::function<Status(Job&)>& phase,
                                                          const RecoveryOptions& options = {});
 
-  /// Hands on the outcomes that this process knows, and leaves in good order. The same happens
-  /// when the last Job and conveyor of this process are destroyed. Exiting without either, by
-  /// std::exit() for one, counts as a crash.
+  /// Hands on the outcomes that this process knows, and leaves in good order. To call it instead of
+  /// regroup() is the only way to drop out without being in a list. Destroying the last Job and
+  /// conveyor leaves in good order too, but any that go on are told that this process was lost.
+  /// Exiting without either, by std::exit() for one, counts as a crash.
   void leave();
+  /// For an exit handler, which can't know how the program ended: leaves as destroying the job
+  /// does.
+  void leave_at_exit();
 
  private:
   friend class ConveyorBase;
@@ -102,8 +106,6 @@ class Job {
   Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
 
   Failure await_failure();
-  /// For a language whose exceptions do not unwind through this object.
-  void leave_by_exception();
   /// The one in which this process came into the job.
   int first_generation() const;
   /// The same on all sides of this run of the job, or 0 if it can have only one.

@@ -88,16 +88,16 @@ Session& Session::open(const Job& job) {
   return *all_sessions().emplace_back(new Session{job});
 }
 
-void Session::leave_all(bool is_by_exception) {
+void Session::leave_all() {
   const std::vector<Session*> sessions = all_sessions();
   const WithoutGil released;
   for (Session* const session : sessions) {
     if (session->process_id_ != ::getpid()) continue;
-    run_interruptibly([session, is_by_exception] {
+    run_interruptibly([session] {
       const Waiting waiting{session->waiting_threads_};
       const Turn place{session->queue_, patience_at_exit};
       const Turn turn{session->turn_, patience_at_exit};
-      if (turn) is_by_exception ? session->job_.leave_by_exception() : session->job_.leave();
+      if (turn) session->job_.leave_at_exit();
     });
   }
 }

@@ -56,7 +56,7 @@ class Session {
  public:
   static Session& open(const Job& job);
   /// Leaves every job that is not in the middle of a call. The others see the rest as crashed.
-  static void leave_all(bool is_by_exception);
+  static void leave_all();
 
   /// For work that waits for nobody. Runs it in this thread's turn, without the GIL.
   template <typename Work>

@@ -108,7 +108,10 @@ class Job:
                 self._native = self._native.recover(options, max_regroups)
 
     def leave(self):
-        """Leaves now. An epoch that the others are in, or begin later, names this process lost."""
+        """Leaves now. An epoch that the others are in, or begin later, names this process lost.
+
+        To call this instead of regroup() is the only way to drop out without being in a list.
+        """
         self._native.leave()
 
     def __repr__(self):
@@ -124,7 +127,7 @@ def _regroup_options(replacement_wait, allow_minority):
 
 @functools.cache
 def _leave_when_the_script_ends():
-    atexit.register(_native.leave_all, False)
+    atexit.register(_native.leave_all)
     report = sys.excepthook
 
     # Python waits for a script's other threads before it exits, perhaps for ever.
@@ -134,6 +137,6 @@ def _leave_when_the_script_ends():
         finally:
             is_interactive = hasattr(sys, "ps1") or sys.flags.inspect
             if not is_interactive:
-                _native.leave_all(True)
+                _native.leave_all()
 
     sys.excepthook = report_and_leave

@@ -77,6 +77,7 @@ void Agent::step(Time now) {
     // Before a newcomer hears that it is in, since it may write the statistics at once.
     note_members();
     for (const AgentCore::Notice& notice : notices) deliver(notice);
+    if (is_vacated()) core_->leave(now);
     if (client_.directory() && !has_said_connected_ && core_->is_connected()) {
       has_said_connected_ = true;
       client_.send(Connected{});
@@ -249,6 +250,15 @@ void Agent::note_exit(int serial, const std::string& how) {
 
 bool Agent::has_processes() const {
   return std::ranges::any_of(guests_, [](const Guest& guest) { return !guest.has_gone; });
+}
+
+/// Its processes may go on with work of their own for any time. A side process ends with its last
+/// member, and needs no such rule.
+bool Agent::is_vacated() const {
+  const auto is_done = [](const Guest& guest) {
+    return !guest.channel && (guest.ledger || guest.has_gone);
+  };
+  return !is_side_process_ && std::ranges::all_of(guests_, is_done) && core_->is_vacated();
 }
 
 void Agent::release_processes() {

@@ -155,6 +155,7 @@ class Agent {
   void answer(int serial);
   void listen_to(Guest& guest, Time now, bool checks_life);
   bool has_exited_in_order(const Guest& guest) const;
+  bool is_vacated() const;
   void deliver(const AgentCore::Notice& notice);
 
   os::Poller& poller_;

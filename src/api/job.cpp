@@ -140,8 +140,8 @@ void Job::leave() {
   process_->leave();
 }
 
-void Job::leave_by_exception() {
-  process_->leave({.is_by_exception = true});
+void Job::leave_at_exit() {
+  process_->leave({.is_implicit = true});
 }
 
 }  // namespace relay

@@ -51,7 +51,7 @@ Process::Process(const JobOptions& options, const std::optional<Group>& group)
 
 Process::~Process() {
   if (is_inherited()) static_cast<void>(control_.release());
-  leave({.is_by_exception = std::uncaught_exceptions() > exceptions_at_start_});
+  leave({.is_implicit = true});
 }
 
 void Process::show_life() {
@@ -158,7 +158,7 @@ void Process::leave(Leave notice) {
   logbook().catch_up();
   observer_.close(has_finished, [&](bool awaits_ruling) {
     control_->run([&](ControlPlane& plane, Time) {
-      plane.resign({notice.is_by_exception, awaits_ruling});
+      plane.resign({notice.is_implicit, awaits_ruling});
       return true;
     });
   });

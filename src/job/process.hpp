@@ -3,7 +3,6 @@
 #pragma once
 
 #include <atomic>
-#include <exception>
 #include <functional>
 #include <map>
 #include <memory>
@@ -69,7 +68,6 @@ class Process {
   JobOptions options_;
   Timeouts timeouts_;
   int process_id_;
-  int exceptions_at_start_ = std::uncaught_exceptions();
   AgentClient agent_;
   Doorbell doorbell_;
   std::shared_ptr<SharedLedger> ledger_memory_ = std::make_shared<SharedLedger>();

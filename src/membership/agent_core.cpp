@@ -80,7 +80,7 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
     process.standing.is_carrying_on = false;
   } else if (const auto* const leave = std::get_if<Leave>(&message)) {
     process.has_left = true;
-    process.has_left_by_exception = leave->is_by_exception;
+    process.has_called_leave = !leave->is_implicit;
     process.has_left_excluded = process.rank && membership_->is_excluded(*process.rank);
     process.awaits_ruling = leave->awaits_ruling && process.rank;
     note_exit(incarnation);
@@ -106,7 +106,7 @@ void AgentCore::report_exit(const Process& process) {
   if (!process.has_left)
     return raise_alarm(process.has_exited_in_order ? exit_cause() : crash_cause());
   if (!process.was_refused) report.left.insert(*process.rank);
-  if (process.has_left_by_exception) report.thrown_out.insert(*process.rank);
+  if (!process.was_refused && process.has_called_leave) report.withdrawn.insert(*process.rank);
   if (has_told_ruling_) report.dismissed.insert(*process.rank);
   if (report.cause) return;
   auto [done, possible, made] = process.ledger->read();
@@ -219,6 +219,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
       repeat_to(event.peer, now);
     }
   }
+  if (farewell_) refuse_applicants("this node has left the job, as all its members have");
   if (!roster_ || farewell_) return std::exchange(notices_, {});
 
   answer_for_the_gone();
@@ -642,13 +643,8 @@ void AgentCore::look_after_applicants(Time now) {
     std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });
   }
   JoinRequest request{applicants()};
-  if (!request.applicants.empty() && !has_members_left()) {
-    for (auto& [incarnation, process] : processes_) {
-      if (!process.is_waiting_to_join()) continue;
-      refuse(process, "no member of the job is left, or none can be reached");
-      process.is_present = false;
-    }
-  }
+  if (!request.applicants.empty() && !has_members_left())
+    refuse_applicants("no member of the job is left, or none can be reached");
   if (membership_) return;
   for (const AgentId peer : mesh_.peers()) {
     if (mesh_.status_of(peer).is_connected) request.connected.push_back(peer);
@@ -685,6 +681,15 @@ bool AgentCore::is_needed(bool can_be_replaced) const {
          membership_->needs_own_vote(can_be_replaced) && has_members_left();
 }
 
+bool AgentCore::is_vacated() const {
+  const auto has_gone_in_order = [](const auto& entry) {
+    const Process& process = entry.second;
+    return !process.is_present && (process.has_left || !process.rank);
+  };
+  return membership_ && !electorate_->ranks_of(membership_->self()).empty() &&
+         std::ranges::all_of(processes_, has_gone_in_order) && !is_needed();
+}
+
 void AgentCore::leave(Time now) {
   if (farewell_) return;
   for (const auto& [incarnation, process] : processes_) note_exit(incarnation);
@@ -714,6 +719,14 @@ void AgentCore::refuse(Process& process, std::string why) {
   process.was_refused = true;
   process.standing.is_carrying_on = false;
   notices_.push_back({{process.standing.member.incarnation}, Refusal{std::move(why)}});
+}
+
+void AgentCore::refuse_applicants(const char* why) {
+  for (auto& [incarnation, process] : processes_) {
+    if (!process.is_waiting_to_join()) continue;
+    refuse(process, why);
+    process.is_present = false;
+  }
 }
 
 void AgentCore::tell_members(ToProcess message) {

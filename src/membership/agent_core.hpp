@@ -85,6 +85,9 @@ class AgentCore {
 
   /// An agent whose processes have been lost still has a vote, which the survivors may need.
   bool is_needed(bool can_be_replaced = true) const;
+  /// Whether all its members have left in good order, and nobody here waits to be admitted. It
+  /// should then say farewell, so that whatever becomes of it later costs the others no vote.
+  bool is_vacated() const;
   /// Says farewell. Any process that is still here is lost. Keep stepping until has_left().
   void leave(Time now);
   bool has_left() const;
@@ -97,7 +100,7 @@ class AgentCore {
     std::optional<Rank> rank;
     bool is_present = true;
     bool has_left = false;
-    bool has_left_by_exception = false;
+    bool has_called_leave = false;
     /// It had been named lost by then, as for the pause limit, so it did not choose to go.
     bool has_left_excluded = false;
     /// See Leave.
@@ -162,6 +165,7 @@ class AgentCore {
   void tell_processes();
   void look_after_applicants(Time now);
   void refuse(Process& process, std::string why);
+  void refuse_applicants(const char* why);
   void tell_members(ToProcess message);
 
   Mesh mesh_;

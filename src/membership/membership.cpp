@@ -124,7 +124,7 @@ bool Membership::is_well_formed(const Report& report) const {
     return (sets.fits(electorate_.size()) && ...);
   };
   return report.exited.fits(roster_.size()) && report.left.fits(roster_.size()) &&
-         report.thrown_out.fits(roster_.size()) && report.crashed.fits(roster_.size()) &&
+         report.withdrawn.fits(roster_.size()) && report.crashed.fits(roster_.size()) &&
          report.dismissed.fits(roster_.size()) && report.expelled.fits(roster_.size()) &&
          (!report.told || is_well_formed(*report.told)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched);
@@ -438,12 +438,11 @@ std::optional<Ruling> Membership::ruling_of_the_other_side() const {
 }
 
 bool Membership::may_rule_alone(Time now) {
-  // A report from before this agent's own pause may not be the last of one that has ended since.
-  // But to be paused again and again must not put off the ruling for ever.
-  const Time since = std::min(mesh_.woken_at(), ruling_ready_at_);
+  // No ballot shows who is still there, and a report may be from a host that has been lost since.
+  // So each that this ruling would keep must answer afresh, or time out.
   AgentSet awaited = staying() - reported_;
   for (const int agent : staying().ranks()) {
-    if (status_of(agent).answered_at < since) awaited.insert(agent);
+    if (status_of(agent).answered_at < ruling_ready_at_) awaited.insert(agent);
   }
   if (!are_paused(awaited - timed_out_, ruling_ready_at_, now)) return false;
   if (awaits_the_other_side(now)) return false;
@@ -583,10 +582,10 @@ Succession Membership::draw_succession(const Wishes& wishes) const {
     succession.applicants.insert(succession.applicants.end(), applicants.begin(), applicants.end());
   }
   if (model == nullptr) model = judging_.decision() ? &*judging_.decision() : &*told_;
-  // To leave instead of regrouping is how a job shrinks, unless an exception is the reason.
-  succession.unlisted = succession.lost - model->verdict.lost - (own_.left - own_.thrown_out);
+  // To call leave() instead of regrouping is how a job shrinks. Any other end is in a list.
+  succession.unlisted = succession.lost - model->verdict.lost - own_.withdrawn;
   for (const Report& report : reports_)
-    succession.unlisted = succession.unlisted - (report.left - report.thrown_out);
+    succession.unlisted = succession.unlisted - report.withdrawn;
   return succession;
 }
 

@@ -81,8 +81,6 @@ class Mesh {
   /// Reads, calls and judges. `ping` is what to send to a silent peer.
   std::vector<Event> step(const wire::Bytes& ping, Time now);
   Time deadline() const { return deadline_; }
-  /// The end of this agent's last pause.
-  Time woken_at() const { return woken_at_; }
   /// If it can't be sent now, an Event says when to try again.
   void send(AgentId peer, const wire::Bytes& message, Time now);
   /// From now on a connection that works is not replaced by a signed one. A peer that has the

@@ -49,8 +49,8 @@ struct Report {
   RankSet exited;
   /// Of those, the ones that left in good order, and not for being refused a regroup.
   RankSet left;
-  /// Of those that left, the ones that did because of an exception.
-  RankSet thrown_out;
+  /// Of those that left, the ones that called leave(). Only they may drop out without a list.
+  RankSet withdrawn;
   /// Of those that exited, the ones that neither left nor ended in order.
   RankSet crashed;
   /// Of those that exited, the ones that left in good order once they had a ruling.
@@ -94,7 +94,7 @@ struct Report {
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
                     self.told, self.is_ready, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
-                    self.left, self.thrown_out, self.crashed);
+                    self.left, self.withdrawn, self.crashed);
   }
 };
 
@@ -237,11 +237,12 @@ struct ProvenLink {
 };
 
 struct Leave {
-  bool is_by_exception = false;
+  /// The program has not called leave(): it is ending, or has let go of the job.
+  bool is_implicit = false;
   /// It stays to hear the ruling, for the statistics, and then says this again.
   bool awaits_ruling = false;
 
-  static auto fields(auto& self) { return std::tie(self.is_by_exception, self.awaits_ruling); }
+  static auto fields(auto& self) { return std::tie(self.is_implicit, self.awaits_ruling); }
 };
 
 /// The application has been told that the generation failed.

@@ -60,6 +60,11 @@ class Failure(unittest.TestCase):
         self.assertEqual(self.result.stdout.count("finished"), len(SURVIVORS), self.result.stderr)
         self.assertEqual({self.exit_codes[rank] for rank in SURVIVORS}, {0})
 
+    def test_one_that_exits_instead_of_regrouping_is_in_the_next_list(self):
+        self.run_victim("another_exits_instead_of_regrouping")
+        self.assertEqual(self.result.stdout.count("finished"), len(SURVIVORS) - 1,
+                         self.result.stderr)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -105,6 +105,17 @@ static void killed_and_the_others_regroup(void) {
   puts("finished");
 }
 
+static void another_exits_instead_of_regrouping(void) {
+  CHECK(run_careful_loop() == convey_error_FAILED);
+  if (shmem_my_pe() == 0) exit(3);
+  CHECK(relay_job_regroup(convey_job(), NULL) == RELAY_OK);
+  CHECK(run_careful_loop() == convey_error_FAILED);
+  relay_failure failure;
+  CHECK(relay_job_failure(convey_job(), &failure) == 1);
+  CHECK(failure.lost_count == 1 && failure.lost[0] == 0);
+  puts("finished");
+}
+
 // No item can be that large, which only the victim finds out.
 static void meets_an_error_of_its_own(void) {
   convey_t* const open = convey_new(SIZE_MAX, 0, NULL, convey_opt_SURVIVE);
@@ -138,6 +149,7 @@ int main(int argc, char** argv) {
       SCENARIO(begins_with_another_size),
       SCENARIO(killed_and_the_error_is_missed),
       SCENARIO(killed_and_the_others_regroup),
+      SCENARIO(another_exits_instead_of_regrouping),
       SCENARIO(meets_an_error_of_its_own),
       SCENARIO(has_another_number_in_shmem),
   };

@@ -176,6 +176,14 @@ class LateLosses(RecoveryTest):
         self.assert_next_list({launcher: survivors}, [thrower, *survivors], [0])
         self.regroup({launcher: survivors}, 2)
 
+    def test_so_is_one_that_returns_from_main_with_any_code(self):
+        launcher, (failing, finishing, leaver, *survivors) = self.start_and_lose_the_first(6)
+        self.order(launcher, [leaver], "leave")
+        self.order(launcher, [leaver, failing], "exit 1")
+        self.order(launcher, [finishing], "exit 0")
+        self.assert_next_list({launcher: survivors}, [failing, finishing, *survivors], [0, 1])
+        self.regroup({launcher: survivors}, 2)
+
     def test_so_it_is_on_another_node_in_a_regroup_that_no_loss_called_for(self):
         launchers = [self.start_pair_on(node, 2) for node in range(2)]
         pair, (survivor, thrower) = (launcher.events("joined", 2) for launcher in launchers)
@@ -198,6 +206,44 @@ class LateLosses(RecoveryTest):
         events = sorted(map(json.loads, launcher.lines(3)), key=lambda event: event["rank"])
         self.assertEqual(values(events, "event"), ["obeyed", "regrouped", "regrouped"])
         self.assertEqual(values(events[1:], "members"), [values(survivors, "incarnation")] * 2)
+
+
+class NodesThatHaveLeft(RecoveryTest):
+    """The lower of two nodes, which would win a tie, has left the job. Its processes run on."""
+
+    def start_and_leave(self, *flags):
+        left, staying = (self.start_pair_on(node, 2, *flags) for node in range(2))
+        leavers, survivors = (launcher.events("joined", 2) for launcher in (left, staying))
+        self.order(left, leavers, "leave")
+        # The list comes only after the agent of the leavers has had its say.
+        self.regroup({staying: survivors}, 1)
+        return left, leavers, staying, survivors
+
+    def test_its_launcher_may_be_killed_before_the_others_regroup(self):
+        left, staying = (self.start_pair_on(node, 2) for node in range(2))
+        leavers, survivors = (launcher.events("joined", 2) for launcher in (left, staying))
+        self.order(left, leavers, "leave")
+        self.order(staying, survivors[:1], "regroup 0 0")
+        self.assertEqual(values(self.order(staying, survivors[1:], "await-failure"), "lost"),
+                         [[0, 1]])
+        os.kill(left.pid, signal.SIGKILL)
+        left.finish()
+        self.order(staying, survivors[1:], "regroup 0 0")
+        self.assertEqual(values(staying.events("regrouped", 2), "members"),
+                         [values(survivors, "incarnation")] * 2)
+        self.assert_ends(staying, survivors, 0)
+
+    def test_both_launchers_end_well_however_late_the_leavers_exit(self):
+        left, leavers, staying, survivors = self.start_and_leave()
+        self.assert_ends(staying, survivors, 0)
+        self.assert_ends(left, leavers, 0)
+
+    def test_a_replacement_is_refused_there(self):
+        left, leavers, staying, survivors = self.start_and_leave("--restart")
+        self.kill(leavers[:1])
+        left.events("joined", 1)
+        self.assertIn("this node has left the job", left.events("refused", 1)[0]["message"])
+        self.assert_ends(staying, survivors, 0)
 
 
 class Replacements(RecoveryTest):

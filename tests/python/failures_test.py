@@ -53,7 +53,7 @@ class Recovery(unittest.TestCase):
 
         self.assertEqual(run(program).results, {rank: [[[0], [2]], 2] for rank in (1, 3)})
 
-    def test_so_is_an_uncaught_exception_after_the_first_list_but_not_an_exit(self):
+    def test_so_is_any_end_after_the_first_list_but_a_call_of_leave(self):
         def program():
             import sys
             named = []
@@ -64,10 +64,13 @@ class Recovery(unittest.TestCase):
                 try:
                     relay.Conveyor(job, np.int64).exchange(targets=0, items=[1])
                 except relay.JobFailed as failure:
+                    if launch_rank == 3:
+                        sys.excepthook = sys.__excepthook__
                     if launch_rank in (2, 3):
                         raise ZeroDivisionError from None
-                    if launch_rank == 4:
-                        sys.last_value = failure  # As pytest leaves it after a test that failed.
+                    if launch_rank == 6:
+                        job.leave()
+                    if launch_rank in (4, 6):
                         sys.exit(3)
                     named.append([job.launch_rank(rank) for rank in failure.lost])
                     raise
@@ -75,7 +78,8 @@ class Recovery(unittest.TestCase):
             relay.Job.join().run_with_recovery(phase, max_regroups=1)
             return named
 
-        self.assertEqual(run(program, processes=6).results, {rank: [[0], [2, 3]] for rank in (1, 5)})
+        self.assertEqual(run(program, processes=7).results,
+                         {rank: [[0], [2, 3, 4]] for rank in (1, 5)})
 
     def test_an_abort_is_not_retried(self):
         def program():

@@ -50,12 +50,17 @@ add_planted_bug(sleeping-kernel "Accuracy: rank [^\n]* which is healthy")
 add_planted_bug(forged-close "Accuracy: rank [^\n]* which is healthy")
 add_planted_bug(minority-goes-on "Quorum: generation")
 add_planted_bug(false-refusal "Quorum: process [0-9]+ was refused")
+add_planted_bug(silent-exit "P4: process [0-9]+ is told of a loss in no list")
+add_sim_test(catches_late-farewell sim --seed 1 --runs 20 --story launcher-dies-after-its-ranks-left
+             --plant late-farewell)
+set_tests_properties(sim.catches_late-farewell PROPERTIES
+                     PASS_REGULAR_EXPRESSION "Quorum: agent 0 keeps its vote")
 
 foreach(story dead-link-after-exits crash-hidden-beside-a-sleeper
         crash-hidden-beside-a-dead-link dead-link-beside-sleepers
         dead-link-beside-late-sleepers dead-link-beside-random-sleepers
         dead-link-beside-newcomers two-dead-links-beside-sleepers
-        one-way-cut-beside-a-sleeper leaver-without-successors)
+        one-way-cut-beside-a-sleeper leaver-without-successors launcher-dies-after-its-ranks-left)
   add_sim_test(${story} sim --seed 1 --runs 500 --story ${story})
 endforeach()
 
@@ -147,6 +152,7 @@ add_sim_test(cut_hides_two_probes sim
 add_sim_test(paused-host-under-losses sim --seed 1 --runs 200 --story paused-host-under-losses --timeout 3)
 add_sim_test(minority_hears_the_decision sim --seed 631013049 --scale mixed --timeout 30)
 add_sim_test(whole_list_after_a_freeze sim --seed 2183947415 --scale mixed --timeout 10 --signing none)
+add_sim_test(whole_list_of_a_minority sim --seed 3061707999 --scale mixed --timeout 10 --signing none)
 add_sim_test(woken_end_of_a_dead_link sim --seed 1736212837 --scale mixed --timeout 10 --signing all)
 foreach(seed 2841004153 2841005767)
   add_sim_test(minorities_do_not_wait_${seed} sim --seed ${seed} --scale mixed --timeout 2)

@@ -100,14 +100,18 @@ void Agent::step() {
   pass_on(std::move(notices));
   if (on_connected_ && core_->is_connected()) std::exchange(on_connected_, {})();
 
+  const bool is_vacated = restarts_due_ == 0 && errands_.empty() && core_->is_vacated() &&
+                          stage_.scenario.plant != Plant::late_farewell;
   if (body_.left_at == never &&
-      (body_.must_leave || (processes_left_ == 0 && !core_->is_needed()))) {
+      (body_.must_leave || is_vacated || (processes_left_ == 0 && !core_->is_needed()))) {
     stage_.trace("agent {} says farewell", body_.id);
     body_.left_at = now;
     core_->leave(now);
   }
   if (!body_.thread.is_running()) return body_.thread.wake();
-  if (core_->has_left()) return end(FakeNetwork::Parting::close, {});
+  if (core_->has_left()) body_.parted_at = std::min(body_.parted_at, now);
+  const bool awaits_children = processes_left_ > 0 && !body_.must_leave;
+  if (core_->has_left() && !awaits_children) return end(FakeNetwork::Parting::close, {});
   body_.thread.wake_by(core_->deadline());
 }
 
@@ -154,9 +158,11 @@ void Agent::pass_on(std::vector<AgentCore::Notice> notices) {
 
 void Agent::restart(const Process& process) {
   ++processes_left_;
+  ++restarts_due_;
   stage_.timeline.at(stage_.now() + stage_.random.up_to(1s), [this, &process] {
     post([this, &process] {
       --processes_left_;
+      --restarts_due_;
       if (!body_.must_leave) population_.add_process(*this, process.member().launch_rank, true);
     });
   });

@@ -61,6 +61,7 @@ class Agent {
   std::vector<Process*> processes_;
   /// Counting those that it is about to restart.
   int processes_left_ = 0;
+  int restarts_due_ = 0;
   Cohort* cohort_ = nullptr;
   /// Its own in that cohort, unless it is an outsider.
   AgentRecord* record_ = nullptr;

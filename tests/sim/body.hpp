@@ -67,6 +67,8 @@ struct AgentBody {
   Time ended_at = never;
   /// When it began its farewells.
   Time left_at = never;
+  /// When the others had them. It ends then, unless some of its processes run on.
+  Time parted_at = never;
   bool was_killed = false;
   bool must_leave = false;
 };

@@ -41,7 +41,7 @@ struct MemberRecord {
   Time told_at = never;
   /// When it ended its last epoch before the others' last.
   Time quit_at = never;
-  bool has_chosen_to_leave = false;
+  bool has_called_leave = false;
   Time asked_to_regroup_at = never;
   Time refused_at = never;
 };

@@ -233,7 +233,9 @@ void add_options(CLI::App& app, Settings& settings) {
               {"sleeping-kernel", Plant::sleeping_kernel},
               {"forged-close", Plant::forged_close},
               {"minority-goes-on", Plant::minority_goes_on},
-              {"false-refusal", Plant::false_refusal}});
+              {"false-refusal", Plant::false_refusal},
+              {"silent-exit", Plant::silent_exit},
+              {"late-farewell", Plant::late_farewell}});
 }
 
 }  // namespace

@@ -93,8 +93,12 @@ void Process::end_program(Status outcome) {
   const bool regroups = outcome == Status::failed && !body_.must_leave && !has_lost_agent_ &&
                         stage_.random.below(100) < scenario.regrouping_percent;
   phase_ = regroups ? Phase::regrouping : Phase::leaving;
-  record.has_chosen_to_leave = !regroups;
-  if (!regroups) return send(Leave{});
+  if (!regroups) {
+    // Of those that just give up, every other one returns from main and does not call leave().
+    record.has_called_leave = body_.must_leave || (scenario.seed + body_.id) % 2 == 0;
+    const bool is_implicit = !record.has_called_leave && scenario.plant != Plant::silent_exit;
+    return send(Leave{.is_implicit = is_implicit});
+  }
   record.asked_to_regroup_at = stage_.now();
   send(RegroupRequest{static_cast<std::uint64_t>(scenario.replacement_wait() / 1ms),
                       scenario.allows_minority || scenario.plant == Plant::minority_goes_on});
@@ -203,8 +207,10 @@ void Process::end() {
   body_.control.end();
   // Not at once, since this may be the middle of a step.
   stage_.timeline.at(stage_.now(), [this] { let_go(); });
-  stage_.timeline.at(stage_.now() + stage_.random.skewed_up_to(stage_.scenario.longest_exit),
-                     [this] { agent_.note_exit(*this); });
+  const Duration own_work = body_.has_crashed ? 0s : stage_.scenario.work_after_leaving;
+  stage_.timeline.at(
+      stage_.now() + own_work + stage_.random.skewed_up_to(stage_.scenario.longest_exit),
+      [this] { agent_.note_exit(*this); });
 }
 
 }  // namespace relay::sim

@@ -11,6 +11,8 @@ namespace {
 
 /// An applicant that has waited this long on a sound network is known to all.
 constexpr Duration time_to_apply = 1s;
+/// For a running agent to act on its last process's leaving.
+constexpr Duration time_to_say_farewell = 500ms;
 
 class RegroupChecker {
  public:
@@ -30,6 +32,7 @@ class RegroupChecker {
       successors_.push_back(&next);
     }
     check_refusals();
+    check_vacated_nodes();
     check_job_goes_on();
   }
 
@@ -80,11 +83,11 @@ class RegroupChecker {
     }
   }
 
-  /// Whoever is dropped, unless by choice, is named once to each that goes on.
+  /// Whoever is dropped, unless it called leave(), is named once to each that goes on.
   void check_lists(const Roster& next) {
     RankSet unnamed;
     for (Rank rank = 0; rank < cohort_.roster.size(); ++rank) {
-      if (!cohort_.records[rank].has_chosen_to_leave) unnamed.insert(rank);
+      if (!cohort_.records[rank].has_called_leave) unnamed.insert(rank);
     }
     const RankSet taken = cohort_.ranks_of(next.members);
     const RankSet in_interim = next.interim ? cohort_.ranks_of(next.interim->members) : RankSet{};
@@ -193,6 +196,43 @@ class RegroupChecker {
       return stage_.report("Quorum", "process {} was refused, but not in a minority",
                            record.body->id);
     }
+  }
+
+  /// A node whose processes have all left in good order gives up its vote, however long they run
+  /// on.
+  void check_vacated_nodes() {
+    for (const AgentRecord& agent : cohort_.agents) {
+      const std::optional<Time> vacated = vacated_at(agent);
+      if (!vacated) continue;
+      const Time due = *vacated + time_to_say_farewell;
+      if (std::min(agent.body->left_at, agent.body->ended_at) <= due ||
+          agent.body->thread.was_paused_in({*vacated, due}))
+        continue;
+      return stage_.report("Quorum",
+                           "agent {} keeps its vote, although all its processes have left",
+                           agent.body->id);
+    }
+  }
+
+  /// Nothing if any of its processes crashed, was refused or named, or went on to another
+  /// generation.
+  std::optional<Time> vacated_at(const AgentRecord& agent) const {
+    if (agent.ranks.empty()) return std::nullopt;
+    Time last{};
+    for (const auto& process : population_.processes) {
+      const Body& body = process->body();
+      if (&body.agent != agent.body) continue;
+      if (body.has_crashed || body.is_alive()) return std::nullopt;
+      last = std::max(last, body.ended_at);
+    }
+    for (const Rank rank : agent.ranks.ranks()) {
+      const MemberRecord& record = cohort_.records[rank];
+      if (record.entered_at == never || record.asked_to_regroup_at != never ||
+          troubles_.may_name_agent(record.agent, last) ||
+          troubles_.has_passed_pause_limit(record.body->application, last))
+        return std::nullopt;
+    }
+    return last;
   }
 
   /// However one cut heals, it does not end a job of which a majority could always reach each

@@ -113,6 +113,8 @@ enum class Plant {
   forged_close,
   minority_goes_on,
   false_refusal,
+  silent_exit,
+  late_farewell,
 };
 
 /// `any` is mostly `mixed`, a tenth of the time `large`, and now and then `full`. From `ambush` on,
@@ -182,6 +184,8 @@ struct Scenario {
   Duration longest_wake_up{};
   /// From a process's death until its kernel closes one of its connections.
   Duration longest_exit{};
+  /// How long a process runs on after it has left, and its launcher with it.
+  Duration work_after_leaving{};
   // Of the agents' connections.
   long messages_per_socket = 1000;
   bool sends_past_losses = false;

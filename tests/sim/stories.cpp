@@ -250,6 +250,18 @@ Scenario leaver_without_successors(std::uint64_t seed) {
   return scenario;
 }
 
+/// The lower of two hosts has left the job, and is at work of its own when its launcher is killed.
+Scenario launcher_dies_after_its_ranks_left(std::uint64_t seed) {
+  Scenario scenario = job_on({0, 1}, seed);
+  scenario.epochs = 2;
+  scenario.regrouping_percent = 100;
+  scenario.work_after_leaving = 10s;
+  scenario.faults = {{.kind = Kind::leave, .victim = 0},
+                     {.kind = Kind::freeze, .moment = Moment::regroup, .victim = 1, .length = 3s},
+                     {.kind = Kind::kill_launcher, .delay = 2s, .victim = 0}};
+  return scenario;
+}
+
 /// The job and the faults of one seed under --taken-ports, with the timing of another. A seed alone
 /// loses its race whenever the protocols change.
 Scenario retimed(std::uint64_t original, std::uint64_t seed) {
@@ -606,6 +618,7 @@ const std::map<std::string, Story>& stories() {
       {"cut-under-a-pause-limit", cut_under_a_pause_limit},
       {"one-way-firewall", one_way_firewall},
       {"crashes-in-a-glitch", crashes_in_a_glitch},
+      {"launcher-dies-after-its-ranks-left", launcher_dies_after_its_ranks_left},
       {"leaver-behind-a-glitch", leaver_behind_a_glitch},
       {"crashes-beside-a-paused-majority", crashes_beside_a_paused_majority},
       {"pause-after-a-cut", pause_after_a_cut},

@@ -178,8 +178,8 @@ void World::check_for_hangs() {
   if (!stage_.paths.cuts().empty() || !std::ranges::all_of(population_.agents, is_plain)) return;
   for (const auto& agent : population_.agents) {
     const AgentBody& body = agent->body();
-    if (body.left_at == never ||
-        body.ended_at <= body.left_at + time_to_leave + 3 * scenario_.round_trip)
+    if (body.left_at == never || std::min(body.parted_at, body.ended_at) <=
+                                     body.left_at + time_to_leave + 3 * scenario_.round_trip)
       continue;
     return stage_.report("No hang", "agent {} is slow to leave, with nothing in its way", body.id);
   }
