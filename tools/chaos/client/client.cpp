@@ -66,6 +66,7 @@ class Client {
       relay::Job job = relay::Job::join();
       const bool has_ended_well = take_part(job);
       recorder_.note_leaving();
+      if (orders_.is_to_leave()) job.leave();
       return has_ended_well ? EXIT_SUCCESS : EXIT_FAILURE;
     } catch (const relay::NotAdmitted&) {
       // The others may be admitting it just now, and will then rightly name it.
