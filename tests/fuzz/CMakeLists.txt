@@ -16,9 +16,12 @@ foreach(source IN LISTS fuzz_sources)
 
   set(corpus ${PROJECT_BINARY_DIR}/corpus/${name})
   file(MAKE_DIRECTORY ${corpus})
-  add_test(NAME fuzz.${name} COMMAND fuzz-${name} -max_total_time=20 -timeout=120 -verbosity=0
-                                     -artifact_prefix=${PROJECT_BINARY_DIR}/${name}- ${corpus})
+  set(arguments -max_total_time=20 -timeout=120 -verbosity=0
+                -artifact_prefix=${PROJECT_BINARY_DIR}/${name}- ${corpus})
+  add_test(NAME fuzz.${name} COMMAND fuzz-${name} -seed=1 ${arguments})
+  add_test(NAME fuzz.fresh_${name} COMMAND fuzz-${name} ${arguments})
   set_tests_properties(fuzz.${name} PROPERTIES LABELS fuzz TIMEOUT 600 SKIP_RETURN_CODE 99)
+  set_tests_properties(fuzz.fresh_${name} PROPERTIES LABELS campaign TIMEOUT 600 SKIP_RETURN_CODE 99)
 endforeach()
 
 # These two reach into the `relay` program.

@@ -11,10 +11,15 @@ add_executable(soak-client soak/client/main.cpp soak/client/diary.cpp soak/clien
                            soak/client/planted.cpp)
 target_link_libraries(soak-client PRIVATE audit-traffic)
 
-add_test(NAME independent.smoke
-  COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/audit.py --smoke
-          --bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-set_tests_properties(independent.smoke PROPERTIES LABELS cluster PROCESSORS 4 TIMEOUT 300)
+function(add_smoke_test name label)
+  add_test(NAME independent.${name}
+    COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/audit.py --smoke
+            --bin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${ARGN})
+  set_tests_properties(independent.${name} PROPERTIES LABELS ${label} PROCESSORS 4 TIMEOUT 300)
+endfunction()
+
+add_smoke_test(smoke cluster --seed 1)
+add_smoke_test(fresh_smoke campaign)
 
 add_test(NAME independent.soak.Stories
   COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/soak/stories_test.py)
