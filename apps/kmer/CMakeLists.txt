@@ -7,5 +7,7 @@ add_executable(relay-kmer ${kmer_sources})
 target_include_directories(relay-kmer PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ${ZLIB_INCLUDE_DIR}
                                               ${XXHASH_INCLUDE_DIR})
 target_link_libraries(relay-kmer PRIVATE relay_program ${ZLIB_ARCHIVE})
+set_source_files_properties(settings.cpp PROPERTIES
+                            COMPILE_DEFINITIONS RELAY_VERSION="${PROJECT_VERSION}")
 # For system/memory_gate.cpp.
 target_link_options(relay-kmer PRIVATE LINKER:--wrap=_Znwm,--wrap=_ZN5relay6detail14map_huge_pagesEm)

@@ -13,6 +13,7 @@
 #include "graph/lengths.hpp"
 #include "output/dump.hpp"
 #include "output/graph_text.hpp"
+#include "output/names.hpp"
 #include "output/outputs.hpp"
 #include "output/wording.hpp"
 #include "system/host.hpp"
@@ -52,7 +53,7 @@ class Pipeline {
         kept_(kept),
         filing_(std::get<Filing<Word>>(kept.filings)),
         reads_(team, settings, kept.inputs),
-        outputs_(team, settings) {}
+        outputs_(team, settings, kept.printing) {}
 
   Summary run() && {
     team_.move_to(Step::reading);
@@ -111,6 +112,7 @@ class Pipeline {
     std::optional<BuiltGraph> graph = kept_.graph.load(team_, recipe, settings_.k);
     if (graph) {
       spectrum_ = graph->spectrum;
+      refuse_to_drop_most_kmers();
       summary_ = Summary{graph->summary};
       summary_.add("restored", "the graph, without counting the reads again");
     } else {
@@ -131,6 +133,7 @@ class Pipeline {
       solid.push_back(kept);
     });
     merge_counts(intake);
+    refuse_to_drop_most_kmers();
     filing_.discard();
 
     team_.move_to(Step::compacting);
@@ -140,9 +143,22 @@ class Pipeline {
     return unitigs;
   }
 
+  /// The default --min-count is for reads, where a k-mer that was seen once is an error. Only the
+  /// lead has a spectrum by now.
+  void refuse_to_drop_most_kmers() const {
+    static_assert(default_unitig_min_count == 2, "Only k-mers that were seen once are dropped");
+    const std::uint64_t dropped = spectrum_.kmers_seen(1);
+    if (settings_.is_min_count_given || 2 * dropped <= spectrum_.occurrences()) return;
+    throw std::runtime_error(fmt::format(
+        "the default --min-count 2 would drop {}% of the input's {}-mers, which occur only once. "
+        "Give --min-count 1 for an assembly or a genome, or --min-count 2 to drop them all the "
+        "same",
+        100 * dropped / spectrum_.occurrences(), settings_.k));
+  }
+
   void clean_graph(Segments& unitigs) {
     team_.move_to(Step::cleaning);
-    const Cleaning cleaning = clean(team_, unitigs);
+    const Cleaning cleaning = clean(team_, unitigs, settings_.clean_ratio);
     summary_.add("removed", fmt::format("{} and {} in {}", counted(cleaning.tips, "tip"),
                                         counted(cleaning.bubbles, "bubble"),
                                         counted(cleaning.rounds, "round")));
@@ -184,7 +200,9 @@ class Pipeline {
     print_notice(fmt::format(
         "warning: the last bin of {} hides {:.0f}% of all k-mers, so a genome size estimated from "
         "it will be too small. --histo-max {} shows every count",
-        settings_.histogram_path, percent, spectrum_.highest_count()));
+        names_standard_output(settings_.histogram_path) ? "the histogram"
+                                                        : settings_.histogram_path,
+        percent, spectrum_.highest_count()));
   }
 
   void add_graph(std::string_view label, const Segments& unitigs) {

@@ -6,6 +6,7 @@
 
 #include "count/filing.hpp"
 #include "graph_checkpoint.hpp"
+#include "output/standard_output.hpp"
 #include "settings.hpp"
 #include "summary.hpp"
 #include "team/team.hpp"
@@ -18,6 +19,7 @@ struct Carryover {
   std::vector<InputFile> inputs;
   /// One of them is used, as k decides.
   std::tuple<Filing<Narrow>, Filing<Wide>> filings;
+  Printing printing = Printing::not_begun;
   /// For --updates --resume.
   relay::Checkpoints counters{{.may_start_afresh = true}};
 };

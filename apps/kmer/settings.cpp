@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <filesystem>
 #include <functional>
@@ -14,6 +15,7 @@
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
 #include "output/destination.hpp"
+#include "output/names.hpp"
 #include "output/part_names.hpp"
 
 namespace kmer {
@@ -23,13 +25,13 @@ namespace fs = std::filesystem;
 using relay::cli::whole_number;
 
 constexpr int usage_error = 2;
-constexpr std::uint64_t default_unitig_min_count = 2;
 
 constexpr const char* examples = R"(Examples:
   relay-kmer count -k 31 reads.fq.gz --histo reads.histo --plot spectrum.svg
   relay-kmer unitigs -k 31 --min-count 3 a.fq b.fq --clean -o graph.gfa
   relay run -n 16 --nodes 256 ... relay-kmer count reads.fq --dump counts.txt --parts
 
+An output is gzipped if its name ends in .gz, and - is standard output.
 Alone, it runs on all cores of this host. If processes are lost, the others redo the work.)";
 
 Drill parse_drill(const std::string& text) {
@@ -52,7 +54,24 @@ std::string refuse_empty(const std::string& path) {
   return path.empty() ? "the name is empty" : "";
 }
 
+/// A check for an output that is always written as `content`.
+auto refuse_names_of_other_than(Content content) {
+  return [content](const std::string& path) -> std::string {
+    if (content_named_by(path).value_or(content) == content) return "";
+    return fmt::format(
+        "{} is named as a {} file, but this output is {}. Is its name missing? If not, end it in "
+        "{}, with or without .gz",
+        path, format_ending_of(path), content == Content::svg ? "SVG" : "text in two columns",
+        content == Content::svg ? ".svg" : ".txt");
+  };
+}
+
+void add_version_flag(CLI::App& app) {
+  app.set_version_flag("--version", "relay-kmer " RELAY_VERSION, "Print the version and exit");
+}
+
 void add_common_flags(CLI::App& command, Settings& settings, int least_k) {
+  add_version_flag(command);
   command.add_option("READS", settings.reads, "FASTA or FASTQ files, plain or gzipped")
       ->required()
       ->type_name("");
@@ -62,6 +81,7 @@ void add_common_flags(CLI::App& command, Settings& settings, int least_k) {
       .add_option("--histo", settings.histogram_path,
                   "Write the spectrum as `jellyfish histo` does")
       ->check(refuse_empty)
+      ->check(refuse_names_of_other_than(Content::table))
       ->type_name("FILE");
   command
       .add_option("--histo-max", settings.histogram_max, "Higher counts share one last bin (10000)")
@@ -70,6 +90,7 @@ void add_common_flags(CLI::App& command, Settings& settings, int least_k) {
       ->option_text("N");
   command.add_option("--plot", settings.plot_path, "Draw the spectrum")
       ->check(refuse_empty)
+      ->check(refuse_names_of_other_than(Content::svg))
       ->type_name("FILE.svg");
 }
 
@@ -81,6 +102,10 @@ void add_running_flags(CLI::App& command, Settings& settings) {
   command.add_flag("--parts", settings.writes_parts, "Write one part a process, and FILE.manifest")
       ->group(group);
   command.add_flag("--force", settings.may_replace_reads, "Replace files that look like reads")
+      ->group(group);
+  command
+      .add_flag("--allow-repeats", settings.may_repeat_reads,
+                "Count a file as often as it is given")
       ->group(group);
   command.add_option("-n,--processes", settings.processes, "When started alone (one a core)")
       ->check(whole_number(1, 4096))
@@ -109,6 +134,7 @@ void add_count_command(CLI::App& app, Settings& settings) {
   add_common_flags(command, settings, /*least_k=*/1);
   command.add_option("--dump", settings.result_path, "Write the lines of `jellyfish dump -c`")
       ->check(refuse_empty)
+      ->check(refuse_names_of_other_than(Content::table))
       ->type_name("FILE");
   add_min_count(command, settings, "Leave rarer k-mers out of the dump (1)");
   CLI::Option* const updates =
@@ -121,12 +147,20 @@ void add_count_command(CLI::App& app, Settings& settings) {
   add_running_flags(command, settings);
 }
 
-GraphFormat graph_format_of(const fs::path& path) {
-  const std::string ending = CLI::detail::to_lower(path.extension().string());
-  if (ending == ".gfa") return GraphFormat::gfa;
-  if (ending == ".fa" || ending == ".fasta" || ending == ".fna") return GraphFormat::fasta;
-  throw CLI::ValidationError(
-      fmt::format("-o: {} must end in .fa, .fasta, .fna or .gfa", path.string()));
+/// `given` is the word of --format, or empty.
+GraphFormat graph_format_of(const std::string& path, const std::string& given) {
+  const GraphFormat wanted = given == "gfa" ? GraphFormat::gfa : GraphFormat::fasta;
+  if (names_standard_output(path)) return wanted;
+  const std::optional<Content> content = content_named_by(path);
+  if (content != Content::fasta && content != Content::gfa) {
+    throw CLI::ValidationError(
+        fmt::format("-o: {} must end in .fa, .fasta, .fna or .gfa, with or without .gz", path));
+  }
+  const GraphFormat named = content == Content::gfa ? GraphFormat::gfa : GraphFormat::fasta;
+  if (!given.empty() && named != wanted) {
+    throw CLI::ValidationError(fmt::format("-o: {} is no name for --format {}", path, given));
+  }
+  return named;
 }
 
 void add_unitigs_command(CLI::App& app, Settings& settings) {
@@ -136,20 +170,45 @@ void add_unitigs_command(CLI::App& app, Settings& settings) {
       ->check(refuse_empty)
       ->required()
       ->type_name("FILE");
+  const CLI::Option* const format =
+      command.add_option("--format", "For -o -: fasta or gfa (fasta)")
+          ->check(CLI::IsMember({"fasta", "gfa"}))
+          ->option_text("NAME");
   const CLI::Option* const min_count = add_min_count(
       command, settings, fmt::format("Leave out rarer k-mers ({})", default_unitig_min_count));
-  command.add_flag("--clean", settings.cleans, "Clip tips and pop bubbles");
+  command.add_flag("--clean", settings.cleans, "Clip weak tips and pop bubbles");
+  command
+      .add_option("--clean-ratio", settings.clean_ratio,
+                  fmt::format("Keep branches with more of their rival's coverage than this ({})",
+                              settings.clean_ratio))
+      ->needs("--clean")
+      ->option_text("R");
   command
       .add_option("--checkpoint", settings.checkpoint_directory,
                   "Save the graph here before cleaning, or go on from the one that is here")
       ->check(refuse_empty)
       ->type_name("DIR");
   add_running_flags(command, settings);
-  command.callback([&settings, min_count] {
+  command.callback([&settings, min_count, format] {
     settings.command = Command::unitigs;
-    settings.graph_format = graph_format_of(settings.result_path);
-    if (min_count->count() == 0) settings.min_count = default_unitig_min_count;
+    settings.graph_format = graph_format_of(settings.result_path, format->as<std::string>());
+    settings.is_min_count_given = min_count->count() > 0;
+    if (!settings.is_min_count_given) settings.min_count = default_unitig_min_count;
+    const bool is_ratio = settings.clean_ratio > 0 && settings.clean_ratio <= 1;
+    if (!is_ratio) throw CLI::ValidationError("--clean-ratio: must be above 0, and at most 1");
   });
+}
+
+void refuse_misused_standard_output(const Settings& settings) {
+  if (settings.outputs_to_print() > 1) {
+    throw CLI::ValidationError("only one output can go to standard output (-)");
+  }
+  if (settings.writes_parts && names_standard_output(settings.result_path)) {
+    throw CLI::ValidationError("--parts can't go to standard output (-). Give a file's name");
+  }
+  if (names_standard_output(settings.checkpoint_directory)) {
+    throw CLI::ValidationError("--checkpoint can't go to standard output (-). Give a directory");
+  }
 }
 
 /// The manifest is JSON, and is written only after all the work.
@@ -214,7 +273,7 @@ void refuse_overwriting(const Settings& settings) {
   std::vector<Place> taken(settings.reads.begin(), settings.reads.end());
   for (const auto& path : {settings.histogram_path, settings.plot_path, settings.result_path}) {
     if (path.empty()) continue;
-    const Place output{path};
+    const Place output{names_standard_output(path) ? "/dev/stdout" : path};
     for (std::size_t index = 0; index < taken.size(); ++index) {
       const bool is_input = index < settings.reads.size();
       if (output.is_same_as(taken[index]) &&
@@ -239,13 +298,19 @@ void refuse_overwriting(const Settings& settings) {
 
 }  // namespace
 
+int Settings::outputs_to_print() const {
+  const std::array<std::string_view, 3> paths{histogram_path, plot_path, result_path};
+  return static_cast<int>(std::ranges::count_if(paths, names_standard_output));
+}
+
 std::uint64_t Settings::fingerprint() const {
-  const std::string text =
-      fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", static_cast<int>(command),
-                  reads.size(), k, min_count, sends_updates, resumes_updates, cleans,
-                  result_path.empty(), static_cast<int>(graph_format), writes_parts, histogram_max,
-                  checkpoint_directory.empty(), histogram_path.empty(), plot_path.empty(),
-                  writes_parts ? fs::path{result_path}.filename().string() : "");
+  const std::string text = fmt::format(
+      "{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", static_cast<int>(command),
+      reads.size(), k, min_count, sends_updates, resumes_updates, cleans, result_path.empty(),
+      static_cast<int>(graph_format), writes_parts, histogram_max, may_repeat_reads,
+      is_min_count_given, clean_ratio, names_gzip(result_path), outputs_to_print(),
+      checkpoint_directory.empty(), histogram_path.empty(), plot_path.empty(),
+      writes_parts ? fs::path{result_path}.filename().string() : "");
   return hash_text(text);
 }
 
@@ -253,6 +318,7 @@ std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
   Settings settings;
   CLI::App app{"Counts k-mers and builds de Bruijn graphs, on one host or on many.", "relay-kmer"};
   app.require_subcommand(1)->footer(examples);
+  add_version_flag(app);
   add_count_command(app, settings);
   add_unitigs_command(app, settings);
   // CLI11 would take a name in brackets for a list of names.
@@ -264,10 +330,13 @@ std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
   }
   try {
     relay::cli::parse(app, argc, pointers.data());
+    refuse_misused_standard_output(settings);
     refuse_unlistable_parts(settings);
     refuse_overwriting(settings);
   } catch (const CLI::CallForHelp&) {
     return EarlyExit{0, app.help()};
+  } catch (const CLI::CallForVersion& version) {
+    return EarlyExit{0, fmt::format("{}\n", version.what())};
   } catch (const CLI::ParseError& error) {
     return EarlyExit{usage_error, fmt::format("{}. See relay-kmer --help", error.what())};
   }

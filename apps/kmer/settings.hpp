@@ -14,11 +14,14 @@ namespace kmer {
 enum class Command : std::uint8_t { count, unitigs };
 enum class GraphFormat : std::uint8_t { fasta, gfa };
 
+inline constexpr std::uint64_t default_unitig_min_count = 2;
+
 struct Settings {
   Command command = Command::count;
   std::vector<std::string> reads;
   int k = 31;
   std::uint64_t min_count = 1;
+  bool is_min_count_given = false;
   /// --updates: memory follows the distinct k-mers, not the input. It is off because 1 Gbase took
   /// 2.25 s and 3.4 GiB, against 0.63 s and 1.7 GiB. Turn it on for very deep data, where its gain
   /// was not measured. See journal/30-counting.md.
@@ -31,10 +34,13 @@ struct Settings {
   /// one unitig. Off, the graph has every k-mer that was kept; no other reason is recorded. Turn it
   /// on for longer unitigs from reads with errors. See journal/32-compaction.md.
   bool cleans = false;
+  /// --clean keeps a branch whose mean count is above this share of its rival's. The default is
+  /// from journal/99-what-relay-kmer-refuses.md.
+  double clean_ratio = 0.25;
   /// Higher counts share the last bin of the histogram. The default is Jellyfish's.
   std::uint64_t histogram_max = 10000;
 
-  // A path is empty if that output is not wanted.
+  // A path is empty if that output is not wanted. See output/names.hpp for what else it says.
   std::string histogram_path;
   std::string plot_path;
   /// The dump or the unitigs.
@@ -48,6 +54,10 @@ struct Settings {
   /// off so that a slip such as `--histo a_R*.fq` destroys none. Give it if that file may go. No
   /// journal entry covers the default; see docs/kmer.md and journal/bug-13-force-replaces-input.md.
   bool may_replace_reads = false;
+  /// --allow-repeats: counts a file as often as it is given, which makes a long run from a small
+  /// disk. It is off because R1 in place of R2 doubles every count. Give it for load tests. See
+  /// journal/99-what-relay-kmer-refuses.md.
+  bool may_repeat_reads = false;
   /// --checkpoint: a new job goes on from the graph without counting again; the gain was not
   /// measured. It is off because it needs a directory that all hosts share, which stays until it is
   /// removed. Give it if the job may be run again. No journal entry covers the default; see
@@ -67,11 +77,13 @@ struct Settings {
   /// only as a drill. No journal entry covers the flag; see docs/kmer.md.
   std::vector<Drill> drills;
 
+  /// How many of the paths name standard output.
+  int outputs_to_print() const;
   /// Of all that the processes must agree on.
   std::uint64_t fingerprint() const;
 };
 
-/// After --help, or a mistake on the command line.
+/// After --help or --version, or a mistake on the command line.
 struct EarlyExit {
   int status = 0;
   std::string message;

@@ -20,6 +20,8 @@ add_kmer_tests("kmer;sanitize" unitigs Shapes CleaningRules)
 add_kmer_tests(kmer unitigs AgainstBcalm AgainstReference Distribution)
 add_kmer_tests("kmer;sanitize" errors BadInput BadArguments Replacing)
 add_kmer_tests(kmer errors Exhaustion Mounts)
+add_kmer_tests("kmer;sanitize" meaning Rna RepeatedInput Assemblies)
+add_kmer_tests("kmer;sanitize" names Gzip StandardOutput OtherFormats)
 add_kmer_tests(kmer output Parts Access Presentation SeparateDisks)
 add_kmer_tests(kmer recovery Drills Checkpoints Resuming Outside)
 add_kmer_tests(kmer faults Publishing LateLead ChangingInput ErrorsBehindLosses PauseLimit ControlGroup

@@ -255,8 +255,14 @@ class BadArguments(ErrorTest):
         self.refuses("cannot create absent/h", "count", REAL_READS, "--histo", "absent/h")
         os.mkfifo(self.directory / "pipe")
         self.refuses("pipe is not a regular file", "count", REAL_READS, "--dump", "pipe")
-        self.write("in.fa", ">a\nA\n")
-        self.refuses("would overwrite", "count", "in.fa", "--dump", "./in.fa")
+        self.write("in", ">a\nA\n")
+        self.refuses("would overwrite", "count", "in", "--dump", "./in")
+
+    def test_bad_ratios(self):
+        words = ("unitigs", REAL_READS, "-o", "u.fa", "--clean-ratio")
+        for ratio in (0, -1, 1.5, "nan", "x"):
+            self.refuses("--clean-ratio", *words, ratio, "--clean")
+        self.refuses("requires --clean", *words, 0.5)
 
     def test_an_empty_name(self):
         for flag in ("--dump", "--histo", "--plot"):
@@ -303,16 +309,16 @@ class BadArguments(ErrorTest):
             self.refuses("would overwrite", "count", name, "--dump", "q", "--parts")
 
     def test_a_mistake_on_the_second_host_alone(self):
-        self.write("in.fa", ">a\nA\n")
+        self.write("in", ">a\nA\n")
         meeting = f"127.0.0.1:{reserve_port(self)}"
 
         def host(rank, histogram):
             return self.started(
                 [program("relay"), "run", "-n", 2, "--no-pin", "--nodes", 2, "--node-rank", rank,
-                 "--rendezvous", meeting, KMER, "count", "in.fa", "--histo", histogram],
+                 "--rendezvous", meeting, KMER, "count", "in", "--histo", histogram],
                 variables={"RELAY_SECRET": "0123456789abcdef" * 2, "RELAY_JOB_NAME": meeting})
 
-        with host(0, "h") as first, host(1, "in.fa") as second:
+        with host(0, "h") as first, host(1, "in") as second:
             self.assertEqual(finish(second).stderr.count("would overwrite"), 1)
             self.assertNotEqual(finish(first).returncode, 0)
 
@@ -354,10 +360,14 @@ class Replacing(ErrorTest):
         self.assertEqual((self.directory / name).read_bytes(), before)
 
     def test_reads_survive_any_output_whose_name_was_forgotten(self):
-        self.write("a_R1.fa", fasta(self.reads))
-        for words in ("count --histo", "count --plot", "count --dump", "unitigs -o"):
-            with self.subTest(words):
-                self.keeps("a_R1.fa", *words.split(), "a_R1.fa", "a_R2.fq")
+        for name in ("a_R1.fa", "a_R1"):
+            self.write(name, fasta(self.reads))
+        self.keeps("a_R1.fa", "unitigs", "-o", "a_R1.fa", "a_R2.fq")
+        for flag in ("--histo", "--plot", "--dump"):
+            with self.subTest(flag):
+                self.keeps("a_R1", "count", flag, "a_R1", "a_R2.fq")
+                self.refuses("Is its name missing", "count", flag, "a_R1.fa", "a_R2.fq")
+                self.assertEqual(self.read("a_R1.fa"), fasta(self.reads))
 
     def test_reads_are_known_by_their_content(self):
         text = fastq(self.reads).encode()
@@ -426,13 +436,14 @@ class Replacing(ErrorTest):
             for k in (21, 23):
                 self.kmer(*words.split(), "-k", k, "a_R2.fq")
         self.assertRegex(self.read("u.fa"), "^>0 LN:i:60 KC:i:76 ")
-        self.keeps("u.fa", "count", "--histo", "u.fa", "a_R2.fq")
+        self.keeps(self.write("u", self.read("u.fa")), "count", "--histo", "u", "a_R2.fq")
 
     def test_force_replaces_reads_but_never_an_input(self):
-        self.write("a_R1.fq", fastq(self.reads))
-        self.kmer("count", "--force", "--histo", "a_R1.fq", "a_R2.fq")
-        self.assertEqual(self.read("a_R1.fq"), "2 600\n")
-        self.refuses("would overwrite", "count", "--force", "--histo", "a_R2.fq", "a_R2.fq")
+        for name in ("a_R1", "a_R2"):
+            self.write(name, fastq(self.reads))
+        self.kmer("count", "--force", "--histo", "a_R1", "a_R2")
+        self.assertEqual(self.read("a_R1"), "2 600\n")
+        self.refuses("would overwrite", "count", "--force", "--histo", "a_R2", "a_R2")
 
 
 class Mounts(ErrorTest):
@@ -458,19 +469,20 @@ class Mounts(ErrorTest):
 
 
 class Exhaustion(ErrorTest):
-    def on_a_small_disk(self, *arguments):
+    def on_a_small_disk(self, older, *arguments):
         """Prints what is on the disk afterwards."""
         (self.directory / "disk").mkdir(exist_ok=True)
         return self.with_own_mounts(
-            'mount -t tmpfs -o size=256k none disk && cd disk && echo old >out.fa && "$@"; '
-            "status=$?; ls -A; cat out.fa; exit $status", *arguments)
+            f'mount -t tmpfs -o size=256k none disk && cd disk && echo old >{older} && "$@"; '
+            f"status=$?; ls -A; cat {older}; exit $status", *arguments)
 
     def test_a_full_disk_leaves_the_older_file(self):
         for arguments in (("count", "--dump"), ("count", "--parts", "--dump"), ("unitigs", "-o")):
             with self.subTest(arguments):
-                result = self.on_a_small_disk(*arguments, "out.fa", REAL_READS, "--histo", "histo")
-                self.assert_one_error(result, "cannot write out.fa.*No space left.*Make room")
-                self.assertEqual(result.stdout, "out.fa\nold\n")
+                name = "out.fa" if arguments[0] == "unitigs" else "out.txt"
+                result = self.on_a_small_disk(name, *arguments, name, REAL_READS, "--histo", "histo")
+                self.assert_one_error(result, f"cannot write {name}.*No space left.*Make room")
+                self.assertEqual(result.stdout, f"{name}\nold\n")
 
     def test_a_host_that_reports_itself_nearly_full(self):
         self.write("meminfo", "MemTotal: 8388608 kB\nMemAvailable: 104858 kB\n")

@@ -318,7 +318,7 @@ class ChangingInput(FaultTest):
         (self.notes / "stopped").unlink(missing_ok=True)
         before(self.directory / "reads.fa")
         with self.started([*launcher(1), *self.faulty("stop-at-read"), "count",
-                           *["reads.fa"] * times, "--dump", "dump", *flags]) as job:
+                           *["reads.fa"] * times, "--allow-repeats", "--dump", "dump", *flags]) as job:
             reader = self.stopped_process()
             change(self.directory / "reads.fa", self.directory / "newer.fa")
             os.kill(reader, signal.SIGCONT)
@@ -524,12 +524,13 @@ class EveryAllocation(FaultTest):
     def sweep(self, *arguments):
         """The arguments end with the option for the output."""
         self.write("reads.fa", fasta(self.reads * 2))
-        self.kmer(*arguments, "right.fa", shape=(4, 1))
-        right = sorted(self.read("right.fa").splitlines())
+        name = "out.fa" if arguments[0] == "unitigs" else "out.txt"
+        self.kmer(*arguments, name, shape=(4, 1))
+        right = sorted(self.read(name).splitlines())
 
         def is_struck(faults, site):
             with tempfile.TemporaryDirectory() as notes:
-                output = pathlib.Path(notes, "out.fa")
+                output = pathlib.Path(notes, name)
                 result = self.attempt([*launcher(4), "--no-pin",
                                        *self.faulty(faults, notes, site=site), *arguments, output])
                 story = f"{faults} {site}: {result.stderr}"
@@ -580,11 +581,12 @@ class PauseLimit(FaultTest):
 
     def test_syncing_a_checkpoint(self):
         self.assert_none_is_named("slow-sync", "unitigs", "reads.fa", "-o", "out.fa", "--checkpoint",
-                                  "kept")
+                                  "kept", "--min-count", 2)
 
     def test_a_checkpoint_that_is_never_synced_does_not_hold_the_job(self):
         with self.started([*launcher(4), "--pause-limit", 3, *self.faulty("endless-sync"), "unitigs",
-                           "reads.fa", "-o", "out.fa", "--checkpoint", "kept"]) as job:
+                           "reads.fa", "--min-count", 2, "-o", "out.fa", "--checkpoint",
+                           "kept"]) as job:
             wait_until(lambda: (self.directory / "out.fa").exists(), "the others have published", 90)
             os.kill(int((self.notes / "struck").read_text()), signal.SIGKILL)
             self.assertRegex(finish(job).stderr, "lost rank 2")

@@ -4,6 +4,7 @@ import collections
 import fractions
 import re
 
+CLEAN_RATIO = "0.25"
 COMPLEMENTS = str.maketrans("ACGT", "TGCA")
 
 
@@ -21,7 +22,7 @@ def kmers_of(bases, k):
 
 def count(reads, k, min_count=1):
     counts = collections.Counter(canonical(kmer) for read in reads
-                                 for run in re.findall("[ACGT]+", read.upper())
+                                 for run in re.findall("[ACGT]+", read.upper().replace("U", "T"))
                                  for kmer in kmers_of(run, k))
     return {kmer: times for kmer, times in counts.items() if times >= min_count}
 
@@ -81,11 +82,13 @@ def edges(all_unitigs, k):
                   for other in starting_with[bases[1 - k:]])
 
 
-def weak_unitigs(counts, k):
+def weak_unitigs(counts, k, ratio):
     """The tips and the weak arms of bubbles, by the rules in docs/kmer.md."""
+    def mean(bases):
+        return fractions.Fraction(occurrences(bases, counts, k), len(bases) - k + 1)
+
     def weakness(bases):
-        mean = fractions.Fraction(occurrences(bases, counts, k), len(bases) - k + 1)
-        return -mean, -len(bases), spelling[bases]
+        return -mean(bases), -len(bases), spelling[bases]
 
     def is_short(bases):
         return len(bases) - k + 1 <= 2 * k
@@ -98,7 +101,7 @@ def weak_unitigs(counts, k):
     weak = set()
     for bases in filter(is_short, spelling):
         stronger = [other for other in ending_with[bases[1 - k:]]
-                    if weakness(other) < weakness(bases)]
+                    if weakness(other) < weakness(bases) and mean(bases) <= ratio * mean(other)]
         hangs_by_its_back = (successors(bases[-k:], counts)
                              and not successors(flip(bases[:k]), counts))
         has_parallel = any(is_short(other) and other[:k - 1] == bases[:k - 1] for other in stronger)
@@ -107,9 +110,9 @@ def weak_unitigs(counts, k):
     return weak
 
 
-def clean(counts, k):
+def clean(counts, k, ratio=CLEAN_RATIO):
     """Returns the counts of the k-mers that survive."""
-    while weak := weak_unitigs(counts, k):
+    while weak := weak_unitigs(counts, k, fractions.Fraction(ratio)):
         gone = {canonical(kmer) for unitig in weak for kmer in kmers_of(unitig, k)}
         counts = {kmer: times for kmer, times in counts.items() if kmer not in gone}
     return counts

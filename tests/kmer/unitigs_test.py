@@ -56,13 +56,15 @@ class GraphTest(KmerTest):
     def bases(self, length):
         return random_bases(self.rng, length)
 
-    def check(self, reads, k, cleans=False, min_count=1, shape=(3, 1)):
+    def check(self, reads, k, cleans=False, min_count=1, shape=(3, 1), ratio=None):
         """Compares texts, counts and edges with the reference, and returns the unitigs."""
         self.write("reads.fa", fasta(reads))
         self.kmer("unitigs", "-k", k, "--min-count", min_count, "reads.fa", "-o", "out.fa",
-                  *["--clean"] * cleans, shape=shape)
+                  *["--clean"] * cleans, *["--clean-ratio", ratio] * bool(ratio), shape=shape)
         counts = reference.count(reads, k, min_count)
-        return self.check_output(reference.clean(counts, k) if cleans else counts, k)
+        if cleans:
+            counts = reference.clean(counts, k, ratio or reference.CLEAN_RATIO)
+        return self.check_output(counts, k)
 
     def check_output(self, counts, k):
         expected = reference.unitigs(counts, k)
@@ -98,6 +100,13 @@ class Shapes(GraphTest):
     def test_no_kmers_make_an_empty_graph(self):
         self.assertEqual(self.check(["ACGT"], 31, cleans=True), [])
 
+    def test_gfa_has_the_mean_count_as_its_depth(self):
+        read = self.bases(32)
+        self.write("reads.fa", fasta([read] * 15 + [read[:31]]))
+        self.kmer("unitigs", "reads.fa", "-o", "out.gfa")
+        self.assertEqual(self.read("out.gfa").splitlines()[1].split("\t")[3:],
+                         ["LN:i:32", "KC:i:31", "km:f:15.5", "DP:f:15.5"])
+
     def test_gfa_has_each_edge_once(self):
         arm = self.bases(30)
         expected = self.check([self.bases(600), arm + flip(arm), "A" * 20], 7)
@@ -130,8 +139,21 @@ class CleaningRules(GraphTest):
     def variant(self):
         return self.genome[:300] + self.other_base(300) + self.genome[301:]
 
-    def cleaned(self, reads):
-        return self.check(reads, self.K, cleans=True)
+    def cleaned(self, reads, ratio="1"):
+        """At a ratio of 1, the weaker branch goes however strong it is. None is the default."""
+        return self.check(reads, self.K, cleans=True, ratio=ratio)
+
+    def test_two_well_supported_alleles_stay_by_default(self):
+        self.assertEqual(len(self.cleaned([self.genome] * 40 + [self.variant()] * 39, None)), 4)
+        self.assertEqual(len(self.cleaned([self.genome, self.variant()], None)), 4)
+
+    def test_a_branch_goes_up_to_exactly_the_ratio(self):
+        for branch, unitigs in ((self.variant(), 4), (self.branch(10), 3)):
+            for ratio, depth in ((None, 5), ("0.1", 2), ("0.35", 7)):
+                with self.subTest(unitigs=unitigs, ratio=ratio):
+                    reads = [self.genome] * 20 + [branch] * depth
+                    self.assertEqual(self.cleaned(reads, ratio), [canonical(self.genome)])
+                    self.assertEqual(len(self.cleaned([*reads, branch], ratio)), unitigs)
 
     def test_a_tip_is_clipped_up_to_2k_kmers(self):
         self.assertEqual(self.cleaned([self.genome] * 3 + [self.branch(2 * self.K)]),
@@ -162,17 +184,18 @@ class AgainstReference(GraphTest):
         for k in range(2, 11):
             for filling in (0.05, 0.3):
                 reads = [self.bases(k + 12) for _ in range(min(int(4**k * filling / 26) + 1, 300))]
-                for cleans in (False, True):
-                    with self.subTest(k=k, filling=filling, cleans=cleans):
-                        self.check(reads, k, cleans, shape=(2 + k % 4, 1))
+                for cleans, ratio in ((False, None), (True, "1"), (True, "0.7")):
+                    with self.subTest(k=k, filling=filling, ratio=ratio):
+                        self.check(reads, k, cleans, shape=(2 + k % 4, 1), ratio=ratio)
 
     def test_cleaning_reads_with_errors_and_repeats(self):
         repeat = self.bases(90)
         genome = repeat.join(self.bases(1200) for _ in range(4)) + flip(repeat) + "CA" * 40
         reads = sequence_with_errors(self.rng, genome, coverage=25, length=120, error_rate=0.01)
         for k, min_count in ((15, 1), (24, 2), (33, 1), (63, 1)):
-            with self.subTest(k=k):
-                self.check(reads, k, cleans=True, min_count=min_count, shape=(7, 3))
+            for ratio in (None, "1"):
+                with self.subTest(k=k, ratio=ratio):
+                    self.check(reads, k, True, min_count, shape=(7, 3), ratio=ratio)
 
     def test_cleaning_real_reads_gives_the_same_bytes_on_any_shape(self):
         self.kmer("count", "--min-count", 3, REAL_READS, "--dump", "dump")

@@ -18,7 +18,8 @@ concept KmerWord = std::same_as<T, Narrow> || std::same_as<T, Wide>;
 inline constexpr int max_narrow_k = 32;
 inline constexpr int max_k = 63;
 
-/// For A, C, G and T in either case. The complement of a code is code ^ 3.
+/// For A, C, G and T in either case, and U, which gets the code of T. The complement of a code is
+/// code ^ 3.
 constexpr std::uint8_t code_of(char base) {
   const auto byte = static_cast<std::uint8_t>(base);
   return ((byte >> 1) ^ (byte >> 2)) & 3;
@@ -31,8 +32,10 @@ constexpr char letter_of(unsigned code) {
 /// With | and not ||, so that a loop over letters has no branch and can be vectorized.
 constexpr bool is_base(char letter) {
   const char lower = static_cast<char>(letter | 0x20);
-  return (lower == 'a') | (lower == 'c') | (lower == 'g') | (lower == 't');
+  return (lower == 'a') | (lower == 'c') | (lower == 'g') | (lower == 't') | (lower == 'u');
 }
+
+static_assert(code_of('U') == code_of('T') && code_of('u') == code_of('T'));
 
 template <KmerWord Word>
 constexpr Word mask_of(int bases) {

@@ -1,6 +1,7 @@
 #include "graph/cleaning.hpp"
 
 #include <array>
+#include <cmath>
 
 #include "graph/compaction.hpp"
 #include "graph/meeting.hpp"
@@ -22,8 +23,8 @@ struct Profile {
 /// What a junction has seen of one end of a short unitig.
 struct Findings {
   bool has_edge = false;
-  bool has_stronger_sibling = false;
-  bool has_stronger_parallel = false;
+  bool is_outweighed_by_sibling = false;
+  bool is_outweighed_by_parallel = false;
 };
 
 using BothEnds = std::array<Findings, 2>;
@@ -41,20 +42,29 @@ bool is_stronger(const Profile& one, const Profile& other) {
   return one.first_kmer < other.first_kmer;
 }
 
-Findings examine(const Visit<Profile>& end, std::span<const Visit<Profile>> junction, int k) {
+bool outweighs(const Profile& one, const Profile& other, double ratio) {
+  // In whole numbers, so that a mean of exactly that ratio is judged alike on every machine.
+  constexpr std::uint64_t million = 1'000'000;
+  const auto millionths = static_cast<std::uint64_t>(std::llround(ratio * million));
+  return is_stronger(one, other) && Wide{other.occurrences} * one.kmers * million <=
+                                        Wide{one.occurrences} * other.kmers * millionths;
+}
+
+Findings examine(const Visit<Profile>& end, std::span<const Visit<Profile>> junction, int k,
+                 double ratio) {
   Findings findings;
   for (const Visit<Profile>& other : junction) {
     findings.has_edge |= end.dock.has_edge_to(other.dock);
-    if (other.dock != end.dock || !is_stronger(other.details, end.details)) continue;
-    findings.has_stronger_sibling = true;
-    findings.has_stronger_parallel |=
+    if (other.dock != end.dock || !outweighs(other.details, end.details, ratio)) continue;
+    findings.is_outweighed_by_sibling = true;
+    findings.is_outweighed_by_parallel |=
         is_short(other.details, k) && other.details.other_dock == end.details.other_dock;
   }
   return findings;
 }
 
 /// Long unitigs get no findings, and so are never removed.
-std::vector<BothEnds> examine_all(Team& team, const Segments& unitigs) {
+std::vector<BothEnds> examine_all(Team& team, const Segments& unitigs, double ratio) {
   const int k = unitigs.k();
   const auto visits = visit_junctions<Profile>(team, unitigs, [&](std::size_t index, int end) {
     const auto [bases, occurrences] = unitigs[index];
@@ -63,7 +73,7 @@ std::vector<BothEnds> examine_all(Team& team, const Segments& unitigs) {
   });
   const auto judge = [&](std::span<const Visit<Profile>> junction, const auto& reply) {
     for (const Visit<Profile>& end : junction) {
-      if (is_short(end.details, k)) reply(end.port, examine(end, junction, k));
+      if (is_short(end.details, k)) reply(end.port, examine(end, junction, k, ratio));
     }
   };
   auto findings = gated_vector<BothEnds>(unitigs.size());
@@ -75,15 +85,15 @@ std::vector<BothEnds> examine_all(Team& team, const Segments& unitigs) {
 
 bool is_tip(const BothEnds& ends) {
   if (ends[front].has_edge == ends[back].has_edge) return false;
-  return ends[ends[front].has_edge ? front : back].has_stronger_sibling;
+  return ends[ends[front].has_edge ? front : back].is_outweighed_by_sibling;
 }
 
 }  // namespace
 
-Cleaning clean(Team& team, Segments& unitigs) {
+Cleaning clean(Team& team, Segments& unitigs, double ratio) {
   Cleaning cleaning;
   while (true) {
-    const std::vector<BothEnds> findings = examine_all(team, unitigs);
+    const std::vector<BothEnds> findings = examine_all(team, unitigs, ratio);
     Segments kept{unitigs.k()};
     std::uint64_t tips = 0;
     std::uint64_t bubbles = 0;
@@ -91,7 +101,7 @@ Cleaning clean(Team& team, Segments& unitigs) {
       team.tick();
       if (is_tip(findings[index])) {
         ++tips;
-      } else if (findings[index][front].has_stronger_parallel) {
+      } else if (findings[index][front].is_outweighed_by_parallel) {
         ++bubbles;
       } else {
         kept.add(unitigs[index]);

@@ -1,11 +1,13 @@
 // Removes the traces of sequencing errors from the graph.
 //
 // A unitig is *short* if it has at most 2k k-mers. One is *stronger* than another if its mean count
-// is higher; in a tie, if it is longer; and then if its text sorts first. A round removes, at once:
+// is higher; in a tie, if it is longer; and then if its text sorts first. One *outweighs* another
+// if it is stronger, and the other's mean count is at most a given ratio of its own.
+// A round removes, at once:
 // - every *tip*: a short unitig with no edge at one end, whose other end has edges and shares its
-//   side of the junction with a stronger unitig;
-// - every other short unitig that is the weak arm of a *bubble*: a stronger short one runs between
-//   the same sides of the same two junctions.
+//   side of the junction with a unitig that outweighs it;
+// - every other short unitig that is the weak arm of a *bubble*: a short one that outweighs it runs
+//   between the same sides of the same two junctions.
 // What remains is compacted again. Rounds repeat until one removes nothing.
 #pragma once
 
@@ -23,7 +25,8 @@ struct Cleaning {
   std::uint64_t rounds = 0;
 };
 
-/// Collective. Takes and leaves unitigs as compact() spells them.
-Cleaning clean(Team& team, Segments& unitigs);
+/// Collective. Takes and leaves unitigs as compact() spells them. `ratio` is at most 1, and
+/// counts to six decimals.
+Cleaning clean(Team& team, Segments& unitigs, double ratio);
 
 }  // namespace kmer

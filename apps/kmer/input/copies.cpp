@@ -124,10 +124,26 @@ std::vector<std::uint64_t> digest_blocks(Team& team, std::span<const InputFile> 
   return parts;
 }
 
+/// By content, so that no link, second mount or copy hides it. Empty files are all alike.
+void refuse_repeated(std::span<const InputFile> inputs, std::span<const std::uint64_t> digests) {
+  std::map<std::pair<std::uint64_t, std::uint64_t>, const InputFile*> seen;
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    const InputFile& input = inputs[index];
+    if (!input.has_records) continue;
+    const auto [first, is_new] = seen.try_emplace({input.bytes, digests[index]}, &input);
+    if (is_new) continue;
+    const std::string& earlier = first->second->path;
+    throw std::runtime_error(fmt::format(
+        "{} is given twice{}, which would double its counts. Give it once, or --allow-repeats "
+        "if that is meant",
+        earlier, earlier == input.path ? "" : fmt::format(" ({} has the same bytes)", input.path)));
+  }
+}
+
 /// Only the lead has the `viewers`, and gets the digest of all the content.
 std::uint64_t compare_digests(Team& team, std::span<const InputFile> inputs,
                               std::span<const Viewer> viewers,
-                              std::span<const std::uint64_t> own_parts) {
+                              std::span<const std::uint64_t> own_parts, bool may_repeat) {
   // By the first rank that sees a copy, and then by input.
   std::map<relay::Rank, std::vector<std::uint64_t>> digests;
   for (const Viewer& viewer : viewers) digests[viewer.first].resize(inputs.size());
@@ -147,12 +163,13 @@ std::uint64_t compare_digests(Team& team, std::span<const InputFile> inputs,
       if (rank == lead) whole = hash_of(whole + by_input[index]);
     }
   }
+  if (team.is_lead() && !may_repeat) refuse_repeated(inputs, digests.at(lead));
   return whole;
 }
 
 }  // namespace
 
-std::uint64_t pin_content(Team& team, std::span<InputFile> inputs) {
+std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, bool may_repeat) {
   compare_fingerprints(team, inputs);
   const std::vector<Viewer> viewers = find_viewers(team, inputs);
   const Viewer own = scatter(team, viewers);
@@ -168,7 +185,7 @@ std::uint64_t pin_content(Team& team, std::span<InputFile> inputs) {
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     inputs[index].content = std::make_shared<PinnedContent>(std::move(contents[index]));
   }
-  return broadcast(team, compare_digests(team, inputs, viewers, own_parts));
+  return broadcast(team, compare_digests(team, inputs, viewers, own_parts, may_repeat));
 }
 
 }  // namespace kmer

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <optional>
 #include <stdexcept>
 
 #include "dna/hash.hpp"
@@ -18,7 +19,8 @@ std::string sample_at(const File& file, std::uint64_t offset) {
   return sample;
 }
 
-Format format_of(LineReader lines) {
+/// Nothing if there are no records.
+std::optional<Format> format_of(LineReader lines) {
   while (const auto piece = lines.next()) {
     // Such a file would pass for one long header, without any bases.
     if (piece->text.find('\r') != std::string_view::npos) {
@@ -30,7 +32,7 @@ Format format_of(LineReader lines) {
       throw Malformed("it starts with neither '>' nor '@'. Give FASTA or FASTQ, plain or gzipped");
     }
   }
-  return Format::fasta;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -53,7 +55,9 @@ InputFile examine_input(const std::string& path, bool holds_it_open) {
   input.is_gzipped = head.starts_with("\x1f\x8b");
   input.fingerprint = input.bytes + hash_text(head + tail);
   try {
-    input.format = format_of(LineReader{*open_source(input, file, {})});
+    const std::optional<Format> format = format_of(LineReader{*open_source(input, file, {})});
+    input.has_records = format.has_value();
+    input.format = format.value_or(Format::fasta);
   } catch (const Malformed& malformed) {
     throw std::runtime_error(fmt::format("{}, record 1: {}", path, malformed.what()));
   }

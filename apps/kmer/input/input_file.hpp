@@ -14,6 +14,7 @@ struct InputFile {
   std::uint64_t bytes = 0;
   bool is_gzipped = false;
   Format format = Format::fasta;
+  bool has_records = false;
   /// Of the size and the first and last few kilobytes: a quick way to notice most bad copies.
   std::uint64_t fingerprint = 0;
   std::shared_ptr<const PinnedContent> content;

@@ -22,7 +22,7 @@ Reads::Reads(Team& team, const Settings& settings, std::vector<InputFile>& exami
     team.attend();
   }
   inputs_ = examined;
-  fingerprint_ = pin_content(team, inputs_);
+  fingerprint_ = pin_content(team, inputs_, settings.may_repeat_reads);
   add_gzip_shares();
   own_bytes_ = total_bytes(inputs_, /*is_gzipped=*/false) / team.size();
   for (const Share& share : gzip_shares_) own_bytes_ += share.file_bytes();

@@ -25,8 +25,8 @@ constexpr int most_links = 40;
 constexpr const char* access_list = "system.posix_acl_access";
 
 [[noreturn]] void throw_not_regular(const std::string& name) {
-  throw std::runtime_error(fmt::format(
-      "{} is not a regular file. Output must go to files, so that it can appear whole", name));
+  throw std::runtime_error(
+      fmt::format("{} is not a regular file. Name a file, or - for standard output", name));
 }
 
 /// Such as /dev/stdout leads to. It stands for an open stream, and not for the name that it shows.

@@ -37,9 +37,10 @@ void append_fasta(const Record& record, std::string& text) {
 
 void append_gfa(const Record& record, int k, std::string& text) {
   const auto out = std::back_inserter(text);
-  fmt::format_to(out, "S\t{}\t{}\tLN:i:{}\tKC:i:{}\tkm:f:{:.1f}\n", record.number,
-                 record.unitig.bases, record.unitig.bases.size(), record.unitig.occurrences,
-                 record.mean_count);
+  // Without DP, Bandage takes KC / LN for the depth, which is far too low for a short unitig.
+  fmt::format_to(out, "S\t{0}\t{1}\tLN:i:{2}\tKC:i:{3}\tkm:f:{4:.1f}\tDP:f:{4:.1f}\n",
+                 record.number, record.unitig.bases, record.unitig.bases.size(),
+                 record.unitig.occurrences, record.mean_count);
   for (const Edge& edge : record.edges) {
     // In GFA a link implies its mirror image.
     if (edge.to < edge.from) continue;

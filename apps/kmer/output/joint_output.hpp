@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "output/output_file.hpp"
 #include "output/protection.hpp"
 #include "team/team.hpp"
 
@@ -14,6 +15,8 @@ namespace kmer {
 /// processes call finish(), announce() and publish().
 class JointOutput {
  public:
+  static constexpr std::size_t most_piece_bytes = 8000;
+
   virtual ~JointOutput() = default;
 
   /// Collective. The result is the texts of all ranks, in order.
@@ -21,6 +24,8 @@ class JointOutput {
   /// Whole, short lines, which mix with those of other processes. No other epoch may begin between
   /// the first call and finish().
   virtual void append_lines(std::string_view lines) = 0;
+  /// As append_lines(), for any bytes that must stay together, up to most_piece_bytes.
+  virtual void append_piece(std::string_view bytes) = 0;
 
   /// Collective. This process's writes are on the disk when it returns, but under no name yet.
   virtual void finish() = 0;
@@ -33,8 +38,9 @@ class JointOutput {
 };
 
 /// The text travels to the lead, which writes it. So the hosts need not share a file system.
+/// Only the lead has a `file`.
 std::unique_ptr<JointOutput> single_file_output(Team& team, const std::string& path,
-                                                Protection protection);
+                                                std::shared_ptr<OutputFile> file);
 
 /// Collective. Every process writes a part, and the lead then lists them in PATH.manifest.
 std::unique_ptr<JointOutput> parts_output(Team& team, const std::string& path,

@@ -1,41 +1,60 @@
 #include "output/outputs.hpp"
 
+#include <algorithm>
+
+#include "output/gzip.hpp"
+#include "output/names.hpp"
 #include "output/plot.hpp"
+#include "output/staged_file.hpp"
 #include "team/collectives.hpp"
 
 namespace kmer {
 namespace {
 
-Protection protection_for(const Settings& settings, bool is_fasta) {
-  if (settings.may_replace_reads) return Protection::none;
-  return is_fasta ? Protection::reads_but_not_unitigs : Protection::reads;
+Protection protection_for(const Settings& settings, const std::string& path) {
+  return {.is_on = !settings.may_replace_reads,
+          .allows_unitigs = content_named_by(path) == Content::fasta,
+          .looks_inside_gzip = names_gzip(path)};
 }
 
 }  // namespace
 
-Outputs::Outputs(Team& team, const Settings& settings) : team_(team), settings_(settings) {
-  if (!settings.result_path.empty()) {
-    const auto open = settings.writes_parts ? parts_output : single_file_output;
-    const bool is_fasta =
-        settings.command == Command::unitigs && settings.graph_format == GraphFormat::fasta;
-    result_ = open(team, settings.result_path, protection_for(settings, is_fasta));
+Outputs::Outputs(Team& team, const Settings& settings, Printing& printing)
+    : team_(team), settings_(settings) {
+  if (settings.outputs_to_print() > 0) standard_output_.emplace(team, printing);
+  if (const std::string& path = settings.result_path; !path.empty()) {
+    result_ = settings.writes_parts ? parts_output(team, path, protection_for(settings, path))
+                                    : single_file_output(team, path, open_at_lead(path));
+    if (names_gzip(path)) result_ = gzipped(team, std::move(result_));
   }
-  if (!team.is_lead()) return;
-  const Protection protection = protection_for(settings, /*is_fasta=*/false);
-  if (!settings.histogram_path.empty()) histogram_.emplace(settings.histogram_path, protection);
-  if (!settings.plot_path.empty()) plot_.emplace(settings.plot_path, protection);
+  histogram_ = open_at_lead(settings.histogram_path);
+  plot_ = open_at_lead(settings.plot_path);
+}
+
+std::shared_ptr<OutputFile> Outputs::open_at_lead(const std::string& path) const {
+  if (!team_.is_lead() || path.empty()) return nullptr;
+  if (standard_output_ && names_standard_output(path)) return standard_output_->spool();
+  return std::make_shared<StagedFile>(path, protection_for(settings_, path));
+}
+
+void Outputs::write_whole(OutputFile& file, const std::string& path, std::string_view text) {
+  if (names_gzip(path)) {
+    file.append(GzipPacker{}.pack(text));
+  } else {
+    file.append(text);
+  }
+  team_.attend_during([&] { file.sync(); });
+  file.require_replaceable();
 }
 
 std::vector<std::string> Outputs::publish(const Spectrum& spectrum) {
   if (histogram_) {
-    histogram_->append(spectrum.to_histogram(settings_.histogram_max));
-    team_.attend_during([&] { histogram_->sync(); });
-    histogram_->require_replaceable();
+    write_whole(*histogram_, settings_.histogram_path,
+                spectrum.to_histogram(settings_.histogram_max));
   }
   if (plot_) {
-    plot_->append(plot_spectrum(spectrum, settings_.k, settings_.min_count));
-    team_.attend_during([&] { plot_->sync(); });
-    plot_->require_replaceable();
+    write_whole(*plot_, settings_.plot_path,
+                plot_spectrum(spectrum, settings_.k, settings_.min_count));
   }
   if (team_.is_lead()) StagedFile::clean_up_when_interrupted();
   if (result_) result_->announce();
@@ -59,10 +78,12 @@ std::vector<std::string> Outputs::publish(const Spectrum& spectrum) {
     team_.attend_during([&] { plot_->publish(); });
     names.push_back(settings_.plot_path);
   }
+  if (standard_output_) standard_output_->print();
   team_.stop_pulse();
   // If the lead dies before this, the others must still be there to do it all again.
   barrier(team_);
   if (result_) result_->remove_replaced();
+  std::ranges::replace_if(names, names_standard_output, "standard output");
   return names;
 }
 

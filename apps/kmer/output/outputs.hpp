@@ -9,14 +9,15 @@
 
 #include "count/spectrum.hpp"
 #include "output/joint_output.hpp"
-#include "output/staged_file.hpp"
+#include "output/standard_output.hpp"
 #include "settings.hpp"
 
 namespace kmer {
 
 class Outputs {
  public:
-  Outputs(Team& team, const Settings& settings);
+  /// Collective. `printing` lasts through all attempts.
+  Outputs(Team& team, const Settings& settings, Printing& printing);
 
   /// The dump or the unitigs. Null if there is none.
   JointOutput* result() const { return result_.get(); }
@@ -26,11 +27,15 @@ class Outputs {
   std::vector<std::string> publish(const Spectrum& spectrum);
 
  private:
+  std::shared_ptr<OutputFile> open_at_lead(const std::string& path) const;
+  void write_whole(OutputFile& file, const std::string& path, std::string_view text);
+
   Team& team_;
   const Settings& settings_;
+  std::optional<StandardOutput> standard_output_;
   std::unique_ptr<JointOutput> result_;
-  std::optional<StagedFile> histogram_;
-  std::optional<StagedFile> plot_;
+  std::shared_ptr<OutputFile> histogram_;
+  std::shared_ptr<OutputFile> plot_;
 };
 
 }  // namespace kmer

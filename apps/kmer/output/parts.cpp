@@ -74,6 +74,7 @@ class Parts : public JointOutput {
   }
 
   void append_lines(std::string_view lines) override { part_.append(lines); }
+  void append_piece(std::string_view bytes) override { part_.append(bytes); }
 
   void finish() override {
     team_.attend_during([&] { part_.sync(); });

@@ -1,10 +1,13 @@
 #include "output/protection.hpp"
 
 #include <fmt/format.h>
+#include <zlib.h>
 
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <memory>
+#include <optional>
 #include <regex>
 #include <stdexcept>
 #include <string_view>
@@ -17,8 +20,7 @@ namespace {
 
 constexpr std::size_t head_bytes = 4096;
 
-/// gzip (and so BAM), bzip2, xz, zstd, CRAM and SRA. No output is any of them, so there is no need
-/// to look inside.
+/// gzip (and so BAM), bzip2, xz, zstd, CRAM and SRA.
 constexpr std::array<std::string_view, 6> packed_beginnings{
     "\x1f\x8b", "BZh", "\xfd\x37zXZ", "\x28\xb5\x2f\xfd", "CRAM", "NCBI.sra"};
 
@@ -28,7 +30,21 @@ std::string head_of(const std::string& path) {
   return head;
 }
 
-/// Every output is text. There are too many ways to compress to know each by its beginning.
+/// Nothing if it is damaged. A file that is not gzipped is read as it is.
+std::optional<std::string> unpacked_head_of(const std::string& path) {
+  const std::unique_ptr<gzFile_s, int (*)(gzFile)> file{::gzopen(path.c_str(), "rbe"), ::gzclose};
+  if (!file) return std::nullopt;
+  std::string head(head_bytes, '\0');
+  const int size = ::gzread(file.get(), head.data(), head_bytes);
+  int error = Z_OK;
+  ::gzerror(file.get(), &error);
+  if (size < 0 || error != Z_OK) return std::nullopt;
+  head.resize(size);
+  return head;
+}
+
+/// Every output is text, once it is unpacked. There are too many ways to compress to know each by
+/// its beginning.
 bool is_never_in_text(unsigned char byte) {
   return byte < ' ' && (byte < '\t' || byte > '\r') && byte != '\033';
 }
@@ -53,10 +69,10 @@ bool looks_like_unitigs(const std::string& head) {
 
 bool is_protected(const std::string& path, Protection protection) {
   std::error_code unreachable;
-  if (protection == Protection::none || !std::filesystem::is_regular_file(path, unreachable))
-    return false;
-  const std::string head = head_of(path);
-  if (protection == Protection::reads_but_not_unitigs && looks_like_unitigs(head)) return false;
+  if (!protection.is_on || !std::filesystem::is_regular_file(path, unreachable)) return false;
+  std::string head = head_of(path);
+  if (protection.looks_inside_gzip) head = unpacked_head_of(path).value_or(head);
+  if (protection.allows_unitigs && looks_like_unitigs(head)) return false;
   return looks_like_reads(head);
 }
 

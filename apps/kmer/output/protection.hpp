@@ -2,17 +2,17 @@
 // `--histo a_R*.fq` makes the first file of reads the output.
 #pragma once
 
-#include <cstdint>
 #include <string>
 
 namespace kmer {
 
 /// Which older files an output may not replace.
-enum class Protection : std::uint8_t {
-  none,
-  reads,
+struct Protection {
+  bool is_on = true;
   /// For unitigs in FASTA, whose own earlier files look like reads.
-  reads_but_not_unitigs,
+  bool allows_unitigs = false;
+  /// For a gzipped output, whose own earlier files are compressed.
+  bool looks_inside_gzip = false;
 };
 
 /// Throws if there is a file that can't be read to find out.

@@ -5,14 +5,13 @@
 #include <optional>
 
 #include "output/joint_output.hpp"
-#include "output/staged_file.hpp"
 #include "team/collectives.hpp"
 
 namespace kmer {
 namespace {
 
 struct Chunk {
-  static constexpr std::size_t capacity = 8000;
+  static constexpr std::size_t capacity = JointOutput::most_piece_bytes;
   static constexpr std::uint64_t at_the_end = std::numeric_limits<std::uint64_t>::max();
 
   std::uint64_t offset = at_the_end;
@@ -22,10 +21,8 @@ struct Chunk {
 
 class SingleFile : public JointOutput {
  public:
-  SingleFile(Team& team, const std::string& path, Protection protection)
-      : team_(team), path_(path) {
-    if (team.is_lead()) file_.emplace(path, protection);
-  }
+  SingleFile(Team& team, std::string path, std::shared_ptr<OutputFile> file)
+      : team_(team), path_(std::move(path)), file_(std::move(file)) {}
 
   void write_in_rank_order(std::string_view text) override {
     const std::uint64_t own_offset = add_up(team_, text.size()).below;
@@ -41,12 +38,14 @@ class SingleFile : public JointOutput {
     if (lines.empty() && Clock::now() < polled_at_ + std::chrono::milliseconds{1}) return;
     while (!lines.empty()) {
       const std::size_t size = lines.rfind('\n', Chunk::capacity - 1) + 1;
-      send(Chunk::at_the_end, lines.substr(0, size));
+      append_piece(lines.substr(0, size));
       lines.remove_prefix(size);
     }
     epoch().poll();
     polled_at_ = Clock::now();
   }
+
+  void append_piece(std::string_view bytes) override { send(Chunk::at_the_end, bytes); }
 
   void finish() override {
     epoch().finish();
@@ -82,7 +81,7 @@ class SingleFile : public JointOutput {
 
   Team& team_;
   std::string path_;
-  std::optional<StagedFile> file_;
+  std::shared_ptr<OutputFile> file_;
   std::optional<ChunkEpoch> epoch_;
   Chunk chunk_;
   Clock::time_point polled_at_;
@@ -91,8 +90,8 @@ class SingleFile : public JointOutput {
 }  // namespace
 
 std::unique_ptr<JointOutput> single_file_output(Team& team, const std::string& path,
-                                                Protection protection) {
-  return std::make_unique<SingleFile>(team, path, protection);
+                                                std::shared_ptr<OutputFile> file) {
+  return std::make_unique<SingleFile>(team, path, std::move(file));
 }
 
 }  // namespace kmer

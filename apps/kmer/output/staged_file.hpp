@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "output/output_file.hpp"
 #include "output/protection.hpp"
 #include "output/writer_notes.hpp"
 #include "system/file.hpp"
@@ -20,31 +21,30 @@ namespace kmer {
 /// What becomes of a link that has the file's name.
 enum class Link : std::uint8_t { followed, replaced };
 
-class StagedFile {
+class StagedFile final : public OutputFile {
  public:
   /// Throws at once if the file could not be published there.
   StagedFile(const std::string& path, Protection protection, Link link = Link::followed);
   StagedFile(const StagedFile&) = delete;
   StagedFile& operator=(const StagedFile&) = delete;
-  ~StagedFile();
+  ~StagedFile() override;
 
-  void write_at(std::uint64_t offset, std::string_view bytes);
-  void append(std::string_view bytes) { write_at(size_, bytes); }
-  std::uint64_t size() const { return size_; }
+  void write_at(std::uint64_t offset, std::string_view bytes) override;
+  std::uint64_t size() const override { return size_; }
   const File& file() const { return file_; }
 
   /// Takes on the mode and owner of an older file of that name, and waits until the disk has it
   /// all. Some file systems only now notice that they are full.
-  void sync() const;
+  void sync() const override;
   /// Throws if what has that name by now may not be replaced.
-  void require_replaceable() const;
+  void require_replaceable() const override;
   /// After sync(), for a name that others may write too. Notes who else is about to publish under
   /// it, and then gives this file a hidden name by which later writers find it.
-  void announce();
+  void announce() override;
   /// After sync(). Replaces an older file of that name in one step, unless it is protected. Fences
   /// the writers that announce() has noted, and throws if a later one has fenced this one.
   /// Without announce(), no file may have that name yet.
-  void publish();
+  void publish() override;
 
   /// From now on, Ctrl-C and the like remove the announced files before they end this process.
   static void clean_up_when_interrupted();
