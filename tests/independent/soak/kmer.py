@@ -59,7 +59,7 @@ class Run:
                 "--rendezvous", f"{options.pattern.format(0)}:{options.port}",
                 *shlex.split(options.launcher_flags), programs / "relay-kmer",
                 *self.words, self.main, "--histo", "histo", "-k", self.k,
-                *["../reads"] * self.repeats]
+                "--allow-repeats", *["../reads"] * self.repeats]
 
     def run(self):
         environment = {"RELAY_SECRET": f"the secret of run {self.options.seed}",
