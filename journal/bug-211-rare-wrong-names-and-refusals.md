@@ -69,5 +69,5 @@ An agent that wakes behind a one-way cut to its only ally is told a timeout afte
 
 - In 3061707999, at 10 s, a list lacks a lost rank, with no pause. Rank 7 crashes, its agent reports a broken link, and its host loses power before it has seen the crash. Then four of the other five agents are killed.
   The last has no quorum, and rules alone 0.35 s later, on that old report. Its processes can't regroup, but their list lacks that host.
-  **Left to try:** an agent that rules alone waits for a fresh answer, or the timeout, from each agent that it would keep, whether it was paused or not. That was not built.
+  **Mended** by [the rule for lists](100-who-is-in-a-list.md): an agent that rules alone waits for a fresh answer, or the timeout, from each agent that it would keep, whether it was paused or not.
 - In 2978813106, at 2 s and signed, a machine freezes for 1.988 s, a launcher is stopped, and a majority is refused. It was not traced, and looks like [bug 190](bug-190-cut-just-under-the-timeout.md).

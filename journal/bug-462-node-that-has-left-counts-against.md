@@ -1,4 +1,4 @@
-# Bug 462: A node whose ranks have all left counts against the survivors if its launcher dies later (open)
+# Bug 462: A node whose ranks have all left counts against the survivors if its launcher dies later
 
 **Found by** a tester of the core, at commit dd3a7274.
 
@@ -7,6 +7,4 @@
 
 **Cause.** `Launcher::run` says farewell once its children have ended, not once its members have left. So the node keeps its vote through any work after `leave()`, also a wrapper's.
 
-**Why it is open.** No fix was built. Left to try: say farewell when the last member has left and no spare or replacement can come.
-
-**Test.** `known_bugs.462-node_that_has_left_counts_against`, expected to fail.
+**Fixed.** The agent says farewell when the last member has left: see [the rule for lists](100-who-is-in-a-list.md), which has the tests.
