@@ -1,18 +1,18 @@
 // The courier under srun, mpirun and mpiexec: a private file in a folder that all hosts share.
 #include <fcntl.h>
-#include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <filesystem>
-#include <vector>
+#include <map>
+#include <mutex>
 
 #include "bootstrap/invitation.hpp"
+#include "bootstrap/name_record.hpp"
 #include "link/handshake.hpp"
 #include "os/address.hpp"
 #include "os/descriptor.hpp"
-#include "os/environment.hpp"
 #include "os/text.hpp"
 
 namespace relay::bootstrap {
@@ -21,19 +21,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* advice = "Set RELAY_JOIN_DIR to a folder of yours that all hosts share";
-
-fs::path shared_folder() {
-  if (const auto chosen = os::text_from_environment("RELAY_JOIN_DIR")) return fs::absolute(*chosen);
-  if (const auto home = os::text_from_environment("HOME")) return fs::path{*home} / ".relay";
-  // `srun --export=NONE` passes neither on.
-  passwd account{};
-  passwd* found = nullptr;
-  std::vector<char> strings(64 * 1024);
-  ::getpwuid_r(::geteuid(), &account, strings.data(), strings.size(), &found);
-  if (found != nullptr && found->pw_dir != nullptr && found->pw_dir[0] == '/')
-    return fs::path{found->pw_dir} / ".relay";
-  throw StartupError(concat("the job did not start: HOME is not set. ", advice));
-}
 
 bool is_private(const os::Descriptor& file) {
   struct stat status {};
@@ -72,10 +59,22 @@ std::string read_if_private(const fs::path& path) {
 
 class FileCourier : public Courier {
  public:
-  explicit FileCourier(const std::string& job_name)
-      : path_(shared_folder() / concat("invitation-", Secret{job_name}.fingerprint())) {}
+  FileCourier(const Launch& launch, const std::string& name)
+      : rank_(launch.rank),
+        keeps_record_(launch.is_first_on_host),
+        path_(join_folder() / concat("invitation-", Secret{name}.fingerprint())),
+        record_(concat(name, '\n', launch.step.occasion)) {
+    try {
+      if (rank_ != 0 || record_.claim()) return;
+    } catch (const Error& error) {
+      fail_to_invite(error);
+    }
+    spend_the_name();
+    refuse_second_job();
+  }
 
   ~FileCourier() override {
+    if (keeps_record_) spend_the_name();
     if (has_posted_) ::unlink(path_.c_str());
   }
 
@@ -83,9 +82,6 @@ class FileCourier : public Courier {
     if (!invitation) return;
     const fs::path draft = concat(path_.string(), ".draft-", std::hex, random_number());
     try {
-      if (::mkdir(path_.parent_path().c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-        os::throw_system_error(concat("make the folder ", path_.parent_path().string()));
-      }
       write_privately(draft, text_of(*invitation));
       if (::rename(draft.c_str(), path_.c_str()) != 0) {
         os::throw_system_error(concat("write ", path_.string()));
@@ -93,12 +89,12 @@ class FileCourier : public Courier {
       has_posted_ = true;
     } catch (const Error& error) {
       ::unlink(draft.c_str());
-      throw StartupError(concat("the job did not start: rank 0 on ", os::host_name(),
-                                " can't invite the others: ", error.what(), ". ", advice));
+      fail_to_invite(error);
     }
   }
 
   Invitation fetch() override {
+    if (record_.is_spent()) refuse_second_job();
     try {
       const std::string text = read_if_private(path_);
       const auto invitation = Invitation::parse(text);
@@ -111,19 +107,52 @@ class FileCourier : public Courier {
   }
 
  private:
+  void spend_the_name() const {
+    try {
+      record_.spend();
+    } catch (const Error&) {
+      // Rank 0's claim keeps the name taken. This only spares the other ranks the timeout.
+      return;
+    }
+  }
+
+  [[noreturn]] static void fail_to_invite(const Error& error) {
+    throw StartupError(concat("the job did not start: rank 0 on ", os::host_name(),
+                              " can't invite the others: ", error.what(), ". ", advice));
+  }
+
+  [[noreturn]] void refuse_second_job() const {
+    throw StartupError(concat(
+        "the job did not start: rank ", rank_, " on ", os::host_name(),
+        " finds that this step or name has had its job, or a start that failed. Give each job its "
+        "own srun or mpirun, or its own RELAY_JOB_NAME, such as run7-$sample"));
+  }
+
   /// The file's name stands for the job's. It is inside too, where no renaming can change it.
   std::string text_of(const Invitation& invitation) const {
     return concat(invitation.to_text(), path_.filename().string(), '\n');
   }
 
+  Rank rank_;
+  /// One process on each host, since the record may be of this host alone.
+  bool keeps_record_;
   fs::path path_;
+  NameRecord record_;
   bool has_posted_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<Courier> by_file(const std::string& job_name) {
-  return std::make_unique<FileCourier>(job_name);
+std::unique_ptr<Courier> by_file(const Launch& launch, int turn) {
+  return std::make_unique<FileCourier>(launch, concat(turn, ' ', launch.step.name));
+}
+
+int next_turn(const Launch& launch) {
+  static std::mutex mutex;
+  // A program may join as it exits, so this is never destroyed.
+  static auto& turns = *new std::map<std::string, int>;
+  const std::scoped_lock lock{mutex};
+  return turns[launch.step.name]++;
 }
 
 }  // namespace relay::bootstrap

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "bootstrap/launch.hpp"
 #include "os/clock.hpp"
 #include "relay/base/group.hpp"
 
@@ -46,7 +47,10 @@ class Courier {
 
 std::unique_ptr<Courier> by_broadcast(const Group& group);
 /// A file that only this user can read, in RELAY_JOIN_DIR or ~/.relay, which all hosts must share.
-/// It goes when rank 0's courier does.
-std::unique_ptr<Courier> by_file(const std::string& job_name);
+/// It goes when rank 0's courier does, and the name is then spent. In rank 0, this throws
+/// StartupError if the name is taken. One process may join several jobs, each in a turn of its own.
+std::unique_ptr<Courier> by_file(const Launch& launch, int turn);
+/// How often this process has asked before, for that step and name.
+int next_turn(const Launch& launch);
 
 }  // namespace relay::bootstrap

@@ -1,36 +1,30 @@
-// What tells one job of `relay run` from another that has the same secret and rendezvous.
+// What the members of one job have in common: a name, and a command.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
 
 namespace relay::bootstrap {
 
-/// The same in all launchers of a job, and in one that is started again. The parts are
-/// fingerprints: of a name, or else of the rest.
+/// Of a launcher of `relay run`. Both are fingerprints, so that they have a fixed length.
 struct JobIdentity {
   std::string name;
-  /// Empty outside a scheduler's job.
-  std::string schedulers_id;
   std::string command;
-  /// The working folder. Hosts may reach it by different links, so either of these may agree.
-  std::string folder_as_entered;
-  std::string folder_without_links;
 
-  static auto fields(auto& self) {
-    return std::tie(self.name, self.schedulers_id, self.command, self.folder_as_entered,
-                    self.folder_without_links);
-  }
-
-  /// From RELAY_JOB_NAME if that is set, and otherwise from the scheduler's variables, the working
-  /// folder and these.
-  static JobIdentity of(const std::vector<std::string>& program_and_arguments);
-
-  bool is_named() const { return !name.empty(); }
-  /// Such as "another RELAY_JOB_NAME". Nothing if they are of one job.
-  std::optional<std::string> difference_from(const JobIdentity& other) const;
+  static auto fields(auto& self) { return std::tie(self.name, self.command); }
 };
+
+/// With RELAY_COMMANDS_DIFFER, all commands have the same.
+std::string fingerprint_of_command(const std::vector<std::string>& program_and_arguments);
+/// That of this process.
+std::string fingerprint_of_own_command();
+
+inline constexpr const char* advice_on_commands =
+    "If one job is meant to have different programs or arguments, set RELAY_COMMANDS_DIFFER=1 in "
+    "all of it";
+
+/// 1 or on, and 0, off or unset. Throws MisuseError for anything else.
+bool is_switched_on(const char* variable);
 
 }  // namespace relay::bootstrap

@@ -2,10 +2,12 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <fstream>
 #include <vector>
 
+#include "os/address.hpp"
 #include "os/environment.hpp"
 #include "os/process_status.hpp"
 #include "os/text.hpp"
@@ -13,6 +15,10 @@
 
 namespace relay::bootstrap {
 namespace {
+
+bool is_set(const char* variable) {
+  return os::text_from_environment(variable).has_value();
+}
 
 std::string values_of(std::initializer_list<const char*> variables) {
   std::string values;
@@ -22,105 +28,158 @@ std::string values_of(std::initializer_list<const char*> variables) {
   return values;
 }
 
-std::string slurm_step_name() {
-  return values_of({"SLURM_CLUSTER_NAME", "SLURM_JOB_ID", "SLURM_STEP_ID"});
+/// A job that is queued again keeps its id, and ids start again with the controller's state.
+Step slurm_step() {
+  if (!is_set("SLURM_JOB_ID") || !is_set("SLURM_STEP_ID")) return {};
+  return {values_of({"SLURM_CLUSTER_NAME", "SLURM_JOB_ID", "SLURM_STEP_ID"}),
+          values_of({"SLURM_RESTART_COUNT", "SLURM_SRUN_COMM_PORT"})};
 }
 
-/// Before version 5 the namespace has only 16 bits that differ between runs, but the key is random.
-std::string open_mpi_job_name() {
-  return values_of({"PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"});
+/// The namespace is made of a process id. Before version 5 there is also a random key, and since
+/// then only the port of each host's daemon.
+Step open_mpi_step() {
+  return {values_of({"PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"}),
+          values_of({"PMIX_SERVER_URI41"})};
 }
 
 /// MPICH puts no name in the environment. Its proxy on each host is an ancestor of the processes,
-/// and has the address of mpiexec on its command line.
-std::string mpich_job_name() {
+/// and has the address of mpiexec on its command line. The next mpiexec may have the same.
+Step mpich_step() {
   for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
     std::ifstream arguments{concat("/proc/", process, "/cmdline")};
     std::string word;
     if (!std::getline(arguments, word, '\0') || !word.ends_with("hydra_pmi_proxy")) continue;
     while (std::getline(arguments, word, '\0')) {
-      if (word == "--control-port" && std::getline(arguments, word, '\0')) return word;
+      if (word == "--control-port" && std::getline(arguments, word, '\0'))
+        return {word, os::birth_of(process)};
     }
+    break;
   }
-  return "";
+  return {.name = values_of({"I_MPI_HYDRA_UUID"})};
+}
+
+/// Each instance of Flux counts its ids from its own start.
+Step flux_step() {
+  if (!is_set("FLUX_JOB_ID")) return {};
+  return {values_of({"SLURM_JOB_ID", "FLUX_JOB_ID_PATH", "FLUX_JOB_ID"}), values_of({"FLUX_URI"})};
+}
+
+Step jsrun_step() {
+  if (!is_set("LSB_JOBID") || !is_set("PMIX_NAMESPACE")) return {};
+  return {.name = values_of({"LSB_JOBID", "LSB_JOBINDEX", "PMIX_NAMESPACE"})};
+}
+
+Step pals_step() {
+  return {.name = values_of({"PALS_APID"})};
+}
+
+Step nameless_step() {
+  return {};
 }
 
 struct Launcher {
   /// As RELAY_LAUNCHER has it.
   const char* name;
-  /// A variable that it alone sets, and only for the processes of a job.
+  /// A variable that it sets only for the processes of a job.
   const char* sign;
   const char* rank;
   const char* size;
   const char* rank_on_host;
-  std::string (*job_name)();
-  /// The program that starts its processes. Open MPI's has too many names.
-  const char* daemon;
-  /// A variable that it sets anew for them, if its daemon may have another name.
-  const char* mark;
+  Step (*step)();
+  /// The others set its variables too, so it counts only in their absence.
+  bool is_generic = false;
 };
 
-/// In doubt the first counts. Slurm is last, because the others start their own daemons with srun.
-constexpr std::array<Launcher, 3> launchers{{
+/// Of those that agree, the first with a size and a name counts. jsrun and Flux also set the
+/// variables of an MPI, and Slurm on a Cray those of PALS.
+constexpr std::array<Launcher, 9> launchers{{
+    {"jsrun", "JSM_NAMESPACE_RANK", "JSM_NAMESPACE_RANK", "JSM_NAMESPACE_SIZE",
+     "JSM_NAMESPACE_LOCAL_RANK", jsrun_step},
+    {"flux", "FLUX_TASK_RANK", "FLUX_TASK_RANK", "FLUX_JOB_SIZE", "FLUX_TASK_LOCAL_ID", flux_step},
     {"openmpi", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE",
-     "OMPI_COMM_WORLD_LOCAL_RANK", open_mpi_job_name, nullptr, "PMIX_NAMESPACE"},
-    {"mpich", "MPI_LOCALNRANKS", "PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID", mpich_job_name,
-     "hydra_pmi_proxy", "MPI_LOCALNRANKS"},
+     "OMPI_COMM_WORLD_LOCAL_RANK", open_mpi_step},
+    {"mpich", "MPI_LOCALNRANKS", "PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID", mpich_step},
     {"slurm", "SLURM_STEP_NUM_TASKS", "SLURM_PROCID", "SLURM_STEP_NUM_TASKS", "SLURM_LOCALID",
-     slurm_step_name, "slurmstepd", nullptr},
+     slurm_step},
+    {"pals", "PALS_RANKID", "PALS_RANKID", "PMI_SIZE", "PALS_LOCAL_RANKID", pals_step},
+    {"pmi", "PMI_RANK", "PMI_RANK", "PMI_SIZE", "PMI_LOCAL_RANK", nameless_step, true},
+    {"pmix", "PMIX_RANK", "PMIX_RANK", "PMI_SIZE", "PMI_LOCAL_RANK", nameless_step, true},
+    {"alps", "ALPS_APP_PE", "ALPS_APP_PE", "PMI_SIZE", "PMI_LOCAL_RANK", nameless_step, true},
 }};
 
-bool has_passed_on(int ancestor, const char* variable) {
+using Launchers = std::vector<const Launcher*>;
+
+bool began_with(int process, const char* variable) {
   const auto value = os::text_from_environment(variable);
-  return !value || os::was_started_with(ancestor, concat(variable, '=', *value));
+  return value && os::was_started_with(process, concat(variable, '=', *value));
 }
 
-/// Such a script has whatever variables its submitter had.
-bool runs_a_batch_script(int daemon) {
-  std::string title;
-  std::getline(std::ifstream{concat("/proc/", daemon, "/cmdline")}, title, '\0');
-  return title.starts_with("slurmstepd: [") && title.find(".batch]") != std::string::npos;
+/// The others start their own daemons with srun, or are started from its shell. That step is not
+/// the job's if its task is seen to have begun without their variables.
+Launchers without_an_outer_step(const Launchers& present) {
+  const auto task = os::count_from_environment("SLURM_TASK_PID");
+  if (!task || !began_with(*task, "SLURM_STEP_ID")) return present;
+  Launchers inner = present;
+  std::erase_if(inner, [&](const Launcher* each) { return began_with(*task, each->sign); });
+  return inner.empty() ? present : inner;
 }
 
-/// The variables of an outer launcher are inherited through an inner one. The inner one is the
-/// nearest ancestor that is a launcher's daemon, or that is not seen to have had a launcher's mark.
-const Launcher* nearest_of(const std::vector<const Launcher*>& present) {
-  for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
-    if (runs_a_batch_script(process)) return nullptr;
-    const std::string program = os::program_of(process);
-    for (const Launcher* const launcher : present) {
-      if (launcher->daemon != nullptr && program == launcher->daemon) return launcher;
-    }
-    for (const Launcher* const launcher : present) {
-      if (launcher->mark == nullptr) continue;
-      if (!has_passed_on(process, launcher->sign) || !has_passed_on(process, launcher->mark))
-        return launcher;
-    }
+void refuse_disagreement(const Launcher& one, const Launcher& other) {
+  for (const auto part : {&Launcher::rank, &Launcher::size}) {
+    const auto ones = os::count_from_environment(one.*part);
+    const auto others = os::count_from_environment(other.*part);
+    if (!ones || !others || ones == others) continue;
+    throw MisuseError(concat("two launchers disagree on this process on ", os::host_name(), ": ",
+                             one.*part, " is ", *ones, ", but ", other.*part, " is ", *others,
+                             ". Set RELAY_LAUNCHER to the one that starts the job, ", one.name,
+                             " or ", other.name, ", or to none for a job of one"));
   }
-  return present.front();
 }
 
 const Launcher* detect_launcher() {
-  std::vector<const Launcher*> present;
+  Launchers present;
   for (const Launcher& launcher : launchers) {
-    if (os::text_from_environment(launcher.sign)) present.push_back(&launcher);
+    if (is_set(launcher.sign) && (!launcher.is_generic || present.empty()))
+      present.push_back(&launcher);
   }
   if (present.empty()) return nullptr;
-  return present.size() == 1 ? present.front() : nearest_of(present);
+  if (present.size() > 1) present = without_an_outer_step(present);
+  for (const Launcher* const one : present) {
+    for (const Launcher* const other : present) refuse_disagreement(*one, *other);
+  }
+  // One that gives no rank can't be said to agree.
+  const auto is_mute = [](const Launcher* each) { return !is_set(each->rank); };
+  if (const auto mute = std::ranges::find_if(present, is_mute); mute != present.end()) return *mute;
+  const auto complete = std::ranges::find_if(present, [](const Launcher* each) {
+    return is_set(each->size) && !each->step().name.empty();
+  });
+  return complete == present.end() ? present.front() : *complete;
 }
 
 const Launcher* find_launcher() {
   const auto chosen = os::text_from_environment("RELAY_LAUNCHER");
   if (chosen == "none") return nullptr;
   if (!chosen) return detect_launcher();
+  std::string names;
   for (const Launcher& launcher : launchers) {
     if (chosen == launcher.name) return &launcher;
+    names += concat(launcher.name, ", ");
   }
-  throw MisuseError(
-      concat("RELAY_LAUNCHER is \"", *chosen, "\", but must be slurm, openmpi, mpich or none"));
+  throw MisuseError(concat("RELAY_LAUNCHER is \"", *chosen, "\", but must be ", names, "or none"));
+}
+
+Step step_of(const Launcher& launcher) {
+  Step step = launcher.step();
+  if (!step.name.empty()) step.name = concat(launcher.name, ' ', step.name);
+  return step;
 }
 
 }  // namespace
+
+Step Step::from_environment() {
+  const Launcher* const launcher = find_launcher();
+  return launcher == nullptr ? Step{} : step_of(*launcher);
+}
 
 std::optional<Launch> Launch::from_environment() {
   const Launcher* const launcher = find_launcher();
@@ -129,30 +188,17 @@ std::optional<Launch> Launch::from_environment() {
   const auto size = os::count_from_environment(launcher->size);
   if (!rank || !size || *rank >= *size) {
     throw MisuseError(concat("the launcher seems to be ", launcher->name, ", but ", launcher->rank,
-                             " and ", launcher->size, " are not a rank and a size. Pass them on ",
-                             "unchanged, or set RELAY_LAUNCHER=none for a job of one"));
+                             " and ", launcher->size, " are not a rank and a size. Set them, or ",
+                             "set RELAY_LAUNCHER=none for a job of one"));
   }
-  const auto chosen_name = os::text_from_environment("RELAY_JOB_NAME");
-  const std::string name = chosen_name ? *chosen_name : launcher->job_name();
-  if (name.empty() && *size > 1) {
+  Step step = step_of(*launcher);
+  if (const auto name = os::text_from_environment("RELAY_JOB_NAME")) step.name += '\n' + *name;
+  if (step.name.empty() && *size > 1) {
     throw MisuseError(concat("the launcher seems to be ", launcher->name, ", but nothing tells ",
                              "this job from another. Give each run its own RELAY_JOB_NAME"));
   }
   const bool is_first = *rank == 0 || os::text_from_environment(launcher->rank_on_host) == "0";
-  return Launch{*rank, *size, concat(launcher->name, ' ', name), is_first};
-}
-
-int first_process_of_rank() {
-  int first = ::getpid();
-  const Launcher* const launcher = find_launcher();
-  if (launcher == nullptr) return first;
-  for (int process = ::getppid(); process > 0; process = os::parent_of(process)) {
-    if (!has_passed_on(process, launcher->rank)) break;
-    // A daemon may have the same rank from an outer launch.
-    if (launcher->daemon != nullptr && os::program_of(process) == launcher->daemon) break;
-    first = process;
-  }
-  return first;
+  return Launch{*rank, *size, std::move(step), is_first};
 }
 
 }  // namespace relay::bootstrap

@@ -1,5 +1,5 @@
-// What srun, Open MPI's mpirun or MPICH's mpiexec has told this process of its place. Nothing here
-// talks to the launcher, so an MPI library in the same process finds it untouched.
+// What srun, mpirun or the like has told this process of its place. Nothing here talks to the
+// launcher, so an MPI library in the same process finds it untouched.
 #pragma once
 
 #include <optional>
@@ -9,19 +9,28 @@
 
 namespace relay::bootstrap {
 
+/// One run of a launcher.
+struct Step {
+  /// The same in all its processes, and in none of another step that runs at the time. Empty if the
+  /// launcher tells nothing of the kind.
+  std::string name;
+  /// Tells it from earlier steps, where names come round again. It may differ between hosts.
+  std::string occasion;
+
+  /// The one that this process is in. Throws MisuseError if launchers disagree.
+  static Step from_environment();
+};
+
 struct Launch {
   Rank rank = 0;
   int size = 1;
-  /// The same in all these processes, and in none of another job or step that runs at the time.
-  std::string name;
+  /// Its name has RELAY_JOB_NAME in it too.
+  Step step;
   bool is_first_on_host = false;
 
-  /// Nothing under none of them, or with RELAY_LAUNCHER=none. Throws MisuseError if the variables
-  /// make no sense.
+  /// Nothing under no launcher, or with RELAY_LAUNCHER=none. Throws MisuseError if the variables
+  /// give no rank, size and name, or launchers disagree.
   static std::optional<Launch> from_environment();
 };
-
-/// The one that the launcher started for this rank: this process, or an ancestor such as a shell.
-int first_process_of_rank();
 
 }  // namespace relay::bootstrap

@@ -28,9 +28,7 @@
 #include <vector>
 
 #include "bootstrap/job_identity.hpp"
-#include "bootstrap/loop_turn.hpp"
 #include "bootstrap/rank_layout.hpp"
-#include "bootstrap/rank_turn.hpp"
 #include "bootstrap/ticket.hpp"
 #include "membership/messages.hpp"
 #include "os/text.hpp"
@@ -57,18 +55,17 @@ struct Announcement {
   /// Nothing from a launcher that has just started.
   std::optional<RunningJob> job;
   JobIdentity identity;
-  /// The rendezvous as the user wrote it, and the address that this led to. A stranger may have
-  /// passed the call on from there.
-  std::string rendezvous;
-  std::string dialled;
-  LoopTurn turn;
+  /// --rejoin.
+  bool may_rejoin = false;
+  /// Its host knows that the name has started a job, so it must not help to start another.
+  bool is_name_spent = false;
   /// RendezvousClient fills this in.
   std::uint64_t kernel_key = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.node_rank, self.node_count, self.process_count, self.spare_count,
-                    self.host, self.cores_key, self.job, self.identity, self.rendezvous,
-                    self.dialled, self.turn, self.kernel_key);
+                    self.host, self.cores_key, self.job, self.identity, self.may_rejoin,
+                    self.is_name_spent, self.kernel_key);
   }
 };
 
@@ -77,10 +74,11 @@ struct Arrival {
   Rank rank = 0;
   int job_size = 1;
   std::uint64_t cores_key = 0;
-  RankTurn turn{};
+  /// A fingerprint. Empty in a group, whose members the program has chosen.
+  std::string command{};
 
   static auto fields(auto& self) {
-    return std::tie(self.rank, self.job_size, self.cores_key, self.turn);
+    return std::tie(self.rank, self.job_size, self.cores_key, self.command);
   }
 };
 
@@ -118,24 +116,20 @@ using Connected = Signal<10>;
 /// The sender's start-up timeout has passed.
 using GivingUp = Signal<11>;
 using DescriptorWanted = Signal<12>;
-/// The job ended well on the sender's node, so the next launcher in its place is of another job.
+/// The job ended well on the sender's node, so no launcher may return in its place.
 using EndedWell = Signal<13>;
 /// Another launcher claims the seat. It needs no answer but the kernel's, which for the socket of a
 /// dead launcher is a reset.
 using SeatProbe = Signal<15>;
 
-/// The launcher's own job may yet come to this address.
-struct OtherJob {
-  /// See JobIdentity.
-  std::string difference;
-
-  static auto fields(auto& self) { return std::tie(self.difference); }
-};
+/// The job here has another name. The launcher's own may yet come to this address.
+using OtherJob = Signal<16>;
 
 /// For whoever meant it to be one job.
 inline constexpr const char* advice_to_name_the_job =
-    "If they are meant to be one job, start them alike, or give all its launchers the same "
-    "RELAY_JOB_NAME, and each job its own";
+    "If they are meant to be one job, give all its launchers the same --name or RELAY_JOB_NAME";
+inline constexpr const char* advice_on_spent_names =
+    "A name starts one job, once: give each job its own --name or RELAY_JOB_NAME";
 
 struct StartFailure {
   std::string message;

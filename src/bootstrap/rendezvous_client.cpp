@@ -95,9 +95,6 @@ void RendezvousClient::send(const ToServer& message) {
 void RendezvousClient::dial(Time now) {
   try {
     server_address_ = config_.address.resolve();
-    // The kernel takes a call to the wildcard for one to loopback.
-    config_.node.dialled =
-        RendezvousAddress::of_listener(server_address_).resolve().to_plain_string();
     channel_ = call_server(poller_, server_address_, Secret{config_.secret});
   } catch (const Error& error) {
     last_obstacle_ = error.what();
@@ -144,25 +141,34 @@ bool RendezvousClient::handle(FromServer message) {
     fail(std::move(*failure));
     return true;
   }
-  if (const auto* const other = std::get_if<OtherJob>(&message)) {
-    note_other_job(*other);
+  if (std::holds_alternative<OtherJob>(message)) {
+    note_other_job();
     return !placement_;
   }
   auto* const descriptor = std::get_if<JobDescriptor>(&message);
   return descriptor != nullptr && accept_descriptor(std::move(*descriptor));
 }
 
-void RendezvousClient::note_other_job(const OtherJob& other) {
-  const std::string news = concat("node rank 0 at ", config_.address.to_string(), " has ",
-                                  other.difference.substr(0, max_text_bytes));
-  if (std::exchange(other_job_, news) == news) return;
-  os::log(os::LogLevel::warn, news, ", so node rank ", config_.node.node_rank,
+void RendezvousClient::note_other_job() {
+  if (!other_job_.empty()) return;
+  other_job_ = concat("node rank 0 at ", config_.address.to_string(), " has another name or step");
+  os::log(os::LogLevel::warn, other_job_, ", so node rank ", config_.node.node_rank,
           " waits for its own job. ", advice_to_name_the_job);
+}
+
+void RendezvousClient::spend_the_name() const {
+  try {
+    if (config_.name_record) config_.name_record->spend();
+  } catch (const Error& error) {
+    // The folder was writable at the start, and any one host's record stops a second job.
+    os::log(os::LogLevel::warn, "this host will not remember the job's name: ", error.what());
+  }
 }
 
 bool RendezvousClient::accept_descriptor(JobDescriptor descriptor) {
   std::optional<Roster> roster = descriptor.roster.unpack();
   if (!placement_ || !roster || roster->launch_size != placement_->job_size) return false;
+  spend_the_name();
   outcome_ = {std::move(*roster), std::move(descriptor.layout), server_address_,
               std::move(channel_)};
   is_settled_ = true;
@@ -201,10 +207,12 @@ void RendezvousClient::watch_the_clock(Time now) {
     return blame_node_zero(concat("timed out with this job's node rank 0 missing: ", other_job_,
                                   ". ", advice_to_name_the_job));
   }
+  const std::string or_over = concat(". Or the job of this name is over. ", advice_on_spent_names);
   blame_node_zero(concat("timed out with node rank 0 missing (",
                          channel_ && has_given_up_ ? "no answer" : last_obstacle_, " at ",
                          config_.address.to_string(),
-                         "). Check that its launcher runs, or raise --startup-timeout"));
+                         "). Check that its launcher runs, or raise --startup-timeout",
+                         config_.node.is_name_spent ? or_over : ""));
 }
 
 void RendezvousClient::blame_node_zero(const std::string& explanation) {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "bootstrap/messages.hpp"
+#include "bootstrap/name_record.hpp"
 #include "bootstrap/rendezvous_address.hpp"
 #include "link/channel.hpp"
 
@@ -27,6 +28,8 @@ class RendezvousClient {
     std::function<Duration(int job_size)> startup_timeout;
     /// The address is from an invitation, which may be that of an earlier job.
     bool is_invited = false;
+    /// Of a job on several hosts under `relay run`. It is spent as the job forms.
+    std::optional<NameRecord> name_record{};
   };
 
   /// The job has formed. The channel goes with it, for a RendezvousWatch to keep.
@@ -68,7 +71,8 @@ class RendezvousClient {
   bool handle(FromServer message);
   bool accept_placement(const Placement& placement);
   bool accept_descriptor(JobDescriptor descriptor);
-  void note_other_job(const OtherJob& other);
+  void note_other_job();
+  void spend_the_name() const;
   void watch_the_clock(Time now);
   void blame_node_zero(const std::string& explanation);
 
@@ -79,7 +83,7 @@ class RendezvousClient {
   Time next_call_;
   Duration call_interval_;
   std::string last_obstacle_ = "no answer";
-  /// What was last found there instead of this job.
+  /// Says that another job was found there, if one was.
   std::string other_job_;
 
   Time timeout_ = never;

@@ -21,8 +21,7 @@ RankLayout::Share share_of(const Announcement& node) {
 
 bool is_well_formed(const Announcement& node) {
   return node.node_rank >= 0 && node.node_rank < node.node_count &&
-         share_of(node).is_well_formed() && node.host.size() <= max_text_bytes &&
-         node.dialled.size() <= max_text_bytes;
+         share_of(node).is_well_formed() && node.host.size() <= max_text_bytes;
 }
 
 bool contains(const std::vector<Rank>& ranks, Rank rank) {
@@ -36,11 +35,9 @@ RendezvousServer::RendezvousServer(os::Poller& poller, os::Socket listener, cons
     : reception_(poller, std::move(listener), secret, {Callee{Purpose::rendezvous}}),
       takes_arrivals_(expecting.job_size > 0),
       identity_(std::move(expecting.identity)),
-      rendezvous_(std::move(expecting.rendezvous)),
-      turn_(std::move(expecting.turn)),
       seats_(expecting.node_count),
       members_(expecting.job_size),
-      rank_turns_(expecting.job_size),
+      commands_(expecting.job_size),
       is_awaited_(takes_arrivals_) {}
 
 void RendezvousServer::step(Time now) {
@@ -99,61 +96,16 @@ void RendezvousServer::greet(Caller caller, Time now) {
 
 bool RendezvousServer::is_for_this_job(const Claim& claim) {
   const Announcement& node = claim.node;
-  JobIdentity callers = node.identity;
-  // A launcher of a running job may have been started again from outside the scheduler's job.
-  const bool may_be_back = (phase_ == Phase::formed && callers.schedulers_id.empty()) ||
-                           (node.job && identity_.schedulers_id.empty());
-  if (may_be_back) callers.schedulers_id = identity_.schedulers_id;
-  if (const auto difference = identity_.difference_from(callers)) {
-    send_to_its_own_job(claim, *difference);
-    return false;
-  }
-  // Jobs without names may differ in nothing but their addresses. One name may lead to several
-  // addresses, and several names to one, so either may agree.
-  const std::string reached = claim.channel->socket().own_address().to_plain_string();
-  if (identity_.is_named() || node.rendezvous == rendezvous_ || node.dialled == reached)
-    return true;
-  turn_away(claim,
-            concat("its call to ", node.dialled, " was passed on to ", reached,
-                   ", which may be another job's rendezvous. If you forward that port "
-                   "yourself, give every launcher the same RELAY_JOB_NAME, and each job its own"));
+  if (node.identity.name == identity_.name) return true;
+  other_jobs_call_ =
+      concat(". A launcher on ", node.host, node.job ? ", whose job is running," : "",
+             " called with another name or step. ", advice_to_name_the_job);
+  // A survivor needs no reason.
+  if (!node.job) claim.channel->send(wire::encode(FromServer{OtherJob{}}));
   return false;
 }
 
-std::optional<std::string> RendezvousServer::other_sample_of(const Announcement& node) const {
-  if (node.node_count != std::ssize(seats_)) return std::nullopt;
-  std::optional<std::string> input;
-  std::string since;
-  if (node.job) {
-    input = turn_.change_since(node.job->run_id);
-    since = " than node rank 0 had in that job (to restart it so, use a new login or setsid)";
-  } else if (phase_ == Phase::announcing) {
-    input = turn_.difference_from(node.turn);
-    since = " (one host seems to be further on in a loop)";
-  } else if (phase_ == Phase::formed && !seats_[node.node_rank].has_ended_well) {
-    input = node.turn.change_since(layout_->run_id);
-    since = concat(" (in the job that node rank ", node.node_rank,
-                   " was last in; to restart it so, use a new login or setsid)");
-  }
-  if (!input) return std::nullopt;
-  return concat("another ", input->substr(0, max_text_bytes), since);
-}
-
-void RendezvousServer::send_to_its_own_job(const Claim& claim, const std::string& difference) {
-  const Announcement& node = claim.node;
-  other_jobs_call_ =
-      concat(". A launcher on ", node.host, node.job ? ", whose job is running," : "",
-             " called with ", difference, ". ", advice_to_name_the_job);
-  // A survivor needs no reason.
-  if (!node.job) claim.channel->send(wire::encode(FromServer{OtherJob{difference}}));
-}
-
 bool RendezvousServer::settle(Claim& claim, Time now) {
-  // Only here, since those that waited for a new job claim their seats again if an old one resumes.
-  if (const auto difference = other_sample_of(claim.node)) {
-    send_to_its_own_job(claim, *difference);
-    return true;
-  }
   if (const auto objection = objection_to(claim.node)) {
     turn_away(claim, *objection);
     return true;
@@ -184,7 +136,19 @@ std::optional<std::string> RendezvousServer::objection_to(const Announcement& no
     return concat("it has --nodes ", node.node_count, ", but node rank 0 has --nodes ",
                   seats_.size(), ". Give every launcher the same");
   }
-  if (phase_ != Phase::formed || seats_[node.node_rank].has_ended_well) return std::nullopt;
+  if (node.identity.command != identity_.command) {
+    return concat("node rank ", node.node_rank, " on ", node.host,
+                  " has another command than node rank 0. ", advice_on_commands);
+  }
+  if (phase_ != Phase::formed) return std::nullopt;
+  if (seats_[node.node_rank].has_ended_well) {
+    return concat("the job of this name has finished on node rank ", node.node_rank, ". ",
+                  advice_on_spent_names);
+  }
+  if (!node.job && !node.may_rejoin) {
+    return concat("the job of this name is running. To return to it as node rank ", node.node_rank,
+                  ", give --rejoin or RELAY_REJOIN=1. ", advice_on_spent_names);
+  }
   const RankLayout::Share& share = layout_->shares[node.node_rank];
   if (node.process_count != share.process_count || node.spare_count != share.spare_count) {
     return concat("the job is running, and node rank ", node.node_rank, " joined it with -n ",
@@ -196,15 +160,18 @@ std::optional<std::string> RendezvousServer::objection_to(const Announcement& no
 
 void RendezvousServer::turn_away(const Claim& claim, const std::string& objection) {
   // A survivor calls again and again, and there is nothing that it could put right.
-  if (claim.node.job) return;
+  if (claim.node.job) {
+    other_jobs_call_ = concat(". The job of this name is running, but ", objection);
+    return;
+  }
   os::log(os::LogLevel::warn, "turned away a launcher on ", claim.node.host, ": ", objection);
   claim.channel->send(wire::encode(FromServer{StartFailure{objection}}));
 }
 
 void RendezvousServer::seat_newcomer(Claim claim) {
   Seat& seat = seats_[claim.node.node_rank];
-  const bool is_late = phase_ == Phase::formed && !seat.has_ended_well;
-  // Anyone else is early for the next job at this address, and will call again.
+  const bool is_late = phase_ == Phase::formed;
+  // It will call again, when it is known whether the job has formed.
   if (phase_ != Phase::announcing && !is_late) return;
   seat.node = std::move(claim.node);
   seat.channel = std::move(claim.channel);
@@ -286,7 +253,7 @@ void RendezvousServer::note_arrival(Seat& seat, const Arrival& arrival) {
     return abandon({concat(who, ", and so is one on ", member.host, advice)});
   member.host = seat.node.host;
   seat.ranks.push_back(arrival.rank);
-  rank_turns_[arrival.rank] = arrival.turn;
+  commands_[arrival.rank] = arrival.command.substr(0, max_text_bytes);
   ++arrived_count_;
 }
 
@@ -321,8 +288,6 @@ bool RendezvousServer::note_descriptor(const Seat& seat, JobDescriptor descripto
                         roster && roster->launch_size == layout.placements().front().job_size;
   if (!is_sound) return false;
   if (!layout_) {
-    // Node rank 0 may have come back without the scheduler's id.
-    if (identity_.schedulers_id.empty()) identity_.schedulers_id = seat.node.identity.schedulers_id;
     layout_ = layout;
     roster_ = std::move(*roster);
     return true;
@@ -348,17 +313,27 @@ void RendezvousServer::note_absence(const std::vector<Rank>& ranks,
   absences_->missing.insert(absences_->missing.end(), ranks.begin(), ranks.end());
 }
 
-void RendezvousServer::place_nodes() {
-  // Only now that all have come, so that every rank moves on by one program.
-  if (const auto ahead = ranks_ahead(std::exchange(rank_turns_, {})); !ahead.empty()) {
-    return abandon(
-        {concat("an earlier program of rank ", ahead.front(), " on ", members_[ahead.front()].host,
-                " ended without joining, and another rank still runs that command, so this one "
-                "seems to be further on in a loop. "
-                "Give each job its own RELAY_JOB_NAME, the same in all its ranks. A second try "
-                "with other arguments needs one too"),
-         ahead});
+std::optional<StartFailure> RendezvousServer::objection_to_starting() const {
+  for (const Seat& seat : seats_) {
+    if (!seat.node.is_name_spent) continue;
+    return StartFailure{concat("there is no job to rejoin: the launcher on ", seat.node.host,
+                               " knows that this name has started one, and none of its launchers "
+                               "is left. ",
+                               advice_on_spent_names)};
   }
+  std::vector<Rank> others;
+  for (Rank rank = 1; rank < std::ssize(commands_); ++rank) {
+    if (commands_[rank] != commands_.front()) others.push_back(rank);
+  }
+  if (others.empty()) return std::nullopt;
+  return StartFailure{concat("rank ", others.front(), " on ", members_[others.front()].host,
+                             " has another command than rank 0. ", advice_on_commands),
+                      others};
+}
+
+void RendezvousServer::place_nodes() {
+  // Only now that all have come, so that all hear the reason.
+  if (const auto objection = objection_to_starting()) return abandon(*objection);
   // An agent may have outlived the processes that it was started for.
   if (takes_arrivals_) std::erase_if(seats_, [](const Seat& seat) { return seat.ranks.empty(); });
   RankLayout layout{.run_id = random_number()};
@@ -404,8 +379,8 @@ void RendezvousServer::resume_job(Time now) {
     if (seat.channel) claims_.push_back({std::move(seat.channel), seat.node, now});
   }
   enter_formed_phase();
-  os::log(os::LogLevel::warn, "the job at this rendezvous is still running, so node rank 0 asks ",
-          "to rejoin it. To start a new job, end the old one's launchers first");
+  os::log(os::LogLevel::warn, "the job of this name is still running, so node rank 0 ",
+          "can only rejoin it");
 }
 
 void RendezvousServer::enter_formed_phase() {

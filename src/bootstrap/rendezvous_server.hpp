@@ -25,8 +25,6 @@ class RendezvousServer {
     int job_size = 0;
     /// Under `relay run`, as in node rank 0's own announcement.
     JobIdentity identity;
-    std::string rendezvous;
-    LoopTurn turn;
   };
 
   RendezvousServer(os::Poller& poller, os::Socket listener, const Secret& secret,
@@ -69,9 +67,6 @@ class RendezvousServer {
   void greet(Caller caller, Time now);
   /// Turns it away if not. Under another launcher there is no need: each job has a new secret.
   bool is_for_this_job(const Claim& claim);
-  /// Such as "another value of SAMPLE ...", if it has this job's identity but another sample.
-  std::optional<std::string> other_sample_of(const Announcement& node) const;
-  void send_to_its_own_job(const Claim& claim, const std::string& difference);
   /// Returns false while it is not known whether the seat's holder is alive.
   bool settle(Claim& claim, Time now);
   std::optional<std::string> objection_to(const Announcement& node) const;
@@ -89,6 +84,7 @@ class RendezvousServer {
   void note_absence(const std::vector<Rank>& ranks, const std::string& explanation);
 
   bool have_all_come() const;
+  std::optional<StartFailure> objection_to_starting() const;
   void place_nodes();
   void form_job();
   void resume_job(Time now);
@@ -101,8 +97,6 @@ class RendezvousServer {
   /// Whether agents bring the ranks that another launcher has given.
   bool takes_arrivals_;
   JobIdentity identity_;
-  std::string rendezvous_;
-  LoopTurn turn_;
   /// Of the latest launcher of another job, for the error if this one's never come.
   std::string other_jobs_call_;
   std::vector<Seat> seats_;
@@ -116,7 +110,7 @@ class RendezvousServer {
   /// By launch rank, with incarnation 0 until the process enrols, and no host until it arrives.
   std::vector<Member> members_;
   /// By launch rank, until the nodes are placed.
-  std::vector<RankTurn> rank_turns_;
+  std::vector<std::string> commands_;
   int arrived_count_ = 0;
   int enrolled_count_ = 0;
   /// A program that never joins may end when it likes, so an absence counts only once some process

@@ -7,7 +7,6 @@
 
 #include "bootstrap/launch.hpp"
 #include "bootstrap/listening.hpp"
-#include "bootstrap/rank_history.hpp"
 #include "insight/stats_file.hpp"
 #include "job/agent_launch.hpp"
 #include "os/cores.hpp"
@@ -40,10 +39,9 @@ AgentClient::AgentClient(const JobOptions& options, const std::optional<Group>& 
     // `srun relay run` has both, and the nearer launcher counts.
     ticket_ = std::move(*ticket);
   } else if (const auto launch = Launch::from_environment(); launch && launch->size > 1) {
-    refuse_if_overtaken();
-    arrive(launch->rank, launch->size, *by_file(launch->name), options);
+    command_ = fingerprint_of_own_command();
+    arrive(launch->rank, launch->size, *by_file(*launch, next_turn(*launch)), options);
   }
-  note_arrival(/*is_alone=*/ticket_.agent.empty());
   if (!ticket_.agent.empty()) os::Lifeline::tie_if_strayed();
 }
 
@@ -84,7 +82,7 @@ void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOpt
       launch_agent(invitation, options, *local, nullptr);
     channel_ =
         Channel::dial(poller_, os::Address::local(name), Secret{invitation.secret}, agent_at(name));
-    const Arrival arrival{rank, job_size, os::cores_key(), own_turn(invitation.secret)};
+    const Arrival arrival{rank, job_size, os::cores_key(), command_};
     channel_->send(wire::encode(ToAgent{arrival}));
   };
 
@@ -106,7 +104,8 @@ void AgentClient::arrive(Rank rank, int job_size, Courier& courier, const JobOpt
       const Invitation latest = courier.fetch();
       if (std::exchange(invitation, latest) != latest) channel_.reset();
     } catch (const StartupError&) {
-      throw;
+      // It may be this very arrival that has let the job form, and spend its name.
+      if (!channel_ || channel_->is_closed()) throw;
     } catch (const Error& error) {
       why_none = error.what();
     }

@@ -59,6 +59,8 @@ class AgentClient {
 
   bootstrap::Ticket ticket_;
   bool is_side_process_ = false;
+  /// As in Arrival.
+  std::string command_;
   os::Poller poller_;
   std::unique_ptr<Channel> channel_;
 };

@@ -154,6 +154,7 @@ class TheNextJob(ThreePairs):
         self.start_job()
 
     def assert_a_new_job_forms(self):
+        # It even has the same name, which these hosts have forgotten.
         first = self.start_node(0, 3, "-n", 2, *ENDLESS, *self.obedient_puppet)
         time.sleep(2 * CALL_INTERVAL_S)
         for launcher in [first, self.launch(1), self.launch(2)]:

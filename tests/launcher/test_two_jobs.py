@@ -1,19 +1,17 @@
-"""Two jobs that have the same secret never become one, and one job is not taken for two."""
+"""A name starts one job of `relay run`, once, and only --rejoin returns to it."""
 
 import contextlib
 import os
 import select
-import signal
 import socket
 import threading
 import time
 import unittest
 
 from harness import ENDLESS, PUPPET, LauncherTest, values
-from programs import reserve_port, wait_until
+from programs import reserve_port
 
 WAITS = "waits for its own job"
-LOGIN = ["setsid"]
 
 
 def sample(name):
@@ -21,245 +19,179 @@ def sample(name):
     return ["sh", "-c", 'exec "$0"', PUPPET, name]
 
 
-def within(folder):
-    """The arguments for a launcher that starts there."""
-    return {"prefix": ["env", "--chdir", str(folder)]}
+def in_step(step, job="1"):
+    """The arguments for an unnamed launcher that srun has started."""
+    return {"RELAY_JOB_NAME": "", "SLURM_JOB_ID": job, "SLURM_STEP_ID": step,
+            "SLURM_STEP_NUM_TASKS": "2"}
 
 
 class TwoJobs(LauncherTest):
-    def launch(self, node, command=(PUPPET,), **environment):
-        return self.start_node(node, 2, "-n", 1, *ENDLESS, *command, **environment)
+    def launch(self, node, *flags, command=(PUPPET,), disk=None, **environment):
+        """Each host keeps its own disk, unless it is given another."""
+        usual = {"RELAY_REJOIN": "", "RELAY_JOIN_DIR": str(self.folder / (disk or f"disk{node}"))}
+        return self.start_node(node, 2, "-n", 1, *ENDLESS, *flags, *command, **usual | environment)
 
     def assert_one_new_job(self, *launchers):
         joined = [launcher.events("joined", 1)[0] for launcher in launchers]
         self.assertEqual(values(joined, "must_apply"), [False, False])
         self.assertEqual(joined[0]["signature"], joined[1]["signature"])
+        return joined
+
+    def assert_refused(self, launcher, reason):
+        self.assertEqual((launcher.finish(), launcher.remaining_lines()), (1, []))
+        self.assertRegex(launcher.errors, reason)
+
+    def finish_job(self, *flags, **how):
+        launchers = [self.launch(node, *flags, **how) for node in (0, 1)]
+        self.assert_one_new_job(*launchers)
+        self.assertEqual([launcher.finish() for launcher in launchers], [0, 0])
 
 
-class AtOneAddress(TwoJobs):
-    def assert_stay_apart(self, first, second, reason):
+class Names(TwoJobs):
+    def assert_stay_apart(self, first, second):
         """Each is the arguments of launch(). The second job's node 1 comes early."""
         node_zero = self.launch(0, **first)
         early = self.launch(1, **second)
         early.wait_for_error(WAITS)
-        self.assertIn(reason, early.errors)
         self.assert_one_new_job(node_zero, self.launch(1, **first))
         self.assertEqual(node_zero.finish(), 0)
         self.assert_one_new_job(self.launch(0, **second), early)
         self.assertEqual((early.finish(), early.errors.count(WAITS)), (0, 1))
 
-    def test_the_arguments_differ(self):
-        self.assert_stay_apart({"command": sample("a")}, {"command": sample("b")}, "arguments")
+    def test_a_job_needs_one(self):
+        for scheduler in ({}, {"SLURM_JOB_ID": "1"}, {"PBS_JOBID": "1"}):
+            self.assert_refused(self.launch(0, RELAY_JOB_NAME="", **scheduler),
+                                "needs a name.*--name")
 
-    def test_the_schedulers_ids_differ(self):
-        self.assert_stay_apart({"SLURM_JOB_ID": "1"}, {"SLURM_JOB_ID": "2"}, "SLURM_JOB_ID")
+    def test_the_flag_gives_the_same_as_the_variable(self):
+        self.assert_one_new_job(self.launch(0, "--name", "a"), self.launch(1, RELAY_JOB_NAME="a"))
 
-    def test_the_folders_differ(self):
-        (self.folder / "b").mkdir()
-        self.assert_stay_apart(within(self.folder), within(self.folder / "b"), "working folder")
+    def test_two_keep_jobs_apart(self):
+        self.assert_stay_apart({"RELAY_JOB_NAME": "a"}, {"RELAY_JOB_NAME": "b"})
 
-    def test_a_link_to_the_folder_is_no_other_folder(self):
-        link = self.folder / "link"
-        link.symlink_to(".")
-        self.assert_one_new_job(self.launch(0, **within(self.folder)),
-                                self.launch(1, **within(link), PWD=str(link)))
+    def test_so_do_a_schedulers_steps_and_jobs(self):
+        self.assert_stay_apart(in_step("0"), in_step("1"))
+        self.assert_stay_apart(in_step("2"), in_step("2", job="2"))
 
-    def test_a_name_makes_one_job_of_different_folders(self):
-        self.assert_one_new_job(self.launch(0, **within(self.folder), RELAY_JOB_NAME="a"),
-                                self.launch(1, **within("/"), RELAY_JOB_NAME="a"))
-
-    def test_the_names_differ(self):
-        self.assert_stay_apart({"RELAY_JOB_NAME": "a"}, {"RELAY_JOB_NAME": "b"},
-                               "another RELAY_JOB_NAME")
-
-    def test_a_name_makes_one_job_of_different_commands_and_ids(self):
-        self.assert_one_new_job(*(
-            self.launch(node, sample(str(node)), RELAY_JOB_NAME="a", SLURM_JOB_ID=str(node))
-            for node in (0, 1)))
-
-    def test_without_one_the_timeout_says_so_on_both_hosts(self):
+    def test_the_timeout_says_so_on_both_hosts(self):
         for impatient in (0, 1):
-            limits = [ENDLESS, ENDLESS]
-            limits[impatient] = ["--startup-timeout", 5]
-            nodes = [self.start_node(node, 2, "-n", 1, *limits[node], *sample(str(node)))
-                     for node in (0, 1)]
-            self.assertEqual(nodes[impatient].finish(), 1)
-            self.assertRegex(nodes[impatient].errors, "timed out.*other arguments.*RELAY_JOB_NAME")
+            nodes = [self.start_node(node, 2, "-n", 1, "--name", node, "--startup-timeout",
+                                     5 if node == impatient else 10000, PUPPET) for node in (0, 1)]
+            self.assert_refused(nodes[impatient], "timed out.*another name.*RELAY_JOB_NAME")
             nodes[1 - impatient].close()
 
-    def test_survivors_take_back_their_own_node_0_and_no_other(self):
-        old = [self.launch(node, self.obedient_puppet, SLURM_JOB_ID="1", SLURM_STEP_ID="0")
-               for node in (0, 1)]
-        self.assert_one_new_job(*old)
-        old[0].close()
-        other = self.launch(0, self.obedient_puppet, SLURM_JOB_ID="2")
-        # The survivor calls at least once a second.
-        time.sleep(2)
-        self.assert_one_new_job(other, self.launch(1, self.obedient_puppet, SLURM_JOB_ID="2"))
-        other.close()
-        back = self.launch(0, self.obedient_puppet, SLURM_JOB_ID="1", SLURM_STEP_ID="1")
-        self.assertTrue(back.events("joined", 1)[0]["must_apply"])
+    def test_the_hosts_of_a_job_may_differ_in_folders_and_variables(self):
+        self.assert_one_new_job(*(
+            self.launch(node, prefix=["env", "--chdir", folder], PART=str(node))
+            for node, folder in enumerate([self.folder, "/"])))
 
-    def start_in_a_schedulers_job_and_lose(self, node):
-        old = [self.launch(each, self.obedient_puppet, SLURM_JOB_ID="1") for each in (0, 1)]
-        self.assert_one_new_job(*old)
-        old[node].close()
+    def test_one_starts_no_second_job(self):
+        for how in ({}, in_step("0")):
+            self.finish_job(**how)
+            for node in (0, 1):
+                self.assert_refused(self.launch(node, **how), "already started a job.*its own")
 
-    def test_node_0_comes_back_from_outside_the_schedulers_job(self):
-        self.start_in_a_schedulers_job_and_lose(0)
-        self.assertTrue(self.launch(0, self.obedient_puppet).events("joined", 1)[0]["must_apply"])
+    def test_not_with_rejoin_either_if_any_host_remembers(self):
+        self.finish_job("--rejoin")
+        for disks in (["disk0", "disk1"], ["disk0", "new"], ["new", "disk1"]):
+            for launcher in [self.launch(node, "--rejoin", disk=disks[node]) for node in (0, 1)]:
+                self.assert_refused(launcher, "no job to rejoin.*its own")
 
-    def test_another_node_does_too_but_not_from_another_job(self):
-        self.start_in_a_schedulers_job_and_lose(1)
-        self.launch(1, self.obedient_puppet, SLURM_JOB_ID="2").wait_for_error(WAITS)
-        self.assertTrue(self.launch(1, self.obedient_puppet).events("joined", 1)[0]["must_apply"])
+    def test_the_hosts_may_share_their_disk(self):
+        self.finish_job(disk="shared")
+        self.assert_refused(self.launch(1, disk="shared"), "already started a job")
 
-    def test_node_0_is_told_how_it_differs_from_the_survivors(self):
-        self.start_in_a_schedulers_job_and_lose(0)
-        other = self.start_node(0, 2, "-n", 1, "--startup-timeout", 5, *self.obedient_puppet,
-                                SLURM_JOB_ID="2")
-        self.assertEqual(other.finish(), 1)
-        self.assertRegex(other.errors, "whose job is running.*SLURM_JOB_ID.*each job its own")
+    def test_a_start_that_failed_does_not_spend_one(self):
+        self.assert_refused(
+            self.start_node(1, 2, "-n", 1, "--startup-timeout", 0.1, PUPPET, RELAY_REJOIN="",
+                            RELAY_JOIN_DIR=str(self.folder / "disk1")), "timed out")
+        self.finish_job()
+
+    def test_a_launcher_that_could_not_remember_one_does_not_start(self):
+        self.assert_refused(self.launch(0, disk="no/parent"), "remember.*RELAY_JOIN_DIR")
+
+    def test_old_records_go_and_recent_ones_stay(self):
+        records = self.folder / "disk0" / f"names-{os.geteuid()}"
+        records.mkdir(parents=True)
+        for start in range(256):
+            for days in (29, 31):
+                record = records / f"{start:02x}-{days}"
+                record.touch()
+                os.utime(record, (time.time() - days * 86400,) * 2)
+        self.finish_job()
+        self.assertEqual([len(list(records.glob(f"*-{days}"))) for days in (29, 31)], [256, 255])
 
 
-class InALoop(TwoJobs):
-    """All launchers of a test are in one session, as those of a loop are."""
+class Commands(TwoJobs):
+    def test_a_launcher_with_another_is_refused_and_the_rest_wait(self):
+        first = self.launch(0, command=sample("a"))
+        for flags in ([], ["--commands-differ"]):
+            self.assert_refused(self.launch(1, *flags, command=sample("b")),
+                                "another command.*RELAY_COMMANDS_DIFFER=1")
+        self.assert_one_new_job(first, self.launch(1, command=sample("a")))
 
-    has_a_session_for_each_launcher = False
+    def test_unless_all_say_that_they_differ(self):
+        self.assert_one_new_job(self.launch(0, "--commands-differ", command=sample("a")),
+                                self.launch(1, command=sample("b"), RELAY_COMMANDS_DIFFER="1"))
 
-    def start_job(self, *turns):
-        launchers = [self.launch(node, **turn) for node, turn in enumerate(turns)]
-        self.assert_one_new_job(*launchers)
-        return launchers
+
+class Returning(TwoJobs):
+    def launch(self, node, *flags, **how):
+        return super().launch(node, *flags, **{"command": self.obedient_puppet} | how)
+
+    def start_job(self, *flags):
+        launchers = [self.launch(node, *flags) for node in (0, 1)]
+        return launchers, self.assert_one_new_job(*launchers)
 
     def assert_rejoins(self, launcher):
         self.assertTrue(launcher.events("joined", 1)[0]["must_apply"])
 
-    def turn(self, **environment):
-        return {"command": self.obedient_puppet, **environment}
+    def assert_needs_the_flag(self, node):
+        self.start_job()[0][node].close()
+        for disk in (None, "empty"):
+            self.assert_refused(self.launch(node, disk=disk, SAMPLE="2"), "give --rejoin")
+        self.assert_rejoins(self.launch(node, "--rejoin", ATTEMPT="2"))
 
-    def assert_the_next_is_no_restart(self, first, second, reason):
-        self.port = reserve_port(self)
-        old = self.start_job(first, first)
-        old[1].close()
-        early = self.launch(1, **second)
-        wait_until(lambda: early.errors, "the launcher says something")
-        self.assertRegex(early.errors, f"another {reason}.*{WAITS}")
-        old[0].close()
-        self.assert_one_new_job(self.launch(0, **second), early)
+    def test_node_0_needs_the_flag(self):
+        self.assert_needs_the_flag(0)
 
-    def test_the_next_value_of_a_variable_is_no_restart(self):
-        self.assert_the_next_is_no_restart(self.turn(SAMPLE="1"), self.turn(SAMPLE="2"),
-                                           "value of SAMPLE")
+    def test_so_does_any_other(self):
+        self.assert_needs_the_flag(1)
 
-    def test_nor_is_the_next_input(self):
-        for sample_ in "12":
-            (self.folder / f"in{sample_}").write_text(sample_)
-        for script in ('exec "$@" <"$0"', 'exec 3< <(cat "$0"); wait $!; exec "$@" <&3'):
-            first, second = (self.turn(prefix=["bash", "-c", script, self.folder / name])
-                             for name in ("in1", "in2"))
-            self.assert_the_next_is_no_restart(first, second, "standard input")
+    def test_a_supervisor_may_give_it_from_the_first_start(self):
+        self.start_job("--rejoin")[0][1].close()
+        self.assert_rejoins(self.launch(1, RELAY_REJOIN="1", disk="empty"))
 
-    def test_a_job_with_a_name_takes_back_any_launcher_of_that_name(self):
-        first = self.turn(RELAY_JOB_NAME="a", ATTEMPT="1")
-        self.start_job(first, first)[1].close()
-        self.assert_rejoins(self.launch(1, ["env", *self.obedient_puppet], **within(self.folder),
-                                        RELAY_JOB_NAME="a", ATTEMPT="2"))
+    def test_a_variable_that_says_no_or_nonsense_is_no_flag(self):
+        self.start_job()[0][1].close()
+        self.assert_refused(self.launch(1, RELAY_REJOIN="0"), "give --rejoin")
+        self.assert_refused(self.launch(1, RELAY_REJOIN="no"), "must be 1 or 0")
 
-    def test_the_rest_of_the_shells_own_script_is_no_input(self):
-        reading_end, writing_end = os.pipe()
-        self.addCleanup(os.close, reading_end)
-        os.write(writing_end, b"one\ntwo\nthree\n" + b" " * 4096)
-        self.addCleanup(os.close, writing_end)
-        path = f"/proc/{os.getpid()}/fd/{reading_end}"
-        turn = self.turn(prefix=["sh", "-c", 'exec <"$0"; read line; exec "$@"', path])
-        self.start_job(self.turn(), turn)[1].close()
-        self.assert_rejoins(self.launch(1, **turn))
+    def test_the_flag_does_not_bring_another_command_in(self):
+        self.start_job()[0][1].close()
+        self.assert_refused(self.launch(1, "--rejoin", command=sample("b")), "another command")
 
-    def finish_job(self, *turns):
-        self.assertEqual([launcher.finish() for launcher in self.start_job(*turns)], [0, 0])
+    def test_nor_a_node_rank_that_has_finished(self):
+        launchers, puppets = self.start_job()
+        self.send_order(puppets[1:], "exit 0")
+        self.assertEqual(launchers[1].finish(), 0)
+        self.assert_refused(self.launch(1, "--rejoin"), "has finished on node rank 1")
 
-    def give_up(self, node, **environment):
-        impatient = self.start_node(node, 2, "-n", 1, "--startup-timeout", 0.1, PUPPET,
-                                    **environment)
-        self.assertEqual(impatient.finish(), 1)
-
-    def test_a_false_start_is_no_sample(self):
-        for sample_ in "12":
-            for mistake in ("typo", sample_ + "a"):
-                self.give_up(1, PART=mistake)
-            self.finish_job({"PART": sample_ + "a"}, {"PART": sample_ + "b"})
-
-    def test_nor_is_one_that_was_interrupted(self):
-        self.finish_job({"PART": "all"}, {"PART": "all"})
-        mistaken = self.launch(0, PART="b", prefix=["env", "--default-signal=INT"])
-        other = self.launch(1, sample("other"))
-        other.wait_for_error(WAITS)
-        other.close()
-        mistaken.process.send_signal(signal.SIGINT)
-        mistaken.finish()
-        self.finish_job({"PART": "a"}, {"PART": "b"})
-
-    def test_one_host_may_change_a_setting_between_jobs(self):
-        for threads in "48":
-            self.finish_job({"THREADS": "4"}, {"THREADS": threads})
-
-    def test_a_host_with_a_history_meets_one_without(self):
-        login = [*LOGIN, "sh", "-c", 'setpriv --pdeathsig KILL "$@"; exit', "sh"]
-        for sample_ in "12":
-            self.finish_job({"PART": sample_ + "a"}, {"PART": sample_ + "b", "prefix": login})
-
-    def test_node_0_does_not_bring_the_next_sample_to_the_survivors(self):
-        old = self.start_job(self.turn(SAMPLE="1"), self.turn(SAMPLE="1"))
-        old[0].close()
-        ahead = self.launch(0, **self.turn(SAMPLE="2"))
+    def test_survivors_take_back_their_own_node_0_and_no_other(self):
+        self.start_job()[0][0].close()
+        other = self.launch(0, "--name", "b", "--rejoin")
         # The survivor calls at least once a second.
         time.sleep(2)
-        old[1].close()
-        self.assert_one_new_job(ahead, self.launch(1, **self.turn(SAMPLE="2")))
+        self.assert_one_new_job(other, self.launch(1, "--name", "b"))
+        other.close()
+        self.assert_rejoins(self.launch(0, "--rejoin", **in_step("1") | {"RELAY_JOB_NAME": "job"}))
 
-    def test_a_host_that_gave_up_on_a_sample_waits_for_the_others_to_catch_up(self):
-        for ahead in (0, 1):
-            self.port = reserve_port(self)
-            self.finish_job({"SAMPLE": "0"}, {"SAMPLE": "0"})
-            self.give_up(ahead, SAMPLE="1")
-            nodes = [self.launch(node, SAMPLE="2" if node == ahead else "1") for node in (0, 1)]
-            wait_until(lambda: nodes[1].errors or nodes[1].process.poll() is not None, "they meet")
-            self.assertRegex(nodes[1].errors, f"another value of SAMPLE.*{WAITS}")
-            nodes[1 - ahead].close()
-            self.assert_one_new_job(nodes[ahead], self.launch(1 - ahead, SAMPLE="2"))
-
-    def test_hosts_in_step_may_each_have_their_own_part_of_a_sample(self):
-        for sample_ in "123":
-            for launcher in self.start_job({"PART": sample_ + "a"}, {"PART": sample_ + "b"}):
-                self.assertEqual(launcher.finish(), 0)
-
-    def test_a_host_that_sat_out_a_smaller_job_is_not_behind(self):
-        for sample_, count in enumerate((3, 2, 3)):
-            launchers = [self.start_node(node, count, "-n", 1, PUPPET, PART=f"{sample_}.{node}")
-                         for node in range(count)]
-            self.assertEqual([launcher.finish() for launcher in launchers], [0] * count)
-
-    def test_a_restart_may_differ_in_what_is_no_sample(self):
-        old = self.start_job(*(self.turn(PART=part, SSH_TTY="1", OLDPWD="/") for part in "ab"))
-        old[1].close()
-        self.assert_rejoins(
-            self.launch(1, **self.turn(PART="b", SSH_TTY="2", OLDPWD="/tmp", ADDED="1")))
-
-    def test_one_from_another_login_may_differ_in_any_variable(self):
-        for first_login in ([], LOGIN):
-            self.port = reserve_port(self)
-            old = self.start_job(self.turn(TOKEN="1"), self.turn(TOKEN="1", prefix=first_login))
-            old[1].close()
-            self.assert_rejoins(self.launch(1, **self.turn(TOKEN="2", prefix=LOGIN)))
-
-    def test_one_that_was_mistaken_can_be_put_right(self):
-        old = self.start_job(self.turn(SAMPLE="1"), self.turn(SAMPLE="1"))
-        old[1].close()
-        mistaken = self.launch(1, **self.turn(SAMPLE="2"))
-        wait_until(lambda: mistaken.errors, "the launcher says something")
-        mistaken.close()
-        self.assert_rejoins(self.launch(1, **self.turn(SAMPLE="1")))
+    def test_node_0_is_told_how_it_differs_from_the_survivors(self):
+        self.start_job()[0][0].close()
+        for words, reason in [(["--name", "b", *self.obedient_puppet], "another name"),
+                              (sample("b"), "another command")]:
+            self.assert_refused(self.start_node(0, 2, "-n", 1, "--startup-timeout", 5, *words),
+                                f"is running.*{reason}")
 
 
 def forward(door, port):
@@ -273,28 +205,24 @@ def forward(door, port):
 
 
 class ThroughAnotherAddress(TwoJobs):
-    def launch_both(self, **environment):
-        first = self.launch(0, **environment)
+    def test_a_call_that_was_passed_on_gets_only_into_the_job_of_its_name(self):
+        first = self.launch(0)
         door = self.enterContext(socket.create_server(("127.0.0.1", 0)))
         self.addCleanup(door.shutdown, socket.SHUT_RDWR)
         threading.Thread(target=forward, args=(door, self.port), daemon=True).start()
         self.port = door.getsockname()[1]
-        return first, self.launch(1, **environment)
-
-    def test_a_call_that_was_passed_on_is_refused(self):
-        _, second = self.launch_both()
-        self.assertEqual(second.finish(), 1)
-        self.assertRegex(second.errors, "was passed on.*RELAY_JOB_NAME")
-
-    def test_unless_the_job_has_a_name(self):
-        self.assert_one_new_job(*self.launch_both(RELAY_JOB_NAME="a"))
+        other = self.launch(1, "--name", "b")
+        other.wait_for_error(WAITS)
+        other.close()
+        self.assert_one_new_job(first, self.launch(1))
 
     def test_any_address_of_node_0_will_do(self):
         for host in ("127.0.0.2", "0.0.0.0", "[::ffff:127.0.0.1]"):
             if "::" in host and not has_ipv6():
                 continue
             self.port = reserve_port(self)
-            self.assert_one_new_job(self.launch(0, host="localhost"), self.launch(1, host=host))
+            self.assert_one_new_job(self.launch(0, "--name", host, host="localhost"),
+                                    self.launch(1, "--name", host, host=host))
 
 
 def has_ipv6():

@@ -26,12 +26,24 @@ class EitherMpi:
         run = self.start(*self.launcher, self.teams, RELAY_JOIN_DIR="/nowhere/at/all", **OVER_TCP)
         self.assertEqual(teams_in(self.succeed(run)), TEAMS)
 
-    def test_the_other_mpi_may_start_it(self):
-        run = self.start(*self.outer_launcher, "-n", 1, *self.launcher, *BRIEFLY)
+    def test_the_other_mpi_may_start_it_once_it_is_chosen(self):
+        command = [*self.outer_launcher, "-n", 1, *self.launcher]
+        run = self.start(*command, *BRIEFLY).finish()
+        self.assertIn("Set RELAY_LAUNCHER", run.output)
+        self.assertNotEqual(run.code, 0)
+        run = self.start(*command, "env", f"RELAY_LAUNCHER={self.name}", *BRIEFLY)
         self.check_verified(run, (6, 3))
+
+    def test_a_second_program_of_one_launch_is_refused_on_every_host(self):
+        twice = ["sh", "-c", '"$@"; "$@" 2>&1 | grep -c "has had its job"; true', "-"]
+        run = self.succeed(self.start(*self.launcher, *twice, *BRIEFLY,
+                                      RELAY_STARTUP_TIMEOUT_S="10000"))
+        self.assertEqual(run.output.count('"verified":true'), 1, run.output)
+        self.assertGreaterEqual(run.output.splitlines().count("1"), 3, run.output)
 
 
 class OpenMpi(EitherMpi, SiteTest):
+    name = "openmpi"
     launcher = MPIRUN
     local_launcher = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"]
     outer_launcher = ["mpiexec.mpich"]
@@ -40,11 +52,17 @@ class OpenMpi(EitherMpi, SiteTest):
 
 
 class Mpich(EitherMpi, SiteTest):
+    name = "mpich"
     launcher = MPIEXEC
     local_launcher = ["mpiexec.mpich"]
     outer_launcher = OpenMpi.local_launcher
     rank_variable = "PMI_RANK"
     teams = "mpi-teams-mpich"
+
+    def test_launches_follow_each_other_on_one_port(self):
+        for _ in range(3):
+            run = self.start(*MPIEXEC, *BRIEFLY, MPIEXEC_PORT_RANGE="23456:23456")
+            self.check_verified(run, (6, 3))
 
     def test_a_c_program_joins_a_communicator(self):
         if not (BIN / "mpi-join-c").exists():

@@ -147,11 +147,11 @@ class SiteTest(unittest.TestCase):
         results = self.succeed(run).results()
         found = [(result["processes"], result["nodes"]) for result in results if result["verified"]]
         self.assertEqual(found, list(shapes), run.output)
-        self.assertEqual(list(self.home.glob(".relay/*")), [])
+        self.assertEqual(list(self.home.glob(".relay/invitation-*")), [])
 
     def wait_for_invitations(self, count):
         def invitations():
-            return [path for path in self.home.glob(".relay/*") if not path.suffix]
+            return [path for path in self.home.glob(".relay/invitation-*") if not path.suffix]
 
         wait_until(lambda: len(invitations()) == count, f"there are {count} invitations")
         return invitations()

@@ -45,9 +45,13 @@ class Starting(AsSlurmUser, SiteTest):
         self.release_last_rank()
         self.check_verified(run, (6, 3), (6, 3))
 
-    def test_programs_follow_each_other_in_one_step(self):
-        run = self.start(*SRUN, "sh", "-ec", f"for round in 1 2 3; do {BRIEFLY_IN_SHELL}; done")
-        self.check_verified(run, *[(6, 3)] * 3)
+    def test_programs_follow_each_other_in_one_step_only_with_names(self):
+        loop = f"for round in 1 2 3; do RELAY_JOB_NAME=$round {BRIEFLY_IN_SHELL}; done"
+        self.check_verified(self.start(*SRUN, "sh", "-ec", loop), *[(6, 3)] * 3)
+        run = self.start(*SRUN, "sh", "-c", f"{BRIEFLY_IN_SHELL}; {BRIEFLY_IN_SHELL}").finish()
+        self.assertEqual(run.output.count('"verified":true'), 1, run.output)
+        self.assertIn("has had its job", run.output)
+        self.assertNotEqual(run.code, 0)
 
     def test_a_batch_script_without_srun_is_a_job_of_one(self):
         run = self.start("sbatch", "--wait", "-n6", "--output=out", "--wrap", BRIEFLY_IN_SHELL)
@@ -72,16 +76,32 @@ class Starting(AsSlurmUser, SiteTest):
         for launcher in ("mpirun.openmpi", "mpiexec.mpich"):
             self.check_verified(self.start("salloc", *SRUN[1:], launcher, *BRIEFLY), (6, 3))
 
-    def test_an_srun_under_either_mpi_makes_one_job(self):
+    def assert_needs_a_choice(self, *command, **variables):
+        run = self.start(*command, **variables).finish()
+        self.assertIn("Set RELAY_LAUNCHER", run.output)
+        self.assertNotIn('"verified"', run.output)
+        self.assertNotEqual(run.code, 0)
+
+    def test_an_srun_under_either_mpi_makes_one_job_once_it_is_chosen(self):
         for launcher, plugin in (("mpirun.openmpi", "none"), ("mpiexec.mpich", "pmi2")):
             step = f"srun --overlap -N3 -n6 --mpi={plugin} {BRIEFLY_IN_SHELL}"
-            run = self.start("salloc", *SRUN[1:], launcher, "-n", 1, "sh", "-c", step)
-            self.check_verified(run, (6, 3))
+            command = ["salloc", *SRUN[1:], launcher, "-n", 1, "sh", "-c", step]
+            self.check_verified(self.start(*command, RELAY_LAUNCHER="slurm"), (6, 3))
+        self.assert_needs_a_choice("salloc", *SRUN[1:], "mpirun.openmpi", "-n", 1,
+                                   "srun", "--overlap", "-N3", "-n6", *BRIEFLY)
 
-    def test_a_batch_script_that_a_rank_submitted_is_a_job_of_one(self):
+    def test_either_mpi_launcher_works_from_a_shell_that_srun_started(self):
+        for launcher in ("mpirun.openmpi --oversubscribe", "mpiexec.mpich -launcher fork"):
+            script = f"{launcher} -n 2 {BRIEFLY_IN_SHELL}; exit"
+            self.check_verified(self.start("srun", "-N1", "-n1", "sh", "-c", script), (2, 1))
+
+    def test_a_batch_script_that_a_rank_submitted_must_say_that_it_is_a_job_of_one(self):
         inherited = {"OMPI_COMM_WORLD_SIZE": "1", "OMPI_COMM_WORLD_RANK": "0",
                      "SLURM_STEP_NUM_TASKS": "3", "RELAY_STARTUP_TIMEOUT_S": "5"}
-        self.succeed(self.start("sbatch", "--wait", "-n1", "--wrap", BRIEFLY_IN_SHELL, **inherited))
+        command = ["sbatch", "--wait", "-n1", "--output=out", "--wrap", BRIEFLY_IN_SHELL]
+        self.assertNotEqual(self.start(*command, **inherited).finish().code, 0)
+        self.assertIn("Set RELAY_LAUNCHER", (self.home / "out").read_text())
+        self.succeed(self.start(*command, **inherited, RELAY_LAUNCHER="none"))
 
     def test_either_mpi_counts_in_a_job_that_a_rank_of_it_asked_for(self):
         inherited = {"mpirun.openmpi": {"OMPI_COMM_WORLD_SIZE": "6", "OMPI_COMM_WORLD_RANK": "0"},

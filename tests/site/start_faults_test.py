@@ -20,7 +20,7 @@ class StartFaults(SiteTest):
     def launch(self, seed, startup_timeout_s):
         return [self.start(*on_host(HOSTS[rank % len(HOSTS)]), *BRIEFLY, "--recover",
                            SLURM_PROCID=str(rank), SLURM_STEP_NUM_TASKS=str(SIZE),
-                           RELAY_JOB_NAME=f"job-{seed % 2}", RELAY_TIMEOUT_S="2",
+                           RELAY_JOB_NAME=f"job-{seed}", RELAY_TIMEOUT_S="2",
                            RELAY_STARTUP_TIMEOUT_S=str(startup_timeout_s)) for rank in range(SIZE)]
 
     def strike(self, choose_victims, startup_timeout_s, seeds=SEEDS):

@@ -26,7 +26,7 @@ constexpr const char* how_to_make_a_secret =
 constexpr const char* examples = R"(Examples:
   relay run -n 32 PROGRAM ARGS                      a job on this host
   relay run -n 32 --emulate-nodes 8 PROGRAM ARGS    the same, as 8 nodes that talk over TCP
-  relay run -n 16 --nodes 256 --node-rank I --rendezvous alpha:7000 PROGRAM ARGS
+  relay run -n 16 --nodes 256 --node-rank I --rendezvous alpha:7000 --name run7 PROGRAM ARGS
                                                     on each of 256 hosts, in any order
 
 Each process gets RELAY_RANK and RELAY_SIZE, and rank 0 gets standard input. Signals are passed on.
@@ -81,6 +81,19 @@ void add_rendezvous_flags(CLI::App& command, Flags& flags) {
   command.add_option("--secret-file", flags.secret_file, "The job's secret, if not RELAY_SECRET")
       ->type_name("FILE")
       ->group(group);
+  command
+      .add_option_function<std::string>(
+          "--name", [](const std::string& name) { ::setenv("RELAY_JOB_NAME", name.c_str(), 1); },
+          "RELAY_JOB_NAME: the same on every host, and new for each job")
+      ->type_name("NAME")
+      ->group(group);
+  const auto add_switch = [&](const char* flag, const char* variable, const char* help) {
+    const auto set = [variable] { ::setenv(variable, "1", 1); };
+    command.add_flag_callback(flag, set, concat(variable, "=1: ", help))->group(group);
+  };
+  // Off by default: see JobNaming, and fingerprint_of_command().
+  add_switch("--rejoin", "RELAY_REJOIN", "return to the job of that name, if it is running");
+  add_switch("--commands-differ", "RELAY_COMMANDS_DIFFER", "the hosts run different commands");
 }
 
 void add_environment_flags(CLI::App& command) {
@@ -191,6 +204,7 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
   os::seconds_from_environment("RELAY_PAUSE_LIMIT_S");
   os::ports_from_environment("RELAY_PORT_RANGE");
   os::bytes_from_environment("RELAY_MEMORY_BYTES");
+  if (options.node_count > 1) options.naming = JobNaming::settle(options.command, options.secret);
   return options;
 }
 

@@ -7,6 +7,7 @@
 
 #include "bootstrap/rendezvous_address.hpp"
 #include "os/clock.hpp"
+#include "run/job_naming.hpp"
 
 namespace relay::tool {
 
@@ -38,6 +39,7 @@ struct RunOptions {
   int node_rank = 0;
   bootstrap::RendezvousAddress address = bootstrap::RendezvousAddress::on_this_host();
   std::string secret;
+  JobNaming naming;
 
   /// The start-up timeout is the first, plus the second for each process of the job.
   Duration startup_timeout{};
