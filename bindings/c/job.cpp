@@ -4,7 +4,6 @@
 #include <span>
 #include <string>
 
-#include "bootstrap/rank_history.hpp"
 #include "errors.hpp"
 #include "options.hpp"
 #include "relay.h"
@@ -66,7 +65,6 @@ const char* relay_version() {
 
 int relay_job_join(const relay_job_options* options, relay_job** job) {
   return guarded([&]() -> int {
-    relay::bootstrap::note_wish_to_join();
     *required(job, "the place for the job") = nullptr;
     *job = new relay_job{relay::Job::join(translate(options))};
     return RELAY_OK;

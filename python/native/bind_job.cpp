@@ -2,7 +2,6 @@
 #include <string>
 
 #include "bindings.hpp"
-#include "bootstrap/rank_history.hpp"
 #include "session.hpp"
 
 namespace relay::python {
@@ -83,7 +82,6 @@ void bind_options(py::module_& module) {
 
 void bind_job(py::module_& module) {
   bind_options(module);
-  module.def("note_wish_to_join", bootstrap::note_wish_to_join);
   module.attr("default_max_regroups") = RecoveryOptions{}.max_regroups;
   py::class_<JobHandle>(module, "Job")
       .def_static("join", join)

@@ -25,7 +25,6 @@ class Job:
         Times are in seconds, and `port_range` is (first, last). An option left out is read from
         the environment. Raises StartupError if the job does not form.
         """
-        _native.note_wish_to_join()
         options = _native.JobOptions()
         options.timeout = duration(timeout)
         options.pause_limit = duration(pause_limit)

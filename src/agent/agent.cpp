@@ -27,8 +27,7 @@ std::optional<RendezvousServer> open_server(os::Poller& poller, Agent::Config& c
       std::in_place, poller, std::move(*config.rendezvous_listener),
       Secret{config.rendezvous.secret},
       RendezvousServer::Expecting{config.job_size ? 0 : config.rendezvous.node.node_count,
-                                  config.job_size.value_or(0), config.rendezvous.node.identity,
-                                  config.rendezvous.node.rendezvous, config.rendezvous.node.turn}};
+                                  config.job_size.value_or(0), config.rendezvous.node.identity}};
 }
 
 void tell(Channel& channel, const FromAgent& message) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "bootstrap/launch.hpp"
-#include "bootstrap/rank_history.hpp"
 #include "job/process.hpp"
 #include "os/lifeline.hpp"
 #include "os/text.hpp"
@@ -22,7 +21,6 @@ Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generatio
     : process_(std::move(process)), generation_(std::move(generation)) {}
 
 Job Job::join(const JobOptions& options) {
-  bootstrap::note_wish_to_join();
   try {
     // A wrapper may hide from `relay run` that what follows has failed.
     if (bootstrap::Ticket::from_environment()) os::Lifeline::tug();

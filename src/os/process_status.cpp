@@ -1,8 +1,6 @@
 #include "os/process_status.hpp"
 
 #include <algorithm>
-#include <csignal>
-#include <cstdlib>
 #include <fstream>
 #include <sstream>
 #include <string_view>
@@ -35,27 +33,16 @@ bool has_ended(int process_id) {
   return state.starts_with('Z') && status_field(process_id, "Threads:\t") == "1";
 }
 
-bool is_being_killed(int process_id) {
-  // The kernel turns any deadly signal into a SIGKILL for each thread, and a flag as that is taken.
-  for (const char* const label : {"SigPnd:\t", "ShdPnd:\t"}) {
-    const auto pending = std::strtoull(status_field(process_id, label).c_str(), nullptr, 16);
-    if ((pending & (1ULL << (SIGKILL - 1))) != 0) return true;
-  }
-  constexpr int place_after_the_name = 7;
-  constexpr unsigned long pf_signaled = 0x400;
+std::string birth_of(int process_id) {
+  constexpr int place_after_the_name = 20;
   std::string status;
   std::getline(std::ifstream{concat("/proc/", process_id, "/stat")}, status, '\0');
   std::istringstream words{status.substr(status.rfind(')') + 1)};
-  std::string flags;
-  for (int place = 0; place < place_after_the_name; ++place) words >> flags;
-  return (std::strtoul(flags.c_str(), nullptr, 10) & pf_signaled) != 0;
-}
-
-int depth_below(int ancestor, int process_id) {
-  for (int depth = 1; (process_id = parent_of(process_id)) > 0; ++depth) {
-    if (process_id == ancestor) return depth;
-  }
-  return 0;
+  std::string start_time;
+  for (int place = 0; place < place_after_the_name; ++place) words >> start_time;
+  std::string boot;
+  std::ifstream{"/proc/sys/kernel/random/boot_id"} >> boot;
+  return concat(boot, ' ', process_id, ' ', start_time);
 }
 
 std::string program_of(int process_id) {

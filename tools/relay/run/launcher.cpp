@@ -46,18 +46,12 @@ insight::Incident incident_now(const Roster& roster, Failure failure) {
 Launcher::Launcher(RunOptions options)
     : options_(std::move(options)),
       cores_(os::allowed_cores()),
-      history_(options_),
       signals_(poller_),
       agent_(poller_, agent_config(), Clock::now()),
       children_(options_.command, signals_) {}
 
 int Launcher::run() {
   while (!agent_.placement() && !agent_.failure() && !ending_signal_) wait_and_step(never);
-  if (agent_.placement()) {
-    history_.note_placement(agent_.placement()->run_id);
-  } else if (ending_signal_ == SIGINT) {
-    history_.note_false_start();
-  }
   if (!agent_.failure() && !ending_signal_) start_children();
   while (!children_.is_empty() || awaits_an_orphan()) {
     wait_and_step(std::min({dismissal_, report_due_, Clock::now() + hang_poll}));
@@ -98,9 +92,7 @@ Agent::Config Launcher::agent_config() {
                                       .startup_timeout = [this](int job_size) {
                                         return startup_timeout(job_size);
                                       }}};
-  config.rendezvous.node.identity = bootstrap::JobIdentity::of(options_.command);
-  config.rendezvous.node.rendezvous = options_.address.to_string();
-  config.rendezvous.node.turn = history_.turn();
+  options_.naming.apply_to(config.rendezvous);
   config.on_enrolled = [this](int serial) { take_census(serial); };
   config.is_ending_with_zero = [this](pid_t pid) { return children_.is_ending_with_zero(pid); };
   config.serial_of_process = [this](pid_t pid) { return children_.identify_caller(pid); };

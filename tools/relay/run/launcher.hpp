@@ -9,7 +9,6 @@
 #include "agent/agent.hpp"
 #include "os/log.hpp"
 #include "run/children.hpp"
-#include "run/loop_history.hpp"
 #include "run/run_options.hpp"
 #include "run/signals.hpp"
 
@@ -87,7 +86,6 @@ class Launcher {
   os::BackgroundLog log_;
   RunOptions options_;
   std::vector<int> cores_;
-  LoopHistory history_;
   os::Poller poller_;
   Signals signals_;
   Agent agent_;
