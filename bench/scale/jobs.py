@@ -89,8 +89,10 @@ class Job:
         return list(map(str, command))
 
     def launch(self, port):
-        # Each machine has its own paths in the command.
-        environment = os.environ | {"RELAY_JOB_NAME": self.directory.name} | self.step.environment
+        # Each machine has its own paths in the command, and the next campaign has the same names.
+        naming = {"RELAY_JOB_NAME": self.directory.name, "RELAY_COMMANDS_DIFFER": "1",
+                  "RELAY_JOIN_DIR": str(self.directory / "join")}
+        environment = os.environ | naming | self.step.environment
         with open(self.log, "a") as log:
             for node in self.nodes_on(self.site.index):
                 self.started_at = time.time()

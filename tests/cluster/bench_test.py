@@ -53,14 +53,14 @@ class Shapes(BenchCase):
         sizes = (1, 6, 2, 4)
         rendezvous = f"127.0.0.1:{programs.free_port()}"
         options = bench("--items", 50000, "--hops", 3, "--pattern", "zipf", "--check-order")
+        variables = programs.new_job() | {"RELAY_SECRET": f"the secret of {rendezvous}"}
         with contextlib.ExitStack() as stack:
             launchers = []
             for node, size in enumerate(sizes):
                 command = [programs.program("relay"), "run", "-n", size,
                            "--nodes", len(sizes), "--node-rank", node,
                            "--rendezvous", rendezvous, *options]
-                launchers.append(stack.enter_context(
-                    programs.started(command, {"RELAY_SECRET": f"the secret of {rendezvous}"})))
+                launchers.append(stack.enter_context(programs.started(command, variables)))
             results = [programs.finish(launcher) for launcher in launchers]
         self.assertEqual(self.verified(results[0])["updates"], sum(sizes) * 50000)
         for result in results[1:]:

@@ -39,6 +39,7 @@ class TwoHosts(unittest.TestCase):
         shell("ip link set lo up")
         meeting = pathlib.Path(programs.temporary_folder(self))
         variables = {"MEETING_DIR": str(meeting), "RELAY_SECRET": os.urandom(16).hex()}
+        variables |= programs.new_job()
         self.launchers = [self.enterContext(programs.started(
             [programs.program("relay"), "run", "-n", "1", "--nodes", "2", "--node-rank", str(node),
              "--rendezvous", "127.0.0.1:7000", "--timeout", str(timeout_s),
@@ -123,6 +124,7 @@ class AwaitedVerdict(unittest.TestCase):
     def test_is_no_pause(self):
         shell("ip link set lo up")
         variables = {"RELAY_SECRET": os.urandom(16).hex(), "CUT": CUT, "HEAL": f"sleep 15; {HEAL}"}
+        variables |= programs.new_job()
         launchers = [self.enterContext(programs.started(
             [programs.program("relay"), "run", "-n", "2", "--nodes", "2", "--node-rank", str(node),
              "--rendezvous", "127.0.0.1:7000", "--timeout", "60", "--pause-limit", "10",
@@ -159,6 +161,7 @@ class LargePacketsLost(unittest.TestCase):
         `end`. Without that, no large packet arrives anywhere."""
         shell("ip link set lo up")
         variables = {"RELAY_SECRET": os.urandom(16).hex(), "RELAY_HOPS": "1"}
+        variables |= programs.new_job()
         launchers = [self.enterContext(programs.started(
             [programs.program("relay"), "run", "-n", str(per_host), "--nodes", str(hosts),
              "--node-rank", str(node), "--rendezvous", "127.0.0.1:7000", "--timeout", "2",
@@ -202,7 +205,8 @@ class FabricPortDown(LargePacketsLost):
                   f"ip link set {port}-switch up && ip link set {port} up")
         while shell("ip -o link show").count("state UP") < 4:
             time.sleep(0.1)
-        variables = {"RELAY_SECRET": os.urandom(16).hex(), "RELAY_JOB_NAME": scenario}
+        variables = {"RELAY_SECRET": os.urandom(16).hex(), "RELAY_COMMANDS_DIFFER": "1"}
+        variables |= programs.new_job()
         # UCX reads the names of the interfaces in /sys.
         own_sys = ["unshare", "--mount", "sh", "-c", 'mount -t sysfs sysfs /sys && exec "$@"', "-"]
         if subprocess.run([*own_sys, "true"], check=False).returncode != 0:
@@ -251,7 +255,8 @@ class FaultFromTheStart(unittest.TestCase):
               f"nft add rule inet small arrivals {dropped} drop")
         self.addCleanup(shell, "nft flush ruleset")
         variables = {"RELAY_SECRET": os.urandom(16).hex(), "RELAY_HOPS": "1",
-                     "RELAY_JOB_NAME": "faulty"}
+                     "RELAY_COMMANDS_DIFFER": "1"}
+        variables |= programs.new_job()
         launchers = [self.enterContext(programs.started(
             [programs.program("relay"), "run", "-n", "1", "--nodes", str(hosts),
              "--node-rank", str(node), "--rendezvous", "127.0.0.1:7000", "--timeout", "2",

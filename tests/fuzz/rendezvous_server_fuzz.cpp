@@ -40,7 +40,7 @@ void check(const FromServer& answer, const std::set<std::uint64_t>& runs_handed_
 }
 
 Step announce(int launcher, int node_rank, std::optional<RunningJob> job = std::nullopt) {
-  return step_of(launcher, ToServer{Announcement{node_rank, 2, 1, 0, "host", 0, job}});
+  return step_of(launcher, ToServer{Announcement{node_rank, 2, 1, 0, "host", 0, job, {}, true}});
 }
 
 Step listen(int launcher) {

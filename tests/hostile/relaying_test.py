@@ -13,7 +13,7 @@ import unittest
 import attacks
 import forgery
 from attacks import read
-from programs import PATIENCE_S, launcher, program, reserve_port, skip_case
+from programs import PATIENCE_S, launcher, new_job, program, reserve_port, skip_case
 from victims import SECRET, VictimTest, as_node, listeners_of, wait_for_state
 
 RANKS = 3
@@ -146,7 +146,7 @@ class DeadAgent(Usurping):
         self.job = self.start(
             *([program("hostile-no-signing"), *as_node(node, port, RANKS, 1),
                *self.victim("epochs")] for node in range(RANKS)),
-            RELAY_SECRET=SECRET, RELAY_TIMEOUT_S=str(TIMEOUT_S))
+            RELAY_SECRET=SECRET, RELAY_TIMEOUT_S=str(TIMEOUT_S), **new_job())
         self.job.wait_for("verified", RANKS)
         self.agents = [launcher.pid for launcher in self.job.launchers]
         self.living = [*ports_of(self.agents[0], 3), *ports_of(self.agents[1], 2),

@@ -12,7 +12,7 @@ import threading
 import time
 import unittest
 
-from programs import program, reserve_port, skip_case, skip_script, wait_until
+from programs import new_job, program, reserve_port, skip_case, skip_script, wait_until
 from victims import SECRET, VictimTest, as_node, can_sign, listeners_of
 
 TIMEOUT_S = 3
@@ -38,7 +38,7 @@ class Pair(VictimTest):
         self.job = self.start(
             *([*prefix, *as_node(node, port, 2, 1), *self.victim("epochs")]
               for node, prefix in enumerate(prefixes or ([], []))),
-            RELAY_SECRET=SECRET, RELAY_TIMEOUT_S=str(timeout_s), **environment)
+            RELAY_SECRET=SECRET, RELAY_TIMEOUT_S=str(timeout_s), **new_job(), **environment)
         self.job.wait_for("verified", 2)
         self.agents = [launcher.pid for launcher in self.job.launchers]
 
@@ -79,7 +79,8 @@ class StartsAnyway(Pair):
             *([*prefix, program("relay"), "run", "-n", "1", "--nodes", "2", "--node-rank", str(node),
                "--rendezvous", f"{ip}:{rendezvous_port}", *options, *self.victim("epochs")]
               for node, prefix in enumerate(prefixes)),
-            RELAY_SECRET=SECRET, RELAY_LISTEN_ADDRESS=ip, RELAY_PORT_RANGE=f"21100-{21099 + ports}")
+            RELAY_SECRET=SECRET, RELAY_LISTEN_ADDRESS=ip, RELAY_PORT_RANGE=f"21100-{21099 + ports}",
+            **new_job())
         self.job.wait_for("verified", 2)
 
     def test_if_the_rendezvous_takes_the_port_to_spare(self):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import attacks
 import forgery
-from programs import PATIENCE_S, is_alive, reserve_port, wait_until
+from programs import PATIENCE_S, is_alive, new_job, reserve_port, wait_until
 from victims import SECRET, VictimTest, agents_with, as_node, limited, listeners_of
 
 RANKS = 4
@@ -25,9 +25,10 @@ class Siege(VictimTest):
 
     def start_job(self, mode, prefix=()):
         self.meeting_point = ("127.0.0.1", reserve_port(self))
+        self.naming = new_job()
         self.job = self.start(
             *([*prefix, *as_node(node, self.meeting_point[1]), *self.victim(mode)]
-              for node in (0, 1)), RELAY_SECRET=SECRET)
+              for node in (0, 1)), RELAY_SECRET=SECRET, **self.naming)
         self.pids = self.job.pids(RANKS)
         owners = [*self.pids.values(), *(launcher.pid for launcher in self.job.launchers)]
         # Two for each process, two for each launcher's agent, and the meeting point.
@@ -80,7 +81,8 @@ class Siege(VictimTest):
 
     def call_as_launcher(self, address, secret):
         return attacks.record(address, False, lambda tap: attacks.start_quietly(
-            [*as_node(1, tap[1]), *self.victim("epochs")], RELAY_SECRET=secret))
+            [*as_node(1, tap[1]), *self.victim("epochs")], RELAY_SECRET=secret,
+            RELAY_REJOIN="1", **self.naming))
 
     def call_from_other_jobs(self, address):
         self.assertFalse(self.call_as_process(address)[1])

@@ -94,7 +94,8 @@ class Job:
                    "--startup-timeout", HANG_S, "--memory", shape.memory_bytes, *shape.flags,
                    *self.command_on(host)]
         environment = {**os.environ, "RELAY_SECRET": f"the secret of audit run {self.seed}",
-                       "RELAY_JOB_NAME": f"audit {self.seed}",
+                       "RELAY_JOB_NAME": f"audit {self.seed}", "RELAY_COMMANDS_DIFFER": "1",
+                       "RELAY_JOIN_DIR": str(self.folder / "join"),
                        "RELAY_HOPS": str(shape.hops), "RELAY_MAX_NAP_S": str(shape.max_nap_s)}
         with open(self.folder / f"host{host}.log", "w") as log:
             self.launchers.append(subprocess.Popen(list(map(str, command)), env=environment,

@@ -333,6 +333,7 @@ def impostor(trial):
     def intrude():
         host = all_hosts(trial)[-1]
         command = [*job.network.on(host), "env", "RELAY_SECRET=a secret that is not this job's",
+                   f"RELAY_JOB_NAME=audit {job.seed}", f"RELAY_JOIN_DIR={job.folder / 'join'}",
                    job.programs / "relay", "run", *job.placement(host), "--startup-timeout", 2,
                    "echo", "admitted"]
         trial.step("a launcher with the wrong secret calls")

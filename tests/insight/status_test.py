@@ -7,7 +7,7 @@ import subprocess
 import unittest
 
 from harness import RELAY
-from programs import PATIENCE_S, clean_environment, skip_case, started, wait_until
+from programs import PATIENCE_S, clean_environment, new_job, skip_case, started, wait_until
 from subjects import SUBJECT, SubjectTest, reasons, relay
 
 # Prints the status as each of two hosts sees it.
@@ -174,7 +174,8 @@ class Status(SubjectTest):
         if trial.returncode != 0:
             skip_case(self, "it needs network and PID namespaces")
         answer = subprocess.run([*apart, "sh", "-c", TWO_HOSTS, RELAY, SUBJECT, self.folder],
-                                env=clean_environment(RELAY_SECRET="two hosts under one /proc"),
+                                env=clean_environment(RELAY_SECRET="two hosts under one /proc",
+                                                      **new_job()),
                                 capture_output=True, timeout=PATIENCE_S)
         absent = [json.loads(line)["not_answering"] for line in answer.stdout.splitlines()]
         self.assertEqual(absent, [[], []], answer.stderr)

@@ -11,7 +11,7 @@ import unittest
 import zipfile
 
 from harness import KMER, KmerTest
-from programs import finish, launcher, program, reserve_port, skip_case
+from programs import finish, launcher, new_job, program, reserve_port, skip_case
 from reads import (REAL_READS, bgzf, bgzf_block, bgzf_of_pieces, fasta, fastq, illumina_record,
                    random_bases)
 
@@ -305,12 +305,13 @@ class BadArguments(ErrorTest):
     def test_a_mistake_on_the_second_host_alone(self):
         self.write("in.fa", ">a\nA\n")
         meeting = f"127.0.0.1:{reserve_port(self)}"
+        naming = new_job() | {"RELAY_COMMANDS_DIFFER": "1"}
 
         def host(rank, histogram):
             return self.started(
                 [program("relay"), "run", "-n", 2, "--no-pin", "--nodes", 2, "--node-rank", rank,
                  "--rendezvous", meeting, KMER, "count", "in.fa", "--histo", histogram],
-                variables={"RELAY_SECRET": "0123456789abcdef" * 2, "RELAY_JOB_NAME": meeting})
+                variables={"RELAY_SECRET": "0123456789abcdef" * 2, **naming})
 
         with host(0, "h") as first, host(1, "in.fa") as second:
             self.assertEqual(finish(second).stderr.count("would overwrite"), 1)

@@ -16,7 +16,7 @@ import zlib
 
 import reference
 from harness import KMER, KmerTest
-from programs import (finish, launcher, program, reserve_port, state_of, temporary_folder,
+from programs import (finish, launcher, new_job, program, reserve_port, state_of, temporary_folder,
                       wait_until)
 from reads import fasta, random_bases
 
@@ -83,12 +83,13 @@ class Publishing(FaultTest):
 
     def test_a_listed_part_stays_though_its_owner_never_hears_of_the_manifest(self):
         meeting = f"127.0.0.1:{reserve_port(self)}"
+        naming = new_job()
 
         def host(rank):
             return self.started(
                 [program("relay"), "run", "-n", 1, "--no-pin", "--nodes", 2, "--node-rank", rank,
                  "--rendezvous", meeting, *self.faulty("slow-after-part host-dies-after-manifest"),
-                 *self.IN_PARTS], variables={"RELAY_SECRET": "0123456789abcdef" * 2})
+                 *self.IN_PARTS], variables={"RELAY_SECRET": "0123456789abcdef" * 2, **naming})
 
         with host(0) as first, host(1) as second:
             finish(first)
@@ -143,13 +144,14 @@ class LateLead(FaultTest):
 
     def check_that_a_lost_lead_replaces_nothing(self, fault, *flags):
         meeting = f"127.0.0.1:{reserve_port(self)}"
+        naming = new_job()
 
         def host(rank):
             return self.started(
                 [*self.user, program("relay"), "run", "-n", 1, "--no-pin", "--nodes", 3,
                  "--node-rank", rank, "--rendezvous", meeting, "--timeout", 5, "--pause-limit", 5,
                  *self.faulty(f"{fault} and-launcher"), *self.COUNT, *flags],
-                variables={"RELAY_SECRET": "0123456789abcdef" * 2})
+                variables={"RELAY_SECRET": "0123456789abcdef" * 2, **naming})
 
         with host(0) as frozen, host(1) as second, host(2) as third:
             sleeper = self.stopped_process()

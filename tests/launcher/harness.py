@@ -10,7 +10,7 @@ import threading
 import unittest
 from pathlib import Path
 
-from programs import (PATIENCE_S, clean_environment, is_alive, program, reserve_port,
+from programs import (PATIENCE_S, clean_environment, is_alive, new_job, program, reserve_port,
                       state_of, temporary_folder, wait_until)
 
 RELAY = program("relay")
@@ -110,7 +110,9 @@ class LauncherTest(unittest.TestCase):
 
     def start_node(self, node_rank, nodes, *arguments, host="127.0.0.1", prefix=(), **environment):
         place = ["--nodes", nodes, "--node-rank", node_rank, "--rendezvous", f"{host}:{self.port}"]
-        environment.setdefault("RELAY_SECRET", SECRET)
+        # By default as under a supervisor, on a host with an empty disk.
+        environment = new_job() | {"RELAY_SECRET": SECRET, "RELAY_JOB_NAME": "job",
+                                   "RELAY_REJOIN": "1"} | environment
         return self.start(*place, *arguments, prefix=prefix, **environment)
 
     def send_order(self, puppets, line):

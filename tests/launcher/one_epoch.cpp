@@ -1,19 +1,15 @@
 // A process for the launcher's tests that runs one epoch, prints "done", and ends. Its argument
 // says how it strays from that, and a second one names the only rank that does. After a failure it
-// exits with 3, or with REGROUP set regroups and ends well. With BEFORE_JOINING set to "crash"
-// or "exit", it does that instead, and with "exec" it first starts itself again. With "hang" it
-// writes its id to the file "hanging", and exits when that goes. With "ask" it exits after a join
-// that fails, and with "ask-in-fork" after a child's. With "ask-alone" it joins a job of one. With
-// "dawdle" it hangs and then goes on. With AFTER_TRAFFIC set, it moves some items, prints its rank
+// exits with 3, or with REGROUP set regroups and ends well. With BEFORE_JOINING set to "crash",
+// it does that instead, and with "two-jobs" it first joins another job and leaves it.
+// With AFTER_TRAFFIC set, it moves some items, prints its rank
 // and counts, and gives up the epoch in that way.
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/inotify.h>
 #include <sys/syscall.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
-#include <cerrno>
 #include <chrono>
 #include <csignal>
 #include <cstdio>
@@ -23,30 +19,11 @@
 #include <string>
 
 int main(int argc, char** argv) {
-  if (argc > 1 && argv[1] == std::string{"check-errno"} && errno != 0) return 4;
   if (argc > 1 && argv[1] == std::string{"crash-at-exit"}) std::atexit([] { std::raise(SIGKILL); });
   if (const char* const ending = std::getenv("BEFORE_JOINING"); ending && *ending) {
     if (ending == std::string{"crash"}) std::raise(SIGKILL);
-    if (ending == std::string{"ask-in-fork"} && ::fork() != 0) return ::wait(nullptr), 1;
-    if (ending == std::string{"ask-alone"}) ::setenv("RELAY_LAUNCHER", "none", 1);
-    if (std::string{ending}.starts_with("ask")) {
-      try {
-        relay::Job::join();
-      } catch (const relay::Error&) {
-        return 1;
-      }
-    }
-    if (ending == std::string{"hang"} || ending == std::string{"dawdle"}) {
-      ::dprintf(::creat("hanging", 0600), "%d", ::getpid());
-      while (::access("hanging", F_OK) == 0) ::usleep(10000);
-    }
-    if (ending == std::string{"exec"}) {
-      ::unsetenv("BEFORE_JOINING");
-      ::execl(argv[0], argv[0], "again", nullptr);
-    }
-    if (ending != std::string{"dawdle"}) return 1;
+    if (ending == std::string{"two-jobs"}) relay::Job::join().leave();
   }
-  if (argc > 1 && argv[1] == std::string{"name-itself"}) ::setenv("RELAY_JOB_NAME", "own", 1);
   relay::JobOptions options;
   if (argc > 1 && argv[1] == std::string{"endless-timeouts"})
     options.timeout = options.pause_limit = std::chrono::milliseconds::max();
@@ -155,14 +132,6 @@ int main(int argc, char** argv) {
   if (is_told("fork-dribbler") && ::fork() == 0) {
     for (int line = 0; line < 15 && ::write(STDOUT_FILENO, "more\n", 5) > 0; ++line) ::sleep(1);
     std::_Exit(0);
-  }
-  if (is_told("fail-again")) {
-    try {
-      options.timeout = std::chrono::milliseconds{0};
-      relay::Job::join(options);
-    } catch (const relay::Error&) {
-      return 1;
-    }
   }
   if (is_told("linger-after")) ::sleep(3);
   if (is_told("leave-on-cue") || is_told("exit-on-cue") || is_told("abort-on-cue") ||

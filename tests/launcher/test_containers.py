@@ -30,7 +30,8 @@ class Containers(unittest.TestCase):
     def start(self, *orders):
         """A rank for each order. The shell is there because a first process gets no signals."""
         variables = {"RELAY_JOIN_DIR": str(programs.temporary_folder(self)),
-                     "OMPI_COMM_WORLD_SIZE": str(len(orders)), "PMIX_NAMESPACE": "test"}
+                     "OMPI_COMM_WORLD_SIZE": str(len(orders)), "PMIX_NAMESPACE": "test",
+                     "RELAY_COMMANDS_DIFFER": "1"}
         return [self.enterContext(programs.started(
             [*CONTAINER, "sh", "-c", '"$@"; exit $?', "-", ONE_EPOCH, order],
             variables | {"OMPI_COMM_WORLD_RANK": str(rank)})) for rank, order in enumerate(orders)]

@@ -3,9 +3,12 @@
 The programs are in the folder that RELAY_BIN names. add_python_test() in ../CMakeLists.txt sets it.
 """
 
+import atexit
 import contextlib
 import os
 import pathlib
+import secrets
+import shutil
 import socket
 import subprocess
 import sys
@@ -36,6 +39,14 @@ def clean_environment(**additions):
     """This process's, without any setting of Relay's but those added."""
     kept = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
     return kept | additions
+
+
+def new_job():
+    """The variables that all launchers of one job across hosts need, beside its secret."""
+    folder = tempfile.mkdtemp(prefix="relay-join-")
+    atexit.register(shutil.rmtree, folder, ignore_errors=True)
+    os.chmod(folder, 0o1777)  # Some tests run the job as another user.
+    return {"RELAY_JOB_NAME": secrets.token_hex(8), "RELAY_JOIN_DIR": folder}
 
 
 @contextlib.contextmanager

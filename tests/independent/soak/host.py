@@ -12,6 +12,7 @@ import pathlib
 import random
 import select
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -66,8 +67,13 @@ class Host:
                    "--timeout", options.timeout, *shlex.split(options.launcher_flags),
                    *client, "--record", self.path, "--seed", options.seed,
                    "--per-host", options.per_host, "--until", self.until]
+        # It forgets the name, so that the soak goes on with a new job if the whole job is lost.
+        join_folder = options.folder / f"host{options.index}.join"
+        shutil.rmtree(join_folder, ignore_errors=True)
         environment = {"RELAY_SECRET": f"the secret of soak {options.seed}",
-                       "RELAY_JOB_NAME": f"soak {options.seed}", **os.environ}
+                       "RELAY_JOB_NAME": f"soak {options.seed}", "RELAY_REJOIN": "1",
+                       "RELAY_COMMANDS_DIFFER": "1", **os.environ,
+                       "RELAY_JOIN_DIR": str(join_folder)}
         self.note(0, "launched")
         with open(self.path.with_suffix(".log"), "a") as log:
             self.launcher = subprocess.Popen(list(map(str, command)), env=environment,

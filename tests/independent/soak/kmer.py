@@ -63,7 +63,8 @@ class Run:
 
     def run(self):
         environment = {"RELAY_SECRET": f"the secret of run {self.options.seed}",
-                       "RELAY_JOB_NAME": f"k-mers {self.options.seed}", **os.environ}
+                       "RELAY_JOB_NAME": f"k-mers {self.options.seed}", "RELAY_COMMANDS_DIFFER": "1",
+                       "RELAY_JOIN_DIR": str((self.folder / "join").resolve()), **os.environ}
         self.note(started=time.time())
         with open(self.folder / "log", "w") as log:
             try:

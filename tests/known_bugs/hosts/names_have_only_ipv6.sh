@@ -3,8 +3,6 @@
 # name". Here that name has only an IPv6 address. The variables are those that Open MPI sets.
 source "$(dirname "$0")/common.bash"
 # From here, the shells of other tests seem to have ended, and rank 0 would remove their notes.
-notes=/tmp/relay-ranks-$UID
-mkdir -p -m 700 $notes && mount -t tmpfs -o mode=700 tmpfs $notes || { echo "could not run"; exit 2; }
 mount -t tmpfs none /run
 ip netns add h0; ip netns add h1; ip -n h0 link add eth0 type veth peer eth0 netns h1
 for h in 0 1; do

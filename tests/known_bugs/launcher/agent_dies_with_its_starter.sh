@@ -10,8 +10,6 @@ fi
 source "$(dirname "$0")/common.bash"
 build member
 # From here, the shells of other tests seem to have ended, and rank 0 would remove their notes.
-notes=/tmp/relay-ranks-$UID
-mkdir -p -m 700 $notes && mount -t tmpfs -o mode=700 tmpfs $notes || verdict 2 "no folder for notes"
 mkdir -p /run/netns && mount -t tmpfs tmpfs /run/netns && ip link add hub up type bridge || verdict 2 "no network"
 for host in 0 1 2; do
   ip netns add h$host && ip link add v$host up master hub type veth peer name eth netns h$host

@@ -11,11 +11,6 @@
 int main(int argc, char** argv) {
   const std::string how = argc > 1 ? argv[1] : "";
   if (how == "crash-at-exit") std::atexit([] { ::sleep(8), std::raise(SIGKILL); });
-  if (std::getenv("STUCK") != nullptr) std::fclose(std::fopen("stuck", "w")), ::sleep(60);
-  if (std::getenv("WORKER_DIES") != nullptr) {
-    if (::fork() == 0) std::raise(SIGKILL);
-    return ::wait(nullptr), 1;
-  }
   auto job = relay::Job::join();
   relay::Conveyor<int> conveyor{job};
   conveyor.begin();

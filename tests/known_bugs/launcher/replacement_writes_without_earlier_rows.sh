@@ -15,7 +15,7 @@ within 60 '[ -s pid.0 ] && [ -s pid.1 ] && [ -s pid.2 ] && [ -s pid.3 ]' ||
 kill -KILL ${launchers[0]}
 within 60 'grep -q "running in generation 1" log' || verdict 2 "the job did not regroup"
 rm pid.0
-RELAY_LOG=info start 0 1
+RELAY_LOG=info RELAY_REJOIN=1 start 0 1
 within 60 'grep -q "waits for a regroup" log' || verdict 2 "no replacement applied"
 sleep 1
 kill -USR1 "$(<pid.3)"

@@ -25,6 +25,10 @@ TEST(Invitation, IsRefusedIfCutShort) {
 
 namespace fs = std::filesystem;
 
+std::unique_ptr<Courier> courier_of(Rank rank, const char* name, const char* occasion = "") {
+  return by_file({rank, 2, {name, occasion}, /*is_first_on_host=*/rank == 0}, /*turn=*/0);
+}
+
 class InvitationFile : public testing::Test {
  protected:
   InvitationFile() {
@@ -39,25 +43,43 @@ class InvitationFile : public testing::Test {
 };
 
 TEST_F(InvitationFile, IsNotBelievedUnderAnotherJobsName) {
-  const auto first = by_file("first");
-  const auto second = by_file("second");
+  const auto first = courier_of(0, "first");
+  const auto second = courier_of(0, "second");
   first->post(invitation);
   second->post(Invitation{"beta", 7000, random_secret()});
-  EXPECT_EQ(by_file("first")->fetch(), invitation);
-  const std::vector<fs::path> files{fs::directory_iterator{folder}, fs::directory_iterator{}};
+  EXPECT_EQ(courier_of(1, "first")->fetch(), invitation);
+  std::vector<fs::path> files{fs::directory_iterator{folder}, fs::directory_iterator{}};
+  std::erase_if(files, [](const fs::path& path) { return fs::is_directory(path); });
   ASSERT_EQ(files.size(), 2);
   fs::rename(files[0], folder / "aside");
   fs::rename(files[1], files[0]);
   fs::rename(folder / "aside", files[1]);
-  EXPECT_THROW(by_file("first")->fetch(), Error);
-  EXPECT_THROW(by_file("second")->fetch(), Error);
+  EXPECT_THROW(courier_of(1, "first")->fetch(), Error);
+  EXPECT_THROW(courier_of(1, "second")->fetch(), Error);
+}
+
+TEST_F(InvitationFile, HasOneAuthorAndIsNeverWrittenAgain) {
+  auto first = courier_of(0, "job");
+  first->post(invitation);
+  EXPECT_EQ(courier_of(1, "job")->fetch(), invitation);
+  EXPECT_THROW(courier_of(0, "job"), StartupError);
+  first.reset();
+  EXPECT_THROW(courier_of(0, "job"), StartupError);
+  EXPECT_THROW(courier_of(1, "job")->fetch(), StartupError);
+}
+
+TEST_F(InvitationFile, IsWrittenAgainForALaterStepWhoseNameHasComeRound) {
+  courier_of(0, "job", "monday")->post(Invitation{"beta", 7000, random_secret()});
+  const auto later = courier_of(0, "job", "tuesday");
+  later->post(invitation);
+  EXPECT_EQ(courier_of(1, "job", "tuesday, on another host")->fetch(), invitation);
 }
 
 TEST_F(InvitationFile, MayBeInAnotherUsersFolder) {
   if (::chown(folder.c_str(), ::geteuid() + 1, -1) != 0) GTEST_SKIP() << "it needs root";
-  const auto courier = by_file("job");
+  const auto courier = courier_of(0, "job");
   courier->post(invitation);
-  EXPECT_EQ(by_file("job")->fetch(), invitation);
+  EXPECT_EQ(courier_of(1, "job")->fetch(), invitation);
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // What a process learns from the variables of Slurm and of MPI's launchers.
 #include "bootstrap/launch.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "../os/scoped_variable.hpp"
 #include "relay/base/error.hpp"
@@ -17,18 +17,36 @@ struct InASlurmStep : testing::Test {
 };
 
 TEST_F(InASlurmStep, EachStepHasItsOwnName) {
-  const std::string first = Launch::from_environment()->name;
+  const std::string first = Launch::from_environment()->step.name;
   const ScopedVariable next{"SLURM_STEP_ID", "1"};
-  EXPECT_NE(Launch::from_environment()->name, first);
+  EXPECT_NE(Launch::from_environment()->step.name, first);
 }
 
-TEST_F(InASlurmStep, MpirunCountsForMoreUnlessTheUserSaysOtherwise) {
+TEST_F(InASlurmStep, AnotherLauncherThatDisagreesIsRefusedUntilTheUserChooses) {
   const ScopedVariable mpi_rank{"OMPI_COMM_WORLD_RANK", "5"};
   const ScopedVariable mpi_size{"OMPI_COMM_WORLD_SIZE", "8"};
   const ScopedVariable mpi_name{"PMIX_NAMESPACE", "77"};
-  EXPECT_EQ(Launch::from_environment()->rank, 5);
+  EXPECT_THAT(Launch::from_environment,
+              testing::ThrowsMessage<MisuseError>(testing::HasSubstr("RELAY_LAUNCHER")));
+  {
+    const ScopedVariable choice{"RELAY_LAUNCHER", "openmpi"};
+    EXPECT_EQ(Launch::from_environment()->rank, 5);
+  }
   const ScopedVariable choice{"RELAY_LAUNCHER", "slurm"};
   EXPECT_EQ(Launch::from_environment()->rank, 1);
+}
+
+TEST_F(InASlurmStep, ANameIsAddedToThatOfTheStep) {
+  const ScopedVariable name{"RELAY_JOB_NAME", "run-7"};
+  const std::string first = Launch::from_environment()->step.name;
+  const ScopedVariable next{"SLURM_STEP_ID", "1"};
+  EXPECT_NE(Launch::from_environment()->step.name, first);
+}
+
+TEST_F(InASlurmStep, TheVariablesOfPalsThatSlurmSetsOnACrayDoNoHarm) {
+  const ScopedVariable pals_rank{"PALS_RANKID", "1"};
+  const ScopedVariable pals_name{"PALS_APID", "51539607552"};
+  EXPECT_EQ(Launch::from_environment()->size, 2);
 }
 
 TEST_F(InASlurmStep, TheUserMayHaveAJobOfOne) {

@@ -29,7 +29,7 @@ class Meeting {
   }
 
   std::unique_ptr<Channel> announce(int node_rank) {
-    return announce({.node_rank = node_rank, .node_count = 2, .host = "host"});
+    return announce({.node_rank = node_rank, .node_count = 2, .host = "host", .may_rejoin = true});
   }
 
   /// Nothing if the server hangs up. Keeps `other` going meanwhile, without reading it.

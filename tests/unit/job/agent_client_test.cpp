@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <thread>
 
@@ -83,24 +84,31 @@ class StartUp : public testing::Test {
     fs::path path;
     EXPECT_TRUE(test::eventually(poller, [&] {
       std::error_code no_folder_yet;
-      for (const auto& entry : fs::directory_iterator(folder_, no_folder_yet)) path = entry;
+      for (const auto& entry : fs::directory_iterator(folder_, no_folder_yet)) {
+        if (!entry.is_directory()) path = entry;
+      }
       return !path.empty() && !path.has_extension();
     }));
     return path;
+  }
+
+  bool has_no_invitation() const {
+    return std::ranges::all_of(fs::directory_iterator{folder_},
+                               [](const auto& entry) { return entry.is_directory(); });
   }
 
   const fs::path folder_ = fs::temp_directory_path() / concat("relay-start-up-", random_number());
   const ScopedVariable folder_variable_{"RELAY_JOIN_DIR", folder_.c_str()};
 };
 
-TEST_F(StartUp, GivesAllOneRosterInRankOrderAndLeavesNoFile) {
+TEST_F(StartUp, GivesAllOneRosterInRankOrderAndLeavesNoInvitation) {
   Task tasks[] = {{3, 4}, {1, 4}, {0, 4}, {2, 4}};
   const Roster first = tasks[0].roster();
   for (Task& task : tasks) EXPECT_EQ(task.roster().members, first.members);
   for (Rank rank = 0; rank < 4; ++rank) EXPECT_EQ(first.members[rank].launch_rank, rank);
   EXPECT_EQ(first.shape().node_count(), 1);
   EXPECT_EQ(first.agents.size(), 1U);
-  EXPECT_TRUE(fs::is_empty(folder_));
+  EXPECT_TRUE(has_no_invitation());
 }
 
 TEST_F(StartUp, KeepsTwoJobsApart) {
@@ -119,32 +127,36 @@ TEST_F(StartUp, KeepsTheSecretFromOtherUsers) {
 }
 
 TEST_F(StartUp, TrustsNoFileThatOthersCouldHaveWrittenOrRead) {
-  const auto rank_zero = by_file("job");
+  const auto rank_zero = by_file({0, 2, {"job"}}, 0);
   rank_zero->post(Invitation{"host", 1, random_secret()});
   for (const fs::perms opening : {fs::perms::group_write, fs::perms::others_read}) {
     fs::permissions(await_invitation(), fs::perms::owner_all | opening);
-    EXPECT_THAT([] { by_file("job")->fetch(); }, ThrowsMessage<Error>(HasSubstr("not private")));
+    EXPECT_THAT(
+        [] {
+          by_file({1, 2, {"job"}}, 0)->fetch();
+        },
+        ThrowsMessage<Error>(HasSubstr("not private")));
   }
 }
 
 TEST_F(StartUp, IsNotMisledByTheFileOfADeadJob) {
   // Its port now belongs to a program that never answers.
   const os::Socket squatter = test::listen_on_loopback();
-  const auto dead_job = by_file("slurm job");
+  const auto dead_job = by_file({0, 3, {"\njob", "an earlier step"}}, 0);
   const Invitation stale{"127.0.0.1", squatter.own_address().port(), random_secret()};
   dead_job->post(stale);
   Task early[] = {{1, 3}, {2, 3}};
   std::this_thread::sleep_for(200ms);
   const std::uint64_t id = Task{0, 3}.roster().id;
   for (Task& task : early) EXPECT_EQ(task.roster().id, id);
-  EXPECT_TRUE(fs::is_empty(folder_)) << "the dead job's file was another one";
+  EXPECT_TRUE(has_no_invitation()) << "the dead job's file was another one";
 }
 
 TEST_F(StartUp, NamesTheRanksThatNeverCome) {
   const ScopedVariable timeout{"RELAY_STARTUP_TIMEOUT_S", "3"};
   Task tasks[] = {{0, 4}, {2, 4}};
   for (Task& task : tasks) EXPECT_THAT(task.failure().missing, ElementsAre(1, 3));
-  EXPECT_TRUE(fs::is_empty(folder_));
+  EXPECT_TRUE(has_no_invitation());
 }
 
 TEST_F(StartUp, SaysWhereItLookedIfRankZeroNeverComes) {
@@ -158,8 +170,9 @@ TEST_F(StartUp, NamesARankThatEndsHalfwayWithoutWaitingForTheTimeout) {
   const ScopedVariable timeout{"RELAY_STARTUP_TIMEOUT_S", "10000"};
   for (int round = 0; round < 12; ++round) {
     const Rank quitter = round % 3;
-    Task others[] = {{(quitter + 1) % 3, 3}, {(quitter + 2) % 3, 3}};
-    const Task quitting{quitter, 3, "job", /*ends_halfway=*/true};
+    const std::string name = concat("job ", round);
+    Task others[] = {{(quitter + 1) % 3, 3, name.c_str()}, {(quitter + 2) % 3, 3, name.c_str()}};
+    const Task quitting{quitter, 3, name.c_str(), /*ends_halfway=*/true};
     for (Task& other : others) EXPECT_THAT(other.failure().missing, ElementsAre(quitter));
   }
 }
@@ -182,7 +195,7 @@ TEST_F(StartUp, SaysWhatToDoIfTheAgentCannotBeRun) {
   const ScopedVariable timeout{"RELAY_STARTUP_TIMEOUT_S", "3"};
   for (const char* const program : {"/no/such/program", "/bin/false"}) {
     const ScopedVariable agent{"RELAY_AGENT", program};
-    EXPECT_THAT(Task(0, 2).failure().message, HasSubstr("RELAY_AGENT"));
+    EXPECT_THAT(Task(0, 2, program).failure().message, HasSubstr("RELAY_AGENT"));
   }
 }
 

@@ -45,6 +45,7 @@ void Cluster::launch(int node) {
     ::dup2(output.number(), STDERR_FILENO);
     if (network_) network_->enter(node);
     ::setenv("RELAY_SECRET", secret_.c_str(), 1);
+    ::setenv("RELAY_JOIN_DIR", (directory_ / "join").c_str(), 1);
     if (setup_.hops) ::setenv("RELAY_HOPS", fmt::to_string(*setup_.hops).c_str(), 1);
     execute(command_for(node));
   });
@@ -60,6 +61,8 @@ std::vector<std::string> Cluster::command_for(int node) const {
   add("--nodes", node_count());
   add("--node-rank", node);
   add("--rendezvous", rendezvous_);
+  add("--name", "chaos");
+  command.emplace_back("--rejoin");
   add("--timeout", setup_.timeout);
   add("--startup-timeout", startup_timeout);
   if (setup_.pause_limit) add("--pause-limit", *setup_.pause_limit);
