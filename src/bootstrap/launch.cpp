@@ -109,18 +109,22 @@ constexpr std::array<Launcher, 9> launchers{{
 
 using Launchers = std::vector<const Launcher*>;
 
+/// True also of one that is not set here.
 bool began_with(int process, const char* variable) {
   const auto value = os::text_from_environment(variable);
-  return value && os::was_started_with(process, concat(variable, '=', *value));
+  return !value || os::was_started_with(process, concat(variable, '=', *value));
 }
 
 /// The others start their own daemons with srun, or are started from its shell. That step is not
 /// the job's if its task is seen to have begun without their variables.
 Launchers without_an_outer_step(const Launchers& present) {
   const auto task = os::count_from_environment("SLURM_TASK_PID");
-  if (!task || !began_with(*task, "SLURM_STEP_ID")) return present;
+  if (!task || !is_set("SLURM_STEP_ID") || !began_with(*task, "SLURM_STEP_ID")) return present;
   Launchers inner = present;
-  std::erase_if(inner, [&](const Launcher* each) { return began_with(*task, each->sign); });
+  std::erase_if(inner, [&](const Launcher* each) {
+    return began_with(*task, each->sign) && began_with(*task, each->rank) &&
+           began_with(*task, each->rank_on_host);
+  });
   return inner.empty() ? present : inner;
 }
 

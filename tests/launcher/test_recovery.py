@@ -427,10 +427,10 @@ class RestartedLaunchers(RecoveryTest):
 
     def test_the_next_job_at_the_same_address_is_not_taken_for_one(self):
         self.assert_ends(self.second, self.others, 0)
-        early = self.start_pair_on(1, 2, *ENDLESS)
+        early = self.start_pair_on(1, 2, "--name", "next", *ENDLESS)
         time.sleep(0.5)
         self.assert_ends(self.first, self.survivors, 0)
-        self.start_pair_on(0, 2)
+        self.start_pair_on(0, 2, "--name", "next")
         self.assertEqual(values(early.events("joined", 2), "must_apply"), [False, False])
 
 

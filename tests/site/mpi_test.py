@@ -27,19 +27,20 @@ class EitherMpi:
         self.assertEqual(teams_in(self.succeed(run)), TEAMS)
 
     def test_the_other_mpi_may_start_it_once_it_is_chosen(self):
-        command = [*self.outer_launcher, "-n", 1, *self.launcher]
-        run = self.start(*command, *BRIEFLY).finish()
+        outer = [*self.outer_launcher, "-n", 1]
+        run = self.start(*outer, *self.local_launcher, "-n", 2, *BRIEFLY).finish()
         self.assertIn("Set RELAY_LAUNCHER", run.output)
         self.assertNotEqual(run.code, 0)
-        run = self.start(*command, "env", f"RELAY_LAUNCHER={self.name}", *BRIEFLY)
+        run = self.start(*outer, *self.launcher, "env", f"RELAY_LAUNCHER={self.name}", *BRIEFLY)
         self.check_verified(run, (6, 3))
 
     def test_a_second_program_of_one_launch_is_refused_on_every_host(self):
-        twice = ["sh", "-c", '"$@"; "$@" 2>&1 | grep -c "has had its job"; true', "-"]
+        twice = ["sh", "-c", '"$@"; "$@" || echo refused', "-"]
         run = self.succeed(self.start(*self.launcher, *twice, *BRIEFLY,
                                       RELAY_STARTUP_TIMEOUT_S="10000"))
         self.assertEqual(run.output.count('"verified":true'), 1, run.output)
-        self.assertGreaterEqual(run.output.splitlines().count("1"), 3, run.output)
+        self.assertIn("has had its job", run.output)
+        self.assertEqual(run.output.count("refused\n"), 6, run.output)
 
 
 class OpenMpi(EitherMpi, SiteTest):

@@ -156,9 +156,10 @@ class TheInvitation(AsSlurmUser, SiteTest):
         # Rank 0 first: if it saw another rank die, it would take the file away.
         os.kill(int((self.home / "pid-0").read_text()), signal.SIGKILL)
         killed.finish()
-        self.wait_for_invitations(1)
+        [stale] = self.wait_for_invitations(1)
         rank_zero_is_late = ["sh", "-c", '[ $SLURM_PROCID != 0 ] || sleep 1; exec "$@"', "-"]
-        run = self.start(*SRUN, *rank_zero_is_late, *BRIEFLY, RELAY_JOB_NAME="same")
+        run = self.start(*SRUN, *rank_zero_is_late, *BRIEFLY, RELAY_JOB_NAME="same").finish()
+        stale.unlink()
         self.check_verified(run, (6, 3))
 
     def test_a_rank_that_never_joins_is_named(self):
