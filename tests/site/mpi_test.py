@@ -28,8 +28,10 @@ class EitherMpi:
 
     def test_the_other_mpi_may_start_it_once_it_is_chosen(self):
         outer = [*self.outer_launcher, "-n", 1]
-        run = self.start(*outer, *self.local_launcher, "-n", 2, *BRIEFLY).finish()
-        self.assertIn("Set RELAY_LAUNCHER", run.output)
+        # A launcher may drop the output of a job that fails at once.
+        logged = ["sh", "-c", 'exec "$@" 2>>errors', "-", *BRIEFLY]
+        run = self.start(*outer, *self.local_launcher, "-n", 2, *logged).finish()
+        self.assertIn("Set RELAY_LAUNCHER", (self.home / "errors").read_text(), run.output)
         self.assertNotEqual(run.code, 0)
         run = self.start(*outer, *self.launcher, "env", f"RELAY_LAUNCHER={self.name}", *BRIEFLY)
         self.check_verified(run, (6, 3))
