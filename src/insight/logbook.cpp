@@ -88,11 +88,10 @@ Reading Logbook::reading(int generation, Time now) const {
   return reading;
 }
 
-Account Logbook::account(const Member& self) const {
+Account Logbook::account() const {
   const std::scoped_lock lock{mutex_};
-  Account account{self.incarnation, timeline_, {}, absences_, incidents_};
+  Account account{timeline_, {}, absences_, incidents_};
   for (const auto& entry : flows_) account.flows.push_back(entry.second);
-  for (Absence& absence : account.absences) absence.launch_rank = self.launch_rank;
   return account;
 }
 

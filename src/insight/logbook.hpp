@@ -88,7 +88,7 @@ class Logbook {
 
   /// All but how long the application has been away.
   Reading reading(int generation, Time now) const;
-  Account account(const Member& self) const;
+  Account account() const;
 
  private:
   Microseconds date_of(Time time) const;

@@ -1,6 +1,7 @@
 #include "insight/timeline.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace relay::insight {
@@ -37,6 +38,20 @@ Slice& Slice::operator+=(const Slice& more) {
   return *this;
 }
 
+std::optional<Timeline> Timeline::of(Microseconds start, Microseconds slice_width,
+                                     std::vector<Slice> slices) {
+  Timeline timeline;
+  timeline.width_bits_ = std::countr_zero(slice_width);
+  if (!std::has_single_bit(slice_width) || timeline.width_bits_ < least_width_bits ||
+      timeline.width_bits_ > time_bits || start % slice_width != 0 || slices.size() > max_slices)
+    return std::nullopt;
+  timeline.first_ = start / slice_width;
+  if (timeline.first_ + slices.size() > std::uint64_t{1} << (time_bits - timeline.width_bits_))
+    return std::nullopt;
+  timeline.slices_ = std::move(slices);
+  return timeline;
+}
+
 void Timeline::spread(Microseconds from, Microseconds to, Slice amount) {
   cover(from, to);
   while (true) {
@@ -58,13 +73,6 @@ void Timeline::add(const Timeline& other) {
     slice_at(time) += slice;
     time += other.slice_width();
   }
-}
-
-bool Timeline::is_well_formed() const {
-  if (width_bits_ < least_width_bits || width_bits_ > time_bits) return false;
-  const std::uint64_t end_of_time = std::uint64_t{1} << (time_bits - width_bits_);
-  return slices_.size() <= max_slices && first_ < end_of_time &&
-         first_ + slices_.size() <= end_of_time;
 }
 
 void Timeline::cover(Microseconds earliest, Microseconds latest) {

@@ -2,6 +2,7 @@
 // wide. Their edges are multiples of their width, so the timelines of any processes can be added.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "insight/reading.hpp"
@@ -16,9 +17,6 @@ struct TimeSpent {
   Microseconds away = 0;     ///< Paused, or not calling advance().
 
   TimeSpent& operator+=(const TimeSpent& more);
-  static auto fields(auto& self) {
-    return std::tie(self.working, self.blocked, self.waiting, self.away);
-  }
 };
 
 struct Slice {
@@ -26,12 +24,15 @@ struct Slice {
   TimeSpent time;
 
   Slice& operator+=(const Slice& more);
-  static auto fields(auto& self) { return std::tie(self.counts, self.time); }
 };
 
 class Timeline {
  public:
   static constexpr std::size_t max_slices = 256;
+
+  /// Nothing unless those are the start, the width and the slices that a timeline could have.
+  static std::optional<Timeline> of(Microseconds start, Microseconds slice_width,
+                                    std::vector<Slice> slices);
 
   /// Shares `amount` out evenly over that time. Nothing is lost to rounding.
   void spread(Microseconds from, Microseconds to, Slice amount);
@@ -40,10 +41,6 @@ class Timeline {
   Microseconds start() const { return first_ << width_bits_; }
   Microseconds slice_width() const { return Microseconds{1} << width_bits_; }
   const std::vector<Slice>& slices() const { return slices_; }
-
-  /// Check this of any timeline that was received.
-  bool is_well_formed() const;
-  static auto fields(auto& self) { return std::tie(self.width_bits_, self.first_, self.slices_); }
 
  private:
   /// About 16 ms.

@@ -30,7 +30,8 @@ find_package(nlohmann_json REQUIRED)
 set(tool ${PROJECT_SOURCE_DIR}/tools/relay)
 target_sources(fuzz-status PRIVATE ${tool}/status/digest.cpp ${tool}/status/status_text.cpp)
 target_sources(fuzz-report PRIVATE ${tool}/report/stats.cpp ${tool}/report/stalls.cpp
-               ${tool}/report/charts.cpp ${tool}/report/traffic_map.cpp ${tool}/report/page.cpp)
+               ${tool}/report/charts.cpp ${tool}/report/traffic_map.cpp ${tool}/report/page.cpp
+               ${tool}/report/records.cpp ${tool}/report/summary.cpp)
 foreach(fuzzer fuzz-status fuzz-report)
   target_sources(${fuzzer} PRIVATE ${tool}/quantities.cpp)
   target_include_directories(${fuzzer} PRIVATE ${tool})

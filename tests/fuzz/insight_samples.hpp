@@ -2,6 +2,7 @@
 // from.
 #pragma once
 
+#include "insight/account.hpp"
 #include "insight/enquiry.hpp"
 
 namespace relay::fuzz {
@@ -13,10 +14,9 @@ inline insight::Reading sample_reading(insight::Microseconds age) {
       .conveyors = {{0, 1, insight::Phase::open, {{0, 1, age}}}, {1, 2, insight::Phase::closed}}};
 }
 
-inline insight::Account sample_account(std::uint64_t incarnation) {
-  insight::Account account{.incarnation = incarnation,
-                           .flows = {{0, 100, 5}, {3, 900, 0}},
-                           .absences = {{1, 5'100'000, 300'000}},
+inline insight::Account sample_account() {
+  insight::Account account{.flows = {{0, 100, 5}, {3, 900, 0}},
+                           .absences = {{5'100'000, 300'000}},
                            .incidents = {{0, 5'300'000, "lost rank 2", {2}}}};
   account.timeline.spread(5'000'000, 5'050'000, {{9, 9, 90}, {.working = 50'000}});
   account.timeline.spread(5'050'000, 5'400'000, {{}, {.blocked = 350'000}});

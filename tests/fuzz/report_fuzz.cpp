@@ -3,29 +3,55 @@
 #include <sstream>
 
 #include "harness.hpp"
-#include "insight/stats_file.hpp"
 #include "insight_samples.hpp"
 #include "relay/base/error.hpp"
 #include "report/page.hpp"
+#include "report/records.hpp"
+#include "report/summary.hpp"
 
 namespace relay::fuzz {
+namespace {
+
+Script script_of(const std::string& text) {
+  const auto bytes = std::as_bytes(std::span{text});
+  return {{0, {bytes.begin(), bytes.end()}}};
+}
+
+nlohmann::ordered_json merge(const std::string& text) {
+  tool::Summary summary;
+  std::istringstream lines{text};
+  for (std::string line; std::getline(lines, line);) {
+    auto record = tool::parse_record(line);
+    // A row for each of a million ranks is sound, but slow.
+    if (record && record->launch_size < 1000) summary.add(*std::move(record));
+  }
+  std::istringstream file{text};
+  return summary.is_empty() ? tool::read_merged(file) : summary.to_json();
+}
+
+}  // namespace
 
 std::vector<Script> seeds() {
-  insight::Summary summary{sample_roster(4, 2)};
-  summary.add(sample_account(1));
-  summary.add(sample_account(4));
-  std::ostringstream file;
-  insight::write_stats(file, {"job", "<script>", 0, true}, summary);
-  const std::string text = file.str();
-  const auto bytes = std::as_bytes(std::span{text});
-  return {{{0, {bytes.begin(), bytes.end()}}}};
+  std::string lines;
+  for (const Rank rank : {0, 3}) {
+    const auto number = static_cast<std::uint64_t>(rank);
+    lines += insight::line_of({"run",
+                               "<script>",
+                               4,
+                               {number, rank, 0},
+                               number / 2,
+                               "host",
+                               1,
+                               insight::Record::Figures{1, false, {{9, 2, 1}}, sample_account()}});
+  }
+  return {script_of(lines), script_of(merge(lines).dump())};
 }
 
 void play(Script script) {
   const wire::Bytes& bytes = script.front().bytes;
-  std::istringstream file{{reinterpret_cast<const char*>(bytes.data()), bytes.size()}};
   try {
-    const std::string page = tool::render_page(tool::read_stats(file));
+    const std::string text{reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+    const std::string page = tool::render_page(tool::stats_of(merge(text)));
     require(page.find("<script") == std::string::npos, "the file's text is escaped");
   } catch (const Error&) {
     // The other sound outcome.

@@ -18,7 +18,7 @@ std::vector<Script> seeds() {
     script.push_back(step_of(0, sample_reading(2'000'000)));
   }
   Reading failed = sample_reading(2'000'000);
-  failed.failure = sample_account(1).incidents.front();
+  failed.failure = sample_account().incidents.front();
   return {script, {script[0], script[1], step_of(0, failed)}};
 }
 

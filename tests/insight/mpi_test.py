@@ -1,12 +1,11 @@
 """Status and statistics work under MPI's launchers, where Relay has no launcher of its own."""
 
-import json
 import shutil
 import subprocess
 import unittest
 
 from programs import PATIENCE_S, clean_environment, skip_script
-from subjects import SUBJECT, SubjectTest
+from subjects import SUBJECT, SubjectTest, merged, relay
 
 OPEN_MPI = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"]
 MPICH = ["mpiexec.mpich"]
@@ -23,8 +22,14 @@ class OtherLaunchers(SubjectTest):
             finally:
                 self.tell("close")
             self.assertEqual(job.wait(PATIENCE_S), 0)
-        rows = json.loads(path.read_text())["processes"]
+        rows = merged(path)["processes"]
         self.assertEqual([row["reported"] for row in rows], [True] * 3)
+        # The next job never forms.
+        subprocess.run([*launcher, "-n", "2", "sh", "-c",
+                        '[ ${PMI_RANK-$OMPI_COMM_WORLD_RANK} = 1 ] || exec "$0" "$1"', SUBJECT,
+                        self.folder], cwd=self.folder, capture_output=True, timeout=PATIENCE_S,
+                       env=clean_environment(RELAY_STATS=str(path), RELAY_STARTUP_TIMEOUT_S="1"))
+        self.assertIn("nothing of the job that was started last", relay("report", path).stderr)
 
     def test_open_mpi(self):
         self.watch_under(OPEN_MPI)

@@ -17,6 +17,12 @@ def relay(*arguments):
                           capture_output=True, text=True, timeout=PATIENCE_S)
 
 
+def merged(*arguments):
+    answer = relay("report", "--json", *arguments)
+    assert answer.returncode == 0, answer.stderr
+    return json.loads(answer.stdout)
+
+
 def reasons(groups):
     return {group["reason"]: group["ranks"] for group in groups}
 

@@ -43,7 +43,7 @@ TEST(Timeline, AddingKeepsEventsAtTheirTimesWhateverTheWidths) {
   late.spread(some_day + 100 * second, some_day + 200 * second, {.counts = {.delivered = 900}});
   for (auto [sum, other] : {std::pair{early, late}, std::pair{late, early}}) {
     sum.add(other);
-    EXPECT_TRUE(sum.is_well_formed());
+    EXPECT_TRUE(Timeline::of(sum.start(), sum.slice_width(), sum.slices()));
     EXPECT_EQ(delivered_before(sum, some_day + 50 * second), 5U);
     EXPECT_EQ(delivered_before(sum, some_day + 300 * second), 905U);
   }

@@ -48,11 +48,15 @@ class Page {
       } else {
         missing_.push_back(process.rank);
       }
+      if (process.is_unfinished) unfinished_.push_back(process.rank);
       delivered_ += process.activity.delivered;
       wire_bytes_ += process.activity.wire_bytes;
       held_up_s_ += process.held_up_others_s;
     }
-    std::ranges::sort(missing_);
+    for (std::vector<int>* const ranks : {&missing_, &unfinished_}) {
+      std::ranges::sort(*ranks);
+      ranks->erase(std::unique(ranks->begin(), ranks->end()), ranks->end());
+    }
     std::ranges::stable_sort(busiest_, std::greater{}, [](const Stats::Process* process) {
       return process->activity.delivered;
     });
@@ -75,13 +79,11 @@ class Page {
 
  private:
   std::string heading() const {
-    const char* const outcome = stats_.has_failed       ? "failed"
-                                : stats_.generation > 0 ? "recovered"
-                                                        : "done";
     const auto start = fmt::gmtime(static_cast<std::time_t>(stats_.start_unix_s));
     return fmt::format(
-        "<h1>{0} <span class=\"{1}\">{1}</span></h1>\n<p>{2} on {3}{4}{5}</p>\n",
-        escaped(stats_.program), outcome, counted(stats_.processes.size(), "process", "processes"),
+        "<h1>{}{}</h1>\n<p>{} on {}{}{}</p>\n", escaped(stats_.program),
+        missing_.empty() ? "" : " <span>figures missing</span>",
+        counted(stats_.processes.size(), "process", "processes"),
         counted(stats_.nodes, "node", "nodes"),
         stats_.generation > 0 ? ", " + counted(stats_.generation, "regroup", "regroups") : "",
         stats_.timeline.empty() ? "" : fmt::format(", from {:%Y-%m-%d %H:%M:%S} UTC", start));
@@ -106,6 +108,11 @@ class Page {
     for (const Stats::Failure& failure : stats_.failures) {
       text += finding(fmt::format("Failed at {}: {}.", length_of_time(std::max(0.0, failure.at_s)),
                                   failure.message),
+                      "bad");
+    }
+    if (!unfinished_.empty()) {
+      text += finding(fmt::format("Left in the middle of an epoch, or after a failure: {}.",
+                                  list_named("rank", unfinished_)),
                       "bad");
     }
     if (missing_.empty()) return text;
@@ -191,6 +198,7 @@ class Page {
   /// Those that reported, by items delivered.
   std::vector<const Stats::Process*> busiest_;
   std::vector<int> missing_;
+  std::vector<int> unfinished_;
   double delivered_ = 0;
   double wire_bytes_ = 0;
   double held_up_s_ = 0;

@@ -7,25 +7,65 @@
 #include <memory>
 
 #include "os/descriptor.hpp"
+#include "os/log.hpp"
+#include "os/text.hpp"
 #include "report/page.hpp"
+#include "report/records.hpp"
+#include "report/summary.hpp"
 
 namespace relay::tool {
 namespace {
 
+namespace fs = std::filesystem;
+
 struct Request {
-  std::string stats_path;
+  std::vector<fs::path> paths;
+  std::string run;
   std::string page_path;
+  bool wants_json = false;
 };
 
-Stats load(const std::string& path) {
+nlohmann::ordered_json load_merged(const fs::path& path, const std::string& run) {
   std::ifstream file{path};
-  if (!file) os::throw_system_error("read " + path);
+  if (!file) os::throw_system_error("read " + path.string());
+  nlohmann::ordered_json merged;
   try {
-    return read_stats(file);
+    merged = read_merged(file);
+    stats_of(merged);
   } catch (const Error& error) {
     throw Error(fmt::format("{} is not a file that `relay run --stats` or RELAY_STATS wrote: {}",
-                            path, error.what()));
+                            path.string(), error.what()));
   }
+  if (!run.empty() && merged["job"] != run)
+    throw Error(fmt::format("{} is not of run {}", path.string(), run));
+  return merged;
+}
+
+nlohmann::ordered_json merge(const Request& request) {
+  // Lines are read more than once, which a pipe does not allow.
+  const fs::path& first = request.paths.front();
+  if (request.paths.size() == 1 && (fs::is_other(first) || !holds_records(first)))
+    return load_merged(first, request.run);
+
+  const std::string run = request.run.empty() ? latest_run_in(request.paths) : request.run;
+  Summary summary;
+  for (const fs::path& path : request.paths)
+    read_records(path, run, [&](insight::Record record) { summary.add(std::move(record)); });
+  if (summary.is_empty()) throw Error(fmt::format("there are no statistics of run {} here", run));
+  nlohmann::ordered_json merged = summary.to_json();
+  if (const std::vector<int> missing = merged.at("missing"); !missing.empty()) {
+    os::log(os::LogLevel::warn, "run ", run, " has no figures from ", list_named("rank", missing),
+            ". A process writes them as it leaves the job, on its own host. If the hosts share no "
+            "file system, copy their folders here and name them all");
+  }
+  return merged;
+}
+
+/// Beside the statistics, also if they are named as "." or "run/".
+fs::path default_page_path(fs::path path) {
+  if (path.filename().empty() || path.filename() == "." || path.filename() == "..")
+    path = fs::canonical(path);
+  return path.replace_extension(".html");
 }
 
 bool holds_other_than_a_report(const std::filesystem::path& path) {
@@ -37,10 +77,16 @@ bool holds_other_than_a_report(const std::filesystem::path& path) {
 }
 
 void write_report(const Request& request) {
-  const std::string page = render_page(load(request.stats_path));
-  std::filesystem::path path = request.page_path;
-  if (path.empty()) path = std::filesystem::path{request.stats_path}.replace_extension(".html");
-  if (std::error_code absent; std::filesystem::equivalent(path, request.stats_path, absent)) {
+  const nlohmann::ordered_json merged = merge(request);
+  if (request.wants_json) {
+    fmt::print("{}\n", merged.dump());
+    if (std::fflush(stdout) != 0) os::throw_system_error("write the standard output");
+    return;
+  }
+  const std::string page = render_page(stats_of(merged));
+  fs::path path = request.page_path;
+  if (path.empty()) path = default_page_path(request.paths.front());
+  if (std::error_code absent; fs::equivalent(path, request.paths.front(), absent)) {
     throw Error("the page would replace the statistics. Name another file with --output");
   }
   if (holds_other_than_a_report(path)) {
@@ -54,12 +100,18 @@ void write_report(const Request& request) {
 }  // namespace
 
 void add_report_command(CLI::App& app) {
-  CLI::App* const command =
-      app.add_subcommand("report", "Turn the file of `relay run --stats` into one HTML page");
+  CLI::App* const command = app.add_subcommand(
+      "report", "Merge the statistics of `relay run --stats` into one HTML page");
   const auto request = std::make_shared<Request>();
-  command->add_option("FILE", request->stats_path, "The statistics")->required()->type_name("");
-  command->add_option("-o,--output", request->page_path, "The page (default: FILE, as .html)")
-      ->type_name("PAGE");
+  command->add_option("PATH", request->paths, "The statistics, or a copy from each host")
+      ->required()
+      ->type_name("");
+  command->add_option("--run", request->run, "Which run (default: the latest)")->type_name("NAME");
+  CLI::Option* const output =
+      command->add_option("-o,--output", request->page_path, "The page (default: PATH, as .html)")
+          ->type_name("PAGE");
+  command->add_flag("--json", request->wants_json, "Print the merged figures instead")
+      ->excludes(output);
   command->callback([request] { write_report(*request); });
 }
 

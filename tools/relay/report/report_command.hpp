@@ -1,4 +1,4 @@
-// `relay report`: turns a statistics file into one HTML page.
+// `relay report`: merges the statistics of a run into one HTML page, or into JSON.
 #pragma once
 
 #include <CLI/CLI.hpp>

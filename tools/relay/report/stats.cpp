@@ -11,9 +11,8 @@
 namespace relay::tool {
 namespace {
 
-using nlohmann::json;
+using json = nlohmann::ordered_json;
 
-constexpr int known_format = 1;
 constexpr double largest_amount = 2e19;
 
 double within(const json& value, double least, double most) {
@@ -49,8 +48,14 @@ Activity activity(const json& entry) {
 }
 
 Stats::Process process(const json& entry) {
-  return {whole_number(entry.at("rank")), whole_number(entry.at("node")),       entry.at("host"),
-          entry.at("reported"),           amount(entry.at("held_up_others_s")), activity(entry)};
+  const bool has_reported = entry.at("reported");
+  return {.rank = whole_number(entry.at("rank")),
+          .node = has_reported ? whole_number(entry.at("node")) : 0,
+          .host = has_reported ? entry.at("host") : "",
+          .reported = has_reported,
+          .is_unfinished = entry.value("unfinished", false),
+          .held_up_others_s = amount(entry.at("held_up_others_s")),
+          .activity = activity(entry)};
 }
 
 Stats::Failure failure(const json& entry) {
@@ -73,7 +78,7 @@ Stats::Traffic traffic(const json& entry) {
   return read;
 }
 
-/// A stream can't be replaced, so each writer adds its edition, and a stale one may come last.
+/// A stream of format 1 has an edition from each writer, and a stale one may come last.
 json fullest_edition_of_last_job(std::istream& file) {
   using Edition = std::vector<double>;
   std::map<std::string, std::pair<Edition, json>> fullest;
@@ -91,21 +96,28 @@ json fullest_edition_of_last_job(std::istream& file) {
 
 }  // namespace
 
-Stats read_stats(std::istream& file) {
+json read_merged(std::istream& file) {
   try {
-    const json root = fullest_edition_of_last_job(file);
-    if (root.at("format") != known_format) throw Error("it is of another version of Relay");
-    return {.program = root.at("program"),
-            .has_failed = root.at("outcome") == "failed",
-            .generation = whole_number(root.at("generation")),
-            .nodes = whole_number(root.at("nodes")),
-            .start_unix_s = within(root.at("start_unix_s"), 0, 1e13),
-            .slice_s = within(root.at("slice_s"), 1e-6, 1e13),
-            .timeline = list_of(root.at("timeline"), activity),
-            .processes = list_of(root.at("processes"), process),
-            .failures = list_of(root.at("failures"), failure),
-            .absences = list_of(root.at("absences"), absence),
-            .traffic = traffic(root.at("traffic"))};
+    return fullest_edition_of_last_job(file);
+  } catch (const json::exception& error) {
+    throw Error(error.what());
+  }
+}
+
+Stats stats_of(const json& merged) {
+  try {
+    const json& format = merged.at("format");
+    if (format != 1 && format != 2) throw Error("it is of another version of Relay");
+    return {.program = merged.at("program"),
+            .generation = whole_number(merged.at("generation")),
+            .nodes = whole_number(merged.at("nodes")),
+            .start_unix_s = within(merged.at("start_unix_s"), 0, 1e13),
+            .slice_s = within(merged.at("slice_s"), 1e-6, 1e13),
+            .timeline = list_of(merged.at("timeline"), activity),
+            .processes = list_of(merged.at("processes"), process),
+            .failures = list_of(merged.at("failures"), failure),
+            .absences = list_of(merged.at("absences"), absence),
+            .traffic = traffic(merged.at("traffic"))};
   } catch (const json::exception& error) {
     throw Error(error.what());
   }

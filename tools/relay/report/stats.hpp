@@ -1,7 +1,9 @@
-// A statistics file, read and checked. Times are seconds from the start. Ranks are launch ranks.
+// The merged statistics of a run, read and checked. Times are seconds from the start. Ranks are
+// launch ranks.
 #pragma once
 
 #include <istream>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -22,9 +24,11 @@ struct Activity {
 struct Stats {
   struct Process {
     int rank = 0;
+    /// These two mean something only if it has reported.
     int node = 0;
     std::string host;
     bool reported = false;
+    bool is_unfinished = false;
     double held_up_others_s = 0;
     Activity activity;
   };
@@ -51,7 +55,6 @@ struct Stats {
   };
 
   std::string program;
-  bool has_failed = false;
   int generation = 0;
   int nodes = 0;
   double start_unix_s = 0;
@@ -66,7 +69,10 @@ struct Stats {
   double seconds() const { return time_of(timeline.size()); }
 };
 
+/// A file of format 1, or what `relay report --json` printed. Throws Error unless it is JSON.
+nlohmann::ordered_json read_merged(std::istream& file);
+
 /// Throws Error unless every number is in range and the traffic is a square.
-Stats read_stats(std::istream& file);
+Stats stats_of(const nlohmann::ordered_json& merged);
 
 }  // namespace relay::tool

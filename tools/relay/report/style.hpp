@@ -5,16 +5,14 @@ namespace relay::tool {
 
 inline constexpr const char* report_style = R"(
 :root { --ink: #1c2733; --soft: #5c6b7a; --line: #e1e6ec; --working: #2f6fb7; --blocked: #eda338;
-        --waiting: #c5d0dc; --away: #a8329b; --bad: #c9302c; --good: #1e7d4b }
+        --waiting: #c5d0dc; --away: #a8329b; --bad: #c9302c }
 body { margin: 0 auto; padding: 28px 24px 48px; max-width: 960px; background: #fff;
        color: var(--ink); font: 15px/1.45 system-ui, sans-serif }
 h1 { margin: 0; font-size: 26px }
 h2 { margin: 30px 0 2px; font-size: 17px }
 p { margin: 2px 0 8px; color: var(--soft); font-size: 14px }
-h1 span { margin-left: 8px; padding: 3px 10px; border-radius: 12px; background: var(--good);
+h1 span { margin-left: 8px; padding: 3px 10px; border-radius: 12px; background: var(--bad);
           color: #fff; font-size: 14px; vertical-align: 4px }
-h1 .failed { background: var(--bad) }
-h1 .recovered { background: #a86400 }
 .figures { display: flex; flex-wrap: wrap; gap: 10px; margin: 18px 0 14px }
 .figures div { flex: 1; min-width: 130px; padding: 10px 14px; border: 1px solid var(--line);
                border-radius: 8px; color: var(--soft); font-size: 13px }
