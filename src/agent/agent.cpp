@@ -74,8 +74,6 @@ void Agent::step(Time now) {
 
   if (core_) {
     const auto notices = core_->step(now);
-    // Before a newcomer hears that it is in, since it may write the statistics at once.
-    note_members();
     for (const AgentCore::Notice& notice : notices) deliver(notice);
     if (client_.directory() && !has_said_connected_ && core_->is_connected()) {
       has_said_connected_ = true;
@@ -110,7 +108,6 @@ void Agent::follow_start_up(Time now) {
   auto outcome = client_.take_outcome();
   if (!outcome) return;
   core_->start(std::move(outcome->roster), now);
-  note_members();
   if (is_leaving_) core_->leave(now);
   // A stranger's call must not end a running job.
   reception_->tolerate_shortage();
@@ -207,7 +204,6 @@ Agent::Program Agent::program(int serial) const {
           .process_id = conduct.process_id,
           .has_unfinished_epoch = conduct.unfinished > 0,
           .has_chosen_to_end = conduct.has_chosen_to_end,
-          .has_seen_to_statistics = conduct.has_seen_to_statistics,
           .caller = guest.caller};
 }
 
@@ -337,56 +333,17 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   if (enrolment.pause_limit_ms)
     timeouts.pause_limit = std::max(*enrolment.pause_limit_ms, 1U) * 1ms;
   guest.pause_limit = timeouts.pause_limit;
-  if (enrolment.stats_path) prepare_statistics(guest, enrolment, channel.socket());
   core_->enrol(member, guest.is_applicant, timeouts, *guest.ledger);
   if (!enrolments_) enrolments_.emplace();
   if (!guest.is_applicant) enrolments_->members.push_back(member);
   return std::nullopt;
 }
 
-void Agent::prepare_statistics(Guest& guest, const Enrolment& enrolment, const os::Socket& call) {
-  guest.has_statistics = true;
-  // The launcher writes there with its own rights, which another user must not borrow.
-  const std::string path = call.is_from_own_user() ? *enrolment.stats_path : "";
-  stats_paths_.insert(path);
-  if (statistics_ && statistics_->launch_rank < guest.member.launch_rank) return;
-  if (!statistics_) statistics_ = Statistics{insight::AccountStore::create()};
-  statistics_->launch_rank = guest.member.launch_rank;
-  statistics_->path = path;
-  statistics_->program = enrolment.program;
-}
-
-void Agent::note_members() {
-  if (!statistics_ || roster() == nullptr) return;
-  if (statistics_->members && statistics_->generation == roster()->generation) return;
-  statistics_->generation = roster()->generation;
-  if (!statistics_->members) statistics_->members.emplace(roster()->shown());
-  statistics_->members->admit(roster()->shown());
-
-  insight::PastMembers past = statistics_->members->past_members();
-  const std::ptrdiff_t count = std::ssize(past.members);
-  if (!past.has_newcomers() || count == statistics_->stored_members) return;
-  past.members.erase(past.members.begin(),
-                     past.members.begin() + std::exchange(statistics_->stored_members, count));
-  statistics_->store.keep_members(std::move(past));
-}
-
-std::vector<Member> Agent::members_left_elsewhere() const {
-  std::vector<Member> members;
-  if (!has_members_left()) return members;
-  const RankSet lost = core_->lost();
-  for (Rank rank = 0; rank < roster()->size(); ++rank) {
-    const Member& member = roster()->members[rank];
-    if (member.agent != id_ && !lost.contains(rank)) members.push_back(member);
-  }
-  return members;
-}
-
 void Agent::answer(int serial) {
   Guest& guest = guests_[serial];
   if (!guest.channel || guest.told == Told::outcome) return;
-  const auto give = [&](Told told, const FromAgent& message, std::vector<int> descriptors = {}) {
-    guest.channel->send(wire::encode(message), std::move(descriptors));
+  const auto give = [&](Told told, const FromAgent& message) {
+    guest.channel->send(wire::encode(message));
     guest.told = told;
   };
   if (failure()) return give(Told::outcome, *failure());
@@ -395,11 +352,7 @@ void Agent::answer(int serial) {
   if (roster() == nullptr || !guest.ledger) return;
   const std::optional<int> generation = roster()->generation;
   if (on_enrolled_) on_enrolled_(serial);
-  std::vector<int> store;
-  if (guest.has_statistics && statistics_->store.memory())
-    store.push_back(statistics_->store.memory().number());
-  give(Told::outcome, Enrolled{guest.member, guest.is_applicant ? generation : std::nullopt},
-       store);
+  give(Told::outcome, Enrolled{guest.member, guest.is_applicant ? generation : std::nullopt});
 }
 
 void Agent::listen_to(Guest& guest, Time now, bool checks_life) {
@@ -417,8 +370,7 @@ void Agent::listen_to(Guest& guest, Time now, bool checks_life) {
       if (std::holds_alternative<RegroupRequest>(*said))
         guest.regrouped_from = core_->standing(guest.member.incarnation).generation;
       core_->hear(guest.member.incarnation, *said, now);
-      const auto* const leave = std::get_if<Leave>(said);
-      is_leaving |= leave != nullptr && !leave->awaits_ruling;
+      is_leaving |= std::holds_alternative<Leave>(*said);
     }
   }
   const bool is_over = has_ended || guest.channel->is_closed();

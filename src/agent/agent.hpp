@@ -5,14 +5,12 @@
 
 #include <deque>
 #include <functional>
-#include <set>
 
 #include "agent/socket_network.hpp"
 #include "bootstrap/rendezvous_client.hpp"
 #include "bootstrap/rendezvous_server.hpp"
 #include "bootstrap/rendezvous_watch.hpp"
 #include "bootstrap/shared_ledger.hpp"
-#include "insight/account_store.hpp"
 #include "membership/agent_core.hpp"
 
 namespace relay {
@@ -45,24 +43,8 @@ class Agent {
     int process_id = 0;
     bool has_unfinished_epoch = false;
     bool has_chosen_to_end = false;
-    bool has_seen_to_statistics = false;
     /// Its process id as it is seen from here, or zero.
     int caller = 0;
-  };
-
-  /// What is needed to write the statistics in place of the processes here.
-  struct Statistics {
-    insight::AccountStore store;
-    /// These three are of the lowest rank that has statistics.
-    Rank launch_rank = 0;
-    /// Empty if that process is another user's.
-    std::string path;
-    std::string program;
-    /// Without accounts. It has the members of every generation so far, as programs saw them.
-    std::optional<insight::Summary> members;
-    int generation = 0;
-    /// How many of them the store has.
-    std::ptrdiff_t stored_members = 0;
   };
 
   Agent(os::Poller& poller, Config config, Time now);
@@ -85,9 +67,6 @@ class Agent {
   bootstrap::Ticket expect(Rank launch_rank, std::uint64_t node_key, bool is_applicant);
   Standing standing(int serial) const;
   Program program(int serial) const;
-  /// Where the processes here would write the statistics.
-  const std::set<std::string>& stats_paths() const { return stats_paths_; }
-  const std::optional<Statistics>& statistics() const { return statistics_; }
   /// What it started has ended. `how` is such as "exited with code 3".
   void note_exit(int serial, const std::string& how);
 
@@ -100,11 +79,7 @@ class Agent {
   }
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
   bool is_regroup_overdue(Time now) const { return core_ && core_->is_regroup_overdue(now); }
-  RankSet crashed() const { return core_->crashed(); }
-  /// By rank, those of other agents that are not known to have gone.
-  std::vector<Member> members_left_elsewhere() const;
-  std::optional<Aftermath> aftermath() const { return core_->aftermath(); }
-  void note_crash(Rank rank) { core_->note_crash(rank); }
+  bool have_all_gone() const { return core_->have_all_gone(); }
   bool is_hung(int serial, Time now) const;
   /// It is hung, and not just because it was named lost: nobody would have it named.
   bool is_abandoned(int serial, Time now) const;
@@ -132,7 +107,6 @@ class Agent {
     bool has_called_in_vain = false;
     /// The id of the process that has enrolled, as it is seen from here, or zero.
     int caller = 0;
-    bool has_statistics = false;
     std::optional<Duration> pause_limit;
     /// The last generation in which it asked for a regroup.
     std::optional<int> regrouped_from;
@@ -148,9 +122,6 @@ class Agent {
   /// Returns why not, if it can't be.
   std::optional<std::string> enrol(Guest& guest, const bootstrap::Enrolment& enrolment,
                                    Channel& channel);
-  void prepare_statistics(Guest& guest, const bootstrap::Enrolment& enrolment,
-                          const os::Socket& call);
-  void note_members();
   bootstrap::Ticket ticket_for(int serial) const;
   void answer(int serial);
   void listen_to(Guest& guest, Time now, bool checks_life);
@@ -173,8 +144,6 @@ class Agent {
   /// By serial.
   std::deque<Guest> guests_;
   std::unordered_map<std::uint64_t, Guest*> guest_of_;
-  std::set<std::string> stats_paths_;
-  std::optional<Statistics> statistics_;
   /// Yet to be sent to the rendezvous.
   std::optional<bootstrap::Enrolments> enrolments_;
   bool has_said_connected_ = false;

@@ -166,14 +166,10 @@ struct Enrolment {
   std::uint16_t port = 0;
   std::uint32_t timeout_ms = 0;
   std::optional<std::uint32_t> pause_limit_ms;
-  /// Where it would write the statistics, if anywhere.
-  std::optional<std::string> stats_path;
-  /// Its name in them.
-  std::string program;
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.incarnation, self.ip, self.port, self.timeout_ms,
-                    self.pause_limit_ms, self.stats_path, self.program);
+                    self.pause_limit_ms);
   }
 };
 
@@ -181,7 +177,6 @@ struct Enrolment {
 using Reached = Signal<14>;
 
 /// The job has formed. A roster follows at once, or for an applicant once it is admitted.
-/// For a process with statistics, it comes with the descriptor of the host's AccountStore.
 struct Enrolled {
   Member member;
   /// For an applicant: the job's generation, as far as its agent knows.

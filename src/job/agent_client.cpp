@@ -8,7 +8,6 @@
 #include "bootstrap/launch.hpp"
 #include "bootstrap/listening.hpp"
 #include "bootstrap/rank_history.hpp"
-#include "insight/stats_file.hpp"
 #include "job/agent_launch.hpp"
 #include "os/cores.hpp"
 #include "os/lifeline.hpp"
@@ -135,10 +134,6 @@ Enrolled AgentClient::enrol(std::uint64_t incarnation, const std::string& ip, st
 
   Enrolment enrolment{ticket_.serial, incarnation, ip, port, in_milliseconds(timeouts.timeout)};
   if (timeouts.pause_limit) enrolment.pause_limit_ms = in_milliseconds(*timeouts.pause_limit);
-  if (const auto path = insight::stats_path_from_environment()) {
-    enrolment.stats_path = *path;
-    enrolment.program = program_invocation_short_name;
-  }
   for (Duration interval = first_call_interval;;
        interval = std::min(2 * interval, last_call_interval)) {
     if (!is_side_process_)
@@ -157,14 +152,6 @@ Enrolled AgentClient::enrol(std::uint64_t incarnation, const std::string& ip, st
     // The launcher was too busy to take the call.
     std::this_thread::sleep_for(interval);
   }
-}
-
-insight::AccountStore AgentClient::take_account_store() {
-  if (!channel_) return {};
-  std::vector<os::Descriptor> descriptors = channel_->take_descriptors();
-  if (descriptors.empty()) return {};
-  descriptors.front().withhold_from_children();
-  return insight::AccountStore{std::move(descriptors.front())};
 }
 
 AgentConnection AgentClient::release() {

@@ -8,7 +8,6 @@
 #include "bootstrap/invitation.hpp"
 #include "bootstrap/messages.hpp"
 #include "bootstrap/shared_ledger.hpp"
-#include "insight/account_store.hpp"
 #include "link/channel.hpp"
 #include "membership/timeouts.hpp"
 #include "relay/base/options.hpp"
@@ -44,8 +43,6 @@ class AgentClient {
   /// Waits until the job has formed. Throws StartupError if it does not.
   bootstrap::Enrolled enrol(std::uint64_t incarnation, const std::string& ip, std::uint16_t port,
                             const Timeouts& timeouts, const SharedLedger& ledger);
-  /// Once, between those two.
-  insight::AccountStore take_account_store();
   AgentConnection release();
 
  private:

@@ -51,10 +51,10 @@ void ControlPlane::hear_agent() {
   Channel& channel = *parts_.agent.channel;
   while (const auto message = channel.receive_as<bootstrap::FromAgent>()) {
     const auto* const news = std::get_if<ToProcess>(&*message);
-    if (news != nullptr && !has_resigned_) hear(*news);
+    if (news != nullptr && !leave_by_) hear(*news);
   }
   if (channel.needs_retry()) switchboard_.wake_by(Clock::now() + retry_after_shortage);
-  if (!channel.is_closed() || has_resigned_) return;
+  if (!channel.is_closed() || leave_by_) return;
 
   refusal_ = concat("the agent on ", parts_.self.host, " has gone, and with it this node");
   if (!generation_ || generation_->ledger.verdict()) return;
@@ -96,9 +96,7 @@ void ControlPlane::take_ruling(Ruling ruling) {
     verdict.cause = std::min(verdict.cause, interim_cause());
     verdict.lost = interim_roster_->shown_ranks(verdict.lost) | interim_roster_->interim->seats;
   }
-  const bool is_leaver = awaits_ruling_ && verdict.left.contains(generation_->self);
-  generation_->ledger.rule(is_leaver ? verdict : verdict_for(generation_->self, ruling),
-                           ruling.done);
+  generation_->ledger.rule(verdict_for(generation_->self, ruling), ruling.done);
 }
 
 void ControlPlane::enter(Roster roster) {
@@ -153,19 +151,12 @@ void ControlPlane::tell_agent(const FromProcess& message) {
   if (parts_.agent.channel) parts_.agent.channel->send(wire::encode(bootstrap::ToAgent{message}));
 }
 
-void ControlPlane::resign(Leave notice) {
-  if (has_resigned_) return;
-  awaits_ruling_ = notice.awaits_ruling;
-  has_resigned_ = !awaits_ruling_;
-  if (generation_) report_trouble();
-  tell_agent(notice);
-}
-
 void ControlPlane::leave(Time now, Leave notice) {
   if (leave_by_) return;
   leave_by_ = parts_.agent.is_side_process ? now + switchboard_.timeouts.for_one_connection() : now;
   switchboard_.wake_by(now);
-  resign(notice);
+  if (generation_) report_trouble();
+  tell_agent(notice);
   if (generation_)
     generation_->ledger.rule({{Reason::misuse, "this process has left the job"}}, {});
   deadlock_watch_.reset();

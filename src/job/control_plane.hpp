@@ -39,9 +39,6 @@ class ControlPlane {
   const std::optional<std::string>& refusal() const { return refusal_; }
   void tell_agent(const FromProcess& message);
 
-  /// From now on it is no member, but it answers enquiries until leave(). If it awaits the
-  /// ruling, it hears that until the next call.
-  void resign(Leave notice);
   /// Keep stepping until has_left().
   void leave(Time now, Leave notice = {});
   bool has_left(Time now) const;
@@ -66,8 +63,6 @@ class ControlPlane {
   std::optional<LinkBroker> link_broker_;
   std::optional<DeadlockWatch> deadlock_watch_;
   std::optional<std::string> refusal_;
-  bool has_resigned_ = false;
-  bool awaits_ruling_ = false;
   bool is_asked_about_queue_ = false;
   /// Once it leaves: how long it may wait for its agent.
   std::optional<Time> leave_by_;

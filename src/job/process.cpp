@@ -37,6 +37,7 @@ void witness_exit(const std::shared_ptr<SharedLedger>& memory) {
 /// Runs before any member opens a descriptor.
 int prepare_this_process() {
   os::reserve_standard_streams();
+  Observer::prepare();
   return ::getpid();
 }
 
@@ -91,7 +92,7 @@ bootstrap::Enrolled Process::enrol() {
       agent_.enrol(incarnation, ip, address.port(), timeouts_, *ledger_memory_);
   vigil.reset();
   witness_exit(ledger_memory_);
-  observer_.use(agent_.take_account_store());
+  observer_.note_run(agent_.secret(), enrolled.member);
   control_ = std::make_unique<ControlThread>(
       agent_.secret(), timeouts_, *ledger_memory_, work_flag(),
       ControlPlane::Parts{enrolled.member, std::move(listeners), agent_.release(), ledger_memory_,
@@ -156,14 +157,10 @@ void Process::leave(Leave notice) {
       conduct().unfinished == 0 && last_failure_reported_ < latest_generation_;
   conduct().has_chosen_to_end = true;
   logbook().catch_up();
-  observer_.close(has_finished, [&](bool awaits_ruling) {
-    control_->run([&](ControlPlane& plane, Time) {
-      plane.resign({notice.is_by_exception, awaits_ruling});
-      return true;
-    });
-  });
+  observer_.close(has_finished);
   control_->set_notice(notice);
   control_.reset();
+  observer_.write_figures();
 }
 
 std::optional<std::map<LinkId, LinkParts>> Process::connect_links(
@@ -205,7 +202,6 @@ void Process::count_unfinished(const Generation& generation, int change) {
 void Process::note_failure(const Generation& generation) {
   if (generation.roster.generation <= last_failure_reported_) return;
   last_failure_reported_ = generation.roster.generation;
-  // The writer may ask for the account before this process leaves.
   logbook().catch_up();
   observer_.look_for_failure();
   if (!control_) return;

@@ -459,13 +459,6 @@ int Socket::peer_process() const {
   return peer.pid;
 }
 
-bool Socket::is_from_own_user() const {
-  ucred peer{};
-  socklen_t length = sizeof peer;
-  return ::getsockopt(descriptor_.number(), SOL_SOCKET, SO_PEERCRED, &peer, &length) == 0 &&
-         peer.uid == ::geteuid();
-}
-
 std::string Socket::peer_source() const {
   if (is_local_) {
     ucred peer{};

@@ -157,8 +157,6 @@ class Socket {
   std::string peer_source() const;
   /// Of a local connection: the process that made it. Zero if that can't be seen from here.
   int peer_process() const;
-  /// Of a local connection: whether the process that made it had this one's effective user.
-  bool is_from_own_user() const;
   /// Of a TCP listener: whether the kernel's queue of calls is less than half full.
   bool has_room_for_calls() const;
   const Descriptor& descriptor() const { return descriptor_; }
