@@ -82,7 +82,6 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
     process.has_left = true;
     process.has_left_by_exception = leave->is_by_exception;
     process.has_left_excluded = process.rank && membership_->is_excluded(*process.rank);
-    process.awaits_ruling = leave->awaits_ruling && process.rank;
     note_exit(incarnation);
   }
 }
@@ -102,7 +101,6 @@ void AgentCore::note_exit(std::uint64_t incarnation, bool is_orderly) {
 void AgentCore::report_exit(const Process& process) {
   Report& report = membership_->own_report();
   report.exited.insert(*process.rank);
-  if (!process.has_left && !process.has_exited_in_order) report.crashed.insert(*process.rank);
   if (!process.has_left)
     return raise_alarm(process.has_exited_in_order ? exit_cause() : crash_cause());
   if (!process.was_refused) report.left.insert(*process.rank);
@@ -231,7 +229,6 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     if (membership_->own_report().cause) membership_->own_report().applicants = applicants();
     membership_->step(wishes(), now);
     tell_processes();
-    list_crashes();
     if (!membership_->succession()) break;
     succeed(*membership_->succession(), now);
   }
@@ -491,20 +488,6 @@ void AgentCore::raise_alarm(const Cause& cause) {
   }
   if (report.cause && *report.cause <= cause) return;
   report.cause = cause;
-  for (auto& [incarnation, process] : processes_) {
-    if (process.rank && cause == crash_cause()) process.ledger->header().has_heard_of_crash = true;
-  }
-}
-
-void AgentCore::list_crashes() {
-  std::optional<RankSet> ranks;
-  for (auto& [incarnation, process] : processes_) {
-    if (!process.rank || !process.has_left) continue;
-    LedgerMemory::Header& header = process.ledger->header();
-    if (!header.has_heard_of_crash || !header.crashes.is_wanted) continue;
-    if (!ranks) ranks = crashed();
-    header.crashes.add(*ranks);
-  }
 }
 
 void AgentCore::read_ledgers() {
@@ -616,8 +599,6 @@ void AgentCore::tell_processes() {
   if (!membership_->ruling()) return;
   if (!std::exchange(has_told_ruling_, true)) tell_members(*membership_->ruling());
   for (auto& [incarnation, process] : processes_) {
-    if (std::exchange(process.awaits_ruling, false) && process.rank)
-      notices_.push_back({{incarnation}, *membership_->ruling()});
     if (!process.request) continue;
     if (membership_->is_excluded(*process.rank)) {
       refuse(process, excluded);

@@ -63,16 +63,7 @@ class AgentCore {
   /// Whether some process anywhere has seen this generation fail, and ended instead of going on.
   bool has_any_given_up() const;
   /// In this generation. See Membership.
-  RankSet crashed() const { return membership_ ? membership_->crashed() : RankSet{}; }
-  RankSet lost() const { return membership_ ? membership_->lost() : RankSet{}; }
-  std::optional<Aftermath> aftermath() const {
-    return membership_ ? membership_->aftermath() : std::nullopt;
-  }
-  /// Only its launcher sees a process die after it has left or called exit(). This fails nothing,
-  /// and is for the launcher that has the statistics.
-  void note_crash(Rank rank) {
-    if (membership_) membership_->own_report().crashed.insert(rank);
-  }
+  bool have_all_gone() const { return membership_ && membership_->have_all_gone(); }
   /// Anywhere that answers.
   bool has_members_left() const;
   /// Whether the job failed longer ago than pauses within the limit can explain: one before the
@@ -100,8 +91,6 @@ class AgentCore {
     bool has_left_by_exception = false;
     /// It had been named lost by then, as for the pause limit, so it did not choose to go.
     bool has_left_excluded = false;
-    /// See Leave.
-    bool awaits_ruling = false;
     bool was_refused = false;
     /// See exit_cause().
     bool has_exited_in_order = false;
@@ -148,7 +137,6 @@ class AgentCore {
   void answer_for_the_gone();
 
   void raise_alarm(const Cause& cause);
-  void list_crashes();
   void read_ledgers();
   void report_exit(const Process& process);
   void report_dead_link(Rank rank, Rank peer);

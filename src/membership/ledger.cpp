@@ -31,25 +31,6 @@ bool lower_to(EpochByConveyor& epochs, const EpochByConveyor& ceiling) {
   return has_changed;
 }
 
-RankSet CrashList::read() const {
-  RankSet crashed;
-  const std::size_t known = std::min<std::size_t>(count, ranks.size());
-  for (std::size_t index = 0; index < known; ++index) {
-    // The agent must outlive a process that has overwritten this.
-    if (const Rank rank = ranks[index]; rank >= 0 && rank < 1 << 20) crashed.insert(rank);
-  }
-  return crashed;
-}
-
-void CrashList::add(const RankSet& crashed) {
-  for (const Rank rank : (crashed - read()).ranks()) {
-    const std::uint32_t next = count;
-    if (next >= ranks.size()) return;
-    ranks[next] = rank;
-    count = next + 1;
-  }
-}
-
 LedgerMemory::Reading LedgerMemory::read() {
   Reading reading;
   for (const Row& row : rows()) {
@@ -69,8 +50,6 @@ void LedgerMemory::reset() {
     row.is_made = false;
   }
   header().is_halted = false;
-  header().has_heard_of_crash = false;
-  header().crashes.count = 0;
 }
 
 ConveyorId Ledger::add_conveyor() {
@@ -122,6 +101,7 @@ bool Ledger::finish(ConveyorId conveyor, Epoch epoch) {
 
 void Ledger::raise_alarm(Cause cause) {
   const std::scoped_lock lock{mutex_};
+  if (!alarm_) alarm_ = cause;
   record_cause(std::move(cause));
 }
 
@@ -144,6 +124,11 @@ Status Ledger::status(ConveyorId conveyor, Epoch epoch) const {
 std::optional<Verdict> Ledger::verdict() const {
   const std::scoped_lock lock{mutex_};
   return verdict_;
+}
+
+std::optional<Cause> Ledger::alarm() const {
+  const std::scoped_lock lock{mutex_};
+  return alarm_;
 }
 
 std::optional<Cause> Ledger::take_cause() {

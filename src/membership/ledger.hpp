@@ -60,20 +60,6 @@ struct Conduct {
   std::atomic<int> unfinished = 0;
   /// It has left the job, or called exit().
   std::atomic<bool> has_chosen_to_end = false;
-  /// It has written the statistics, or has said why it could not.
-  std::atomic<bool> has_seen_to_statistics = false;
-};
-
-/// For the writer of the statistics, which has left the job and is told no verdict. The agent only
-/// appends, and writes a rank before it counts it.
-struct CrashList {
-  std::atomic<bool> is_wanted = false;
-  std::atomic<std::uint32_t> count = 0;
-  std::array<std::atomic<Rank>, 256> ranks{};
-
-  RankSet read() const;
-  /// Those that there is no room for are left out.
-  void add(const RankSet& crashed);
 };
 
 /// What a process shares with its agent, through all generations. There is no lock, which a stopped
@@ -83,12 +69,9 @@ class LedgerMemory {
  public:
   struct Header {
     std::atomic<bool> is_halted = false;
-    /// Set even after the process has left, when no verdict reaches it any more.
-    std::atomic<bool> has_heard_of_crash = false;
     Attendance attendance;
     Lateness lateness;
     Conduct conduct;
-    CrashList crashes;
   };
   struct Row {
     std::atomic<Epoch> voted = 0;
@@ -151,14 +134,12 @@ class Ledger {
   void note_proven_link(Rank peer, Packet packet = Packet::large);
 
   bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
-  bool has_heard_of_crash() const { return memory_.header().has_heard_of_crash; }
-  void ask_who_crashes() const { memory_.header().crashes.is_wanted = true; }
-  void note_statistics_seen_to() const { memory_.header().conduct.has_seen_to_statistics = true; }
-  RankSet crashed() const { return memory_.header().crashes.read(); }
   /// Until this is true, status() can tell nothing that the endgame does not know.
   bool has_news() const { return has_news_.load() || is_halted(); }
   Status status(ConveyorId conveyor, Epoch epoch) const;
   std::optional<Verdict> verdict() const;
+  /// The first that this process has raised itself.
+  std::optional<Cause> alarm() const;
 
   // For the thread that speaks with the agent.
 
@@ -192,6 +173,7 @@ class Ledger {
   std::optional<EpochByConveyor> done_by_all_leavers_;
   EpochByConveyor made_by_all_leavers_;
   std::optional<Cause> cause_;
+  std::optional<Cause> alarm_;
   std::map<Packet, RankSet> silent_links_;
   std::map<Packet, RankSet> proven_links_;
   std::map<Packet, RankSet> newly_proven_links_;

@@ -124,9 +124,8 @@ bool Membership::is_well_formed(const Report& report) const {
     return (sets.fits(electorate_.size()) && ...);
   };
   return report.exited.fits(roster_.size()) && report.left.fits(roster_.size()) &&
-         report.thrown_out.fits(roster_.size()) && report.crashed.fits(roster_.size()) &&
-         report.dismissed.fits(roster_.size()) && report.expelled.fits(roster_.size()) &&
-         (!report.told || is_well_formed(*report.told)) &&
+         report.thrown_out.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
+         report.expelled.fits(roster_.size()) && (!report.told || is_well_formed(*report.told)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched);
 }
 
@@ -652,26 +651,10 @@ bool Membership::has_quitter() const {
   return std::ranges::any_of(reports_, &Report::has_quitter);
 }
 
-RankSet Membership::crashed() const {
-  RankSet ranks = electorate_.ranks_of(dead_);
-  for (const Report& report : reports_) ranks = (ranks - report.exited) | report.crashed;
-  return ranks | own_.crashed;
-}
-
-std::optional<Aftermath> Membership::aftermath() const {
-  Aftermath aftermath;
-  RankSet gone = crashed();
-  const auto take = [&](const Report& report) {
-    gone.merge(report.exited);
-    aftermath.left.merge(report.left);
-    aftermath.has_quitter |=
-        report.has_quitter || (report.cause && report.cause->reason == Reason::aborted);
-    aftermath.has_alarm |= report.cause && *report.cause != exit_cause();
-  };
-  for (const Report& report : reports_) take(report);
-  take(own_);
-  if (gone.count() < roster_.size()) return std::nullopt;
-  return aftermath;
+bool Membership::have_all_gone() const {
+  RankSet gone = electorate_.ranks_of(dead_) | own_.exited;
+  for (const Report& report : reports_) gone.merge(report.exited);
+  return gone.count() >= roster_.size();
 }
 
 bool Membership::awaits_replacements() const {

@@ -16,16 +16,6 @@
 
 namespace relay {
 
-/// How a generation ended, once all its members have gone. Nobody can then regroup.
-struct Aftermath {
-  /// Those that left in good order.
-  RankSet left;
-  /// As in Report, or one aborted the job, however it ended then.
-  bool has_quitter = false;
-  /// For any cause but an exit() with no epoch under way.
-  bool has_alarm = false;
-};
-
 class Membership {
  public:
   /// Losses that strike together are noticed a little apart, and should make one list.
@@ -90,10 +80,8 @@ class Membership {
   Time alarmed_at() const { return alarmed_at_; }
   /// In any agent's Report.
   bool has_quitter() const;
-  /// Those that are known to have crashed, or whose agent has.
-  RankSet crashed() const;
-  /// Nothing while any member is not known to have gone.
-  std::optional<Aftermath> aftermath() const;
+  /// Whether every member is known to have gone. Nobody can then regroup.
+  bool have_all_gone() const;
   /// The agents that any report has seen end without a farewell.
   const AgentSet& dead() const { return dead_; }
   /// What to tell this agent's processes.

@@ -51,8 +51,6 @@ struct Report {
   RankSet left;
   /// Of those that left, the ones that did because of an exception.
   RankSet thrown_out;
-  /// Of those that exited, the ones that neither left nor ended in order.
-  RankSet crashed;
   /// Of those that exited, the ones that left in good order once they had a ruling.
   RankSet dismissed;
   /// One of those that exited had seen the failure, or aborted, and chose to end, not to regroup.
@@ -94,7 +92,7 @@ struct Report {
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
                     self.told, self.is_ready, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
-                    self.left, self.thrown_out, self.crashed);
+                    self.left, self.thrown_out);
   }
 };
 
@@ -238,10 +236,8 @@ struct ProvenLink {
 
 struct Leave {
   bool is_by_exception = false;
-  /// It stays to hear the ruling, for the statistics, and then says this again.
-  bool awaits_ruling = false;
 
-  static auto fields(auto& self) { return std::tie(self.is_by_exception, self.awaits_ruling); }
+  static auto fields(auto& self) { return std::tie(self.is_by_exception); }
 };
 
 /// The application has been told that the generation failed.
