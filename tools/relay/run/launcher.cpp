@@ -5,13 +5,9 @@
 #include <map>
 #include <set>
 
-#include "insight/card.hpp"
-#include "insight/logbook.hpp"
-#include "insight/stats_file.hpp"
 #include "os/cores.hpp"
 #include "os/log.hpp"
 #include "os/process_status.hpp"
-#include "run/passing_on.hpp"
 
 namespace relay::tool {
 namespace {
@@ -34,12 +30,6 @@ constexpr Duration time_to_begin_work = 10s;
 constexpr int looks_asleep = 5;
 /// Each look goes through all of /proc.
 constexpr Duration leftover_poll = 200ms;
-
-insight::Incident incident_now(const Roster& roster, Failure failure) {
-  for (Rank& rank : failure.lost) rank = roster.members[rank].launch_rank;
-  const auto now = insight::in_microseconds(std::chrono::system_clock::now().time_since_epoch());
-  return {roster.generation, now, failure.message, failure.lost};
-}
 
 }  // namespace
 
@@ -65,17 +55,13 @@ int Launcher::run() {
     replace_the_dead();
     dismiss_stragglers(Clock::now());
   }
-  const std::future<void> passing_on = pass_on_statistics();
   let_descendants_finish();
   const int code = exit_code();
   // The survivors may need this node's vote. One other node, which has had its time, is a quorum
   // by itself once this one has left.
   const bool may_go = is_dismissing_ && options_.node_count <= 2;
   while (agent_.is_needed() && !ending_signal_ && !may_go) wait_and_step(never);
-  write_missing_statistics();
-  add_crashes_to_statistics();
   leave(code == 0);
-  disown_other_statistics(code != 0);
   if (code == 0 && !await_programs()) return 128 + *ending_signal_;
   const std::vector<Leftover> unfinished = code == 0 ? await_helpers() : std::vector<Leftover>{};
   // They may keep a filter's input from ending.
@@ -190,7 +176,6 @@ void Launcher::reap_children() {
     agent_.note_exit(exit->serial, exit->describe());
     is_running_[exit->serial] = false;
     exits_.push_back(*exit);
-    tell_other_launchers(*exit);
     if (!is_dismissing_) {
       unreported_.push_back(*exit);
       report_due_ =
@@ -281,7 +266,7 @@ bool Launcher::may_yet_be_admitted() const {
   if (agent_.is_regroup_overdue(Clock::now() - options_.recovery_time)) return false;
   for (int serial = 0; serial < std::ssize(posts_); ++serial) {
     if (is_running_[serial] && agent_.program(serial).is_present)
-      return agent_.has_members_left() && !agent_.aftermath();
+      return agent_.has_members_left() && !agent_.have_all_gone();
   }
   return false;
 }
@@ -354,144 +339,6 @@ void Launcher::report_dismissal(const Patience& patience) const {
 void Launcher::let_descendants_finish() {
   const Time limit = Clock::now() + time_to_clean_up;
   while (Clock::now() < limit && children_.has_descendants()) wait_and_step(Clock::now() + 5ms);
-}
-
-bool Launcher::is_crash(const Exit& exit) const {
-  // A wrapper passes a signal on as a shell does.
-  return exit.signal != 0 || (exit.code > 128 && exit.code < 128 + NSIG &&
-                              agent_.program(exit.serial).process_id != exit.pid);
-}
-
-/// The file may be on another host.
-void Launcher::tell_other_launchers(const Exit& exit) {
-  const Roster* const roster = agent_.roster();
-  if (agent_.stats_paths().empty() || roster == nullptr || !is_crash(exit)) return;
-  const Rank rank = roster->rank_of(agent_.standing(exit.serial).member.incarnation);
-  if (rank != Roster::newcomer) agent_.note_crash(rank);
-}
-
-std::string Launcher::job_name() const {
-  return insight::job_name(Secret{options_.secret}.narrowed(agent_.placement()->run_id));
-}
-
-/// The writer can't know of a crash or an abort that comes after it has left, nor how an exit()
-/// ends.
-std::optional<insight::Incident> Launcher::late_failure() const {
-  const Roster* const roster = agent_.roster();
-  RankSet crashed = agent_.crashed();
-  RankSet failed;
-  for (const Exit& exit : exits_) {
-    const Rank rank = roster->rank_of(agent_.standing(exit.serial).member.incarnation);
-    if (rank == Roster::newcomer) continue;
-    if (is_crash(exit)) crashed.insert(rank);
-    if (agent_.standing(exit.serial).has_failed) failed.insert(rank);
-  }
-  if (crashed.empty() && failed.empty()) {
-    // While any member is left, a regroup may yet make up for an abort elsewhere.
-    const std::optional<Aftermath> aftermath = agent_.aftermath();
-    if (!aftermath || !aftermath->has_quitter) return std::nullopt;
-    return incident_now(
-        *roster,
-        {.message = "a process on another host aborted the job, or saw it fail, as it ended"});
-  }
-  Failure failure = explain({{Reason::lost, insight::late_crash}, crashed}, *roster);
-  if (crashed.empty()) {
-    failure.message =
-        name_ranks(*roster, failed.ranks()) + " aborted the job, or saw it fail, as it ended";
-  }
-  return incident_now(*roster, failure);
-}
-
-/// With no writer, there may be nobody that has recorded it.
-std::optional<insight::Incident> Launcher::failure_of(const Aftermath& aftermath) const {
-  if (auto failure = late_failure()) return failure;
-  const Roster& roster = *agent_.roster();
-  const auto is_unfinished = [&](const Exit& exit) {
-    return agent_.program(exit.serial).has_unfinished_epoch &&
-           roster.rank_of(agent_.standing(exit.serial).member.incarnation) != Roster::newcomer;
-  };
-  if (!aftermath.has_alarm && std::ranges::none_of(exits_, is_unfinished)) return std::nullopt;
-  return incident_now(roster, {.message = "the job failed, and no process was left to say why"});
-}
-
-std::future<void> Launcher::pass_on_statistics() const {
-  const std::optional<Agent::Statistics>& kept = agent_.statistics();
-  if (!kept || ending_signal_) return {};
-  std::vector<Member> members = agent_.members_left_elsewhere();
-  if (members.empty()) return {};
-  const auto was_writer = [&](const Exit& exit) {
-    return agent_.program(exit.serial).has_seen_to_statistics;
-  };
-  return pass_on_accounts(kept->store, Secret{options_.secret}.narrowed(agent_.placement()->run_id),
-                          std::move(members), std::ranges::any_of(exits_, was_writer));
-}
-
-/// For when the process that was to write them has crashed or called exit(). While any member is
-/// left the outcome is open, and one whose account is not here has gone to another writer.
-void Launcher::write_missing_statistics() const {
-  const std::optional<Agent::Statistics>& kept = agent_.statistics();
-  if (!kept || !kept->members || kept->path.empty()) return;
-  const std::optional<Aftermath> aftermath = agent_.aftermath();
-  const auto was_writer = [&](const Exit& exit) {
-    return agent_.program(exit.serial).has_seen_to_statistics &&
-           agent_.standing(exit.serial).generation == kept->generation;
-  };
-  if (!aftermath || std::ranges::any_of(exits_, was_writer)) return;
-  try {
-    const Roster& roster = *agent_.roster();
-    insight::Summary summary = *kept->members;
-    // Those say nothing of where the writer is, which may be the host that they came from.
-    kept->store.add_to(summary, /*with_those_passed_on=*/false);
-    const auto is_here = [&](Rank rank) { return summary.has_account_of(roster.members[rank]); };
-    if (summary.reported() == 0 || !std::ranges::all_of(aftermath->left.ranks(), is_here)) return;
-    kept->store.add_to(summary);
-    if (const auto failure = failure_of(*aftermath)) summary.add_incident(*failure);
-    const insight::Edition edition{job_name(), kept->program, roster.generation,
-                                   summary.incidents().contains(roster.generation)};
-    // `ulimit -f` must not change the exit code. No child is started after this.
-    std::signal(SIGXFSZ, SIG_IGN);
-    // Among several hosts, that file may have accounts and failures that never came here.
-    if (insight::lacks_stats(kept->path, edition.job) ||
-        (options_.node_count == 1 && insight::has_earlier_generation(kept->path, edition)))
-      insight::save_stats(kept->path, edition, summary);
-  } catch (const std::exception& error) {
-    os::write_log_line(concat("no statistics from the launcher: ", error.what()));
-  }
-}
-
-void Launcher::add_crashes_to_statistics() const {
-  if (agent_.stats_paths().empty() || agent_.roster() == nullptr) return;
-  const std::optional<insight::Incident> failure = late_failure();
-  if (!failure) return;
-  try {
-    for (const std::string& path : agent_.stats_paths())
-      insight::add_crash_to_stats(path, job_name(), *failure);
-  } catch (const std::exception& error) {
-    os::write_log_line(concat("the statistics do not tell of a crash: ", error.what()));
-  }
-}
-
-/// An earlier job's file is kept if this job writes none, and must not pass for this job's.
-void Launcher::disown_other_statistics(bool has_failed) const try {
-  const std::optional<Agent::Statistics>& kept = agent_.statistics();
-  if (!has_failed) {
-    const auto was_writer = [&](const Exit& exit) {
-      return agent_.program(exit.serial).has_seen_to_statistics;
-    };
-    if (!kept || std::ranges::any_of(exits_, was_writer)) return;
-    // Any member elsewhere that leaves in good order may be the writer.
-    const std::optional<Aftermath> aftermath = agent_.aftermath();
-    if (options_.node_count > 1 && (!aftermath || !aftermath->left.empty())) return;
-  }
-  const std::optional<std::filesystem::path> path =
-      kept ? std::filesystem::path{kept->path} : insight::stats_path_from_environment();
-  if (!path || !insight::has_other_stats(*path, agent_.placement() ? job_name() : "")) return;
-  os::write_log_line(
-      concat(*path, " on ", os::host_name(),
-             " holds the statistics of an earlier job. This job has written none there",
-             options_.node_count > 1 ? " so far" : ""));
-} catch (const std::exception&) {
-  // The working folder has gone, and the file with it.
 }
 
 /// The other launchers may not have heard the last word yet, which the poller does not report.

@@ -61,15 +61,6 @@ class Launcher {
   std::optional<Patience> patience_with_stragglers() const;
   void report_dismissal(const Patience& patience) const;
   void let_descendants_finish();
-  bool is_crash(const Exit& exit) const;
-  void tell_other_launchers(const Exit& exit);
-  std::string job_name() const;
-  std::optional<insight::Incident> late_failure() const;
-  std::optional<insight::Incident> failure_of(const Aftermath& aftermath) const;
-  std::future<void> pass_on_statistics() const;
-  void write_missing_statistics() const;
-  void add_crashes_to_statistics() const;
-  void disown_other_statistics(bool has_failed) const;
   void leave(bool ended_well);
   bool await_programs();
   std::vector<Leftover> await_helpers();

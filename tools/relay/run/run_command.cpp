@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <memory>
 
+#include "insight/stats_writer.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
 #include "run/launcher.hpp"
@@ -101,8 +102,8 @@ void add_environment_flags(CLI::App& command) {
   add("--port-range", "FIRST-LAST", "RELAY_PORT_RANGE",
       "and on which ports: one each, and one for this launcher");
   add("--memory", "BYTES", "RELAY_MEMORY_BYTES", "the bound for each conveyor and process (8M)");
-  // Off by default: see src/insight/stats_file.cpp, and journal/56-status-and-statistics.md.
-  add("--stats", "FILE", "RELAY_STATS", "write statistics at the end, for `relay report`");
+  // Off by default: see src/insight/stats_writer.cpp, and journal/56-status-and-statistics.md.
+  add("--stats", "PATH", "RELAY_STATS", "a folder for statistics, for `relay report`");
 }
 
 std::string read_private_file(const std::string& path) {
@@ -197,6 +198,7 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
 int run(RunOptions options) {
   os::reserve_standard_streams();
   os::raise_descriptor_limit();
+  insight::retire_earlier_stats();
   try {
     return Launcher{std::move(options)}.run();
   } catch (const CannotRun& error) {
