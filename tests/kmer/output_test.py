@@ -185,7 +185,9 @@ class Presentation(KmerTest):
     def test_alone_it_writes_its_statistics_once(self):
         result = self.succeed([KMER, "count", "-n", 2, REAL_READS],
                               variables={"RELAY_STATS": "/dev/stdout"})
-        self.assertEqual(len(json.loads(result.stdout)["processes"]), 2)
+        lines = [json.loads(line) for line in result.stdout.splitlines()]
+        self.assertEqual(len({line["run"] for line in lines}), 1)
+        self.assertEqual(sorted(line["rank"] for line in lines if "slices" in line), [0, 1])
 
     def test_without_a_launcher_it_says_so_and_runs(self):
         shutil.copy(KMER, self.directory)

@@ -10,7 +10,6 @@
 
 int main(int argc, char** argv) {
   const std::string how = argc > 1 ? argv[1] : "";
-  if (how == "crash-at-exit") std::atexit([] { ::sleep(8), std::raise(SIGKILL); });
   if (std::getenv("STUCK") != nullptr) std::fclose(std::fopen("stuck", "w")), ::sleep(60);
   if (std::getenv("WORKER_DIES") != nullptr) {
     if (::fork() == 0) std::raise(SIGKILL);
@@ -24,15 +23,7 @@ int main(int argc, char** argv) {
   while (conveyor.advance(true) == relay::Status::working) continue;
   if (conveyor.failure()) return 3;
   if (how.starts_with("linger")) std::fclose(std::fopen("joined", "w")), ::sleep(3);
-  if (how == "go-on-later") {
-    while (::access("stats.json", F_OK) != 0) ::usleep(10000);
-    ::sleep(1);
-    conveyor.begin();
-    while (conveyor.advance(true) == relay::Status::working) continue;
-    return conveyor.failure() ? 3 : 0;
-  }
   while (how == "linger-for-ever") ::pause();
-  if (how == "crash-at-exit") job.leave(), std::exit(0);
   if (how == "fork" && ::fork() == 0) {
     ::sleep(40);
     std::puts("the result");
