@@ -1,10 +1,15 @@
 #include "graph_checkpoint.hpp"
 
+#include <fmt/format.h>
+
 #include <cstring>
 #include <span>
 #include <stdexcept>
 #include <string_view>
 #include <vector>
+
+#include "dna/hash.hpp"
+#include "summary.hpp"
 
 namespace kmer {
 namespace {
@@ -34,6 +39,10 @@ struct Shelves {
   std::optional<relay::State> state;
 };
 
+std::uint64_t hash_of_recipe(const Recipe& recipe, std::uint64_t fingerprint) {
+  return hash_text(fmt::format("{} {} {}", fingerprint, recipe.k, recipe.min_count));
+}
+
 void put_number(Shelf& shelf, std::uint64_t number) {
   shelf.resize(shelf.size() + sizeof number);
   std::memcpy(&shelf[shelf.size() - sizeof number], &number, sizeof number);
@@ -60,14 +69,21 @@ std::string_view take_text(std::span<const char>& rest) {
 
 }  // namespace
 
-std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, std::uint64_t recipe, int k) {
+std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, const Recipe& recipe) {
   Shelves shelves{team, checkpoints_};
   if (shelves.state->phase() == 0) return std::nullopt;
-  if (shelves.recipe != recipe) {
+  if (shelves.recipe == hash_of_recipe(recipe, recipe.ends)) {
+    if (team.is_lead()) {
+      print_notice(
+          "the checkpoint is of the first format, which knows each input only by its size and 4 "
+          "KiB "
+          "at each end. If the reads have changed in between, use another directory");
+    }
+  } else if (shelves.recipe != hash_of_recipe(recipe, recipe.content)) {
     throw std::runtime_error(
         "the checkpoint is of other reads, or another -k or --min-count. Use another directory");
   }
-  BuiltGraph graph{Segments{k}, {}, {}};
+  BuiltGraph graph{Segments{recipe.k}, {}, {}};
   for (std::span<const char> rest : shelves.for_unitigs()) {
     while (!rest.empty()) {
       graph.unitigs.add({take_text(rest), take_number(rest)});
@@ -85,9 +101,9 @@ std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, std::uint64_t recipe
   return graph;
 }
 
-void GraphCheckpoint::save(Team& team, std::uint64_t recipe, const BuiltGraph& graph) {
+void GraphCheckpoint::save(Team& team, const Recipe& recipe, const BuiltGraph& graph) {
   Shelves shelves{team, checkpoints_};
-  shelves.recipe = recipe;
+  shelves.recipe = hash_of_recipe(recipe, recipe.content);
   const std::span<Shelf> own = shelves.for_unitigs();
   for (std::size_t index = 0; index < graph.unitigs.size(); ++index) {
     team.tick();

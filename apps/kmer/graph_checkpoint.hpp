@@ -20,6 +20,15 @@ struct BuiltGraph {
   std::string summary;
 };
 
+/// What a graph is built from. Checkpoints on disk have a hash of it, which must not change.
+struct Recipe {
+  /// Fingerprints of all the reads, and of only their files' ends.
+  std::uint64_t content = 0;
+  std::uint64_t ends = 0;
+  int k = 0;
+  std::uint64_t min_count = 0;
+};
+
 /// It lasts through all attempts. Its calls are collective, and throw JobFailed.
 class GraphCheckpoint {
  public:
@@ -27,9 +36,9 @@ class GraphCheckpoint {
   explicit GraphCheckpoint(const std::string& directory)
       : checkpoints_({.directory = directory, .may_start_afresh = true}) {}
 
-  /// `recipe` stands for the reads and the options. Throws if the saved graph has another.
-  std::optional<BuiltGraph> load(Team& team, std::uint64_t recipe, int k);
-  void save(Team& team, std::uint64_t recipe, const BuiltGraph& graph);
+  /// Throws if the saved graph has another recipe.
+  std::optional<BuiltGraph> load(Team& team, const Recipe& recipe);
+  void save(Team& team, const Recipe& recipe, const BuiltGraph& graph);
 
  private:
   relay::Checkpoints checkpoints_;

@@ -107,9 +107,8 @@ class Pipeline {
   Segments load_or_build_graph() {
     // A graph that this job has built is of one version of the reads, whatever they hold by now.
     const std::uint64_t content = settings_.checkpoint_directory.empty() ? 0 : reads_.fingerprint();
-    const std::uint64_t recipe =
-        hash_text(fmt::format("{} {} {}", content, settings_.k, settings_.min_count));
-    std::optional<BuiltGraph> graph = kept_.graph.load(team_, recipe, settings_.k);
+    const Recipe recipe{content, reads_.fingerprint_of_ends(), settings_.k, settings_.min_count};
+    std::optional<BuiltGraph> graph = kept_.graph.load(team_, recipe);
     if (graph) {
       spectrum_ = graph->spectrum;
       refuse_to_drop_most_kmers();

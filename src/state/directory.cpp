@@ -7,7 +7,6 @@
 #include <exception>
 #include <new>
 
-#include "link/checksum.hpp"
 #include "os/file.hpp"
 #include "os/text.hpp"
 
@@ -16,10 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// A manifest file is this, a checksum of the rest, and a WrittenCommit.
-constexpr std::string_view format_line = "Relay commit, format 2\n";
-/// Its labels do not stand for the sizes of types, so it could be misread.
-constexpr std::string_view older_format_line = "Relay commit, format 1\n";
 constexpr const char* manifest_name = "manifest";
 /// No process holds what a manifest says, and without that no shard can be read.
 constexpr const char* spare_manifest_name = "manifest-copy";
@@ -28,10 +23,6 @@ constexpr const char* discarded_suffix = ".discarded";
 
 /// No job gets there by counting, nor from there to the end of the numbers.
 constexpr std::uint64_t serial_limit = std::uint64_t{1} << 62;
-
-std::uint64_t checksum_of(std::string_view bytes) {
-  return checksum(std::as_bytes(std::span{bytes}), /*seed=*/0);
-}
 
 std::string folder_name(std::uint64_t serial, Claim writer) {
   return concat("commit-", serial, "-", writer);
@@ -86,24 +77,6 @@ Bytes read_bytes(const fs::path& path, std::uint64_t offset, std::uint64_t size)
   return bytes;
 }
 
-bool is_sound(const Attempt& attempt, const Manifest& manifest) {
-  constexpr Rank most_ranks = 1 << 24;
-  const auto is_rank = [&](Rank rank) { return rank >= 0 && rank < attempt.ranks; };
-  return attempt.ranks > 0 && attempt.ranks <= most_ranks &&
-         attempt.progress.container < manifest.containers &&
-         std::ranges::all_of(attempt.lost, is_rank);
-}
-
-/// A checksum does not show that Relay wrote the numbers.
-bool is_sound(const WrittenCommit& commit) {
-  const Manifest& manifest = commit.manifest;
-  const auto fits = [&](const Attempt& attempt) { return is_sound(attempt, manifest); };
-  return manifest.ranks > 0 && manifest.containers > 0 &&
-         manifest.containers <= commit.extents.size() / manifest.ranks &&
-         manifest.shard_count() == commit.extents.size() &&
-         std::ranges::all_of(manifest.attempts, fits);
-}
-
 WrittenCommit read_manifest(const fs::path& folder, const char* name) {
   const fs::path path = folder / name;
   os::require_own(path);
@@ -115,27 +88,15 @@ WrittenCommit read_manifest(const fs::path& folder, const char* name) {
     throw Error(concat("too little memory for the ", size, " bytes of ", path.string(),
                        ". It may be damaged"));
   }
-  if (bytes.starts_with(older_format_line)) {
-    throw Error(concat(path.string(),
-                       " was written by an older Relay, in a format that this one does not read. "
-                       "Finish the job with that version, or use another directory"));
+  if (const auto format = format_of_manifest_file(bytes); format > current_format) {
+    throw Error(concat(path.string(), " is of format ", *format,
+                       ", which a newer Relay wrote. Go on with that release"));
   }
-  const std::size_t head_bytes = format_line.size() + sizeof(std::uint64_t);
-  if (bytes.size() < head_bytes) reject(path);
-  const std::string_view body = std::string_view{bytes}.substr(head_bytes);
-  if (!bytes.starts_with(Bytes{format_line} + detail::encode(checksum_of(body)))) reject(path);
-  WrittenCommit commit;
-  try {
-    detail::Reader reader{body};
-    commit = reader.take<WrittenCommit>();
-    if (!reader.empty()) commit.outlines = reader.take<std::vector<detail::Outline>>();
-    if (!reader.empty()) commit.names = reader.take<std::vector<std::uint64_t>>();
-  } catch (const Error&) {
+  std::optional<WrittenCommit> commit = decode_manifest_file(bytes);
+  if (!commit || folder.filename() != folder_name(commit->manifest.serial, commit->writer)) {
     reject(path);
   }
-  const bool has_its_name = folder.filename() == folder_name(commit.manifest.serial, commit.writer);
-  if (!has_its_name || !is_sound(commit)) reject(path);
-  return commit;
+  return std::move(*commit);
 }
 
 /// The largest number if it can't be told.
@@ -253,12 +214,9 @@ void Directory::publish(const WrittenCommit& commit) const {
       throw Error(concat(file.string(), " is not there as rank ", origin,
                          " wrote it. Every process must see the same directory"));
     }
-    const Bytes body =
-        detail::encode(commit) + detail::encode(commit.outlines) + detail::encode(commit.names);
-    const Bytes sum = detail::encode(checksum_of(body));
+    const Bytes bytes = encode_manifest_file(commit);
     for (const char* const file : {manifest_name, spare_manifest_name}) {
-      os::write_synced_file(unfinished / file,
-                            std::vector<std::string_view>{format_line, sum, body});
+      os::write_synced_file(unfinished / file, std::vector<std::string_view>{bytes});
     }
   } catch (const Error&) {
     require_claim(commit.writer);  // A successor discards the folder, which is the better reason.

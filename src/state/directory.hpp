@@ -14,35 +14,13 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <tuple>
 #include <vector>
 
-#include "relay/updates/detail/outline.hpp"
 #include "state/claim.hpp"
+#include "state/manifest_file.hpp"
 #include "state/store.hpp"
 
 namespace relay::state {
-
-/// Where a shard is in its origin's file.
-struct Extent {
-  std::uint64_t offset = 0;
-  std::uint64_t size = 0;
-  std::uint64_t checksum = 0;
-};
-
-struct WrittenCommit {
-  Manifest manifest;
-  /// It is in the folder's name, so a process that was left behind can't write into another's.
-  Claim writer = 0;
-  /// By shard.
-  std::vector<Extent> extents;
-  /// By container, as rank 0 had them. They follow the fields, and a manifest may end without them.
-  std::vector<detail::Outline> outlines{};
-  /// The program's own labels, by container. They follow the outlines, and may be missing too.
-  std::vector<std::uint64_t> names{};
-
-  static auto fields(auto& self) { return std::tie(self.manifest, self.writer, self.extents); }
-};
 
 /// All calls throw Error, with the path, if the system refuses or a file is not as it was written.
 /// So do those that are given a claim, if it has been replaced.

@@ -21,10 +21,6 @@ namespace {
 constexpr const char* must_resume_alike =
     "this phase was begun by run_resumable(). Call that again, with the same container and slices";
 
-constexpr const char* has_other_types =
-    "the last commit has other containers or values than this State. Make the same types and "
-    "sizes in the same order, or use another directory";
-
 /// Each process shows the next what it is about to do, so any that differs is found.
 constexpr std::uint64_t comparison_tag = std::numeric_limits<std::uint64_t>::max();
 
@@ -58,7 +54,6 @@ Keeper::Keeper(Store& store, Updates& updates, detail::KeptValues values)
 
 void Keeper::list_parts() {
   parts_by_number_ = updates_.kept_parts();
-  label_ = values_.label;
   for (const auto& [number, part] : parts_by_number_) {
     if (!part->save) {
       throw MisuseError(
@@ -66,8 +61,9 @@ void Keeper::list_parts() {
           "that has others the option is_scratch");
     }
     parts_.push_back(part);
-    label_ = detail::hash_key(label_ + 1) ^ part->label;
   }
+  types_ = KeptTypes{values_.stored_type, parts_};
+  if (directory_) types_.require_listed_fields();
   parts_.push_back(&receipts_.part());
 }
 
@@ -88,17 +84,8 @@ void Keeper::require_unchanged() const {
       "before, or give it the option is_scratch");
 }
 
-void Keeper::require_label_of(const Manifest& manifest) const {
-  if (manifest.label == label_ && manifest.containers == parts_.size()) return;
-  throw MisuseError(has_other_types);
-}
-
 void Keeper::require_types_of(const WrittenCommit& written) const {
-  require_label_of(written.manifest);
-  for (std::size_t index = 0; index < std::min(parts_.size(), written.outlines.size()); ++index) {
-    if (parts_[index]->outline.contradicts(written.outlines[index]))
-      throw MisuseError(has_other_types);
-  }
+  types_.require_same_as(written);
   require_same_order(written.names);
 }
 
@@ -127,7 +114,7 @@ void Keeper::run_restore() {
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   list_parts();
   for (const auto& [serial, held] : store_.commits) require_same_order(held.names);
-  const Setup setup{label_, digest_of_places(parts_by_number_), store_.options.copies,
+  const Setup setup{types_.label(), digest_of_places(parts_by_number_), store_.options.copies,
                     directory_.has_value(), store_.options.may_start_afresh};
   Inventory own = take_inventory(store_, setup);
   own.knows_all_claims = own.commits.empty() && job_.first_generation() == 0;
@@ -158,7 +145,7 @@ void Keeper::run_restore() {
   // A job that goes on from a directory makes no commit of no phases. Its values are still the
   // first ones, since a process that had loaded others would have passed those on.
   if (choice.source == Source::disk && store_.first_state.serial == 0) {
-    Manifest first{choice.manifest.serial, 0, job_.size(), parts_.size(), label_, {}, {}};
+    Manifest first{choice.manifest.serial, 0, job_.size(), parts_.size(), types_.label(), {}, {}};
     values_.save(first.values);
     store_.first_state = std::move(first);
   }
@@ -166,7 +153,7 @@ void Keeper::run_restore() {
   // Those that are newer are not whole, and never will be.
   store_.commits.erase(store_.commits.upper_bound(choice.manifest.serial), store_.commits.end());
   if (choice.source == Source::first_values) {
-    require_label_of(choice.manifest);
+    types_.require_label_of(choice.manifest);
     values_.load(Reader{choice.manifest.values});
   } else if (choice.source != Source::nothing) {
     deal_out(choice, reader.take<std::vector<RestorePlan::Task>>());
@@ -244,7 +231,7 @@ void Keeper::run_feed(const detail::Feed& feed) {
   Progress progress = start_feed(feed);
   require_same_feed(progress);
   try {
-    require_same_updates(run_rounds(feed, progress), feed.digest_method);
+    require_same_updates(run_rounds(feed, progress));
     commit_phase();
   } catch (const EpochFailed&) {
     // An operation that threw may have left a value half changed.
@@ -316,39 +303,26 @@ std::uint64_t Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
   }
 }
 
-void Keeper::require_same_updates(std::uint64_t skipped_digest, std::uint64_t digest_method) {
+void Keeper::require_same_updates(std::uint64_t skipped_digest) {
   const std::vector<Attempt>& attempts = last_commit_->manifest.attempts;
   if (attempts.empty()) return;
   struct Report {
     std::uint64_t skipped_digest;
-    std::uint64_t method;
-    std::uint64_t fits_receipts;
-    std::uint64_t attempts_with_notes;
+    std::uint64_t comparable_bits;
   };
-  const Report own{skipped_digest, digest_method,
-                   receipts_.were_all_digested_by(digest_method) ? 1U : 0U,
-                   receipts_.attempts_with_notes()};
+  const Report own{skipped_digest, receipts_.comparable_bits(attempts.size())};
   std::uint64_t difference = 0;
-  std::uint64_t attempts_with_notes = 0;
-  bool has_one_method = true;
+  std::uint64_t comparable_bits = 0;
   for (const Bytes& bytes : exchange_.gather(encode(own))) {
     const auto report = decode<Report>(bytes);
     difference += report.skipped_digest;
-    attempts_with_notes += report.attempts_with_notes;
-    has_one_method = has_one_method && report.method == digest_method && report.fits_receipts != 0;
+    comparable_bits |= report.comparable_bits;
   }
   for (const Attempt& attempt : attempts) difference -= attempt.progress.digest;
-  if (job_.rank() == 0 && (has_one_method ? difference != 0 : !are_keys_alike(difference))) {
-    // Its digests differ from these, unless the arguments are numbers.
-    if (attempts_with_notes < attempts.size()) {
-      throw Error(
-          "run_resumable: this phase was begun by an older Relay, and this one can't tell "
-          "that its slices are still the same. Finish the job with that version, or use another "
-          "directory");
-    }
+  if ((difference & comparable_bits) != 0) {
     throw MisuseError(
-        "run_resumable: a slice gave other updates than before the loss. Their bytes must be the "
-        "same, even those of an array that are not in use");
+        "run_resumable: a slice gave other updates than before the loss. Their fields must be the "
+        "same, even the elements of an array that are not in use");
   }
 }
 
@@ -357,8 +331,7 @@ void Keeper::require_same_updates(std::uint64_t skipped_digest, std::uint64_t di
 void Keeper::salvage(Progress progress, const detail::Feed& feed) {
   const std::span<const detail::Tally> applied_by_sender = *feed.applied_by_sender;
   const Manifest& manifest = last_commit_->manifest;
-  receipts_.write(manifest, job_.rank(), progress.rounds_done, applied_by_sender,
-                  feed.digest_method);
+  receipts_.write(manifest, job_.rank(), progress.rounds_done, applied_by_sender);
   progress.digest += receipts_.digest_of_applied(progress.rounds_done, applied_by_sender);
   std::map<ShardId, Bytes> shards;
   save_part(manifest, *parts_[progress.container], shards);
@@ -380,7 +353,7 @@ void Keeper::commit_phase() {
 
 void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks) {
   const Manifest& manifest = choice.manifest;
-  require_label_of(manifest);
+  types_.require_label_of(manifest);
   for (const detail::KeptPart* const part : parts_) part->clear();
   values_.load(Reader{manifest.values});
 
@@ -423,10 +396,11 @@ void Keeper::send_dealt(std::size_t container, std::span<Bytes> by_owner) {
 
 HeldCommit& Keeper::save(std::uint64_t phases, std::vector<Attempt> attempts) {
   const std::uint64_t serial = next_serial_++;
-  HeldCommit commit{{serial, phases, job_.size(), parts_.size(), label_, {}, std::move(attempts)},
-                    job_.rank(),
-                    {},
-                    {}};
+  HeldCommit commit{
+      {serial, phases, job_.size(), parts_.size(), types_.label(), {}, std::move(attempts)},
+      job_.rank(),
+      {},
+      {}};
   commit.writer = claim_;
   for (const detail::KeptPart* const part : parts_) commit.names.push_back(part->name);
   values_.save(commit.manifest.values);
@@ -487,7 +461,7 @@ WrittenCommit Keeper::gather_written(const HeldCommit& commit, const std::vector
   for (const Bytes& bytes : exchange_.gather(encode(extents))) {
     std::ranges::copy(decode<std::vector<Extent>>(bytes), std::back_inserter(written.extents));
   }
-  for (const detail::KeptPart* const part : parts_) written.outlines.push_back(part->outline);
+  written.descriptions = types_.descriptions();
   written.names = commit.names;
   return written;
 }

@@ -12,6 +12,7 @@
 #include "relay/updates/updates.hpp"
 #include "state/directory.hpp"
 #include "state/exchange.hpp"
+#include "state/kept_types.hpp"
 #include "state/receipts.hpp"
 #include "state/restore_plan.hpp"
 #include "state/store.hpp"
@@ -35,7 +36,6 @@ class Keeper {
   void list_parts();
   void align_values();
   void require_unchanged() const;
-  void require_label_of(const Manifest& manifest) const;
   void require_types_of(const WrittenCommit& written) const;
   void require_same_order(std::span<const std::uint64_t> saved_names) const;
   /// Only rank 0 has the inventories.
@@ -49,7 +49,7 @@ class Keeper {
   void require_same_feed(const Progress& progress);
   /// Returns the digest of the updates that this process has skipped.
   std::uint64_t run_rounds(const detail::Feed& feed, Progress& progress);
-  void require_same_updates(std::uint64_t skipped_digest, std::uint64_t digest_method);
+  void require_same_updates(std::uint64_t skipped_digest);
   void salvage(Progress progress, const detail::Feed& feed);
   void commit_phase();
 
@@ -73,7 +73,7 @@ class Keeper {
   std::map<std::size_t, const detail::KeptPart*> parts_by_number_;
   /// Those and the receipts, in a commit's order.
   std::vector<const detail::KeptPart*> parts_;
-  std::uint64_t label_ = 0;
+  KeptTypes types_;
   Exchange exchange_;
   std::vector<std::vector<Rank>> holders_by_shard_;
   std::vector<Rank> makers_;

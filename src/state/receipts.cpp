@@ -1,7 +1,6 @@
 #include "state/receipts.hpp"
 
 #include <algorithm>
-#include <array>
 #include <set>
 
 namespace relay::state {
@@ -13,8 +12,10 @@ using detail::Reader;
 /// down.
 constexpr std::uint64_t everything = std::uint64_t{1} << 63;
 
-/// A receipt for this slice has its owner's digest_method() in place of a count.
+/// A receipt for this slice is a note, and has its owner's method in place of a count.
 constexpr std::uint64_t no_slice = ~std::uint64_t{0};
+/// Digests go by lists of fields. The notes of format 2 have 0 or a hash.
+constexpr std::uint64_t digest_method = 3;
 
 /// The digests of arguments go into the bits above these, from where no sum carries down.
 constexpr int key_bits = 32;
@@ -22,7 +23,7 @@ constexpr int key_bits = 32;
 /// No updates count as 0, so a slice need not know which owners it has had.
 std::uint64_t term_of(std::uint64_t slice, const detail::Tally& tally) {
   const auto hash = [slice](std::uint64_t digest) {
-    return digest == 0 ? 0 : detail::hash_key(std::array{slice, digest});
+    return digest == 0 ? 0 : detail::stored_hash({slice, digest});
   };
   return hash(tally.digest) + (hash(tally.argument_digest) << key_bits);
 }
@@ -45,8 +46,7 @@ Receipts::Receipts(std::span<const Rank> makers) : makers_(makers) {
 }
 
 void Receipts::write(const Manifest& last_commit, Rank owner, std::uint64_t round,
-                     std::span<const detail::Tally> applied_by_sender,
-                     std::uint64_t digest_method) {
+                     std::span<const detail::Tally> applied_by_sender) {
   const auto attempt = static_cast<std::uint32_t>(last_commit.attempts.size());
   receipts_.push_back({last_commit.phases, no_slice, attempt, owner, digest_method});
   std::uint64_t slice = round * applied_by_sender.size();
@@ -80,18 +80,16 @@ SkipCounts Receipts::skips_for(std::uint64_t slice, std::span<const Attempt> att
   return by_attempt;
 }
 
-bool Receipts::were_all_digested_by(std::uint64_t method) const {
-  return std::ranges::all_of(receipts_, [method](const Receipt& receipt) {
-    return receipt.slice != no_slice || receipt.applied == method;
-  });
-}
-
-std::uint64_t Receipts::attempts_with_notes() const {
-  std::set<std::uint32_t> attempts;
+std::uint64_t Receipts::comparable_bits(std::size_t attempts) const {
+  std::uint64_t bits = ~std::uint64_t{0};
+  std::set<std::uint32_t> attempts_with_notes;
   for (const Receipt& receipt : receipts_) {
-    if (receipt.slice == no_slice) attempts.insert(receipt.attempt);
+    if (receipt.slice != no_slice) continue;
+    attempts_with_notes.insert(receipt.attempt);
+    if (receipt.applied != digest_method) bits = (std::uint64_t{1} << key_bits) - 1;
   }
-  return attempts.size();
+  // An attempt of format 1 has neither a note nor a digest.
+  return attempts_with_notes.size() < attempts ? 0 : bits;
 }
 
 void Receipts::drop_those_before(std::uint64_t phase) {
@@ -104,10 +102,6 @@ bool is_any_left(const SkipCounts& counts) {
   };
   return std::ranges::any_of(
       counts, [&](const auto& by_owner) { return std::ranges::any_of(by_owner, is_left); });
-}
-
-bool are_keys_alike(std::uint64_t difference) {
-  return difference << (64 - key_bits) == 0;
 }
 
 std::uint64_t digest_of_skipped(std::uint64_t slice, const SkipCounts& counts) {

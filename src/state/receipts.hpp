@@ -7,7 +7,7 @@
 //
 // Owners also sum up a digest of what they apply from each slice, and makers one of what they skip
 // for each owner. The job's two totals are equal only if the slices were made alike.
-// Compilers may digest an argument differently, so each owner also leaves a note of its method.
+// Older formats digested less or otherwise, so each owner also leaves a note of its method.
 #pragma once
 
 #include <cstdint>
@@ -34,15 +34,14 @@ class Receipts {
   const detail::KeptPart& part() const { return part_; }
 
   void write(const Manifest& last_commit, Rank owner, std::uint64_t round,
-             std::span<const detail::Tally> applied_by_sender, std::uint64_t digest_method);
+             std::span<const detail::Tally> applied_by_sender);
   std::uint64_t digest_of_applied(std::uint64_t round,
                                   std::span<const detail::Tally> applied_by_sender) const;
   /// Only for a slice that this process makes.
   SkipCounts skips_for(std::uint64_t slice, std::span<const Attempt> attempts) const;
-  /// Of the owners whose notes this process has been dealt.
-  bool were_all_digested_by(std::uint64_t method) const;
-  /// All notes are dealt to one process. An attempt that has none was made by an older Relay.
-  std::uint64_t attempts_with_notes() const;
+  /// The bits in which the two totals must agree, given who wrote the attempts. All notes are dealt
+  /// to one process, and only that one gets other bits than none.
+  std::uint64_t comparable_bits(std::size_t attempts) const;
   /// A phase may fail until its commit is done, so that commit still has its receipts.
   void drop_those_before(std::uint64_t phase);
 
@@ -62,9 +61,6 @@ class Receipts {
 
 /// Whether a slice ended before it had made all that there are receipts for.
 bool is_any_left(const SkipCounts& counts);
-
-/// Going by the difference of the two totals, and whatever the arguments were.
-bool are_keys_alike(std::uint64_t difference);
 
 std::uint64_t digest_of_skipped(std::uint64_t slice, const SkipCounts& counts);
 

@@ -41,8 +41,13 @@ struct Attempt {
   Rank ranks = 0;
   /// Their parts went back to how they were before it.
   std::vector<Rank> lost;
+  /// Receipts count updates by owner, so only the rule by which the attempt's ranks owned keys can
+  /// resume it. Empty stands for owner_among() of ArrayPart and HashMapPart, and is the only one.
+  Bytes owner_rule{};
 
-  static auto fields(auto& self) { return std::tie(self.progress, self.ranks, self.lost); }
+  static auto fields(auto& self) {
+    return std::tie(self.progress, self.ranks, self.lost, self.owner_rule);
+  }
 };
 
 /// The same in every process.

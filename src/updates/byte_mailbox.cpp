@@ -69,7 +69,8 @@ class SizedChute final : public detail::Chute {
 
 ByteMailbox::ByteMailbox(Updates& updates, std::size_t max_item_bytes, Handler handler,
                          const UpdateOptions& options)
-    : chute_(std::make_unique<SizedChute>(
+    : registration_(updates, typeid(ByteMailbox), options),
+      chute_(std::make_unique<SizedChute>(
           updates, max_item_bytes, std::move(handler),
           detail::labelled<ByteMailbox>(options, {max_item_bytes, options.assembly_bytes}))) {}
 

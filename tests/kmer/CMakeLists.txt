@@ -24,5 +24,6 @@ add_kmer_tests("kmer;sanitize" meaning Rna RepeatedInput Assemblies)
 add_kmer_tests("kmer;sanitize" names Gzip StandardOutput OtherFormats)
 add_kmer_tests(kmer output Parts Access Presentation SeparateDisks)
 add_kmer_tests(kmer recovery Drills Checkpoints Resuming Outside)
+add_kmer_tests("kmer;sanitize" formats EveryFormat)
 add_kmer_tests(kmer faults Publishing LateLead ChangingInput ErrorsBehindLosses PauseLimit ControlGroup
                AllocationsInCount AllocationsInUpdates AllocationsInUnitigs)

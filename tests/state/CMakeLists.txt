@@ -8,6 +8,9 @@ file(GLOB case_sources CONFIGURE_DEPENDS cases/*.cpp)
 add_executable(state-cases ${case_sources})
 target_link_libraries(state-cases PRIVATE relay_program)
 
+add_executable(state-formats formats/program.cpp)
+target_link_libraries(state-formats PRIVATE relay_program)
+
 function(add_state_tests file)
   foreach(case IN LISTS ARGN)
     add_python_test(state.${file}.${case} ${file}_test.py ARGS ${case} TIMEOUT 600 PROCESSORS 4
@@ -19,3 +22,8 @@ add_state_tests(memory OneLossAtATime LossesInARestore TooManyLosses Misuse Plan
 add_state_tests(resume Resuming OnlyWhatIsMissing Misuse)
 add_state_tests(directory NewJobs BadFiles FullDisk)
 add_state_tests(cases Fence Strangers Restores DifferingCalls ChangedSlices)
+add_state_tests(formats EveryFormat)
+
+add_python_test(state.fields.Compiling fields_test.py TIMEOUT 600 PROCESSORS 1 LABELS state
+                ENVIRONMENT CXX=${CMAKE_CXX_COMPILER}
+                            RELAY_INCLUDES=${PROJECT_SOURCE_DIR}/include:${PROJECT_BINARY_DIR}/include)

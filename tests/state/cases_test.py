@@ -213,20 +213,29 @@ class Strangers(CaseTest):
         self.assertEqual(self.phases(5)[-1], "committed 5")
         self.assertEqual(self.phases(0), ["restored 5"])
 
-    def test_a_private_field_that_became_a_float_is_refused(self):
+    def test_private_fields_that_have_traded_types_are_refused(self):
         for _ in range(2):
             self.assertEqual(lines_of(2, "whole-samples", self.directory), [])
-        self.assert_all_fail(lines_of(2, "real-samples", self.directory), 2, "misuse: .*same types")
+        self.assert_all_fail(lines_of(2, "real-samples", self.directory), 2,
+                             "misuse: .*same types.*score_: int32.* where .*score_: float32")
 
-    def test_the_older_format_is_refused_and_left_as_it_is(self):
+    def test_a_struct_without_a_list_of_fields_is_kept_in_memory_only(self):
+        self.assertEqual(lines_of(2, "unlisted", ""), ["phase"])
+        self.assert_all_fail(lines_of(2, "unlisted", self.directory), 2,
+                             r"misuse: .*Unlisted.*RELAY_FIELDS\(")
+        self.assertFalse(self.directory.exists())
+
+    def test_containers_that_differ_only_in_their_operations_need_labels(self):
+        self.assertEqual(lines_of(2, "like-arrays", 1), [])
+        self.assert_all_fail(lines_of(2, "like-arrays", 0), 2, "misuse: .*a label of its own")
+
+    def test_the_oldest_format_opens_beside_an_unfinished_commit(self):
         for folder in [FORMAT_1_FOLDER, "commit-4-1.partial"]:
             (self.directory / folder).mkdir(parents=True)
             for name, packed in FORMAT_1_FILES.items():
                 content = zlib.decompress(base64.b64decode(packed))
                 (self.directory / folder / name).write_bytes(content)
-        before = self.contents()
-        self.assert_all_fail(self.phases(5), 2, "aborted: .*manifest was written by an older Relay")
-        self.assertEqual(self.contents(), before)
+        self.assertEqual(self.phases(3), ["restored 2", "committed 3"])
 
     def test_a_struct_whose_field_was_widened_is_refused(self):
         for place in ["container", "value"]:
@@ -253,21 +262,16 @@ class Strangers(CaseTest):
         lines = lines_of(3, "labels", self.directory, "12", "23")
         self.assert_all_fail(lines, 2, "misuse: .*made in another order")
 
-    def test_a_label_that_stays_may_be_given_to_another_container_too(self):
-        for labels in ["10", "11", "10"]:
-            self.assertEqual(lines_of(2, "labels", self.directory, labels), [])
-        self.assertEqual(lines_of(3, "labels", self.folder / "other", "12", "22"), [])
-
     def test_a_job_that_only_reads_leaves_the_labels_as_they_were(self):
-        for labels in ["12", "00"]:
+        for labels in ["12", "34"]:
             self.assertEqual(lines_of(2, "labels", self.directory, labels), [])
         lines = lines_of(2, "labels", self.directory, "21")
         self.assert_all_fail(lines, 2, "misuse: .*made in another order")
 
     def test_labels_may_be_added_and_changed(self):
-        self.assertEqual(lines_of(2, "labels", self.directory, "00"), [])
+        self.assertEqual(lines_of(2, "labels", self.directory, "05"), [])
         self.assertEqual(lines_of(3, "labels", self.directory, "12", "34"), [])
-        self.assertEqual(lines_of(2, "labels", self.directory, "00"), [])
+        self.assertEqual(lines_of(2, "labels", self.directory, "05"), [])
 
 
 class Restores(CaseTest):
@@ -353,19 +357,18 @@ class ChangedSlices(CaseTest):
         lines = lines_of(3, "change-a-slice-of-optionals", "argument")
         self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
 
-    def test_processes_that_digest_arguments_differently_compare_only_keys(self):
-        self.assertEqual(lines_of(3, "change-a-slice-of-bits", "nothing"), [])
-        lines = lines_of(3, "change-a-slice-of-bits", "key")
+    def test_a_change_in_an_optional_inside_a_padded_struct_is_noticed(self):
+        self.assertEqual(lines_of(3, "change-a-slice-of-links", "nothing"), [])
+        lines = lines_of(3, "change-a-slice-of-links", "argument")
         self.assert_all_fail(lines, 2, "misuse: .*other updates than before the loss")
 
-    def test_half_a_phase_of_an_older_relay_is_not_blamed_on_the_slices(self):
+    def test_half_a_phase_without_notes_of_its_digests_is_resumed(self):
         (self.directory / HALF_PHASE_FOLDER).mkdir(parents=True)
         for name, packed in HALF_PHASE_FILES.items():
             content = zlib.decompress(base64.b64decode(packed))
             (self.directory / HALF_PHASE_FOLDER / name).write_bytes(content)
-        for _ in range(2):
-            lines = lines_of(2, "half-a-phase", self.directory)
-            self.assert_all_fail(lines, 2, "aborted: .*begun by an older Relay")
+        result = run(command(2, "half-a-phase", self.directory))
+        self.assertEqual((result.returncode, result.stdout), (0, ""))
 
     def test_half_a_phase_of_this_relay_is_resumed(self):
         run(command(2, "half-a-phase", self.directory, "doomed"))

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "dna/hash.hpp"
 #include "input/copies.hpp"
 #include "input/gzip_split.hpp"
 #include "team/collectives.hpp"
@@ -26,6 +27,12 @@ Reads::Reads(Team& team, const Settings& settings, std::vector<InputFile>& exami
   add_gzip_shares();
   own_bytes_ = total_bytes(inputs_, /*is_gzipped=*/false) / team.size();
   for (const Share& share : gzip_shares_) own_bytes_ += share.file_bytes();
+}
+
+std::uint64_t Reads::fingerprint_of_ends() const {
+  std::string text;
+  for (const InputFile& input : inputs_) text += std::to_string(input.fingerprint) + " ";
+  return hash_text(text);
 }
 
 std::uint64_t Reads::estimate_bases() const {

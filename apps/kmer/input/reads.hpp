@@ -44,6 +44,8 @@ class Reads {
   std::uint64_t estimate_bases() const;
   /// Of all the content, and the same in every process. A scan that meets other content throws.
   std::uint64_t fingerprint() const { return fingerprint_; }
+  /// Of only each file's size and ends, as a checkpoint of format 1 knows the reads.
+  std::uint64_t fingerprint_of_ends() const;
 
   bool has_gzipped() const;
   /// How many slices of the plain files each process should read, if none is to be smaller.

@@ -65,13 +65,16 @@ class State {
   template <typename Part, typename Operation, typename Argument>
   [[nodiscard]] Status run_resumable(Container<Part, Operation, Argument>& container,
                                      std::uint64_t slices, auto make) {
+    detail::require_known_fields<typename Part::Key>();
+    detail::require_known_fields<Argument>();
+    // It throws if a list has a name that is no field, which compiles.
+    detail::description_of<Argument>();
     const auto send_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
       return detail::send_slice<Part, Argument>(container, make, slice, attempts,
                                                 container.chute_.work_flag());
     };
     auto* const counts = detail::is_combining<Operation> ? nullptr : &container.applied_by_sender_;
-    return run_feed(
-        {&container.kept_, slices, counts, detail::digest_method<Argument>(), send_slice});
+    return run_feed({&container.kept_, slices, counts, send_slice});
   }
 
   /// For bindings.

@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 
+#include "relay/updates/detail/registration.hpp"
 #include "relay/updates/options.hpp"
 #include "relay/updates/updates.hpp"
 
@@ -33,6 +34,7 @@ class ByteMailbox {
   std::size_t memory_bound_bytes() const;
 
  private:
+  detail::Registration registration_;
   std::unique_ptr<SizedChute> chute_;
 };
 

@@ -14,6 +14,7 @@
 #include "relay/updates/detail/kept_part.hpp"
 #include "relay/updates/detail/label.hpp"
 #include "relay/updates/detail/lookahead.hpp"
+#include "relay/updates/detail/registration.hpp"
 #include "relay/updates/detail/tally.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 #include "relay/updates/operations.hpp"
@@ -106,7 +107,8 @@ class Container {
  protected:
   /// `extent` is an array's size, and nothing for a hash map.
   Container(Updates& updates, Operation operation, const UpdateOptions& options, auto... extent)
-      : part_(updates.job(), extent...),
+      : registration_(updates, typeid(Container), options),
+        part_(updates.job(), extent...),
         chute_(updates, detail::Reach::nowhere, detail::labelled<Container>(options, {extent...}),
                detail::Puller{[this, operation](Conveyor<Update>& conveyor) mutable {
                  const Arrivals<Update> batch = conveyor.pull_batch();
@@ -179,6 +181,7 @@ class Container {
           [flag = chute_.work_flag()](const Update& /*update*/, Rank /*from*/) { flag.raise(); });
   }
 
+  detail::Registration registration_;
   Part part_;
   /// Empty, except in a phase that a State can resume.
   std::vector<detail::Tally> applied_by_sender_;

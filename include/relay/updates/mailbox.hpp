@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "relay/updates/detail/label.hpp"
+#include "relay/updates/detail/registration.hpp"
 #include "relay/updates/detail/typed_chute.hpp"
 
 namespace relay {
@@ -21,7 +22,8 @@ class Mailbox {
   /// process's own updates, progress() and finish(), and never inside another handler.
   template <std::invocable<const T&, Rank> Handler>
   Mailbox(Updates& updates, Handler handler, const UpdateOptions& options = {})
-      : chute_(updates, detail::Reach::own_and_earlier, detail::labelled<Mailbox>(options),
+      : registration_(updates, typeid(Mailbox), options),
+        chute_(updates, detail::Reach::own_and_earlier, detail::labelled<Mailbox>(options),
                std::move(handler)) {}
 
   /// Items from one process to one target are handled in the order sent.
@@ -33,6 +35,7 @@ class Mailbox {
   Statistics statistics() const { return chute_.statistics(); }
 
  private:
+  detail::Registration registration_;
   detail::TypedChute<T> chute_;
 };
 

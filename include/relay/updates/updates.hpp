@@ -13,7 +13,9 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "relay/job.hpp"
@@ -24,6 +26,7 @@ namespace relay {
 namespace detail {
 class Chute;
 class Holder;
+class Registration;
 struct KeptPart;
 }  // namespace detail
 
@@ -65,6 +68,7 @@ class Updates {
  private:
   friend class detail::Chute;
   friend class detail::Holder;
+  friend class detail::Registration;
   friend class state::Keeper;
 
   enum class State { between_phases, in_phase, in_handler };
@@ -95,6 +99,8 @@ class Updates {
   /// In the order in which they were made.
   std::vector<detail::Chute*> chutes_;
   std::vector<detail::Holder*> holders_;
+  /// Of the containers that exist. No two have the same.
+  std::set<std::pair<std::string, std::uint64_t>> types_and_labels_;
   std::size_t chutes_made_ = 0;
   /// Counts each chute that is made or destroyed. All processes must begin a phase with the same.
   std::uint16_t revision_ = 0;

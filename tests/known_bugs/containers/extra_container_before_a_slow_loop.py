@@ -12,7 +12,7 @@ def work(mode):
     relay.Array(updates, 2)
     conveyor = relay.Conveyor(job, np.int64)
     if job.rank == 0 or mode == "control":
-        relay.Array(updates, 2)
+        relay.Array(updates, 2, label="extra")
     conveyor.begin()
     while conveyor.advance(True):
         if mode.endswith("slow"):

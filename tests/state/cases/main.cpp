@@ -236,8 +236,10 @@ int differ(const Arguments& arguments) {
   return recover([&](relay::Job& job) {
     relay::Updates updates{job};
     relay::Array<int> first{updates, 1};
-    relay::Array<int> second{updates, 1, {.is_scratch = what == "scratch"}};
-    relay::Array<int> third{updates, 1, {.is_scratch = what != "scratch"}};
+    relay::Array<int> second{
+        updates, 1, {.conveyor = {.label = 1}, .is_scratch = what == "scratch"}};
+    relay::Array<int> third{
+        updates, 1, {.conveyor = {.label = 2}, .is_scratch = what != "scratch"}};
     relay::State state{checkpoints, updates};
     if (state.restore() == Status::failed) return Status::failed;
     if (what == "commit") return state.commit();
@@ -252,31 +254,42 @@ struct Edge {
   constexpr Edge(int target = 0) : to(static_cast<char>(target)) {}  // NOLINT
   char to;
   float weight = 1;
+  RELAY_FIELDS(to, weight)
 };
 
-/// GCC and Clang digest it differently. Here, that depends on the process instead.
-struct Bits {
-  Bits(int number = 0) : value(number) {}  // NOLINT
-  int value;
+/// It has those too, and changes only inside its optional.
+struct Link {
+  Link(int number = 0) : length(number) {}  // NOLINT
+  char kind = 0;
+  std::optional<int> length;
+  double weight = 1;
+  RELAY_FIELDS(kind, length, weight)
 };
 
-}  // namespace
-}  // namespace cases
+/// The argument is a directory, or empty.
+int keep_unlisted(const Arguments& arguments) {
+  struct Unlisted {
+    int number;
+  };
+  relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    const relay::Lists<Unlisted> lists{updates, 4};
+    return relay::State{checkpoints, updates}.run(1, [&](std::uint64_t) { say(job, "phase"); });
+  });
+}
 
-template <>
-struct relay::detail::Digester<cases::Bits> {
-  static void add(std::uint64_t& digest, const cases::Bits& bits) {
-    if (is_other()) digest_bytes(digest, bits);
-  }
-  template <bool IsAlone>
-  static void add_method(std::uint64_t& digest) {
-    digest = is_other() ? 1 : 0;
-  }
-  static bool is_other() { return Job::rank_from_launcher().value() == 2; }
-};
-
-namespace cases {
-namespace {
+/// The argument is the label of the second of two arrays that differ only in their operations.
+int keep_like_arrays(const Arguments& arguments) {
+  relay::Checkpoints checkpoints;
+  return recover([&](relay::Job& job) {
+    relay::Updates updates{job};
+    const relay::Array<int> plain{updates, 4};
+    const relay::Array<int, relay::Combining<relay::Add>> combined{
+        updates, 4, {.conveyor = {.label = std::stoul(arguments.at(0))}}};
+    return relay::State{checkpoints, updates}.restore();
+  });
+}
 
 /// After a loss, a slice of a round that was done changes in the way that the argument names.
 template <typename Argument>
@@ -385,7 +398,9 @@ int main(int argc, char** argv) {
       {"change-a-slice", change_a_slice<int>},
       {"change-a-slice-of-edges", change_a_slice<Edge>},
       {"change-a-slice-of-optionals", change_a_slice<std::optional<int>>},
-      {"change-a-slice-of-bits", change_a_slice<Bits>},
+      {"change-a-slice-of-links", change_a_slice<Link>},
+      {"unlisted", keep_unlisted},
+      {"like-arrays", keep_like_arrays},
       {"half-a-phase", resume_half_a_phase},
       {"half-apply", half_apply}};
   try {

@@ -5,6 +5,7 @@ namespace {
 
 struct Node {
   std::uint32_t count;
+  RELAY_FIELDS(count)
 };
 
 class Sample {
@@ -14,6 +15,8 @@ class Sample {
 
  private:
   std::int32_t score_ = 0;
+  float weight_ = 0;
+  RELAY_FIELDS(score_, weight_)
 };
 
 }  // namespace

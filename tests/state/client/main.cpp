@@ -67,7 +67,8 @@ class Client {
     if (!settings_.resumes) say(job, "checked", state.phase(), program.find_error(state.phase()));
     if (settings_.plant == "repeat" && job.generation() > 0) program.sums.add(0, 1);
     std::optional<relay::Array<int>> late;
-    if (settings_.plant == "late") late.emplace(updates, 1);
+    if (settings_.plant == "late")
+      late.emplace(updates, 1, relay::UpdateOptions{.conveyor = {.label = 1}});
 
     const Status status = state.run(settings_.phases, [&](std::uint64_t phase) {
       if (settings_.resumes) return run_resumable(program, state);

@@ -24,6 +24,7 @@ struct Edge {
   char to;
   double weight;
   bool is_marked;
+  RELAY_FIELDS(to, weight, is_marked)
 };
 
 TEST(Digest, HasEveryFieldOfAStructAndNoneOfItsPadding) {
@@ -43,6 +44,7 @@ TEST(Digest, HasEveryFieldOfAStructAndNoneOfItsPadding) {
 struct Bits {
   unsigned few : 3;
   float weight;
+  RELAY_FIELDS(few, weight)
 };
 
 TEST(Digest, HasNoUnusedBytesOfOtherKinds) {
@@ -81,6 +83,7 @@ TEST(Digest, TakesAVariantWithAVolatileMember) {
 struct Large {
   char kind;
   double weights[40];
+  RELAY_FIELDS(kind, weights)
 };
 
 TEST(Digest, HasTheFieldsOfALargeStruct) {
@@ -101,6 +104,7 @@ struct Route {
   int length;
   char kind;
   double cost;
+  RELAY_FIELDS(edges, length, kind, cost)
 };
 
 template <std::size_t Count>
@@ -129,22 +133,26 @@ TEST(Digest, HasNoUnusedBytesOfAStructWithManyOptionals) {
     double score;
     char kind;
     std::array<std::optional<int>, 9> cells;
+    RELAY_FIELDS(score, kind, cells)
   };
   const auto set = [](Row& row) {
     row.score = row.kind = 1;
     for (auto& cell : row.cells) cell = 7;
   };
+  const auto change = [&](Row& row) {
+    set(row);
+    row.cells.back() = 8;
+  };
   EXPECT_EQ(digest_of<Row>(0, set), digest_of<Row>(1, set));
+  EXPECT_NE(digest_of<Row>(0, set), digest_of<Row>(0, change));
 }
 
-#if __has_builtin(__builtin_clear_padding)
 TEST(Digest, HasBitFields) {
   const auto of = [](unsigned few) {
     return digest_of<Bits>(0, [&](Bits& bits) { bits.few = few & 7; });
   };
   EXPECT_NE(of(1), of(2));
 }
-#endif
 
 }  // namespace
 }  // namespace relay::detail

@@ -52,11 +52,13 @@ class Phases {
     std::uint64_t of_map = 0;
     /// The stamp of the last that has updated the lists.
     std::uint64_t of_lists = 0;
+    RELAY_FIELDS(phases, stamp, previous_stamp, of_array, of_map, of_lists)
   };
 
   struct ListEntry {
     std::uint64_t stamp;
     std::uint64_t number;
+    RELAY_FIELDS(stamp, number)
   };
 
   /// A list has only the entries of one phase, so that it doesn't grow for ever.

@@ -34,7 +34,6 @@ struct Feed {
   std::uint64_t slices;
   /// Null if updates are merged on the way, so that counting them would say nothing.
   std::vector<Tally>* applied_by_sender;
-  std::uint64_t digest_method;
   /// Returns how many updates it sent.
   std::function<std::uint64_t(std::uint64_t slice, std::span<const Skips> attempts)> send_slice;
 };

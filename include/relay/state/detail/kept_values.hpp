@@ -2,12 +2,10 @@
 #pragma once
 
 #include <concepts>
-#include <cstdint>
 #include <functional>
 
 #include "relay/updates/detail/encoding.hpp"
-#include "relay/updates/detail/label.hpp"
-#include "relay/updates/detail/layout.hpp"
+#include "relay/updates/detail/stored_type.hpp"
 
 namespace relay::detail {
 
@@ -24,15 +22,15 @@ struct KeptValues {
     static_assert((KeptValue<Values> && ...),
                   "name only numbers, structs without padding, and strings or vectors of those. A "
                   "State keeps the containers without being told");
+    (require_known_fields<Values>(), ...);
     return {[&]([[maybe_unused]] Bytes& bytes) { (put(bytes, values), ...); },
             [&]([[maybe_unused]] Reader bytes) { ((values = bytes.take<Values>()), ...); },
-            labelled<KeptValues, Values...>({}, {layout_of<Values>()...}).conveyor.label};
+            stored_type_of_values<KeptValues, Values...>()};
   }
 
   std::function<void(Bytes&)> save;
   std::function<void(Reader)> load;
-  /// Stands for their types and layouts.
-  std::uint64_t label = 0;
+  StoredType stored_type;
 
   /// Returns what rank 0 gave it.
   using Broadcast = std::function<Bytes(Bytes)>;

@@ -9,9 +9,7 @@
 #include <span>
 
 #include "relay/updates/detail/encoding.hpp"
-#include "relay/updates/detail/label.hpp"
-#include "relay/updates/detail/layout.hpp"
-#include "relay/updates/detail/outline.hpp"
+#include "relay/updates/detail/stored_type.hpp"
 
 namespace relay::detail {
 
@@ -24,10 +22,7 @@ struct KeptPart {
   std::function<void()> clear = [] {};
   /// Takes in what was dealt to this process.
   std::function<void(Reader entries)> load;
-  /// Stands for the types and their layouts, and an array's size.
-  std::uint64_t label = 0;
-  /// Of its values.
-  Outline outline;
+  std::function<StoredType()> stored_type;
   /// The program's own label for the container, or 0.
   std::uint64_t name = 0;
   /// Of all time, from this process.
@@ -57,10 +52,7 @@ KeptPart describe_part(Part& part, const auto& chute) {
       }
     };
     if constexpr (requires { part.drop_entries(); }) kept.clear = [&part] { part.drop_entries(); };
-    std::uint64_t size = 0;
-    if constexpr (requires { part.array_size(); }) size = part.array_size();
-    kept.label = labelled<Part>({}, {size, layout_of<Key>(), layout_of<Value>()}).conveyor.label;
-    kept.outline = outline_of<Value>();
+    kept.stored_type = [&part] { return stored_type_of(part); };
   }
   kept.updates_sent = [&chute] { return chute.statistics().pushed; };
   return kept;

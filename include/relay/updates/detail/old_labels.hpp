@@ -1,34 +1,37 @@
-// A number that stands for how a type lies in memory. A commit outlives the program that wrote it,
-// and a struct keeps its name when its fields change.
+// How commits of formats 1 and 2 knew their types, which is needed only to open those. Format 1
+// went by names. Format 2 added sizes, and the types of those fields that initialising a struct
+// shows. Nothing here may change, and nor may the names of the types that it digests.
 //
-// Every container asks for this, so it must build with any type. Above all it must never choose a
-// constructor template of a field, whose body would not compile with a probe.
+// It must build with any type. Above all it must never choose a constructor template of a field,
+// whose body would not compile with a probe.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <optional>
+#include <initializer_list>
+#include <string_view>
 #include <type_traits>
+#include <typeinfo>
 #include <utility>
 
-#include "relay/updates/detail/encoding.hpp"
-#include "relay/updates/detail/label.hpp"
+#include "relay/updates/detail/field_list.hpp"
+#include "relay/updates/detail/stored_hash.hpp"
+#include "relay/updates/key.hpp"
 
 namespace relay::detail {
 
 template <typename T>
 void mix_in_fields(std::uint64_t& layout);
 
-template <typename T>
-inline constexpr bool is_optional = false;
-template <typename T>
-inline constexpr bool is_optional<std::optional<T>> = true;
-
-template <typename T>
-inline constexpr bool is_std_array = false;
-template <typename T, std::size_t Size>
-inline constexpr bool is_std_array<std::array<T, Size>> = true;
+template <typename... Types>
+std::uint64_t old_label(std::initializer_list<std::uint64_t> numbers = {}) {
+  std::uint64_t label = 0;
+  for (const std::string_view name : {typeid(Types).name()...}) {
+    for (const char letter : name) mix_into_label(label, static_cast<unsigned char>(letter));
+  }
+  for (const std::uint64_t number : numbers) mix_into_label(label, number);
+  return label;
+}
 
 /// A reference, since compilers warn of returning a vector that is wider than the registers.
 template <typename Field>
@@ -138,10 +141,10 @@ void mix_in_fields(std::uint64_t& layout) {
   if constexpr (std::is_enum_v<T>) {
     mix_in_fields<std::underlying_type_t<T>>(layout);
   } else if constexpr (is_optional<T> || is_std_array<T>) {
-    layout = labelled<void>({}, {layout, sizeof(T), is_optional<T>}).conveyor.label;
+    layout = old_label<void>({layout, sizeof(T), is_optional<T>});
     mix_in_fields<std::remove_cv_t<typename T::value_type>>(layout);
   } else if constexpr (!std::is_aggregate_v<T>) {
-    layout = labelled<Named<T>>({}, {layout, sizeof(T)}).conveyor.label;
+    layout = old_label<Named<T>>({layout, sizeof(T)});
   } else if constexpr (sizeof(T) <= most_bytes) {
     probe_fields<T, most_optionals>(layout, std::make_index_sequence<32>{});
   }
@@ -155,8 +158,52 @@ std::uint64_t layout_of() {
   } else {
     std::uint64_t fields = 0;
     mix_in_fields<T>(fields);
-    return labelled<void>({}, {fields, sizeof(T), alignof(T)}).conveyor.label;
+    return old_label<void>({fields, sizeof(T), alignof(T)});
   }
+}
+
+/// Format 2 has one for each container's values. Compilers differ in what they tell of a class.
+struct Outline {
+  std::uint64_t compiler = 0;
+  /// Whether it has neither padding nor floating-point numbers.
+  std::uint64_t is_all_integers = 0;
+  std::uint64_t unread = 0;
+
+  bool contradicts(const Outline& other) const {
+    return compiler == other.compiler && is_all_integers != other.is_all_integers;
+  }
+};
+
+template <typename T>
+Outline outline_of() {
+  if constexpr (Sequence<T>) {
+    return outline_of<typename T::value_type>();
+  } else {
+    Outline outline{.is_all_integers = KeyType<T> ? 1U : 0U};
+    for (const char letter : std::string_view{__VERSION__}) digest_bytes(outline.compiler, letter);
+    return outline;
+  }
+}
+
+struct OldLabels {
+  std::uint64_t in_format_1 = 0;
+  std::uint64_t in_format_2 = 0;
+  Outline outline{};
+};
+
+/// `size` is an array's, and 0 for a hash map.
+template <typename Part>
+OldLabels old_labels_of_part(std::uint64_t size) {
+  using Value = typename Part::Value;
+  return {old_label<Part>({size}),
+          old_label<Part>({size, layout_of<typename Part::Key>(), layout_of<Value>()}),
+          outline_of<Value>()};
+}
+
+/// `Holder` is KeptValues.
+template <typename Holder, typename... Values>
+OldLabels old_labels_of_values() {
+  return {old_label<Holder, Values...>(), old_label<Holder, Values...>({layout_of<Values>()...})};
 }
 
 }  // namespace relay::detail

@@ -1,4 +1,4 @@
-#include "relay/updates/detail/layout.hpp"
+#include "relay/updates/detail/old_labels.hpp"
 
 #include <gtest/gtest.h>
 
@@ -9,8 +9,6 @@
 #include <cstring>
 #include <optional>
 #include <variant>
-
-#include "relay/updates/detail/outline.hpp"
 
 namespace relay::detail {
 namespace {
@@ -160,23 +158,6 @@ TEST(Outline, TellsTheFirstFloatOrPaddingOfALongClass) {
   EXPECT_TRUE((outline_of<LongClass<long, char>>().contradicts(integers)));
   EXPECT_FALSE(integers.contradicts(integers));
 }
-
-#if __has_builtin(__builtin_clear_padding)
-TEST(Outline, StaysAsCommitsHaveItBehindALongArrayWithPadding) {
-  struct Point {
-    int number;
-    char letter;
-  };
-  using Value = LongClass<Point, Pair<char, long>>;
-  alignas(Value) RawBytes<sizeof(Value)> bytes;
-  std::memset(&bytes, 0xff, sizeof bytes);
-  __builtin_clear_padding(static_cast<Value*>(static_cast<void*>(&bytes)));
-  std::uint64_t digest = 0;
-  digest_bytes(digest, bytes);
-  EXPECT_EQ(outline_of<Value>().padding, digest | 1);
-  EXPECT_EQ(outline_of<Value>().compiler, outline_of<int>().compiler);
-}
-#endif
 
 TEST(Layout, TakesAnyPlainType) {
   EXPECT_NE(layout_of<Odd>(), layout_of<Empty>());

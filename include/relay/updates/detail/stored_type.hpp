@@ -1,0 +1,50 @@
+// What a commit records of one container's types, or of those of the program's own values.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "relay/updates/detail/description.hpp"
+#include "relay/updates/detail/old_labels.hpp"
+
+namespace relay::detail {
+
+struct StoredType {
+  std::string description;
+  /// The mangled name of a type in which a struct does not list its fields, or empty.
+  std::string unlisted;
+  /// Only if nothing is unlisted.
+  OldLabels old;
+};
+
+template <typename Part>
+StoredType stored_type_of(const Part& part) {
+  using Key = typename Part::Key;
+  using Value = typename Part::Value;
+  StoredType type;
+  std::uint64_t size = 0;
+  if constexpr (requires { part.array_size(); }) {
+    size = part.array_size();
+    type.description = "an array of " + std::to_string(size) + " " + description_of<Value>();
+  } else {
+    type.description = "a map from " + description_of<Key>() + " to " + description_of<Value>();
+  }
+  if constexpr (!has_known_fields<Key>()) {
+    type.unlisted = typeid(Key).name();
+  } else if constexpr (!has_known_fields<Value>()) {
+    type.unlisted = typeid(Value).name();
+  } else {
+    type.old = old_labels_of_part<Part>(size);
+  }
+  return type;
+}
+
+/// `Holder` is KeptValues.
+template <typename Holder, typename... Values>
+StoredType stored_type_of_values() {
+  std::string description = "the values (";
+  ((description += description_of<Values>() + "; "), ...);
+  return {description + ")", {}, old_labels_of_values<Holder, Values...>()};
+}
+
+}  // namespace relay::detail

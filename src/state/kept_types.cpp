@@ -1,0 +1,83 @@
+#include "state/kept_types.hpp"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "os/text.hpp"
+#include "relay/updates/detail/registration.hpp"
+#include "relay/updates/detail/stored_hash.hpp"
+
+namespace relay::state {
+namespace {
+
+constexpr const char* has_other_types =
+    "the last commit has other containers or values than this State. Make the same types and "
+    "sizes in the same order, or use another directory";
+
+}  // namespace
+
+KeptTypes::KeptTypes(const detail::StoredType& values,
+                     std::span<const detail::KeptPart* const> containers)
+    : types_{values},
+      label_in_format_1_(values.old.in_format_1),
+      label_in_format_2_(values.old.in_format_2) {
+  std::set<std::pair<std::string, std::uint64_t>> types_and_labels;
+  for (const detail::KeptPart* const part : containers) {
+    const detail::StoredType& type = types_.emplace_back(part->stored_type());
+    detail::mix_into_label(label_in_format_1_, type.old.in_format_1);
+    detail::mix_into_label(label_in_format_2_, type.old.in_format_2);
+    if (types_and_labels.emplace(type.description, part->name).second) continue;
+    throw MisuseError(concat("a State keeps two containers with one label that are both ",
+                             type.description,
+                             ". A commit does not record their operations, so they could be "
+                             "mixed up. ",
+                             detail::advice_on_labels));
+  }
+  for (const detail::StoredType& type : types_) {
+    detail::mix_into_label(label_, checksum_of(type.description));
+  }
+}
+
+std::vector<std::string> KeptTypes::descriptions() const {
+  std::vector<std::string> descriptions;
+  descriptions.reserve(types_.size());
+  for (const detail::StoredType& type : types_) descriptions.push_back(type.description);
+  return descriptions;
+}
+
+void KeptTypes::require_listed_fields() const {
+  for (const detail::StoredType& type : types_) {
+    if (type.unlisted.empty()) continue;
+    throw MisuseError(concat(
+        "a container of ", detail::demangled(type.unlisted),
+        " can't go to a directory until each struct in it lists all its fields. Add this line "
+        "inside the struct: RELAY_FIELDS(first_field, second_field). Commits that are there will "
+        "open. For a struct with a union or a pointer, or of another library, see docs/state.md"));
+  }
+}
+
+void KeptTypes::require_label_of(const Manifest& manifest) const {
+  const bool is_known = manifest.label == label_ || manifest.label == label_in_format_1_ ||
+                        manifest.label == label_in_format_2_;
+  // A commit has the receipts as one more container, and types_ has the values.
+  if (!is_known || manifest.containers != types_.size()) throw MisuseError(has_other_types);
+}
+
+void KeptTypes::require_same_as(const WrittenCommit& written) const {
+  for (std::size_t index = 0; index < std::min(types_.size(), written.descriptions.size());
+       ++index) {
+    if (written.descriptions[index] == types_[index].description) continue;
+    throw MisuseError(concat(has_other_types, ". It has ", written.descriptions[index],
+                             " where this has ", types_[index].description));
+  }
+  require_label_of(written.manifest);
+  for (std::size_t index = 0; index < std::min(types_.size() - 1, written.outlines.size());
+       ++index) {
+    if (types_[index + 1].old.outline.contradicts(written.outlines[index])) {
+      throw MisuseError(has_other_types);
+    }
+  }
+}
+
+}  // namespace relay::state

@@ -1,0 +1,118 @@
+// Each field is named here, so that a change to a struct in memory does not change the files.
+#include "state/manifest_file.hpp"
+
+#include <algorithm>
+#include <charconv>
+#include <span>
+
+#include "link/checksum.hpp"
+#include "os/text.hpp"
+
+namespace relay::state {
+namespace {
+
+using detail::Reader;
+
+constexpr std::string_view format_words = "Relay commit, format ";
+
+Bytes first_line(int format) {
+  return Bytes{concat(format_words, format, "\n")};
+}
+
+void put_all(Bytes& bytes, const auto&... values) {
+  (detail::put(bytes, values), ...);
+}
+
+template <typename... Values>
+void take_all(Reader& reader, Values&... values) {
+  ((values = reader.take<Values>()), ...);
+}
+
+Attempt take_attempt(Reader& reader, int format) {
+  Attempt attempt;
+  Progress& progress = attempt.progress;
+  take_all(reader, progress.container, progress.slices, progress.rounds_done);
+  if (format >= 2) take_all(reader, progress.digest);
+  take_all(reader, attempt.ranks, attempt.lost);
+  if (format >= 3) take_all(reader, attempt.owner_rule);
+  return attempt;
+}
+
+WrittenCommit take_commit(Reader reader, int format) {
+  WrittenCommit commit;
+  Manifest& manifest = commit.manifest;
+  take_all(reader, manifest.serial, manifest.phases, manifest.ranks, manifest.containers,
+           manifest.label, manifest.values);
+  for (auto left = reader.take<std::uint64_t>(); left > 0; --left) {
+    manifest.attempts.push_back(take_attempt(reader, format));
+  }
+  take_all(reader, commit.writer, commit.extents);
+  if (format == 2 && !reader.empty()) take_all(reader, commit.outlines);
+  if (format == 2 && !reader.empty()) take_all(reader, commit.names);
+  if (format >= 3) take_all(reader, commit.descriptions, commit.names);
+  return commit;
+}
+
+bool is_sound(const Attempt& attempt, const Manifest& manifest) {
+  constexpr Rank most_ranks = 1 << 24;
+  const auto is_rank = [&](Rank rank) { return rank >= 0 && rank < attempt.ranks; };
+  return attempt.ranks > 0 && attempt.ranks <= most_ranks &&
+         attempt.progress.container < manifest.containers && attempt.owner_rule.empty() &&
+         std::ranges::all_of(attempt.lost, is_rank);
+}
+
+/// A checksum does not show that Relay wrote the numbers.
+bool is_sound(const WrittenCommit& commit) {
+  const Manifest& manifest = commit.manifest;
+  const auto fits = [&](const Attempt& attempt) { return is_sound(attempt, manifest); };
+  return manifest.ranks > 0 && manifest.containers > 0 &&
+         manifest.containers <= commit.extents.size() / manifest.ranks &&
+         manifest.shard_count() == commit.extents.size() &&
+         std::ranges::all_of(manifest.attempts, fits);
+}
+
+}  // namespace
+
+std::uint64_t checksum_of(std::string_view bytes) {
+  return checksum(std::as_bytes(std::span{bytes}), /*seed=*/0);
+}
+
+Bytes encode_manifest_file(const WrittenCommit& commit) {
+  const Manifest& manifest = commit.manifest;
+  Bytes body;
+  put_all(body, manifest.serial, manifest.phases, manifest.ranks, manifest.containers,
+          manifest.label, manifest.values, std::uint64_t{manifest.attempts.size()});
+  for (const Attempt& attempt : manifest.attempts) {
+    const Progress& progress = attempt.progress;
+    put_all(body, progress.container, progress.slices, progress.rounds_done, progress.digest,
+            attempt.ranks, attempt.lost, attempt.owner_rule);
+  }
+  put_all(body, commit.writer, commit.extents, commit.descriptions, commit.names);
+  return first_line(current_format) + detail::encode(checksum_of(body)) + body;
+}
+
+std::optional<int> format_of_manifest_file(std::string_view bytes) {
+  if (!bytes.starts_with(format_words)) return std::nullopt;
+  int format = 0;
+  std::from_chars(bytes.data() + format_words.size(), bytes.data() + bytes.size(), format);
+  if (format < 1 || !bytes.starts_with(first_line(format))) return std::nullopt;
+  return format;
+}
+
+std::optional<WrittenCommit> decode_manifest_file(std::string_view bytes) {
+  const std::optional<int> format = format_of_manifest_file(bytes);
+  if (!format || *format > current_format) return std::nullopt;
+  bytes.remove_prefix(first_line(*format).size());
+  if (bytes.size() < sizeof(std::uint64_t)) return std::nullopt;
+  const std::string_view body = bytes.substr(sizeof(std::uint64_t));
+  if (detail::decode<std::uint64_t>(bytes) != checksum_of(body)) return std::nullopt;
+  try {
+    WrittenCommit commit = take_commit(Reader{body}, *format);
+    if (is_sound(commit)) return commit;
+  } catch (const Error&) {
+    // It ends too soon.
+  }
+  return std::nullopt;
+}
+
+}  // namespace relay::state

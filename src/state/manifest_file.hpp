@@ -1,0 +1,56 @@
+// The bytes of a manifest on disk, in every format that a release has written. A file is a line
+// that names the format, a checksum of the rest, and the commit. The shards are alike in all three.
+//
+//   Format 1  Knows types by a label of their names. Its attempts have no digest.
+//   Format 2  The label also has sizes and some fields. Outlines and names may follow.
+//   Format 3  Has each type's description, and says who owned the keys in each attempt.
+//
+// Only format 3 is written. tests/state/formats/ has a directory of each, which must always open.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "relay/updates/detail/old_labels.hpp"
+#include "state/claim.hpp"
+#include "state/store.hpp"
+
+namespace relay::state {
+
+inline constexpr int current_format = 3;
+
+/// Where a shard is in its origin's file.
+struct Extent {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+  std::uint64_t checksum = 0;
+};
+
+struct WrittenCommit {
+  Manifest manifest;
+  /// It is in the folder's name, so a process that was left behind can't write into another's.
+  Claim writer = 0;
+  /// By shard.
+  std::vector<Extent> extents;
+  /// From format 3 on: of the program's values, and then of each of its containers.
+  std::vector<std::string> descriptions{};
+  /// The program's own labels, by container. Older formats may lack them.
+  std::vector<std::uint64_t> names{};
+  /// Only in format 2: by container.
+  std::vector<detail::Outline> outlines{};
+};
+
+std::uint64_t checksum_of(std::string_view bytes);
+
+Bytes encode_manifest_file(const WrittenCommit& commit);
+
+/// What the first line says, or nothing if it is not Relay's.
+std::optional<int> format_of_manifest_file(std::string_view bytes);
+
+/// Nothing if the bytes are damaged, or of no format that this release knows.
+std::optional<WrittenCommit> decode_manifest_file(std::string_view bytes);
+
+}  // namespace relay::state

@@ -1,0 +1,66 @@
+"""A directory of any release opens whole, in a job of any size. See formats/README.md."""
+
+import unittest
+
+from programs import launcher, program, run
+from stored_formats import FORMATS, format_of, unpack
+
+ENTRIES = 5 * 60
+
+
+class EveryFormat(unittest.TestCase):
+    def assert_goes_on(self, directory, processes, restored, end):
+        result = run([*launcher(processes), program("state-formats"), directory, end])
+        self.assertEqual(result.returncode, 0, result)
+        lines = result.stdout.splitlines()
+        self.assertEqual([line for line in lines if not line.startswith("right ")],
+                         [f"restored {restored}"])
+        self.assertEqual(sum(int(line[6:]) for line in lines if line.startswith("right ")), ENTRIES)
+
+    def test_a_commit_is_restored_and_left_as_it_is(self):
+        for number in FORMATS:
+            directory = unpack(self, number) / "whole"
+            for processes in [1, 4]:
+                with self.subTest(format=number, processes=processes):
+                    self.assert_goes_on(directory, processes, restored=3, end=3)
+                    self.assertEqual(format_of(directory), number)
+
+    def test_the_next_commit_is_of_the_latest_format(self):
+        for number in FORMATS:
+            with self.subTest(format=number):
+                directory = unpack(self, number) / "whole"
+                self.assert_goes_on(directory, 2, restored=3, end=5)
+                self.assertEqual(format_of(directory), FORMATS[-1])
+                self.assert_goes_on(directory, 3, restored=5, end=5)
+
+    def test_half_a_phase_is_resumed(self):
+        for number in FORMATS:
+            with self.subTest(format=number):
+                self.assert_goes_on(unpack(self, number) / "half", 4, restored=3, end=4)
+
+    def test_and_so_it_is_after_another_loss(self):
+        for number in FORMATS:
+            with self.subTest(format=number):
+                directory = unpack(self, number) / "half"
+                run([*launcher(3), program("state-formats"), directory, 4, "doomed"])
+                self.assertEqual(format_of(directory), FORMATS[-1])
+                self.assert_goes_on(directory, 2, restored=3, end=4)
+
+    def test_other_types_are_refused(self):
+        for number in FORMATS:
+            with self.subTest(format=number):
+                directory = unpack(self, number) / "whole"
+                result = run([*launcher(1), program("state-cases"), "phases", directory, 5])
+                self.assertRegex(result.stdout, "^failed, misuse: .*other containers or values")
+                self.assert_goes_on(directory, 1, restored=3, end=3)
+
+    def test_a_newer_format_is_not_called_damaged(self):
+        directory = unpack(self, FORMATS[-1]) / "whole"
+        for path in directory.glob("commit-*/manifest*"):
+            path.write_bytes(b"Relay commit, format 99\n")
+        result = run([*launcher(1), program("state-formats"), directory, 3])
+        self.assertIn("format 99, which a newer Relay wrote", result.stdout)
+
+
+if __name__ == "__main__":
+    unittest.main()

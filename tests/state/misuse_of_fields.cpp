@@ -1,0 +1,67 @@
+// Compiles only with CASE=0. fields_test.py tries each, and looks at the compiler's message.
+#include "relay/relay.hpp"
+
+#ifndef CASE
+#define CASE 0
+#endif
+
+struct Listed {
+  int first;
+  int second;
+  RELAY_FIELDS(first, second)
+};
+
+struct Unlisted {
+  int first;
+  int second;
+};
+
+#if CASE == 0
+using Argument = Listed;
+#elif CASE == 1
+using Argument = Unlisted;
+#elif CASE == 2
+struct Argument {
+  std::optional<Unlisted> inner;
+  RELAY_FIELDS(inner)
+};
+#elif CASE == 3
+struct Argument : Listed {
+  int third;
+};
+#elif CASE == 4
+struct Argument {
+  int* pointer;
+  RELAY_FIELDS(pointer)
+};
+#elif CASE == 5
+struct Argument {
+  int first;
+  int second;
+  RELAY_FIELDS(first)
+};
+#elif CASE == 6
+struct Argument {
+  int first;
+  int second;
+  RELAY_FIELDS(first, first)
+};
+#elif CASE == 7
+struct Argument : Listed {
+  int third;
+  RELAY_FIELDS(third)
+};
+#else
+using Argument = Listed;
+#endif
+
+using Value = std::conditional_t<CASE == 8, Unlisted, Listed>;
+using Key = std::conditional_t<CASE == 9, Unlisted, Listed>;
+
+relay::Status run(relay::Checkpoints& checkpoints, relay::Updates& updates) {
+  relay::KeyedLists<Key, Argument> lists{updates};
+  const relay::Lists<Unlisted> not_resumed{updates, 1};
+  Value value{};
+  relay::State state{checkpoints, updates, value};
+  return state.run_resumable(lists, 1, [](std::uint64_t, auto update) { update({}, {}); });
+}
