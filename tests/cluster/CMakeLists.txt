@@ -203,7 +203,7 @@ set_tests_properties(cluster.RandomPrograms.AgreeWithTheModel/5_on_2_in_2_hops
 add_scenarios(light SHAPES 3:1:1 SCENARIOS RandomPrograms.APlantedErrorIsFound)
 
 set(differences InOrderApplyNothing InKindOrType InSize InTheSourceOfAGather InNumber
-  InNumberAfterOthersHaveComeAndGone
+  InNumberAfterOthersHaveComeAndGone InTheOrderOfLikeOnesApplyNothing InNeitherTypesNorLabelAreRefused
   AfterOneProcessHasDestroyedOneNobodyIsDone OnlyInHandlersOrInWhenOneIsDestroyedIsNoMisuse)
 list(TRANSFORM differences PREPEND DifferingContainers.)
 add_scenarios(light SHAPES 2:1:1 7:3:3 SCENARIOS ${differences})

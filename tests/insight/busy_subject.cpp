@@ -6,9 +6,9 @@
 int main() {
   const auto job = relay::Job::join();
   relay::Updates updates{job};
-  const relay::Array<int> unused_before{updates, 1};
+  const relay::Array<int> unused_before{updates, 1, {.conveyor = {.label = 1}}};
   relay::Array<int> counts{updates, 1};
-  const relay::Array<int> unused_after{updates, 1};
+  const relay::Array<int> unused_after{updates, 1, {.conveyor = {.label = 2}}};
   for (int step = 0; step < 100; ++step) {
     counts.add(0, 1);
     // Stands for work of the program's own.

@@ -51,7 +51,8 @@ Status run_phase(relay::Job& job, const std::string& way) {
   relay::Array<long, SlowAdd> slow_array{updates, 2};
   relay::Array<long, relay::Combining<relay::Add>> combined{updates, 2};
   relay::Mailbox<int> mailbox{updates, [](int, Rank) { take_a_step(); }};
-  relay::Mailbox<int> stuck{updates, [&](int, Rank) { hang(job, [&] { array.add(0, 1); }); }};
+  relay::Mailbox<int> stuck{
+      updates, [&](int, Rank) { hang(job, [&] { array.add(0, 1); }); }, {.conveyor = {.label = 1}}};
   relay::ByteMailbox bytes{updates, 8, [&](auto, Rank) {
                              if (way == "byte-handler") take_a_step();
                            }};

@@ -8,12 +8,11 @@ import unittest
 from harness import run, run_alone, run_cleanly
 
 
-def make_in_different_orders(has_labels):
+def make_in_different_orders():
     job = relay.Job.join()
     updates = relay.Updates(job)
     names = ["ones", "hundreds"][::-1 if job.rank else 1]
-    arrays = {name: relay.Array(updates, 2, **({"label": name} if has_labels else {}))
-              for name in names}
+    arrays = {name: relay.Array(updates, 2, label=name) for name in names}
     try:
         arrays["ones"].add([0, 1])
         arrays["hundreds"].add([0, 1], 100)
@@ -25,14 +24,20 @@ def make_in_different_orders(has_labels):
 
 class LikeCounters(unittest.TestCase):
     def test_with_labels_they_cannot_be_swapped(self):
-        self.assertEqual(run(make_in_different_orders, True, processes=2).results,
+        self.assertEqual(run(make_in_different_orders, processes=2).results,
                          {0: "misuse", 1: "misuse"})
 
-    @unittest.expectedFailure
-    def test_without_labels_they_cannot_be_swapped(self):
-        """See journal/bug-34-like-containers.md."""
-        self.assertIn(run(make_in_different_orders, False, processes=2).results,
-                      [{0: "misuse", 1: "misuse"}, {0: 2, 1: 2}])
+    def test_without_labels_the_second_is_refused(self):
+        def program():
+            updates = relay.Updates(relay.Job.join())
+            first = relay.Array(updates, 2)
+            with raises(relay.MisuseError, 'label="name"'):
+                relay.Array(updates, 2)
+            first.add([0, 1])
+            updates.finish()
+            return int(first.local[0])
+
+        self.assertEqual(run_cleanly(program, processes=2, nodes=1), [2, 2])
 
 
 class BesideAConveyor(unittest.TestCase):
@@ -72,7 +77,7 @@ class BesideAConveyor(unittest.TestCase):
             relay.Array(updates, 2)
             conveyor = relay.Conveyor(job, np.int64)
             if job.rank == 1:
-                relay.Array(updates, 2)
+                relay.Array(updates, 2, label="extra")
             with raises(relay.JobFailed, "wait for each other") as caught:
                 conveyor.exchange(0, [1])
             return caught.exception.reason
@@ -340,7 +345,7 @@ class OpenHangs(unittest.TestCase):
             signal.alarm(10)
             try:
                 if job.rank == 0:
-                    relay.Array(updates, 2)
+                    relay.Array(updates, 2, label="extra")
                 updates.finish()
             except relay.JobFailed as failure:
                 return failure.reason
@@ -396,7 +401,7 @@ class Counters(unittest.TestCase):
         def program():
             updates = relay.Updates(relay.Job.join())
             size = 2_000_000
-            amounts, keys, counts = (relay.Array(updates, size) for _ in range(3))
+            amounts, keys, counts = (relay.Array(updates, size, label=name) for name in "akc")
             backwards = np.arange(size)[::-1]
             amounts.local[:] = 1
             amounts.add(backwards, amounts.local)

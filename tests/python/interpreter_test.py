@@ -93,7 +93,7 @@ class Signals(unittest.TestCase):
             calls = {"join": relay.Job.join,
                      "Conveyor": lambda: relay.Conveyor(job, np.int64),
                      "exchange": lambda: conveyor.exchange(0, [1]),
-                     "Array": lambda: relay.Array(updates, 2),
+                     "Array": lambda: relay.Array(updates, 2, label="second"),
                      "add": lambda: array.add(np.zeros(5_000_000, int)),
                      "finish": lambda: updates.finish(),
                      "regroup": lambda: job.regroup()}

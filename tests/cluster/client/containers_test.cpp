@@ -63,7 +63,7 @@ TEST_F(Containers, HashMapAppliesTheUsersOperationOnceAtTheOwner) {
 // Keys that come in the order of a table's own slots pile up in it, which takes quadratic time.
 TEST_F(Containers, KeysInTheOrderOfOneHashMapSpreadOverAnother) {
   relay::HashMap<Word, Word> source{updates};
-  relay::HashMap<Word, Word> copy{updates};
+  relay::HashMap<Word, Word> copy{updates, with_label(1)};
   for (Word key = self; key < 20'000; key += ranks) source.add(key, 1);
   finish();
   Word position = 0;
@@ -136,7 +136,7 @@ TEST_F(Containers, GatherAnswersInTheOrderAsked) {
 TEST_F(Containers, ProcessesThatFloodDifferentContainersDoNotDeadlock) {
   constexpr Word count = 30'000;
   relay::Array<Word> first{updates, ranks, tight};
-  relay::Array<Word> second{updates, ranks, tight};
+  relay::Array<Word> second{updates, ranks, with_label(1, tight)};
   const auto flood = [&](relay::Array<Word>& array) {
     for (Word step = 0; step < count; ++step) array.add(next_rank(), 1);
   };
@@ -200,7 +200,7 @@ TEST_F(Containers, MisuseIsRejectedAndThePhaseGoesOn) {
   EXPECT_THROW(combined.add(10, 1), relay::MisuseError);
   EXPECT_THROW(bytes.send(0, labelled_bytes(5, 0)), relay::MisuseError);
   EXPECT_THROW(bytes.send(job.size(), {}), relay::MisuseError);
-  EXPECT_THROW((relay::Array<Word>{updates, 10}), relay::MisuseError);
+  EXPECT_THROW((relay::Array<Word>{updates, 10, with_label(1)}), relay::MisuseError);
   EXPECT_THROW((void)other.finish(), relay::MisuseError);
   finish();
   EXPECT_EQ(gather.take_answers().size(), 1);

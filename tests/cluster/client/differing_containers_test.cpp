@@ -60,6 +60,40 @@ TEST_F(DifferingContainers, InOrderApplyNothing) {
   });
 }
 
+TEST_F(DifferingContainers, InTheOrderOfLikeOnesApplyNothing) {
+  for_each_odd_rank([&](Updates& fresh, bool is_odd) {
+    std::optional<relay::Array<Word>> added_to;
+    if (is_odd) added_to.emplace(fresh, ranks);
+    relay::Array<Word> other{fresh, ranks, with_label(1)};
+    if (!is_odd) added_to.emplace(fresh, ranks);
+    for (Word index = 0; index < ranks; ++index) added_to->add(index, 1);
+    expect_misuse(fresh);
+    EXPECT_THAT(other.local().values(), testing::Each(0));
+  });
+}
+
+TEST_F(DifferingContainers, InNeitherTypesNorLabelAreRefused) {
+  const auto expect_only_one = [&]<typename Container>(std::type_identity<Container>,
+                                                       auto... arguments) {
+    std::optional<Container> first{std::in_place, updates, arguments...};
+    const Container labelled{updates, arguments..., with_label(1)};
+    for (const Word label : {0, 1, 0}) {
+      const auto make_twin = [&] {
+        const Container twin{updates, arguments..., with_label(label)};
+      };
+      EXPECT_THAT(make_twin, testing::ThrowsMessage<relay::MisuseError>(
+                                 testing::HasSubstr("a label of its own")));
+    }
+    first.reset();
+    first.emplace(updates, arguments...);
+    finish();
+  };
+  expect_only_one(std::type_identity<relay::Array<Word>>{}, ranks);
+  expect_only_one(std::type_identity<relay::HashMap<Word, Word>>{});
+  expect_only_one(std::type_identity<relay::Mailbox<Word>>{}, ignore);
+  expect_only_one(std::type_identity<relay::ByteMailbox>{}, Word{100}, ignore);
+}
+
 TEST_F(DifferingContainers, InKindOrType) {
   compare(with<relay::HashMap<Word, Word>>(), with<relay::Array<Word>>(ranks));
   compare(with<relay::HashMap<Word, Word, KeepLargest>>(), with<relay::HashMap<Word, Word>>());
@@ -74,7 +108,7 @@ TEST_F(DifferingContainers, InSize) {
 TEST_F(DifferingContainers, InTheSourceOfAGather) {
   for_each_odd_rank([&](Updates& fresh, bool is_odd) {
     const relay::Array<Word> first{fresh, ranks};
-    const relay::Array<Word> second{fresh, ranks};
+    const relay::Array<Word> second{fresh, ranks, with_label(1)};
     const relay::Gather gather{fresh, is_odd ? first : second};
     expect_misuse(fresh);
   });
@@ -87,8 +121,8 @@ TEST_F(DifferingContainers, InNumber) {
       std::deque<relay::Array<Word>> arrays;
       arrays.emplace_back(fresh, ranks, tight);
       ASSERT_EQ(fresh.finish(), relay::Status::done);
-      arrays.emplace_back(fresh, ranks, tight);
-      if (is_odd == odd_has_more) arrays.emplace_back(fresh, ranks, tight);
+      arrays.emplace_back(fresh, ranks, with_label(1, tight));
+      if (is_odd == odd_has_more) arrays.emplace_back(fresh, ranks, with_label(2, tight));
       for (Word step = 0; step < 10'000; ++step) arrays.front().add(step % ranks, 1);
       expect_misuse(fresh, "different numbers of containers");
     });
@@ -99,9 +133,10 @@ TEST_F(DifferingContainers, InNumberAfterOthersHaveComeAndGone) {
   for (const bool odd_has_more : {true, false}) {
     for_each_odd_rank([&](Updates& fresh, bool is_odd) {
       relay::Array<Word> kept{fresh, ranks, tight};
-      for (int count = 0; count < 6; ++count) (void)relay::Array<Word>{fresh, ranks, tight};
+      for (int count = 0; count < 6; ++count)
+        (void)relay::Array<Word>{fresh, ranks, with_label(1, tight)};
       std::optional<relay::Array<Word>> extra;
-      if (is_odd == odd_has_more) extra.emplace(fresh, ranks, tight);
+      if (is_odd == odd_has_more) extra.emplace(fresh, ranks, with_label(1, tight));
       for (Word step = 0; step < 10'000; ++step) kept.add(step % ranks, 1);
       expect_misuse(fresh, "different numbers of containers");
     });
@@ -112,7 +147,7 @@ TEST_F(DifferingContainers, InNumberAfterOthersHaveComeAndGone) {
 TEST_F(DifferingContainers, AfterOneProcessHasDestroyedOneNobodyIsDone) {
   for_each_odd_rank([&](Updates& fresh, bool is_odd) {
     const relay::Array<Word> kept{fresh, ranks};
-    std::optional<relay::Array<Word>> dropped{std::in_place, fresh, ranks};
+    std::optional<relay::Array<Word>> dropped{std::in_place, fresh, ranks, with_label(1)};
     ASSERT_EQ(fresh.finish(), relay::Status::done);
     if (is_odd) dropped.reset();
     EXPECT_EQ(fresh.finish(), relay::Status::failed);
@@ -129,7 +164,7 @@ TEST_F(DifferingContainers, OnlyInHandlersOrInWhenOneIsDestroyedIsNoMisuse) {
     for (int count = 0; count < 20; ++count) (void)relay::Array<Word>{updates, ranks};
     std::optional<relay::Array<Word>> old{std::in_place, updates, ranks};
     if (self == 0) old.reset();
-    const relay::Array<Word> fresh{updates, ranks};
+    const relay::Array<Word> fresh{updates, ranks, with_label(1)};
     old.reset();
     mailbox->send(0, 1);
     finish();

@@ -79,7 +79,7 @@ TEST_F(Handlers, NoSendOvertakesOverflowMemoryWhenRoomAppears) {
       numbers.send(1, number);
     }
   };
-  relay::Mailbox<Word> trigger{updates, send_with_a_rest};
+  relay::Mailbox<Word> trigger{updates, send_with_a_rest, with_label(1)};
   if (self == 0) trigger.send(0, 0);
   finish();
   EXPECT_EQ(handled, self == 1 ? count : 0);
@@ -94,7 +94,8 @@ TEST_F(Handlers, NoSendOvertakesOneForWhichTheProgramWaits) {
   const auto send_next = [&](Word target) {
     numbers.send(static_cast<Rank>(target), made[target]++);
   };
-  relay::Mailbox<Word> trigger{updates, [&](Word step, Rank /*from*/) { send_next(step % ranks); }};
+  relay::Mailbox<Word> trigger{updates, [&](Word step, Rank /*from*/) { send_next(step % ranks); },
+                               with_label(1)};
   for (Word step = 0; step < 20'000; ++step) {
     send_next(step / 500 % ranks);
     if (step % 7 == 0) trigger.send(job.rank(), step / 7);
@@ -239,7 +240,7 @@ TEST_F(Handlers, ProgressAfterAFinishThatThrewReportsOnlyThatFailure) {
   relay::Mailbox<Word> thrower{
       updates, [](Word /*item*/, Rank /*from*/) { throw std::range_error{"bad item"}; }};
   // It has closed by then, and gets nothing that would let it open again.
-  const relay::Mailbox<Word> idle{updates, [](Word /*item*/, Rank /*from*/) {}};
+  const relay::Mailbox<Word> idle{updates, [](Word /*item*/, Rank /*from*/) {}, with_label(1)};
   if (self == 0) {
     thrower.send(0, 0);
     EXPECT_THROW((void)updates.finish(), std::range_error);

@@ -58,6 +58,7 @@ void Run::make_part(std::size_t stage) {
   // With no assembly memory to spare, a large letter has to ask for room.
   relay::UpdateOptions options{.assembly_bytes = 0};
   if (plan.has_tiny_buffers) options.conveyor = tiny_buffers;
+  options.conveyor.label = stage;
   // Only a handler that feeds itself may need more than the default.
   if (plan.kind >= Kind::mailbox) options.overflow_bytes = std::size_t{256} << 20;
   if (program_.has_little_overflow_memory()) options.overflow_bytes = 2000;

@@ -20,6 +20,12 @@ class UpdatesScenario : public testing::Test {
   /// So that calls have to wait, and handlers overflow, all the time.
   static inline const relay::UpdateOptions tight{.conveyor = tiny_buffers};
 
+  /// For a second container of one type.
+  static relay::UpdateOptions with_label(std::uint64_t label, relay::UpdateOptions options = {}) {
+    options.conveyor.label = label;
+    return options;
+  }
+
   /// Throws unless the phase is done.
   void finish() {
     if (updates.finish() == relay::Status::done) return;

@@ -229,9 +229,9 @@ class AllContainers : public Containers {
   relay::Array<Word> array_{updates_, (size_ * keys_a_sender)};
   relay::Array<Word, relay::Combining<relay::Add>> combined_{updates_, (size_ * keys_a_sender)};
   relay::HashMap<Word, Word> map_{updates_};
-  relay::HashMap<Word, Word> visits_{updates_};
+  relay::HashMap<Word, Word> visits_{updates_, {.conveyor = {.label = 1}}};
   relay::Lists<Numbered> lists_{updates_, list_count};
-  relay::Array<Word> table_{updates_, table_size};
+  relay::Array<Word> table_{updates_, table_size, {.conveyor = {.label = 1}}};
   relay::Gather<relay::ArrayPart<Word>> gather_{updates_, table_};
   relay::Mailbox<Step> walks_{updates_, [this](const Step& step, Rank) { walk_on(step); }};
   relay::Mailbox<Numbered> letters_{updates_, std::bind_front(&AllContainers::take_letter, this)};
