@@ -1,5 +1,7 @@
 # Bug 17: a struct whose field was widened was restored as garbage
 
+**Closed** since by [a rule](93-listed-fields-and-labels.md), which replaces what is told here.
+
 **Found by** the review of commit 149963b that made the first list of bugs.
 
 **How it showed.** A program was built again with a wider counter in its struct, and went on from the old directory.

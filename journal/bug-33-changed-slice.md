@@ -1,5 +1,7 @@
 # Bug 33: a slice that changed was noticed only sometimes
 
+**Closed** since by [a rule](93-listed-fields-and-labels.md), which replaces what is told here.
+
 **Found by** the review of commit 149963b that made the first list of bugs.
 
 **How it showed.** By reading: only a slice that became shorter in the round that failed was noticed.

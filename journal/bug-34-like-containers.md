@@ -1,5 +1,7 @@
 # Bug 34: two like containers that are made in different orders swap their updates
 
+**Closed** since by [a rule](93-listed-fields-and-labels.md), which replaces what is told here.
+
 **Found by** the review of commit 149963b that made the first list of bugs.
 
 **Open** for containers without labels.

@@ -15,7 +15,8 @@ PROGRAMS = ["relay run", "relay plan", "relay status", "relay report", "relay-be
 # Public only so that one of Relay's templates can reach another, and what operator() looks like.
 PLUMBING = {"place_of", "value_at", "answer_at", "walk_guard", "whereabouts_of", "is_large",
             "prefetch", "narrow_down", "owner_among", "save", "read_shard", "key_of",
-            "drop_entries", "operator", "bool"}
+            "drop_entries", "operator", "bool",
+            "relay_fields", "relay_field_names", "relay_list_every_field"}
 
 
 def folders(parent):
@@ -87,7 +88,7 @@ class Names(unittest.TestCase):
     def test_the_reference_has_every_variable_and_no_other(self):
         read = set(re.findall(r'"(RELAY_[A-Z_]+)"', code_of("src", "tools/relay")))
         named = {word for word in words_quoted_in("docs/reference.md") if word.startswith("RELAY_")}
-        self.assertEqual(read, named)
+        self.assertEqual(read, named - {"RELAY_FIELDS"})  # That one is a macro.
 
     def test_the_architecture_has_every_folder_and_no_other(self):
         quoted = Page(SOURCE / "docs/architecture.md").quoted()

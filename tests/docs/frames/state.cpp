@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::uint64_t rounds = 4;
 
+#include "edge.inc"
+static_assert(relay::detail::has_known_fields<Edge>());
+
 void lose_rank_1(const relay::Job& job, int generation) {
   if (job.generation() == generation && job.rank() == 1) std::raise(SIGKILL);
 }
