@@ -14,8 +14,6 @@ endfunction()
 
 add_known_bug_script(12 launcher/fork_loses_output.sh)
 add_known_bug_script(12 launcher/helper_is_cut_off.sh)
-add_known_bug_script(17 state/edit_inside_a_class.sh)
-add_known_bug_script(33 state/change_inside_an_optional.sh)
 add_known_bug_script(45 hosts/crowd_stalls_conveyors.sh)
 add_known_bug_script(53 kmer/gradual_filling_passes_the_limit.sh)
 add_known_bug_script(58 launcher/agent_dies_on_one_host.sh)
