@@ -51,8 +51,6 @@ struct Report {
   RankSet left;
   /// Of those that left, the ones that called leave(). Only they may drop out without a list.
   RankSet withdrawn;
-  /// Of those that exited, the ones that neither left nor ended in order.
-  RankSet crashed;
   /// Of those that exited, the ones that left in good order once they had a ruling.
   RankSet dismissed;
   /// One of those that exited had seen the failure, or aborted, and chose to end, not to regroup.
@@ -94,7 +92,7 @@ struct Report {
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
                     self.told, self.is_ready, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
-                    self.left, self.withdrawn, self.crashed);
+                    self.left, self.withdrawn);
   }
 };
 
@@ -239,10 +237,8 @@ struct ProvenLink {
 struct Leave {
   /// The program has not called leave(): it is ending, or has let go of the job.
   bool is_implicit = false;
-  /// It stays to hear the ruling, for the statistics, and then says this again.
-  bool awaits_ruling = false;
 
-  static auto fields(auto& self) { return std::tie(self.is_implicit, self.awaits_ruling); }
+  static auto fields(auto& self) { return std::tie(self.is_implicit); }
 };
 
 /// The application has been told that the generation failed.
