@@ -56,3 +56,7 @@ Three of the four said that an agent was slow to leave. The simulator's agent no
 It now times the farewell, with the same limit. The fourth, 2165338702, refuses a majority after a reset beside a paused host, and has the same trace without these changes: [bug 69](bug-69-paused-host-named.md).
 
 With real processes, `LateLosses` and `NodesThatHaveLeft` in `launcher.test_recovery`, and `python.test_failures`, each have a case that fails on the release before.
+
+**Open.** Seed 631013049 at 30 s, of [bug 211](bug-211-rare-wrong-names-and-refusals.md), fails again. One farewell comes 5 ms sooner, which moves every later delay; with `--plant late-farewell` it passes.
+The frozen host now wakes and times the other out before it hears of the succession. So the paused process that was rightly refused is named to its neighbour, who is told `lost` and not `excluded`.
+The checker allows that only once a process has read its refusal. To have such a node give itself up would satisfy it, but would cost healthy processes, and was not built.
