@@ -30,10 +30,10 @@ constexpr const char* examples = R"(Examples:
                                                     on each of 256 hosts, in any order
 
 Each process gets RELAY_RANK and RELAY_SIZE, and rank 0 gets standard input. Signals are passed on.
-When a process dies the others run on. The exit code is 0 if every process exited with 0 and none
-was left with a failed job or an unfinished epoch, or if the job regrouped without those that did
-not. A launcher that has no process left fails, though it may stay a while for the survivors'
-quorum. It waits for filters on the output, and names anything that it kills.)";
+When a process dies the others run on. The exit code is 0 only if every rank joined the job and
+finished, or the job regrouped without it, and nothing that the ranks left running had to be killed.
+So a PROGRAM that never joins fails. A launcher that has no process left fails, though it may stay a
+while for the survivors' quorum.)";
 
 /// The flags that RunOptions does not hold as they are.
 struct Flags {
@@ -96,6 +96,8 @@ void add_environment_flags(CLI::App& command) {
       "so is a process paused this long (never)");
   add("--startup-timeout", "SECONDS", "RELAY_STARTUP_TIMEOUT_S",
       "for launchers to meet, and again for processes to join (60, or after --timeout)");
+  add("--exit-timeout", "SECONDS", "RELAY_EXIT_TIMEOUT_S",
+      "for what they leave running to end, before it is killed and the job fails (60)");
   add("--listen-address", "IP", "RELAY_LISTEN_ADDRESS", "where the processes listen");
   add("--interface", "NAME|SUBNET", "RELAY_INTERFACE", "or on which network, such as ib0");
   add("--port-range", "FIRST-LAST", "RELAY_PORT_RANGE",
@@ -158,6 +160,7 @@ void read_timeouts(RunOptions& options) {
   } else {
     options.startup_timeout = 60s;
   }
+  options.exit_timeout = os::seconds_from_environment("RELAY_EXIT_TIMEOUT_S").value_or(60s);
   options.recovery_time =
       timeout.value_or(30s) + os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);
 }

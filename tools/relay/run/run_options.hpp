@@ -44,6 +44,8 @@ struct RunOptions {
   Duration startup_timeout_per_process{};
   /// How long other nodes may take to notice a loss and then wait for replacements.
   Duration recovery_time{};
+  /// For what the ranks leave running, from the end of the last of them.
+  Duration exit_timeout{};
 };
 
 }  // namespace relay::tool
