@@ -8,7 +8,6 @@
 // and counts, and gives up the epoch in that way.
 #include <fcntl.h>
 #include <sched.h>
-#include <sys/inotify.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -134,23 +133,6 @@ int main(int argc, char** argv) {
       if (::fork() > 0) std::_Exit(0);
     }
     std::_Exit(::write(file, "done\n", 5) < 0);
-  }
-  if (is_told("fork-busy-hopper") && ::fork() == 0) {
-    using Clock = std::chrono::steady_clock;
-    // Many files make each look at it slow, and it hands on just after one.
-    for (int copy = 0; copy < 800 && ::dup(STDOUT_FILENO) >= 0;) ++copy;
-    const int looks = ::inotify_init1(IN_NONBLOCK);
-    for (const auto end = ::time(nullptr) + 16; ::time(nullptr) < end;) {
-      const int watch = ::inotify_add_watch(looks, "/proc/self/io", IN_OPEN);
-      inotify_event event{};
-      while (::time(nullptr) < end &&
-             (::read(looks, &event, sizeof event) < 0 || event.wd != watch))
-        continue;
-      for (const auto next = Clock::now() + std::chrono::milliseconds{2}; Clock::now() < next;)
-        continue;
-      if (::fork() > 0) std::_Exit(0);
-    }
-    std::_Exit(::write(STDOUT_FILENO, "late\n", 5) < 0);
   }
   if (is_told("fork-dribbler") && ::fork() == 0) {
     for (int line = 0; line < 15 && ::write(STDOUT_FILENO, "more\n", 5) > 0; ++line) ::sleep(1);

@@ -14,16 +14,6 @@ from harness import ONE_EPOCH, PUPPET, RELAY, LauncherTest, values
 from programs import is_alive, reserve_port, state_of, wait_until
 
 PIPED = ["sh", "-c", '"$@" | cat', "sh"]
-# Becomes a `cat` whose output is a socket that is full.
-BLOCKED_CAT = """
-import contextlib, os, socket
-near, far = socket.socketpair()
-far.set_inheritable(True)
-with contextlib.suppress(BlockingIOError):
-    while True: near.send(bytes(4096), socket.MSG_DONTWAIT)
-os.dup2(near.fileno(), 1)
-os.execlp('cat', 'cat')
-"""
 # Calls the launcher, and hangs up on its greeting, as a program of another version does.
 OTHER_VERSION = """
 import os, socket
@@ -66,7 +56,8 @@ class Unfinished(LauncherTest):
     def test_a_program_that_is_yet_to_start_in_another_group_is_no_success(self):
         script = ('mkfifo $1/$$; timeout 60 sh -c "echo >$1/$$; sleep 20" >/dev/null 2>&1 & '
                   'read up <$1/$$')
-        self.assert_fails("before it had joined", "sh", "-c", script, "sh", self.folder)
+        self.assert_fails("before it had joined", "--exit-timeout", 3, "sh", "-c", script, "sh",
+                          self.folder)
 
     def test_a_program_that_ends_by_choice_after_its_work_has_finished(self):
         for command in ([*PIPED, ONE_EPOCH], [*PIPED, ONE_EPOCH, "exit-after"],
@@ -118,22 +109,19 @@ class HiddenJoins(LauncherTest):
         self.assertIn("a second program", launcher.errors)
 
     def test_or_a_program_that_such_a_wrapper_did_not_wait_for(self):
-        self.assert_ends(1, "before it had joined", *driver("Popen"), "sleep", 1000)
+        self.assert_ends(1, "before it had joined", "--exit-timeout", 3, *driver("Popen"), "sleep",
+                         1000)
 
     def test_also_in_a_session_of_its_own(self):
         detached = driver("Popen", "start_new_session=True")
         script = 'exec "$@" sh -c "while kill -0 $PPID; do sleep 0.1; done 2>/dev/null"'
-        self.assert_ends(1, "before it had joined", "sh", "-c", script, "sh", *detached)
+        self.assert_ends(1, "before it had joined", "--exit-timeout", 3, "sh", "-c", script, "sh",
+                         *detached)
         self.assert_ends(1, "before it had joined|could not join", *detached, "sh", "-c",
                          'sleep 0.3; RELAY_INTERFACE=nosuch exec "$0"', ONE_EPOCH)
 
-    def test_a_daemon_beside_a_program_that_joins_is_no_failure(self):
-        script = '"$@" sh -c "while kill -0 $PPID; do sleep 0.1; done" 2>/dev/null; exec "$0"'
-        self.assert_ends(0, "^$", "sh", "-c", script, ONE_EPOCH,
-                         *driver("Popen", "start_new_session=True"))
-
     def test_such_a_wrapper_is_no_failure_by_itself(self):
-        for command in ([*driver("run"), ONE_EPOCH], [*driver("run"), "true"],
+        for command in ([*driver("run"), ONE_EPOCH],
                         [*driver("run", "start_new_session=True"), ONE_EPOCH]):
             self.assert_ends(0, "^$", *command)
 
@@ -143,120 +131,6 @@ class HiddenJoins(LauncherTest):
     def test_nor_is_a_join_that_succeeds_at_the_second_try(self):
         self.assert_ends(0, "nosuch", "sh", "-c", 'RELAY_INTERFACE=nosuch "$0" || "$0"; true',
                          ONE_EPOCH)
-
-
-class Output(LauncherTest):
-    def start_script(self, script, *flags):
-        return self.start("-n", 2, *flags, "bash", "-c", "cd $1; " + script, ONE_EPOCH, self.folder)
-
-    def test_a_slow_filter_is_awaited(self):
-        for filter_ in ("sleep 4; cat", "cat | (sleep 4; cat) | cat"):
-            launcher = self.start_script(f'"$0" > >({filter_} >out.$RELAY_RANK)')
-            self.assertEqual(launcher.finish(), 0, launcher.errors)
-            for rank in range(2):
-                self.assertEqual((self.folder / f"out.{rank}").read_text(), "done\n")
-                (self.folder / f"out.{rank}").unlink()
-
-    def test_a_signal_ends_the_wait_for_a_filter_and_is_no_success(self):
-        launcher = self.start_script('"$0" > >(sleep 1000; cat)')
-        launcher.wait_for_error("Waiting for")
-        launcher.process.terminate()
-        self.assertEqual(launcher.finish(), 128 + signal.SIGTERM)
-        self.assertIn("killing what", launcher.errors)
-
-    def assert_all_write_their_output(self, *scripts):
-        launchers = []
-        for index, script in enumerate(scripts):
-            (self.folder / str(index)).mkdir()
-            launchers.append(self.start_script(f"cd {index}; R=$RELAY_RANK; mkfifo f$R; {script}"))
-        for index, launcher in enumerate(launchers):
-            with self.subTest(script=scripts[index]):
-                self.assertEqual(launcher.finish(), 0, launcher.errors)
-                for rank in range(2):
-                    self.assertEqual((self.folder / f"{index}/out.{rank}").read_text(), "done\n")
-
-    def test_so_is_one_that_holds_nothing_open_or_is_in_another_group(self):
-        self.assert_all_write_their_output(
-            '"$0" > >(read line; exec <&-; sleep 4; echo $line >out.$R)',
-            '(cat <f$R >tmp$R; sleep 4; mv tmp$R out.$R) & "$0" >f$R',
-            '"$0" > >(exec timeout 60 sh -c "sleep 4; cat >out.$R")',
-            'exec > >(read line; sleep 4; echo $line >out.$R); "$0" >tmp$R; cat tmp$R',
-            '"$0" fork-writer')
-
-    def test_so_is_a_fork_that_has_yet_to_write_or_writes_slowly(self):
-        late = self.start("-n", 1, ONE_EPOCH, "fork-sleeper")
-        slow = self.start("-n", 1, ONE_EPOCH, "fork-dribbler")
-        self.assertEqual((late.finish(), late.remaining_lines()), (0, ["done", "late"]))
-        self.assertEqual((slow.finish(), slow.remaining_lines()), (0, ["done"] + ["more"] * 15))
-
-    def test_so_is_one_that_keeps_forking_and_ending(self):
-        launcher = self.start("-n", 1, ONE_EPOCH, "fork-hopper")
-        self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["done", "late"]),
-                         launcher.errors)
-
-    def test_also_if_it_computes_and_each_fork_ends_just_after_it_was_seen(self):
-        launcher = self.start("-n", 1, "--no-pin", ONE_EPOCH, "fork-busy-hopper")
-        self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["done", "late"]),
-                         launcher.errors)
-
-    def test_also_if_it_has_a_file_open(self):
-        self.assert_all_write_their_output('"$0" fork-hopping-writer')
-
-    def test_so_is_a_helper_that_gets_the_output_through_a_file(self):
-        self.assert_all_write_their_output(
-            '(until [ -s tmp$R ]; do sleep 0.1; done; sleep 4; mv tmp$R out.$R) & "$0" >tmp$R')
-
-    def test_a_monitor_does_not_keep_a_filter_from_finishing(self):
-        self.assert_all_write_their_output('exec > >(sort >out.$R); sleep 1000 & "$0"')
-
-    def test_a_monitor_that_is_left_running_does_not_fail_the_job(self):
-        monitors = ("echo settings | sleep 1000", "sleep 1000 >log", "sleep 1000 | cat",
-                    "while :; do sleep 0.5; done >log")
-        for launcher in [self.start_script(monitor + ' & "$0"') for monitor in monitors]:
-            self.assertEqual(launcher.finish(), 0, launcher.errors)
-            self.assertIn("killing what", launcher.errors)
-
-    def test_a_filter_that_never_ends_is_killed_and_fails_the_job(self):
-        launcher = self.start_script('"$0" > >(sleep 1000; cat)')
-        self.assertEqual(launcher.finish(), 1)
-        self.assertIn("the job is not complete", launcher.errors)
-
-    def test_what_outlasts_the_wait_fails_the_job_only_if_it_may_hold_output(self):
-        daemon = "timeout 200 sh -c 'until [ -e go ]; do sleep 0.5; done' 2>/dev/null &"
-        codes = {f'exec > >(exec tee log); {daemon} "$0"': 1,
-                 'mkfifo unused; cat unused >errors & "$0"': 1,
-                 'sleep 1000 >log & setsid -w "$0"': 0,
-                 f'exec > >(exec sort >sorted); {daemon} "$0"': 1,
-                 'mkfifo unread; "$0" > >(exec tee unread)': 1,
-                 f'"$0" > >(exec {sys.executable} -c "{BLOCKED_CAT}")': 1,
-                 'nice -n 19 sh -c "while :; do :; done" & "$0"': 1}
-        launchers = [self.start("-n", 1, "bash", "-c", "cd $1; " + script, ONE_EPOCH, self.folder)
-                     for script in codes]
-        for launcher, (script, code) in zip(launchers, codes.items()):
-            with self.subTest(script=script):
-                self.assertEqual(launcher.finish(), code, launcher.errors)
-        (self.folder / "go").touch()
-        time.sleep(1)
-
-    def test_one_in_a_group_of_its_own_fails_it_too_but_may_finish(self):
-        launcher = self.start_script(
-            '"$0" > >(exec timeout 200 sh -c "cat >part; until [ -e go ]; do sleep 0.1; done; '
-            'mv part whole" 2>/dev/null >/dev/null)')
-        self.assertEqual(launcher.finish(), 1)
-        (self.folder / "go").touch()
-        wait_until((self.folder / "whole").exists, "the filter has finished", patience_s=30)
-
-    def test_so_does_a_file_that_is_still_being_written(self):
-        launcher = self.start_script('"$0"; sleep 1000 >out &')
-        self.assertEqual(launcher.finish(), 1)
-        self.assertIn("the job is not complete", launcher.errors)
-
-    def test_it_names_a_filter_that_it_kills_for_a_restart(self):
-        launcher = self.start("-n", 2, "--restart", "bash", "-c", 'exec "$@" > >(cat; sleep 1000)',
-                              "bash", *self.obedient_puppet)
-        self.kill(launcher.events("joined", 2)[1:])
-        launcher.wait_for_error("restarting rank 1")
-        self.assertIn("killing what rank 1", launcher.errors)
 
 
 def pids_on_cue(lines):
@@ -783,21 +657,6 @@ class PassingMember(LauncherTest):
         self.assert_it_is_reported(end)
 
 
-class Detached(LauncherTest):
-    def test_a_program_that_has_left_the_job_is_awaited_if_it_outlives_its_wrapper(self):
-        driver = ("import subprocess, sys;"
-                  "subprocess.Popen(sys.argv[1:], start_new_session=True, close_fds=False); input()")
-        launcher = self.start("-n", 1, sys.executable, "-c", driver, *self.obedient_puppet)
-        puppets = launcher.events("joined", 1)
-        self.addCleanup(self.send_order, puppets, "exit 0")
-        self.order(launcher, puppets, "leave")
-        print(file=launcher.process.stdin, flush=True)
-        self.assertRaises(subprocess.TimeoutExpired, launcher.process.wait, 5)
-        self.assertTrue(is_alive(puppets[0]["pid"]))
-        self.order(launcher, puppets, "exit 0")
-        self.assertEqual(launcher.finish(), 0, launcher.errors)
-
-
 class NewWriter(LauncherTest):
     """The last rank goes, rank 0 is replaced later, and its replacement writes the file."""
 
@@ -1090,10 +949,10 @@ class ReusedId(LauncherTest):
             until kill -0 -$stranger; do sleep 0.1; done 2>/dev/null
             echo >cue; wait $launcher; code=$?
             kill $stranger; wait $stranger; echo $code $? $((stranger - rank))"""
-        launcher = self.start("-n", 2, "sh", "-c", rank, ONE_EPOCH,
+        launcher = self.start("-n", 2, "--exit-timeout", 3, "sh", "-c", rank, ONE_EPOCH,
                               prefix=["env", "--chdir", self.folder, *alone, "sh", "-c", script, "-"])
         launcher.finish()
-        self.assertEqual(launcher.remaining_lines(), ["done", "done", "0 143 0"], launcher.errors)
+        self.assertEqual(launcher.remaining_lines(), ["done", "done", "1 143 0"], launcher.errors)
 
 
 class UnusedSpares(LauncherTest):

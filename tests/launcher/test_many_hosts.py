@@ -58,9 +58,10 @@ class Meeting(LauncherTest):
             self.assertEqual(launcher.events("joined", 1)[0]["ip"], own_ip)
 
     def test_programs_that_never_join_end_when_they_like(self):
-        sleeper = ["sh", "-c", "sleep $((RELAY_RANK % 2))"]
+        sleeper = ["sh", "-c", "sleep $((RELAY_RANK % 2)); echo ended"]
         for launcher in [self.start_node(node, 3, "-n", 1, *sleeper) for node in range(3)]:
-            self.assertEqual((launcher.finish(), launcher.errors), (0, ""))
+            self.assertEqual((launcher.finish(), launcher.remaining_lines()), (1, ["ended"]))
+            self.assertRegex(launcher.errors, r"\Arelay: .* before it had joined.*\n\Z")
 
     def test_strangers_and_mistakes_are_turned_away_without_disturbing_the_meeting(self):
         common = ["-n", 1, *ENDLESS, PUPPET]

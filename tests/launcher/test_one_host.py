@@ -70,8 +70,9 @@ class Starting(LauncherTest):
 
     def test_a_program_that_never_joins_outlasts_the_timeout(self):
         launcher = self.start("-n", 3, "--startup-timeout", 3, "sh", "-c",
-                              "sleep $((RELAY_RANK * 5))")
-        self.assertEqual((launcher.finish(), launcher.errors), (0, ""))
+                              "sleep $((RELAY_RANK * 5)); echo ended")
+        self.assertEqual((launcher.finish(), launcher.remaining_lines()), (1, ["ended"] * 3))
+        self.assertRegex(launcher.errors, r"\Arelay: .*rank 0 .* before it had joined.*\n\Z")
 
 
 @unittest.skipIf(len(os.sched_getaffinity(0)) < 2, "needs two cores")

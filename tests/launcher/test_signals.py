@@ -68,6 +68,7 @@ class Signals(LauncherTest):
 
     def test_rank_0_reads_and_writes_a_terminal(self):
         script = '[ $RELAY_RANK = 1 ] || { read word && [ -t 1 ] && [ "$word" = hello ]; }'
+        script += f' && exec {PUPPET}'
         pid, terminal = pty.fork()
         if pid == 0:
             signal.alarm(PATIENCE_S)
@@ -80,8 +81,8 @@ class Signals(LauncherTest):
         pid, terminal = pty.fork()
         if pid == 0:
             signal.alarm(PATIENCE_S)
-            script = 'stty tostop; exec "$0" run -n 2 echo hello'
-            os.execve("/bin/sh", ["sh", "-c", script, RELAY], clean_environment())
+            script = 'stty tostop; exec "$0" run -n 2 "$1"'
+            os.execve("/bin/sh", ["sh", "-c", script, RELAY, PUPPET], clean_environment())
         self.addCleanup(os.close, terminal)
         self.assertEqual(os.waitpid(pid, 0)[1], 0)
 
@@ -119,12 +120,13 @@ class NothingLeftBehind(LauncherTest):
         self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["on", "on"]))
 
     def test_what_a_child_leaves_running_ends_with_the_job(self):
-        # Before its rank has joined, what is left may be the program itself.
-        for then, code in (('"$0" >/dev/null', 0), ("true", 1)):
-            launcher = self.start("-n", 2, "sh", "-c", "sleep 1000 & echo $!; " + then, PUPPET)
+        for then in ('"$0" >/dev/null', "true"):
+            launcher = self.start("-n", 2, "--exit-timeout", 2, "sh", "-c",
+                                  "sleep 1000 & echo $!; " + then, PUPPET)
             pids = launcher.lines(2)
-            self.assertEqual(launcher.finish(), code)
-            self.assertRegex(launcher.errors, "killing what ranks 0-1 on .* left running: sleep")
+            self.assertEqual(launcher.finish(), 1)
+            for pid in pids:
+                self.assertRegex(launcher.errors, f"killing what .* left running: .*process {pid} ")
             wait_until(lambda: not any(map(is_alive, pids)), "nothing is left")
 
 

@@ -55,11 +55,6 @@ void leave_the_launchers_group(const bootstrap::Ticket& ticket) {
   }
 }
 
-bool has_any_child() {
-  siginfo_t child{};
-  return ::waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0;
-}
-
 }  // namespace
 
 CannotRun::CannotRun(const std::string& program, int error_number)
@@ -73,10 +68,7 @@ std::string Exit::describe() const {
 }
 
 Children::Children(std::vector<std::string> command, const Signals& signals)
-    : command_(std::move(command)), signals_(signals) {
-  // Strangers could not be told from the children's orphans.
-  adopts_ = ::getpid() != 1 && !has_any_child() && ::prctl(PR_SET_CHILD_SUBREAPER, 1) == 0;
-}
+    : command_(std::move(command)), signals_(signals) {}
 
 Children::~Children() {
   signal_all(SIGKILL);
@@ -96,7 +88,7 @@ void Children::spawn(const bootstrap::Ticket& ticket, std::optional<int> core) {
   }
   if (pid == 0) become_child(ticket, core, launcher, lifeline, errors.writing_end);
   lifeline.let_go_of_far_end();
-  groups_.emplace(ticket.serial, Group{pid, std::move(lifeline)});
+  lifelines_.emplace(ticket.serial, std::move(lifeline));
   serial_of_[pid] = ticket.serial;
   if (!must_wait) {
     // Whichever of the two runs first, the group exists before it is signalled.
@@ -112,33 +104,25 @@ void Children::spawn(const bootstrap::Ticket& ticket, std::optional<int> core) {
 
 std::optional<Exit> Children::reap() {
   int status = 0;
-  for (pid_t pid = 0; (pid = ::waitpid(-1, &status, WNOHANG)) > 0;) {
-    // A shell that became the launcher by exec may have left it children of its own.
-    const auto child = serial_of_.extract(pid);
-    if (!child) continue;
-    const Group& group = groups_.at(child.mapped());
-    if (!group.lifeline.is_held() && (group.has_joined || ::kill(-pid, 0) != 0)) {
-      if (has_tried_to_join(child.mapped())) tried_to_join_.insert(child.mapped());
-      groups_.erase(child.mapped());
-    } else {
-      leaderless_.insert(child.mapped());
-    }
+  const pid_t pid = ::waitpid(-1, &status, WNOHANG);
+  if (pid <= 0) return std::nullopt;
+  leftovers_.note_reaped(pid);
+  const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+  Exit exit{Exit::orphan, pid, signal, signal != 0 ? 128 + signal : WEXITSTATUS(status)};
+  if (const auto child = serial_of_.extract(pid)) {
+    exit.serial = child.mapped();
+    if (!lifelines_.at(exit.serial).is_held()) lifelines_.erase(exit.serial);
+    leaderless_[pid] = exit.serial;
     reaped_with_zero_ = status == 0 ? pid : 0;
-    const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
-    return Exit{child.mapped(), pid, signal, signal != 0 ? 128 + signal : WEXITSTATUS(status)};
   }
-  return std::nullopt;
+  return exit;
 }
 
 void Children::forget_empty_groups() {
-  std::erase_if(leaderless_, [this](int serial) {
+  std::erase_if(leaderless_, [](const auto& group) {
     const auto exists = [](pid_t id) { return ::kill(id, 0) == 0 || errno != ESRCH; };
-    Group& group = groups_.at(serial);
     // The kernel gives the id to no new process while anything is left in the group.
-    group.is_empty =
-        !exists(-group.leader) || exists(group.leader) ||
-        (!group.has_joined && !group.lifeline.is_held() && !has_living_member(group.leader));
-    return group.is_empty;
+    return !exists(-group.first) || exists(group.first);
   });
 }
 
@@ -155,16 +139,14 @@ bool Children::is_ending_with_zero(pid_t pid) const {
   return fields && word == "0";
 }
 
-std::optional<int> Children::identify_caller(pid_t pid) {
+std::optional<int> Children::serial_of_process(pid_t pid) const {
   // Any local user may call, and must not keep the launcher reading /proc.
   constexpr int most_ancestors = 8;
   for (int step = 0; pid > 1 && step <= most_ancestors; ++step, pid = os::parent_of(pid)) {
-    has_orphan_called_ |= pid == ::getpid();
     const pid_t leader = ::getpgid(pid);
     if (const auto child = serial_of_.find(leader); child != serial_of_.end()) return child->second;
-    for (const int serial : leaderless_) {
-      if (groups_.at(serial).leader == leader) return serial;
-    }
+    if (const auto group = leaderless_.find(leader); group != leaderless_.end())
+      return group->second;
   }
   return std::nullopt;
 }
@@ -175,69 +157,6 @@ void Children::signal_all(int signal) const {
     const int effective = signal == SIGTSTP && ::getsid(pid) == pid ? SIGSTOP : signal;
     if (::kill(-pid, effective) != 0) ::kill(pid, effective);
   }
-}
-
-std::vector<Leftover> Children::kill_remains(const Exit& exit) {
-  if (::kill(-exit.pid, 0) != 0) return {};
-  std::vector<Leftover> remains = census_.find_leftovers({{exit.pid, exit.serial}});
-  std::erase_if(remains, [&](const Leftover& each) { return ::getpgid(each.pid) != exit.pid; });
-  ::kill(-exit.pid, SIGKILL);
-  return remains;
-}
-
-std::vector<Leftover> Children::leftovers() {
-  forget_empty_groups();
-  std::map<pid_t, int> tied;
-  for (const auto& [serial, group] : groups_) {
-    if (group.is_tied()) tied[group.leader] = serial;
-  }
-  return census_.find_leftovers(tied);
-}
-
-std::vector<Leftover> Children::all_leftovers(const std::set<int>& spared) {
-  forget_empty_groups();
-  std::vector<pid_t> stopped;
-  for (const auto& [serial, group] : groups_) {
-    if (!spared.contains(serial) && group.is_tied() && ::kill(-group.leader, SIGSTOP) == 0)
-      stopped.push_back(group.leader);
-  }
-  std::vector<Leftover> found = leftovers();
-  for (const pid_t leader : stopped) ::kill(-leader, SIGCONT);
-  std::erase_if(found, [&](const Leftover& each) { return spared.contains(each.serial); });
-  return found;
-}
-
-void Children::take_census(const std::vector<int>& serials) {
-  if (std::exchange(adopts_, false)) ::prctl(PR_SET_CHILD_SUBREAPER, 0);
-  std::map<pid_t, int> groups;
-  for (const int serial : serials) {
-    if (!groups_.contains(serial)) continue;
-    Group& group = groups_.at(serial);
-    group.has_joined = true;
-    if (!group.is_empty) groups[group.leader] = serial;
-  }
-  census_.take(groups);
-}
-
-bool Children::has_tried_to_join(int serial) const {
-  return tried_to_join_.contains(serial) ||
-         (groups_.contains(serial) && groups_.at(serial).lifeline.was_tugged());
-}
-
-bool Children::has_descendants(int serial) const {
-  if (!groups_.contains(serial)) return false;
-  const Group& group = groups_.at(serial);
-  return group.lifeline.is_held() || (!group.has_joined && leaderless_.contains(serial));
-}
-
-bool Children::has_orphans() const {
-  return adopts_ && serial_of_.empty() && has_any_child();
-}
-
-bool Children::has_descendants() const {
-  return has_orphans() || std::ranges::any_of(groups_, [this](const auto& entry) {
-           return has_descendants(entry.first);
-         });
 }
 
 void Children::become_child(const bootstrap::Ticket& ticket, std::optional<int> core,

@@ -8,7 +8,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -34,7 +33,9 @@ class CannotRun : public Error {
 
 /// How a child ended.
 struct Exit {
-  /// From its ticket.
+  static constexpr int orphan = -1;
+
+  /// From its ticket. It is `orphan` for a process that the launcher did not start.
   int serial = 0;
   pid_t pid = 0;
   /// Zero if it exited by itself.
@@ -61,43 +62,14 @@ class Children {
   void forget_empty_groups();
   /// For a process that has closed its files as it ends, or that reap() has just returned.
   bool is_ending_with_zero(pid_t pid) const;
-  /// For a process that has called the launcher: the serial of the child in whose group it is, or
-  /// one of its ancestors.
-  std::optional<int> identify_caller(pid_t pid);
+  /// The serial of the child in whose group that process is, or one of its ancestors.
+  std::optional<int> serial_of_process(pid_t pid) const;
   bool is_empty() const { return serial_of_.empty(); }
 
   void signal_all(int signal) const;
-  /// Kills what is left of the group of a child that has just been reaped, and returns that.
-  std::vector<Leftover> kill_remains(const Exit& exit);
-  /// Whether anything that the children started is still running, and holds a lifeline or may be a
-  /// program that has yet to join.
-  bool has_descendants() const;
-  bool has_descendants(int serial) const;
-  /// Those of them that would die with the launcher, or may have a program's output.
-  std::vector<Leftover> leftovers();
-  /// The same, but none is missed for being forked during the look: it stops the groups for a
-  /// moment. Those of the children in `spared` are neither stopped nor reported.
-  std::vector<Leftover> all_leftovers(const std::set<int>& spared = {});
-  /// Notes what runs beside the programs of these children, which have just enrolled.
-  void take_census(const std::vector<int>& serials);
-  /// Whether a program of that child's has called Job::join(), whatever came of it.
-  bool has_tried_to_join(int serial) const;
-  /// Whether no program has joined, though something that is in no child's group has tried or may.
-  bool has_detached_program() const { return adopts_ && (has_orphan_called_ || has_orphans()); }
+  const Leftovers& leftovers() const { return leftovers_; }
 
  private:
-  struct Group {
-    pid_t leader = 0;
-    os::Lifeline lifeline;
-    /// A daemon that has left it may still hold the lifeline.
-    bool is_empty = false;
-    /// Until then anything in it may be the program, since a wrapper may have closed the lifeline.
-    bool has_joined = false;
-
-    bool is_tied() const { return !is_empty && (!has_joined || lifeline.is_held()); }
-  };
-
-  bool has_orphans() const;
   [[noreturn]] void become_child(const bootstrap::Ticket& ticket, std::optional<int> core,
                                  pid_t launcher, const os::Lifeline& lifeline,
                                  const os::Descriptor& error_pipe);
@@ -105,19 +77,13 @@ class Children {
   std::vector<std::string> command_;
   const Signals& signals_;
   std::unordered_map<pid_t, int> serial_of_;
-  /// By serial. One may outlast its leader.
-  std::map<int, Group> groups_;
-  /// The serials of those that have, and are not known to be empty.
-  std::set<int> leaderless_;
-  /// Of the groups that have gone.
-  std::set<int> tried_to_join_;
+  /// By serial. One is kept for as long as anything holds it, since closing it kills.
+  std::map<int, os::Lifeline> lifelines_;
+  /// The serials of the groups that have outlasted their leaders, and are not known to be empty.
+  std::map<pid_t, int> leaderless_;
   /// The last to be reaped, if its code was 0.
   pid_t reaped_with_zero_ = 0;
-  /// Until a program has joined, the children's orphans become this process's children. Nothing
-  /// else shows one that has neither its group nor its lifeline.
-  bool adopts_ = false;
-  bool has_orphan_called_ = false;
-  Census census_;
+  Leftovers leftovers_;
   int spawned_count_ = 0;
 };
 

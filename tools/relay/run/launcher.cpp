@@ -22,18 +22,12 @@ constexpr Duration time_to_leave = 3s;
 constexpr Duration time_to_wake = 10s;
 /// Nothing happens as a process passes the pause limit.
 constexpr Duration hang_poll = 1s;
-/// From SIGTERM to SIGKILL, and for what the children leave running.
+/// From SIGTERM to SIGKILL, and for what the children leave running before it is spoken of.
 constexpr Duration time_to_clean_up = 2s;
 /// Processes that stop on one error end within this, and get one line that won't bury the error.
 constexpr Duration time_to_gather_exits = 1s;
-/// For what may have a program's output. A filter can hang, and the launcher must end.
-constexpr Duration time_to_filter = 30s;
-/// For what sleeps. Only time tells a monitor from a fork or a helper that has yet to do its work.
-constexpr Duration time_to_begin_work = 10s;
-/// A rank's helpers are at work until they were asleep this many times more often than awake.
-constexpr int looks_asleep = 5;
-/// Each look goes through all of /proc.
-constexpr Duration leftover_poll = 200ms;
+/// A line names no more processes than this.
+constexpr std::size_t most_named = 8;
 
 insight::Incident incident_now(const Roster& roster, Failure failure) {
   for (Rank& rank : failure.lost) rank = roster.members[rank].launch_rank;
@@ -66,7 +60,9 @@ int Launcher::run() {
     dismiss_stragglers(Clock::now());
   }
   const std::future<void> passing_on = pass_on_statistics();
-  let_descendants_finish();
+  const Time ranks_ended = Clock::now();
+  await_leftovers(ranks_ended + std::min(time_to_clean_up, options_.exit_timeout),
+                  /*heeds_signals=*/false);
   const int code = exit_code();
   // The survivors may need this node's vote. One other node, which has had its time, is a quorum
   // by itself once this one has left.
@@ -76,14 +72,11 @@ int Launcher::run() {
   add_crashes_to_statistics();
   leave(code == 0);
   disown_other_statistics(code != 0);
-  if (code == 0 && !await_programs()) return 128 + *ending_signal_;
-  const std::vector<Leftover> unfinished = code == 0 ? await_helpers() : std::vector<Leftover>{};
-  // They may keep a filter's input from ending.
-  kill_leftovers(unfinished);
-  await_filters();
-  const bool is_whole = give_up_on_leftovers(unfinished, code != 0);
-  if (code != 0 || is_whole) return code;
-  return ending_signal_ ? 128 + *ending_signal_ : 1;
+  const bool has_killed = end_leftovers(ranks_ended + options_.exit_timeout);
+  if (code != 0) return code;
+  if (has_killed) return ending_signal_ ? 128 + *ending_signal_ : 1;
+  // A program may have failed during the wait.
+  return exit_code();
 }
 
 Agent::Config Launcher::agent_config() {
@@ -101,9 +94,8 @@ Agent::Config Launcher::agent_config() {
   config.rendezvous.node.identity = bootstrap::JobIdentity::of(options_.command);
   config.rendezvous.node.rendezvous = options_.address.to_string();
   config.rendezvous.node.turn = history_.turn();
-  config.on_enrolled = [this](int serial) { take_census(serial); };
   config.is_ending_with_zero = [this](pid_t pid) { return children_.is_ending_with_zero(pid); };
-  config.serial_of_process = [this](pid_t pid) { return children_.identify_caller(pid); };
+  config.serial_of_process = [this](pid_t pid) { return children_.serial_of_process(pid); };
   if (options_.node_rank == 0) config.rendezvous_listener = options_.address.listen();
   return config;
 }
@@ -168,25 +160,17 @@ void Launcher::spawn(const Post& post, bool is_applicant) {
   if (post.core) ticket.pinned_cores = static_cast<int>(cores_.size());
   posts_.push_back(post);
   is_running_.push_back(false);
-  is_counted_.push_back(false);
   children_.spawn(ticket, post.core);
   is_running_.back() = true;
 }
 
-/// One look through /proc serves all that have enrolled.
-void Launcher::take_census(int serial) {
-  if (is_counted_[serial]) return;
-  std::vector<int> serials;
-  for (int each = 0; each < std::ssize(posts_); ++each) {
-    if (is_counted_[each] || !agent_.program(each).has_joined) continue;
-    is_counted_[each] = true;
-    serials.push_back(each);
-  }
-  children_.take_census(serials);
-}
-
 void Launcher::reap_children() {
   while (const auto exit = children_.reap()) {
+    if (exit->serial == Exit::orphan) {
+      note_orphans_exit(*exit);
+      continue;
+    }
+    if (is_dismissing_) dismissed_.insert(exit->serial);
     agent_.note_exit(exit->serial, exit->describe());
     is_running_[exit->serial] = false;
     exits_.push_back(*exit);
@@ -199,11 +183,28 @@ void Launcher::reap_children() {
     const bool is_job_ending = ending_signal_ || is_dismissing_;
     if (exit->signal != 0 && !is_job_ending &&
         posts_[exit->serial].restarts < options_.max_restarts) {
-      // If it was a wrapper, its program must not run on beside the replacement.
-      report_killing(children_.kill_remains(*exit));
+      kill_remains(*exit);
       to_replace_.push_back(exit->serial);
     }
   }
+}
+
+/// No wrapper is left to pass on the exit code of a program that has outlived its own.
+void Launcher::note_orphans_exit(const Exit& exit) {
+  if (exit.code == 0) return;
+  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
+    if (agent_.program(serial).caller == exit.pid) failed_as_orphans_.insert(serial);
+  }
+}
+
+/// If it was a wrapper, its program must not run on beside the replacement.
+void Launcher::kill_remains(const Exit& exit) const {
+  if (::kill(-exit.pid, 0) != 0) return;
+  if (const std::vector<pid_t> remains = living_members_of(exit.pid); !remains.empty()) {
+    os::write_log_line(concat("killing what rank ", posts_[exit.serial].launch_rank, " on ",
+                              os::host_name(), " left running: ", describe(remains)));
+  }
+  ::kill(-exit.pid, SIGKILL);
 }
 
 void Launcher::report_exits() {
@@ -349,11 +350,11 @@ void Launcher::report_dismissal(const Patience& patience) const {
                             to_seconds(patience.time), " s: ", patience.reason));
 }
 
-/// A wrapper's program or a filter on its output may still be finishing. The poller reports
-/// neither.
-void Launcher::let_descendants_finish() {
-  const Time limit = Clock::now() + time_to_clean_up;
-  while (Clock::now() < limit && children_.has_descendants()) wait_and_step(Clock::now() + 5ms);
+/// The last of them to end is a child by then, so its end wakes the poller.
+void Launcher::await_leftovers(Time limit, bool heeds_signals) {
+  while (Clock::now() < limit && !(heeds_signals && ending_signal_) &&
+         children_.leftovers().exist())
+    wait_and_step(limit);
 }
 
 bool Launcher::is_crash(const Exit& exit) const {
@@ -504,169 +505,44 @@ void Launcher::leave(bool ended_well) {
   }
 }
 
-/// One that has left the job and outlives its wrapper may have yet to write its output, and would
-/// die with the launcher. Returns false if a signal ends the wait.
-bool Launcher::await_programs() {
-  for (const Exit& exit : exits_) {
-    const pid_t program = agent_.program(exit.serial).caller;
-    const Rank rank = posts_[exit.serial].launch_rank;
-    // The variable tells it from a stranger that has got its id since.
-    const auto is_running = [&] {
-      return children_.has_descendants(exit.serial) && !os::has_ended(program) &&
-             os::was_started_with(program, concat("RELAY_RANK=", rank));
-    };
-    if (program == 0 || program == exit.pid || !has_ended_well(exit) || is_forgiven(exit.serial) ||
-        agent_.standing(exit.serial).is_applicant || !is_running())
-      continue;
-    os::write_log_line(concat("waiting for the program of rank ", rank, " on ", os::host_name(),
-                              ", which has left the job and outlives its wrapper"));
-    while (is_running()) {
-      if (ending_signal_) return false;
-      wait_and_step(Clock::now() + leftover_poll);
-    }
+/// Gives them until `limit`, or a signal. Returns whether it had to kill any.
+bool Launcher::end_leftovers(Time limit) {
+  const Leftovers& leftovers = children_.leftovers();
+  reap_children();
+  if (!leftovers.exist()) return false;
+  if (Clock::now() < limit && !ending_signal_) {
+    os::write_log_line(concat("the ranks on ", os::host_name(), " have ended. Waiting for ",
+                              describe(leftovers.list()), ", for up to ",
+                              to_seconds(options_.exit_timeout), " s"));
+    await_leftovers(limit, /*heeds_signals=*/true);
+    if (!leftovers.exist()) return false;
   }
+  os::write_log_line(concat("the job is not complete: killing what the ranks on ", os::host_name(),
+                            " left running: ", describe(leftovers.list()),
+                            ". A script must end what it starts, or wait for it. For what only "
+                            "needs more time, raise --exit-timeout"));
+  // One may be another user's, or be stuck in the kernel.
+  const Time last_try = Clock::now() + time_to_clean_up;
+  while (leftovers.exist() && Clock::now() < last_try) {
+    leftovers.kill_orphans();
+    wait_and_step(Clock::now() + 5ms);
+  }
+  if (leftovers.exist()) os::write_log_line("could not end " + describe(leftovers.list()));
   return true;
 }
 
-/// Anything may have been given the output, through a file or a socket or by fork(). Returns those
-/// that it could not wait for, and that were not seen to be idle.
-std::vector<Leftover> Launcher::await_helpers() {
-  const Time start = Clock::now();
-  // By serial. Once it is zero after the time to begin, it stays so.
-  std::map<int, int> wakefulness;
-  for (bool has_said_so = false;; has_said_so = true) {
-    const bool may_begin = Clock::now() < start + time_to_begin_work;
-    std::vector<Leftover> helpers = children_.leftovers();
-    // One that has ended meanwhile must not pass for asleep.
-    std::set<pid_t> at_work;
-    std::erase_if(helpers, [&](const Leftover& each) {
-      if (!is_at_work(each)) return os::has_ended(each.pid);
-      at_work.insert(each.pid);
-      return false;
-    });
-    // One that keeps forking and ending slips through that look. The next stops a group, which
-    // wakes its sleepers, so it is only for those that seem to have nothing left to do.
-    std::set<int> seen;
-    for (const Leftover& each : helpers) {
-      if (each.program != "sleep") seen.insert(each.serial);
-    }
-    std::ranges::copy(children_.all_leftovers(seen), std::back_inserter(helpers));
-    // Whatever comes after a `sleep` is up to its script, which is a leftover too.
-    std::erase_if(helpers, [&](const Leftover& each) {
-      return each.role == Role::receiver || each.program == "sleep" ||
-             !agent_.program(each.serial).has_joined || is_forgiven(each.serial);
-    });
-    std::map<int, bool> is_awake;
-    for (const Leftover& helper : helpers)
-      is_awake[helper.serial] |= !seen.contains(helper.serial) || at_work.contains(helper.pid);
-    for (const auto& [serial, awake] : is_awake) {
-      int& level = wakefulness[serial];
-      if (may_begin || level > 0) level = std::clamp(level + (awake ? 1 : -1), 0, looks_asleep);
-    }
-    std::erase_if(helpers, [&](const Leftover& each) {
-      return !may_begin && wakefulness[each.serial] == 0 && !each.may_hold_output;
-    });
-    if (helpers.empty() || ending_signal_ || Clock::now() >= start + time_to_filter) return helpers;
-    if (!has_said_so) {
-      os::write_log_line(concat("the ranks on ", os::host_name(), " have ended. Waiting for ",
-                                describe(helpers), ", for ", to_seconds(time_to_begin_work),
-                                " s if idle. A script that ends its monitors saves that time"));
-    }
-    const Time next_look = Clock::now() + leftover_poll;
-    while (Clock::now() < next_look) wait_and_step(next_look);
+/// Such as "sort (process 312 of rank 0), gzip (process 313) and 6 more".
+std::string Launcher::describe(const std::vector<pid_t>& processes) const {
+  if (processes.empty()) return "a process that /proc does not show";
+  const std::size_t named = std::min(processes.size(), most_named);
+  std::string text;
+  for (std::size_t index = 0; index < named; ++index) {
+    const pid_t pid = processes[index];
+    const std::optional<int> serial = children_.serial_of_process(pid);
+    text += concat(index > 0 ? ", " : "", os::program_of(pid), " (process ", pid,
+                   serial ? concat(" of rank ", posts_[*serial].launch_rank) : "", ')');
   }
-}
-
-/// As a shell waits for a pipeline: sort or a compressor may do most of its work only now.
-void Launcher::await_filters() {
-  const Time limit = Clock::now() + time_to_filter;
-  const auto those_in = [](Role role, std::vector<Leftover> leftovers) {
-    std::erase_if(leftovers, [&](const Leftover& leftover) { return leftover.role != role; });
-    return leftovers;
-  };
-  // A monitor that shares a rank's output would keep a filter's input from ending.
-  const std::vector<Leftover> first = children_.leftovers();
-  if (!those_in(Role::receiver, first).empty()) kill_leftovers(those_in(Role::bystander, first));
-
-  bool has_said_so = false;
-  // One look may fall between a filter's end and the moment that the next one's input closes.
-  for (int looks_in_vain = 0; looks_in_vain < 2 && !ending_signal_;) {
-    if (Clock::now() >= limit) return;
-    std::vector<Leftover> filters = those_in(Role::receiver, children_.leftovers());
-    // One that keeps forking and ending slips through that look.
-    if (filters.empty()) filters = those_in(Role::receiver, children_.all_leftovers());
-    if (!filters.empty() && !std::exchange(has_said_so, true)) {
-      os::write_log_line(concat("the ranks on ", os::host_name(), " have ended. Waiting for ",
-                                describe(filters), " to finish with their output, for up to ",
-                                to_seconds(time_to_filter), " s"));
-    }
-    looks_in_vain = filters.empty() ? looks_in_vain + 1 : 0;
-    const Time next_look = Clock::now() + leftover_poll;
-    while (Clock::now() < next_look && (!filters.empty() || children_.has_descendants()))
-      wait_and_step(next_look);
-  }
-  // What came after a filter in its script gets the usual time.
-  if (has_said_so) let_descendants_finish();
-}
-
-/// Returns whether the job is whole without them.
-bool Launcher::give_up_on_leftovers(const std::vector<Leftover>& unfinished, bool has_failed) {
-  const auto complain = [&](int serial, const std::string& what) {
-    os::write_log_line(concat("the job is not complete: rank ", posts_[serial].launch_rank,
-                              " left ", what,
-                              ". A script must wait for what it starts, or end it"));
-    return false;
-  };
-  // It may be the program itself, in any process group. That may even have failed since.
-  const auto came_too_late = [&](int serial) {
-    return !has_failed &&
-           (children_.has_tried_to_join(serial) || agent_.program(serial).has_called_in_vain);
-  };
-  std::optional<int> late;
-  for (int serial = 0; serial < std::ssize(posts_) && !late; ++serial) {
-    if ((children_.has_descendants(serial) || came_too_late(serial)) &&
-        !agent_.program(serial).has_joined && !agent_.standing(serial).is_applicant &&
-        !is_forgiven(serial))
-      late = serial;
-  }
-  std::vector<Leftover> tied;
-  std::vector<Leftover> holders = unfinished;
-  for (const Leftover& leftover : children_.all_leftovers()) {
-    if (!leftover.has_strayed) tied.push_back(leftover);
-    if (leftover.may_hold_output && !is_forgiven(leftover.serial)) holders.push_back(leftover);
-  }
-  kill_leftovers(tied);
-  if (late) return complain(*late, "a process running before it had joined");
-  if (!has_failed && children_.has_detached_program()) {
-    os::write_log_line(
-        concat("the job is not complete: a rank on ", os::host_name(),
-               " detached a process before it had joined. A script must wait for what it starts"));
-    return false;
-  }
-  for (const Exit& exit : exits_) {
-    const Agent::Program program = agent_.program(exit.serial);
-    if (!has_failed && program.has_joined && program.process_id != exit.pid &&
-        program.has_called_in_vain && !agent_.standing(exit.serial).is_applicant &&
-        !is_forgiven(exit.serial))
-      return complain(exit.serial, "a second program running, which could not join");
-  }
-  if (holders.empty()) return true;
-  return complain(holders.front().serial,
-                  describe({holders.front()}) + " running, which may have held its output");
-}
-
-void Launcher::kill_leftovers(const std::vector<Leftover>& leftovers) const {
-  report_killing(leftovers);
-  for (const Leftover& leftover : leftovers) ::kill(leftover.pid, SIGKILL);
-}
-
-void Launcher::report_killing(const std::vector<Leftover>& leftovers) const {
-  if (leftovers.empty()) return;
-  std::set<Rank> ranks;
-  for (const Leftover& leftover : leftovers) ranks.insert(posts_[leftover.serial].launch_rank);
-  os::write_log_line(concat("killing what ",
-                            list_named("rank", std::vector(ranks.begin(), ranks.end())), " on ",
-                            os::host_name(), " left running: ", describe(leftovers)));
+  return named < processes.size() ? concat(text, " and ", processes.size() - named, " more") : text;
 }
 
 int Launcher::exit_code() const {
@@ -696,16 +572,20 @@ bool Launcher::has_ended_well(const Exit& exit) const {
 const char* Launcher::shortcoming_of(const Exit& exit) const {
   const Agent::Program program = agent_.program(exit.serial);
   if (!program.has_joined) {
-    const bool has_tried = program.has_called_in_vain || children_.has_tried_to_join(exit.serial);
-    return has_tried ? "its program could not join" : nullptr;
+    return program.has_called_in_vain
+               ? "its program could not join"
+               : "it ended before it had joined. A wrapper must wait for its program. Start one "
+                 "that does not call Job::join(), as with --help, without `relay run`";
   }
   if (agent_.standing(exit.serial).has_failed) return "it had been told of a failure";
   if (program.has_unfinished_epoch) return "its program did not finish an epoch that it began";
   if (program.process_id != exit.pid && !program.has_chosen_to_end)
     return "that was a wrapper, and its program neither left the job nor called exit()";
-  if (program.process_id != exit.pid && program.has_called_in_vain)
-    return "that was a wrapper, and a second program in it could not join. Give each its own "
-           "`relay run`";
+  if (program.has_called_in_vain)
+    return "a second program in it could not join. Give each its own `relay run`";
+  if (failed_as_orphans_.contains(exit.serial))
+    return "that was a wrapper, and its program outlived it and then failed";
+  if (dismissed_.contains(exit.serial)) return "the launcher had to end it";
   return nullptr;
 }
 

@@ -4,6 +4,7 @@
 
 #include <future>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "agent/agent.hpp"
@@ -46,8 +47,9 @@ class Launcher {
 
   void start_children();
   void spawn(const Post& post, bool is_applicant);
-  void take_census(int serial);
   void reap_children();
+  void note_orphans_exit(const Exit& exit);
+  void kill_remains(const Exit& exit) const;
   void report_exits();
   void replace_the_dead();
   bool has_running_member() const;
@@ -60,7 +62,7 @@ class Launcher {
   void dismiss_stragglers(Time now);
   std::optional<Patience> patience_with_stragglers() const;
   void report_dismissal(const Patience& patience) const;
-  void let_descendants_finish();
+  void await_leftovers(Time limit, bool heeds_signals);
   bool is_crash(const Exit& exit) const;
   void tell_other_launchers(const Exit& exit);
   std::string job_name() const;
@@ -71,12 +73,8 @@ class Launcher {
   void add_crashes_to_statistics() const;
   void disown_other_statistics(bool has_failed) const;
   void leave(bool ended_well);
-  bool await_programs();
-  std::vector<Leftover> await_helpers();
-  void await_filters();
-  bool give_up_on_leftovers(const std::vector<Leftover>& unfinished, bool has_failed);
-  void kill_leftovers(const std::vector<Leftover>& leftovers) const;
-  void report_killing(const std::vector<Leftover>& leftovers) const;
+  bool end_leftovers(Time limit);
+  std::string describe(const std::vector<pid_t>& processes) const;
 
   int exit_code() const;
   bool has_ended_well(const Exit& exit) const;
@@ -93,10 +91,9 @@ class Launcher {
   Agent agent_;
   Children children_;
 
-  /// These three are by serial.
+  /// These two are by serial.
   std::vector<Post> posts_;
   std::vector<bool> is_running_;
-  std::vector<bool> is_counted_;
   /// In the order that they happened.
   std::vector<Exit> exits_;
   /// The last of them, which have not been reported, and when that is due.
@@ -104,6 +101,10 @@ class Launcher {
   Time report_due_ = never;
   /// Serials of the killed, until it is known whether the job formed.
   std::vector<int> to_replace_;
+  /// Serials of those that the launcher had to end.
+  std::set<int> dismissed_;
+  /// Serials of those whose program outlived its wrapper, and did not exit with 0.
+  std::set<int> failed_as_orphans_;
 
   std::optional<int> ending_signal_;
   bool has_reported_failure_ = false;

@@ -1,73 +1,38 @@
-// What is still running of what the children started, according to /proc.
-//
-// A filter that has read all its input looks like a monitor by the time that its rank has ended. So
-// they are told apart earlier, while the rank's program waits to be let into the job.
+// What the ranks have left running. The launcher adopts every orphan below it, so once the ranks
+// have been reaped, something is left exactly if it still has a child. No process can hide from
+// that, and none is judged by what it does. See journal/91-what-exit-code-0-means.md.
 #pragma once
 
 #include <sys/types.h>
 
-#include <cstdint>
-#include <map>
-#include <optional>
 #include <set>
-#include <string>
 #include <vector>
 
 namespace relay::tool {
 
-enum class Role {
-  /// It came after the program had joined, or the program never did.
-  unknown,
-  /// It was there before, and no pipe led to it from the program: a monitor, say.
-  bystander,
-  /// It may have been given the program's output, or works for a process that was.
-  receiver,
-};
-
-struct Leftover {
-  /// Of the child that it descends from.
-  int serial = 0;
-  pid_t pid = 0;
-  std::string program;
-  Role role = Role::unknown;
-  /// It is a receiver, or its role is unknown and it holds a pipe, or writes to a file, that it did
-  /// not get from the launcher. A fork of the program has all of that one's files whether it uses
-  /// them or not, so they don't count.
-  bool may_hold_output = false;
-  /// It is in a process group of its own, so it can outlive the launcher.
-  bool has_strayed = false;
-};
-
-/// Each function takes process groups, with the serial of each.
-class Census {
+class Leftovers {
  public:
-  /// Their programs have enrolled, and can't have ended by choice yet.
-  void take(const std::map<pid_t, int>& groups);
-  /// What is in them, and any receiver that has strayed from its group.
-  std::vector<Leftover> find_leftovers(const std::map<pid_t, int>& groups);
+  /// Makes this process adopt orphans. Call it before the first rank starts.
+  Leftovers();
+
+  void note_reaped(pid_t child) { inherited_.erase(child); }
+
+  // These are for when every rank has been reaped. An orphan counts until it has been reaped too.
+
+  bool exist() const;
+  /// The orphans and their descendants, as far as /proc shows them.
+  std::vector<pid_t> list() const;
+  /// Kills the orphans and their process groups. That may make new orphans.
+  void kill_orphans() const;
 
  private:
-  struct Entry {
-    int serial = 0;
-    /// Tells it from a later process with the same id.
-    std::uint64_t start_time = 0;
-    Role role = Role::unknown;
-    /// Of a fork of the program: how much it had written at the last look.
-    std::optional<std::uint64_t> bytes_written;
-  };
+  bool is_stranger(pid_t child) const;
+  std::vector<pid_t> orphans() const;
 
-  std::map<pid_t, Entry> entries_;
-  /// Those that the programs had open as they joined.
-  std::set<std::pair<dev_t, ino_t>> programs_files_;
+  /// From a shell that became the launcher by exec, such as the `tee` of `> >(tee log)`.
+  std::set<pid_t> inherited_;
 };
 
-/// Whether that process group has any but zombies, which may never be reaped.
-bool has_living_member(pid_t group);
-
-/// Whether any of its threads is running, waits for a core, or waits for a disk.
-bool is_at_work(const Leftover& leftover);
-
-/// Such as "sort (process 312), gzip (process 313) and 6 more".
-std::string describe(const std::vector<Leftover>& leftovers);
+std::vector<pid_t> living_members_of(pid_t group);
 
 }  // namespace relay::tool
