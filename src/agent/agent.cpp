@@ -49,7 +49,6 @@ Agent::Agent(os::Poller& poller, Config config, Time now)
                                     : concat("relay-agent-", std::hex, id_)),
       server_(open_server(poller, config)),
       client_(poller, config.rendezvous, now),
-      on_enrolled_(std::move(config.on_enrolled)),
       is_ending_with_zero_(std::move(config.is_ending_with_zero)),
       serial_of_process_(std::move(config.serial_of_process)) {
   if (!is_side_process_) return;
@@ -394,7 +393,6 @@ void Agent::answer(int serial) {
   if (guest.told == Told::reached && core_) give(Told::ticket, ticket_for(serial));
   if (roster() == nullptr || !guest.ledger) return;
   const std::optional<int> generation = roster()->generation;
-  if (on_enrolled_) on_enrolled_(serial);
   std::vector<int> store;
   if (guest.has_statistics && statistics_->store.memory())
     store.push_back(statistics_->store.memory().number());

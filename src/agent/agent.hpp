@@ -26,8 +26,6 @@ class Agent {
     /// Under another launcher: where processes call, and how many the job has.
     std::optional<os::Socket> local_listener;
     std::optional<int> job_size;
-    /// Called with its serial just before a process is told that it has enrolled.
-    std::function<void(int)> on_enrolled;
     /// Whether the process with that id is known to have the exit code 0.
     std::function<bool(int)> is_ending_with_zero;
     /// The serial of the ticket that the process with that id has inherited, if it is known.
@@ -166,7 +164,6 @@ class Agent {
   /// Takes over from the client once the job has formed, for launchers that return.
   std::optional<bootstrap::RendezvousWatch> watch_;
   std::optional<Reception> reception_;
-  std::function<void(int)> on_enrolled_;
   std::function<bool(int)> is_ending_with_zero_;
   std::function<std::optional<int>(int)> serial_of_process_;
 

@@ -5,7 +5,6 @@
 #include "bootstrap/launch.hpp"
 #include "bootstrap/rank_history.hpp"
 #include "job/process.hpp"
-#include "os/lifeline.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -24,8 +23,6 @@ Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generatio
 Job Job::join(const JobOptions& options) {
   bootstrap::note_wish_to_join();
   try {
-    // A wrapper may hide from `relay run` that what follows has failed.
-    if (bootstrap::Ticket::from_environment()) os::Lifeline::tug();
     auto process = std::make_shared<Process>(options);
     auto generation = process->join();
     return {std::move(process), std::move(generation)};

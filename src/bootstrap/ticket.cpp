@@ -7,7 +7,6 @@
 
 #include "link/checksum.hpp"
 #include "os/environment.hpp"
-#include "os/lifeline.hpp"
 #include "os/socket.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
@@ -49,7 +48,6 @@ void show_failure_to_join() noexcept {
   try {
     const auto text = os::text_from_environment(ticket_variable);
     if (!text) return;
-    os::Lifeline::tug();
     // The call needs no more than this, and the rest may be spoilt or the secret withheld.
     Ticket ticket;
     if (!(in_plain_locale(std::istringstream{*text}) >> ticket.launch_rank >> ticket.job_size >>
@@ -62,7 +60,7 @@ void show_failure_to_join() noexcept {
     pollfd answer{.fd = call.descriptor().number(), .events = POLLIN};
     ::poll(&answer, 1, -1);
   } catch (const std::exception&) {
-    // No descriptor is free. The lifeline has had its sign.
+    // No descriptor is free.
     return;
   }
 }

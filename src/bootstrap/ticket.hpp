@@ -40,7 +40,7 @@ struct Ticket {
 };
 
 /// Leaves `relay run` a sign that a join has failed, if it started this process. A wrapper may hide
-/// the exit code and close the lifeline. It waits for a paused launcher, as the join would have.
+/// the exit code. It waits for a paused launcher, as the join would have.
 void show_failure_to_join() noexcept;
 
 /// The agent that has a local socket of that name.

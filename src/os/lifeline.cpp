@@ -20,7 +20,6 @@ namespace {
 constexpr const char* descriptor_variable = "RELAY_LIFELINE";
 /// Shell scripts take the numbers below this for themselves.
 constexpr int lowest_number = 10;
-constexpr char tug_sign = 1;
 
 std::optional<int> inherited_end() {
   const auto number = count_from_environment(descriptor_variable);
@@ -58,15 +57,6 @@ void Lifeline::tie_own_group() const {
 bool Lifeline::is_held() const {
   pollfd end{.fd = near_end_.number()};
   return ::poll(&end, 1, 0) <= 0;
-}
-
-bool Lifeline::was_tugged() const {
-  char first = 0;
-  return ::recv(near_end_.number(), &first, 1, MSG_PEEK | MSG_DONTWAIT) == 1 && first == tug_sign;
-}
-
-void Lifeline::tug() {
-  if (const auto end = inherited_end()) ::send(*end, &tug_sign, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 /// It makes a lifeline of its own, and sends the near end along the inherited one. The launcher

@@ -24,12 +24,7 @@ class Lifeline {
   void let_go_of_far_end() { far_end_.close(); }
   /// Whether any process still holds the far end.
   bool is_held() const;
-  /// Whether one of them has called tug().
-  bool was_tugged() const;
 
-  /// Leaves a sign on the lifeline that this process has inherited, if it has. That needs no free
-  /// descriptor and no valid setting.
-  static void tug();
   /// Ties this process if it has inherited a lifeline but left the tied group, as it does under
   /// `timeout` or a debugger. The tie lasts until the process ends.
   static void tie_if_strayed();
