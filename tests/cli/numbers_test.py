@@ -28,7 +28,7 @@ class Numbers(unittest.TestCase):
         return result.stdout
 
     def test_a_leading_zero_does_not_change_the_size_of_a_job(self):
-        sizes = self.output_of("relay run -n 010 printenv RELAY_SIZE")
+        sizes = run("relay run -n 010 printenv RELAY_SIZE").stdout
         self.assertEqual(sizes.split(), ["10"] * 10)
 
     def test_a_node_rank_may_be_cut_from_a_host_name(self):

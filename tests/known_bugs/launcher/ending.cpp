@@ -33,10 +33,4 @@ int main(int argc, char** argv) {
   }
   while (how == "linger-for-ever") ::pause();
   if (how == "crash-at-exit") job.leave(), std::exit(0);
-  if (how == "fork" && ::fork() == 0) {
-    ::sleep(40);
-    std::puts("the result");
-    std::fflush(stdout);
-    ::_exit(0);
-  }
 }
