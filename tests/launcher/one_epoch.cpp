@@ -64,6 +64,10 @@ int main(int argc, char** argv) {
   if (is_told("only-make")) ::sleep(2);
   relay::Conveyor<int> conveyor{job};
   if (argc > 1 && argv[1] == std::string{"only-make"}) return job.failure() ? 3 : 0;
+  if (is_told("hang-until-ended")) {
+    std::signal(SIGTERM, [](int) { std::_Exit(0); });
+    while (true) ::pause();
+  }
   if (is_told("slow")) {
     std::puts("joined");
     std::fflush(stdout);

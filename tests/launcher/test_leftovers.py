@@ -153,6 +153,13 @@ class Killed(ScriptTest):
         self.assertEqual(launcher.finish(), 5)
         self.assertIn("killing what", launcher.errors)
 
+    def test_a_rank_that_has_to_be_ended_fails_although_it_then_exits_with_0(self):
+        others, alone = [self.start_node(node, 2, "-n", 2 - node, "--pause-limit", 5, ONE_EPOCH,
+                                         "hang-until-ended", 2, REGROUP="minority",
+                                         RELAY_JOB_NAME=self.folder.name) for node in range(2)]
+        self.assertEqual((others.finish(), alone.finish()), (0, 1), alone.errors)
+        self.assertIn("the launcher had to end it", alone.errors)
+
     def test_it_names_a_filter_that_it_kills_for_a_restart(self):
         launcher = self.start("-n", 2, "--restart", "bash", "-c", 'exec "$@" > >(cat; sleep 1000)',
                               "bash", *self.obedient_puppet)
