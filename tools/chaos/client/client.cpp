@@ -41,11 +41,12 @@ Lineup lineup_of(const relay::Job& job) {
   return lineup;
 }
 
-void fork_idle_child(Seconds lifetime) {
+void fork_idle_child(Seconds lifetime, const std::filesystem::path& release) {
+  const Seconds end = now() + lifetime;
   const pid_t child = ::fork();
   if (child < 0) throw_system_error("fork");
   if (child > 0) return;
-  ::sleep(static_cast<unsigned>(lifetime));
+  while (now() < end && ::access(release.c_str(), F_OK) != 0) sleep_for(0.2);
   ::_exit(EXIT_SUCCESS);
 }
 
@@ -109,7 +110,8 @@ class Client {
       // So that an order given during the regroup can strike the phase that is being resumed.
       orders_.attend(now());
     }
-    if (settings_.forks_child) fork_idle_child(settings_.duration);
+    if (settings_.forks_child)
+      fork_idle_child(settings_.duration, release_file(settings_.directory));
     if (phases && !run_step(job, *phases, &Phases::restore)) return Status::failed;
 
     for (int epoch = 1;; ++epoch) {

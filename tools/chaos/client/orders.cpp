@@ -39,6 +39,10 @@ std::filesystem::path finish_file(const std::filesystem::path& directory) {
   return directory / "finish";
 }
 
+std::filesystem::path release_file(const std::filesystem::path& directory) {
+  return directory / "release";
+}
+
 std::filesystem::path order_file(const std::filesystem::path& directory, Rank launch_rank) {
   return directory / fmt::format("order.{}", launch_rank);
 }

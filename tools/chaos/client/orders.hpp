@@ -2,6 +2,7 @@
 // files in the record's directory, so that a shell on any machine can order them:
 //
 //   finish        if it exists, the whole job ends after this epoch
+//   release       if it exists, the idle children of --fork end. `relay run` fails if they stay
 //   order.RANK    read and removed by that launch rank. It holds one of
 //                   leave                   in good order, after this epoch
 //                   compute SECONDS         without calling Relay
@@ -20,6 +21,7 @@
 namespace chaos {
 
 std::filesystem::path finish_file(const std::filesystem::path& directory);
+std::filesystem::path release_file(const std::filesystem::path& directory);
 std::filesystem::path order_file(const std::filesystem::path& directory, Rank launch_rank);
 
 class Orders {

@@ -60,11 +60,20 @@ void Trial::finish() {
   order_finish();
   for (int node = 0; node < cluster_.node_count(); ++node) {
     Child& launcher = cluster_.launcher(node);
-    await(fmt::format("launcher {} to exit", node),
-          [&] { return launcher.exit_status().has_value(); });
+    await(fmt::format("launcher {} to exit", node), [&] {
+      release_idle_children();
+      return launcher.exit_status().has_value();
+    });
     expect(!has_carried_on(node) || launcher.wait() == 0,
            fmt::format("launcher {} to exit with 0, not {}", node, launcher.wait()));
   }
+}
+
+/// They must be there for as long as any client could be misled by them.
+void Trial::release_idle_children() {
+  const auto is_alive = [](const ClientView* client) { return client->handle.is_alive(); };
+  if (cluster_.setup().forks_children && std::ranges::none_of(cluster_.clients(), is_alive))
+    std::ofstream{release_file(cluster_.directory())};
 }
 
 void Trial::kill(const Ranks& ranks) {

@@ -102,6 +102,7 @@ class Trial {
   bool is_steady();
   /// Whether any of that node's members of the last steady job was not refused a regroup since.
   bool has_carried_on(int node);
+  void release_idle_children();
   std::string describe_members();
 
   Cluster cluster_;
