@@ -42,6 +42,9 @@ Adopting orphans also gives the launcher the exit code of a program that outlive
 A first trial listed the launcher's children by their parent in `/proc`, and killed them one by one. The final code asks `waitid` about each id instead, so that a `/proc`
 of another PID namespace can't make it kill a stranger or miss that something is left. It kills each orphan's group too, which a process that keeps forking can't outrun.
 
+A wrong guess was that only the launcher's own tests relied on the old kindness. The fault scenario `crash-leaving-a-child` failed after 61 s: every rank leaves a sleeping fork, and
+it expected 0, which is bug 12 itself. Its forks now end once every client has, so they can hide the same crashes, and it still demands 0.
+
 ## What the rule does not say
 
 - Each launcher answers for its own host. A crash after the last epoch shows in that host's exit code only.
