@@ -6,7 +6,6 @@
 // and counts, and gives up the epoch in that way.
 #include <fcntl.h>
 #include <sched.h>
-#include <sys/inotify.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -42,6 +41,10 @@ int main(int argc, char** argv) {
   if (is_told("only-make")) ::sleep(2);
   relay::Conveyor<int> conveyor{job};
   if (argc > 1 && argv[1] == std::string{"only-make"}) return job.failure() ? 3 : 0;
+  if (is_told("hang-until-ended")) {
+    std::signal(SIGTERM, [](int) { std::_Exit(0); });
+    while (true) ::pause();
+  }
   if (is_told("slow")) {
     std::puts("joined");
     std::fflush(stdout);
@@ -111,23 +114,6 @@ int main(int argc, char** argv) {
       if (::fork() > 0) std::_Exit(0);
     }
     std::_Exit(::write(file, "done\n", 5) < 0);
-  }
-  if (is_told("fork-busy-hopper") && ::fork() == 0) {
-    using Clock = std::chrono::steady_clock;
-    // Many files make each look at it slow, and it hands on just after one.
-    for (int copy = 0; copy < 800 && ::dup(STDOUT_FILENO) >= 0;) ++copy;
-    const int looks = ::inotify_init1(IN_NONBLOCK);
-    for (const auto end = ::time(nullptr) + 16; ::time(nullptr) < end;) {
-      const int watch = ::inotify_add_watch(looks, "/proc/self/io", IN_OPEN);
-      inotify_event event{};
-      while (::time(nullptr) < end &&
-             (::read(looks, &event, sizeof event) < 0 || event.wd != watch))
-        continue;
-      for (const auto next = Clock::now() + std::chrono::milliseconds{2}; Clock::now() < next;)
-        continue;
-      if (::fork() > 0) std::_Exit(0);
-    }
-    std::_Exit(::write(STDOUT_FILENO, "late\n", 5) < 0);
   }
   if (is_told("fork-dribbler") && ::fork() == 0) {
     for (int line = 0; line < 15 && ::write(STDOUT_FILENO, "more\n", 5) > 0; ++line) ::sleep(1);

@@ -19,10 +19,4 @@ int main(int argc, char** argv) {
   if (conveyor.failure()) return 3;
   if (how.starts_with("linger")) std::fclose(std::fopen("joined", "w")), ::sleep(3);
   while (how == "linger-for-ever") ::pause();
-  if (how == "fork" && ::fork() == 0) {
-    ::sleep(40);
-    std::puts("the result");
-    std::fflush(stdout);
-    ::_exit(0);
-  }
 }
