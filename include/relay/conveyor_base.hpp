@@ -12,6 +12,7 @@
 #include "relay/base/options.hpp"
 #include "relay/base/outcome.hpp"
 #include "relay/base/statistics.hpp"
+#include "relay/base/thread_guard.hpp"
 #include "relay/base/window.hpp"
 #include "relay/job.hpp"
 
@@ -73,7 +74,13 @@ class ConveyorBase {
     if (index >= push_.targets) [[unlikely]] {
       if (!admit_push(target)) return false;
     }
-    const detail::Turn turn = push_.turns[index];
+    return push_admitted(index, item, item_bytes);
+  }
+
+  /// As push_item(), for a caller that knows that the epoch is open and the target exists.
+  [[gnu::always_inline]] bool push_admitted(unsigned target, const void* item,
+                                            std::size_t item_bytes) {
+    const detail::Turn turn = push_.turns[target];
     detail::WriteWindow& window = push_.windows[turn.link];
     if (detail::try_write(window, item, item_bytes, turn.tag, push_.record_bytes)) [[likely]] {
       return true;
@@ -148,6 +155,8 @@ class ConveyorBase {
  private:
   friend class Updates;
   friend class detail::Chute;
+
+  static detail::ThreadGuard& thread_guard_of(const Job& job);
 
   // How containers get on while the program waits in a plain epoch: see src/conveyor/lookout.hpp.
   // The conveyors that are made while the first is set are a container's, and none is tended while

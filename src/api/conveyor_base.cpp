@@ -1,8 +1,10 @@
 #include "relay/conveyor_base.hpp"
 
+#include <string>
 #include <utility>
 
 #include "conveyor/station.hpp"
+#include "os/text.hpp"
 
 namespace relay {
 namespace {
@@ -16,6 +18,19 @@ Station& usable(const std::unique_ptr<Station>& station) {
 /// its locks may be held by a thread that the child lacks.
 void abandon_if_inherited(std::unique_ptr<Station>& station) {
   if (station && station->is_inherited()) static_cast<void>(station.release());
+}
+
+std::string two_threads_message(const Job& job) {
+  return concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
+                ") was called by two threads at once. Hold one lock around every call on the job's "
+                "conveyors and containers, or make all from one thread");
+}
+
+using Entry = detail::ThreadGuard::Entry;
+
+/// For the calls that have no way to say "not now".
+void require(const Entry& entry, const Job& job) {
+  if (!entry) throw MisuseError(two_threads_message(job));
 }
 
 }  // namespace
@@ -48,11 +63,18 @@ ConveyorBase::~ConveyorBase() {
 }
 
 Status ConveyorBase::advance(bool no_more_pushes) {
+  const Entry entry{thread_guard_of(job_)};
+  require(entry, job_);
+  if (thread_guard_of(job_).has_refused() && !job_.generation_->ledger.is_halted()) {
+    job_.abort(two_threads_message(job_), Reason::misuse);
+  }
   was_peek_empty_ = false;
   return usable(station_).advance(no_more_pushes);
 }
 
 void ConveyorBase::flush() {
+  const Entry entry{thread_guard_of(job_)};
+  require(entry, job_);
   usable(station_).engine().flush(Clock::now());
 }
 
@@ -69,6 +91,8 @@ Statistics ConveyorBase::statistics() const {
 }
 
 void ConveyorBase::begin_epoch(std::size_t item_bytes, Ending ending) {
+  const Entry entry{thread_guard_of(job_)};
+  require(entry, job_);
   usable(station_).begin(item_bytes, ending);
 }
 
@@ -86,6 +110,10 @@ void ConveyorBase::note_wait_elsewhere() {
 
 void ConveyorBase::note_caller(detail::CallerKind kind) {
   usable(station_).note_caller(kind);
+}
+
+detail::ThreadGuard& ConveyorBase::thread_guard_of(const Job& job) {
+  return job.generation_->thread_guard;
 }
 
 void ConveyorBase::set_making_container(const Job& job, bool is_making) {
@@ -127,18 +155,23 @@ void ConveyorBase::note_work() {
 }
 
 bool ConveyorBase::admit_push(Rank target) {
-  return usable(station_).engine().admit_push(target);
+  const Entry entry{thread_guard_of(job_)};
+  return entry && usable(station_).engine().admit_push(target);
 }
 
 bool ConveyorBase::renew_window(std::size_t link) {
-  return station_->engine().renew_window(link);
+  const Entry entry{thread_guard_of(job_)};
+  return entry && station_->engine().renew_window(link);
 }
 
 bool ConveyorBase::push_pair(std::uint16_t link, detail::Tag tag, detail::WordPair item) {
-  return station_->engine().push_pair({link, tag}, item);
+  const Entry entry{thread_guard_of(job_)};
+  return entry && station_->engine().push_pair({link, tag}, item);
 }
 
 bool ConveyorBase::next_arrivals() {
+  const Entry entry{thread_guard_of(job_)};
+  if (!entry) return false;
   was_peek_empty_ = false;
   return !is_replaying_ && usable(station_).engine().next_arrivals();
 }

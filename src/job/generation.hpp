@@ -11,6 +11,7 @@
 #include "job/wait_board.hpp"
 #include "membership/ledger.hpp"
 #include "membership/roster.hpp"
+#include "relay/base/thread_guard.hpp"
 
 namespace relay {
 
@@ -44,6 +45,7 @@ class Generation {
   const Rank self;
   Ledger ledger;
   WaitBoard wait_board;
+  detail::ThreadGuard thread_guard;
 
   // For the application's thread alone, so that a call that waits can see to the rest.
   std::vector<Station*> stations;

@@ -112,7 +112,7 @@ bool Chute::replay_set_aside(const std::function<void()>& pull_one) {
 void Chute::begin_walk() {
   ++walks_;
   // The next send that is allowed clears the way again.
-  if (clearance_ != Clearance::none) clearance_ = Clearance::none;
+  if (clearance_ != Clearance::none) set_clearance(Clearance::none);
 }
 
 void Chute::reject_if_walked() const {
@@ -145,6 +145,8 @@ void Chute::send_bytes(Rank target, std::span<const std::byte> item) {
                       std::to_string(target) + ", but the job's ranks are 0 to " +
                       std::to_string(job.size() - 1));
   }
+  const ThreadGuard::Entry entry{thread_guard()};
+  if (!entry) return;
   if (updates_.state_ == Updates::State::in_handler) {
     send_from_handler(target, item);
   } else {
@@ -190,7 +192,7 @@ void Chute::send_from_handler(Rank target, std::span<const std::byte> item) {
   // The offer may have started it.
   if (may_pass) waiting_->entries_ahead = 1;
 
-  clearance_ = Clearance::none;
+  set_clearance(Clearance::none);
   if (!add_to_backlog(target, item)) return;
   // A handler that feeds its own chute can't stop: all might then wait for each other. Past half
   // of the capacity it slows to an item a turn, which holds back those who send to it.
@@ -240,9 +242,15 @@ void Chute::update_clearance() {
   const bool is_clear = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
                         !waiting_ && !is_walked() && updates_.may_send_on(*this);
   const bool needs_flag = work_flag_.is_watched() && updates_.handling_ == nullptr;
-  clearance_ = !is_clear    ? Clearance::none
-               : needs_flag ? Clearance::clear_with_flag
-                            : Clearance::clear;
+  set_clearance(!is_clear    ? Clearance::none
+                : needs_flag ? Clearance::clear_with_flag
+                             : Clearance::clear);
+}
+
+void Chute::set_clearance(Clearance clearance) {
+  clearance_ = clearance;
+  clear_gate_.set_open(clearance == Clearance::clear);
+  flag_gate_.set_open(clearance == Clearance::clear_with_flag);
 }
 
 }  // namespace relay::detail

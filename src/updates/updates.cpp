@@ -30,11 +30,19 @@ bool is_held_up_by_open_phase(const Updates& asker) {
 
 }  // namespace
 
+Updates::Updates(const Job& job)
+    : job_(job), thread_guard_(ConveyorBase::thread_guard_of(job)), work_flag_(job.work_flag()) {}
+
 Updates::~Updates() {
   end_phase();
 }
 
 Status Updates::finish() {
+  const detail::ThreadGuard::Entry entry{thread_guard_};
+  if (!entry) {
+    throw MisuseError(concat("finish: another thread of rank ", job_.rank(),
+                             " is in a call on the same job. Wait for all threads first"));
+  }
   reject_if_in_handler("finish");
   if (std::ranges::any_of(holders_, &Holder::is_letting_go)) {
     throw MisuseError("finish: a combiner's send function can't call this");
@@ -50,6 +58,8 @@ Status Updates::finish() {
 }
 
 void Updates::progress() {
+  const detail::ThreadGuard::Entry entry{thread_guard_};
+  if (!entry) return;
   reject_if_in_handler("progress");
   begin_phase_if_needed();
   take_turn(/*is_finishing=*/false);

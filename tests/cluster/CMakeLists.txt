@@ -74,6 +74,12 @@ add_scenarios(light SHAPES 2:2:1 SCENARIOS
 add_scenarios(light SHAPES 3:1:1 3:3:1 5:2:1 4:2:2 6:2:2 8:4:3 SCENARIOS
   Progress.FlushedItemsArriveWhileTheirSenderStaysAway)
 
+add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
+  Threads.AtOnceAreNeverDoneAndWrong
+  Threads.ACallDuringAnotherFailsThePhaseEverywhere
+  Threads.MayTakeTurnsUnderALock
+  Threads.MayHandAPhaseOnAsTheyExit)
+
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Lifetime.AForkedChildMayDestroyItsCopies
   Lifetime.AForkedChildNeitherLeavesNorAbortsTheJob)

@@ -22,6 +22,9 @@
 
 namespace relay {
 
+template <typename Part, typename Operation, Item Argument>
+class Container;
+
 template <KeyType Key, Item Value, OperationOn<Value, Value> Operation = Add>
 class Combiner final : public detail::Holder {
  public:
@@ -40,11 +43,14 @@ class Combiner final : public detail::Holder {
 
   /// False means that the update was not taken: send it as it is.
   [[nodiscard, gnu::always_inline]] bool absorb(const Key& key, const Value& value) {
-    if (--idle_left_ >= 0) return false;
-    if (!spend_allowance()) [[unlikely]] {
-      return may_hold() && absorb_outside_a_watch(key, value);
+    {
+      const detail::ThreadGuard::Gate::Pass pass;
+      if (gate_.is_open()) [[likely]] {
+        const Verdict verdict = absorb_quickly(key, value);
+        if (verdict != Verdict::undecided) return verdict == Verdict::taken;
+      }
     }
-    return merge_if_hot(key, value);
+    return absorb_slowly(key, value);
   }
 
   std::size_t memory_bound_bytes() const override {
@@ -52,9 +58,32 @@ class Combiner final : public detail::Holder {
   }
 
  private:
+  template <typename Part, typename AnyOperation, Item Argument>
+  friend class Container;
+
+  enum class Verdict : unsigned char { taken, not_taken, undecided };
+
   /// A stretch with hot keys is made of watches, after each of which they must still be hot.
   static constexpr std::int64_t watch_updates = 4096;
   static constexpr std::int64_t stretch_watches = 64;
+
+  /// The caller must be past an open gate, or have an Entry.
+  [[gnu::always_inline]] Verdict absorb_quickly(const Key& key, const Value& value) {
+    if (--idle_left_ >= 0) return Verdict::not_taken;
+    if (!spend_allowance()) [[unlikely]] {
+      return Verdict::undecided;
+    }
+    return merge_if_hot(key, value) ? Verdict::taken : Verdict::not_taken;
+  }
+
+  [[gnu::noinline]] bool absorb_slowly(Key key, Value value) {
+    const detail::ThreadGuard::Entry entry{thread_guard()};
+    if (!entry) return false;
+    gate_.set_open(true);
+    const Verdict verdict = absorb_quickly(key, value);
+    if (verdict != Verdict::undecided) return verdict == Verdict::taken;
+    return may_hold() && absorb_outside_a_watch(key, value);
+  }
 
   [[gnu::always_inline]] bool merge_if_hot(const Key& key, const Value& value) {
     auto* const seat = hot_keys_.find(key);
@@ -74,7 +103,7 @@ class Combiner final : public detail::Holder {
     }
   }
 
-  [[gnu::noinline]] bool absorb_outside_a_watch(Key key, Value value) {
+  bool absorb_outside_a_watch(Key key, Value value) {
     if (is_letting_go() || has_given_up()) return false;
     work_flag().raise();
     if (!hot_keys_.empty()) {
@@ -137,6 +166,7 @@ class Combiner final : public detail::Holder {
     }
   }
 
+  detail::ThreadGuard::Gate gate_{thread_guard()};
   /// What is left of a stretch without hot keys. At other times it counts on below zero.
   std::int64_t idle_left_ = 0;
   std::int64_t watches_left_ = 0;

@@ -60,21 +60,18 @@ class Container {
     // First, so that a bad key is rejected here and not when the combiner lets go of it.
     const detail::Place<Key> place = part_.place_of(key);
     if constexpr (detail::is_combining<Operation>) {
-      // In a walk it must get as far as send(), which rejects it.
-      if (!chute_.is_walked() && combiner_->absorb(key, argument)) return;
+      combine_or_send(key, place, argument);
+    } else {
+      send(place, argument);
     }
-    send(place, argument);
   }
 
   /// The same for a caller that must not be kept waiting, but never combined. False means that the
   /// update was not taken: call Updates::progress(), look at its failure(), and try again.
   [[nodiscard, gnu::always_inline]] bool try_update(const Key& key, const Argument& argument) {
     const detail::Place<Key> place = part_.place_of(key);
-    if (chute_.try_send(place.owner, {place.local_key, argument})) [[likely]] {
-      return true;
-    }
-    chute_.reject_if_walked();
-    return false;
+    return chute_.template try_send<detail::Target::owner>(place.owner,
+                                                           {place.local_key, argument});
   }
 
   [[gnu::always_inline]] void add(
@@ -142,7 +139,32 @@ class Container {
   };
 
   [[gnu::always_inline]] void send(const detail::Place<Key>& place, const Argument& argument) {
-    chute_.send(place.owner, {place.local_key, argument});
+    chute_.template send<detail::Target::owner>(place.owner, {place.local_key, argument});
+  }
+
+  /// The chute's gate serves the combiner too.
+  [[gnu::always_inline]] void combine_or_send(const Key& key, const detail::Place<Key>& place,
+                                              const Argument& argument) {
+    using Verdict = typename Combiner<Key, Value, Operation>::Verdict;
+    Verdict verdict = Verdict::undecided;
+    {
+      const detail::ThreadGuard::Gate::Pass pass;
+      if (chute_.may_pass_gate()) [[likely]] {
+        verdict = combiner_->absorb_quickly(key, argument);
+        if (verdict == Verdict::taken) return;
+        if (verdict == Verdict::not_taken &&
+            chute_.template push<detail::Target::owner>(place.owner, {place.local_key, argument}))
+            [[likely]] {
+          return;
+        }
+      }
+    }
+    // In a walk it must get as far as the chute, which rejects it.
+    if (verdict == Verdict::undecided && !chute_.is_walked() &&
+        combiner_->absorb_slowly(key, argument)) {
+      return;
+    }
+    send(place, argument);
   }
 
   void apply(const Arrivals<Update> batch, Operation& operation, auto note_sender) {

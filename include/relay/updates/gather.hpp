@@ -45,13 +45,15 @@ class Gather {
 
   /// If this throws, say for an index out of range, none of the keys counts as asked.
   void ask(std::span<const Key> keys) {
+    const detail::ThreadGuard::Entry entry{questions_.thread_guard()};
+    if (!entry) return;
     const std::uint64_t first = answers_.size();
     answers_.resize(first + keys.size());
     std::uint64_t number = first;
     try {
       for (const Key& key : keys) {
         const detail::Place<Key> place = part_.place_of(key);
-        questions_.send(place.owner, {number, place.local_key});
+        questions_.template send<detail::Target::owner>(place.owner, {number, place.local_key});
         ++number;
       }
     } catch (...) {
@@ -98,7 +100,8 @@ class Gather {
     const auto reply = [&](const Arrival<Question>& arrival, detail::Whereabouts /*unused*/) {
       const auto& [question, from] = arrival;
       static_cast<void>(asked.pull());
-      replies_.send(from, {question.number, part_.answer_at(question.local_key)});
+      replies_.template send<detail::Target::owner>(
+          from, {question.number, part_.answer_at(question.local_key)});
       return !questions_.should_yield();
     };
     if (part_.is_large()) {

@@ -16,6 +16,7 @@
 #include <string>
 #include <vector>
 
+#include "relay/base/thread_guard.hpp"
 #include "relay/job.hpp"
 #include "relay/updates/detail/work_flag.hpp"
 
@@ -35,7 +36,7 @@ class Keeper;
 /// makes and destroys the same containers in the same order, between phases.
 class Updates {
  public:
-  explicit Updates(const Job& job) : job_(job), work_flag_(job.work_flag()) {}
+  explicit Updates(const Job& job);
   Updates(const Updates&) = delete;
   Updates& operator=(const Updates&) = delete;
   ~Updates();
@@ -91,6 +92,7 @@ class Updates {
   void give_up(Reason reason, const std::string& what);
 
   Job job_;
+  detail::ThreadGuard& thread_guard_;
   detail::WorkFlag work_flag_;
   /// In the order in which they were made.
   std::vector<detail::Chute*> chutes_;

@@ -256,6 +256,12 @@ void ConveyorBase::give_notice(std::uint16_t /*revision*/) {}
 void ConveyorBase::note_wait_elsewhere() {}
 void ConveyorBase::note_caller(detail::CallerKind /*kind*/) {}
 
+// The model's processes take turns on one thread, also in the middle of calls.
+detail::ThreadGuard& ConveyorBase::thread_guard_of(const Job& /*job*/) {
+  static auto* const guard = new detail::ThreadGuard;
+  return *guard;
+}
+
 // The model sets nothing aside.
 void ConveyorBase::set_making_container(const Job& /*job*/, bool /*is_making*/) {}
 void ConveyorBase::set_in_handler(const Job& /*job*/, bool /*is_in_handler*/) {}

@@ -37,6 +37,7 @@ class Chute {
   std::size_t number() const { return number_; }
 
   WorkFlag work_flag() const { return work_flag_; }
+  ThreadGuard& thread_guard() const { return updates_.thread_guard_; }
 
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
@@ -60,11 +61,22 @@ class Chute {
   /// Whether a send may go straight to the conveyor, and if so whether it must raise the work flag.
   enum class Clearance : unsigned char { clear, clear_with_flag, none };
   Clearance clearance() const { return clearance_; }
+  /// The same for the favoured thread, which needs a Pass and no Entry.
+  [[gnu::always_inline]] bool is_clear() const { return clear_gate_.is_open(); }
+  [[gnu::always_inline]] bool is_clear_with_flag() const { return flag_gate_.is_open(); }
+  /// Needs an Entry.
+  void update_clearance();
+  /// A chute that is clear has an open conveyor, unless its handler may send to it.
+  [[gnu::always_inline]] static bool push_while_open(ConveyorBase& conveyor, Rank target,
+                                                     const void* item, std::size_t item_bytes) {
+    return conveyor.push_admitted(static_cast<unsigned>(target), item, item_bytes);
+  }
   /// For an item that arrives while is_walked().
   void fail_for_arrival_in_walk();
   /// Ask between two deliveries, and stop delivering if so.
   bool should_yield() const { return updates_.should_handler_yield_; }
   /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.
+  /// If another thread is in a call, the item is dropped and the phase fails.
   void send_bytes(Rank target, std::span<const std::byte> item);
 
   /// Ask before each pull for set_aside().
@@ -108,10 +120,12 @@ class Chute {
   /// Nothing, and the phase fails, if the scratch file does not give it back.
   std::optional<Backlog::Entry> oldest_set_aside();
   void drain_backlog();
-  void update_clearance();
+  void set_clearance(Clearance clearance);
 
   Updates& updates_;
   Clearance clearance_ = Clearance::none;
+  ThreadGuard::Gate clear_gate_{thread_guard()};
+  ThreadGuard::Gate flag_gate_{thread_guard()};
   WorkFlag work_flag_;
   Reach reach_;
   Backlog backlog_;

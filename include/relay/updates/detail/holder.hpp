@@ -42,6 +42,7 @@ class Holder {
   void allow(std::int64_t count) { (may_hold() ? allowance_ : allowance_set_aside_) = count; }
 
   WorkFlag work_flag() const { return updates_.work_flag_; }
+  ThreadGuard& thread_guard() const { return updates_.thread_guard_; }
 
   /// For when held updates are lost, so that the phase must not be done.
   void fail_phase(Reason reason, const std::string& what);

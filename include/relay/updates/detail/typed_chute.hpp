@@ -19,6 +19,10 @@ struct Puller {
   Function pull_from;
 };
 
+/// An `owner` is a rank of the job, and its chute's handler never sends to that chute. That saves a
+/// test an item.
+enum class Target : unsigned char { any, owner };
+
 template <Item T>
 class TypedChute final : public Chute {
  public:
@@ -31,36 +35,59 @@ class TypedChute final : public Chute {
     note_connected();
   }
 
+  template <Target Kind = Target::any>
   [[gnu::always_inline]] void send(Rank target, const T& item) {
-    if (clearance() != Clearance::clear) [[unlikely]] {
-      if (clearance() == Clearance::none) return send_copy(target, item);
-      work_flag().raise();
-    }
-    if (push(target, item)) [[likely]] {
-      return;
+    {
+      const ThreadGuard::Gate::Pass pass;
+      if (may_pass_gate() && push<Kind>(target, item)) [[likely]] {
+        return;
+      }
     }
     send_copy(target, item);
   }
 
-  /// False where send() would have had to wait, or to begin the phase.
+  /// False where send() would have had to wait, or to begin the phase. Throws inside a walk.
+  template <Target Kind = Target::any>
   [[gnu::always_inline]] bool try_send(Rank target, const T& item) {
-    if (clearance() == Clearance::none || !push(target, item)) [[unlikely]] {
-      return false;
+    {
+      const ThreadGuard::Gate::Pass pass;
+      if (is_clear()) [[likely]] {
+        return push<Kind>(target, item);
+      }
+      if (is_clear_with_flag()) {
+        if (!push<Kind>(target, item)) return false;
+        // Only now, since a loop that does nothing but be refused is stuck.
+        work_flag().raise();
+        return true;
+      }
     }
-    // Only now, since a loop that does nothing but be refused is stuck.
-    if (clearance() == Clearance::clear_with_flag) work_flag().raise();
-    return true;
+    return try_send_copy(target, item);
   }
 
   using Chute::should_yield;
 
   Statistics statistics() const { return conveyor_.statistics(); }
 
- private:
-  // In a large source file the compiler stops inlining, and push() then copies an item of unknown
-  // size. Flattening these two keeps that from happening.
-  [[gnu::flatten]] bool push(Rank target, const T& item) { return conveyor_.push(target, item); }
+  /// The two halves of send(), for a caller that holds a Pass and has work to do between them.
+  [[gnu::always_inline]] bool may_pass_gate() const {
+    if (is_clear()) [[likely]] {
+      return true;
+    }
+    if (!is_clear_with_flag()) return false;
+    work_flag().raise();
+    return true;
+  }
 
+  // In a large source file the compiler stops inlining, and push() then copies an item of unknown
+  // size. Flattening this and the loops below keeps that from happening.
+  template <Target Kind>
+  [[gnu::flatten]] bool push(Rank target, const T& item) {
+    if constexpr (Kind == Target::owner)
+      return push_while_open(conveyor_, target, &item, sizeof item);
+    return conveyor_.push(target, item);
+  }
+
+ private:
   /// Two loops, since even a test an item slows the smallest handlers by a tenth.
   void deliver_to(auto& handle) {
     if (!work_flag().is_watched()) return deliver_each(handle, [] {});
@@ -85,6 +112,18 @@ class TypedChute final : public Chute {
   /// By value, so that the item need not be in memory on the fast path.
   [[gnu::noinline]] void send_copy(Rank target, T item) {
     send_bytes(target, std::as_bytes(std::span{&item, 1}));
+  }
+
+  [[gnu::noinline]] bool try_send_copy(Rank target, T item) {
+    const ThreadGuard::Entry entry{thread_guard()};
+    // The phase will fail, and its updates are dropped.
+    if (!entry) return true;
+    reject_if_walked();
+    if (clearance() == Clearance::none) return false;
+    update_clearance();
+    if (clearance() == Clearance::none || !push<Target::any>(target, item)) return false;
+    if (clearance() == Clearance::clear_with_flag) work_flag().raise();
+    return true;
   }
 
   ConveyorBase& conveyor() override { return conveyor_; }

@@ -1,0 +1,144 @@
+// Lets one thread at a time into a job, and notices a second. Not for users.
+//
+// It is a biased lock that refuses instead of waiting. The *favoured* thread enters with plain
+// stores: it marks itself as inside, and then checks that it is still favoured. Any other thread
+// takes an atomic flag, withdraws the favour, forces a memory barrier on every thread, and reads
+// the mark. So one of the two always sees the other, before the second has changed anything.
+// See journal/98-two-threads-at-once.md.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+namespace relay::detail {
+
+class ThreadGuard;
+
+/// What one thread is in the middle of. Only that thread writes it. Its address names the thread.
+struct ThreadMarks {
+  std::atomic<bool> is_past_a_gate = false;
+  std::atomic<const ThreadGuard*> inside = nullptr;
+  /// Its own address, once it has opened a gate. Reading that costs less than working it out.
+  std::uintptr_t key = 0;
+};
+
+// This model spares a shared library a call for each use. A program has a cheaper one still.
+#if defined(__PIC__) && !defined(__PIE__)
+[[gnu::tls_model("initial-exec")]]
+#endif
+[[gnu::visibility("default")]] inline constinit thread_local ThreadMarks own_marks;
+
+class ThreadGuard {
+ public:
+  class Entry;
+  class Gate;
+
+  ThreadGuard();
+  ThreadGuard(const ThreadGuard&) = delete;
+  ThreadGuard& operator=(const ThreadGuard&) = delete;
+  ~ThreadGuard();
+
+  /// A thread has been refused, and what it brought is lost. No epoch may be done after that.
+  bool has_refused() const { return has_refused_.load(std::memory_order_relaxed); }
+
+ private:
+  enum class Admission : unsigned char { refused, admitted, holds_the_flag };
+  struct ThreadExit;
+
+  Admission admit_unfavoured();
+  Admission refuse();
+  bool take_over();
+  void count_entry();
+  bool close_gates();
+
+  /// The favoured thread, or null from the moment at which another tries to take over.
+  std::atomic<const ThreadMarks*> open_to_ = nullptr;
+  /// The favoured thread, until another has seen that it is outside.
+  std::atomic<const ThreadMarks*> favoured_ = nullptr;
+  std::atomic<bool> is_taken_ = false;
+  std::atomic<bool> has_refused_ = false;
+  /// The unfavoured thread that entered last, and how many entries in a row it still needs.
+  const ThreadMarks* candidate_ = nullptr;
+  int entries_to_favour_ = 0;
+  std::vector<Gate*> gates_;
+};
+
+/// Lasts for one call. Entries may nest. If it is false, the caller must touch nothing.
+class ThreadGuard::Entry {
+ public:
+  [[gnu::always_inline]] explicit Entry(ThreadGuard& guard)
+      : guard_(guard), outer_(own_marks.inside.load(std::memory_order_relaxed)) {
+    if (outer_ == &guard) return;
+    own_marks.inside.store(&guard, std::memory_order_relaxed);
+    // Its partner is the barrier in take_over().
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    if (guard.open_to_.load(std::memory_order_relaxed) != &own_marks) [[unlikely]] {
+      admission_ = guard.admit_unfavoured();
+      if (admission_ == Admission::refused) own_marks.inside.store(outer_);
+    }
+  }
+  Entry(const Entry&) = delete;
+  Entry& operator=(const Entry&) = delete;
+
+  /// The partners of both stores are in admit_unfavoured() and take_over().
+  [[gnu::always_inline]] ~Entry() {
+    own_marks.inside.store(outer_, std::memory_order_release);
+    if (admission_ == Admission::holds_the_flag) [[unlikely]] {
+      guard_.is_taken_.store(false, std::memory_order_release);
+    }
+  }
+
+  explicit operator bool() const { return admission_ != Admission::refused; }
+
+ private:
+  ThreadGuard& guard_;
+  const ThreadGuard* outer_;
+  Admission admission_ = Admission::admitted;
+};
+
+/// A cheaper way in for a fast path, which tests its own state and the thread with one comparison.
+/// It only ever opens to the favoured thread. Whoever finds it closed needs an Entry.
+class ThreadGuard::Gate {
+ public:
+  /// Make one before asking is_open(), and keep it for as long as the answer is relied on. Passes
+  /// don't nest, so no handler may run meanwhile.
+  struct Pass {
+    [[gnu::always_inline]] Pass() {
+      own_marks.is_past_a_gate.store(true, std::memory_order_relaxed);
+      // Its partner is the second barrier in take_over().
+      std::atomic_signal_fence(std::memory_order_seq_cst);
+    }
+    Pass(const Pass&) = delete;
+    Pass& operator=(const Pass&) = delete;
+    /// Its partner is in take_over().
+    [[gnu::always_inline]] ~Pass() {
+      own_marks.is_past_a_gate.store(false, std::memory_order_release);
+    }
+  };
+
+  explicit Gate(ThreadGuard& guard);
+  Gate(const Gate&) = delete;
+  Gate& operator=(const Gate&) = delete;
+  ~Gate();
+
+  [[gnu::always_inline]] bool is_open() const {
+    return key_.load(std::memory_order_relaxed) == own_marks.key;
+  }
+  /// Opening needs an Entry, and has no effect unless this thread is favoured.
+  void set_open(bool is_open) {
+    const bool is_favoured = guard_.open_to_.load(std::memory_order_relaxed) == &own_marks;
+    own_marks.key = reinterpret_cast<std::uintptr_t>(&own_marks);
+    key_.store(is_open && is_favoured ? own_marks.key : closed, std::memory_order_relaxed);
+  }
+
+ private:
+  friend class ThreadGuard;
+
+  static constexpr std::uintptr_t closed = 1;
+
+  std::atomic<std::uintptr_t> key_ = closed;
+  ThreadGuard& guard_;
+};
+
+}  // namespace relay::detail

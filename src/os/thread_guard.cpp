@@ -1,0 +1,140 @@
+// The slow half of ThreadGuard: how the favour passes from one thread to another.
+#include "relay/base/thread_guard.hpp"
+
+#include <linux/membarrier.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <mutex>
+#include <thread>
+
+namespace relay::detail {
+namespace {
+
+/// Taking over costs system calls, so threads that take turns under a lock must stay unfavoured.
+constexpr int entries_in_a_row_for_favour = 1024;
+
+struct Registry {
+  /// Covers `guards`, each one's gates, and every change of favour. A favoured thread takes it as
+  /// it exits, so whoever holds it may read that thread's marks.
+  std::mutex mutex;
+  std::vector<ThreadGuard*> guards;
+};
+
+/// Never destroyed, since threads and jobs may outlive main().
+Registry& registry() {
+  static auto* const instance = new Registry;
+  return *instance;
+}
+
+bool ask_membarrier(int command) {
+  return ::syscall(SYS_membarrier, command, 0, 0) == 0;
+}
+
+/// Acts as a full fence at some point of every other thread.
+void fence_all_threads() {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  if (ask_membarrier(MEMBARRIER_CMD_PRIVATE_EXPEDITED)) return;
+  if (ask_membarrier(MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED) &&
+      ask_membarrier(MEMBARRIER_CMD_PRIVATE_EXPEDITED)) {
+    return;
+  }
+  // A sandbox may forbid the call. Stores leave a core's buffer in far less time than this.
+  std::this_thread::sleep_for(std::chrono::milliseconds{1});
+}
+
+thread_local bool is_exiting = false;
+
+}  // namespace
+
+/// A thread's marks go with it, and a later thread's may get the same address.
+struct ThreadGuard::ThreadExit {
+  ~ThreadExit() {
+    is_exiting = true;
+    const std::scoped_lock lock{registry().mutex};
+    for (ThreadGuard* const guard : registry().guards) {
+      if (guard->favoured_ != &own_marks) continue;
+      guard->open_to_ = nullptr;
+      guard->close_gates();
+      guard->favoured_ = nullptr;
+    }
+  }
+};
+
+ThreadGuard::ThreadGuard() {
+  const std::scoped_lock lock{registry().mutex};
+  registry().guards.push_back(this);
+}
+
+ThreadGuard::~ThreadGuard() {
+  const std::scoped_lock lock{registry().mutex};
+  std::erase(registry().guards, this);
+}
+
+ThreadGuard::Admission ThreadGuard::admit_unfavoured() {
+  if (is_taken_.exchange(true, std::memory_order_acquire)) return refuse();
+  const ThreadMarks* const favoured = favoured_;
+  if (favoured != nullptr && favoured != &own_marks && !take_over()) {
+    const Admission refusal = refuse();
+    is_taken_.store(false, std::memory_order_release);
+    return refusal;
+  }
+  count_entry();
+  return Admission::holds_the_flag;
+}
+
+ThreadGuard::Admission ThreadGuard::refuse() {
+  has_refused_ = true;
+  return Admission::refused;
+}
+
+/// Returns false if the favoured thread is inside.
+bool ThreadGuard::take_over() {
+  const std::scoped_lock lock{registry().mutex};
+  const ThreadMarks* const favoured = favoured_;
+  if (favoured == nullptr) return true;
+  if (open_to_.exchange(nullptr) != nullptr) fence_all_threads();
+  if (favoured->inside.load(std::memory_order_acquire) == this) return false;
+  // Only now, since a thread that is inside may open gates.
+  if (close_gates() || has_refused()) {
+    fence_all_threads();
+    if (favoured->is_past_a_gate.load(std::memory_order_acquire)) return false;
+  }
+  favoured_ = nullptr;
+  return true;
+}
+
+/// The first thread of all is favoured at once.
+void ThreadGuard::count_entry() {
+  if (candidate_ != &own_marks) {
+    entries_to_favour_ = candidate_ == nullptr ? 0 : entries_in_a_row_for_favour;
+    candidate_ = &own_marks;
+  }
+  if (entries_to_favour_ > 0) {
+    --entries_to_favour_;
+  } else if (!is_exiting) {
+    static thread_local const ThreadExit at_exit;
+    const std::scoped_lock lock{registry().mutex};
+    favoured_ = open_to_ = &own_marks;
+  }
+}
+
+/// Returns whether any was open.
+bool ThreadGuard::close_gates() {
+  bool was_any_open = false;
+  for (Gate* const gate : gates_) was_any_open |= gate->key_.exchange(Gate::closed) != Gate::closed;
+  return was_any_open;
+}
+
+ThreadGuard::Gate::Gate(ThreadGuard& guard) : guard_(guard) {
+  const std::scoped_lock lock{registry().mutex};
+  guard_.gates_.push_back(this);
+}
+
+ThreadGuard::Gate::~Gate() {
+  const std::scoped_lock lock{registry().mutex};
+  std::erase(guard_.gates_, this);
+}
+
+}  // namespace relay::detail
