@@ -22,8 +22,9 @@ def count(job):
     shards = map(read_shard, range(job.rank, SHARDS, job.size))
     counts = np.zeros(len(range(job.rank, BINS, job.size)), np.int64)
     conveyor = relay.Conveyor(job, np.int64)
-    for bins, _senders in conveyor.stream((samples % job.size, samples) for samples in shards):
-        counts += np.bincount(bins // job.size, minlength=len(counts))
+    with conveyor.stream((samples % job.size, samples) for samples in shards) as arrivals:
+        for bins, _senders in arrivals:
+            counts += np.bincount(bins // job.size, minlength=len(counts))
     return counts
 
 

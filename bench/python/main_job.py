@@ -83,8 +83,9 @@ class ViaConveyor:
         return scaled(keys, self.ranks), items
 
     def run(self, batches):
-        for items, _senders in self.carrier.stream(batches):
-            self.table += np.bincount(self.slots_of(items), items["value"], TABLE_SIZE)
+        with self.carrier.stream(batches) as arrivals:
+            for items, _senders in arrivals:
+                self.table += np.bincount(self.slots_of(items), items["value"], TABLE_SIZE)
 
     def describe(self, targets, items):
         return Updates(targets, self.slots_of(items), items["value"].astype(np.uint64))

@@ -47,13 +47,10 @@ void abort_job(JobHandle& self, const std::string& message) {
   self.session->call([&] { self.job.abort(message); });
 }
 
-/// Returns a function that takes it back, and says whether that was in time.
-py::cpp_function give_up_at_next_call(const JobHandle& self, const std::string& message) {
-  const auto is_pending = std::make_shared<std::atomic<bool>>(true);
-  self.session->defer([job = self.job, message, is_pending]() mutable {
-    if (is_pending->exchange(false) && !job.failure()) job.abort(message, Reason::misuse);
+void give_up_at_next_call(const JobHandle& self, const std::string& message) {
+  self.session->defer([job = self.job, message]() mutable {
+    if (!job.failure()) job.abort(message, Reason::misuse);
   });
-  return py::cpp_function{[is_pending] { return is_pending->exchange(false); }};
 }
 
 /// The roster never changes, so these need no turn.

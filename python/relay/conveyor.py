@@ -1,7 +1,6 @@
 """A conveyor carries items of one NumPy dtype from any process to any process, in bulk."""
 
 import copy
-import dis
 import inspect
 from typing import NamedTuple
 
@@ -91,49 +90,38 @@ class _Collection:
 
 
 class _Stream:
-    """An epoch's arrivals. A `for` gets an iterator of its own, whose end shows that the loop has
-    been left, even if the program still has a name for the stream.
+    """An epoch's arrivals. The end of the `with` block shows that the program has stopped reading,
+    whatever still refers to the stream.
     """
 
     def __init__(self, epoch, give_up):
         self._epoch = epoch
         self._give_up = give_up
-        self._take_back = None
+        self._is_entered = False
         self._refusal = None
 
+    def __enter__(self):
+        self._is_entered = True
+        return self
+
+    def __exit__(self, _kind, cause, _traceback):
+        if inspect.getgeneratorstate(self._epoch) != inspect.GEN_CLOSED:
+            self._give_up(cause or GeneratorExit())
+            self._refusal = MisuseError("this stream can't go on, since its block was left early")
+            self._epoch.close()
+
     def __iter__(self):
-        # iter() and islice() drop their iterators too, and that is no sign of giving up.
-        caller = inspect.currentframe().f_back
-        is_loop = caller and dis.opname[caller.f_code.co_code[caller.f_lasti]] == "GET_ITER"
-        return self._loop() if is_loop else self
+        return self
 
     def __next__(self):
+        if not self._is_entered:
+            raise MisuseError("read a stream inside a block: `with conveyor.stream(batches) as "
+                              "arrivals:`, and in it `for items, senders in arrivals:`")
         if self._refusal is not None:
             raise copy.copy(self._refusal)
-        if self._take_back is not None and not self._take_back():
-            raise MisuseError("this stream can't go on, since its loop was left early")
-        self._take_back = None
         try:
             return next(self._epoch)
         except StopIteration:
-            raise
-        except BaseException as cause:
-            self._refuse_after(cause)
-            raise
-
-    def close(self):
-        if inspect.getgeneratorstate(self._epoch) != inspect.GEN_CLOSED:
-            self._epoch.close()
-            self._refusal = MisuseError("this stream can't go on, since it was closed early")
-
-    def _loop(self):
-        try:
-            while (arrivals := next(self, None)) is not None:
-                yield arrivals
-        except GeneratorExit as cause:
-            is_open = inspect.getgeneratorstate(self._epoch) == inspect.GEN_SUSPENDED
-            if is_open and self._take_back is None:
-                self._take_back = self._give_up(cause)
             raise
         except BaseException as cause:
             self._refuse_after(cause)
@@ -177,13 +165,14 @@ class Conveyor:
     def stream(self, batches):
         """Runs a whole epoch that sends each (targets, items) of `batches`, and yields Arrivals.
 
-        A batch is fetched when the one before has been accepted, so its arrays may be reused.
-        Once the loop over this ends, every process has dealt with all its arrivals. Leaving the
-        loop early fails the job. Raises JobFailed.
+            with conveyor.stream(batches) as arrivals:
+                for items, senders in arrivals: ...
+
+        A batch is fetched when the one before has been accepted, so its arrays may be reused. They
+        must not be views of counters. Once the loop ends, every process has dealt with all its
+        arrivals. Leaving the block before that fails the job. Raises JobFailed.
         """
-        # The loop's body may add to the counters that are being sent.
-        as_it_was = _arguments.keep_views(batches)
-        batches = (_Batch(*map(_arguments.steady, self._batch(as_it_was(targets), as_it_was(items))))
+        batches = (self._batch(_arguments.unshared(targets), _arguments.unshared(items))
                    for targets, items in batches)
         epoch = self._run_epoch(batches, lambda: _room_for(self._batch_items, self.dtype),
                                 _native.CallerKind.awaits_items)
@@ -234,7 +223,7 @@ class Conveyor:
     def _give_up(self, cause):
         how = "left its loop early" if isinstance(cause, GeneratorExit) else f"raised {cause!r}"
         rank = self.job.rank
-        return self.job._native.give_up_at_next_call(
+        self.job._native.give_up_at_next_call(
             f"rank {rank} (on {self.job.host_of(rank)}) gave up an epoch: it {how}")
 
     def _drive(self, batch, next_item, room, caller):

@@ -62,11 +62,12 @@ class Delivery(unittest.TestCase):
                     yield [], []
 
             seen = np.zeros(job.size, int)
-            for items, senders in conveyor.stream(batches()):
-                for sender in np.unique(senders):
-                    own = items[senders == sender]
-                    assert np.array_equal(own, seen[sender] + np.arange(len(own)))
-                    seen[sender] += len(own)
+            with conveyor.stream(batches()) as arrivals:
+                for items, senders in arrivals:
+                    for sender in np.unique(senders):
+                        own = items[senders == sender]
+                        assert np.array_equal(own, seen[sender] + np.arange(len(own)))
+                        seen[sender] += len(own)
             statistics = conveyor.statistics()
             return int(seen.sum()), statistics.pushed, statistics.hops, statistics.epochs_done
 
@@ -77,9 +78,10 @@ class Delivery(unittest.TestCase):
         def program():
             job = relay.Job.join()
             conveyor = relay.Conveyor(job, np.int64)
-            for _ in conveyor.stream([(0, [7])] if job.rank == 3 else []):
-                time.sleep(0.3)
-                announce("dealt with")
+            with conveyor.stream([(0, [7])] if job.rank == 3 else []) as arrivals:
+                for _ in arrivals:
+                    time.sleep(0.3)
+                    announce("dealt with")
             return (folder / "dealt with").exists()
 
         self.assertEqual(run_cleanly(program), [True] * 4)
@@ -133,7 +135,8 @@ class Misuse(unittest.TestCase):
             raises(TypeError, "cast", conveyor.push, 0, [1.5])
             raises(TypeError, "integers", conveyor.push, [0.5], [1])
             raises(ValueError, "give 2 targets", conveyor.push, [0], [1, 2])
-            raises(ValueError, "shape", conveyor.push, 0, [[1, 2]])
+            raises(ValueError, "shape", conveyor.push, 0, np.int32([[1, 2]]))
+            raises(TypeError, "one array", conveyor.push, 0, [[1, 2]])
             raises(OverflowError, "fit", conveyor.push, 0, [1 << 40])
             while conveyor.advance(True):
                 conveyor.pull()
@@ -141,17 +144,28 @@ class Misuse(unittest.TestCase):
 
         self.assertEqual(run_alone(program), 0)
 
-    def test_a_list_of_records_or_texts_arrives_unaltered_or_is_refused(self):
+    def test_all_but_plain_numbers_must_come_as_one_array_of_the_exact_dtype(self):
         def program():
+            import datetime
             job = relay.Job.join()
-            conveyor = relay.Conveyor(job, [("name", "S4"), ("inner", [("pair", "u1", 2)])])
-            raises(OverflowError, "300 does not fit", conveyor.exchange, 0, [(b"a", ([1, 300],))])
-            raises(TypeError, "cast 1.5", conveyor.exchange, 0, [(b"a", ([1.5, 2],))])
-            raises(ValueError, "does not fit", conveyor.exchange, 0, [(b"abcde", ([1, 2],))])
-            raises(ValueError, "does not fit", relay.Conveyor(job, "U2").exchange, 0, ["abc"])
-            items, _ = conveyor.exchange(0, [(b"abcd", ([1, 255],))])
-            assert items.tobytes() == b"abcd\x01\xff"
-            assert len(conveyor.exchange(0, []).items) == 0
+            edge = [("source", "u8"), ("target", "u8")]
+            edges = np.array([(1, 2)], edge)
+            days = np.array(["2000-01-01"], "M8[D]")
+            for dtype, items in [
+                    (edge, [(1, 2)]), (edge, list(edges)), (edge, np.array([(1, 2)], "u8,u8")),
+                    (edge, edges.astype([("source", "u4"), ("target", "u4")])),
+                    (edge, np.array([(1, 2)], edge[::-1])), (edge, np.array([1, 2])),
+                    ([("edges", "i8,i8", 2)], [(np.array([1, 2]),)]),
+                    ([("name", "S4"), ("inner", [("pair", "u1", 2)])], [(b"abcd", ([1, 255],))]),
+                    ("S4", [b"abcd"]), ("U2", ["ab"]), ("U2", np.array(["a"])), ("V4", [b"abcd"]),
+                    ("M8[s]", days), ("M8[D]", [datetime.date(2000, 1, 1)]), ("m8[s]", [3]),
+                    (("f4", 2), [[1, 2]]), ("i8", [np.timedelta64(1, "s")]), ("i8", days),
+                    ("i8", np.array([1], object)), ("f4", [np.array(1.5)])]:
+                conveyor = relay.Conveyor(job, dtype)
+                raises(TypeError, "one array of that very dtype", conveyor.exchange, 0, items)
+                assert len(conveyor.exchange(0, []).items) == 0
+            for items in (edges, memoryview(edges), edges.view(np.recarray)):
+                assert relay.Conveyor(job, edge).exchange(0, items).items.tolist() == [(1, 2)]
 
         run_alone(program)
 
@@ -170,17 +184,14 @@ class Misuse(unittest.TestCase):
                     ("V4", [b"abcdefg"]), (edge, swapped), (edge, list(swapped)),
                     ("M8[ns]", late), ("M8[ns]", list(late)), ("M8[ns]", ["3000-01-01"]),
                     ("M8[D]", [datetime.datetime(2000, 1, 1, 12)]), ("m8[s]", [1.5]),
-                    ("m8[ns]", [np.timedelta64(10**6, "D")])]:
+                    ("m8[ns]", [np.timedelta64(10**6, "D")]), ("u1", [300]), ("u8", [-1]),
+                    ("i8", [np.uint64(2**63)])]:
                 raises((TypeError, ValueError, OverflowError), "",
                        relay.Conveyor(job, dtype).exchange, 0, items)
             for dtype, items in [
                     ("f8", np.array([2**53, -2**63])), ("f4", [2**30, 0.1, 0.0, np.inf, np.nan]),
-                    ("f4", [1e-60, np.array(1.5)]),
-                    ("c8", [1, 2.5j]), ("?", [0, 1, True, np.True_]), ("V4", [b"abcd"]),
-                    (edge, np.array([(1, 2)], "u4,u4")), (edge, list(np.array([(1, 2)], edge))),
-                    ("M8[s]", late), ("M8[ns]", np.array(["NaT"], "M8[D]")), (("f4", 2), [[1, 2]]),
-                    ("M8[s]", [5, "2000-01-01", datetime.date(2000, 1, 1), None, late[0]]),
-                    ("m8[s]", [datetime.timedelta(1), 3])]:
+                    ("f4", [1e-60]), ("c8", [1, 2.5j]), ("?", [0, 1, True, np.True_]),
+                    (("f4", 2), np.array([[1, 2]], "i2")), ("u8", [2**64 - 1, 1])]:
                 arrived = relay.Conveyor(job, dtype).exchange(0, items).items
                 assert arrived.tobytes() == np.array(items, np.dtype(dtype).base).tobytes(), dtype
 
@@ -215,17 +226,12 @@ class Misuse(unittest.TestCase):
                     ([("v", "i8", 3)], [([5],)]), ([("v", "i8", 3)], [(np.array([5]),)]),
                     ([("e", edge, 2)], [([(1, 2)],)]), ([("e", edge)], [1, 2])]:
                 raises((TypeError, ValueError), "", relay.Conveyor(job, dtype).exchange, 0, items)
-            raises(OverflowError, "", relay.Conveyor(job, "m8[s]").exchange, 0, [np.uint64(2**63)])
+            raises(TypeError, "", relay.Conveyor(job, "m8[s]").exchange, 0, [np.uint64(2**63)])
             for dtype, items in [
-                    ("i8,M8[ns]", list(timed)), ("i8", Column([1, 2])), ("u1", bytearray(b"ab")),
-                    ("u4", range(3)), ("u4", collections.deque([1])), ("i8", np.ma.array([1, 2])),
+                    ("i8,M8[ns]", Column(timed)), ("i8", Column([1, 2])), ("u1", bytearray(b"ab")),
+                    ("u4", range(3)), ("i8", collections.deque([1])), ("i8", np.ma.array([1, 2])),
                     ("u4", [enum.IntFlag("Strand", "PLUS").PLUS]),
-                    (edge, [collections.namedtuple("Edge", "source target")(1, 2)]),
-                    ([("e", edge, 2)], [([(1, 2), (3, 4)],)]), ([("v", "i8", 2)], [(5,)]),
-                    ([("v", "i8", 2)], [(np.array([5, 6]),)]),
-                    ([("v", "i8", 2)], [([5, 6],)]), ("m8[s]", [np.uint64(5)]),
-                    ("u4", Column(np.array([1], object))), (edge[::-1], memoryview(swapped)),
-                    ("M8[ns]", ["2000-01-01T00:00:00.000000001", "NaT"])]:
+                    (edge[::-1], memoryview(swapped))]:
                 arrived = relay.Conveyor(job, dtype).exchange(0, items).items
                 assert arrived.tobytes() == np.array(items, dtype).tobytes(), dtype
 
@@ -249,20 +255,26 @@ class Misuse(unittest.TestCase):
 
             job = relay.Job.join()
             conveyor, other = relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)
-            stream = conveyor.stream(batches())
-            raises(KeyboardInterrupt, "", list, stream)
-            raises(relay.MisuseError, "KeyboardInterrupt", list, stream)
-            closed = other.stream([])
-            closed.close()
-            raises(relay.MisuseError, "closed early", list, closed)
-            failed = other.stream([(0, [1])])
-            for _ in range(2):
-                with raises(relay.JobFailed, "gave up"):
-                    for _ in failed:
-                        pass
+            with conveyor.stream(batches()) as stream:
+                raises(KeyboardInterrupt, "", list, stream)
+                raises(relay.MisuseError, "KeyboardInterrupt", list, stream)
+            with other.stream([]) as closed:
+                pass
+            raises(relay.MisuseError, "left early", list, closed)
+            with other.stream([(0, [1])]) as failed:
+                for _ in range(2):
+                    raises(relay.JobFailed, "gave up", list, failed)
             return True
 
         self.assertEqual(run(program, processes=1, nodes=1).results, {0: True})
+
+    def test_a_stream_is_read_only_inside_a_block(self):
+        def program():
+            conveyor = relay.Conveyor(relay.Job.join(), np.int64)
+            raises(relay.MisuseError, "with conveyor.stream", list, conveyor.stream([(0, [1])]))
+            return conveyor.exchange(0, [2]).items.tolist()
+
+        self.assertEqual(run_alone(program), [2])
 
     def test_a_stream_may_be_read_in_steps(self):
         def program():
@@ -277,11 +289,10 @@ class Misuse(unittest.TestCase):
             counts = []
             for start in (lambda stream: [next(iter(stream))],
                           lambda stream: list(itertools.islice(stream, 2)), by_a_loop):
-                stream = conveyor.stream([(0, np.arange(100_000))] * 5)
-                head = start(stream)
-                if start is not by_a_loop:
+                with conveyor.stream([(0, np.arange(100_000))] * 5) as stream:
+                    head = start(stream)
                     other.exchange(0, [1])
-                counts.append(sum(len(arrivals.items) for arrivals in [*head, *stream]))
+                    counts.append(sum(len(arrivals.items) for arrivals in [*head, *stream]))
             return counts
 
         self.assertEqual(run_alone(program), [500_000] * 3)

@@ -58,8 +58,9 @@ class BesideAConveyor(unittest.TestCase):
             counts = relay.Array(updates, 1000)
             keys = np.arange(1_000_000)
             targets = np.maximum(keys % (job.size + 1) - 1, 0)  # Rank 0 gets two shares.
-            for items, _ in relay.Conveyor(job, np.int64).stream([(targets, keys)] * 5):
-                counts.add(items % 1000)
+            with relay.Conveyor(job, np.int64).stream([(targets, keys)] * 5) as arrivals:
+                for items, _ in arrivals:
+                    counts.add(items % 1000)
             updates.finish()
             return np.unique(counts.local).tolist()
 
@@ -414,38 +415,67 @@ class Counters(unittest.TestCase):
 
         self.assertEqual(run_alone(program), [True] * 3)
 
-    def test_a_stream_sends_counters_as_they_were(self):
+    def test_a_stream_refuses_views_of_counters_however_they_come(self):
+        def program():
+            job = relay.Job.join()
+            forms = [lambda view: [(0, view)], lambda view: [(0, view[::2])],
+                     lambda view: [(0, memoryview(view))], lambda view: zip([0], [view]),
+                     lambda view: ((0, part) for part in np.array_split(view, 2)),
+                     lambda view: [(0, view.view(np.int32))], lambda view: [(view, [1] * 8)],
+                     lambda view: [(0, [1]), (0, view)], lambda view: [view.reshape(2, 4)]]
+            for form in forms:
+                counts = relay.Array(relay.Updates(job), 8)
+                with raises(ValueError, r"local\.copy"):
+                    with relay.Conveyor(job, np.int64).stream(form(counts.local)) as arrivals:
+                        list(arrivals)
+                raises(relay.JobFailed, "gave up", counts.updates.finish)
+                job = job.regroup()
+            counts = relay.Array(relay.Updates(job), 8)
+            rows = list(counts.local.reshape(4, 2))
+            with raises(TypeError, "one array"):
+                with relay.Conveyor(job, (np.int64, 2)).stream([(0, rows)]) as arrivals:
+                    list(arrivals)
+            return True
+
+        self.assertEqual(run(program, processes=1, nodes=1).results, {0: True})
+
+    def test_a_stream_sends_a_copy_of_counters_that_its_loop_adds_to(self):
         def program():
             job = relay.Job.join()
             updates = relay.Updates(job)
             counts = relay.Array(updates, 2_000_000)
             counts.local[:] = 1
+            batches = [(0, part) for part in np.array_split(counts.local.copy(), 4)] * 2
             total = 0
-            for items, _ in relay.Conveyor(job, np.int64).stream([(0, counts.local)]):
-                total += int(items.sum())
-                counts.add(np.arange(counts.size))
-                updates.progress()
-            updates.finish()
-            return total
-
-        self.assertEqual(run_alone(program), 2_000_000)
-
-    def test_so_it_does_with_a_list_of_views(self):
-        def program():
-            job = relay.Job.join()
-            updates = relay.Updates(job)
-            counts = relay.Array(updates, 2_000_000)
-            counts.local[:] = 1
-            batches = [(0, part) for part in np.array_split(counts.local, 4)] * 2
-            total = 0
-            for items, _ in relay.Conveyor(job, np.int64).stream(batches):
-                total += int(items.sum())
-                counts.add(np.arange(0, counts.size, 1000))
-                updates.progress()
+            with relay.Conveyor(job, np.int64).stream(batches) as arrivals:
+                for items, _ in arrivals:
+                    total += int(items.sum())
+                    counts.add(np.arange(0, counts.size, 1000))
+                    updates.progress()
             updates.finish()
             return total
 
         self.assertEqual(run_alone(program), 4_000_000)
+
+    def test_a_part_is_still_until_progress_starts_the_next_phase(self):
+        def program():
+            job = relay.Job.join()
+            updates = relay.Updates(job)
+            counts = relay.Array(updates, 2)
+            updates.finish()
+            if job.rank == 1:
+                counts.add([0])
+                updates.progress()
+                announce("added")
+            else:
+                wait_for("added")
+                assert not counts.local.any()
+                while not counts.local.any():
+                    updates.progress()
+            updates.finish()
+            return counts.local.tolist()
+
+        self.assertEqual(run_cleanly(program, processes=2, nodes=1), [[1], [0]])
 
     def test_reserving_keeps_the_entries_and_refuses_the_impossible(self):
         def program():

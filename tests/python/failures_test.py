@@ -10,15 +10,14 @@ LOST_RANK_1 = {rank: ["lost", [1]] for rank in (0, 2, 3)}
 class Recovery(unittest.TestCase):
     def test_a_phase_is_redone_and_what_is_left_of_the_old_one_harms_nothing(self):
         def program():
-            streams = []
+            blocks = contextlib.ExitStack()
 
             def phase(job):
                 if job.generation == 0:
                     endless = iter(lambda: (job.rank, np.ones(1000, np.int64)), None)
-                    streams.append(relay.Conveyor(job, np.int64).stream(endless))
-                    next(streams[0])
+                    next(blocks.enter_context(relay.Conveyor(job, np.int64).stream(endless)))
                 else:
-                    streams[0].close()
+                    blocks.close()
                 conveyor = relay.Conveyor(job, np.int64)
                 conveyor.exchange(targets=0, items=[1])
                 if launch_rank == 1:
@@ -119,7 +118,8 @@ class Losses(unittest.TestCase):
                         yield np.arange(60_000) % job.size, np.ones(60_000, np.int64)
 
                 conveyor = relay.Conveyor(job, np.int64)
-                return sum(int(items.sum()) for items, _ in conveyor.stream(batches()))
+                with conveyor.stream(batches()) as arrivals:
+                    return sum(int(items.sum()) for items, _ in arrivals)
 
             job = relay.Job.join()
             with raises(relay.JobFailed, f"rank {victim}") as caught:
@@ -166,9 +166,10 @@ class Losses(unittest.TestCase):
 
             def work(job):
                 reach("before any conveyor")
-                # Nothing but the loop holds this conveyor, so the exception drops it.
-                for _ in relay.Conveyor(job, np.int64).stream(batches()):
-                    reach("in the loop")
+                # The exception ends the block, and is still named as a loss.
+                with relay.Conveyor(job, np.int64).stream(batches()) as arrivals:
+                    for _ in arrivals:
+                        reach("in the loop")
                 reach("between epochs")
                 updates = relay.Updates(job)
                 relay.HashMap(updates).add(range(1000))
@@ -228,8 +229,9 @@ class OtherFailures(unittest.TestCase):
             job = relay.Job.join()
             first, second = relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)
             with raises(relay.JobFailed, "rank 1 .* left its loop early") as caught:
-                for _ in first.stream([(1, [1])]):
-                    break
+                with first.stream([(1, [1])]) as arrivals:
+                    for _ in arrivals:
+                        break
                 second.exchange(0, [1])
             return caught.exception.reason, caught.exception.lost
 
@@ -243,8 +245,9 @@ class OtherFailures(unittest.TestCase):
             first, second = relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)
             stream = first.stream([(1, [1])])
             with raises(relay.JobFailed, "rank 1 .* left its loop early") as caught:
-                for _ in stream:
-                    break
+                with stream:
+                    for _ in stream:
+                        break
                 second.exchange(0, [1])
             if job.rank == 1:
                 raises(relay.MisuseError, "left early", list, stream)
@@ -252,15 +255,32 @@ class OtherFailures(unittest.TestCase):
 
         self.assertEqual(run(program).results, dict.fromkeys(range(4), "misuse"))
 
-    def test_leaving_a_wrapped_stream_fails_the_job_once_nobody_can_go_on(self):
+    def test_so_it_does_with_a_wrapper_a_signal_handler_and_a_thread(self):
+        def program(reads):
+            job = relay.Job.join()
+            first, second = relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)
+            signal.signal(signal.SIGUSR1, lambda *_: None)
+            threading.Thread(target=threading.Event().wait, daemon=True).start()
+            with raises(relay.JobFailed, "rank 1 .* left its loop early") as caught:
+                with first.stream([(1, [1])]) as arrivals:
+                    numbered = enumerate(arrivals)
+                    for _ in numbered if reads or job.rank != 1 else ():
+                        break
+                second.exchange(0, [1])
+            return caught.exception.reason
+
+        for reads in (True, False):
+            self.assertEqual(run(program, reads).results, dict.fromkeys(range(4), "misuse"))
+
+    def test_waiting_inside_an_unread_stream_fails_the_job_once_nobody_can_go_on(self):
         def program():
             job = relay.Job.join()
             first, second = relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)
-            numbered = enumerate(first.stream([(1, [1])]))
             with raises(relay.JobFailed, "waits for rank 1 in an epoch of conveyor 0") as caught:
-                for _ in numbered:
-                    break
-                second.exchange(0, [1])
+                with first.stream([(1, [1])]) as arrivals:
+                    for _ in arrivals:
+                        break
+                    second.exchange(0, [1])
             return caught.exception.reason
 
         self.assertEqual(run(program, nodes=1).results, dict.fromkeys(range(4), "misuse"))
@@ -274,11 +294,11 @@ class OtherFailures(unittest.TestCase):
             import _thread
             _thread.start_new_thread(lambda: threading.current_thread() and has_come.set(), ())
             has_come.wait()
-            numbered = enumerate(first.stream([(1, [1])]))
             with raises(relay.JobFailed, "waits for rank 1 in an epoch of conveyor 0") as caught:
-                for _ in numbered:
-                    break
-                second.exchange(0, [1])
+                with first.stream([(1, [1])]) as arrivals:
+                    for _ in arrivals:
+                        break
+                    second.exchange(0, [1])
             return caught.exception.reason
 
         self.assertEqual(run(program, nodes=1).results, dict.fromkeys(range(4), "misuse"))
@@ -288,11 +308,11 @@ class OtherFailures(unittest.TestCase):
             job = relay.Job.join()
             first, second = relay.Conveyor(job, np.int64), relay.Conveyor(job, np.int64)
             signal.alarm(60)
-            numbered = enumerate(first.stream([(1, np.arange(5_000_000))]))
             with raises(relay.JobFailed, "waits for rank 1 in an epoch of conveyor 0") as caught:
-                for _ in numbered:
-                    break
-                second.exchange(0, [1])
+                with first.stream([(1, np.arange(5_000_000))]) as arrivals:
+                    for _ in arrivals:
+                        break
+                    second.exchange(0, [1])
             return caught.exception.reason
 
         self.assertEqual(run(program, nodes=2).results, dict.fromkeys(range(4), "misuse"))

@@ -105,10 +105,11 @@ class Epoch:
                 self.book(targets)
                 yield passed, items
         try:
-            for items, senders in self.conveyor.stream(batches()):
-                self.items.receive(items, senders)
-                body()
-                self.deliver()
+            with self.conveyor.stream(batches()) as arrivals:
+                for items, senders in arrivals:
+                    self.items.receive(items, senders)
+                    body()
+                    self.deliver()
         except relay.JobFailed as failure:
             return self.end(failure)
         self.end()
