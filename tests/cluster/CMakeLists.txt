@@ -79,6 +79,7 @@ add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
   Threads.ACallDuringAnotherFailsThePhaseEverywhere
   Threads.MayTakeTurnsUnderALock
   Threads.MayHandAPhaseOnAsTheyExit)
+add_scenarios(light SHAPES 3:1:1 SCENARIOS Threads.APartOfALargerJobIsRefused)
 
 add_scenarios(light SHAPES 4:2:2 SCENARIOS
   Lifetime.AForkedChildMayDestroyItsCopies

@@ -23,10 +23,7 @@ struct ThreadMarks {
   std::uintptr_t key = 0;
 };
 
-// This model spares a shared library a call for each use. A program has a cheaper one still.
-#if defined(__PIC__) && !defined(__PIE__)
-[[gnu::tls_model("initial-exec")]]
-#endif
+// One for all the shared libraries of a program, which may hand a job to each other.
 [[gnu::visibility("default")]] inline constinit thread_local ThreadMarks own_marks;
 
 class ThreadGuard {
@@ -123,7 +120,15 @@ class ThreadGuard::Gate {
   ~Gate();
 
   [[gnu::always_inline]] bool is_open() const {
+#if defined(__x86_64__)
+    // The same as below. GCC spends a register on the address of an atomic, and a tight loop has
+    // none to spare.
+    bool is_equal = false;
+    asm volatile("cmpq %2, %1" : "=@ccz"(is_equal) : "m"(key_), "r"(own_marks.key));
+    return is_equal;
+#else
     return key_.load(std::memory_order_relaxed) == own_marks.key;
+#endif
   }
   /// Opening needs an Entry, and has no effect unless this thread is favoured.
   void set_open(bool is_open) {

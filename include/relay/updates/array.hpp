@@ -28,7 +28,8 @@ class ArrayPart {
   static_assert(!std::same_as<T, bool>, "use std::uint8_t: a vector of bool has no references");
 
   ArrayPart(const Job& job, std::uint64_t array_size)
-      : array_size_(array_size),
+      : walk_guard_(job.size()),
+        array_size_(array_size),
         ranks_(job.size()),
         rank_(job.rank()),
         rank_bits_(std::countr_zero(ranks_)),
@@ -128,6 +129,7 @@ class ArrayPart {
                       " of an array of " + std::to_string(array_size_));
   }
 
+  detail::WalkGuard walk_guard_;
   std::uint64_t array_size_;
   std::uint64_t ranks_;
   std::uint64_t rank_;
@@ -138,7 +140,6 @@ class ArrayPart {
   /// All of them, unless the array's size times the job's exceeds 64 bits.
   std::uint64_t quick_indices_;
   Elements values_;
-  detail::WalkGuard walk_guard_;
 };
 
 template <typename Value, typename Operation = Add, Item Argument = Value>

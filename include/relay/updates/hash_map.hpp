@@ -24,13 +24,16 @@ class HashMapPart {
   using Key = K;
   using Value = T;
 
-  explicit HashMapPart(const Job& job) : ranks_(job.size()) {}
+  explicit HashMapPart(const Job& job) : walk_guard_(job.size()), ranks_(job.size()) {}
   HashMapPart(const HashMapPart&) = default;
   HashMapPart& operator=(const HashMapPart&) = default;
   // A part that is moved from is left empty, since updates may still come for it.
   HashMapPart(HashMapPart&& other)
-      : ranks_(other.ranks_), table_(std::exchange(other.table_, {})) {}
+      : walk_guard_(other.walk_guard_),
+        ranks_(other.ranks_),
+        table_(std::exchange(other.table_, {})) {}
   HashMapPart& operator=(HashMapPart&& other) {
+    walk_guard_ = other.walk_guard_;
     ranks_ = other.ranks_;
     table_ = std::exchange(other.table_, {});
     return *this;
@@ -110,9 +113,9 @@ class HashMapPart {
   }
 
  private:
+  detail::WalkGuard walk_guard_;
   detail::Divisor ranks_;
   detail::HashTable<Key, Value> table_;
-  detail::WalkGuard walk_guard_;
 };
 
 template <KeyType Key, typename Value, typename Operation = Add, Item Argument = Value>

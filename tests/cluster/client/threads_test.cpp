@@ -171,5 +171,21 @@ TEST_F(Threads, MayHandAPhaseOnAsTheyExit) {
   EXPECT_EQ(counts.local().values()[0], 15 * steps);
 }
 
+// The gate takes the place of a test of each owner's rank.
+TEST_F(Threads, APartOfALargerJobIsRefused) {
+  Counts old_array{updates, ranks};
+  relay::HashMap<std::uint64_t, std::uint64_t> old_map{updates};
+  finish();
+  if (self == ranks - 1) return job.leave();
+  ASSERT_EQ(updates.finish(), relay::Status::failed);
+  relay::Updates fresh{job.regroup()};
+  Counts array{fresh, ranks};
+  relay::HashMap<std::uint64_t, std::uint64_t> map{fresh};
+  EXPECT_THROW(array.local() = old_array.local(), relay::MisuseError);
+  EXPECT_THROW(map.local() = old_map.local(), relay::MisuseError);
+  EXPECT_THROW(map.local() = std::move(old_map.local()), relay::MisuseError);
+  EXPECT_EQ(fresh.finish(), relay::Status::done);
+}
+
 }  // namespace
 }  // namespace cluster

@@ -1,5 +1,6 @@
 // Tells a container's chute while for_each() walks the local part, in which an update could move
-// entries. The chute then takes its slow path, so the fast one needs no test of its own.
+// entries. The chute then takes its slow path, so the fast one needs no test of its own. Nor does
+// that test an owner's rank, so the guard refuses to become the part of a job of another size.
 #pragma once
 
 #include "relay/updates/detail/chute.hpp"
@@ -24,10 +25,19 @@ class WalkGuard {
     Chute* chute_;
   };
 
-  WalkGuard() = default;
+  explicit WalkGuard(int ranks) : ranks_(ranks) {}
   /// No update reaches a copy of a part, so a copy is not guarded.
-  WalkGuard(const WalkGuard& /*other*/) noexcept {}
-  WalkGuard& operator=(const WalkGuard& /*other*/) noexcept { return *this; }
+  WalkGuard(const WalkGuard& other) noexcept : ranks_(other.ranks_) {}
+  /// Assign this before the rest of a part.
+  WalkGuard& operator=(const WalkGuard& other) {
+    if (chute_ != nullptr && other.ranks_ != ranks_) {
+      throw MisuseError(
+          "local() was given the part of a job of another size, whose keys have other owners. Send "
+          "its entries as updates, or keep them in a State");
+    }
+    ranks_ = other.ranks_;
+    return *this;
+  }
 
   void attach(Chute& chute) { chute_ = &chute; }
 
@@ -37,6 +47,7 @@ class WalkGuard {
 
  private:
   Chute* chute_ = nullptr;
+  int ranks_;
 };
 
 }  // namespace relay::detail
