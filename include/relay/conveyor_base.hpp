@@ -9,10 +9,10 @@
 #include <optional>
 #include <utility>
 
+#include "relay/base/detail/thread_guard.hpp"
 #include "relay/base/options.hpp"
 #include "relay/base/outcome.hpp"
 #include "relay/base/statistics.hpp"
-#include "relay/base/thread_guard.hpp"
 #include "relay/base/window.hpp"
 #include "relay/job.hpp"
 

@@ -11,7 +11,7 @@
 #include "job/wait_board.hpp"
 #include "membership/ledger.hpp"
 #include "membership/roster.hpp"
-#include "relay/base/thread_guard.hpp"
+#include "relay/base/detail/thread_guard.hpp"
 
 namespace relay {
 

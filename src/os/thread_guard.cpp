@@ -1,5 +1,5 @@
 // The slow half of ThreadGuard: how the favour passes from one thread to another.
-#include "relay/base/thread_guard.hpp"
+#include "relay/base/detail/thread_guard.hpp"
 
 #include <linux/membarrier.h>
 #include <sys/syscall.h>

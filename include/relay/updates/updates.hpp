@@ -16,7 +16,7 @@
 #include <string>
 #include <vector>
 
-#include "relay/base/thread_guard.hpp"
+#include "relay/base/detail/thread_guard.hpp"
 #include "relay/job.hpp"
 #include "relay/updates/detail/work_flag.hpp"
 
