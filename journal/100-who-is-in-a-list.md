@@ -23,7 +23,7 @@ Two tests of the statistics did just that.
 
 **A wrong guess.** The wrapper round `sys.excepthook` seemed only to classify. It also left the job at once, where Python would first wait for the script's other threads.
 Without it, a script with a thread that is no daemon stays in the job after an uncaught exception, and the others wait as for any live process.
-To leave when the main thread ends would break scripts that do their work in other threads, and was not built.
+Its removal was therefore undone: the wrapper stays, only to leave early, and decides no list.
 
 ## A node whose processes have left and run on
 

@@ -2,6 +2,7 @@
 
 import atexit
 import functools
+import sys
 
 from relay import _native
 from relay._arguments import duration
@@ -126,3 +127,15 @@ def _regroup_options(replacement_wait, allow_minority):
 @functools.cache
 def _leave_when_the_script_ends():
     atexit.register(_native.leave_all)
+    report = sys.excepthook
+
+    # Python waits for a script's other threads before it exits, perhaps for ever.
+    def report_and_leave(*exception):
+        try:
+            report(*exception)
+        finally:
+            is_interactive = hasattr(sys, "ps1") or sys.flags.inspect
+            if not is_interactive:
+                _native.leave_all()
+
+    sys.excepthook = report_and_leave

@@ -200,8 +200,8 @@ class Losses(unittest.TestCase):
                 conveyor.begin()
                 if how == "exit":
                     sys.exit(0)
-                # This thread is still waiting when the script ends.
-                threading.Thread(target=wait_for, args=["heard"], daemon=True).start()
+                # This thread keeps the process alive until the others have heard.
+                threading.Thread(target=wait_for, args=["heard"]).start()
                 raise RuntimeError("planted")
             with raises(relay.JobFailed, "rank 1") as caught:
                 conveyor.exchange(1, [1])
