@@ -57,6 +57,8 @@ It now times the farewell, with the same limit. The fourth, 2165338702, refuses 
 
 With real processes, `LateLosses` and `NodesThatHaveLeft` in `launcher.test_recovery`, and `python.test_failures`, each have a case that fails on the release before.
 
-**Open.** Seed 631013049 at 30 s, of [bug 211](bug-211-rare-wrong-names-and-refusals.md), fails again. One farewell comes 5 ms sooner, which moves every later delay; with `--plant late-farewell` it passes.
+**An old seed came back.** Seed 631013049 at 30 s, of [bug 211](bug-211-rare-wrong-names-and-refusals.md), failed again. One farewell comes 5 ms sooner, which moves every later delay; with `--plant late-farewell` it passes.
 The frozen host now wakes and times the other out before it hears of the succession. So the paused process that was rightly refused is named to its neighbour, who is told `lost` and not `excluded`.
-The checker allows that only once a process has read its refusal. To have such a node give itself up would satisfy it, but would cost healthy processes, and was not built.
+The checker allows that only once a process has read its refusal. One way out was to have the checker excuse a process once its refusal is sent. That would have weakened a fault test, so the system was mended instead:
+a node with a refused member that is seated and still runs refuses its newcomers too. That costs a spare in this one race. To seat the refused process as if it were waiting
+was also considered, but one that has read its refusal and lives on would then hold up the next generation for ever. The seed and the checker are unchanged.

@@ -458,6 +458,16 @@ void AgentCore::close_generation(const RanksByIncarnation& staying) {
 }
 
 void AgentCore::admit(const RanksByIncarnation& ranks) {
+  // A refusal can't be taken back, so that process is lost to this generation though it runs. A
+  // newcomer beside it would be told that a live neighbour is lost. The node gives up as a whole.
+  const auto is_seated_in_vain = [&](const auto& entry) {
+    const Process& process = entry.second;
+    return process.is_present && process.was_refused && !process.request &&
+           ranks.contains(entry.first);
+  };
+  if (std::ranges::any_of(processes_, is_seated_in_vain))
+    refuse_applicants("this node was cut off from the quorum, and its members have given up");
+
   std::vector<const Process*> absent;
   for (auto& [incarnation, process] : processes_) {
     const auto found = ranks.find(incarnation);
