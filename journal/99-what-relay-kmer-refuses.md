@@ -48,8 +48,14 @@ candidate, but good reads look like an assembly by that:
 | | 63 | 89% | 44% |
 
 A limit of 90% would let an assembly pass once a tenth of it is repeats. At a half, thin or noisy reads stop too, which
-costs their user one flag. An assembly that is mostly exact repeats, or many genomes of one species, still passes: by its
-spectrum it is a set of reads. The lengths of the records would be another guess, since long reads are longer than many contigs.
+costs their user one flag. An assembly that is mostly exact repeats, or many genomes of one species, has the spectrum of
+a set of reads. The lengths of the records were at first left out, since long reads are longer than many contigs.
+
+[The independent check](verification/kmer-refusals.md) then got 3,638 bytes of graph, and exit code 0, from an assembly of
+50,000 bases that was 60% repeats. So a mean record of over 30,000 bases now stops the default too. That can only add refusals, which
+cost one flag. The number was chosen to lie above usual long reads, and was not measured. A repetitive assembly in short contigs still passes.
+
+The default k follows the same rule: reads of 22 bases gave empty files and exit code 0, and now stop unless `-k` is given.
 
 ## A file that is given twice
 
@@ -59,6 +65,18 @@ all empty gzip files may be alike.
 
 The first version had no way round, and told the user to join the files. That was wrong: the soak names one file hundreds
 of times, to make a long run without a large disk. Hence `--allow-repeats`.
+
+Equal bytes missed `reads.fq` beside `reads.fq.gz`, and even two runs of `gzip`, which stores a name and a time. Unpacking every input
+for a digest would cost every run a pass. The first 4 KiB alone would refuse assemblies that begin with the same header and Ns. So
+the first 4 KiB of text pick the suspects, and only those are unpacked in full, each by one process.
+
+## A checkpoint from before U was counted
+
+Its recipe is a hash of the same reads, so it restored a graph without the k-mers with U: an empty one, for pure RNA. A new recipe
+would have refused old checkpoints of DNA too. A mark in new checkpoints would save a pass, but needs two ways to open one.
+Instead, a job that takes a graph from a directory parses the reads once, and their number of k-mers must be the sum of the stored spectrum.
+U only adds k-mers, so equal numbers mean equal graphs. Later attempts of that job don't parse again.
+On 65 MB of plain FASTA and 4 busy cores, a restore took 0.09 to 0.12 s (three runs), against 0.04 s before (two) and 0.58 s to build the graph (one).
 
 ## Gzip
 

@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "count/counting.hpp"
+#include "defaults.hpp"
 #include "dna/hash.hpp"
 #include "graph/cleaning.hpp"
 #include "graph/compaction.hpp"
@@ -112,11 +113,12 @@ class Pipeline {
     std::optional<BuiltGraph> graph = kept_.graph.load(team_, recipe, settings_.k);
     if (graph) {
       spectrum_ = graph->spectrum;
-      refuse_to_drop_most_kmers();
+      if (!settings_.checkpoint_directory.empty()) check_restored_graph();
       summary_ = Summary{graph->summary};
       summary_.add("restored", "the graph, without counting the reads again");
     } else {
       Segments unitigs = build_graph();
+      kept_.is_graph_checked = true;
       graph = {std::move(unitigs), spectrum_, summary_.lines()};
       kept_.graph.save(team_, recipe, *graph);
     }
@@ -133,7 +135,6 @@ class Pipeline {
       solid.push_back(kept);
     });
     merge_counts(intake);
-    refuse_to_drop_most_kmers();
     filing_.discard();
 
     team_.move_to(Step::compacting);
@@ -143,17 +144,23 @@ class Pipeline {
     return unitigs;
   }
 
-  /// The default --min-count is for reads, where a k-mer that was seen once is an error. Only the
-  /// lead has a spectrum by now.
-  void refuse_to_drop_most_kmers() const {
-    static_assert(default_unitig_min_count == 2, "Only k-mers that were seen once are dropped");
-    const std::uint64_t dropped = spectrum_.kmers_seen(1);
-    if (settings_.is_min_count_given || 2 * dropped <= spectrum_.occurrences()) return;
-    throw std::runtime_error(fmt::format(
-        "the default --min-count 2 would drop {}% of the input's {}-mers, which occur only once. "
-        "Give --min-count 1 for an assembly or a genome, or --min-count 2 to drop them all the "
-        "same",
-        100 * dropped / spectrum_.occurrences(), settings_.k));
+  /// A directory may be from another job, with other defaults, or from a release that did not count
+  /// U as T. Its graph must have been built from as many k-mers as the reads hold.
+  void check_restored_graph() {
+    if (add_up(team_, kept_.is_graph_checked ? 1 : 0).total > 0) return;
+    const Census census = reads_.take_census();
+    if (team_.is_lead()) {
+      if (census.kmers != spectrum_.occurrences()) {
+        throw std::runtime_error(fmt::format(
+            "the checkpoint was built from {} k-mers, but the reads hold {}. An earlier release "
+            "left out those with U, which now counts as T. Remove {}, or use another directory",
+            with_commas(spectrum_.occurrences()), with_commas(census.kmers),
+            settings_.checkpoint_directory));
+      }
+      refuse_unfit_defaults(settings_, census.totals, spectrum_);
+    }
+    barrier(team_);
+    kept_.is_graph_checked = true;
   }
 
   void clean_graph(Segments& unitigs) {
@@ -175,6 +182,7 @@ class Pipeline {
   void merge_counts(const Intake& own) {
     spectrum_ = spectrum_.merged(team_);
     const auto [all, readers, resumed_items] = reads_.conclude(own);
+    if (team_.is_lead()) refuse_unfit_defaults(settings_, all, spectrum_);
     if (resumed_items > 0) {
       summary_.add(
           "resumed",

@@ -16,6 +16,8 @@ namespace kmer {
 /// What one attempt leaves for the next.
 struct Carryover {
   GraphCheckpoint graph;
+  /// This job has built the graph, or has checked it against the reads.
+  bool is_graph_checked = false;
   std::vector<InputFile> inputs;
   /// One of them is used, as k decides.
   std::tuple<Filing<Narrow>, Filing<Wide>> filings;

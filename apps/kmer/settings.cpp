@@ -76,7 +76,8 @@ void add_common_flags(CLI::App& command, Settings& settings, int least_k) {
       ->required()
       ->type_name("");
   command.add_option("-k", settings.k, fmt::format("Length of a k-mer, up to {} (31)", max_k))
-      ->check(whole_number(least_k, max_k));
+      ->check(whole_number(least_k, max_k))
+      ->each([&settings](const std::string&) { settings.is_k_given = true; });
   command
       .add_option("--histo", settings.histogram_path,
                   "Write the spectrum as `jellyfish histo` does")
@@ -305,9 +306,9 @@ int Settings::outputs_to_print() const {
 
 std::uint64_t Settings::fingerprint() const {
   const std::string text = fmt::format(
-      "{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", static_cast<int>(command),
+      "{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", static_cast<int>(command),
       reads.size(), k, min_count, sends_updates, resumes_updates, cleans, result_path.empty(),
-      static_cast<int>(graph_format), writes_parts, histogram_max, may_repeat_reads,
+      static_cast<int>(graph_format), writes_parts, histogram_max, may_repeat_reads, is_k_given,
       is_min_count_given, clean_ratio, names_gzip(result_path), outputs_to_print(),
       checkpoint_directory.empty(), histogram_path.empty(), plot_path.empty(),
       writes_parts ? fs::path{result_path}.filename().string() : "");

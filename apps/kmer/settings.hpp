@@ -20,6 +20,7 @@ struct Settings {
   Command command = Command::count;
   std::vector<std::string> reads;
   int k = 31;
+  bool is_k_given = false;
   std::uint64_t min_count = 1;
   bool is_min_count_given = false;
   /// --updates: memory follows the distinct k-mers, not the input. It is off because 1 Gbase took

@@ -2,7 +2,9 @@
 
 import gzip
 import os
+import pathlib
 import random
+import tarfile
 import unittest
 
 import reference
@@ -32,6 +34,28 @@ class Rna(MeaningTest):
         self.kmer("unitigs", "reads.fa", "-o", "of-dna.gfa")
         self.assertEqual(self.read("of-rna.gfa"), self.read("of-dna.gfa"))
 
+    def test_a_checkpoint_from_before_u_was_counted_opens_only_if_the_reads_have_none(self):
+        """Commit bba8e21 wrote them, with `unitigs NAME.fa --checkpoint NAME`."""
+        with tarfile.open(pathlib.Path(__file__).with_name("checkpoints-before-u.tar.gz")) as tar:
+            tar.extractall(self.directory)
+        self.refuses("built from 340 k-mers, but the reads hold 680.* U, .*Remove rna",
+                     "unitigs", "rna.fa", "--checkpoint", "rna", "-o", "u.fa")
+        result = self.kmer("unitigs", "dna.fa", "--checkpoint", "dna", "-o", "u.fa")
+        self.assertIn("without counting", result.stderr)
+        self.kmer("unitigs", "rna.fa", "-o", "anew.fa")
+        self.assertEqual(self.read("u.fa"), self.read("anew.fa"))
+
+    def test_a_checkpoint_of_rna_opens_on_any_shape_and_through_a_loss(self):
+        rna = [read.replace("T", "U") for read in self.reads * 20] + ["ACGUN" * 9, "ACGU" * 3000]
+        words = ["unitigs", self.write("rna.fa", fasta(rna, 60)),
+                 self.write("rna.gz", gzip.compress(fastq(rna).encode())), "--checkpoint", "saved"]
+        self.kmer(*words, "-o", "first.fa")
+        for shape, *flags in ([(1, 1)], [(7, 3)], [(4, 2), "--kill", "0@reading"],
+                              [(4, 2), "--kill", "0@writing"]):
+            result = self.kmer(*words, "-o", "u.fa", *flags, shape=shape)
+            self.assertIn("without counting", result.stderr)
+            self.assertEqual(self.read("u.fa"), self.read("first.fa"))
+
 
 class RepeatedInput(MeaningTest):
     def test_a_file_is_refused_by_any_second_path_and_as_a_copy(self):
@@ -44,6 +68,28 @@ class RepeatedInput(MeaningTest):
                 with self.subTest(name=name, words=words):
                     self.refuses("reads.fa is given twice", *words.split(), "reads.fa", "other.fa",
                                  name)
+
+    def test_compression_does_not_hide_it(self):
+        text = self.read("reads.fa").encode() * 20
+        self.write("plain", text)
+        self.write("fast.gz", gzip.compress(text, 1))
+        self.write("members.gz", gzip.compress(text[:100]) + gzip.compress(text[100:]))
+        for one, other in (("plain", "fast.gz"), ("members.gz", "plain"),
+                           ("fast.gz", "members.gz")):
+            for shape in ((1, 1), (4, 2)):
+                with self.subTest(one=one, other=other, shape=shape):
+                    self.refuses(f"{one} is given twice .{other} has the same text", "count", one,
+                                 "reads.fa", other, "--histo", "h", shape=shape)
+        self.kmer("count", "plain", "fast.gz", "--allow-repeats")
+
+    def test_a_gzipped_file_that_only_begins_alike_is_counted_unless_it_is_cut(self):
+        changed = [*self.reads[:-1], reference.flip(self.reads[-1])]
+        packed = gzip.compress(fasta(changed).encode())
+        self.refuses("cut.gz, record .*truncated", "count", "reads.fa",
+                     self.write("cut.gz", packed[:-99]))
+        self.kmer("count", "reads.fa", self.write("other.gz", packed), "--dump", "d")
+        self.assert_same_lines(self.read("d"),
+                               reference.dump(reference.count(self.reads + changed, 31)))
 
     def test_it_is_counted_twice_on_request(self):
         self.kmer("count", "reads.fa", "reads.fa", "--allow-repeats", "--dump", "d")
@@ -76,6 +122,14 @@ class Assemblies(MeaningTest):
         self.refuses(self.REFUSAL, "unitigs",
                      self.write("in.fa", fasta([*repeats, self.genome[:231]])), "-o", "u.fa")
 
+    def test_it_stops_at_repeats_too_if_the_records_are_longer_than_reads(self):
+        genome = self.genome * 9 + random_bases(self.rng, 3001)
+        self.kmer("unitigs", self.write("in.fa", fasta([genome[:-1]])), "-o", "u.fa")
+        words = ["unitigs", self.write("in.fa", fasta([genome])), "-o", "u.fa"]
+        self.refuses(self.REFUSAL, *words)
+        self.kmer(*words, "--checkpoint", "saved", "--min-count", 2)
+        self.refuses(self.REFUSAL, *words, "--checkpoint", "saved")
+
     def test_reads_pass_though_most_of_their_distinct_kmers_are_errors(self):
         counts = list(reference.count(self.reads, 31).values())
         self.assertGreater(counts.count(1), 0.7 * len(counts))
@@ -86,6 +140,16 @@ class Assemblies(MeaningTest):
                  "--checkpoint", "saved"]
         self.kmer(*words, "--min-count", 2)
         self.refuses(self.REFUSAL, *words)
+
+
+class ShortReads(MeaningTest):
+    def test_the_default_k_stops_if_it_finds_no_kmer(self):
+        self.write("short.fa", fasta([read[:30] for read in self.reads]))
+        for words in ("count --histo h", "count --updates --dump d", "unitigs -o u.fa"):
+            with self.subTest(words):
+                self.refuses("default -k 31. Give a smaller -k", *words.split(), "short.fa")
+                self.kmer(*words.split(), "short.fa", "-k", 31)
+                self.assertEqual(self.read(words.split()[-1]), "")
 
 
 if __name__ == "__main__":

@@ -64,8 +64,8 @@ class Gzip(NameTest):
 
     def test_an_empty_result_is_gzip_too(self):
         self.write("short.fa", ">a\nACGT\n")
-        self.kmer("count", "short.fa", "--dump", "d.gz", "--histo", "h.gz")
-        self.kmer("unitigs", "short.fa", "-o", "u.fa.gz", "--parts")
+        self.kmer("count", "-k", 31, "short.fa", "--dump", "d.gz", "--histo", "h.gz")
+        self.kmer("unitigs", "-k", 31, "short.fa", "-o", "u.fa.gz", "--parts")
         self.assertEqual(self.unpacked("d.gz", "h.gz", *self.parts_of("u.fa.gz")), "")
 
     def test_a_run_replaces_its_own_earlier_outputs_but_no_gzipped_reads(self):

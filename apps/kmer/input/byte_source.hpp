@@ -32,6 +32,16 @@ class ByteSource {
 
   /// Returns zero only at the end.
   virtual std::size_t read(std::span<char> room) = 0;
+  /// Falls short only at the end.
+  std::size_t fill(std::span<char> room) {
+    std::size_t filled = 0;
+    while (filled < room.size()) {
+      const std::size_t bytes = read(room.subspan(filled));
+      if (bytes == 0) break;
+      filled += bytes;
+    }
+    return filled;
+  }
   /// How far into the file it has come.
   virtual std::uint64_t file_offset() const = 0;
 };

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "dna/hash.hpp"
+#include "input/repeats.hpp"
 #include "team/collectives.hpp"
 
 namespace kmer {
@@ -124,22 +125,6 @@ std::vector<std::uint64_t> digest_blocks(Team& team, std::span<const InputFile> 
   return parts;
 }
 
-/// By content, so that no link, second mount or copy hides it. Empty files are all alike.
-void refuse_repeated(std::span<const InputFile> inputs, std::span<const std::uint64_t> digests) {
-  std::map<std::pair<std::uint64_t, std::uint64_t>, const InputFile*> seen;
-  for (std::size_t index = 0; index < inputs.size(); ++index) {
-    const InputFile& input = inputs[index];
-    if (!input.has_records) continue;
-    const auto [first, is_new] = seen.try_emplace({input.bytes, digests[index]}, &input);
-    if (is_new) continue;
-    const std::string& earlier = first->second->path;
-    throw std::runtime_error(fmt::format(
-        "{} is given twice{}, which would double its counts. Give it once, or --allow-repeats "
-        "if that is meant",
-        earlier, earlier == input.path ? "" : fmt::format(" ({} has the same bytes)", input.path)));
-  }
-}
-
 /// Only the lead has the `viewers`, and gets the digest of all the content.
 std::uint64_t compare_digests(Team& team, std::span<const InputFile> inputs,
                               std::span<const Viewer> viewers,
@@ -163,7 +148,7 @@ std::uint64_t compare_digests(Team& team, std::span<const InputFile> inputs,
       if (rank == lead) whole = hash_of(whole + by_input[index]);
     }
   }
-  if (team.is_lead() && !may_repeat) refuse_repeated(inputs, digests.at(lead));
+  if (team.is_lead() && !may_repeat) refuse_same_bytes(inputs, digests.at(lead));
   return whole;
 }
 
@@ -185,7 +170,10 @@ std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, bool may_repe
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     inputs[index].content = std::make_shared<PinnedContent>(std::move(contents[index]));
   }
-  return broadcast(team, compare_digests(team, inputs, viewers, own_parts, may_repeat));
+  const std::uint64_t whole =
+      broadcast(team, compare_digests(team, inputs, viewers, own_parts, may_repeat));
+  if (!may_repeat) refuse_same_text(team, inputs);
+  return whole;
 }
 
 }  // namespace kmer

@@ -13,8 +13,7 @@ namespace kmer {
 /// full for that, by the processes that see it together. Every process then has the digest of every
 /// block, and its later reads of `inputs` give those blocks or throw. So even what a process has
 /// passed on before it was lost is known to be of that content. Returns a digest of all of it.
-/// Unless `may_repeat`, it also returns nowhere if two of the inputs have the same records, byte
-/// for byte.
+/// Unless `may_repeat`, it also returns nowhere if two of the inputs have the same text.
 std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, bool may_repeat);
 
 }  // namespace kmer

@@ -19,6 +19,17 @@ std::string sample_at(const File& file, std::uint64_t offset) {
   return sample;
 }
 
+/// Nothing if that is damaged. Whoever reads the records will name the bad one.
+std::string unpack_start(const File& file) {
+  std::string text(sample_bytes, '\0');
+  try {
+    text.resize(Inflater{file, {}}.fill(text));
+  } catch (const Malformed&) {
+    text.clear();
+  }
+  return text;
+}
+
 /// Nothing if there are no records.
 std::optional<Format> format_of(LineReader lines) {
   while (const auto piece = lines.next()) {
@@ -54,6 +65,7 @@ InputFile examine_input(const std::string& path, bool holds_it_open) {
   const std::string tail = sample_at(file, input.bytes - head.size());
   input.is_gzipped = head.starts_with("\x1f\x8b");
   input.fingerprint = input.bytes + hash_text(head + tail);
+  input.digest_of_start = hash_text(input.is_gzipped ? unpack_start(file) : head);
   try {
     const std::optional<Format> format = format_of(LineReader{*open_source(input, file, {})});
     input.has_records = format.has_value();

@@ -17,6 +17,8 @@ struct InputFile {
   bool has_records = false;
   /// Of the size and the first and last few kilobytes: a quick way to notice most bad copies.
   std::uint64_t fingerprint = 0;
+  /// Of the first few kilobytes of its text, gzipped or not.
+  std::uint64_t digest_of_start = 0;
   std::shared_ptr<const PinnedContent> content;
   /// If it is there, the file can be read even after it has lost its name.
   std::shared_ptr<const File> held;

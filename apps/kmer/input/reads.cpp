@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "dna/kmer.hpp"
 #include "input/copies.hpp"
 #include "input/gzip_split.hpp"
 #include "team/collectives.hpp"
@@ -78,6 +79,29 @@ void Reads::verify_gzipped() const {
     report_first_fault(team_, plan.range_of(*rank)->input);
   }
   barrier(team_);
+}
+
+Census Reads::take_census() {
+  Census own;
+  const BlockScanner tally = [&](const TextBlock& block) {
+    std::uint64_t kmers = 0;
+    int run = 0;
+    for (const char letter : block.text()) {
+      run = is_base(letter) ? run + 1 : 0;
+      kmers += run >= k_ ? 1 : 0;
+    }
+    own.kmers += kmers;
+  };
+  own.totals += scan_plain(team_.rank(), team_.size(), tally);
+  own.totals += scan_gzipped(tally);
+  verify_gzipped();
+
+  Census all;
+  for (const Census& part : gather(team_, own)) {
+    all.totals += part.totals;
+    all.kmers += part.kmers;
+  }
+  return all;
 }
 
 Intake Reads::conclude(const Intake& own) const {

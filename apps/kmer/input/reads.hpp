@@ -31,6 +31,12 @@ struct Intake {
   }
 };
 
+struct Census {
+  ReadTotals totals;
+  /// Each as often as it occurs.
+  std::uint64_t kmers = 0;
+};
+
 class Reads {
  public:
   using BlockScanner = std::function<void(const TextBlock&)>;
@@ -57,6 +63,10 @@ class Reads {
   /// Collective, after scan_gzipped() and before anything of it is kept. It returns nowhere if a
   /// split file was damaged.
   void verify_gzipped() const;
+
+  /// Collective, in place of the other scans: reads everything, and only adds up. The lead gets
+  /// the sums.
+  Census take_census();
 
   /// Collective, after the scans. The lead gets the sum of all processes' parts.
   Intake conclude(const Intake& own) const;

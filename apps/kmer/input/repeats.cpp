@@ -1,0 +1,102 @@
+#include "input/repeats.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <stdexcept>
+#include <string_view>
+#include <vector>
+
+#include "dna/hash.hpp"
+#include "input/share_reader.hpp"
+#include "team/collectives.hpp"
+
+namespace kmer {
+namespace {
+
+/// The inputs by a digest of their content, or of its start.
+using Groups = std::map<std::uint64_t, std::vector<std::size_t>>;
+
+struct TextDigest {
+  std::uint64_t input = 0;
+  std::uint64_t value = 0;
+};
+
+void refuse_pairs(std::span<const InputFile> inputs, const Groups& groups,
+                  std::string_view likeness) {
+  for (const auto& [digest, group] : groups) {
+    if (group.size() < 2) continue;
+    const std::string& first = inputs[group[0]].path;
+    const std::string& second = inputs[group[1]].path;
+    throw std::runtime_error(fmt::format(
+        "{} is given twice{}, which would double its counts. Give it once, or --allow-repeats "
+        "if that is meant",
+        first, first == second ? "" : fmt::format(" ({} has the same {})", second, likeness)));
+  }
+}
+
+std::vector<std::size_t> find_suspects(std::span<const InputFile> inputs) {
+  Groups groups;
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    if (inputs[index].has_records) groups[inputs[index].digest_of_start].push_back(index);
+  }
+  const auto is_gzipped = [&](std::size_t index) { return inputs[index].is_gzipped; };
+  std::vector<std::size_t> suspects;
+  for (const auto& [digest, group] : groups) {
+    if (group.size() > 1 && std::ranges::any_of(group, is_gzipped)) {
+      suspects.insert(suspects.end(), group.begin(), group.end());
+    }
+  }
+  return suspects;
+}
+
+/// Throws Malformed.
+std::uint64_t digest_text(Team& team, const InputFile& input) {
+  constexpr std::size_t block_bytes = std::size_t{1} << 20;
+  const File file = input.open();
+  const std::unique_ptr<ByteSource> source = open_source(input, file, {});
+  std::vector<char> room(block_bytes);
+  std::uint64_t digest = 0;
+  while (const std::size_t bytes = source->fill(room)) {
+    digest = hash_of(digest + digest_of_block({room.data(), bytes}));
+    team.attend();
+  }
+  return digest;
+}
+
+}  // namespace
+
+void refuse_same_bytes(std::span<const InputFile> inputs, std::span<const std::uint64_t> digests) {
+  Groups groups;
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    if (inputs[index].has_records) groups[digests[index]].push_back(index);
+  }
+  refuse_pairs(inputs, groups, "bytes");
+}
+
+void refuse_same_text(Team& team, std::span<const InputFile> inputs) {
+  const std::vector<std::size_t> suspects = find_suspects(inputs);
+  if (suspects.empty()) return;
+  std::vector<TextDigest> own;
+  for (std::size_t place = team.rank(); place < suspects.size(); place += team.size()) {
+    const InputFile& input = inputs[suspects[place]];
+    try {
+      own.push_back({suspects[place], digest_text(team, input)});
+    } catch (const Malformed&) {
+      report_first_fault(team, input);
+    }
+  }
+
+  Groups groups;
+  auto epoch = begin_epoch<TextDigest>(team, [&](const TextDigest& digest, relay::Rank) {
+    groups[digest.value].push_back(digest.input);
+  });
+  for (const TextDigest& digest : own) epoch.send(lead, digest);
+  epoch.finish();
+  for (auto& [digest, group] : groups) std::ranges::sort(group);
+  refuse_pairs(inputs, groups, "text");
+  barrier(team);
+}
+
+}  // namespace kmer
