@@ -108,9 +108,8 @@ class Pipeline {
   Segments load_or_build_graph() {
     // A graph that this job has built is of one version of the reads, whatever they hold by now.
     const std::uint64_t content = settings_.checkpoint_directory.empty() ? 0 : reads_.fingerprint();
-    const std::uint64_t recipe =
-        hash_text(fmt::format("{} {} {}", content, settings_.k, settings_.min_count));
-    std::optional<BuiltGraph> graph = kept_.graph.load(team_, recipe, settings_.k);
+    const Recipe recipe{content, reads_.fingerprint_of_ends(), settings_.k, settings_.min_count};
+    std::optional<BuiltGraph> graph = kept_.graph.load(team_, recipe);
     if (graph) {
       spectrum_ = graph->spectrum;
       if (!settings_.checkpoint_directory.empty()) check_restored_graph();
@@ -151,11 +150,12 @@ class Pipeline {
     const Census census = reads_.take_census();
     if (team_.is_lead()) {
       if (census.kmers != spectrum_.occurrences()) {
-        throw std::runtime_error(fmt::format(
-            "the checkpoint was built from {} k-mers, but the reads hold {}. An earlier release "
-            "left out those with U, which now counts as T. Remove {}, or use another directory",
-            with_commas(spectrum_.occurrences()), with_commas(census.kmers),
-            settings_.checkpoint_directory));
+        throw std::runtime_error(
+            fmt::format("the checkpoint was built from {} k-mers, but the reads hold {}. Either "
+                        "they have changed, or an earlier release left out those with U, which now "
+                        "counts as T. Remove {}, or use another directory",
+                        with_commas(spectrum_.occurrences()), with_commas(census.kmers),
+                        settings_.checkpoint_directory));
       }
       refuse_unfit_defaults(settings_, census.totals, spectrum_);
     }

@@ -9,7 +9,6 @@
 #include "agent/agent.hpp"
 #include "os/log.hpp"
 #include "run/children.hpp"
-#include "run/loop_history.hpp"
 #include "run/run_options.hpp"
 #include "run/signals.hpp"
 
@@ -61,15 +60,6 @@ class Launcher {
   std::optional<Patience> patience_with_stragglers() const;
   void report_dismissal(const Patience& patience) const;
   void let_descendants_finish();
-  bool is_crash(const Exit& exit) const;
-  void tell_other_launchers(const Exit& exit);
-  std::string job_name() const;
-  std::optional<insight::Incident> late_failure() const;
-  std::optional<insight::Incident> failure_of(const Aftermath& aftermath) const;
-  std::future<void> pass_on_statistics() const;
-  void write_missing_statistics() const;
-  void add_crashes_to_statistics() const;
-  void disown_other_statistics(bool has_failed) const;
   void leave(bool ended_well);
   bool await_programs();
   std::vector<Leftover> await_helpers();
@@ -87,7 +77,6 @@ class Launcher {
   os::BackgroundLog log_;
   RunOptions options_;
   std::vector<int> cores_;
-  LoopHistory history_;
   os::Poller poller_;
   Signals signals_;
   Agent agent_;
