@@ -146,7 +146,7 @@ void ControlPlane::ask_to_regroup(const RegroupRequest& request) {
   refusal_.reset();
   if (parts_.agent.channel) return tell_agent(request);
   generation_->ledger.rule({{Reason::regrouping, "a process called regroup()"}}, {});
-  enter(generation_->roster.after({}));
+  enter(generation_->roster.after({.news = request.news}));
 }
 
 void ControlPlane::tell_agent(const FromProcess& message) {

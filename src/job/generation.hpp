@@ -53,6 +53,8 @@ class Generation {
   bool is_making_container = false;
   /// A container's handler is running.
   bool is_in_handler = false;
+  /// See RegroupNews::has_progressed.
+  bool has_progressed = false;
 
  private:
   std::shared_ptr<LedgerMemory> ledger_memory_;

@@ -116,15 +116,16 @@ std::shared_ptr<Generation> Process::await_admission(const bootstrap::Enrolled& 
   return generation;
 }
 
-std::shared_ptr<Generation> Process::regroup(Generation& generation,
-                                             const RegroupOptions& options) {
+std::shared_ptr<Generation> Process::regroup(Generation& generation, const RegroupOptions& options,
+                                             bool asks_for_hand_over) {
   if (!control_) throw MisuseError("regroup: this process has left the job");
   // Off by default: see RegroupOptions::replacement_wait. No journal entry covers it.
   const Duration wait = options.replacement_wait
                             ? bounded(*options.replacement_wait)
                             : os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);
   const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
-                               options.allow_minority};
+                               options.allow_minority,
+                               {generation.has_progressed, asks_for_hand_over}};
   control_->run([&](ControlPlane& plane, Time) {
     if (plane.generation().get() != &generation) {
       throw MisuseError("regroup: this job has been regrouped. Use the job that was returned then");
@@ -148,6 +149,16 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation,
   conduct().unfinished = 0;
   observer_.enter(next);
   return next;
+}
+
+std::shared_ptr<Generation> Process::latest_generation() {
+  std::shared_ptr<Generation> latest;
+  if (!control_ || is_inherited()) return latest;
+  control_->run([&](ControlPlane& plane, Time) {
+    latest = plane.generation();
+    return true;
+  });
+  return latest;
 }
 
 void Process::leave(Leave notice) {

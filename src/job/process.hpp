@@ -11,6 +11,7 @@
 #include "job/control_thread.hpp"
 #include "job/waiter.hpp"
 #include "relay/base/options.hpp"
+#include "state/custody.hpp"
 
 namespace relay {
 
@@ -25,7 +26,10 @@ class Process {
   /// The two halves of join(). The second takes time only in a spare or a replacement.
   bootstrap::Enrolled enrol();
   std::shared_ptr<Generation> await_admission(const bootstrap::Enrolled& enrolled);
-  std::shared_ptr<Generation> regroup(Generation& generation, const RegroupOptions& options);
+  std::shared_ptr<Generation> regroup(Generation& generation, const RegroupOptions& options,
+                                      bool asks_for_hand_over = false);
+  /// Null if this process has no part in the job any more.
+  std::shared_ptr<Generation> latest_generation();
   void leave(Leave notice = {});
   /// Whether this is a forked child's copy, which has no control thread and no part in the job.
   bool is_inherited() const;
@@ -50,6 +54,7 @@ class Process {
 
   int first_generation() const { return first_generation_; }
   std::vector<std::uint64_t>& claims_heard() { return claims_heard_; }
+  state::Custody& custody() { return custody_; }
   const AgentClient& agent() const { return agent_; }
   int core_sharers() const { return agent_.core_sharers(); }
   Waiter& waiter() { return waiter_; }
@@ -80,6 +85,7 @@ class Process {
   int last_failure_reported_ = -1;
   int first_generation_ = 0;
   std::vector<std::uint64_t> claims_heard_;
+  state::Custody custody_;
   std::atomic<bool> has_worked_ = false;
   /// Null before joining and after leaving.
   std::unique_ptr<ControlThread> control_;

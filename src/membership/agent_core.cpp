@@ -74,7 +74,10 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
     process.request = *request;
     process.asked_at = now;
     process.standing.is_carrying_on = true;
-    if (!has_told_ruling_) raise_alarm({Reason::regrouping, "a process called regroup()"});
+    const char* const why = request->news.asks_for_hand_over
+                                ? "a process is leaving, and hands over its state first"
+                                : "a process called regroup()";
+    if (!has_told_ruling_) raise_alarm({Reason::regrouping, why});
   } else if (std::holds_alternative<FailureSeen>(message)) {
     process.standing.has_failed = true;
     process.standing.is_carrying_on = false;
@@ -573,6 +576,7 @@ Membership::Wishes AgentCore::wishes() const {
         std::min<std::uint64_t>(process.request->replacement_wait_ms, 1ULL << 40) * 1ms;
     wishes.replacements_due = std::max(due, wishes.replacements_due.value_or(due));
     wishes.allow_minority &= process.request->allow_minority;
+    wishes.news.merge(process.request->news);
   }
   wishes.outsiders = outsiders();
   return wishes;

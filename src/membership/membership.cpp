@@ -524,6 +524,7 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
   std::optional<Succession> succession;
   minority_.reset();
   if (!wishes.is_ready) own_.is_ready = false;
+  own_.news.merge(wishes.news);
   // It does not wait for those of its own that another has given up, and the leader may not know.
   const RankSet present = electorate_.ranks_of(self_) - own_.exited;
   own_.expelled.merge(present - (present - lost_));
@@ -568,6 +569,8 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
 
 Succession Membership::draw_succession(const Wishes& wishes) const {
   Succession succession = wishes.outsiders;
+  succession.news = own_.news;
+  for (const Report& report : reports_) succession.news.merge(report.news);
   if (minority_) succession.minority = electorate_.everyone() - (accused_ - staying());
   succession.lost =
       lost_ | own_.exited | electorate_.ranks_of(own_.given_up) | assessment_->ruling.verdict.lost;

@@ -74,6 +74,7 @@ class Membership {
     bool allow_minority = false;
     /// The applicants of agents that have no members, and the addresses of those agents.
     Succession outsiders;
+    RegroupNews news;
   };
   void step(const Wishes& wishes, Time now);
   Time deadline() const { return deadline_; }

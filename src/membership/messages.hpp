@@ -78,6 +78,8 @@ struct Report {
 
   /// All its processes that are still there wait in regroup().
   bool is_ready = false;
+  /// What they have said there.
+  RegroupNews news;
   /// They would be, if enough had applied.
   bool awaits_replacements = false;
   /// Its spares and replacements.
@@ -92,7 +94,7 @@ struct Report {
     return std::tie(self.version, self.cause, self.done, self.possible, self.done_by_leavers,
                     self.exited, self.dismissed, self.expelled, self.gone, self.dead, self.given_up,
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
-                    self.told, self.is_ready, self.awaits_replacements, self.applicants,
+                    self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
                     self.left, self.thrown_out, self.crashed);
   }
@@ -206,8 +208,11 @@ struct PeerMessage {
 struct RegroupRequest {
   std::uint64_t replacement_wait_ms = 0;
   bool allow_minority = false;
+  RegroupNews news;
 
-  static auto fields(auto& self) { return std::tie(self.replacement_wait_ms, self.allow_minority); }
+  static auto fields(auto& self) {
+    return std::tie(self.replacement_wait_ms, self.allow_minority, self.news);
+  }
 };
 
 /// A conveyor's link to that rank could not be made for the timeout.

@@ -14,7 +14,8 @@ PackedRoster::PackedRoster(const Roster& roster)
                .previous_id = roster.previous_id,
                .agents = roster.agents,
                .interim = roster.interim,
-               .interim_count = roster.interim_count} {
+               .fruitless_regroups = roster.fruitless_regroups,
+               .begins_with_hand_over = roster.begins_with_hand_over} {
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];
     if (runs_.empty() || !runs_.back().can_hold(member)) {

@@ -78,7 +78,9 @@ Roster Roster::after(const Succession& succession) const {
     }
     next.interim = std::move(held);
   }
-  next.interim_count = interim_count + (next.interim ? 1 : 0);
+  next.fruitless_regroups =
+      (succession.news.has_progressed ? 0 : fruitless_regroups) + (next.interim ? 0 : 1);
+  next.begins_with_hand_over = succession.news.asks_for_hand_over;
   next.id = checksum(std::as_bytes(std::span{incarnations}), id);
   for (const auto* const known : {&agents, &succession.agents}) {
     for (const AgentAddress& agent : *known) {
@@ -121,7 +123,7 @@ bool Roster::is_well_formed() const {
       return false;
   }
   return !members.empty() && previous_ranks.size() == members.size() && generation >= 0 &&
-         interim_count >= 0 && interim_count <= generation &&
+         fruitless_regroups >= 0 && fruitless_regroups <= generation &&
          generation < std::numeric_limits<int>::max() && launch_size > 0;
 }
 

@@ -47,6 +47,21 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+/// What any process that regroups may tell all of the next generation, newcomers included.
+struct RegroupNews {
+  /// The generation that ends has got work done that will not be redone.
+  bool has_progressed = false;
+  /// A process wants to leave, and must first hand over what it holds.
+  bool asks_for_hand_over = false;
+
+  void merge(const RegroupNews& other) {
+    has_progressed |= other.has_progressed;
+    asks_for_hand_over |= other.asks_for_hand_over;
+  }
+  bool operator==(const RegroupNews&) const = default;
+  static auto fields(auto& self) { return std::tie(self.has_progressed, self.asks_for_hand_over); }
+};
+
 /// What leads from one generation to the next.
 struct Succession {
   RankSet lost;
@@ -58,6 +73,7 @@ struct Succession {
   AgentSet minority;
   /// Those of the lost that are not in the survivors' list, but for any that left on purpose.
   RankSet unlisted;
+  RegroupNews news;
 
   /// Whether it can follow a generation of that size, of which somebody must be left.
   bool fits(int size, int agent_count) const {
@@ -66,7 +82,8 @@ struct Succession {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted);
+    return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted,
+                    self.news);
   }
 };
 
@@ -101,8 +118,9 @@ struct Roster {
   /// Those that have members, or applicants that an interim keeps waiting.
   std::vector<AgentAddress> agents;
   std::optional<Interim> interim;
-  /// Among the generations so far.
-  int interim_count = 0;
+  /// Since the last progress. One that was needed only to name more of the lost does not count.
+  int fruitless_regroups = 0;
+  bool begins_with_hand_over = false;
 
   static constexpr Rank newcomer = -1;
 
@@ -127,7 +145,8 @@ struct Roster {
 
   static auto fields(auto& self) {
     return std::tie(self.id, self.generation, self.launch_size, self.members, self.previous_id,
-                    self.previous_ranks, self.agents, self.interim, self.interim_count);
+                    self.previous_ranks, self.agents, self.interim, self.fruitless_regroups,
+                    self.begins_with_hand_over);
   }
 };
 
