@@ -27,7 +27,8 @@ class Session;
 
 namespace state {
 class Keeper;
-}
+struct Custody;
+}  // namespace state
 
 /// One thread at a time may use a job and its conveyors. Copies of a Job refer to the same job.
 class Job {
@@ -84,7 +85,7 @@ class Job {
   /// Runs the phase until it returns `done`, and then returns nothing. After `lost`, `broken_link`
   /// or `regrouping`, this object becomes the job of the survivors and the phase runs again, so it
   /// must make its own conveyors. Returns the failure if it has another reason, if the regroups
-  /// are used up, or if one is refused. The message then says which.
+  /// are used up without progress, or if one is refused. The message then says which.
   [[nodiscard]] std::optional<Failure> run_with_recovery(const std::function<Status(Job&)>& phase,
                                                          const RecoveryOptions& options = {});
 
@@ -102,6 +103,12 @@ class Job {
   Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
 
   Failure await_failure();
+  /// A generation may begin with a hand-over, which comes before all that the program does.
+  static Job enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
+  void hand_over();
+  state::Custody& custody();
+  /// Resets the count of regroups. All that stay in the job must call it alike.
+  void note_progress();
   /// For a language whose exceptions do not unwind through this object.
   void leave_by_exception();
   /// The one in which this process came into the job.

@@ -6,6 +6,7 @@
 #include "membership/verdict.hpp"
 #include "os/log.hpp"
 #include "relay/job.hpp"
+#include "state/failing.hpp"
 
 namespace relay {
 namespace {
@@ -13,21 +14,14 @@ namespace {
 /// What to add to the failure's message, or nothing if another attempt may succeed. It rests only
 /// on what all survivors know, newcomers included, so all of them take the same branch.
 std::optional<std::string> why_not_retry(Reason reason, int regroups, int max_regroups) {
-  switch (reason) {
-    case Reason::aborted:
-    case Reason::excluded:
-      // Their messages say it already.
-      return "";
-    case Reason::misuse:
-    case Reason::overflow:
-      return concat(". Giving up, since the same ", to_string(reason), " would come again");
-    case Reason::lost:
-    case Reason::regrouping:
-    case Reason::broken_link:
-      break;
+  // Their messages say it already.
+  if (reason == Reason::aborted || reason == Reason::excluded) return "";
+  if (!state::is_cured_by_regroup(reason)) {
+    return concat(". Giving up, since the same ", to_string(reason), " would come again");
   }
   if (regroups < max_regroups) return std::nullopt;
-  return concat(". Giving up, since max_regroups is ", max_regroups);
+  return concat(". Giving up, since max_regroups is ", max_regroups,
+                ", and the job has regrouped that often without progress");
 }
 
 /// The lowest survivor speaks for the job, and a process that was left behind for itself.
@@ -54,8 +48,7 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
   while (phase(*this) != Status::done) {
     Failure failure = await_failure();
     const bool speaks = speaks_of(failure, rank());
-    // A second regroup that was needed only to name more of the lost is not counted.
-    const int regroups = generation() - generation_->roster.interim_count;
+    const int regroups = generation_->has_progressed ? 0 : generation_->roster.fruitless_regroups;
     auto ending = why_not_retry(failure.reason, regroups, options.max_regroups);
     if (!ending) {
       if (speaks) report(options, failure.message + ". Regrouping to start again");
@@ -70,7 +63,12 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
     if (speaks) report(options, failure.message);
     return failure;
   }
+  note_progress();
   return std::nullopt;
+}
+
+void Job::note_progress() {
+  generation_->has_progressed = true;
 }
 
 /// A phase may return before the survivors have settled on a failure, as it does right after an

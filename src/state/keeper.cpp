@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "os/text.hpp"
+#include "state/custody.hpp"
 #include "state/placement.hpp"
 
 namespace relay::state {
@@ -34,26 +35,36 @@ std::uint64_t digest_of_places(const std::map<std::size_t, const detail::KeptPar
   return digest;
 }
 
-std::vector<int> nodes_of(const Job& job) {
-  std::vector<int> node_of_rank(job.size());
-  for (Rank rank = 0; rank < job.size(); ++rank) node_of_rank[rank] = job.node_of(rank);
-  return node_of_rank;
+/// Of the slices that some attempt has applied in full.
+std::uint64_t most_slices_done(std::span<const Attempt> attempts) {
+  std::uint64_t most = 0;
+  for (const Attempt& attempt : attempts) {
+    most = std::max(most, attempt.progress.rounds_done * attempt.ranks);
+  }
+  return most;
+}
+
+void enter_into(Custody& custody, const std::shared_ptr<Store>& store) {
+  std::erase_if(custody.stores,
+                [&](const auto& known) { return known.expired() || known.lock() == store; });
+  custody.stores.push_back(store);
 }
 
 }  // namespace
 
-Keeper::Keeper(Store& store, Updates& updates, detail::KeptValues values)
-    : store_(store),
+Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::KeptValues values)
+    : store_(*store),
       updates_(updates),
       job_(updates.job()),
       values_(std::move(values)),
-      exchange_(job_, store.options.conveyor, store.spares),
-      holders_by_shard_(place_copies(nodes_of(job_), job_.rank(), store.options.copies)),
+      exchange_(job_, store_.options.conveyor, store_.spares),
+      holders_by_shard_(place_copies(nodes_of(job_), job_.rank(), store_.options.copies)),
       makers_(order_makers(nodes_of(job_))),
       receipts_(makers_) {
-  if (!store.options.directory.empty()) directory_.emplace(store.options.directory);
+  if (!store_.options.directory.empty()) directory_.emplace(store_.options.directory);
+  enter_into(job_.custody(), store);
   // Any other process can't know what was committed before it came.
-  if (!store.confirmed_phases && job_.first_generation() == 0) store.confirmed_phases = 0;
+  if (!store_.confirmed_phases && job_.first_generation() == 0) store_.confirmed_phases = 0;
 }
 
 void Keeper::list_parts() {
@@ -142,7 +153,10 @@ void Keeper::run_restore() {
 
   std::vector<Bytes> orders_by_rank;
   if (job_.rank() == 0) {
-    const RestorePlan plan = plan_restore(inventories, directory_, store_.options.may_start_afresh);
+    RestorePlan plan = plan_restore(inventories, directory_, store_.options.may_start_afresh);
+    const std::uint64_t generation = job_.generation();
+    if (plan.choice.lineage == 0)
+      plan.choice.lineage = generation << 32 | ++job_.custody().lineages;
     // After the choice, which may be a commit whose publisher did not live to sync its name.
     if (directory_) directory_->make_durable();
     for (const auto& tasks : plan.tasks_by_rank) {
@@ -154,6 +168,8 @@ void Keeper::run_restore() {
   const auto choice = reader.take<RestorePlan::Choice>();
   align_values();
   next_serial_ = choice.next_serial;
+  has_gone_back_ = choice.goes_back;
+  store_.lineage = choice.lineage;
   store_.first_state = choice.first_state;
   // A job that goes on from a directory makes no commit of no phases. Its values are still the
   // first ones, since a process that had loaded others would have passed those on.
@@ -312,6 +328,8 @@ std::uint64_t Keeper::run_rounds(const detail::Feed& feed, Progress& progress) {
     if (updates_.finish() == Status::failed) throw EpochFailed{};
     if (feed.applied_by_sender != nullptr) {
       progress.digest += receipts_.digest_of_applied(progress.rounds_done, *feed.applied_by_sender);
+      const std::uint64_t slices_done = first_slice + job_.size();
+      if (slices_done > most_slices_done(last_commit_->manifest.attempts)) note_progress();
     }
   }
 }
@@ -363,9 +381,10 @@ void Keeper::salvage(Progress progress, const detail::Feed& feed) {
   std::map<ShardId, Bytes> shards;
   save_part(manifest, *parts_[progress.container], shards);
   save_part(manifest, receipts_.part(), shards);
+  last_commit_->salvaged.reserve(1);
   // Nothing from here on can fail.
   for (auto& [id, shard] : shards) last_commit_->shards.at(id).swap(shard);
-  last_commit_->salvaged = progress;
+  last_commit_->salvaged.push_back({job_.rank(), progress});
 }
 
 void Keeper::commit_phase() {
@@ -376,6 +395,12 @@ void Keeper::commit_phase() {
     write_to_disk(commit);
     confirm(commit);
   });
+  note_progress();
+}
+
+/// A job that has started afresh only does again what it had done, and might for ever.
+void Keeper::note_progress() {
+  if (!has_gone_back_) job_.note_progress();
 }
 
 void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -21,7 +22,7 @@ namespace relay::state {
 /// Its calls throw EpochFailed, or another exception with which the caller must abort the job.
 class Keeper {
  public:
-  Keeper(Store& store, Updates& updates, detail::KeptValues values);
+  Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::KeptValues values);
 
   void restore();
   void commit();
@@ -52,6 +53,7 @@ class Keeper {
   void require_same_updates(std::uint64_t skipped_digest, std::uint64_t digest_method);
   void salvage(Progress progress, const detail::Feed& feed);
   void commit_phase();
+  void note_progress();
 
   /// The steps of a commit.
   HeldCommit& save(std::uint64_t phases, std::vector<Attempt> attempts);
@@ -87,6 +89,7 @@ class Keeper {
   Claim claim_ = no_claim;
   /// Of those that the Store has seen.
   std::uint64_t restore_number_ = 0;
+  bool has_gone_back_ = false;
 };
 
 }  // namespace relay::state

@@ -1,11 +1,65 @@
 #include "state/placement.hpp"
 
 #include <algorithm>
+#include <bit>
+#include <map>
 #include <numeric>
 
 #include "state/store.hpp"
 
 namespace relay::state {
+namespace {
+
+/// Nodes of about one size form groups only if they are at least one in this many. Fewer might all
+/// stand in one rack.
+constexpr std::size_t rarest_kind = 10;
+
+/// The group of each node. A group has at least `least` nodes of about one size, if the job has, so
+/// that no small node has to hold the whole of a large one. Its nodes are as far apart as can be.
+std::vector<std::size_t> form_groups(std::span<const int> node_of_rank, std::size_t least) {
+  std::vector<unsigned> sizes(std::ranges::max(node_of_rank) + 1);
+  for (const int node : node_of_rank) ++sizes[node];
+  const unsigned largest = std::ranges::max(sizes);
+  std::map<unsigned, std::vector<std::size_t>> by_kind;
+  for (std::size_t node = 0; node < sizes.size(); ++node) {
+    by_kind[std::bit_width(largest / sizes[node])].push_back(node);
+  }
+
+  std::vector<std::size_t> group_of(sizes.size());
+  std::vector<std::size_t> odd_ones;
+  std::size_t groups = 0;
+  for (const auto& [kind, nodes] : by_kind) {
+    const std::size_t added = nodes.size() / least;
+    if (added == 0 || nodes.size() * rarest_kind < sizes.size()) {
+      odd_ones.insert(odd_ones.end(), nodes.begin(), nodes.end());
+      continue;
+    }
+    for (std::size_t place = 0; place < nodes.size(); ++place) {
+      group_of[nodes[place]] = groups + place % added;
+    }
+    groups += added;
+  }
+  // From the last group backwards, since the first have got what their kinds left over.
+  for (std::size_t place = 0; groups > 0 && place < odd_ones.size(); ++place) {
+    group_of[odd_ones[place]] = groups - 1 - place % groups;
+  }
+  return group_of;
+}
+
+/// For a job with too few nodes. The origin's own come first, since they cost no traffic.
+void add_other_processes(std::vector<Rank>& holders, std::span<const int> node_of, Rank origin,
+                         std::size_t copies) {
+  const auto size = static_cast<Rank>(node_of.size());
+  for (const bool must_be_at_home : {true, false}) {
+    for (Rank step = 1; step < size && holders.size() < copies; ++step) {
+      const Rank rank = (origin + step) % size;
+      if (must_be_at_home && node_of[rank] != node_of[origin]) continue;
+      if (std::ranges::count(holders, rank) == 0) holders.push_back(rank);
+    }
+  }
+}
+
+}  // namespace
 
 std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, Rank origin,
                                             int copies) {
@@ -13,28 +67,31 @@ std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, R
   if (std::ranges::max(node_of) == 0) std::iota(node_of.begin(), node_of.end(), 0);
   const int nodes = std::ranges::max(node_of) + 1;
   const int home = node_of[origin];
+  const int on_other_nodes = std::min(copies, nodes - 1);
+  const std::vector<std::size_t> group_of = form_groups(node_of, on_other_nodes + 1);
 
   std::vector<Rank> others;
   for (Rank rank = 0; rank < std::ssize(node_of); ++rank) {
-    if (node_of[rank] != home) others.push_back(rank);
+    if (node_of[rank] != home && group_of[node_of[rank]] == group_of[home]) others.push_back(rank);
   }
   std::ranges::stable_sort(others, {},
                            [&](Rank rank) { return (node_of[rank] - home + nodes) % nodes; });
 
   // A node's processes take the others in turn, so a node gets copies in proportion to its size.
   const std::size_t turn = std::count(node_of.begin(), node_of.begin() + origin, home);
-  const std::size_t home_size = node_of.size() - others.size();
+  const std::size_t home_size = std::ranges::count(node_of, home);
   std::vector<std::vector<Rank>> by_shard(shards_per_part);
   for (std::size_t shard = 0; shard < shards_per_part; ++shard) {
     std::vector<Rank>& holders = by_shard[shard];
     std::size_t next = turn + shard * home_size;
-    while (std::ssize(holders) < std::min(copies, nodes - 1)) {
+    while (std::ssize(holders) < on_other_nodes) {
       const Rank candidate = others[next % others.size()];
       const bool is_node_taken = std::ranges::any_of(
           holders, [&](Rank holder) { return node_of[holder] == node_of[candidate]; });
       if (!is_node_taken) holders.push_back(candidate);
       next += is_node_taken ? 1 : home_size;
     }
+    add_other_processes(holders, node_of, origin, copies);
   }
   return by_shard;
 }
@@ -47,6 +104,12 @@ std::vector<Rank> order_makers(std::span<const int> node_of_rank) {
   std::iota(ranks.begin(), ranks.end(), 0);
   std::ranges::stable_sort(ranks, {}, [&](Rank rank) { return place_in_node[rank]; });
   return ranks;
+}
+
+std::vector<int> nodes_of(const Job& job) {
+  std::vector<int> node_of_rank(job.size());
+  for (Rank rank = 0; rank < job.size(); ++rank) node_of_rank[rank] = job.node_of(rank);
+  return node_of_rank;
 }
 
 }  // namespace relay::state

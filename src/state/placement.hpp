@@ -7,17 +7,21 @@
 #include <vector>
 
 #include "relay/base/rank.hpp"
+#include "relay/job.hpp"
 
 namespace relay::state {
 
-/// The holders of each of a part's shards: on different nodes, and none on the origin's. They come
-/// from the nodes that follow the origin's, so most pairs of nodes of a large job share no shard.
-/// In a job of one node, each process counts as a node.
+/// The holders of each of a part's shards: on different nodes, and none on the origin's. Nodes
+/// form small groups, and hold only their own group's shards, so few sets of nodes can take a shard
+/// along. With too few nodes, the remaining copies go to other processes.
+/// See journal/95-where-copies-go.md.
 std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, Rank origin,
                                             int copies);
 
 /// The ranks in the order in which they take a round's slices: the first of each node, then the
 /// second, and so on. So the last round, which may have only a few, does not fall on one node.
 std::vector<Rank> order_makers(std::span<const int> node_of_rank);
+
+std::vector<int> nodes_of(const Job& job);
 
 }  // namespace relay::state

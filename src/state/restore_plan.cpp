@@ -5,6 +5,7 @@
 #include <map>
 
 #include "os/text.hpp"
+#include "relay/updates/key.hpp"
 
 namespace relay::state {
 namespace {
@@ -15,6 +16,7 @@ struct Candidate {
   Manifest manifest;
   /// By shard: who would deal it out.
   std::vector<Rank> dealers;
+  std::vector<std::uint64_t> ratings;
   /// By origin.
   std::map<Rank, Progress> salvaged;
   bool is_confirmed = false;
@@ -26,6 +28,15 @@ struct Candidate {
 /// By serial, the newest first.
 using Candidates = std::map<std::uint64_t, Candidate, std::greater<>>;
 
+/// The lowest is the best dealer of a shard. A salvaged part must come whole from those that have
+/// it, since its copies are older. Otherwise each deals its own, and those of the lost are shared.
+std::uint64_t rate_dealer(Rank rank, const Inventory::Commit& held, ShardId shard) {
+  const Rank origin = held.manifest.origin_of(shard);
+  if (held.has_salvaged(origin)) return 0;
+  if (origin == held.origin) return 1;
+  return 2 + detail::hash_key(detail::hash_key(shard + 1) + rank) / 2;
+}
+
 Candidates find_candidates(std::span<const Inventory> by_rank) {
   Candidates candidates;
   for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
@@ -33,17 +44,29 @@ Candidates find_candidates(std::span<const Inventory> by_rank) {
       Candidate& candidate = candidates[held.manifest.serial];
       candidate.manifest = held.manifest;
       candidate.dealers.resize(held.manifest.shard_count(), nobody);
+      candidate.ratings.resize(held.manifest.shard_count(), UINT64_MAX);
       candidate.writer = held.writer;
       candidate.is_confirmed |= held.is_confirmed;
-      if (held.salvaged) candidate.salvaged[held.origin] = *held.salvaged;
+      for (const auto& [origin, progress] : held.salvaged) {
+        candidate.salvaged[static_cast<Rank>(origin)] = progress;
+      }
       for (const ShardId shard : held.shards) {
-        // Each deals its own, since those may be salvaged and their copies are not.
-        Rank& dealer = candidate.dealers.at(shard);
-        if (dealer == nobody || held.manifest.origin_of(shard) == held.origin) dealer = rank;
+        const std::uint64_t rating = rate_dealer(rank, held, shard);
+        if (rating >= candidate.ratings.at(shard)) continue;
+        candidate.ratings[shard] = rating;
+        candidate.dealers[shard] = rank;
       }
     }
   }
   return candidates;
+}
+
+const Candidate* newest_whole(const Candidates& candidates,
+                              std::optional<std::uint64_t> confirmed) {
+  for (const auto& [serial, candidate] : candidates) {
+    if (candidate.is_whole() && candidate.manifest.phases >= confirmed) return &candidate;
+  }
+  return nullptr;
 }
 
 Attempt attempt_of(const Candidate& candidate) {
@@ -124,6 +147,7 @@ void take_from_both(RestorePlan& plan, const Candidate& candidate, const Written
 Inventory take_inventory(const Store& store, const Setup& setup) {
   Inventory inventory{{}, store.confirmed_phases, store.claims, setup};
   inventory.first_state = store.first_state;
+  inventory.lineage = store.lineage;
   for (const auto& [serial, held] : store.commits) {
     inventory.commits.push_back(
         {held.manifest, held.origin, {}, held.salvaged, held.is_confirmed, held.writer});
@@ -150,6 +174,24 @@ void require_same_setup(std::span<const Inventory> by_rank) {
   }
 }
 
+std::optional<std::uint64_t> most_confirmed(std::span<const Inventory> by_rank) {
+  std::optional<std::uint64_t> confirmed;
+  for (const Inventory& held : by_rank) confirmed = std::max(confirmed, held.confirmed_phases);
+  return confirmed;
+}
+
+Manifest latest_first_state(std::span<const Inventory> by_rank) {
+  const auto serial_of = [](const Inventory& held) { return held.first_state.serial; };
+  return std::ranges::max_element(by_rank, {}, serial_of)->first_state;
+}
+
+std::optional<WholeCommit> newest_in_memory(std::span<const Inventory> by_rank) {
+  const Candidates candidates = find_candidates(by_rank);
+  const Candidate* const newest = newest_whole(candidates, most_confirmed(by_rank));
+  if (newest == nullptr) return std::nullopt;
+  return WholeCommit{newest->manifest, newest->is_confirmed};
+}
+
 RestorePlan plan_restore(std::span<const Inventory> by_rank,
                          const std::optional<Directory>& directory, bool may_start_afresh) {
   const Candidates candidates = find_candidates(by_rank);
@@ -158,18 +200,13 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   const std::uint64_t serial_on_disk = directory ? directory->highest_serial() : 0;
   plan.choice.next_serial =
       1 + std::max(candidates.empty() ? 0 : candidates.begin()->first, serial_on_disk);
-  for (const Inventory& held : by_rank) {
-    Manifest& first = plan.choice.first_state;
-    if (held.first_state.serial > first.serial) first = held.first_state;
-  }
+  plan.choice.first_state = latest_first_state(by_rank);
+  plan.choice.lineage = std::ranges::max_element(by_rank, {}, &Inventory::lineage)->lineage;
+  const std::optional<std::uint64_t> confirmed = most_confirmed(by_rank);
 
-  std::optional<std::uint64_t> confirmed;
-  for (const Inventory& held : by_rank) confirmed = std::max(confirmed, held.confirmed_phases);
-
-  for (const auto& [serial, candidate] : candidates) {
-    if (serial < serial_on_disk) break;
-    if (!candidate.is_whole() || candidate.manifest.phases < confirmed) continue;
-    take_from_memory(plan, candidate);
+  const Candidate* const newest = newest_whole(candidates, confirmed);
+  if (newest != nullptr && newest->manifest.serial >= serial_on_disk) {
+    take_from_memory(plan, *newest);
     return plan;
   }
   if (const auto written = directory ? directory->newest() : std::nullopt) {
@@ -183,6 +220,7 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
     take_first_values(plan, candidates);
   }
 
+  plan.choice.goes_back = confirmed ? plan.choice.manifest.phases < *confirmed : !directory;
   if (may_start_afresh) return plan;
   if (!confirmed && !directory) {
     report_gone("all the processes that knew of it, or knew that there was none, have been lost");

@@ -2,6 +2,7 @@
 // what every process says that it holds.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -29,9 +30,13 @@ struct Inventory {
     Manifest manifest;
     Rank origin = 0;
     std::vector<ShardId> shards;
-    std::optional<Progress> salvaged;
+    std::vector<Salvage> salvaged;
     bool is_confirmed = false;
     Claim writer = no_claim;
+
+    bool has_salvaged(Rank part) const {
+      return std::ranges::count(salvaged, part, &Salvage::origin) > 0;
+    }
 
     static auto fields(auto& self) {
       return std::tie(self.manifest, self.origin, self.shards, self.salvaged, self.is_confirmed,
@@ -48,10 +53,11 @@ struct Inventory {
   bool knows_all_claims = false;
   std::vector<Claim> all_claims = {};
   Manifest first_state = {};
+  std::uint64_t lineage = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.commits, self.confirmed_phases, self.claims, self.setup,
-                    self.knows_all_claims, self.all_claims, self.first_state);
+                    self.knows_all_claims, self.all_claims, self.first_state, self.lineage);
   }
 };
 
@@ -59,6 +65,18 @@ Inventory take_inventory(const Store& store, const Setup& setup);
 
 /// Throws MisuseError if two processes differ.
 void require_same_setup(std::span<const Inventory> by_rank);
+
+/// No restore may go back to fewer phases.
+std::optional<std::uint64_t> most_confirmed(std::span<const Inventory> by_rank);
+Manifest latest_first_state(std::span<const Inventory> by_rank);
+
+struct WholeCommit {
+  Manifest manifest;
+  bool is_confirmed = false;
+};
+
+/// The one that a restore without a directory would bring back.
+std::optional<WholeCommit> newest_in_memory(std::span<const Inventory> by_rank);
 
 enum class Source : std::uint8_t {
   nothing,
@@ -87,9 +105,14 @@ struct RestorePlan {
     std::uint64_t next_serial = 0;
     /// Passed on, since the processes that saw it may all be replaced.
     Manifest first_state = {};
+    /// 0 if no process has one yet.
+    std::uint64_t lineage = 0;
+    /// Committed phases are gone, and the program may start afresh.
+    bool goes_back = false;
 
     static auto fields(auto& self) {
-      return std::tie(self.source, self.manifest, self.writer, self.next_serial, self.first_state);
+      return std::tie(self.source, self.manifest, self.writer, self.next_serial, self.first_state,
+                      self.lineage, self.goes_back);
     }
   };
 

@@ -1,46 +1,15 @@
-// State and Checkpoints: the order of calls, and how an error in one process reaches them all.
+// State and Checkpoints: the order of calls.
 #include "relay/state/state.hpp"
 
-#include <chrono>
 #include <exception>
-#include <new>
-#include <thread>
 
 #include "os/text.hpp"
+#include "state/failing.hpp"
 #include "state/keeper.hpp"
 
 namespace relay {
-namespace {
 
-/// Call it in a catch block.
-Failure describe_exception() {
-  try {
-    throw;
-  } catch (const MisuseError& error) {
-    return {Reason::misuse, {}, error.what()};
-  } catch (const std::bad_alloc& error) {
-    const char* const cause = cause_of(error, "the system refused an allocation");
-    return {Reason::aborted, {}, std::string{"too little memory for a State: "} + cause};
-  } catch (const std::exception& error) {
-    return {Reason::aborted, {}, error.what()};
-  } catch (...) {
-    return {Reason::aborted, {}, "an exception that is no std::exception"};
-  }
-}
-
-/// Returns once the job's failure() is set, as it is after an epoch that failed. False means that
-/// a failure came first after which the job may well go on.
-bool abort_for(Job job, const Failure& error) {
-  const Rank rank = job.rank();
-  job.abort(concat("rank ", rank, " (on ", job.host_of(rank), "): ", error.message), error.reason);
-  while (!job.failure()) std::this_thread::sleep_for(std::chrono::milliseconds{1});
-  const Reason verdict = job.failure()->reason;
-  return verdict == Reason::aborted || verdict == Reason::misuse;
-}
-
-}  // namespace
-
-Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_unique<state::Store>()) {
+Checkpoints::Checkpoints(CheckpointOptions options) : store_(std::make_shared<state::Store>()) {
   if (options.copies < 0) throw MisuseError("the number of copies can't be negative");
   // The program may change its working directory.
   if (!options.directory.empty()) {
@@ -66,7 +35,7 @@ State::State(detail::KeptValues values, Checkpoints& checkpoints, Updates& updat
     : store_(*checkpoints.store_), updates_(updates) {
   // Making a conveyor serves no open phase, so others might wait for this process for ever.
   has_failed_ = updates.finish() == Status::failed;
-  keeper_ = std::make_unique<state::Keeper>(store_, updates, std::move(values));
+  keeper_ = std::make_unique<state::Keeper>(checkpoints.store_, updates, std::move(values));
 }
 
 State::~State() = default;
@@ -94,6 +63,7 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
     body(current);
     if (phase() == current && commit() == Status::failed) break;
   }
+  store_.has_run_to_the_end = !has_failed_;
   return has_failed_ ? Status::failed : Status::done;
 }
 
@@ -107,6 +77,7 @@ void State::require_restore(const char* call) const {
 }
 
 Status State::finish_phase_and(const std::function<void()>& step) {
+  store_.has_run_to_the_end = false;
   has_failed_ = has_failed_ || updates_.finish() == Status::failed;
   if (has_failed_) return Status::failed;
   try {
@@ -120,7 +91,9 @@ Status State::finish_phase_and(const std::function<void()>& step) {
     if (!std::current_exception()) throw;
     // First, since what follows needs memory.
     store_.untold_error = std::current_exception();
-    if (abort_for(updates_.job(), describe_exception())) store_.untold_error = nullptr;
+    if (state::abort_for(updates_.job(), state::describe_exception())) {
+      store_.untold_error = nullptr;
+    }
   }
   return Status::failed;
 }

@@ -76,15 +76,23 @@ struct Manifest {
   }
 };
 
+/// A part as it was when a resumable phase failed.
+struct Salvage {
+  std::int64_t origin = 0;
+  Progress progress;
+};
+
+constexpr Rank no_origin = -1;
+
 struct HeldCommit {
   Manifest manifest;
-  /// This process's rank in the job that made the commit.
+  /// This process's rank in the job that made the commit, or no_origin if it has only inherited.
   Rank origin = 0;
   /// All of its own, from the moment that it is in the Store, and those copies that have arrived
   /// whole.
-  std::map<ShardId, Bytes> shards;
-  /// Set if its own shards have been replaced, by what it had when a resumable phase failed.
-  std::optional<Progress> salvaged;
+  std::map<ShardId, Bytes> shards = {};
+  /// Parts whose shards are all here, and have been replaced: its own, and those of leavers.
+  std::vector<Salvage> salvaged = {};
   /// It was done for this process, so the program may have gone on from it.
   bool is_confirmed = false;
   /// With the serial, it names the commit's folder, if there is one.
@@ -95,6 +103,10 @@ struct HeldCommit {
 
 struct Store {
   CheckpointOptions options;
+  /// The same in every process, and never that of another Store of the job. 0 before a restore.
+  std::uint64_t lineage = 0;
+  /// State::run() has committed its last phase, so it is no error if all leave.
+  bool has_run_to_the_end = false;
   /// By serial. One whose epoch failed is kept too, since it may have been done for a lost process.
   std::map<std::uint64_t, HeldCommit> commits;
   /// No restore may go back to fewer phases. Empty in a process that was not in the job from its

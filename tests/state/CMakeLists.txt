@@ -8,6 +8,9 @@ file(GLOB case_sources CONFIGURE_DEPENDS cases/*.cpp)
 add_executable(state-cases ${case_sources})
 target_link_libraries(state-cases PRIVATE relay_program)
 
+add_executable(state-events events/main.cpp)
+target_link_libraries(state-events PRIVATE relay_program)
+
 function(add_state_tests file)
   foreach(case IN LISTS ARGN)
     add_python_test(state.${file}.${case} ${file}_test.py ARGS ${case} TIMEOUT 600 PROCESSORS 4
@@ -16,6 +19,7 @@ function(add_state_tests file)
 endfunction()
 
 add_state_tests(memory OneLossAtATime LossesInARestore TooManyLosses Misuse PlantedErrors)
+add_state_tests(events TwoLosses Leaving CountOfRegroups)
 add_state_tests(resume Resuming OnlyWhatIsMissing Misuse)
 add_state_tests(directory NewJobs BadFiles FullDisk)
 add_state_tests(cases Fence Strangers Restores DifferingCalls ChangedSlices)

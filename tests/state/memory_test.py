@@ -36,7 +36,7 @@ class OneLossAtATime(StateTest):
         alone = held(0)
         # 100,003 sums, 87,300 elements of lists, and at most 50,000 counts with their keys.
         self.assertLess(alone, 8 * 100_003 + 8 * 87_300 + 16 * 50_000 + 10_000)
-        self.assertEqual([held(1), held(2), held(3)], [2 * alone, 3 * alone, 3 * alone])
+        self.assertEqual([held(1), held(2), held(3)], [2 * alone, 3 * alone, 4 * alone])
 
 
 class LossesInARestore(StateTest):
@@ -58,7 +58,7 @@ class LossesInARestore(StateTest):
 
 class TooManyLosses(StateTest):
     def test_two_nodes_with_one_copy(self):
-        record = self.run_job(10, 5, 3, ["update 1.5 node 0 1"])
+        record = self.run_job(10, 5, 3, ["update 1.5 node 0 1"], ["--copies", 1])
         self.assert_all_fail(record, 6, "the committed state is gone: .* with 1 phase")
         self.assertEqual({line.generation for line in record.of("restored")}, {0})
 

@@ -99,8 +99,9 @@ struct RegroupOptions {
 };
 
 struct RecoveryOptions {
-  /// Gives up on a failure in this generation or a later one. It counts all the job's regroups, so
-  /// that newcomers stop with the rest. It must be the same in every process.
+  /// Gives up on a failure once the job has regrouped this often without progress: a commit, a
+  /// resumable phase that gets further than before, a hand-over, or a phase that returns `done`.
+  /// The count is the job's, so newcomers stop with the rest. It must be the same in every process.
   int max_regroups = 20;
   RegroupOptions regrouping;
   /// Gets a line on each failure and what is done about it, in the lowest survivor and in any

@@ -16,8 +16,8 @@ struct Store;
 /// They must be the same in every process.
 struct CheckpointOptions {
   /// On how many other nodes a commit is held, and so how many nodes may be lost at once. A job
-  /// with fewer nodes makes fewer copies, and a job of one node gives them to other processes.
-  int copies = 1;
+  /// with too few nodes gives the rest to other processes. See journal/95-where-copies-go.md.
+  int copies = 2;
   /// If set, a commit is also written here, and a new job goes on from it. Every process must see
   /// the same directory, and one job at a time may use it: the one that has restored last.
   /// A relative path starts from the working directory in which the Checkpoints is made.
@@ -35,6 +35,7 @@ struct CheckpointOptions {
 };
 
 /// It must outlive the regroups, so make it outside Job::run_with_recovery(). A State fills it.
+/// Job::leave() hands over what it holds, so a process that leaves early must keep it until then.
 class Checkpoints {
  public:
   explicit Checkpoints(CheckpointOptions options = {});
@@ -48,7 +49,7 @@ class Checkpoints {
  private:
   friend class State;
 
-  std::unique_ptr<state::Store> store_;
+  std::shared_ptr<state::Store> store_;
 };
 
 }  // namespace relay

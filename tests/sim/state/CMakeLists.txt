@@ -20,6 +20,13 @@ foreach(kind node-crash cut job-killed power-cut disk-error)
   add_state_sim_test(${kind}_at_every_step --small --seed 1 --runs 4 --at-every-step ${kind})
 endforeach()
 
+add_state_sim_test(leavers --leavers --seed 1 --runs 1000)
+add_state_sim_test(leavers_on_fresh_seeds --leavers --runs 300)
+foreach(kind crash node-crash cut notice)
+  add_state_sim_test(leavers_and_${kind}_at_every_step --leavers --small --seed 1 --runs 4
+                     --at-every-step ${kind})
+endforeach()
+
 # Seed 38 has a loss in a resumable phase, and so a salvage.
 set(refusals --small --refuse-each-allocation)
 add_state_sim_test(no_memory ${refusals} --seed 38)
@@ -29,7 +36,7 @@ add_state_sim_test(no_memory_with_directory_and_a_loss ${refusals} --seed 2 --di
 
 # Each planted bug must be caught, and by the rule whose business it is.
 function(add_planted_state_bug plant finding)
-  add_state_sim_test(catches_${plant} --seed 1 --runs 150 --plant ${plant})
+  add_state_sim_test(catches_${plant} --seed 1 --runs 150 --plant ${plant} ${ARGN})
   set_tests_properties(sim.state.catches_${plant} PROPERTIES PASS_REGULAR_EXPRESSION "${finding}")
 endfunction()
 
@@ -38,5 +45,6 @@ add_planted_state_bug(repeat "other updates than before the loss[^\n]*the faults
 add_planted_state_bug(early-done "wrong contents")
 add_planted_state_bug(forgotten-copies "undid a commit")
 add_planted_state_bug(false-nodes "is gone[^\n]*the faults do not explain")
+add_planted_state_bug(no-hand-over "is gone[^\n]*the faults do not explain" --leavers)
 add_planted_state_bug(unsynced-files "is damaged[^\n]*the faults do not explain")
 add_planted_state_bug(unsynced-folders "undid a commit")

@@ -30,6 +30,8 @@ struct Settings {
   bool is_traced = false;
   /// --directory: every job has one. Use it after a change to what is written to disk.
   bool has_directory = false;
+  /// --leavers: nodes leave in good order too. Use it after a change to the hand-over.
+  bool has_leavers = false;
   /// --at-every-step: one more fault at each step. Use it after a change to a commit or a restore.
   std::vector<Fault::Kind> at_every_step;
   /// Zero for all.
@@ -60,6 +62,7 @@ class Sweep {
  private:
   void run_seed(std::uint64_t seed) {
     Scenario scenario = draw_scenario(seed, settings_.is_small);
+    if (settings_.has_leavers) add_leavers(scenario);
     scenario.plant = settings_.plant;
     scenario.state.has_directory |=
         settings_.has_directory || std::ranges::any_of(settings_.at_every_step, needs_directory);
@@ -112,6 +115,7 @@ void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--runs", settings.runs, "How many seeds in a row")->check(CLI::PositiveNumber);
   app.add_flag("--small", settings.is_small, "Up to 3 processes, 3 phases and 2 faults");
   app.add_flag("--directory", settings.has_directory, "Give every job one");
+  app.add_flag("--leavers", settings.has_leavers, "Have several nodes leave in good order");
   app.add_flag("--trace", settings.is_traced, "Print what happens. Best with one run");
 
   std::map<std::string, Fault::Kind> kinds;
@@ -137,6 +141,7 @@ void add_options(CLI::App& app, Settings& settings) {
                                             {"early-done", Plant::early_done},
                                             {"forgotten-copies", Plant::forgotten_copies},
                                             {"false-nodes", Plant::false_nodes},
+                                            {"no-hand-over", Plant::no_hand_over},
                                             {"unsynced-files", Plant::unsynced_files},
                                             {"unsynced-folders", Plant::unsynced_folders}};
   app.add_option("--plant", settings.plant, "Put a bug into the models, which must be caught")

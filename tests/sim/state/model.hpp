@@ -15,6 +15,7 @@
 #include "check/commits.hpp"
 #include "fiber.hpp"
 #include "relay/base/outcome.hpp"
+#include "state/custody.hpp"
 
 namespace relay::sim {
 
@@ -48,13 +49,18 @@ namespace relay {
 class Process {
  public:
   bool is_running() const { return !is_killed && !fiber->has_returned(); }
-  bool is_lost() const { return is_killed || is_cut_off; }
+  bool is_lost() const { return is_killed || is_cut_off || has_left; }
 
   std::uint64_t id = 0;
   int node = 0;
   std::shared_ptr<Generation> generation;
   int first_generation = 0;
   std::vector<std::uint64_t> claims_heard;
+  state::Custody custody;
+  /// It will leave after its next commit, restore or failure.
+  bool has_notice = false;
+  bool asks_for_hand_over = false;
+  bool has_left = false;
   bool is_killed = false;
   bool is_cut_off = false;
   bool is_regrouping = false;
@@ -74,6 +80,8 @@ class Generation {
   /// Of the job, and of all in the run.
   int number = 0;
   std::size_t serial = 0;
+  /// If there are any, it begins with a hand-over.
+  std::size_t leavers = 0;
   /// By rank.
   std::vector<Process*> members;
   std::vector<int> nodes;

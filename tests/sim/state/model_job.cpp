@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "relay/job.hpp"
+#include "state/hand_over.hpp"
 #include "world.hpp"
 
 namespace relay {
@@ -15,10 +16,26 @@ Rank Generation::rank_of(const Process& process) const {
 Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation)
     : process_(std::move(process)), generation_(std::move(generation)) {}
 
+Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation) {
+  Job job{std::move(process), std::move(generation)};
+  if (job.generation_->leavers > 0 && !job.process_->asks_for_hand_over) {
+    const sim::InLibrary in_library{true};
+    state::take_part_in_hand_over(job, job.custody());
+  }
+  return job;
+}
+
 Job Job::join(const JobOptions& /*options*/) {
   const std::shared_ptr<Process>& self = World::current->running();
-  return {self, self->generation};
+  return enter(self, self->generation);
 }
+
+state::Custody& Job::custody() {
+  return process_->custody;
+}
+
+/// The model's program regroups without limit.
+void Job::note_progress() {}
 
 Rank Job::rank() const {
   return generation_->rank_of(*process_);
@@ -89,6 +106,9 @@ void Job::abort(const std::string& message, Reason reason) {
 }
 
 Job Job::regroup(const RegroupOptions& /*options*/) {
+  const sim::InLibrary in_library{false};
+  World::current->halt(*generation_);
+  while (!generation_->failure) World::current->wait();
   process_->is_regrouping = true;
   World::current->step();
   while (process_->generation == generation_) {
@@ -96,7 +116,7 @@ Job Job::regroup(const RegroupOptions& /*options*/) {
     World::current->regroup_if_all_are_ready();
     World::current->wait();
   }
-  return {process_, process_->generation};
+  return enter(process_, process_->generation);
 }
 
 }  // namespace relay

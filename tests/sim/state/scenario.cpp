@@ -51,9 +51,22 @@ Scenario draw_scenario(std::uint64_t seed, bool is_small) {
   return scenario;
 }
 
+void add_leavers(Scenario& scenario) {
+  Random random{scramble(scenario.seed)};
+  for (int more = random.between(1, scenario.is_small ? 2 : 4); more > 0; --more) {
+    scenario.nodes.push_back(scenario.is_small ? 1 : random.between(1, 2));
+  }
+  const int steps_in_phase = 50 * std::reduce(scenario.nodes.begin(), scenario.nodes.end());
+  int step = steps_in_phase + random.below(steps_in_phase * scenario.phases);
+  for (int count = random.between(1, std::ssize(scenario.nodes) + 1); count > 0; --count) {
+    scenario.faults.push_back({Fault::Kind::notice, step});
+    step += 1 + random.below(random.pick({5, steps_in_phase / 2}));
+  }
+}
+
 std::string name_of(Fault::Kind kind) {
-  constexpr std::array names{"crash",       "node-crash", "cut",       "pause",
-                             "broken-link", "job-killed", "power-cut", "disk-error"};
+  constexpr std::array names{"crash",  "node-crash", "cut",       "pause",     "broken-link",
+                             "notice", "job-killed", "power-cut", "disk-error"};
   return names[static_cast<std::size_t>(kind)];
 }
 

@@ -17,6 +17,7 @@ enum class Plant {
   early_done,
   forgotten_copies,
   false_nodes,
+  no_hand_over,
   unsynced_files,
   unsynced_folders
 };
@@ -28,6 +29,7 @@ struct Fault {
     cut,  ///< Off a node, whose processes still run and reach the disk, perhaps much later.
     pause,
     broken_link,
+    notice,  ///< To a node, whose processes then leave in good order.
     // From here on, only for a job with a directory.
     job_killed,
     power_cut,
@@ -71,6 +73,8 @@ class Random;
 
 /// A small one has few enough steps to try a fault at each.
 Scenario draw_scenario(std::uint64_t seed, bool is_small);
+/// Has several nodes leave, at once or one after the other, among the faults that it has.
+void add_leavers(Scenario& scenario);
 std::vector<int> draw_nodes(Random& random, bool is_small);
 std::string name_of(Fault::Kind kind);
 std::string describe(const Scenario& scenario);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "state/hand_over.hpp"
+
 namespace relay::sim {
 namespace {
 
@@ -107,6 +109,7 @@ void World::form_generation(const std::vector<Process*>& members, const Generati
     if (member->generation) generation->previous_ranks.back() = before->rank_of(*member);
     generation->records.push_back({.process = member->id, .node = fmt::to_string(member->node)});
     if (!member->generation) member->first_generation = generation->number;
+    generation->leavers += member->asks_for_hand_over ? 1 : 0;
     member->generation = generation;
     member->is_regrouping = false;
     member->conveyors_made = 0;
@@ -123,6 +126,7 @@ void World::live() {
                             .may_start_afresh = scenario_.state.may_start_afresh};
   if (disk_) options.directory = disk_->root() / "not" / "yet";
   std::optional<Checkpoints> checkpoints{options};
+  bool holds_phases = false;
   for (Job job = Job::join();; job = job.regroup()) {
     if (has_plant(Plant::forgotten_copies)) checkpoints.emplace(options);
     Generation& generation = *self.generation;
@@ -136,9 +140,12 @@ void World::live() {
       trace("p{} has {} phase {}", self.id, seen->is_restore ? "restored" : "committed",
             seen->phase);
       record.seen.push_back(*seen);
-      if (std::cmp_less(seen->phase, scenario_.phases)) continue;
-      has_finished_ = true;
-      return;
+      holds_phases = seen->phase > 0;
+      if (std::cmp_greater_equal(seen->phase, scenario_.phases)) {
+        has_finished_ = true;
+        return;
+      }
+      if (self.has_notice) return leave(job, holds_phases);
     }
     const Failure failure = job.failure().value();
     trace("p{} failed when {}: {}", self.id, name_of(phases.step()), failure.message);
@@ -152,7 +159,38 @@ void World::live() {
       if (!is_for_refusal) record.abort = failure.message;
     }
     if (record.abort || self.is_cut_off) return;
+    if (self.has_notice) return leave(job, holds_phases);
   }
+}
+
+void World::leave(Job job, bool holds_phases) {
+  Process& self = *running_;
+  const Job first = job;
+  const auto regroup = [&] {
+    self.asks_for_hand_over = true;
+    return job = job.regroup();
+  };
+  bool was_refused = false;
+  try {
+    const InLibrary in_library{true};
+    if (!has_plant(Plant::no_hand_over)) state::hand_over(first, self.custody, regroup);
+  } catch (const std::exception& error) {
+    trace("p{} was told: {}", self.id, error.what());
+    was_refused = true;
+  }
+  trace("p{} has left", self.id);
+  Generation& generation = *self.generation;
+  const bool is_alone = generation.leavers == generation.members.size();
+  const bool is_needed = holds_phases && !disk_ && !scenario_.state.may_start_afresh;
+  // Only these excuse a process that has not handed over.
+  const bool is_in_order = !self.is_lost() && generation.aborts.empty() && !self.has_untold_error;
+  if (is_alone && is_needed && is_in_order && !was_refused) {
+    report_.add("P11", fmt::format("p{} left in silence, though nobody stayed", self.id));
+  }
+  generation.records[job.rank()].has_left = is_in_order;
+  ++report_.state_counts[was_refused ? "leavers refused" : "leavers"];
+  self.has_left = true;
+  halt(generation);
 }
 
 std::optional<chaos::CommitSeen> World::call_library(chaos::Phases& phases, bool is_restore) {
@@ -208,6 +246,10 @@ void World::strike(Fault::Kind kind, Process& victim) {
     process.paused_until = now_ + random_.below(longest_pause >> random_.below(5));
   };
   if (kind == pause) return pause_for_a_while(victim);
+  if (kind == notice) {
+    for (const auto& process : processes_) process->has_notice |= process->node == victim.node;
+    return;
+  }
   if (kind == disk_error) {
     latest().has_disk_failed = has_disk_failed_ = true;
     return;

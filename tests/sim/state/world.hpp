@@ -58,6 +58,7 @@ class World {
   Process& start_process(int node);
   void form_generation(const std::vector<Process*>& members, const Generation* before);
   void live();
+  void leave(Job job, bool holds_phases);
   /// The restore or the next phase. The process crashes if it throws for lack of memory.
   std::optional<chaos::CommitSeen> call_library(chaos::Phases& phases, bool is_restore);
   void strike(Fault::Kind kind, Process& victim);

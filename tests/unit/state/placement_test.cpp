@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <random>
 #include <set>
 
 #include "state/store.hpp"
@@ -27,7 +29,71 @@ std::vector<std::size_t> shards_held(const std::vector<int>& node_of, int copies
   return held;
 }
 
-TEST(Placement, AShardAndItsCopiesAreAllOnDifferentNodes) {
+/// Each set of nodes that holds every copy of some shard.
+std::set<std::set<int>> fatal_sets(const std::vector<int>& node_of) {
+  std::set<std::set<int>> sets;
+  for (Rank origin = 0; origin < std::ssize(node_of); ++origin) {
+    for (const auto& holders : place_copies(node_of, origin, CheckpointOptions{}.copies)) {
+      std::set nodes{node_of[origin]};
+      for (const Rank holder : holders) nodes.insert(node_of[holder]);
+      sets.insert(nodes);
+    }
+  }
+  return sets;
+}
+
+bool is_fatal(const std::set<std::set<int>>& sets, const std::vector<bool>& is_lost) {
+  return std::ranges::any_of(sets, [&](const std::set<int>& nodes) {
+    return std::ranges::all_of(nodes, [&](int node) { return is_lost[node]; });
+  });
+}
+
+/// Equal nodes, two kinds of machine, nodes that have lost processes, and a few small ones in a
+/// row.
+std::vector<std::vector<int>> shapes_of_1000_nodes() {
+  std::vector<std::vector<int>> shapes(5, std::vector(1000, 4));
+  std::fill_n(shapes[1].begin(), 500, 1);
+  for (int node = 0; node < 1000; node += 7) shapes[2][node] = 1 + node % 3;
+  std::fill_n(shapes[3].begin() + 100, 6, 1);
+  shapes[4][0] = 64;
+  return shapes;
+}
+
+TEST(Placement, TwentyNodesOfAThousandRarelyTakeAShardAlong) {
+  constexpr int nodes = 1000;
+  constexpr int losses = 20;
+  constexpr int draws = 10'000;
+  for (const std::vector<int>& sizes : shapes_of_1000_nodes()) {
+    const auto sets = fatal_sets(nodes_of_sizes(sizes));
+    std::vector<bool> is_lost(nodes);
+    std::fill_n(is_lost.begin(), losses, true);
+    int fatal_in_a_row = 0;
+    for (int first = 0; first < nodes; ++first) {
+      fatal_in_a_row += is_fatal(sets, is_lost) ? 1 : 0;
+      std::rotate(is_lost.begin(), is_lost.begin() + 1, is_lost.end());
+    }
+    int fatal_at_random = 0;
+    std::mt19937_64 random{sizes.size()};
+    for (int draw = 0; draw < draws; ++draw) {
+      std::shuffle(is_lost.begin(), is_lost.end(), random);
+      fatal_at_random += is_fatal(sets, is_lost) ? 1 : 0;
+    }
+    EXPECT_LT(fatal_in_a_row, nodes / 100);
+    EXPECT_LT(fatal_at_random, draws / 100);
+    std::printf("%zu fatal sets: %d of %d in a row, %d of %d at random\n", sets.size(),
+                fatal_in_a_row, nodes, fatal_at_random, draws);
+  }
+}
+
+TEST(Placement, ByDefaultNoTwoNodesTakeAShardAlong) {
+  for (int nodes = 3; nodes < 40; ++nodes) {
+    std::vector sizes(nodes, 3);
+    sizes[nodes / 2] = 1 + nodes % 8;
+    for (const auto& fatal : fatal_sets(nodes_of_sizes(sizes))) EXPECT_EQ(fatal.size(), 3);
+  }
+}
+
+TEST(Placement, AShardAndItsCopiesAreInDifferentProcessesOnAsManyNodesAsCanBe) {
   for (const auto& node_of :
        {nodes_of_sizes({4, 3}), nodes_of_sizes({16, 1, 1, 5}), std::vector{0, 1, 2, 0, 1, 2, 0}}) {
     const int nodes = std::ranges::max(node_of) + 1;
@@ -35,8 +101,13 @@ TEST(Placement, AShardAndItsCopiesAreAllOnDifferentNodes) {
       for (Rank origin = 0; origin < std::ssize(node_of); ++origin) {
         for (const auto& holders : place_copies(node_of, origin, copies)) {
           std::set used{node_of[origin]};
-          for (const Rank holder : holders) EXPECT_TRUE(used.insert(node_of[holder]).second);
-          EXPECT_EQ(std::ssize(holders), std::min(copies, nodes - 1));
+          std::set processes{origin};
+          for (const Rank holder : holders) {
+            used.insert(node_of[holder]);
+            EXPECT_TRUE(processes.insert(holder).second);
+          }
+          EXPECT_EQ(std::ssize(holders), copies);
+          EXPECT_EQ(std::ssize(used), 1 + std::min(copies, nodes - 1));
         }
       }
     }

@@ -1,0 +1,35 @@
+#include "state/failing.hpp"
+
+#include <chrono>
+#include <exception>
+#include <new>
+#include <thread>
+
+#include "os/text.hpp"
+
+namespace relay::state {
+
+Failure describe_exception() {
+  try {
+    throw;
+  } catch (const MisuseError& error) {
+    return {Reason::misuse, {}, error.what()};
+  } catch (const std::bad_alloc& error) {
+    const char* const cause = cause_of(error, "the system refused an allocation");
+    return {Reason::aborted, {}, std::string{"too little memory for a State: "} + cause};
+  } catch (const std::exception& error) {
+    return {Reason::aborted, {}, error.what()};
+  } catch (...) {
+    return {Reason::aborted, {}, "an exception that is no std::exception"};
+  }
+}
+
+bool abort_for(Job job, const Failure& error) {
+  const Rank rank = job.rank();
+  job.abort(concat("rank ", rank, " (on ", job.host_of(rank), "): ", error.message), error.reason);
+  while (!job.failure()) std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  const Reason verdict = job.failure()->reason;
+  return verdict == Reason::aborted || verdict == Reason::misuse;
+}
+
+}  // namespace relay::state

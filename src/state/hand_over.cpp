@@ -1,0 +1,168 @@
+#include "state/hand_over.hpp"
+
+#include <algorithm>
+#include <exception>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "os/text.hpp"
+#include "state/exchange.hpp"
+#include "state/failing.hpp"
+#include "state/hand_over_plan.hpp"
+#include "state/placement.hpp"
+
+namespace relay::state {
+namespace {
+
+using detail::decode;
+using detail::encode;
+
+/// By lineage.
+using Stores = std::map<std::uint64_t, std::shared_ptr<Store>>;
+
+/// A directory has the commits of its Store already.
+Stores held_only_in_memory(const Custody& custody) {
+  Stores stores;
+  for (const std::weak_ptr<Store>& known : custody.stores) {
+    const std::shared_ptr<Store> store = known.lock();
+    if (store && store->lineage != 0 && store->options.directory.empty()) {
+      stores.emplace(store->lineage, store);
+    }
+  }
+  return stores;
+}
+
+/// Whether it would be an error to lose what the Store holds.
+bool is_needed(const Store& store) {
+  const auto has_phases = [](const auto& numbered) { return numbered.second.manifest.phases > 0; };
+  return !store.options.may_start_afresh && !store.has_run_to_the_end &&
+         std::ranges::any_of(store.commits, has_phases);
+}
+
+/// A salvaged part replaces the plain copies of its shards, all at once.
+void inherit(Store& store, const Bequest& bequest, std::map<ShardId, Bytes> arrived) {
+  store.confirmed_phases = std::max(store.confirmed_phases, bequest.confirmed_phases);
+  if (bequest.first_state.serial > store.first_state.serial) {
+    store.first_state = Manifest{bequest.first_state};
+  }
+  if (arrived.empty()) return;
+  const HeldCommit unheld{.manifest = bequest.manifest, .origin = no_origin};
+  HeldCommit& commit = store.commits.try_emplace(bequest.manifest.serial, unheld).first->second;
+  commit.salvaged.reserve(commit.salvaged.size() + bequest.salvaged.size());
+  // Nothing from here on can fail.
+  commit.is_confirmed |= bequest.is_confirmed;
+  std::ranges::copy(bequest.salvaged, std::back_inserter(commit.salvaged));
+  arrived.merge(commit.shards);
+  commit.shards.swap(arrived);
+}
+
+/// Without a Store, a process only passes on the traffic of others.
+void carry_out(Exchange& exchange, const Bequest& bequest, Store* store) {
+  std::vector<Message> messages;
+  for (const auto& [shard, heir] : bequest.to_send) {
+    const Bytes& bytes = store->commits.at(bequest.manifest.serial).shards.at(shard);
+    messages.push_back({static_cast<Rank>(heir), shard, bytes});
+  }
+  std::map<ShardId, Bytes> arrived;
+  exchange.begin(Exchange::large_cell_bytes, [&](Rank /*from*/, std::uint64_t shard, Bytes bytes) {
+    arrived[shard] = std::move(bytes);
+  });
+  exchange.send(messages);
+  exchange.finish();
+  if (store != nullptr) inherit(*store, bequest, std::move(arrived));
+}
+
+/// Returns whether every commit that this process needs has an heir.
+bool run_epochs(const Job& job, Exchange& exchange, const Stores& stores, bool is_leaving) {
+  Holdings own{.is_leaving = is_leaving};
+  for (const auto& [lineage, store] : stores) {
+    own.inventories.push_back(take_inventory(*store, {.copies = store->options.copies}));
+  }
+  std::vector<Holdings> by_rank;
+  for (const Bytes& bytes : exchange.gather(encode(own))) {
+    by_rank.push_back(decode<Holdings>(bytes));
+  }
+  std::vector<Bytes> orders_by_rank;
+  if (job.rank() == 0) {
+    for (const auto& bequests : plan_hand_over(by_rank, nodes_of(job))) {
+      orders_by_rank.push_back(encode(bequests));
+    }
+  }
+
+  bool is_all_taken = true;
+  for (const Bequest& bequest : decode<std::vector<Bequest>>(exchange.scatter(orders_by_rank))) {
+    const auto found = stores.find(bequest.lineage);
+    Store* const store = found != stores.end() ? found->second.get() : nullptr;
+    if (bequest.has_heirs) {
+      carry_out(exchange, bequest, store);
+    } else if (store != nullptr && is_needed(*store)) {
+      is_all_taken = false;
+    }
+  }
+  // Once this is done for a leaver, every heir has put its shards into its Store.
+  exchange.barrier();
+  return is_all_taken;
+}
+
+/// Nothing if the job has failed. An error in this process aborts it.
+std::optional<bool> try_epochs(const Job& job, const Custody& custody, bool is_leaving) {
+  SpareBuffers spares;
+  // It outlives the abort, or all would be told of an abandoned epoch instead.
+  std::optional<Exchange> exchange;
+  try {
+    exchange.emplace(job, ConveyorOptions{}, spares);
+    return run_epochs(job, *exchange, held_only_in_memory(custody), is_leaving);
+  } catch (const EpochFailed&) {
+    return std::nullopt;
+  } catch (const std::exception&) {
+    abort_for(job, describe_exception());
+    return std::nullopt;
+  }
+}
+
+/// Whether the others give up, and so will never ask for the state.
+bool has_ended(const Job& job) {
+  const std::optional<Failure> failure = job.failure();
+  return failure && !is_cured_by_regroup(failure->reason);
+}
+
+/// Returns why not, if the commits could not be handed over.
+std::optional<std::string> try_until_settled(const Custody& custody,
+                                             const std::function<Job()>& regroup) {
+  for (int tries_left = RecoveryOptions{}.max_regroups;; --tries_left) {
+    std::optional<Job> job;
+    try {
+      job = regroup();
+    } catch (const RegroupRefused& refusal) {
+      return refusal.what();
+    }
+    if (const auto is_all_taken = try_epochs(*job, custody, /*is_leaving=*/true)) {
+      if (*is_all_taken) return std::nullopt;
+      return "no process stays in the job that could take it. Give the Checkpoints a directory, "
+             "so that a new job can go on. If the work is finished, end without leave(), or "
+             "destroy the Checkpoints first";
+    }
+    if (has_ended(*job) || tries_left == 0) return job->failure().value().message;
+  }
+}
+
+}  // namespace
+
+bool take_part_in_hand_over(const Job& job, const Custody& custody) {
+  return try_epochs(job, custody, /*is_leaving=*/false).has_value();
+}
+
+void hand_over(const Job& job, const Custody& custody, const std::function<Job()>& regroup) {
+  const Stores stores = held_only_in_memory(custody);
+  const auto is_empty = [](const auto& entry) { return entry.second->commits.empty(); };
+  if (std::ranges::all_of(stores, is_empty) || has_ended(job)) return;
+  const std::optional<std::string> why_not = try_until_settled(custody, regroup);
+  const auto is_missed = [](const auto& entry) { return is_needed(*entry.second); };
+  // An abort may have been on its way when this began.
+  if (!why_not || has_ended(job) || std::ranges::none_of(stores, is_missed)) return;
+  throw Error(concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
+                     ") has left without handing over its committed state: ", *why_not));
+}
+
+}  // namespace relay::state

@@ -1,0 +1,55 @@
+// Who gives which shards to whom before some processes leave. The commit that a restore would
+// choose gets all its copies among those that stay, so a loss that follows costs no more than ever.
+// Rank 0 decides, from what every process says that it holds.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "state/restore_plan.hpp"
+#include "state/store.hpp"
+
+namespace relay::state {
+
+struct Holdings {
+  bool is_leaving = false;
+  /// One for each of its Stores.
+  std::vector<Inventory> inventories = {};
+
+  static auto fields(auto& self) { return std::tie(self.is_leaving, self.inventories); }
+};
+
+/// What one process is told about one Store.
+struct Bequest {
+  struct Transfer {
+    ShardId shard = 0;
+    std::int64_t heir = 0;
+  };
+
+  std::uint64_t lineage = 0;
+  /// Whether any process stays that has this Store.
+  bool has_heirs = false;
+  /// The most that anyone knows, since the leavers may be the only ones.
+  std::optional<std::uint64_t> confirmed_phases = {};
+  Manifest first_state = {};
+  /// Of the commit that is handed over, if any is whole.
+  Manifest manifest = {};
+  bool is_confirmed = false;
+  std::vector<Transfer> to_send = {};
+  /// The salvaged parts that this process will get.
+  std::vector<Salvage> salvaged = {};
+
+  static auto fields(auto& self) {
+    return std::tie(self.lineage, self.has_heirs, self.confirmed_phases, self.first_state,
+                    self.manifest, self.is_confirmed, self.to_send, self.salvaged);
+  }
+};
+
+/// By rank. All get a Bequest for each Store that a leaver has, in the same order.
+std::vector<std::vector<Bequest>> plan_hand_over(std::span<const Holdings> by_rank,
+                                                 std::span<const int> node_of_rank);
+
+}  // namespace relay::state

@@ -1,0 +1,126 @@
+"""P11 at default settings, with faults that strike on events. events/main.cpp lists those."""
+
+import unittest
+
+from programs import launcher, program, run, temporary_folder
+
+
+class EventTest(unittest.TestCase):
+    def run_job(self, processes, nodes, phases, *events, flags=(), **variables):
+        command = [*launcher(processes, nodes), *flags, program("state-events"), phases, *events]
+        return run(command, variables)
+
+    def assert_ends(self, result, size, restored, leavers=0):
+        """The table is right, and the job has restored just those numbers of phases."""
+        lines = result.stdout.splitlines()
+        self.assertEqual({line for line in lines if line.startswith("restored")},
+                         {f"restored {phases}" for phases in restored}, result)
+        self.assertCountEqual([line for line in lines if not line.startswith("restored")],
+                              [f"ended with {size} processes"] + ["left"] * leavers, result)
+        self.assertEqual(result.returncode, 0, result)
+
+
+class TwoLosses(EventTest):
+    def test_two_nodes_at_once(self):
+        result = self.run_job(10, 5, 3, "kill making 1 2 3 4 5")
+        self.assert_ends(result, 6, restored=[0, 1])
+
+    def test_a_process_on_each_of_two_nodes(self):
+        self.assert_ends(self.run_job(8, 4, 3, "kill making 1 1 6"), 6, restored=[0, 1])
+
+    def test_even_if_those_are_the_only_nodes(self):
+        for victims in ["0 2", "0 3"]:
+            self.assert_ends(self.run_job(4, 2, 3, f"kill making 1 {victims}"), 2, restored=[0, 1])
+
+    def test_the_second_node_inside_the_restore(self):
+        for step in ["dealing", "copying"]:
+            with self.subTest(step):
+                result = self.run_job(10, 5, 3, "kill making 2 0 1", f"kill {step} 2 2 3")
+                self.assert_ends(result, 6, restored=[0, 2])
+
+    def test_two_nodes_and_damaged_files_after_a_restart(self):
+        directory = temporary_folder(self) / "saved"
+        self.assert_ends(self.run_job(5, 5, 1, DIRECTORY=str(directory)), 5, restored=[0])
+        result = self.run_job(5, 5, 2, "damage making 1 3", "kill making 1 3 4",
+                              DIRECTORY=str(directory))
+        self.assert_ends(result, 3, restored=[1])
+
+    def test_three_nodes_of_one_group_are_beyond_the_copies(self):
+        result = self.run_job(7, 7, 3, "kill making 1 1 3 5")
+        self.assertEqual(result.stdout.count("the committed state is gone"), 4, result)
+        self.assertNotEqual(result.returncode, 0)
+
+
+class Leaving(EventTest):
+    def test_all_nodes_but_one_leave_at_once(self):
+        result = self.run_job(12, 6, 4, "leave committed 2 0 1 2 3 4 5 6 7 10 11")
+        self.assert_ends(result, 2, restored=[0, 2], leavers=10)
+
+    def test_one_leaves_after_each_commit(self):
+        events = [f"leave committed {phase} {phase - 1}" for phase in range(1, 5)]
+        result = self.run_job(5, 5, 5, *events, MAX_REGROUPS="1")
+        self.assert_ends(result, 1, restored=range(5), leavers=4)
+
+    def test_they_leave_instead_of_regrouping_with_half_a_phase_applied(self):
+        result = self.run_job(7, 7, 3, "kill making 1 6", "leave failed 1 0 1 2 3 4")
+        self.assert_ends(result, 1, restored=[0, 1], leavers=5)
+
+    def test_two_nodes_are_lost_in_the_restore_that_follows(self):
+        result = self.run_job(9, 9, 3, "leave committed 1 0 3 6 1", "kill dealing 1 4 7")
+        self.assert_ends(result, 3, restored=[0, 1], leavers=4)
+
+    def test_a_replacement_is_admitted_to_the_hand_over(self):
+        result = self.run_job(5, 5, 3, "kill making 1 4", "leave failed 1 0 1 2",
+                              flags=["--restart"])
+        self.assert_ends(result, 2, restored=[0, 1], leavers=3)
+
+    def test_if_nobody_stays_each_says_so_and_fails(self):
+        for processes in [1, 4]:
+            result = self.run_job(processes, processes, 3, "leave committed 1 0 1 2 3")
+            self.assertEqual(result.stdout.count("no process stays in the job"), processes, result)
+            self.assertNotEqual(result.returncode, 0)
+
+    def test_so_does_one_whose_state_has_no_room_elsewhere(self):
+        result = self.run_job(6, 6, 2, "starve committed 1 5", "leave committed 1 0 1 2 3 4",
+                              ENTRIES=str(16 << 20))
+        self.assertEqual(result.stdout.count("without handing over"), 5, result)
+        self.assertEqual(result.stdout.count("too little memory"), 6, result)
+        self.assertNotEqual(result.returncode, 0)
+
+    def test_all_may_leave_if_a_directory_has_the_commit(self):
+        directory = str(temporary_folder(self) / "saved")
+        result = self.run_job(3, 3, 3, "leave committed 1 0 1 2", DIRECTORY=directory)
+        self.assertEqual((result.returncode, result.stdout.count("left\n")), (0, 3), result)
+        self.assert_ends(self.run_job(2, 2, 3, DIRECTORY=directory), 2, restored=[1])
+
+    def test_all_may_leave_once_the_last_phase_is_run(self):
+        self.assert_ends(self.run_job(4, 2, 2, LEAVE_AT_END="1"), 4, restored=[0], leavers=4)
+
+
+class CountOfRegroups(EventTest):
+    def test_a_commit_resets_it(self):
+        events = [f"kill committed {phase} {phase}" for phase in range(1, 6)]
+        self.assert_ends(self.run_job(6, 1, 6, *events, MAX_REGROUPS="1"), 1, restored=range(6))
+
+    def test_so_does_a_resumable_phase_that_gets_further(self):
+        events = [f"kill slice {12 * victim} {victim}" for victim in range(1, 4)]
+        self.assert_ends(self.run_job(6, 1, 1, *events, MAX_REGROUPS="1"), 3, restored=[0])
+
+    def test_a_newcomer_that_has_seen_no_progress_goes_on_with_the_rest(self):
+        events = [f"kill committed {phase} {phase}" for phase in range(1, 4)]
+        result = self.run_job(5, 1, 4, *events, "kill dealing 3 4", flags=["--restart"],
+                              MAX_REGROUPS="2")
+        self.assert_ends(result, 5, restored=range(4))
+
+    def test_a_slice_that_always_kills_ends_the_job(self):
+        result = self.run_job(4, 1, 2, "doom making 1 3", flags=["--restart"], MAX_REGROUPS="2")
+        self.assertEqual(result.stdout.count("max_regroups is 2"), 3, result)
+
+    def test_so_does_a_phase_that_always_sends_the_job_back_to_the_start(self):
+        result = self.run_job(4, 1, 3, "doom committed 2 3", flags=["--restart"], AFRESH="1",
+                              MAX_REGROUPS="2")
+        self.assertEqual(result.stdout.count("max_regroups is 2"), 3, result)
+
+
+if __name__ == "__main__":
+    unittest.main()
