@@ -28,7 +28,7 @@ Job Job::join(const JobOptions& options) {
     if (bootstrap::Ticket::from_environment()) os::Lifeline::tug();
     auto process = std::make_shared<Process>(options);
     auto generation = process->join();
-    return {std::move(process), std::move(generation)};
+    return enter(std::move(process), std::move(generation));
   } catch (const std::exception&) {
     bootstrap::show_failure_to_join();
     throw;
@@ -44,7 +44,7 @@ Job Job::join(const Group& group, const JobOptions& options) {
   }
   auto process = std::make_shared<Process>(options, group);
   auto generation = process->join();
-  return {std::move(process), std::move(generation)};
+  return enter(std::move(process), std::move(generation));
 }
 
 std::optional<Rank> Job::rank_from_launcher() {
@@ -133,10 +133,11 @@ void Job::abort(const std::string& message, Reason reason) {
 }
 
 Job Job::regroup(const RegroupOptions& options) {
-  return {process_, process_->regroup(*generation_, options)};
+  return enter(process_, process_->regroup(*generation_, options));
 }
 
 void Job::leave() {
+  hand_over();
   process_->leave();
 }
 
