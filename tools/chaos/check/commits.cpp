@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <span>
 
 namespace chaos {
 namespace {
@@ -77,26 +78,40 @@ class CommitCheck {
     }
   }
 
-  /// Whether more nodes have lost a process than there were copies.
+  /// Whether more processes are lost than there were copies, on more nodes than those could cover.
   bool may_be_gone(const StateRecord& generation) const {
     if (settings_.has_directory) return false;
     const StateRecord& before = holders_ != nullptr ? *holders_ : *first_;
+    const std::span<const StateRecord> since{&before, &generation};
+    std::set<std::uint64_t> leavers;
+    for (const StateRecord& earlier : since) {
+      for (const Member& member : earlier.members) {
+        if (member.has_left) leavers.insert(member.process);
+      }
+    }
     std::set<std::uint64_t> present;
     for (const Member& member : generation.members) present.insert(member.process);
-    std::set<std::string> nodes;
-    std::set<std::string> struck_nodes;
-    int lost = 0;
-    for (const Member& member : before.members) {
-      nodes.insert(member.node);
-      if (present.contains(member.process)) continue;
-      struck_nodes.insert(member.node);
-      ++lost;
-    }
     // Only a veteran can know that nothing was ever committed.
-    if (lost == std::ssize(before.members)) return true;
+    const auto is_present = [&](const Member& member) { return present.contains(member.process); };
+    if (std::ranges::none_of(before.members, is_present)) return true;
     if (holders_ == nullptr) return false;
-    if (nodes.size() == 1) return lost > settings_.copies;
-    return std::ssize(struck_nodes) > std::min<long>(settings_.copies, std::ssize(nodes) - 1);
+
+    std::set<std::string> nodes;
+    for (const Member& member : before.members) {
+      if (!leavers.contains(member.process)) nodes.insert(member.node);
+    }
+    std::set<std::string> struck_nodes;
+    std::set<std::uint64_t> lost;
+    // Newcomers hold nothing, unless a leaver has given it to them.
+    for (const StateRecord& earlier : leavers.empty() ? since.first(1) : since) {
+      for (const Member& member : earlier.members) {
+        if (is_present(member) || leavers.contains(member.process)) continue;
+        struck_nodes.insert(member.node);
+        lost.insert(member.process);
+      }
+    }
+    return std::ssize(lost) > settings_.copies &&
+           std::ssize(struck_nodes) > std::min<long>(settings_.copies, std::ssize(nodes) - 1);
   }
 
   void count(const StateRecord& generation, std::size_t commits) {

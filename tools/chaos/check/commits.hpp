@@ -22,6 +22,8 @@ struct StateRecord {
     std::vector<CommitSeen> seen;
     /// The message, if it was told that the job was aborted.
     std::optional<std::string> abort;
+    /// It left in good order in this generation, and so is no loss.
+    bool has_left = false;
   };
 
   std::string name;
