@@ -24,17 +24,30 @@ JobHandle regroup(const JobHandle& self, const RegroupOptions& options) {
 }
 
 /// One turn of Job::run_with_recovery(), after a phase that has failed. The phase itself runs on
-/// Python's thread, so a stand-in fails once, and is done as soon as the job has regrouped.
+/// Python's thread, so a stand-in fails once, and breaks off once the job has regrouped.
 JobHandle recover(const JobHandle& self, const RegroupOptions& regrouping, int max_regroups) {
   const RecoveryOptions options{.max_regroups = max_regroups, .regrouping = regrouping};
   const auto work = [job = self.job, options]() mutable {
+    // To return `done` would count as progress.
+    struct Regrouped : std::exception {};
     const auto stand_in = [failed = job.generation()](const Job& current) {
-      return current.generation() == failed ? Status::failed : Status::done;
+      if (current.generation() != failed) throw Regrouped{};
+      return Status::failed;
     };
-    if (auto failure = job.run_with_recovery(stand_in, options)) throw JobFailed{*failure};
-    return job;
+    try {
+      throw JobFailed{job.run_with_recovery(stand_in, options).value()};
+    } catch (const Regrouped&) {
+      return job;
+    }
   };
   return {self.session, self.session->wait_for(work)};
+}
+
+/// The last turn, after a phase that has returned.
+void note_done(JobHandle& self) {
+  self.session->call([&] {
+    static_cast<void>(self.job.run_with_recovery([](const Job&) { return Status::done; }));
+  });
 }
 
 void check(const JobHandle& self) {
@@ -101,6 +114,7 @@ void bind_job(py::module_& module) {
       .def("give_up_at_next_call", give_up_at_next_call)
       .def("regroup", regroup)
       .def("recover", recover)
+      .def("note_done", note_done)
       .def("leave", [](const JobHandle& self) { self.session->leave(); });
 }
 

@@ -56,6 +56,11 @@ class StateHandle {
     });
   }
 
+  /// Python has run the phases itself, so this run has none left.
+  void note_the_end() {
+    session_.call([&] { static_cast<void>(keeping_->state.run(0, {})); });
+  }
+
   std::uint64_t phase() const {
     return session_.call([&] { return keeping_->state.phase(); });
   }
@@ -79,6 +84,7 @@ void bind_state(py::module_& module) {
       .def(py::init<const std::shared_ptr<Checkpoints>&, const UpdatesHandle&>())
       .def("restore", &StateHandle::run<&State::restore>)
       .def("commit", &StateHandle::run<&State::commit>)
+      .def("note_the_end", &StateHandle::note_the_end)
       .def("phase", &StateHandle::phase);
 }
 

@@ -98,12 +98,14 @@ class Job:
 
         If that raises JobFailed for a reason that a retry can cure, this object becomes the job of
         the survivors and the phase runs again. Raises JobFailed, saying why, for any other reason,
-        once the job has regrouped `max_regroups` times, or if a regroup is refused.
+        after `max_regroups` regroups without progress, or if a regroup is refused.
         """
         options = _regroup_options(replacement_wait, allow_minority)
         while True:
             try:
-                return phase(self)
+                result = phase(self)
+                self._native.note_done()
+                return result
             except JobFailed:
                 self._native = self._native.recover(options, max_regroups)
 

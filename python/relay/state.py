@@ -27,7 +27,7 @@ class Checkpoints:
 
     # directory and may_start_afresh are off by default: see include/relay/state/checkpoints.hpp,
     # and journal/68-when-a-commit-counts.md.
-    def __init__(self, *, copies=1, directory=None, may_start_afresh=False, **options):
+    def __init__(self, *, copies=2, directory=None, may_start_afresh=False, **options):
         path = b"" if directory is None else os.fsencode(directory)
         self._native = _native.Checkpoints(copies, path, may_start_afresh,
                                            _arguments.conveyor_options(**options))
@@ -74,6 +74,7 @@ class State:
             yield current
             if self.phase == current:
                 self.commit()
+        self._native.note_the_end()
 
     def _encoded_values(self):
         for name, (value, text) in self._keywords.items():
