@@ -14,36 +14,45 @@ namespace {
 /// stand in one rack.
 constexpr std::size_t rarest_kind = 10;
 
-/// The group of each node. A group has at least `least` nodes of about one size, if the job has, so
-/// that no small node has to hold the whole of a large one. Its nodes are as far apart as can be.
-std::vector<std::size_t> form_groups(std::span<const int> node_of_rank, std::size_t least) {
+/// By node: whether it is in the group that holds the copies of `home`. A group has at least
+/// `least` nodes, as far apart as can be. They are of about one size, if the job has enough such,
+/// so that no small node has to hold the whole of a large one. The odd ones out are each given to a
+/// group.
+std::vector<bool> find_group(std::span<const int> node_of_rank, int home, std::size_t least) {
   std::vector<unsigned> sizes(std::ranges::max(node_of_rank) + 1);
   for (const int node : node_of_rank) ++sizes[node];
   const unsigned largest = std::ranges::max(sizes);
-  std::map<unsigned, std::vector<std::size_t>> by_kind;
-  for (std::size_t node = 0; node < sizes.size(); ++node) {
+  std::map<unsigned, std::vector<int>> by_kind;
+  for (int node = 0; node < std::ssize(sizes); ++node) {
     by_kind[std::bit_width(largest / sizes[node])].push_back(node);
   }
 
-  std::vector<std::size_t> group_of(sizes.size());
-  std::vector<std::size_t> odd_ones;
-  std::size_t groups = 0;
+  std::vector<std::vector<int>> groups;
+  std::vector<int> odd_ones;
   for (const auto& [kind, nodes] : by_kind) {
     const std::size_t added = nodes.size() / least;
     if (added == 0 || nodes.size() * rarest_kind < sizes.size()) {
       odd_ones.insert(odd_ones.end(), nodes.begin(), nodes.end());
       continue;
     }
+    const std::size_t first = groups.size();
+    groups.resize(first + added);
     for (std::size_t place = 0; place < nodes.size(); ++place) {
-      group_of[nodes[place]] = groups + place % added;
+      groups[first + place % added].push_back(nodes[place]);
     }
-    groups += added;
   }
-  // From the last group backwards, since the first have got what their kinds left over.
-  for (std::size_t place = 0; groups > 0 && place < odd_ones.size(); ++place) {
-    group_of[odd_ones[place]] = groups - 1 - place % groups;
+  if (groups.empty()) groups.push_back(odd_ones);
+
+  const auto has_home = [&](const auto& group) { return std::ranges::count(group, home) > 0; };
+  auto group = std::ranges::find_if(groups, has_home);
+  if (group == groups.end()) {
+    const auto place = std::ranges::find(odd_ones, home) - odd_ones.begin();
+    // From the last backwards, since the first have got what their kind left over.
+    group = groups.end() - 1 - place % std::ssize(groups);
   }
-  return group_of;
+  std::vector<bool> is_member(sizes.size());
+  for (const int node : *group) is_member[node] = true;
+  return is_member;
 }
 
 /// For a job with too few nodes. The origin's own come first, since they cost no traffic.
@@ -68,11 +77,11 @@ std::vector<std::vector<Rank>> place_copies(std::span<const int> node_of_rank, R
   const int nodes = std::ranges::max(node_of) + 1;
   const int home = node_of[origin];
   const int on_other_nodes = std::min(copies, nodes - 1);
-  const std::vector<std::size_t> group_of = form_groups(node_of, on_other_nodes + 1);
+  const std::vector<bool> is_in_group = find_group(node_of, home, on_other_nodes + 1);
 
   std::vector<Rank> others;
   for (Rank rank = 0; rank < std::ssize(node_of); ++rank) {
-    if (node_of[rank] != home && group_of[node_of[rank]] == group_of[home]) others.push_back(rank);
+    if (node_of[rank] != home && is_in_group[node_of[rank]]) others.push_back(rank);
   }
   std::ranges::stable_sort(others, {},
                            [&](Rank rank) { return (node_of[rank] - home + nodes) % nodes; });
