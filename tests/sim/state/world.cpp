@@ -103,7 +103,8 @@ void World::form_generation(const std::vector<Process*>& members, const Generati
   std::map<int, int> numbers;
   std::vector<std::string> names;
   for (Process* const member : members) {
-    const int node = has_plant(Plant::false_nodes) ? static_cast<int>(member->id) : member->node;
+    const int node =
+        has_plant(Plant::false_nodes) ? static_cast<int>(member->id % 2) : member->node;
     generation->nodes.push_back(numbers.try_emplace(node, numbers.size()).first->second);
     generation->previous_ranks.emplace_back();
     if (member->generation) generation->previous_ranks.back() = before->rank_of(*member);
