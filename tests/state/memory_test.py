@@ -57,8 +57,8 @@ class LossesInARestore(StateTest):
 
 
 class TooManyLosses(StateTest):
-    def test_two_nodes_with_one_copy(self):
-        record = self.run_job(10, 5, 3, ["update 1.5 node 0 1"], ["--copies", 1])
+    def test_two_nodes_of_one_group_with_one_copy(self):
+        record = self.run_job(10, 5, 3, ["update 1.5 node 1 3"], ["--copies", 1])
         self.assert_all_fail(record, 6, "the committed state is gone: .* with 1 phase")
         self.assertEqual({line.generation for line in record.of("restored")}, {0})
 
@@ -67,7 +67,8 @@ class TooManyLosses(StateTest):
         self.assert_all_fail(record, 4, "the committed state is gone")
 
     def test_nothing_is_gone_before_the_first_commit(self):
-        self.assert_right(self.run_job(10, 5, 2, ["update 0.5 node 0 1"]), 2, size=6)
+        record = self.run_job(10, 5, 2, ["update 0.5 node 1 3"], ["--copies", 1])
+        self.assert_right(record, 2, size=6)
 
 
 class Misuse(StateTest):
