@@ -94,12 +94,13 @@ void wake_after_being_left_behind(Trial& trial) {
   trial.expect_job_of(others);
 }
 
+/// With one copy, these two hold each other's.
 auto kill_two_nodes(Ranks survivors) {
   return [=](Trial& trial) {
     trial.start();
     // By its first resumable phase, the job has committed.
     halt_in(trial, Moment::resumable, 3);
-    trial.kill(trial.cluster().ranks_on({1, 2}));
+    trial.kill(trial.cluster().ranks_on({1, 3}));
     trial.expect_job_of(survivors);
   };
 }
@@ -113,7 +114,7 @@ std::vector<Scenario> state_scenarios() {
     return setup;
   };
   const StateSettings only_on_disk{.copies = 0, .has_directory = true};
-  const Ranks of_other_nodes{0, 1, 2, 9, 10, 11};
+  const Ranks of_other_nodes{0, 1, 2, 6, 7, 8};
   return {
       {"state-crash-in-commit", keeping({}), crash_repeatedly_in(Moment::committing)},
       {"state-crash-in-commit-to-disk", keeping(only_on_disk),
