@@ -73,6 +73,32 @@ class State(unittest.TestCase):
         outcome = run(count, 4, [0, 1], None, processes=6, nodes=3)
         self.assert_right(outcome, size=4, end=4, begun=[0, 1, 2, 2, 3])
 
+    def test_so_do_two_at_default_settings(self):
+        outcome = run(count, 4, [0, 1], None, processes=5, nodes=5)
+        self.assert_right(outcome, size=3, end=4, begun=[0, 1, 2, 2, 3])
+
+    def test_those_that_leave_hand_over_and_progress_resets_the_count_of_regroups(self):
+        def program():
+            checkpoints = relay.Checkpoints()
+
+            def attempt(job):
+                updates = relay.Updates(job)
+                sums = relay.Array(updates, 100)
+                for number in relay.State(checkpoints, updates).phases(4):
+                    if (number, launch_rank // 3) in [(1, 1), (3, 2)]:
+                        return None
+                    sums.add(np.arange(job.rank, 100, job.size))
+                return sums.local.tolist()
+
+            job = relay.Job.join()
+            sums = job.run_with_recovery(attempt, max_regroups=1)
+            job.leave()
+            return sums
+
+        results = run_cleanly(program, processes=9, nodes=9)
+        self.assertEqual(results[3:], [None] * 6)
+        self.assertEqual(sum(results[:3], []), [4] * 100)
+
     def test_a_new_job_of_another_size_goes_on(self):
         directory = str(temporary_folder(self))
         run(count, 4, [0, 1, 2, 3], directory)
@@ -83,8 +109,8 @@ class State(unittest.TestCase):
         self.assertEqual([tuple(result) for result in results.values()], [(True, 4_800_000)])
 
     def test_all_are_told_when_it_is_gone(self):
-        results = run(count, 4, [0, 1], None, processes=5, nodes=5).results
-        self.assertEqual(sorted(results), [2, 3, 4])
+        results = run(count, 4, [0, 1, 2], None, processes=5, nodes=5).results
+        self.assertEqual(sorted(results), [3, 4])
         for message in results.values():
             self.assertIn("the committed state is gone", message)
 
