@@ -4,7 +4,6 @@
 #include <span>
 #include <string>
 
-#include "bootstrap/rank_history.hpp"
 #include "errors.hpp"
 #include "options.hpp"
 #include "relay.h"
@@ -66,7 +65,6 @@ const char* relay_version() {
 
 int relay_job_join(const relay_job_options* options, relay_job** job) {
   return guarded([&]() -> int {
-    relay::bootstrap::note_wish_to_join();
     *required(job, "the place for the job") = nullptr;
     *job = new relay_job{relay::Job::join(translate(options))};
     return RELAY_OK;
@@ -86,6 +84,13 @@ int relay_job_join_group(const relay_group* group, const relay_job_options* opti
 int relay_job_leave(relay_job* job) {
   return guarded([&]() -> int {
     job_of(job).leave();
+    return RELAY_OK;
+  });
+}
+
+int relay_job_leave_at_exit(relay_job* job) {
+  return guarded([&]() -> int {
+    job_of(job).leave_at_exit();
     return RELAY_OK;
   });
 }

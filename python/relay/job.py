@@ -2,7 +2,6 @@
 
 import atexit
 import functools
-import sys
 
 from relay import _native
 from relay._arguments import duration
@@ -25,7 +24,6 @@ class Job:
         Times are in seconds, and `port_range` is (first, last). An option left out is read from
         the environment. Raises StartupError if the job does not form.
         """
-        _native.note_wish_to_join()
         options = _native.JobOptions()
         options.timeout = duration(timeout)
         options.pause_limit = duration(pause_limit)
@@ -110,7 +108,10 @@ class Job:
                 self._native = self._native.recover(options, max_regroups)
 
     def leave(self):
-        """Leaves now. An epoch that the others are in, or begin later, names this process lost."""
+        """Leaves now. An epoch that the others are in, or begin later, names this process lost.
+
+        To call this instead of regroup() is the only way to drop out without being in a list.
+        """
         self._native.leave()
 
     def __repr__(self):
@@ -126,16 +127,4 @@ def _regroup_options(replacement_wait, allow_minority):
 
 @functools.cache
 def _leave_when_the_script_ends():
-    atexit.register(_native.leave_all, False)
-    report = sys.excepthook
-
-    # Python waits for a script's other threads before it exits, perhaps for ever.
-    def report_and_leave(*exception):
-        try:
-            report(*exception)
-        finally:
-            is_interactive = hasattr(sys, "ps1") or sys.flags.inspect
-            if not is_interactive:
-                _native.leave_all(True)
-
-    sys.excepthook = report_and_leave
+    atexit.register(_native.leave_all)

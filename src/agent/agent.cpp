@@ -27,8 +27,7 @@ std::optional<RendezvousServer> open_server(os::Poller& poller, Agent::Config& c
       std::in_place, poller, std::move(*config.rendezvous_listener),
       Secret{config.rendezvous.secret},
       RendezvousServer::Expecting{config.job_size ? 0 : config.rendezvous.node.node_count,
-                                  config.job_size.value_or(0), config.rendezvous.node.identity,
-                                  config.rendezvous.node.rendezvous, config.rendezvous.node.turn}};
+                                  config.job_size.value_or(0), config.rendezvous.node.identity}};
 }
 
 void tell(Channel& channel, const FromAgent& message) {
@@ -49,7 +48,6 @@ Agent::Agent(os::Poller& poller, Config config, Time now)
                                     : concat("relay-agent-", std::hex, id_)),
       server_(open_server(poller, config)),
       client_(poller, config.rendezvous, now),
-      on_enrolled_(std::move(config.on_enrolled)),
       is_ending_with_zero_(std::move(config.is_ending_with_zero)),
       serial_of_process_(std::move(config.serial_of_process)) {
   if (!is_side_process_) return;
@@ -75,6 +73,7 @@ void Agent::step(Time now) {
   if (core_) {
     const auto notices = core_->step(now);
     for (const AgentCore::Notice& notice : notices) deliver(notice);
+    if (is_vacated()) core_->leave(now);
     if (client_.directory() && !has_said_connected_ && core_->is_connected()) {
       has_said_connected_ = true;
       client_.send(Connected{});
@@ -247,6 +246,15 @@ bool Agent::has_processes() const {
   return std::ranges::any_of(guests_, [](const Guest& guest) { return !guest.has_gone; });
 }
 
+/// Its processes may go on with work of their own for any time. A side process ends with its last
+/// member, and needs no such rule.
+bool Agent::is_vacated() const {
+  const auto is_done = [](const Guest& guest) {
+    return !guest.channel && (guest.ledger || guest.has_gone);
+  };
+  return !is_side_process_ && std::ranges::all_of(guests_, is_done) && core_->is_vacated();
+}
+
 void Agent::release_processes() {
   for (Guest& guest : guests_) guest.channel.reset();
 }
@@ -351,7 +359,6 @@ void Agent::answer(int serial) {
   if (guest.told == Told::reached && core_) give(Told::ticket, ticket_for(serial));
   if (roster() == nullptr || !guest.ledger) return;
   const std::optional<int> generation = roster()->generation;
-  if (on_enrolled_) on_enrolled_(serial);
   give(Told::outcome, Enrolled{guest.member, guest.is_applicant ? generation : std::nullopt});
 }
 

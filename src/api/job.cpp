@@ -3,9 +3,7 @@
 #include <algorithm>
 
 #include "bootstrap/launch.hpp"
-#include "bootstrap/rank_history.hpp"
 #include "job/process.hpp"
-#include "os/lifeline.hpp"
 #include "os/text.hpp"
 
 namespace relay {
@@ -22,10 +20,7 @@ Job::Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generatio
     : process_(std::move(process)), generation_(std::move(generation)) {}
 
 Job Job::join(const JobOptions& options) {
-  bootstrap::note_wish_to_join();
   try {
-    // A wrapper may hide from `relay run` that what follows has failed.
-    if (bootstrap::Ticket::from_environment()) os::Lifeline::tug();
     auto process = std::make_shared<Process>(options);
     auto generation = process->join();
     return enter(std::move(process), std::move(generation));
@@ -141,8 +136,8 @@ void Job::leave() {
   process_->leave();
 }
 
-void Job::leave_by_exception() {
-  process_->leave({.is_by_exception = true});
+void Job::leave_at_exit() {
+  process_->leave({.is_implicit = true});
 }
 
 }  // namespace relay

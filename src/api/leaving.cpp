@@ -28,7 +28,7 @@ void Job::hand_over() {
   } catch (const std::exception&) {
     // That is not in good order, so any that go on must get it in a list.
     process_->note_failure(*latest);
-    leave_by_exception();
+    leave_at_exit();
     throw;
   }
 }

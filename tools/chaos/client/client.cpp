@@ -41,11 +41,12 @@ Lineup lineup_of(const relay::Job& job) {
   return lineup;
 }
 
-void fork_idle_child(Seconds lifetime) {
+void fork_idle_child(Seconds lifetime, const std::filesystem::path& release) {
+  const Seconds end = now() + lifetime;
   const pid_t child = ::fork();
   if (child < 0) throw_system_error("fork");
   if (child > 0) return;
-  ::sleep(static_cast<unsigned>(lifetime));
+  while (now() < end && ::access(release.c_str(), F_OK) != 0) sleep_for(0.2);
   ::_exit(EXIT_SUCCESS);
 }
 
@@ -66,6 +67,7 @@ class Client {
       relay::Job job = relay::Job::join();
       const bool has_ended_well = take_part(job);
       recorder_.note_leaving();
+      if (orders_.is_to_leave()) job.leave();
       return has_ended_well ? EXIT_SUCCESS : EXIT_FAILURE;
     } catch (const relay::NotAdmitted&) {
       // The others may be admitting it just now, and will then rightly name it.
@@ -109,7 +111,8 @@ class Client {
       // So that an order given during the regroup can strike the phase that is being resumed.
       orders_.attend(now());
     }
-    if (settings_.forks_child) fork_idle_child(settings_.duration);
+    if (settings_.forks_child)
+      fork_idle_child(settings_.duration, release_file(settings_.directory));
     if (phases && !run_step(job, *phases, &Phases::restore)) return Status::failed;
 
     for (int epoch = 1;; ++epoch) {

@@ -27,14 +27,14 @@ constexpr const char* how_to_make_a_secret =
 constexpr const char* examples = R"(Examples:
   relay run -n 32 PROGRAM ARGS                      a job on this host
   relay run -n 32 --emulate-nodes 8 PROGRAM ARGS    the same, as 8 nodes that talk over TCP
-  relay run -n 16 --nodes 256 --node-rank I --rendezvous alpha:7000 PROGRAM ARGS
+  relay run -n 16 --nodes 256 --node-rank I --rendezvous alpha:7000 --name run7 PROGRAM ARGS
                                                     on each of 256 hosts, in any order
 
 Each process gets RELAY_RANK and RELAY_SIZE, and rank 0 gets standard input. Signals are passed on.
-When a process dies the others run on. The exit code is 0 if every process exited with 0 and none
-was left with a failed job or an unfinished epoch, or if the job regrouped without those that did
-not. A launcher that has no process left fails, though it may stay a while for the survivors'
-quorum. It waits for filters on the output, and names anything that it kills.)";
+When a process dies the others run on. The exit code is 0 only if every rank joined the job and
+finished, or the job regrouped without it, and nothing that the ranks left running had to be killed.
+So a PROGRAM that never joins fails. A launcher that has no process left fails, though it may stay a
+while for the survivors' quorum.)";
 
 /// The flags that RunOptions does not hold as they are.
 struct Flags {
@@ -82,6 +82,19 @@ void add_rendezvous_flags(CLI::App& command, Flags& flags) {
   command.add_option("--secret-file", flags.secret_file, "The job's secret, if not RELAY_SECRET")
       ->type_name("FILE")
       ->group(group);
+  command
+      .add_option_function<std::string>(
+          "--name", [](const std::string& name) { ::setenv("RELAY_JOB_NAME", name.c_str(), 1); },
+          "RELAY_JOB_NAME: the same on every host, and new for each job")
+      ->type_name("NAME")
+      ->group(group);
+  const auto add_switch = [&](const char* flag, const char* variable, const char* help) {
+    const auto set = [variable] { ::setenv(variable, "1", 1); };
+    command.add_flag_callback(flag, set, concat(variable, "=1: ", help))->group(group);
+  };
+  // Off by default: see JobNaming, and fingerprint_of_command().
+  add_switch("--rejoin", "RELAY_REJOIN", "return to the job of that name, if it is running");
+  add_switch("--commands-differ", "RELAY_COMMANDS_DIFFER", "the hosts run different commands");
 }
 
 void add_environment_flags(CLI::App& command) {
@@ -97,6 +110,8 @@ void add_environment_flags(CLI::App& command) {
       "so is a process paused this long (never)");
   add("--startup-timeout", "SECONDS", "RELAY_STARTUP_TIMEOUT_S",
       "for launchers to meet, and again for processes to join (60, or after --timeout)");
+  add("--exit-timeout", "SECONDS", "RELAY_EXIT_TIMEOUT_S",
+      "for what they leave running to end, before it is killed and the job fails (60)");
   add("--listen-address", "IP", "RELAY_LISTEN_ADDRESS", "where the processes listen");
   add("--interface", "NAME|SUBNET", "RELAY_INTERFACE", "or on which network, such as ib0");
   add("--port-range", "FIRST-LAST", "RELAY_PORT_RANGE",
@@ -159,6 +174,7 @@ void read_timeouts(RunOptions& options) {
   } else {
     options.startup_timeout = 60s;
   }
+  options.exit_timeout = os::seconds_from_environment("RELAY_EXIT_TIMEOUT_S").value_or(60s);
   options.recovery_time =
       timeout.value_or(30s) + os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);
 }
@@ -192,6 +208,7 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
   os::seconds_from_environment("RELAY_PAUSE_LIMIT_S");
   os::ports_from_environment("RELAY_PORT_RANGE");
   os::bytes_from_environment("RELAY_MEMORY_BYTES");
+  if (options.node_count > 1) options.naming = JobNaming::settle(options.command, options.secret);
   return options;
 }
 

@@ -7,6 +7,7 @@
 
 #include "bootstrap/rendezvous_address.hpp"
 #include "os/clock.hpp"
+#include "run/job_naming.hpp"
 
 namespace relay::tool {
 
@@ -38,12 +39,15 @@ struct RunOptions {
   int node_rank = 0;
   bootstrap::RendezvousAddress address = bootstrap::RendezvousAddress::on_this_host();
   std::string secret;
+  JobNaming naming;
 
   /// The start-up timeout is the first, plus the second for each process of the job.
   Duration startup_timeout{};
   Duration startup_timeout_per_process{};
   /// How long other nodes may take to notice a loss and then wait for replacements.
   Duration recovery_time{};
+  /// For what the ranks leave running, from the end of the last of them.
+  Duration exit_timeout{};
 };
 
 }  // namespace relay::tool
