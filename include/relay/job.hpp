@@ -93,6 +93,8 @@ class Job {
   /// regroup() is the only way to drop out without being in a list. Destroying the last Job and
   /// conveyor leaves in good order too, but any that go on are told that this process was lost.
   /// Exiting without either, by std::exit() for one, counts as a crash.
+  /// If a Checkpoints holds commits only in memory, this first regroups with the others to hand
+  /// them over. If nobody can take them, it leaves and throws Error.
   void leave();
   /// For an exit handler, which can't know how the program ended: leaves as destroying the job
   /// does.

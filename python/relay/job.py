@@ -108,9 +108,10 @@ class Job:
                 self._native = self._native.recover(options, max_regroups)
 
     def leave(self):
-        """Leaves now. An epoch that the others are in, or begin later, names this process lost.
+        """Leaves. An epoch that the others are in, or begin later, names this process lost.
 
         To call this instead of regroup() is the only way to drop out without being in a list.
+        It first hands over the commits of any Checkpoints, and raises Error if none can take them.
         """
         self._native.leave()
 
