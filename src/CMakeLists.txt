@@ -44,7 +44,7 @@ endforeach()
 target_link_libraries(relay PRIVATE Threads::Threads $<BUILD_INTERFACE:${SODIUM_LIBRARY}>
                                     $<INSTALL_INTERFACE:Relay::sodium>)
 if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
-  set_source_files_properties(link/checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
+  set_source_files_properties(channel/checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
   # Lets the inline push prefetch for writing. Processors without the instruction ignore it.
   set(inline_flags -mprfchw)
   target_compile_options(relay PUBLIC $<$<COMPILE_LANGUAGE:CXX>:${inline_flags}>)

@@ -49,7 +49,7 @@ void add_run_options(CLI::App& app, Settings& settings) {
   app.add_option("--report-dir", settings.report_dir,
                  "Every process writes its outcome to DIR/RANK.json as it ends")
       ->type_name("DIR");
-  // Off by default: see src/insight/stats_file.cpp, and journal/56-status-and-statistics.md.
+  // Off by default: see src/stats/stats_writer.cpp, and journal/56-status-and-statistics.md.
   const auto ask_for_stats = [](const std::string& path) {
     ::setenv("RELAY_STATS", path.c_str(), 1);
   };

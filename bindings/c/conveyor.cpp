@@ -4,12 +4,12 @@
 #include <utility>
 #include <variant>
 
-#include "conveyor/wish.hpp"
 #include "elastic_conveyor.hpp"
 #include "errors.hpp"
 #include "fixed_conveyor.hpp"
 #include "job.hpp"
 #include "options.hpp"
+#include "plan/wish.hpp"
 #include "relay.h"
 #include "relay/base/window.h"
 

@@ -1,7 +1,7 @@
 // The mesh's network, over real sockets.
 #pragma once
 
-#include "link/reception.hpp"
+#include "channel/reception.hpp"
 #include "membership/network.hpp"
 
 namespace relay {

@@ -3,9 +3,9 @@
 #include <thread>
 
 #include "job/generation.hpp"
-#include "membership/verdict.hpp"
 #include "os/log.hpp"
 #include "relay/job.hpp"
+#include "roster/verdict.hpp"
 #include "state/failing.hpp"
 
 namespace relay {

@@ -10,7 +10,7 @@
 
 #include "bootstrap/invitation.hpp"
 #include "bootstrap/name_record.hpp"
-#include "link/handshake.hpp"
+#include "channel/handshake.hpp"
 #include "os/address.hpp"
 #include "os/descriptor.hpp"
 #include "os/text.hpp"

@@ -1,6 +1,6 @@
 #include "bootstrap/invitation.hpp"
 
-#include "link/secret.hpp"
+#include "channel/secret.hpp"
 #include "os/address.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"

@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "link/secret.hpp"
+#include "channel/secret.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"

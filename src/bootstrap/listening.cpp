@@ -1,6 +1,6 @@
 #include "bootstrap/listening.hpp"
 
-#include "link/handshake.hpp"
+#include "channel/handshake.hpp"
 #include "os/environment.hpp"
 #include "os/interface.hpp"
 #include "os/text.hpp"

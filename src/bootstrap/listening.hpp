@@ -3,9 +3,9 @@
 
 #include <optional>
 
-#include "membership/timeouts.hpp"
 #include "os/socket.hpp"
 #include "relay/base/options.hpp"
+#include "roster/timeouts.hpp"
 
 namespace relay::bootstrap {
 

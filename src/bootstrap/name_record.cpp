@@ -8,7 +8,7 @@
 #include <cerrno>
 #include <vector>
 
-#include "link/secret.hpp"
+#include "channel/secret.hpp"
 #include "os/descriptor.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"

@@ -2,7 +2,7 @@
 
 #include <charconv>
 
-#include "link/handshake.hpp"
+#include "channel/handshake.hpp"
 #include "os/text.hpp"
 
 namespace relay::bootstrap {

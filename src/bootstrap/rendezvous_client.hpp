@@ -10,7 +10,7 @@
 #include "bootstrap/messages.hpp"
 #include "bootstrap/name_record.hpp"
 #include "bootstrap/rendezvous_address.hpp"
-#include "link/channel.hpp"
+#include "channel/channel.hpp"
 
 namespace relay::bootstrap {
 

@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "bootstrap/messages.hpp"
-#include "link/reception.hpp"
+#include "channel/reception.hpp"
 
 namespace relay::bootstrap {
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "bootstrap/messages.hpp"
-#include "link/channel.hpp"
+#include "channel/channel.hpp"
 
 namespace relay::bootstrap {
 

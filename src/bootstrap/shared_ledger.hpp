@@ -3,8 +3,8 @@
 
 #include <pthread.h>
 
-#include "membership/ledger.hpp"
 #include "os/mapping.hpp"
+#include "roster/ledger.hpp"
 
 namespace relay {
 

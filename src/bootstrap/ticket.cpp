@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <sstream>
 
-#include "link/checksum.hpp"
+#include "channel/checksum.hpp"
 #include "os/environment.hpp"
 #include "os/socket.hpp"
 #include "os/text.hpp"

@@ -7,7 +7,7 @@
 #include <string>
 #include <tuple>
 
-#include "link/callee.hpp"
+#include "channel/callee.hpp"
 #include "relay/base/rank.hpp"
 
 namespace relay::bootstrap {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "conveyor/engine.hpp"
-#include "insight/logbook.hpp"
+#include "stats/logbook.hpp"
 
 namespace relay {
 

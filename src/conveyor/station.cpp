@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "conveyor/wiring.hpp"
-#include "conveyor/wish.hpp"
 #include "os/text.hpp"
+#include "plan/wish.hpp"
 
 namespace relay {
 namespace {

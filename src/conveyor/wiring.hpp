@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "conveyor/engine.hpp"
-#include "conveyor/plan.hpp"
 #include "job/process.hpp"
 #include "link/adapter.hpp"
+#include "plan/plan.hpp"
 
 namespace relay {
 

@@ -5,7 +5,7 @@
 // to do. After a wave whose sums balance comes a closing wave. If that finds the same sums, then
 // between the two every process was at rest with nothing on its way, and the root announces `done`.
 //
-// An answer to a closing wave is also the vote of membership/ledger.hpp. So a process is in doubt
+// An answer to a closing wave is also the vote of roster/ledger.hpp. So a process is in doubt
 // about the outcome only after everything has been delivered, for the length of one wave.
 //
 // Waves also compare the terms of the epoch. A process that is making a container which the others
@@ -17,8 +17,8 @@
 #include <optional>
 #include <vector>
 
-#include "membership/ledger.hpp"
 #include "os/clock.hpp"
+#include "roster/ledger.hpp"
 
 namespace relay {
 

@@ -8,9 +8,9 @@
 #include "bootstrap/invitation.hpp"
 #include "bootstrap/messages.hpp"
 #include "bootstrap/shared_ledger.hpp"
-#include "link/channel.hpp"
-#include "membership/timeouts.hpp"
+#include "channel/channel.hpp"
 #include "relay/base/options.hpp"
+#include "roster/timeouts.hpp"
 
 namespace relay {
 

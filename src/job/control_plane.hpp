@@ -6,11 +6,11 @@
 #include <memory>
 #include <optional>
 
+#include "channel/reception.hpp"
 #include "job/agent_client.hpp"
 #include "job/deadlock_watch.hpp"
 #include "job/link_broker.hpp"
 #include "job/observer.hpp"
-#include "link/reception.hpp"
 
 namespace relay {
 

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "job/wait_board.hpp"
-#include "membership/ledger.hpp"
-#include "membership/roster.hpp"
 #include "relay/base/detail/thread_guard.hpp"
+#include "roster/ledger.hpp"
+#include "roster/roster.hpp"
 
 namespace relay {
 

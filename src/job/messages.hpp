@@ -6,8 +6,8 @@
 #include <tuple>
 #include <variant>
 
+#include "channel/channel.hpp"
 #include "job/wait.hpp"
-#include "link/channel.hpp"
 #include "membership/messages.hpp"
 #include "os/address.hpp"
 

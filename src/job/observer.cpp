@@ -4,10 +4,10 @@
 #include <cerrno>
 #include <utility>
 
-#include "insight/card.hpp"
 #include "job/messages.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
+#include "stats/card.hpp"
 
 namespace relay {
 namespace {

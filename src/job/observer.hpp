@@ -6,13 +6,13 @@
 #include <mutex>
 #include <optional>
 
-#include "insight/enquiry.hpp"
-#include "insight/logbook.hpp"
-#include "insight/stats_writer.hpp"
+#include "channel/secret.hpp"
+#include "channel/wire.hpp"
 #include "job/generation.hpp"
-#include "link/secret.hpp"
-#include "link/wire.hpp"
 #include "os/descriptor.hpp"
+#include "stats/enquiry.hpp"
+#include "stats/logbook.hpp"
+#include "stats/stats_writer.hpp"
 
 namespace relay {
 

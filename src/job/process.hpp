@@ -8,9 +8,9 @@
 #include <memory>
 
 #include "job/control_thread.hpp"
+#include "job/custody.hpp"
 #include "job/waiter.hpp"
 #include "relay/base/options.hpp"
-#include "state/custody.hpp"
 
 namespace relay {
 

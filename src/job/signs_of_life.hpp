@@ -4,7 +4,7 @@
 #include <future>
 #include <thread>
 
-#include "membership/ledger.hpp"
+#include "roster/ledger.hpp"
 
 namespace relay {
 

@@ -7,8 +7,8 @@
 #include <optional>
 #include <string>
 
-#include "link/channel.hpp"
-#include "membership/timeouts.hpp"
+#include "channel/channel.hpp"
+#include "roster/timeouts.hpp"
 
 namespace relay {
 

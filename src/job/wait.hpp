@@ -8,8 +8,8 @@
 #include <tuple>
 #include <vector>
 
-#include "membership/ledger.hpp"
 #include "relay/base/rank.hpp"
+#include "roster/ledger.hpp"
 
 namespace relay {
 

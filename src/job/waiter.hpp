@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "link/doorbell.hpp"
-#include "membership/ledger.hpp"
+#include "roster/ledger.hpp"
 
 namespace relay {
 

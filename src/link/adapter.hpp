@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "link/channel.hpp"
+#include "channel/channel.hpp"
 #include "link/deafness_watch.hpp"
 #include "link/stream.hpp"
 #include "relay/base/options.hpp"

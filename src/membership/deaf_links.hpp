@@ -11,8 +11,8 @@
 #include <set>
 #include <vector>
 
-#include "membership/roster.hpp"
 #include "os/clock.hpp"
+#include "roster/roster.hpp"
 
 namespace relay {
 

@@ -7,7 +7,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "membership/roster.hpp"
+#include "roster/roster.hpp"
 
 namespace relay {
 

@@ -9,9 +9,9 @@
 #include <variant>
 #include <vector>
 
-#include "membership/ledger.hpp"
-#include "membership/packed_roster.hpp"
 #include "membership/paxos.hpp"
+#include "roster/ledger.hpp"
+#include "roster/packed_roster.hpp"
 
 namespace relay {
 

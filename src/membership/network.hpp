@@ -7,9 +7,9 @@
 #include <span>
 #include <vector>
 
-#include "link/wire.hpp"
-#include "membership/roster.hpp"
+#include "channel/wire.hpp"
 #include "os/clock.hpp"
+#include "roster/roster.hpp"
 
 namespace relay {
 

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "membership/membership.hpp"
-#include "membership/timeouts.hpp"
+#include "roster/timeouts.hpp"
 
 namespace relay {
 

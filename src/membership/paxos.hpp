@@ -16,8 +16,8 @@
 #include <utility>
 #include <vector>
 
-#include "membership/rank_set.hpp"
 #include "os/clock.hpp"
+#include "roster/rank_set.hpp"
 
 namespace relay {
 

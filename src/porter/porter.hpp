@@ -9,8 +9,8 @@
 #include <optional>
 #include <vector>
 
+#include "gateway/gateway.hpp"
 #include "link/link.hpp"
-#include "porter/gateway.hpp"
 #include "porter/narrowing.hpp"
 #include "porter/patience.hpp"
 #include "porter/stage.hpp"

@@ -7,8 +7,8 @@
 
 #include <functional>
 
+#include "job/custody.hpp"
 #include "relay/job.hpp"
-#include "state/custody.hpp"
 
 namespace relay::state {
 

@@ -7,8 +7,8 @@
 #include <set>
 #include <utility>
 
+#include "job/custody.hpp"
 #include "os/text.hpp"
-#include "state/custody.hpp"
 #include "state/placement.hpp"
 
 namespace relay::state {

@@ -5,7 +5,7 @@
 #include <charconv>
 #include <span>
 
-#include "link/checksum.hpp"
+#include "channel/checksum.hpp"
 #include "os/text.hpp"
 
 namespace relay::state {

@@ -5,7 +5,7 @@
 #include <new>
 #include <utility>
 
-#include "link/checksum.hpp"
+#include "channel/checksum.hpp"
 #include "os/scratch_file.hpp"
 
 namespace relay::detail {

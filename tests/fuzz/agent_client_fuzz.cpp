@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "link/reception.hpp"
+#include "channel/reception.hpp"
 #include "peers.hpp"
 
 namespace relay::fuzz {

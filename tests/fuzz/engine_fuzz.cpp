@@ -10,9 +10,9 @@
 #include "../unit/shared_links.hpp"
 #include "bootstrap/shared_ledger.hpp"
 #include "conveyor/engine.hpp"
-#include "conveyor/plan.hpp"
 #include "link/tcp_stream.hpp"
 #include "peers.hpp"
+#include "plan/plan.hpp"
 
 namespace relay::fuzz {
 namespace {

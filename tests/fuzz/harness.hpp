@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "link/wire.hpp"
-#include "membership/roster.hpp"
+#include "channel/wire.hpp"
+#include "roster/roster.hpp"
 
 namespace relay::fuzz {
 

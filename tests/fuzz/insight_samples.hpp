@@ -2,8 +2,8 @@
 // from.
 #pragma once
 
-#include "insight/account.hpp"
-#include "insight/enquiry.hpp"
+#include "stats/account.hpp"
+#include "stats/enquiry.hpp"
 
 namespace relay::fuzz {
 

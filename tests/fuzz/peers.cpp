@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "link/checksum.hpp"
+#include "channel/checksum.hpp"
 #include "os/mapping.hpp"
 #include "os/text.hpp"
 

@@ -4,8 +4,8 @@
 
 #include <utility>
 
+#include "channel/channel.hpp"
 #include "harness.hpp"
-#include "link/channel.hpp"
 
 namespace relay::fuzz {
 

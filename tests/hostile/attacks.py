@@ -13,7 +13,7 @@ import uuid
 
 from programs import PATIENCE_S, clean_environment
 
-# The three messages of src/link/handshake.hpp.
+# The three messages of src/channel/handshake.hpp.
 CHALLENGE_BYTES = 24
 ANSWER_BYTES = 48
 REFUSAL = bytes(32)
@@ -116,7 +116,7 @@ def record(address, through_local_socket, start_caller):
 
 
 def sign(key, use, message):
-    """As in src/link/secret.cpp."""
+    """As in src/channel/secret.cpp."""
     return hashlib.blake2b(message + use, key=key, digest_size=32).digest()
 
 

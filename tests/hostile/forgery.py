@@ -1,4 +1,4 @@
-"""Writes control messages as src/link/wire.hpp and message_mac.cpp do, with any key."""
+"""Writes control messages as src/channel/wire.hpp and message_mac.cpp do, with any key."""
 
 import ctypes
 import ctypes.util
@@ -6,7 +6,7 @@ import struct
 
 import attacks
 
-# Of Purpose in src/link/callee.hpp.
+# Of Purpose in src/channel/callee.hpp.
 FOR_LINK = 0
 FOR_MESH = 2
 FOR_ENROLMENT = 3

@@ -8,12 +8,12 @@
 #include <tuple>
 #include <vector>
 
-#include "conveyor/plan.hpp"
 #include "delivery_checker.hpp"
 #include "endgame/endgame.hpp"
 #include "fake_shared_link.hpp"
 #include "fake_stream.hpp"
 #include "membership/messages.hpp"
+#include "plan/plan.hpp"
 
 namespace relay::sim {
 

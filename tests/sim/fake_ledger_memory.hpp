@@ -4,7 +4,7 @@
 #include <array>
 
 #include "body.hpp"
-#include "membership/ledger.hpp"
+#include "roster/ledger.hpp"
 
 namespace relay::sim {
 

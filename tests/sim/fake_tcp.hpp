@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "body.hpp"
-#include "link/wire.hpp"
+#include "channel/wire.hpp"
 
 namespace relay::sim {
 

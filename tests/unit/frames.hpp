@@ -4,7 +4,7 @@
 #include <cstring>
 #include <vector>
 
-#include "link/frame.hpp"
+#include "channel/frame.hpp"
 
 namespace relay::test {
 

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "porter/gateway.hpp"
+#include "gateway/gateway.hpp"
 
 namespace relay::test {
 

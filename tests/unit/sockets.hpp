@@ -7,7 +7,7 @@
 
 #include <cerrno>
 
-#include "link/handshake.hpp"
+#include "channel/handshake.hpp"
 #include "os/poller.hpp"
 #include "os/socket.hpp"
 #include "os/text.hpp"

@@ -8,8 +8,8 @@
 #include <exception>
 
 #include "agent/side_process.hpp"
+#include "channel/handshake.hpp"
 #include "command_line.hpp"
-#include "link/handshake.hpp"
 #include "plan/plan_command.hpp"
 #include "report/report_command.hpp"
 #include "run/run_command.hpp"

@@ -7,10 +7,10 @@
 #include <string>
 #include <tuple>
 
-#include "link/channel.hpp"
+#include "channel/channel.hpp"
+#include "channel/wire.hpp"
 #include "link/deafness_watch.hpp"
 #include "link/link.hpp"
-#include "link/wire.hpp"
 
 namespace relay::ucx {
 

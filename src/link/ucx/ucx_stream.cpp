@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "link/checksum.hpp"
+#include "channel/checksum.hpp"
 #include "link/footprint.hpp"
 
 namespace relay::ucx {

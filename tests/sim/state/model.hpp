@@ -14,8 +14,8 @@
 
 #include "check/commits.hpp"
 #include "fiber.hpp"
+#include "job/custody.hpp"
 #include "relay/base/outcome.hpp"
-#include "state/custody.hpp"
 
 namespace relay::sim {
 

@@ -7,7 +7,7 @@
 #include <filesystem>
 
 #include "../os/scoped_variable.hpp"
-#include "link/handshake.hpp"
+#include "channel/handshake.hpp"
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
 

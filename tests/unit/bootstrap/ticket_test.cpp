@@ -6,8 +6,8 @@
 #include <string>
 
 #include "bootstrap/messages.hpp"
-#include "link/secret.hpp"
-#include "link/wire.hpp"
+#include "channel/secret.hpp"
+#include "channel/wire.hpp"
 
 namespace relay::bootstrap {
 namespace {

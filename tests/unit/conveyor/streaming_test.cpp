@@ -6,7 +6,7 @@
 #include "../shared_links.hpp"
 #include "bootstrap/shared_ledger.hpp"
 #include "conveyor/engine.hpp"
-#include "conveyor/plan.hpp"
+#include "plan/plan.hpp"
 
 namespace relay {
 namespace {

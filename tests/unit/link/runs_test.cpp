@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <random>
 
-#include "../porter/gateway_rig.hpp"
+#include "../gateway/gateway_rig.hpp"
 
 namespace relay::test {
 namespace {

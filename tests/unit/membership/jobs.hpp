@@ -4,8 +4,8 @@
 #include <initializer_list>
 
 #include "membership/network.hpp"
-#include "membership/rank_set.hpp"
-#include "membership/roster.hpp"
+#include "roster/rank_set.hpp"
+#include "roster/roster.hpp"
 
 namespace relay::test {
 

@@ -8,10 +8,10 @@
 #include <vector>
 
 #include "command_line.hpp"
-#include "conveyor/plan.hpp"
-#include "conveyor/tuning.hpp"
 #include "plan/estimate.hpp"
+#include "plan/plan.hpp"
 #include "plan/plan_text.hpp"
+#include "plan/tuning.hpp"
 #include "relay/base/error.hpp"
 
 namespace relay::tool {

@@ -5,7 +5,7 @@
 #include <array>
 #include <string>
 
-#include "conveyor/tuning.hpp"
+#include "plan/tuning.hpp"
 #include "route/tables.hpp"
 
 namespace relay::tool {

@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "conveyor/plan.hpp"
 #include "plan/estimate.hpp"
+#include "plan/plan.hpp"
 
 namespace relay::tool {
 

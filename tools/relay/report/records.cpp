@@ -7,8 +7,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "insight/stats_folder.hpp"
 #include "os/log.hpp"
+#include "stats/stats_folder.hpp"
 
 namespace relay::tool {
 namespace {

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "insight/record.hpp"
+#include "stats/record.hpp"
 
 namespace relay::tool {
 

@@ -8,7 +8,7 @@
 #include <tuple>
 #include <vector>
 
-#include "insight/record.hpp"
+#include "stats/record.hpp"
 
 namespace relay::tool {
 

@@ -1,7 +1,7 @@
 #include "run/job_naming.hpp"
 
 #include "bootstrap/launch.hpp"
-#include "link/secret.hpp"
+#include "channel/secret.hpp"
 #include "os/address.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"

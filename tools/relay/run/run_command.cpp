@@ -10,10 +10,10 @@
 #include <cstdlib>
 #include <memory>
 
-#include "insight/stats_writer.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
 #include "run/launcher.hpp"
+#include "stats/stats_writer.hpp"
 
 namespace relay::tool {
 namespace {
@@ -117,7 +117,7 @@ void add_environment_flags(CLI::App& command) {
   add("--port-range", "FIRST-LAST", "RELAY_PORT_RANGE",
       "and on which ports: one each, and one for this launcher");
   add("--memory", "BYTES", "RELAY_MEMORY_BYTES", "the bound for each conveyor and process (8M)");
-  // Off by default: see src/insight/stats_writer.cpp, and journal/56-status-and-statistics.md.
+  // Off by default: see src/stats/stats_writer.cpp, and journal/56-status-and-statistics.md.
   add("--stats", "PATH", "RELAY_STATS", "a folder for statistics, for `relay report`");
 }
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "insight/card.hpp"
+#include "stats/card.hpp"
 
 namespace relay::tool {
 

@@ -1,7 +1,7 @@
 // Takes two readings from every process of a job, a moment apart.
 #pragma once
 
-#include "insight/canvass.hpp"
+#include "stats/canvass.hpp"
 #include "status/local_jobs.hpp"
 
 namespace relay::tool {

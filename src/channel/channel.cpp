@@ -1,0 +1,215 @@
+#include "channel/channel.hpp"
+
+#include <utility>
+
+namespace relay {
+namespace {
+
+/// Room for the roster of a million processes.
+constexpr std::size_t max_message_bytes = 128 << 20;
+/// The size of a dialler's request, and of the verdict.
+constexpr std::size_t small_packet_bytes = sizeof(Secret::Digest);
+
+using Result = os::Transfer::Result;
+
+}  // namespace
+
+Channel::Channel(os::Socket socket, Handshake handshake)
+    : socket_(std::move(socket)), handshake_(std::move(handshake)) {}
+
+Channel::~Channel() {
+  if (readiness_ && !socket_.is_local() && socket_.is_acknowledged()) socket_.reset_on_close();
+}
+
+std::unique_ptr<Channel> Channel::dial(os::Poller& poller, const os::Address& address,
+                                       const Secret& secret, Callee callee) {
+  return dial(poller, os::Socket::open(address), address, secret, callee);
+}
+
+std::unique_ptr<Channel> Channel::dial(os::Poller& poller, os::Socket socket,
+                                       const os::Address& address, const Secret& secret,
+                                       Callee callee) {
+  std::unique_ptr<Channel> channel{
+      new Channel{std::move(socket), Handshake::of_dialler(secret, callee, address)}};
+  channel->address_ = address;
+  channel->continue_connecting();
+  // Only now, because a socket that is not yet connecting polls as hung up.
+  channel->readiness_.emplace(poller, channel->socket_.descriptor(),
+                              os::Readiness::Interest::reading_and_writing);
+  return channel;
+}
+
+std::unique_ptr<Channel> Channel::accept(os::Poller& poller, os::Socket socket,
+                                         const Secret& secret, Callees answers_to) {
+  Handshake handshake = Handshake::of_acceptor(secret, std::move(answers_to), socket.own_address());
+  std::unique_ptr<Channel> channel{new Channel{std::move(socket), std::move(handshake)}};
+  channel->readiness_.emplace(poller, channel->socket_.descriptor(),
+                              os::Readiness::Interest::reading_and_writing);
+  channel->readiness_->writable = true;
+  channel->state_ = State::greeting;
+  channel->queue_handshake_output();
+  channel->flush();
+  return channel;
+}
+
+void Channel::send(std::span<const std::byte> message, std::vector<int> descriptors) {
+  if (is_closed() || is_send_broken_) return;
+  wire::Bytes bytes(message_header_bytes);
+  bytes.insert(bytes.end(), message.begin(), message.end());
+  unsealed_.push_back({std::move(bytes), std::move(descriptors)});
+  flush();
+}
+
+std::optional<wire::Bytes> Channel::receive() {
+  if (state_ == State::connecting && readiness_->writable) {
+    readiness_->writable = false;
+    continue_connecting();
+    readiness_->writable = state_ == State::greeting;
+  }
+  if (state_ == State::greeting) continue_greeting();
+  flush();
+  return state_ == State::open ? read_message() : std::nullopt;
+}
+
+void Channel::speak_first() {
+  if (state_ != State::greeting) return;
+  handshake_.make_request();
+  queue_handshake_output();
+  flush();
+}
+
+bool Channel::flush() {
+  if (state_ == State::open) {
+    for (Outgoing& message : std::exchange(unsealed_, {})) {
+      macs_->sending.seal(message.bytes);
+      outgoing_.push_back(std::move(message));
+    }
+  }
+  needs_retry_ = false;
+  while (!outgoing_.empty() && readiness_->writable && !needs_retry_) {
+    Outgoing& first = outgoing_.front();
+    const auto rest = std::span{first.bytes}.subspan(sent_bytes_);
+    const os::Transfer transfer =
+        uses_small_packets_
+            ? socket_.send_apart(rest.first(std::min(rest.size(), small_packet_bytes)))
+            : socket_.send(rest, first.descriptors);
+    if (transfer.result == Result::moved) {
+      first.descriptors.clear();
+      sent_bytes_ += transfer.bytes;
+      if (sent_bytes_ < first.bytes.size()) continue;
+      outgoing_.pop_front();
+      sent_bytes_ = 0;
+    } else if (transfer.result == Result::would_block) {
+      readiness_->writable = false;
+    } else if (transfer.result == Result::try_later) {
+      needs_retry_ = true;
+    } else {
+      // The peer's last words may still be waiting, so it is reading that closes the channel.
+      is_send_broken_ = true;
+      outgoing_.clear();
+      recheck();
+    }
+  }
+  return is_flushed();
+}
+
+void Channel::put_off() {
+  if (state_ != State::greeting || socket_.is_local()) return;
+  // These last words are not worth holding a port for.
+  if (socket_.is_acknowledged()) socket_.reset_on_close();
+  handshake_.put_off();
+  queue_handshake_output();
+  flush();
+  state_ = State::broken;
+}
+
+void Channel::move_to(os::Poller& poller) {
+  readiness_.emplace(poller, socket_.descriptor(), os::Readiness::Interest::reading_and_writing);
+  readiness_->readable = readiness_->writable = true;
+}
+
+void Channel::continue_connecting() {
+  switch (socket_.connect(address_)) {
+    case os::Connecting::connected:
+      state_ = State::greeting;
+      break;
+    case os::Connecting::in_progress:
+      break;
+    case os::Connecting::refused:
+      state_ = State::refused;
+      break;
+    case os::Connecting::unreachable:
+      state_ = State::unreachable;
+      break;
+  }
+}
+
+void Channel::continue_greeting() {
+  while (state_ == State::greeting && fill(handshake_.expected_bytes())) {
+    handshake_.receive(std::exchange(incoming_, {}));
+    queue_handshake_output();
+    if (handshake_.state() == Handshake::State::succeeded) {
+      macs_ = handshake_.message_macs();
+      socket_.allow_descriptors();
+      state_ = State::open;
+    } else if (handshake_.state() != Handshake::State::in_progress) {
+      state_ = was_put_off() ? State::broken : State::denied;
+    }
+  }
+}
+
+void Channel::queue_handshake_output() {
+  wire::Bytes output = handshake_.take_output();
+  if (!output.empty()) outgoing_.push_back({std::move(output), {}});
+}
+
+std::optional<wire::Bytes> Channel::read_message() {
+  if (!header_) {
+    if (!fill(message_header_bytes)) return std::nullopt;
+    header_ = macs_->receiving.check_header(incoming_);
+    if (!header_ || header_->payload_bytes > max_message_bytes) {
+      state_ = State::broken;
+      return std::nullopt;
+    }
+  }
+  if (!fill(header_->payload_bytes)) return std::nullopt;
+  if (!macs_->receiving.check_payload(*std::exchange(header_, std::nullopt), incoming_)) {
+    state_ = State::broken;
+    return std::nullopt;
+  }
+  return std::exchange(incoming_, {});
+}
+
+bool Channel::fill(std::size_t bytes) {
+  incoming_.resize(bytes);
+  while (received_bytes_ < bytes) {
+    if (!readiness_->readable) return false;
+    const auto room = std::span{incoming_}.subspan(received_bytes_);
+    const os::Transfer transfer = read_into(room);
+    if (transfer.result == Result::moved) {
+      received_bytes_ += transfer.bytes;
+    } else if (transfer.result == Result::would_block) {
+      readiness_->readable = false;
+    } else {
+      // A failed send has used up the kernel's one report of a reset, which then reads as an end.
+      const bool is_orderly = transfer.result == Result::finished && !is_send_broken_;
+      state_ = is_orderly ? State::finished : State::broken;
+      return false;
+    }
+  }
+  received_bytes_ = 0;
+  return true;
+}
+
+os::Transfer Channel::read_into(std::span<std::byte> room) {
+  if (state_ != State::open) return socket_.receive(room);
+  try {
+    return socket_.receive(room, descriptors_);
+  } catch (const os::Exhausted&) {
+    // The bytes have gone with the descriptors, so nothing that follows could be understood.
+    state_ = State::broken;
+    throw;
+  }
+}
+
+}  // namespace relay

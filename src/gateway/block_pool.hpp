@@ -1,0 +1,80 @@
+// Equal blocks of private memory, and the chains in which they wait. Nothing here allocates once
+// the pool is made.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "channel/frame.hpp"
+#include "link/link.hpp"
+#include "link/packing.hpp"
+#include "os/mapping.hpp"
+
+namespace relay {
+
+/// Its memory has room for a frame's header, the headroom of packing, the records, and slack.
+struct Block {
+  static constexpr std::size_t records_offset = 128;
+  static_assert(records_offset >= frame_header_bytes + packing_headroom_bytes);
+
+  std::span<std::byte> memory;
+  Block* next = nullptr;
+  /// What it holds, as records, or sorted, packed or both.
+  std::span<std::byte> payload;
+  Form form;
+  bool is_packed = false;
+  bool is_sorted = false;
+  /// Of a block that is to be sent.
+  std::uint64_t checksum = 0;
+  // Of a block that has been received.
+  std::uint32_t epoch = 0;
+  std::uint32_t item_bytes = 0;
+};
+
+/// First in, first out.
+class BlockChain {
+ public:
+  int size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  Block& front() const { return *front_; }
+
+  void push(Block& block) {
+    block.next = nullptr;
+    (size_++ == 0 ? front_ : back_->next) = &block;
+    back_ = &block;
+  }
+
+  Block& pop() {
+    Block& block = *front_;
+    front_ = block.next;
+    --size_;
+    return block;
+  }
+
+ private:
+  Block* front_ = nullptr;
+  Block* back_ = nullptr;
+  int size_ = 0;
+};
+
+class BlockPool {
+ public:
+  /// The memory that one block costs.
+  static std::size_t footprint(std::size_t block_bytes);
+
+  BlockPool(int blocks, std::size_t block_bytes);
+
+  int free_count() const { return static_cast<int>(free_.size()); }
+  /// One must be free. It comes empty, and is the one used last, which may still be in the cache.
+  Block& take();
+  void give_back(Block& block) { free_.push_back(&block); }
+
+ private:
+  os::Mapping memory_;
+  std::vector<Block> blocks_;
+  std::vector<Block*> free_;
+};
+
+}  // namespace relay

@@ -1,0 +1,208 @@
+#include "gateway/gateway.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace relay {
+namespace {
+
+/// The pool is low with this share of it left.
+constexpr int low_water_divisor = 16;
+constexpr Duration acknowledgement_delay = 40ms;
+constexpr Duration loss_look_interval = 100ms;
+constexpr Duration shortest_look_interval = 50us;
+constexpr Duration longest_look_interval = 100ms;
+
+}  // namespace
+
+Gateway::Gateway(const Settings& settings)
+    : settings_(settings),
+      pool_(sizes().pool, sizes().block_bytes),
+      empty_links_(sizes().links),
+      sends_(sizes(), settings.patience),
+      inbox_(sizes().total_credit(), sizes().block_bytes),
+      grants_(sizes(), settings.patience),
+      window_(sizes(), settings.path) {}
+
+std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
+                                        const FrameSequences& sequences) {
+  auto link = std::make_unique<NetworkLink>(*this, std::move(stream), sequences);
+  links_.push_back(link.get());
+  if (std::ssize(links_) == sizes().links) {
+    const auto first = links_.begin() + settings_.first_link % links_.size();
+    std::rotate(links_.begin(), first, links_.end());
+  }
+  return link;
+}
+
+/// Sorting costs a few percent of the processor and saves a few percent of the bytes, so it pays
+/// only while the network is the limit.
+bool Gateway::should_sort() const {
+  return settings_.always_sorts || window_.is_congested();
+}
+
+Time Gateway::serve() {
+  for (NetworkLink* const link : links_) {
+    while (link->read_frame()) {
+    }
+    link->continue_writing();
+  }
+  const Time next_release = release_chains();
+  const Time next_grant = grant_credit();
+  const Time next_send = send_bursts();
+  for (NetworkLink* const link : links_) {
+    if (link->has_news()) link->transmit(0);
+  }
+  return std::min({next_release, next_grant, next_send});
+}
+
+LinkTraffic Gateway::traffic() const {
+  LinkTraffic sum;
+  for (const NetworkLink* const link : links_) {
+    sum.frames_sent += link->traffic().frames_sent;
+    sum.wire_bytes += link->traffic().wire_bytes;
+  }
+  return sum;
+}
+
+Block* Gateway::take_block_for(const NetworkLink& link) {
+  // A link to a hot or paused node leaves the others enough for bursts that are worth sending.
+  const int most = sizes().links == 1 ? sizes().pool : sizes().pool - sizes().pool / 4;
+  if (link.blocks_taken() == 0) {
+    --empty_links_;
+  } else if (pool_.free_count() == empty_links_ || link.blocks_taken() >= most) {
+    return nullptr;
+  }
+  return &pool_.take();
+}
+
+void Gateway::give_back(const NetworkLink& link, Block& block) {
+  pool_.give_back(block);
+  if (link.blocks_taken() == 0) ++empty_links_;
+}
+
+/// A kernel holds back the acknowledgement of a last packet, and until it comes the burst keeps
+/// floating blocks from the other links. To ask for it costs a packet.
+bool Gateway::note_burst() {
+  return now_ < std::exchange(last_burst_at_, now_) + acknowledgement_delay;
+}
+
+Time Gateway::release_chains() {
+  Time next = never;
+  int soon_free = pool_.free_count() - empty_links_;
+  NetworkLink* longest = nullptr;
+  for (NetworkLink* const link : links_) {
+    // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
+    if (window_.is_congested() && link->blocks_held_back() >= window_.part()) {
+      link->stop_holding_back();
+    }
+    const int on_their_way = link->due_blocks_ + link->leaving_.size();
+    if (const Time stall = link->due_since_ + settings_.patience;
+        on_their_way > 0 && now_ < stall) {
+      soon_free += on_their_way;
+      next = std::min(next, stall);
+    }
+    if (link->blocks_held_back() > (longest ? longest->blocks_held_back() : 0)) longest = link;
+  }
+  if (longest != nullptr && soon_free <= sizes().pool / low_water_divisor) {
+    longest->stop_holding_back();
+    next = std::min(next, now_ + settings_.patience);
+  }
+  return next;
+}
+
+Time Gateway::grant_credit() {
+  bool is_anyone_asking = false;
+  for (NetworkLink* const link : links_) {
+    if (link->blocks_asked_for() > 0) {
+      is_anyone_asking = true;
+    } else if (link->standing_owed() > sizes().standing / 2) {
+      link->grant(link->standing_owed());
+      link->is_grant_urgent_ = true;
+    }
+  }
+  if (!is_anyone_asking) return never;
+
+  grants_.start_count(now_, window_.blocks(), window_.part());
+  for (NetworkLink* const link : links_) grants_.count(link->granted_);
+  for (std::size_t visited = 0; visited < links_.size(); ++visited) {
+    NetworkLink& link = *links_[next_to_grant_];
+    if (const int wanted = link.blocks_asked_for(); wanted > 0) {
+      auto [blocks, keeps_its_turn] = grants_.admit(link.granted_, wanted);
+      if (keeps_its_turn) break;
+      // Its standing credit for afterwards would otherwise take a packet of its own.
+      if (blocks == wanted) blocks += grants_.admit_idle(link.granted_, sizes().standing);
+      link.grant(blocks);
+      link.is_grant_urgent_ |= blocks > 0;
+      // Bursts that cross share packets: this grant brings a request, and the peer's burst a grant.
+      if (blocks > 0 && 2 * link.blocks_held_back() >= sizes().burst) link.stop_holding_back();
+    }
+    next_to_grant_ = (next_to_grant_ + 1) % links_.size();
+  }
+  const auto is_asking = [](const NetworkLink* link) { return link->blocks_asked_for() > 0; };
+  return std::ranges::any_of(links_, is_asking) ? grants_.next_stall() : never;
+}
+
+Time Gateway::send_bursts() {
+  int ready = 0;
+  int unacknowledged = 0;
+  for (NetworkLink* const link : links_) {
+    if (!settings_.counts_acknowledgements && link->blocks_ready() > 0) {
+      link->transmit(link->blocks_ready());
+    }
+    ready += link->blocks_ready();
+    unacknowledged += link->unacknowledged_.blocks;
+  }
+  const Time waiting_since = std::exchange(waiting_since_, never);
+  if (ready == 0) return never;
+  look_for_losses();
+
+  // Looking at acknowledgements costs system calls, so it waits until they stand in the way.
+  if (ready + unacknowledged <= std::min(send_limit(), sizes().link_credit()) &&
+      send_within_quota())
+    return never;
+  if (waiting_since != never && now_ < next_look_) {
+    waiting_since_ = waiting_since;
+    return next_look_;
+  }
+  const std::uint64_t activity_before = activity_;
+  for (std::optional<std::uint64_t> seen; std::exchange(seen, activity_) != activity_;) {
+    for (NetworkLink* const link : links_) link->look_at_acknowledgements();
+    if (send_within_quota()) return never;
+  }
+
+  waiting_since_ = activity_ == activity_before ? std::min(waiting_since, now_) : now_;
+  next_look_ =
+      now_ + std::clamp((now_ - waiting_since_) / 2, shortest_look_interval, longest_look_interval);
+  return next_look_;
+}
+
+void Gateway::look_for_losses() {
+  if (now_ < next_look_for_losses_) return;
+  next_look_for_losses_ = now_ + loss_look_interval;
+  for (NetworkLink* const link : links_) link->look_for_losses();
+}
+
+/// Grants pace a sender, unless it has fallen behind and everyone grants to it at once. So its own
+/// limit is a loose one.
+int Gateway::send_limit() const {
+  return window_.is_congested() ? window_.blocks() * 3 / 2 : Quota::no_window;
+}
+
+bool Gateway::send_within_quota() {
+  sends_.start_count(now_, send_limit(), send_limit() / 2);
+  for (NetworkLink* const link : links_) sends_.count(link->unacknowledged_);
+  for (std::size_t visited = 0; visited < links_.size(); ++visited) {
+    NetworkLink& link = *links_[next_to_send_];
+    while (const int wanted = std::min(link.blocks_ready(), sizes().write)) {
+      const auto [blocks, keeps_its_turn] = sends_.admit(link.unacknowledged_, wanted);
+      if (keeps_its_turn) return false;
+      if (blocks == 0) break;
+      link.transmit(blocks);
+    }
+    next_to_send_ = (next_to_send_ + 1) % links_.size();
+  }
+  return std::ranges::none_of(links_, &NetworkLink::blocks_ready);
+}
+
+}  // namespace relay

@@ -1,0 +1,116 @@
+// One hop's links from one process to other nodes, and what they share. No I/O of its own: bytes
+// move through each link's stream, and the time is an argument.
+//
+// Outgoing items gather in blocks from one pool, in a chain for each link. When the pool runs low
+// the longest chain leaves, so the chains stagger, and a burst is about twice a link's share.
+//
+// A sender asks for credit by telling its backlog, and the receiver grants it to one link after
+// another. So neither the receiver nor either kernel needs room for a burst on every link at once.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "gateway/congestion_window.hpp"
+#include "gateway/network_link.hpp"
+#include "link/shared_pool.hpp"
+
+namespace relay {
+
+class Gateway {
+ public:
+  struct Settings {
+    GatewaySizes sizes;
+    CongestionWindow::Path path{};
+    /// About what this end sends. It reads packed blocks either way.
+    bool may_pack = false;
+    /// If not, it sends blocks in the form of link/runs.hpp only while the network is congested.
+    /// At 256 x 16, sorting took an item from 17.03 to 16.21 bytes on the wire, but ran at 0.97 of
+    /// the rate, so it is off. Only tests turn it on. See journal/62-tags-or-runs.md.
+    bool always_sorts = false;
+    /// A link that has not moved for this long is no longer waited for.
+    Duration patience = 100ms;
+    /// If not, credit alone bounds what the kernel holds, and every peer must have these sizes.
+    bool counts_acknowledgements = true;
+    /// Of the links in the order of add_link(), the one that is served first. If all nodes began
+    /// with the same, they would all send to one node at a time.
+    std::size_t first_link = 0;
+  };
+
+  explicit Gateway(const Settings& settings);
+  Gateway(const Gateway&) = delete;
+  Gateway& operator=(const Gateway&) = delete;
+
+  /// Once for each of sizes.links. They must all last as long as the gateway is used.
+  std::unique_ptr<Link> add_link(std::unique_ptr<Stream> stream, const FrameSequences& sequences);
+
+  /// Call before using the links, whenever some time may have passed.
+  void set_time(Time now) { now_ = now; }
+  /// Reads all that has come, grants credit and sends what is due. Returns when to call again if no
+  /// stream stirs.
+  Time serve();
+  /// Changes whenever a byte moves.
+  std::uint64_t activity() const { return activity_; }
+  LinkTraffic traffic() const;
+
+ private:
+  friend class NetworkLink;
+
+  const GatewaySizes& sizes() const { return settings_.sizes; }
+  bool may_pack() const { return settings_.may_pack; }
+  bool should_sort() const;
+  Time now() const { return now_; }
+  void note_activity() { ++activity_; }
+  /// Returns whether bursts follow each other so closely that this one should be acknowledged at
+  /// once.
+  bool note_burst();
+  /// Null if that link can't have one now.
+  Block* take_block_for(const NetworkLink& link);
+  void give_back(const NetworkLink& link, Block& block);
+  BlockPool& inbox() { return inbox_; }
+  CongestionWindow& window() { return window_; }
+
+  // Each returns when it wants to be called again.
+  Time release_chains();
+  Time grant_credit();
+  Time send_bursts();
+  void look_for_losses();
+  /// The most blocks that may be unacknowledged, as far as the network goes.
+  int send_limit() const;
+  /// Returns whether all that was ready could be sent.
+  bool send_within_quota();
+
+  Settings settings_;
+  std::vector<NetworkLink*> links_;
+  Time now_{};
+  std::uint64_t activity_ = 0;
+
+  BlockPool pool_;
+  /// Links that have no block. One is kept for each, so that no link waits for another's peer.
+  int empty_links_;
+  Quota sends_;
+  std::size_t next_to_send_ = 0;
+  /// Nothing tells a sender of an acknowledgement, so one that waits for it has to keep looking.
+  Time waiting_since_ = never;
+  Time next_look_{};
+  Time last_burst_at_{};
+
+  BlockPool inbox_;
+  Quota grants_;
+
+  CongestionWindow window_;
+  Time next_look_for_losses_{};
+  std::size_t next_to_grant_ = 0;
+};
+
+/// One hop's links, or the tree's. Those to other nodes belong to the gateway.
+struct LinkSet {
+  std::unique_ptr<Gateway> gateway;
+  /// What the others write into.
+  std::shared_ptr<SharedPool> pool;
+  std::vector<std::unique_ptr<Link>> links;
+  /// About what this end sends. It reads narrow blocks either way.
+  bool may_narrow = false;
+};
+
+}  // namespace relay

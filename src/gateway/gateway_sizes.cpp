@@ -1,0 +1,90 @@
+#include "gateway/gateway_sizes.hpp"
+
+#include <algorithm>
+
+#include "gateway/block_pool.hpp"
+#include "link/footprint.hpp"
+
+namespace relay {
+namespace {
+
+/// A link and its stream.
+constexpr std::size_t link_object_bytes = 2048;
+/// The kernel's bookkeeping for the few frames without blocks that a link can have under way.
+constexpr std::size_t link_kernel_bytes = page_bytes;
+
+struct Split {
+  /// Of the memory, and of that credit. The rest of the memory is the pool.
+  int credit_percent;
+  int standing_percent;
+  std::size_t longest_burst_bytes;
+};
+
+/// Each request costs packets and wake-ups, so bursts are as long as they can be.
+constexpr Split with_many_links{36, 25, 4 << 20};
+/// No link needs to ask, so a burst is one large packet, and leaves while it is still in the cache.
+constexpr Split with_few_links{75, 75, 48 << 10};
+constexpr int few_links = 12;
+constexpr std::size_t ample_link_bytes = 600 << 10;
+
+constexpr std::size_t short_burst_bytes = 96 << 10;
+constexpr std::size_t short_write_bytes = 48 << 10;
+
+}  // namespace
+
+GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t block_bytes,
+                                  std::size_t packet_bytes) {
+  GatewaySizes sizes{
+      .links = links, .block_bytes = block_bytes, .pool = links, .packet_bytes = packet_bytes};
+  const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
+  const GatewaySizes one_block{
+      .block_bytes = block_bytes, .pool = 1, .floating = 1, .packet_bytes = packet_bytes};
+  const Split split =
+      links <= few_links && bytes / links >= ample_link_bytes ? with_few_links : with_many_links;
+
+  const std::size_t credit_cost = one_block.inbox_bytes() + one_block.kernel_bytes();
+  const auto credit = static_cast<int>(spare_bytes() * split.credit_percent / 100 / credit_cost);
+  sizes.standing += credit * split.standing_percent / 100 / links;
+  sizes.floating = credit - (sizes.standing - 1) * links;
+  sizes.pool += static_cast<int>(spare_bytes() / one_block.pool_bytes());
+
+  // One grant should cover a burst and the standing credit for afterwards.
+  const int one_grant = std::max(sizes.link_credit() - sizes.standing, sizes.standing);
+  const auto longest_burst = static_cast<int>(split.longest_burst_bytes / block_bytes);
+  sizes.burst = std::max(std::min({one_grant, sizes.pool / 2, longest_burst}), 1);
+  return sizes;
+}
+
+GatewaySizes GatewaySizes::in_short_bursts() const {
+  const auto at_most = [&](int blocks, std::size_t bytes) {
+    return std::clamp(static_cast<int>(bytes / block_bytes), 1, blocks);
+  };
+  GatewaySizes sizes = *this;
+  sizes.burst = at_most(burst, short_burst_bytes);
+  sizes.write = at_most(write, short_write_bytes);
+  return sizes;
+}
+
+std::size_t GatewaySizes::pool_bytes() const {
+  return pool * BlockPool::footprint(block_bytes);
+}
+
+std::size_t GatewaySizes::inbox_bytes() const {
+  return total_credit() * BlockPool::footprint(block_bytes);
+}
+
+/// Packets of 1,500 bytes take half as much again when they are received one by one, and a quarter
+/// more while they wait to be acknowledged. A smaller packet may take as much as one of those.
+std::size_t GatewaySizes::kernel_bytes() const {
+  constexpr std::size_t packet_overhead_bytes = 1024;
+  const std::size_t padded_bytes = block_bytes * usual_packet_bytes /
+                                   std::clamp<std::size_t>(packet_bytes, 1, usual_packet_bytes);
+  const std::size_t block_in_kernel = padded_bytes * 11 / 4 + packet_overhead_bytes;
+  return total_credit() * block_in_kernel + links * link_kernel_bytes;
+}
+
+std::size_t GatewaySizes::footprint() const {
+  return pool_bytes() + inbox_bytes() + kernel_bytes() + links * link_object_bytes;
+}
+
+}  // namespace relay

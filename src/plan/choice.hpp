@@ -1,0 +1,34 @@
+// Picks the best grid that fits the neighbour limit and the memory bound: the fewest network
+// crossings, then the fewest hops that leave comfortable buffers, or else the largest buffers.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+
+#include "plan/demand.hpp"
+#include "relay/base/options.hpp"
+#include "route/grid.hpp"
+#include "route/shape.hpp"
+
+namespace relay {
+
+struct Choice {
+  std::shared_ptr<const Grid> grid;
+  PeakDemand peak;
+  int network_crossings = 0;
+  std::size_t bound_bytes = 0;
+  std::size_t unit_bytes = 0;
+  BufferSizes buffers;
+};
+
+/// A shape that a loss has left ragged may need more memory than the one that it came from. So
+/// after a regroup, if nothing fits the bound, buffers may be smaller than is otherwise worth
+/// while. If that is not enough, the default bound grows. One that was given never does.
+enum class Occasion { launch, regroup };
+
+/// Throws MisuseError if an option is out of range, or if nothing fits the bound.
+Choice choose_grid(const Shape& shape, std::span<const std::size_t> tree_bytes,
+                   std::size_t max_item_bytes, const ConveyorOptions& options, Occasion occasion);
+
+}  // namespace relay

@@ -1,0 +1,183 @@
+// One process's record of how far each conveyor's epochs have got. It is the only place where the
+// endgame meets membership. Part of it lies in memory that the node's agent shares, so that the
+// agent can halt and read it even while the process is stopped, or after it has died.
+//
+// P6 rests on one rule: an epoch is done only after every process has voted for it, and a halted
+// ledger takes no more votes and accepts no more `done` from the endgame. So what the agent reads
+// as it halts one stays true: `done` is a floor, and `possible` is a ceiling, for the whole job.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "os/clock.hpp"
+#include "roster/verdict.hpp"
+
+namespace relay {
+
+/// Conveyors are numbered in the order they were made, and their epochs from 1.
+using ConveyorId = std::uint32_t;
+using Epoch = std::uint64_t;
+
+/// An epoch for each conveyor. Those past the end have 0.
+using EpochByConveyor = std::vector<Epoch>;
+
+// Both return whether `epochs` changed.
+bool raise_to(EpochByConveyor& epochs, const EpochByConveyor& floor);
+bool lower_to(EpochByConveyor& epochs, const EpochByConveyor& ceiling);
+
+/// The size of a packet that a link has carried, or can't. Large is from half the full size on.
+enum class Packet { large, full };
+
+/// What the application's thread is up to.
+struct Attendance {
+  /// When it last called advance(), or until when it is waiting in Relay. With a pause limit, other
+  /// work in Relay counts too.
+  std::atomic<Time> last_call{};
+};
+
+/// When the agent last found another's host late, so that a process does not blame a cut on one of
+/// its connections. Hosts may share an entry, which only makes it more patient.
+struct Lateness {
+  std::atomic<Time>& of(std::uint64_t agent) { return times[agent % times.size()]; }
+
+  std::array<std::atomic<Time>, 128> times{};
+  /// When the agent last looked. One that is paused finds nobody late.
+  std::atomic<Time> looked_at{};
+};
+
+/// For `relay run`, which must not call a job finished on the word of a wrapper's exit code.
+struct Conduct {
+  std::atomic<int> process_id = 0;
+  /// Epochs of its latest generation that it began, and has not been told are done.
+  std::atomic<int> unfinished = 0;
+  /// It has left the job, or called exit().
+  std::atomic<bool> has_chosen_to_end = false;
+};
+
+/// What a process shares with its agent, through all generations. There is no lock, which a stopped
+/// process would keep. Each side writes before it reads, and all of it is sequentially consistent:
+/// the process writes a row and then reads the flag; the agent sets the flag and then reads rows.
+class LedgerMemory {
+ public:
+  struct Header {
+    std::atomic<bool> is_halted = false;
+    Attendance attendance;
+    Lateness lateness;
+    Conduct conduct;
+  };
+  struct Row {
+    std::atomic<Epoch> voted = 0;
+    std::atomic<Epoch> done = 0;
+    /// The process has all its links for this conveyor.
+    std::atomic<bool> is_made = false;
+  };
+  struct Reading {
+    EpochByConveyor done;
+    EpochByConveyor possible;
+    /// 1 for each conveyor that is made.
+    EpochByConveyor made;
+  };
+
+  virtual ~LedgerMemory() = default;
+
+  virtual Header& header() = 0;
+  /// For the process: a conveyor's row, which is added if need be.
+  virtual Row& row(ConveyorId conveyor) = 0;
+
+  // For the agent.
+
+  /// The reading is final if the ledger was halted first, or if the process has gone.
+  Reading read();
+  /// For a new generation, while the process waits for it.
+  void reset();
+
+ private:
+  /// All that the process has added by now.
+  virtual std::span<Row> rows() = 0;
+};
+
+class Ledger {
+ public:
+  /// `memory` must outlive it. `on_cause` is called, from either thread, when there
+  /// is a new cause or news of a link to take to the agent.
+  explicit Ledger(
+      LedgerMemory& memory, std::function<void()> on_cause = [] {})
+      : memory_(memory), shared_halt_(memory.header().is_halted), on_cause_(std::move(on_cause)) {}
+
+  // For conveyors.
+
+  ConveyorId add_conveyor();
+  /// In between, this process depends on all the others making that conveyor.
+  void begin_connecting(ConveyorId conveyor);
+  void finish_connecting(ConveyorId conveyor);
+  /// This process now depends on all the others reaching this epoch; 0 for "on nothing".
+  void await(ConveyorId conveyor, Epoch epoch);
+  /// False if halted.
+  [[nodiscard]] bool vote(ConveyorId conveyor, Epoch epoch);
+  /// The wave that was voted in has failed.
+  void withdraw_vote(ConveyorId conveyor);
+  /// The endgame says that the epoch is done. False if halted.
+  [[nodiscard]] bool finish(ConveyorId conveyor, Epoch epoch);
+  /// Halts, and has the whole job fail.
+  void raise_alarm(Cause cause);
+  /// A link with that rank has carried nothing for the timeout, though its host answers.
+  void note_silent_link(Rank peer, Packet packet = Packet::large);
+  /// A link with that rank has carried a large packet. Only the first time is news.
+  void note_proven_link(Rank peer, Packet packet = Packet::large);
+
+  bool is_halted() const { return is_halted_.load() || shared_halt_.load(); }
+  /// Until this is true, status() can tell nothing that the endgame does not know.
+  bool has_news() const { return has_news_.load() || is_halted(); }
+  Status status(ConveyorId conveyor, Epoch epoch) const;
+  std::optional<Verdict> verdict() const;
+  /// The first that this process has raised itself.
+  std::optional<Cause> alarm() const;
+
+  // For the thread that speaks with the agent.
+
+  std::optional<Cause> take_cause();
+  RankSet take_silent_links(Packet packet = Packet::large);
+  RankSet take_proven_links(Packet packet = Packet::large);
+  /// Processes have left. All knew `done_by_all` to be done, so any later epoch raises the alarm.
+  /// So does a conveyor that is not `made_by_all`.
+  void note_leavers(const EpochByConveyor& done, const EpochByConveyor& done_by_all,
+                    const EpochByConveyor& made_by_all = {});
+  /// Halts. Epochs that are not `done` have failed. Only the first ruling counts.
+  void rule(const Verdict& verdict, const EpochByConveyor& done);
+
+ private:
+  /// These need the lock.
+  void record_cause(Cause cause);
+  void check_against_leavers(ConveyorId conveyor);
+
+  LedgerMemory& memory_;
+  const std::atomic<bool>& shared_halt_;
+  std::function<void()> on_cause_;
+  // Sequentially consistent, as the doorbell that follows a change of either requires.
+  /// Unlike the shared flag, this stays set when the memory goes on to the next generation.
+  std::atomic<bool> is_halted_ = false;
+  std::atomic<bool> has_news_ = false;
+
+  mutable std::mutex mutex_;
+  EpochByConveyor awaited_;
+  std::optional<ConveyorId> connecting_;
+  EpochByConveyor done_;
+  std::optional<EpochByConveyor> done_by_all_leavers_;
+  EpochByConveyor made_by_all_leavers_;
+  std::optional<Cause> cause_;
+  std::optional<Cause> alarm_;
+  std::map<Packet, RankSet> silent_links_;
+  std::map<Packet, RankSet> proven_links_;
+  std::map<Packet, RankSet> newly_proven_links_;
+  std::optional<Verdict> verdict_;
+};
+
+}  // namespace relay

@@ -1,0 +1,130 @@
+#include "roster/roster.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <set>
+#include <unordered_map>
+#include <utility>
+
+#include "channel/checksum.hpp"
+
+namespace relay {
+
+Roster Roster::first(std::uint64_t id, std::vector<Member> members,
+                     std::vector<AgentAddress> agents) {
+  Roster roster{.id = id, .members = std::move(members), .agents = std::move(agents)};
+  roster.launch_size = roster.size();
+  roster.previous_ranks.assign(roster.members.size(), newcomer);
+  return roster;
+}
+
+Shape Roster::shape() const {
+  std::unordered_map<std::uint64_t, int> node_of_key;
+  std::vector<int> node_of_rank;
+  for (const Member& member : members) {
+    const int next_node = static_cast<int>(node_of_key.size());
+    node_of_rank.push_back(node_of_key.try_emplace(member.node_key, next_node).first->second);
+  }
+  return Shape{std::move(node_of_rank)};
+}
+
+Rank Roster::rank_of(std::uint64_t incarnation) const {
+  const auto found = std::ranges::find(members, incarnation, &Member::incarnation);
+  return found == members.end() ? newcomer : static_cast<Rank>(found - members.begin());
+}
+
+Roster Roster::after(const Succession& succession) const {
+  struct Seat {
+    const Member* member;
+    Rank previous_rank;
+    bool is_lost = false;
+  };
+  std::vector<Seat> seats;
+  std::set<Rank> launch_ranks;
+  for (Rank rank = 0; rank < size(); ++rank) {
+    const bool is_unlisted = succession.unlisted.contains(rank);
+    if (succession.lost.contains(rank) && !is_unlisted) continue;
+    seats.push_back({&members[rank], shown_rank(rank), is_unlisted});
+    launch_ranks.insert(members[rank].launch_rank);
+  }
+
+  // In this order, replacements come before spares.
+  std::vector<Member> applicants = succession.applicants;
+  std::ranges::stable_sort(applicants, {}, &Member::launch_rank);
+  for (const Member& applicant : applicants) {
+    if (std::ssize(seats) < launch_size && launch_ranks.insert(applicant.launch_rank).second) {
+      seats.push_back({&applicant, newcomer});
+    }
+  }
+  std::ranges::stable_sort(seats, {}, [](const Seat& seat) { return seat.member->launch_rank; });
+
+  Roster next{.generation = generation + 1, .launch_size = launch_size, .previous_id = id};
+  std::vector<std::uint64_t> incarnations;
+  std::set<AgentId> staying;
+  Interim held;
+  for (const Seat& seat : seats) {
+    if (seat.is_lost) held.seats.insert(static_cast<Rank>(incarnations.size()));
+    (seat.is_lost ? held.members : next.members).push_back(*seat.member);
+    (seat.is_lost ? held.previous_ranks : next.previous_ranks).push_back(seat.previous_rank);
+    incarnations.push_back(seat.is_lost ? ~seat.member->incarnation : seat.member->incarnation);
+    if (!seat.is_lost) staying.insert(seat.member->agent);
+  }
+  if (!held.seats.empty()) {
+    for (const Member& member : after({succession.lost, succession.applicants}).members) {
+      if (std::ranges::binary_search(next.members, member.launch_rank, {}, &Member::launch_rank))
+        continue;
+      held.awaited.push_back(member);
+      staying.insert(member.agent);
+    }
+    next.interim = std::move(held);
+  }
+  next.fruitless_regroups =
+      (succession.news.has_progressed ? 0 : fruitless_regroups) + (next.interim ? 0 : 1);
+  next.begins_with_hand_over = succession.news.asks_for_hand_over;
+  next.id = checksum(std::as_bytes(std::span{incarnations}), id);
+  for (const auto* const known : {&agents, &succession.agents}) {
+    for (const AgentAddress& agent : *known) {
+      if (staying.erase(agent.id) > 0) next.agents.push_back(agent);
+    }
+  }
+  return next;
+}
+
+Roster Roster::shown() const {
+  Roster roster = *this;
+  if (!std::exchange(roster.interim, std::nullopt)) return roster;
+  std::size_t index = 0;
+  for (const Rank seat : interim->seats.ranks()) {
+    roster.members.insert(roster.members.begin() + seat, interim->members[index]);
+    roster.previous_ranks.insert(roster.previous_ranks.begin() + seat,
+                                 interim->previous_ranks[index]);
+    ++index;
+  }
+  return roster;
+}
+
+Rank Roster::shown_rank(Rank rank) const {
+  if (!interim) return rank;
+  for (const Rank seat : interim->seats.ranks()) rank += seat <= rank ? 1 : 0;
+  return rank;
+}
+
+RankSet Roster::shown_ranks(const RankSet& ranks) const {
+  RankSet shown;
+  for (const Rank rank : ranks.ranks()) shown.insert(shown_rank(rank));
+  return shown;
+}
+
+bool Roster::is_well_formed() const {
+  if (interim) {
+    const int count = interim->seats.count();
+    if (std::ssize(interim->members) != count || std::ssize(interim->previous_ranks) != count ||
+        !interim->seats.fits(size() + count))
+      return false;
+  }
+  return !members.empty() && previous_ranks.size() == members.size() && generation >= 0 &&
+         fruitless_regroups >= 0 && fruitless_regroups <= generation &&
+         generation < std::numeric_limits<int>::max() && launch_size > 0;
+}
+
+}  // namespace relay

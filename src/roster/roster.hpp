@@ -1,0 +1,153 @@
+// Who is in one generation of a job, and where to reach them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "relay/base/rank.hpp"
+#include "roster/rank_set.hpp"
+#include "route/shape.hpp"
+
+namespace relay {
+
+/// Random, and new each time an agent starts.
+using AgentId = std::uint64_t;
+
+/// Where an agent listens for the others.
+struct AgentAddress {
+  AgentId id = 0;
+  std::string ip;
+  std::uint16_t port = 0;
+  /// Where its kernel takes only signed packets. Zero if it can't sign.
+  std::uint16_t signed_port = 0;
+
+  static auto fields(auto& self) { return std::tie(self.id, self.ip, self.port, self.signed_port); }
+  bool operator==(const AgentAddress&) const = default;
+};
+
+struct Member {
+  /// Random, and new each time a process starts. It also names the process's local socket.
+  std::uint64_t incarnation = 0;
+  Rank launch_rank = 0;
+  /// Equal for the processes of one node.
+  std::uint64_t node_key = 0;
+  /// For people to read.
+  std::string host;
+  std::string ip;
+  std::uint16_t port = 0;
+  AgentId agent = 0;
+
+  static auto fields(auto& self) {
+    return std::tie(self.incarnation, self.launch_rank, self.node_key, self.host, self.ip,
+                    self.port, self.agent);
+  }
+  bool operator==(const Member&) const = default;
+};
+
+/// What any process that regroups may tell all of the next generation, newcomers included.
+struct RegroupNews {
+  /// The generation that ends has got work done that will not be redone.
+  bool has_progressed = false;
+  /// A process wants to leave, and must first hand over what it holds.
+  bool asks_for_hand_over = false;
+
+  void merge(const RegroupNews& other) {
+    has_progressed |= other.has_progressed;
+    asks_for_hand_over |= other.asks_for_hand_over;
+  }
+  bool operator==(const RegroupNews&) const = default;
+  static auto fields(auto& self) { return std::tie(self.has_progressed, self.asks_for_hand_over); }
+};
+
+/// What leads from one generation to the next.
+struct Succession {
+  RankSet lost;
+  /// Those that the roster has room for are admitted.
+  std::vector<Member> applicants;
+  /// Of the applicants, where they are new too.
+  std::vector<AgentAddress> agents;
+  /// If it is made without a quorum: all the agents but those that were out of reach.
+  AgentSet minority;
+  /// Those of the lost that are not in the survivors' list, but for any that left on purpose.
+  RankSet unlisted;
+  RegroupNews news;
+
+  /// Whether it can follow a generation of that size, of which somebody must be left.
+  bool fits(int size, int agent_count) const {
+    return lost.fits(size) && lost.count() < size && minority.fits(agent_count) &&
+           lost.includes(unlisted);
+  }
+
+  static auto fields(auto& self) {
+    return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted,
+                    self.news);
+  }
+};
+
+/// A list can't grow once a process has it. So those that are lost between the list and the regroup
+/// keep their seats for one generation, as programs see it, which fails at once and names them.
+/// To the agents they are no members: they have no vote, and nobody waits for them.
+struct Interim {
+  /// The ranks that programs know them by. The next two are in the same order.
+  RankSet seats;
+  std::vector<Member> members;
+  std::vector<Rank> previous_ranks;
+  /// The applicants that are left waiting for those seats. Their nodes vote as if they were in.
+  std::vector<Member> awaited;
+
+  bool operator==(const Interim&) const = default;
+  static auto fields(auto& self) {
+    return std::tie(self.seats, self.members, self.previous_ranks, self.awaited);
+  }
+};
+
+struct Roster {
+  /// Tells this generation from every other, of this job or any.
+  std::uint64_t id = 0;
+  int generation = 0;
+  /// The size of generation 0. Spares are admitted only up to it.
+  int launch_size = 0;
+  /// By rank.
+  std::vector<Member> members;
+  /// The generation before, and each member's shown rank in it or `newcomer`.
+  std::uint64_t previous_id = 0;
+  std::vector<Rank> previous_ranks;
+  /// Those that have members, or applicants that an interim keeps waiting.
+  std::vector<AgentAddress> agents;
+  std::optional<Interim> interim;
+  /// Since the last progress. One that was needed only to name more of the lost does not count.
+  int fruitless_regroups = 0;
+  bool begins_with_hand_over = false;
+
+  static constexpr Rank newcomer = -1;
+
+  /// Generation 0, in which everyone is a newcomer.
+  static Roster first(std::uint64_t id, std::vector<Member> members,
+                      std::vector<AgentAddress> agents = {});
+
+  int size() const { return static_cast<int>(members.size()); }
+  /// With the applicants that an interim keeps waiting.
+  std::int64_t full_size() const { return size() + (interim ? std::ssize(interim->awaited) : 0); }
+  /// Nodes are numbered in the order of their lowest ranks.
+  Shape shape() const;
+  /// `newcomer` if that process is not a member.
+  Rank rank_of(std::uint64_t incarnation) const;
+  Roster after(const Succession& succession) const;
+  /// As programs see it, with an interim's seats among the rest.
+  Roster shown() const;
+  Rank shown_rank(Rank rank) const;
+  RankSet shown_ranks(const RankSet& ranks) const;
+  /// Check this of any roster that was received.
+  bool is_well_formed() const;
+
+  static auto fields(auto& self) {
+    return std::tie(self.id, self.generation, self.launch_size, self.members, self.previous_id,
+                    self.previous_ranks, self.agents, self.interim, self.fruitless_regroups,
+                    self.begins_with_hand_over);
+  }
+};
+
+}  // namespace relay

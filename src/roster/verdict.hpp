@@ -1,0 +1,61 @@
+// Why a generation failed, and who was lost.
+#pragma once
+
+#include <compare>
+#include <string>
+#include <tuple>
+
+#include "relay/base/outcome.hpp"
+#include "roster/rank_set.hpp"
+#include "roster/roster.hpp"
+
+namespace relay {
+
+/// Of several causes, the least is kept: by reason, and then by text so that all keep the same.
+struct Cause {
+  Reason reason = Reason::lost;
+  std::string detail;
+
+  auto operator<=>(const Cause&) const = default;
+  static auto fields(auto& self) { return std::tie(self.reason, self.detail); }
+};
+
+inline Cause leaving_cause() {
+  return {Reason::lost, "left the job while others still needed it"};
+}
+
+inline Cause crash_cause() {
+  return {Reason::lost, "exited without leaving the job"};
+}
+
+/// As by exit(), with no epoch under way. Any crash comes before it in the order of causes.
+inline Cause exit_cause() {
+  return {Reason::lost, crash_cause().detail + ", but did not crash"};
+}
+
+inline Cause interim_cause() {
+  return {Reason::lost, "dropped out between the last failure and the regroup"};
+}
+
+inline Cause deafness_cause() {
+  return {Reason::lost,
+          "had links that went deaf again after a regroup. Check the MTU and the fabric"};
+}
+
+struct Verdict {
+  Cause cause;
+  RankSet lost;
+  /// Those of them that had left in good order.
+  RankSet left;
+
+  bool operator==(const Verdict&) const = default;
+  static auto fields(auto& self) { return std::tie(self.cause, self.lost, self.left); }
+};
+
+/// "ranks 4-7 (on alpha, beta)".
+std::string name_ranks(const Roster& roster, const std::vector<Rank>& ranks);
+
+/// The verdict as a user sees it.
+Failure explain(const Verdict& verdict, const Roster& roster);
+
+}  // namespace relay

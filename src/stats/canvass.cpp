@@ -1,0 +1,103 @@
+#include "stats/canvass.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <list>
+
+#include "channel/channel.hpp"
+#include "os/sweep.hpp"
+
+namespace relay::insight {
+namespace {
+
+/// Replies are read between one batch of new calls and the next.
+constexpr std::size_t calls_per_batch = 32;
+/// A process that is swamped with callers drops some, and they should call again.
+constexpr Duration redial_interval = 100ms;
+
+std::size_t most_calls_at_once() {
+  return static_cast<std::size_t>(std::clamp(::sysconf(_SC_OPEN_MAX) / 4, 1L, 4096L));
+}
+
+class Canvass {
+ public:
+  Canvass(const Secret& secret, std::span<const Addressee> addressees, const Question& question,
+          const ReplyHandler& on_reply)
+      : secret_(secret),
+        addressees_(addressees),
+        question_(wire::encode(question)),
+        on_reply_(on_reply),
+        responses_(addressees.size(), Response::unreachable) {}
+
+  std::vector<Response> run(Duration patience) && {
+    const std::size_t most_calls = most_calls_at_once();
+    std::size_t next = 0;
+    const auto may_call = [&] { return next < addressees_.size() && calls_.size() < most_calls; };
+    while (is_wanted_ && (may_call() || !calls_.empty())) {
+      for (std::size_t count = 0; count < calls_per_batch && may_call(); ++count) {
+        dial(calls_.emplace_back(Call{.index = next++, .limit = Clock::now() + patience}));
+      }
+      const Time now = Clock::now();
+      poller_.wait(may_call() ? 0s : redial_interval);
+      sweep(calls_, [&](Call& call) { return !is_wanted_ || is_over(call, now); });
+    }
+    return std::move(responses_);
+  }
+
+ private:
+  struct Call {
+    std::size_t index = 0;
+    Time limit;
+    Time dialled{};
+    std::unique_ptr<Channel> channel;
+  };
+
+  void dial(Call& call) {
+    const Addressee& addressee = addressees_[call.index];
+    call.dialled = Clock::now();
+    call.channel = Channel::dial(poller_, addressee.address, secret_,
+                                 {Purpose::status, addressee.incarnation});
+    // Thousands of orderly closes would each hold a port for a minute.
+    call.channel->socket().reset_on_close();
+    call.channel->send(question_);
+  }
+
+  bool is_over(Call& call, Time now) {
+    using State = Channel::State;
+    Response& response = responses_[call.index];
+    if (auto reply = call.channel->receive_as<Reply>()) {
+      response = Response::replied;
+      is_wanted_ = on_reply_(call.index, std::move(*reply));
+      return true;
+    }
+    const State state = call.channel->state();
+    if (state == State::refused || state == State::denied) {
+      response = Response::gone;
+      return true;
+    }
+    if (state == State::greeting || state == State::open) response = Response::silent;
+    if (now >= call.limit) return true;
+    if (call.channel->is_closed() && now >= call.dialled + redial_interval) dial(call);
+    return false;
+  }
+
+  const Secret& secret_;
+  std::span<const Addressee> addressees_;
+  wire::Bytes question_;
+  const ReplyHandler& on_reply_;
+  os::Poller poller_;
+  std::list<Call> calls_;
+  std::vector<Response> responses_;
+  bool is_wanted_ = true;
+};
+
+}  // namespace
+
+std::vector<Response> canvass(const Secret& secret, std::span<const Addressee> addressees,
+                              const Question& question, Duration patience,
+                              const ReplyHandler& on_reply) {
+  return Canvass{secret, addressees, question, on_reply}.run(patience);
+}
+
+}  // namespace relay::insight

@@ -1,0 +1,155 @@
+#include "stats/stats_writer.hpp"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <charconv>
+#include <thread>
+
+#include "os/clock.hpp"
+#include "os/environment.hpp"
+#include "os/log.hpp"
+#include "os/signals.hpp"
+#include "os/text.hpp"
+#include "stats/stats_folder.hpp"
+
+namespace relay::insight {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// For a FIFO's reader, or for another process to finish its line.
+constexpr Duration patience = 5s;
+constexpr Duration poll_interval = 2ms;
+
+/// The link in /proc through which `path` leads, as /dev/stdout and /dev/fd/3 do. It stands for an
+/// open stream. That may be a log, which holds more than statistics.
+std::optional<fs::path> stream_behind(fs::path path) {
+  constexpr int most_links = 40;
+  std::error_code unreachable;
+  for (int links = 0; links < most_links && fs::is_symlink(path, unreachable); ++links) {
+    struct statfs system {};
+    const fs::path folder = path.parent_path();
+    if (::statfs(folder.c_str(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC) return path;
+    path = folder / fs::read_symlink(path, unreachable);
+  }
+  return std::nullopt;
+}
+
+/// Whether this process's descriptor `number` writes to the regular file at `path`.
+bool writes_to(int number, const fs::path& path) {
+  const fs::path own = concat("/proc/self/fd/", number);
+  std::error_code unreachable;
+  return fs::is_regular_file(own, unreachable) && fs::equivalent(own, path, unreachable) &&
+         (::fcntl(number, F_GETFL) & O_ACCMODE) != O_RDONLY;
+}
+
+bool is_stream(const fs::path& path) {
+  std::error_code absent;
+  const fs::file_status status = fs::status(path, absent);
+  if (fs::is_directory(status)) return false;
+  return fs::is_other(status) || stream_behind(path) || writes_to(STDOUT_FILENO, path) ||
+         writes_to(STDERR_FILENO, path);
+}
+
+os::Descriptor open_stream(const fs::path& path) {
+  const std::string action = concat("write ", path);
+  const std::string name = stream_behind(path).value_or("").filename();
+  int named = STDOUT_FILENO;
+  std::from_chars(name.data(), name.data() + name.size(), named);
+  // Opening the file again would give an offset of its own, and later output would overwrite this.
+  for (const int number : {named, STDOUT_FILENO, STDERR_FILENO}) {
+    if (writes_to(number, path))
+      return os::Descriptor::checked(::fcntl(number, F_DUPFD_CLOEXEC, 0), action.c_str());
+  }
+  if (fs::is_block_file(path)) throw Error(concat(path, " is a disk. Name another path"));
+  // A plain open() would wait for a FIFO's reader for ever, and the job with it.
+  for (const Time limit = Clock::now() + patience;; std::this_thread::sleep_for(poll_interval)) {
+    os::Descriptor stream{::open(path.c_str(), O_WRONLY | O_APPEND | O_NONBLOCK | O_CLOEXEC)};
+    if (stream) {
+      ::fcntl(stream.number(), F_SETFL, O_APPEND);
+      return stream;
+    }
+    if (errno != ENXIO || !fs::is_fifo(path)) os::throw_system_error(action);
+    if (Clock::now() >= limit)
+      throw Error(concat("nobody reads the FIFO ", path, ". Start its reader before the job"));
+  }
+}
+
+/// A pipe mixes long lines that are written at once. Its holder may be paused, so a lock that
+/// can't be had in time is done without.
+class StreamLock {
+ public:
+  explicit StreamLock(const os::Descriptor& stream) : number_(stream.number()) {
+    const Time limit = Clock::now() + patience;
+    while (!set(F_WRLCK) && (errno == EAGAIN || errno == EACCES) && Clock::now() < limit)
+      std::this_thread::sleep_for(poll_interval);
+  }
+  StreamLock(const StreamLock&) = delete;
+  StreamLock& operator=(const StreamLock&) = delete;
+  ~StreamLock() { set(F_UNLCK); }
+
+ private:
+  bool set(short type) const {
+    struct flock whole {};
+    whole.l_type = type;
+    return ::fcntl(number_, F_SETLK, &whole) == 0;
+  }
+
+  int number_;
+};
+
+void write_all(const os::Descriptor& file, std::string_view text, const fs::path& path) {
+  while (!text.empty()) {
+    const ssize_t put = ::write(file.number(), text.data(), text.size());
+    if (put < 0 && errno != EINTR) os::throw_system_error(concat("write ", path));
+    if (put > 0) text.remove_prefix(put);
+  }
+}
+
+}  // namespace
+
+std::optional<fs::path> stats_path_from_environment() {
+  // RELAY_STATS gains figures for `relay report`, and no speed. It is off because it needs a path,
+  // and costs an epoch 120 ns in place of 20; the main job showed no cost. Set it to see where a
+  // job waits. See journal/56-status-and-statistics.md.
+  const auto path = os::text_from_environment("RELAY_STATS");
+  if (!path) return std::nullopt;
+  // The program may change its directory before it ends.
+  return fs::absolute(*path);
+}
+
+void retire_earlier_stats() {
+  try {
+    const std::optional<fs::path> path = stats_path_from_environment();
+    if (path && !is_stream(*path)) StatsFolder{*path}.retire_latest_run();
+  } catch (const std::exception& error) {
+    os::log(os::LogLevel::warn, "`relay report` may show an earlier run: ", error.what());
+  }
+}
+
+void StatsWriter::announce(const std::string& run, std::uint64_t node_key) const {
+  const os::MutedSignal muted{SIGXFSZ};
+  if (!is_stream(path_)) StatsFolder{path_}.open_node_file(run, node_key);
+}
+
+void StatsWriter::write(const Record& record) {
+  const os::MutedSignal muted_limit{SIGXFSZ};
+  const os::MutedSignal muted_pipe{SIGPIPE};
+  const std::string line = line_of(record);
+  if (!stream_ && is_stream(path_)) stream_ = open_stream(path_);
+  if (stream_) {
+    const StreamLock lock{stream_};
+    write_all(stream_, line, path_);
+    return;
+  }
+  os::Descriptor file = StatsFolder{path_}.open_node_file(record.run, record.node_key);
+  write_all(file, line, path_);
+  // NFS tells of a full disk only now.
+  if (::close(file.release()) != 0) os::throw_system_error(concat("write ", path_));
+}
+
+}  // namespace relay::insight

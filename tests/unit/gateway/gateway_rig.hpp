@@ -1,0 +1,279 @@
+// Gateways joined by streams in memory, on a virtual clock. A node has a turn only when a real one
+// would be woken, so a deadline that a gateway fails to ask for shows as a stall.
+//
+// After every turn the rig holds what went over the streams against the node's GatewaySizes.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <list>
+
+#include "../frames.hpp"
+#include "gateway/gateway.hpp"
+
+namespace relay::test {
+
+inline constexpr Duration latency = 1ms;
+inline constexpr Duration round_trip = 2 * latency;
+inline constexpr std::size_t rig_block_bytes = 4096;
+inline constexpr int items_per_block = 4;
+inline constexpr std::size_t rig_item_bytes = rig_block_bytes / items_per_block;
+inline constexpr std::uint64_t endless = UINT64_MAX;
+
+/// One direction of a connection. It reads the headers that pass.
+class Path {
+ public:
+  explicit Path(const Time& now) : now_(now) {}
+
+  void put(std::span<const std::byte> bytes) {
+    packets_.push_back({now_ + latency, {bytes.begin(), bytes.end()}});
+    unacknowledged_.emplace_back(now_ + round_trip + acknowledgement_delay, bytes.size());
+    while (!bytes.empty()) bytes = bytes.subspan(overhear(bytes));
+  }
+
+  bool has_arrivals() const {
+    return !is_cut && !packets_.empty() && packets_.front().first <= now_;
+  }
+
+  std::size_t take(std::span<std::byte> room) {
+    std::size_t moved = 0;
+    while (moved < room.size() && has_arrivals()) {
+      Bytes& packet = packets_.front().second;
+      const auto bytes = static_cast<long>(std::min(packet.size(), room.size() - moved));
+      std::copy_n(packet.begin(), bytes, &room[moved]);
+      packet.erase(packet.begin(), packet.begin() + bytes);
+      if (packet.empty()) packets_.pop_front();
+      moved += bytes;
+    }
+    return moved;
+  }
+
+  std::size_t unacknowledged_bytes() {
+    if (!is_cut) std::erase_if(unacknowledged_, [&](auto& packet) { return packet.first <= now_; });
+    std::size_t bytes = 0;
+    for (const auto& packet : unacknowledged_) bytes += packet.second;
+    return bytes;
+  }
+
+  /// Of all that has arrived.
+  void acknowledge() {
+    for (auto& [due, bytes] : unacknowledged_) {
+      if (due - acknowledgement_delay <= now_ + latency) due = std::min(due, now_ + latency);
+    }
+  }
+
+  bool has_room() { return most_unacknowledged_bytes > unacknowledged_bytes(); }
+
+  Duration acknowledgement_delay{};
+  std::size_t most_unacknowledged_bytes = SIZE_MAX;
+  /// A write has been turned away, so its node is woken once there is room.
+  bool is_awaited = false;
+  /// Nothing arrives and nothing is acknowledged.
+  bool is_cut = false;
+  std::uint64_t lost_bytes = 0;
+  // Sums over all headers.
+  long blocks = 0;
+  long credit = 0;
+
+ private:
+  /// Returns how many bytes it has dealt with.
+  std::size_t overhear(std::span<const std::byte> bytes) {
+    if (payload_left_bytes_ > 0) {
+      const std::size_t skipped = std::min(payload_left_bytes_, bytes.size());
+      payload_left_bytes_ -= skipped;
+      return skipped;
+    }
+    header_.push_back(bytes.front());
+    if (header_.size() == frame_header_bytes) {
+      const FrameHeader header = header_of(std::exchange(header_, {}));
+      blocks += header.blocks;
+      credit += header.credit;
+      for (const std::uint32_t block_bytes : header.block_bytes) payload_left_bytes_ += block_bytes;
+    }
+    return 1;
+  }
+
+  const Time& now_;
+  std::deque<std::pair<Time, Bytes>> packets_;
+  std::deque<std::pair<Time, std::size_t>> unacknowledged_;
+  Bytes header_;
+  std::size_t payload_left_bytes_ = 0;
+};
+
+class MemoryStream final : public Stream {
+ public:
+  MemoryStream(Path& out, Path& in) : out_(out), in_(in) {}
+
+  std::size_t write(std::span<const std::span<std::byte>> parts) override {
+    std::size_t bytes = 0;
+    for (const std::span<std::byte> part : parts) {
+      out_.is_awaited = !out_.has_room();
+      if (out_.is_awaited) break;
+      out_.put(part);
+      bytes += part.size();
+    }
+    return bytes;
+  }
+  bool is_readable() const override { return in_.has_arrivals(); }
+  std::size_t read(std::span<const std::span<std::byte>> parts) override {
+    std::size_t bytes = 0;
+    for (const std::span<std::byte> room : parts) bytes += in_.take(room);
+    return bytes;
+  }
+  std::size_t unacknowledged_bytes() override { return out_.unacknowledged_bytes(); }
+  void acknowledge() override { in_.acknowledge(); }
+  std::uint64_t lost_bytes() override { return out_.lost_bytes; }
+
+ private:
+  Path& out_;
+  Path& in_;
+};
+
+/// One end of a link, with a program that sends numbered items on it and checks those that come.
+struct End {
+  /// Sends what there is room for, and ends the stream after the last item.
+  void push() {
+    while (pushed < to_push) {
+      const std::span<std::byte> room = link->reserve();
+      if (room.empty()) return;
+      std::size_t bytes = 0;
+      for (; bytes < room.size() && pushed < to_push; bytes += rig_item_bytes, ++pushed) {
+        std::memcpy(&room[bytes], &pushed, sizeof pushed);
+      }
+      link->send(bytes, pushed < to_push ? SendReason::full : final_reason);
+    }
+  }
+
+  void pull(Time now) {
+    while (now >= next_pull) {
+      const std::span<const std::byte> records = link->peek();
+      if (records.empty()) return;
+      for (std::size_t at = 0; at < records.size(); at += rig_item_bytes, ++pulled) {
+        ASSERT_EQ(std::memcmp(&records[at], &pulled, sizeof pulled), 0) << "item " << pulled;
+      }
+      link->release(records.size());
+      ++released_blocks;
+      longest_gap = std::max(longest_gap, now - std::min(std::exchange(pulled_at, now), now));
+      next_pull = now + time_per_block;
+    }
+  }
+
+  /// What this end has promised to find room for, beyond the first credit.
+  long granted_blocks() const { return out.credit - released_blocks; }
+
+  Path& out;
+  Path& in;
+  std::unique_ptr<Link> link;
+
+  std::uint64_t to_push = 0;
+  std::uint64_t pushed = 0;
+  SendReason final_reason = SendReason::last;
+
+  Time next_pull{};
+  Duration time_per_block{};
+  std::uint64_t pulled = 0;
+  int released_blocks = 0;
+  Time pulled_at = never;
+  Duration longest_gap{};
+};
+
+class Node {
+ public:
+  explicit Node(const Gateway::Settings& settings) : sizes(settings.sizes), gateway_(settings) {}
+
+  End& add_end(Path& out, Path& in) {
+    End& end = ends_.emplace_back(End{out, in});
+    end.link = gateway_.add_link(std::make_unique<MemoryStream>(out, in), {});
+    end.link->begin({1, rig_item_bytes, rig_item_bytes});
+    return end;
+  }
+
+  void wake() { deadline_ = {}; }
+
+  void take_turn_if_due(Time now) {
+    const auto stirs = [](const End& end) {
+      return end.in.has_arrivals() || (end.out.is_awaited && end.out.has_room());
+    };
+    if (is_paused || (now < deadline_ && std::ranges::none_of(ends_, stirs))) return;
+    const std::uint64_t activity_before = activity();
+    gateway_.set_time(now);
+    for (End& end : ends_) end.push();
+    deadline_ = gateway_.serve();
+    for (End& end : ends_) {
+      end.pull(now);
+      if (end.next_pull > now) deadline_ = std::min(deadline_, end.next_pull);
+    }
+    if (activity() != activity_before) wake();
+    check_bounds();
+  }
+
+  const GatewaySizes sizes;
+  bool is_paused = false;
+
+ private:
+  std::uint64_t activity() const {
+    std::uint64_t count = gateway_.activity();
+    for (const End& end : ends_) count += end.pushed + end.pulled;
+    return count;
+  }
+
+  void check_bounds() {
+    long granted = 0;
+    std::size_t unacknowledged_bytes = 0;
+    for (End& end : ends_) {
+      ASSERT_LE(end.out.blocks, sizes.first_credit + end.in.credit) << "it sent without credit";
+      ASSERT_LE(sizes.first_credit + end.granted_blocks(), sizes.link_credit());
+      granted += sizes.first_credit + end.granted_blocks();
+      unacknowledged_bytes += end.out.unacknowledged_bytes();
+    }
+    ASSERT_LE(granted, sizes.total_credit());
+    // A page for each link is allowed for frames without blocks.
+    ASSERT_LE(unacknowledged_bytes,
+              sizes.total_credit() * (sizes.block_bytes + frame_header_bytes) + sizes.links * 4096);
+  }
+
+  Gateway gateway_;
+  std::list<End> ends_;
+  Time deadline_{};
+};
+
+class Rig {
+ public:
+  struct Connection {
+    End& near;
+    End& far;
+  };
+
+  Node& add_node(const Gateway::Settings& settings) { return nodes_.emplace_back(settings); }
+
+  Connection connect(Node& near, Node& far) {
+    Path& there = paths_.emplace_back(now_);
+    Path& back = paths_.emplace_back(now_);
+    return {near.add_end(there, back), far.add_end(back, there)};
+  }
+
+  Time now() const { return now_; }
+
+  /// Starts with a turn for each node, since its program may have been given something to do.
+  [[nodiscard]] bool run_until(auto is_over, Duration limit) {
+    for (Node& node : nodes_) node.wake();
+    for (const Time end = now_ + limit; !is_over(); now_ += latency / 4) {
+      if (now_ >= end || testing::Test::HasFatalFailure()) return false;
+      for (Node& node : nodes_) node.take_turn_if_due(now_);
+    }
+    return true;
+  }
+
+  void run_for(Duration time) {
+    static_cast<void>(run_until([] { return false; }, time));
+  }
+
+ private:
+  Time now_{1h};
+  std::list<Path> paths_;
+  std::list<Node> nodes_;
+};
+
+}  // namespace relay::test

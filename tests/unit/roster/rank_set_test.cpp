@@ -1,0 +1,35 @@
+#include "roster/rank_set.hpp"
+
+#include <gmock/gmock.h>
+
+#include "../membership/jobs.hpp"
+
+namespace relay::test {
+namespace {
+
+TEST(RankSet, ListsItsRanksInOrderAcrossWords) {
+  const RankSet set = set_of({200, 0, 64, 63});
+  EXPECT_THAT(set.ranks(), testing::ElementsAre(0, 63, 64, 200));
+  EXPECT_EQ(set.count(), 4);
+  EXPECT_FALSE(set.contains(65));
+  EXPECT_FALSE(set.contains(5000));
+}
+
+TEST(RankSet, SaysWhetherItGrew) {
+  RankSet set = set_of({1, 70});
+  EXPECT_FALSE(set.insert(70));
+  EXPECT_FALSE(set.merge(set_of({1})));
+  EXPECT_TRUE(set.merge(set_of({1, 130})));
+}
+
+TEST(RankSet, MergesToTheSameInAnyOrder) {
+  EXPECT_EQ(set_of({3}) | set_of({300}), set_of({300}) | set_of({3}));
+}
+
+TEST(RankSet, FitsOnlyAJobThatHasItsHighestRank) {
+  EXPECT_TRUE(set_of({63}).fits(64));
+  EXPECT_FALSE(set_of({64}).fits(64));
+}
+
+}  // namespace
+}  // namespace relay::test
