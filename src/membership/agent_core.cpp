@@ -15,7 +15,7 @@ constexpr const char* excluded =
 constexpr Duration request_delay = 50ms;
 
 bool is_absent(const PeerStatus& status) {
-  return status.is_gone || status.is_unreachable;
+  return status.is_gone || status.is_unreachable();
 }
 
 }  // namespace

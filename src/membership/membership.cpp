@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/text.hpp"
+
 namespace relay {
 namespace {
 
@@ -30,6 +32,12 @@ bool are_alike(const Ruling& one, const Ruling& other) {
   return one.verdict.lost == other.verdict.lost &&
          one.verdict.cause.reason == other.verdict.cause.reason && !exceeds(one.done, other.done) &&
          !exceeds(other.done, one.done);
+}
+
+Cause silence_cause(Unreachable why) {
+  Cause cause{Reason::lost, "did not answer the network for the timeout"};
+  if (why != Unreachable::silent) cause.detail += concat(" (", describe(why), ")");
+  return cause;
 }
 
 }  // namespace
@@ -171,9 +179,8 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
     // This agent's clock may be far behind the other end's, if it was paused while their link died.
     const bool is_mutual = reports_[agent].unreachable.contains(self_) && !status.is_gone &&
                            !status.is_callable && now - time_to_confirm >= status.pending_since;
-    if ((status.is_unreachable || is_mutual) && complain_of(agent, now)) {
-      cause = {Reason::lost, "did not answer the network for the timeout"};
-    }
+    if ((status.is_unreachable() || is_mutual) && complain_of(agent, now))
+      cause = silence_cause(status.unreachable.value_or(Unreachable::silent));
     // Those that left are reported too, since their farewells may not have reached everyone.
     const bool has_left = reports_[agent].has_left;
     const bool is_news = status.is_gone && (!has_left || own_.cause) && own_.gone.insert(agent);
@@ -285,7 +292,7 @@ bool Membership::awaits_word_of_deaf_links() const {
     const std::optional<Cause>& cause = (agent == self_ ? own_ : reports_[agent]).cause;
     if (cause && (cause->reason == Reason::aborted || cause->reason == Reason::misuse))
       return false;
-    if (status_of(agent).is_unreachable) return false;
+    if (status_of(agent).is_unreachable()) return false;
   }
   return true;
 }
@@ -396,7 +403,7 @@ std::optional<Ruling> Membership::precedent() const {
 AgentSet Membership::accused_but_in_touch() const {
   AgentSet agents;
   for (const int agent : (timed_out_ - gone_ - given_up_ - left_).ranks()) {
-    if (!status_of(agent).is_unreachable && !status_of(agent).is_gone) agents.insert(agent);
+    if (!status_of(agent).is_unreachable() && !status_of(agent).is_gone) agents.insert(agent);
   }
   return agents;
 }

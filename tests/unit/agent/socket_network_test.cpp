@@ -135,7 +135,7 @@ class MeshOnLoopback : public testing::Test {
 
   void expect_unreachable_after_the_timeout() {
     const Time start = Clock::now();
-    ASSERT_TRUE(run_until([&] { return status.is_unreachable || status.is_gone; }));
+    ASSERT_TRUE(run_until([&] { return status.is_unreachable() || status.is_gone; }));
     EXPECT_FALSE(status.is_gone);
     EXPECT_GE(Clock::now() - start, soonest);
     EXPECT_LE(Clock::now() - start, timeout + 2s);
@@ -143,9 +143,9 @@ class MeshOnLoopback : public testing::Test {
 
   void expect_an_answer_for(Duration time) {
     const Time end = Clock::now() + time;
-    ASSERT_TRUE(
-        run_until([&] { return status.is_unreachable || status.is_gone || Clock::now() >= end; }));
-    EXPECT_FALSE(status.is_unreachable);
+    ASSERT_TRUE(run_until(
+        [&] { return status.is_unreachable() || status.is_gone || Clock::now() >= end; }));
+    EXPECT_FALSE(status.is_unreachable());
     EXPECT_FALSE(status.is_gone);
   }
 
@@ -174,9 +174,9 @@ TEST_F(MeshOnLoopback, APausedPeerStillAnswersThoughMessagesPileUp) {
   const wire::Bytes large = encode(Report{.cause = Cause{.detail = std::string(50'000, 'x')}});
   ASSERT_TRUE(run_until([&] {
     self.mesh.send(2, large, Clock::now());
-    return status.is_unreachable || Clock::now() >= end;
+    return status.is_unreachable() || Clock::now() >= end;
   }));
-  EXPECT_FALSE(status.is_unreachable);
+  EXPECT_FALSE(status.is_unreachable());
   is_peer_paused = false;
   EXPECT_TRUE(run_until([&] { return self.repeats_asked > 1; }));
 }
@@ -184,7 +184,7 @@ TEST_F(MeshOnLoopback, APausedPeerStillAnswersThoughMessagesPileUp) {
 TEST_F(MeshOnLoopback, AnOrderlyCloseShowsThatThePeerHasGone) {
   peer->network.die();
   peer.reset();
-  ASSERT_TRUE(run_until([&] { return status.is_unreachable || status.is_gone; }));
+  ASSERT_TRUE(run_until([&] { return status.is_unreachable() || status.is_gone; }));
   EXPECT_TRUE(status.is_gone);
 }
 
@@ -234,8 +234,8 @@ TEST_F(MeshOnLoopback, ADeafPeerThatRepeatsItselfDoesNotAnswer) {
   ASSERT_TRUE(run_until([&] { return self.reports_heard == 1; }));
   const Time cut_at = Clock::now();
   ASSERT_TRUE(
-      run_until([&] { return status.is_unreachable || status.answered_at > cut_at + 100ms; }));
-  EXPECT_TRUE(status.is_unreachable);
+      run_until([&] { return status.is_unreachable() || status.answered_at > cut_at + 100ms; }));
+  EXPECT_TRUE(status.is_unreachable());
 }
 
 TEST_F(MeshOnLoopback, ACutIsFoundAfterTheTimeout) {
@@ -266,7 +266,7 @@ TEST_F(MeshOnLoopback, AStrangerAtThePortDoesNotHideAnExit) {
   peer->network.die();
   peer.reset();
   const os::Socket stranger = os::Socket::listen(address).value();
-  ASSERT_TRUE(run_until([&] { return status.is_unreachable || status.is_gone; }));
+  ASSERT_TRUE(run_until([&] { return status.is_unreachable() || status.is_gone; }));
   EXPECT_TRUE(status.is_gone);
 }
 
@@ -318,8 +318,8 @@ TEST_F(MeshOnLoopback, APathThatPassesOnlyEmptyPacketsIsNoPause) {
   const Time start = Clock::now();
   self.mesh.send(2, encode(Report{}), start);
   ASSERT_TRUE(
-      run_until([&] { return status.is_unreachable || Clock::now() > start + 4 * timeout; }));
-  EXPECT_TRUE(status.is_unreachable);
+      run_until([&] { return status.is_unreachable() || Clock::now() > start + 4 * timeout; }));
+  EXPECT_TRUE(status.is_unreachable());
   EXPECT_GE(Clock::now() - start, timeout);
 }
 
@@ -348,11 +348,11 @@ TEST_F(MeshOnLoopback, AndIsFoundToBePausedByAWriteToTheOtherConnection) {
   deafen(sockets(End::dialled_to, peer->address.port));
   const Time start = Clock::now();
   ASSERT_TRUE(run_until(
-      [&] { return self.mesh.is_paused(2, start, Clock::now()) || status.is_unreachable; }));
-  EXPECT_FALSE(status.is_unreachable);
+      [&] { return self.mesh.is_paused(2, start, Clock::now()) || status.is_unreachable(); }));
+  EXPECT_FALSE(status.is_unreachable());
   is_peer_paused = false;
   EXPECT_TRUE(run_until([&] { return self.repeats_asked > 1; }));
-  EXPECT_FALSE(status.is_unreachable);
+  EXPECT_FALSE(status.is_unreachable());
 }
 
 TEST_F(MeshOnLoopback, ADeadPeerWhoseCloseIsLostDoesNotPassForPausedBesideAStranger) {
@@ -364,8 +364,8 @@ TEST_F(MeshOnLoopback, ADeadPeerWhoseCloseIsLostDoesNotPassForPausedBesideAStran
   const os::Socket stranger = os::Socket::listen(address).value();
   const Time start = Clock::now();
   ASSERT_TRUE(run_until(
-      [&] { return self.mesh.is_paused(2, start, Clock::now()) || status.is_unreachable; }));
-  EXPECT_TRUE(status.is_unreachable);
+      [&] { return self.mesh.is_paused(2, start, Clock::now()) || status.is_unreachable(); }));
+  EXPECT_TRUE(status.is_unreachable());
 }
 
 TEST_F(MeshOnLoopback, NorDoesOneThatHadNoRoomWhenItDied) {
@@ -382,9 +382,9 @@ TEST_F(MeshOnLoopback, NorDoesOneThatHadNoRoomWhenItDied) {
   peer.reset();
   const Time start = Clock::now();
   ASSERT_TRUE(run_until([&] {
-    return self.mesh.is_paused(2, start, Clock::now()) || status.is_unreachable || status.is_gone;
+    return self.mesh.is_paused(2, start, Clock::now()) || status.is_unreachable() || status.is_gone;
   }));
-  EXPECT_TRUE(status.is_unreachable || status.is_gone) << "it passes for paused";
+  EXPECT_TRUE(status.is_unreachable() || status.is_gone) << "it passes for paused";
 }
 
 TEST(Signing, APathThatPassesNoSignedCallLeavesThePlainOnes) {
@@ -398,7 +398,7 @@ TEST(Signing, APathThatPassesNoSignedCallLeavesThePlainOnes) {
   EXPECT_TRUE(test::eventually(poller, [&] {
     self.step();
     peer.step();
-    return status.is_connected || status.is_unreachable;
+    return status.is_connected || status.is_unreachable();
   }));
   EXPECT_TRUE(status.is_connected);
 }
@@ -467,7 +467,7 @@ TEST_F(SignedMesh, AndConnectionsThatAreDroppedInSilence) {
   bool is_accused = false;
   EXPECT_TRUE(run_until([&] {
     const PeerStatus& theirs = peer->mesh.status_of(1);
-    is_accused |= theirs.is_unreachable;
+    is_accused |= theirs.is_unreachable();
     return status.is_told && theirs.is_told && theirs.answered_at > Clock::now() - 1s;
   }));
   EXPECT_FALSE(is_accused);
@@ -515,7 +515,7 @@ TEST_F(SignedMesh, NorDoTheyUseUpTheKernelsTriesBeforeTheTimeout) {
 TEST_F(SignedMesh, AnOrderlyCloseShowsThatThePeerHasGone) {
   peer->network.die();
   peer.reset();
-  ASSERT_TRUE(run_until([&] { return status.is_unreachable || status.is_gone; }));
+  ASSERT_TRUE(run_until([&] { return status.is_unreachable() || status.is_gone; }));
   EXPECT_TRUE(status.is_gone);
 }
 

@@ -42,7 +42,7 @@ struct Pair {
     for (const Time start = now; now < start + span; now += 10ms) {
       at_each_step();
       step();
-      if (status.is_unreachable) return now - start;
+      if (status.is_unreachable()) return now - start;
     }
     return std::nullopt;
   }
@@ -300,7 +300,7 @@ TEST(Detector, NorIfTheCallsAreLostOrLeftToLie) {
 /// An agent whose one peer has a kernel that takes each signed call at once.
 struct SigningPair {
   void run_for(Duration span, bool passes_more_than_syn) {
-    for (const Time end = now + span; now < end && !status.is_unreachable; now += 10ms) {
+    for (const Time end = now + span; now < end && !status.is_unreachable(); now += 10ms) {
       mesh.step(wire::encode(PeerMessage{.body = Ping{}}), now);
       Line& call = network.signed_calls.back();
       if (call.state != connecting) continue;
@@ -329,9 +329,9 @@ TEST(Detector, ACutThatPassesOnlySynsIsFoundInTime) {
   SigningPair pair;
   pair.connect();
   pair.run_for(29s, false);
-  EXPECT_FALSE(pair.status.is_unreachable);
+  EXPECT_FALSE(pair.status.is_unreachable());
   pair.run_for(2600ms, false);
-  EXPECT_TRUE(pair.status.is_unreachable);
+  EXPECT_TRUE(pair.status.is_unreachable());
 }
 
 TEST(Detector, ASignedCallThatIsTakenOnWakingIsAnAnswer) {
@@ -339,7 +339,7 @@ TEST(Detector, ASignedCallThatIsTakenOnWakingIsAnAnswer) {
   pair.connect();
   pair.now += 100s;
   pair.run_for(5s, true);
-  EXPECT_FALSE(pair.status.is_unreachable);
+  EXPECT_FALSE(pair.status.is_unreachable());
 }
 
 TEST(Detector, TheFirstAnswerAfterACutThatStalledTheFirstSignedCallShowsNoPause) {

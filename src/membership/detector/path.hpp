@@ -1,0 +1,28 @@
+// The connections and calls between this agent and one peer, and what follows from them together.
+// The parts that judge the peer read this.
+#pragma once
+
+#include "membership/detector/dialer.hpp"
+#include "membership/detector/inbound.hpp"
+#include "membership/detector/outbound.hpp"
+#include "membership/detector/signing.hpp"
+
+namespace relay::detector {
+
+struct Path {
+  RoundTrips trips;
+  Inbound inbound;
+  Outbound outbound;
+  Dialer dialer;
+  Signing signing;
+  /// The end of this agent's last pause.
+  Time woken_at{};
+
+  const Timing& timing() const { return trips.timing(); }
+  /// Too soon after a pause of this agent for a new call to have been answered.
+  bool is_just_after_waking(Time time) const {
+    return time < woken_at + look_interval + trips.allowance();
+  }
+};
+
+}  // namespace relay::detector

@@ -1,0 +1,462 @@
+#include "membership/detector/peer.hpp"
+
+#include <utility>
+
+#include "membership/detector/own_message.hpp"
+
+namespace relay::detector {
+namespace {
+
+/// For so long after its last answer, a peer that has no room for a ping is probed once a second.
+constexpr Duration longest_probing = 10s;
+/// Last probes are further apart among many peers, which may all be silent at once.
+constexpr Duration time_per_probe = 2ms;
+/// On a fast network that passes signed packets, this spares the plain call.
+constexpr Duration head_start = 2ms;
+/// Among more, pings and their replies can keep the agents too busy to reply in time.
+constexpr std::size_t most_peers_to_ping_freely = 256;
+
+}  // namespace
+
+Peer::Peer(Context& context, AgentAddress address, Time now)
+    : context_(&context),
+      address_(std::move(address)),
+      status_{.answered_at = now},
+      path_{RoundTrips{context.timing}, Inbound{now}, {}, {}, Signing{}},
+      liveness_(now) {}
+
+void Peer::note_new_timeout() {
+  if (path_.signing.is_on() && path_.outbound.is_up())
+    path_.outbound.connection()->limit_back_off(path_.timing().longest_back_off());
+  path_.inbound.probe_as_usual(path_.timing());
+  path_.dialer.schedule({});
+  liveness_.note_new_timeout();
+  next_look_ = {};
+}
+
+void Peer::accept(std::unique_ptr<Connection> connection, Time now) {
+  // That one was overtaken by the signed call that has replaced it.
+  if (path_.inbound.is_up() && path_.inbound.connection()->is_signed() && !connection->is_signed())
+    return;
+  // One that was wrongly taken for gone has to be told what came of that.
+  if (close_check_.is_pending() && status_.is_gone) {
+    status_ = {.answered_at = now};
+    liveness_ = Liveness{now};
+  }
+  close_check_.disprove();
+  is_stirred_ = true;
+  path_.inbound.accept(std::move(connection), path_.timing(), now);
+  liveness_.note_inbound_connection();
+}
+
+void Peer::step(const wire::Bytes& ping, Duration pause, std::vector<Event>& events, Time now) {
+  if (!is_stirred_ && now < next_look_ && pause < own_pause) return context_->step_by(next_look_);
+  is_stirred_ = true;
+  read(pause, events, now);
+  if (status_.is_gone) return;
+  discount(pause, now);
+  read_replies(now);
+  review_calls(now);
+  try_signing(now);
+  if (path_.dialer.call().is_open()) take_over_call(now);
+  if (path_.outbound.has_room_again()) events.push_back({address_.id});
+  call_if_needed(now);
+  check_close(now);
+  if (status_.is_gone) return;
+  if (now >= next_look_) look(ping, now);
+  status_.is_connected = path_.inbound.is_up() && path_.outbound.is_up();
+  status_.is_held_up = roll_caller_.is_held_up();
+  status_.latency = path_.trips.latency();
+  is_stirred_ = !put_to_rest();
+  context_->step_by(next_look_);
+}
+
+void Peer::send(const wire::Bytes& message, Time now) {
+  if (!status_.is_gone && path_.outbound.admits_message()) write_news(message, now);
+}
+
+bool Peer::is_paused(Time since, Time now) {
+  if (status_.is_gone) return false;
+  if (!pause_probe_.covers(since)) {
+    pause_probe_.start(std::max(since, path_.inbound.heard_at()));
+    look_soon(now);
+  }
+  return pause_probe_.phase() == PauseProbe::Phase::paused;
+}
+
+void Peer::read(Duration pause, std::vector<Event>& events, Time now) {
+  Connection* const inbound = path_.inbound.connection();
+  if (inbound == nullptr) return;
+  bool is_gone = false;
+  const Time alive_at = path_.inbound.alive_at();
+  while (const auto bytes = inbound->receive()) {
+    if (auto message = wire::decode<PeerMessage>(*bytes))
+      is_gone |= hear(std::move(*message), events, now);
+  }
+  // It is left to the peer to hang up, or it might never see its farewell acknowledged.
+  const bool is_finished = inbound->state() == Connection::State::finished;
+  if (is_gone || (is_finished && inbound->is_signed())) {
+    status_ = {.is_gone = true};
+  } else if (is_finished && !status_.is_gone) {
+    close_check_.note_close(now);
+    path_.dialer.schedule(now);
+    // If it has gone and the close of the other connection was lost, this brings a reset.
+    if (path_.outbound.is_up()) write(own_message(Ping{}), now);
+  }
+  if (!is_closed(*inbound)) return;
+  if (pause >= own_pause) path_.inbound.backdate(alive_at, now);
+  // A leaver can't tell the reset of the other connection from a firewall's.
+  if (status_.is_gone && !is_finished && path_.outbound.is_up())
+    path_.outbound.connection()->send(own_message(FarewellHeard{}));
+  challenge_.note_end(is_finished, path_.trips, now);
+  path_.inbound.drop();
+  if (status_.is_gone) clear();
+  next_look_ = now;
+}
+
+bool Peer::hear(PeerMessage message, std::vector<Event>& events, Time now) {
+  path_.inbound.note_message(now);
+  pause_probe_.stop();
+  if (roll_caller_.note_message()) next_look_ = now;
+  if (const auto* const roll_call = std::get_if<RollCall>(&message.body)) {
+    roll_answerer_.hear(*roll_call, path_.timing(), now);
+    next_look_ = now;
+    message.body = Ping{};
+  }
+  if (std::holds_alternative<FarewellHeard>(message.body)) return context_->is_leaving;
+  const bool is_farewell = std::holds_alternative<Farewell>(message.body);
+  events.push_back({address_.id, std::move(message)});
+  return is_farewell;
+}
+
+void Peer::read_replies(Time now) {
+  Connection* const outbound = path_.outbound.connection();
+  if (outbound == nullptr) return;
+  while (const auto bytes = outbound->receive()) {
+    const auto message = wire::decode<PeerMessage>(*bytes);
+    const auto* const held_up = message ? std::get_if<HeldUp>(&message->body) : nullptr;
+    if (held_up == nullptr) continue;
+    roll_caller_.hear(*held_up, now);
+    pause_probe_.start(now);
+    status_.troubled_at = next_look_ = now;
+  }
+  if (!is_closed(*outbound)) return;
+  path_.outbound.drop();
+  next_look_ = now;
+  if (!close_check_.is_pending()) return;
+  close_check_.note_close(now);
+  path_.dialer.schedule(now);
+}
+
+void Peer::discount(Duration pause, Time now) {
+  path_.outbound.discount(pause, now);
+  if (pause < own_pause) return;
+  liveness_.discount(pause, path_, now);
+  roll_answerer_.note_own_pause();
+  status_.troubled_at = path_.woken_at = now;
+}
+
+void Peer::check_close(Time now) {
+  status_.has_closed = close_check_.have_both_closed(path_);
+  if (!close_check_.is_pending() ||
+      !close_check_.shows_an_exit(path_, signed_call(now) != nullptr, now))
+    return;
+  // If the close was forged after all, the peer will call again.
+  const CloseCheck close_check = close_check_;
+  const bool signs = path_.signing.is_on();
+  clear();
+  close_check_ = close_check;
+  path_.signing = Signing{signs};
+}
+
+void Peer::clear() {
+  *this = Peer{*context_, address_, Time{}};
+  status_.is_gone = true;
+}
+
+/// Whether only a packet or the next look can bring any change, and a packet would stir it.
+bool Peer::put_to_rest() {
+  return status_.is_connected && !may_come_to_sign() && path_.dialer.is_idle() &&
+         path_.outbound.is_settled() && !close_check_.is_pending() &&
+         path_.inbound.connection()->is_flushed() &&
+         path_.inbound.connection()->report_to(is_stirred_) &&
+         path_.outbound.connection()->report_to(is_stirred_);
+}
+
+void Peer::review_calls(Time now) {
+  Dialer& dialer = path_.dialer;
+  if (dialer.collect_answers(path_.trips, path_.woken_at, now)) next_look_ = now;
+  dialer.give_up_if_unanswered(path_.trips, seen_at(), liveness_.is_urgent(), now);
+  const Call& call = dialer.call();
+  if (!call.is_ringing() || now < next_look_) return;
+
+  // A call that is taken at its address, and word from it after that, are an answer between them.
+  // But last words may be late in coming, and a stranger may have the port by then.
+  const std::optional<Time> answer = call.connection->last_answer(now);
+  const Time heard_at = path_.inbound.heard_at();
+  if (path_.outbound.is_up() && heard_at > call.made_at && !close_check_.is_pending())
+    liveness_.note_answer(std::min(answer.value_or(call.made_at), heard_at));
+  // If the peer is running, the handshake has lost a packet, and may be seconds in trying again.
+  const Time overdue_at = call.made_at + 2 * path_.trips.allowance();
+  const bool has_stalled = liveness_.is_urgent()
+                               ? now >= overdue_at && heard_at >= liveness_.silent_since()
+                               : heard_at >= overdue_at && !needs_call(now);
+  if (path_.outbound.is_up() && has_stalled) return dialer.hang_up();
+  dialer.give_up_if_dropped(path_.trips, answer, path_.signing.is_on(), now);
+}
+
+void Peer::try_signing(Time now) {
+  if (!may_come_to_sign()) return;
+  Signing& signing = path_.signing;
+  SigningScouts& scouts = context_->scouts;
+  if (context_->is_leaving && !needs_call(now)) return signing.drop_trial();
+  // The kernel is not asked at each step, since every message from any peer brings one.
+  if (auto call = signing.follow_trial(scouts, path_.trips, path_.woken_at, now >= next_look_, now))
+    return path_.dialer.adopt(std::move(*call));
+  if (!signing.is_trial_due(now)) return;
+  const bool is_new = signing.is_untried() && path_.dialer.call().made_at == Time{};
+  // A peer whose connection has failed can't wait for its turn.
+  const bool may_try = scouts.has_answer() ||
+                       (path_.outbound.moved_at() != Time{} && needs_call(now)) ||
+                       scouts.take_turn(now);
+  if (is_new && (may_try || path_.dialer.next_call() == Time{})) {
+    path_.dialer.schedule(now + head_start);
+    context_->step_by(now + head_start);
+  }
+  if (may_try) signing.start_trial(context_->network.dial_signed(address_), path_.timing(), now);
+}
+
+void Peer::take_over_call(Time now) {
+  Call& call = path_.dialer.call();
+  path_.outbound.open(std::move(call.connection), now);
+  // A new call is no way round the back-off if a paused peer's queue is full.
+  if (path_.signing.is_on())
+    path_.outbound.connection()->limit_back_off(path_.timing().longest_back_off());
+  close_check_.note_open(call.made_at);
+  liveness_.note_answer(now);
+  status_.answered_at = std::max(status_.answered_at, call.made_at);
+  status_.troubled_at = next_look_ = now;
+  write_news(wire::encode(context_->self), now);
+}
+
+void Peer::call_if_needed(Time now) {
+  if (!path_.dialer.may_dial(now) || !needs_call(now)) return;
+  if (path_.signing.awaits_trial(context_->scouts, path_.trips, now)) return;
+  // The answer may have come since the last look.
+  note_answers(now);
+  if (!needs_call(now)) return;
+  Network& network = context_->network;
+  path_.dialer.dial(path_.signing.is_on() ? network.dial_signed(address_) : network.dial(address_),
+                    path_.trips, now);
+}
+
+bool Peer::may_come_to_sign() const {
+  return !path_.signing.is_on() && address_.signed_port != 0 && context_->self.signed_port != 0;
+}
+
+/// After a cut, TCP may wait as long again before it retries. A new connection is quicker, and is
+/// made as soon as there is a sign that the cut is over.
+bool Peer::needs_call(Time now) const {
+  const Outbound& outbound = path_.outbound;
+  if (!outbound.is_up() || close_check_.is_deaf(path_, now)) return true;
+  // After a pause there may be no time left to wait for a ping.
+  if (path_.signing.is_on() && !outbound.is_all_acknowledged() &&
+      now >= liveness_.silent_since() + path_.timing().timeout * 3 / 4)
+    return true;
+  const Duration round_trip = path_.trips.allowance();
+  return std::max(now - std::max<Duration>(path_.timing().keepalive, round_trip),
+                  seen_at() - 2 * round_trip) >= outbound.unacknowledged_since();
+}
+
+const Call* Peer::signed_call(Time now) const {
+  const bool signs = path_.signing.is_on();
+  const Call& call = signs ? path_.dialer.call() : path_.signing.trial();
+  return call.is_ringing() && (signs || needs_call(now)) ? &call : nullptr;
+}
+
+/// Its kernel answers on both connections, and only a peer that is not reading explains the rest.
+bool Peer::has_no_room(Time now) const {
+  const Outbound& outbound = path_.outbound;
+  // The kernel's tries may be minutes apart, so the last says little of a peer that has run since.
+  return outbound.is_up() && needs_call(now) &&
+         path_.inbound.heard_at() - path_.trips.allowance() <=
+             std::max(outbound.moved_at(), outbound.unacknowledged_since()) &&
+         outbound.connection()->has_no_room();
+}
+
+void Peer::look(const wire::Bytes& ping, Time now) {
+  const Timing& timing = path_.timing();
+  const Outbound& outbound = path_.outbound;
+  note_answers(now);
+  const Time overdue_at = status_.answered_at + timing.keepalive + timing.grace();
+  update_callable(overdue_at, now);
+  // Keepalive is tried only once, but TCP retries a ping. A short timeout can't wait for keepalive,
+  // and still leave time for a lossy network's tries.
+  const Time ping_at = std::min(overdue_at, status_.answered_at + timing.timeout / 4);
+  const bool awaits_probe = ping_if_due(ping, ping_at, now);
+
+  // A paused peer may have no room for more, and is not late while its kernel answers.
+  const Duration allowance = path_.trips.allowance();
+  status_.is_late = (!outbound.is_up() || now - allowance >= outbound.unacknowledged_since()) &&
+                    (!status_.is_jammed || now >= overdue_at + path_.trips.latency());
+  if ((!outbound.is_up() && !status_.is_jammed) ||
+      (status_.is_late && now >= overdue_at + allowance))
+    status_.troubled_at = now;
+  probe_for_a_pause(now);
+  status_.is_told = outbound.is_told();
+  status_.pending_since = status_.is_jammed ? never : outbound.unacknowledged_since();
+  judge(now);
+  roll_answerer_.answer_if_held_up(path_, status_, now);
+
+  if (awaits_probe) {
+    next_look_ = rounded_up(now + look_interval, look_interval);
+  } else if (status_.is_told && outbound.is_all_acknowledged() &&
+             pause_probe_.phase() != PauseProbe::Phase::asking) {
+    next_look_ = rounded_up(ping_at, std::min(timing.grace(), timing.timeout / 16));
+  } else {
+    next_look_ = rounded_up(now + 1ns, status_.is_unreachable() ? timing.grace() : look_interval);
+  }
+}
+
+void Peer::note_answers(Time now) {
+  if (const auto waiting_since = path_.outbound.collect_acknowledgements(now))
+    note_acknowledgement(*waiting_since, now);
+  if (const auto answer = path_.inbound.last_answer(now)) {
+    status_.answered_at = std::max(status_.answered_at, *answer);
+    path_.inbound.note_answer(*answer);
+  }
+  if (const Call* const call = signed_call(now)) {
+    // A cut may pass each SYN and nothing else. But after a pause there is no time to find out.
+    const Time taken_at = path_.is_just_after_waking(call->made_at) ? call->made_at : Time{};
+    status_.answered_at =
+        std::max(status_.answered_at, call->connection->last_answer(now).value_or(taken_at));
+  }
+}
+
+void Peer::note_acknowledgement(Time waiting_since, Time now) {
+  Outbound& outbound = path_.outbound;
+  const Time written_at = outbound.received_at();
+  if (now - waiting_since > 2 * (path_.trips.latency() + fast_round_trip))
+    status_.troubled_at = now;
+  // There is no telling when in a pause the answer came. And a cut that held up both a call and a
+  // write must not pass for a slow network.
+  const Call& call = path_.dialer.call();
+  const bool is_same_delay = call.is_ringing() && call.taken_at > written_at;
+  if (written_at >= path_.woken_at && !is_same_delay)
+    path_.trips.note(now - std::max(written_at, waiting_since));
+  outbound.set_backed_off(outbound.connection()->keeps_back_off() &&
+                          path_.inbound.heard_at() < written_at &&
+                          now - written_at > path_.trips.allowance() &&
+                          context_->peer_count <= most_peers_to_ping_freely);
+  status_.answered_at = std::max(status_.answered_at, written_at);
+  liveness_.note_callable(now);
+  roll_answerer_.note_delivery();
+}
+
+void Peer::update_callable(Time overdue_at, Time now) {
+  const bool is_stalled = needs_call(now);
+  if (is_stalled) {
+    data_check_.try_calls(
+        path_, [&] { return has_no_room(now); }, now);
+  } else {
+    data_check_ = {};
+  }
+  // Once the connection has broken, what takes a plain call may be a stranger.
+  const bool is_ringing =
+      signed_call(now) != nullptr || (path_.outbound.is_up() && path_.dialer.call().is_ringing());
+  status_.is_jammed = (is_ringing && !data_check_.has_failed()) ||
+                      (now < overdue_at + path_.trips.latency() && has_no_room(now));
+  status_.is_callable = !is_stalled || status_.is_jammed;
+  if (status_.is_jammed) {
+    liveness_.note_callable(now);
+    roll_answerer_.note_delivery();
+  } else if (status_.is_callable) {
+    // A long timeout puts off the next call, but must not put off the news. Nor may a kernel that
+    // answers again after a cut, for an agent that has died in it.
+    const Time answered_at = std::max(liveness_.silent_since(), status_.answered_at);
+    liveness_.note_callable(
+        std::min({now - 1s, path_.outbound.unacknowledged_since(), answered_at}) + 1s);
+  }
+}
+
+bool Peer::ping_if_due(const wire::Bytes& ping, Time ping_at, Time now) {
+  const Timing& timing = path_.timing();
+  const Outbound& outbound = path_.outbound;
+  const bool was_probed = path_.inbound.end_early_probe(liveness_.is_urgent(), timing);
+  if (!was_probed && now >= ping_at && context_->peer_count > most_peers_to_ping_freely &&
+      outbound.is_all_acknowledged() && path_.inbound.probe_early(timing, now))
+    return true;
+  if (!outbound.is_clear()) return false;
+
+  // If only this agent's own connection has worked lately, the peer's may have died.
+  const bool is_one_way =
+      status_.answered_at >= path_.inbound.alive_at() + timing.keepalive + timing.grace();
+  // Keepalive does not show that a slow network has recovered.
+  const bool may_be_faster =
+      path_.trips.time_to_mend() > 0s && now >= outbound.received_at() + timing.timeout / 2;
+  // The answer to a probe can be recorded and sent again, signed or not. That to a ping can't.
+  const bool may_be_replayed = path_.signing.is_on() && now >= outbound.moved_at() + timing.timeout;
+  if (is_one_way && (now >= ping_at || now >= roll_caller_.called_at() + timing.keepalive)) {
+    call_the_roll(now);
+  } else if (now >= ping_at || may_be_faster || may_be_replayed || outbound.is_backed_off()) {
+    write(ping, now);
+  }
+  return false;
+}
+
+void Peer::probe_for_a_pause(Time now) {
+  pause_probe_.discount_trouble(status_.troubled_at);
+  if (pause_probe_.phase() != PauseProbe::Phase::asking) return;
+  const bool may_be_dead = status_.is_jammed && path_.outbound.is_up() &&
+                           signed_call(now) == nullptr && !challenge_.is_passed(path_, now);
+  if (may_be_dead) challenge_.make_if_due(path_, now);
+  pause_probe_.weigh(path_, status_, may_be_dead, now);
+  if (pause_probe_.phase() == PauseProbe::Phase::paused) {
+    roll_caller_.note_pause();
+  } else if (path_.outbound.is_clear() &&
+             now >= pause_probe_.next_question(roll_caller_.called_at())) {
+    call_the_roll(now);
+  }
+}
+
+void Peer::judge(Time now) {
+  status_.unreachable = liveness_.judge({.path = path_,
+                                         .status = status_,
+                                         .roll_caller = roll_caller_,
+                                         .roll_answerer = roll_answerer_,
+                                         .is_signed_call_ringing = signed_call(now) != nullptr,
+                                         .takes_no_data = data_check_.has_failed(),
+                                         .has_failed_challenge = challenge_.is_failed(path_, now)},
+                                        now);
+  // One that has no room for a ping can show only by a probe that it is paused, and not cut off.
+  const bool needs_probes = pause_probe_.phase() != PauseProbe::Phase::idle && status_.is_jammed &&
+                            now < status_.answered_at + longest_probing;
+  path_.inbound.probe_often(liveness_.is_urgent() || needs_probes, path_.timing());
+  const Duration interval = static_cast<int>(context_->peer_count) * time_per_probe;
+  if (!liveness_.is_last_chance() || !path_.inbound.probe_now(interval, now)) return;
+  if (path_.dialer.call().is_ringing()) path_.dialer.call().connection->probe_now();
+}
+
+void Peer::call_the_roll(Time now) {
+  write(own_message(roll_caller_.call(path_.inbound, now)), now);
+}
+
+void Peer::write(const wire::Bytes& message, Time now) {
+  path_.outbound.write(message, status_.answered_at, now);
+  is_stirred_ = true;
+  look_soon(now);
+}
+
+void Peer::write_news(const wire::Bytes& message, Time now) {
+  write(message, now);
+  path_.outbound.mark_as_news();
+  status_.is_told = false;
+}
+
+void Peer::look_soon(Time now) {
+  const Time look_at = rounded_up(now + 1ns, look_interval);
+  next_look_ = std::min(next_look_, look_at);
+  context_->step_by(look_at);
+}
+
+}  // namespace relay::detector

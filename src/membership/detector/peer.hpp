@@ -1,0 +1,106 @@
+// One peer of the mesh. This passes events between the parts that each keep some of its state, and
+// sums them up in a PeerStatus.
+#pragma once
+
+#include <vector>
+
+#include "membership/detector/challenge.hpp"
+#include "membership/detector/close_check.hpp"
+#include "membership/detector/data_check.hpp"
+#include "membership/detector/liveness.hpp"
+#include "membership/detector/pause_probe.hpp"
+
+namespace relay::detector {
+
+struct Event {
+  AgentId peer = 0;
+  /// Nothing means that earlier messages to the peer may have been lost, and must be sent again.
+  std::optional<PeerMessage> message;
+};
+
+/// What all the peers of one agent share.
+struct Context {
+  Network& network;
+  AgentAddress self;
+  Timing timing;
+  SigningScouts scouts;
+  std::size_t peer_count = 0;
+  bool is_leaving = false;
+  /// When the next step is due.
+  Time deadline = never;
+
+  void step_by(Time time) { deadline = std::min(deadline, time); }
+};
+
+class Peer {
+ public:
+  /// `context` must outlive this.
+  Peer(Context& context, AgentAddress address, Time now);
+
+  const AgentAddress& address() const { return address_; }
+  const PeerStatus& status() const { return status_; }
+  /// It has said farewell, and has yet to hang up.
+  bool is_leaving() const { return status_.is_gone && path_.inbound.is_up(); }
+
+  void note_new_timeout();
+  void accept(std::unique_ptr<Connection> connection, Time now);
+  /// This step is late by `pause`.
+  void step(const wire::Bytes& ping, Duration pause, std::vector<Event>& events, Time now);
+  void send(const wire::Bytes& message, Time now);
+  /// As Mesh::is_paused().
+  bool is_paused(Time since, Time now);
+
+ private:
+  void read(Duration pause, std::vector<Event>& events, Time now);
+  /// Returns whether the peer has gone by that.
+  bool hear(PeerMessage message, std::vector<Event>& events, Time now);
+  void read_replies(Time now);
+  void discount(Duration pause, Time now);
+  void check_close(Time now);
+  /// Forgets all but the address, for a peer that has gone.
+  void clear();
+  bool put_to_rest();
+
+  void review_calls(Time now);
+  void try_signing(Time now);
+  void take_over_call(Time now);
+  void call_if_needed(Time now);
+  bool may_come_to_sign() const;
+  bool needs_call(Time now) const;
+  /// The signed call that is waiting with the peer's kernel, if any.
+  const Call* signed_call(Time now) const;
+  bool has_no_room(Time now) const;
+  Time seen_at() const { return std::max(path_.inbound.heard_at(), status_.answered_at); }
+
+  void look(const wire::Bytes& ping, Time now);
+  void note_answers(Time now);
+  void note_acknowledgement(Time waiting_since, Time now);
+  void update_callable(Time overdue_at, Time now);
+  /// Returns whether a probe has been brought forward instead.
+  bool ping_if_due(const wire::Bytes& ping, Time ping_at, Time now);
+  void probe_for_a_pause(Time now);
+  void judge(Time now);
+
+  void call_the_roll(Time now);
+  void write(const wire::Bytes& message, Time now);
+  void write_news(const wire::Bytes& message, Time now);
+  void look_soon(Time now);
+
+  /// Without this, a step has nothing to do for the peer before `next_look_`. Any message brings a
+  /// step, and among a thousand peers most of the agent's time would go into visiting them.
+  bool is_stirred_ = true;
+  Time next_look_{};
+  Context* context_;
+  AgentAddress address_;
+  PeerStatus status_;
+  Path path_;
+  Liveness liveness_;
+  CloseCheck close_check_;
+  DataCheck data_check_;
+  PauseProbe pause_probe_;
+  Challenge challenge_;
+  RollCaller roll_caller_;
+  RollAnswerer roll_answerer_;
+};
+
+}  // namespace relay::detector
