@@ -21,9 +21,10 @@ bool is_absent(const PeerStatus& status) {
 }  // namespace
 
 AgentCore::AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts,
-                     QueueGauge is_queue_full)
+                     QueueGauge is_queue_full, int most_to_broadcast)
     : mesh_(network, std::move(self), timeouts.timeout),
       timeouts_(timeouts),
+      most_to_broadcast_(most_to_broadcast),
       is_queue_full_(std::move(is_queue_full)) {}
 
 void AgentCore::connect_to(const std::vector<AgentAddress>& agents, Time now) {
@@ -424,7 +425,7 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
   rivals_.clear();
 
   if (electorate_->number_of(mesh_.self().id)) {
-    membership_.emplace(*roster_, *electorate_, mesh_);
+    membership_.emplace(*roster_, *electorate_, mesh_, most_to_broadcast_);
     pauses_.emplace(*roster_, *membership_, timeouts_);
     admit(ranks);
     for (const AgentId id : dead) {

@@ -38,7 +38,8 @@ class AgentCore {
   using QueueGauge = std::function<bool(const Member&)>;
 
   AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts,
-            QueueGauge is_queue_full = {});
+            QueueGauge is_queue_full = {},
+            int most_to_broadcast = Membership::default_most_to_broadcast);
 
   /// The others' addresses are known before the roster is. Only a whole mesh may form a job, or an
   /// agent that was paused before it could be called would pass for unreachable.
@@ -180,6 +181,7 @@ class AgentCore {
   bool has_told_ruling_ = false;
   bool has_judged_links_ = false;
 
+  int most_to_broadcast_;
   QueueGauge is_queue_full_;
   /// The processes that wait to hear of each rank's queue, and what other agents have asked.
   std::map<Rank, std::set<std::uint64_t>> queue_askers_;

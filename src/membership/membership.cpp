@@ -20,7 +20,7 @@ constexpr Duration time_to_confirm = 1500ms;
 constexpr Duration time_to_decide = 1500ms;
 /// The same for an agent without a quorum, whose news is due 2 s after the timeout.
 constexpr Duration time_for_the_other_side = 1s;
-/// A report goes to everyone, so changes are gathered for this long.
+/// A report reaches everyone, so changes are gathered for this long.
 constexpr Duration report_interval = 50ms;
 
 bool exceeds(const EpochByConveyor& epochs, EpochByConveyor floor) {
@@ -42,20 +42,21 @@ Cause silence_cause(Unreachable why) {
 
 }  // namespace
 
-Membership::Membership(const Roster& roster, const Electorate& electorate, Mesh& mesh)
+Membership::Membership(const Roster& roster, const Electorate& electorate, Mesh& mesh,
+                       int most_to_broadcast)
     : roster_(roster),
       mesh_(mesh),
       electorate_(electorate),
-      self_(electorate_.number_of(mesh.self().id).value()),
+      colleagues_(roster, electorate, mesh),
+      self_(colleagues_.self()),
       reports_(electorate_.size()),
       heard_at_(electorate_.size()),
+      forwarder_(colleagues_, reports_),
+      sender_(colleagues_, forwarder_, reports_[self_]),
       staying_(electorate.everyone()),
       judging_(self_),
       regrouping_(self_) {
-  static constexpr PeerStatus own_status{.answered_at = never, .is_connected = true};
-  for (int agent = 0; agent < electorate_.size(); ++agent) {
-    statuses_.push_back(agent == self_ ? &own_status : &mesh.status_of(electorate_.id_of(agent)));
-  }
+  if (electorate_.size() <= most_to_broadcast) sender_.turn_to_broadcast({});
 }
 
 void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
@@ -63,6 +64,14 @@ void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
   heard_at_[from] = now;
   if (const auto* const report = std::get_if<Report>(&message)) {
     if (is_well_formed(*report) && !report->has_left) merge(from, *report, now);
+  } else if (const auto* const submission = std::get_if<Submission>(&message)) {
+    if (!is_well_formed(submission->report) || submission->report.has_left) return;
+    merge(from, submission->report, now);
+    forwarder_.take(from);
+  } else if (const auto* const digest = std::get_if<Digest>(&message)) {
+    hear_digest(from, *digest, now);
+  } else if (const auto* const receipt = std::get_if<Receipt>(&message)) {
+    if (receipt->missed.fits(electorate_.size())) sender_.hear(from, *receipt, now);
   } else if (const auto* const farewell = std::get_if<Farewell>(&message)) {
     const auto is_sound = [&](const auto& vote) {
       return !vote.value || is_well_formed(*vote.value);
@@ -85,6 +94,18 @@ void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
                         reports_[from].unreachable.contains(self_);
   if (vote != nullptr && vote->value && is_apart && is_secession(from, *vote->value)) return;
   hear_about(regrouping_, from, message, now);
+}
+
+void Membership::hear_digest(int from, const Digest& digest, Time now) {
+  sender_.note_leader(from, now);
+  for (const auto& [authors, report] : digest.entries) {
+    if (!authors.fits(electorate_.size()) || !is_well_formed(report) || report.has_left) continue;
+    for (const int author : authors.ranks()) {
+      if (author == self_ || report.version <= reports_[author].version) continue;
+      heard_at_[author] = now;
+      merge(author, report, now);
+    }
+  }
 }
 
 bool Membership::is_secession(int from, const Succession& succession) const {
@@ -148,22 +169,16 @@ void Membership::repeat_to(int agent, Time now) {
     if (paxos.proposal()) send(agent, *paxos.proposal(), now);
     if (paxos.vote().promised.round > 0) send(agent, paxos.vote(), now);
   };
-  if (reports_[self_].version > 0) send(agent, reports_[self_], now);
+  sender_.repeat_to(agent, now);
+  forwarder_.repeat_to(agent, now);
   repeat(judging_);
   repeat(regrouping_);
 }
 
-void Membership::send(int agent, PeerMessage::Body message, Time now) {
-  const PeerMessage whole{roster_.id, roster_.generation, std::move(message)};
-  mesh_.send(electorate_.id_of(agent), wire::encode(whole), now);
-}
-
 void Membership::broadcast(PeerMessage::Body message, Time now) {
-  const wire::Bytes bytes =
-      wire::encode(PeerMessage{roster_.id, roster_.generation, std::move(message)});
-  for (int agent = 0; agent < electorate_.size(); ++agent) {
-    mesh_.send(electorate_.id_of(agent), bytes, now);
-  }
+  // Nobody is to vote before it has heard of the alarm, and has reported in its turn.
+  sender_.share_with(electorate_.everyone(), now);
+  colleagues_.send(electorate_.everyone(), std::move(message), now);
 }
 
 bool Membership::complain_of(int agent, Time now) {
@@ -228,16 +243,23 @@ void Membership::step(const Wishes& wishes, Time now) {
     alarmed_at_ = std::min(alarmed_at_, now);
     update_doubts(now);
   }
-  // A leader must have all that this agent knows by the time that it has its vote.
+  // A proposer must have all that this agent knows by the time that it has its vote.
   if (!votes_.empty()) published_at_ = {};
   publish(now);
-  for (auto& [leader, vote] : std::exchange(votes_, {})) send(leader, std::move(vote), now);
-  if (!own_.cause) return;
-  seek_ruling(now);
-  if (!told_) return;
-  let_the_named_leave(now);
-  seek_succession(wishes, now);
-  publish(now);
+  for (auto& [proposer, vote] : std::exchange(votes_, {})) {
+    AgentSet to;
+    to.insert(proposer);
+    sender_.share_with(to, now);
+    send(proposer, std::move(vote), now);
+  }
+  if (own_.cause) seek_ruling(now);
+  if (own_.cause && told_) {
+    let_the_named_leave(now);
+    seek_succession(wishes, now);
+    publish(now);
+  }
+  sender_.step(now);
+  if (const auto receipt = forwarder_.step(now)) sender_.hear(self_, *receipt, now);
 }
 
 void Membership::update_doubts(Time now) {
@@ -278,9 +300,15 @@ void Membership::update_doubts(Time now) {
   if (!own_.has_doubts) {
     own_.unreachable = timed_out_;
   } else if (has_come(std::max(reminded_at_, published_at_) + reminder_interval(), now)) {
-    reminded_at_ = now;
-    broadcast(Pong{}, now);
+    remind_of_doubts(now);
   }
+}
+
+void Membership::remind_of_doubts(Time now) {
+  reminded_at_ = now;
+  if (sender_.is_broadcasting()) return broadcast(Pong{}, now);
+  // A leader passes on only reports, and this makes the same one new.
+  own_.version = reports_[self_].version + 1;
 }
 
 /// Deaf links are complained of together, or the first alone would cost its healthy end. But other
@@ -308,13 +336,20 @@ bool Membership::awaits_word_of_a_dead_link() const {
 
 void Membership::publish(Time now) {
   const Report& sent = reports_[self_];
-  if (own_ == sent || !has_come(published_at_ + report_interval, now)) return;
-  published_at_ = now;
-  ++own_.version;
-  merge(self_, own_, now);
-  broadcast(own_, now);
-  // The report is evidence too, which may call for another.
-  deadline_ = std::min(deadline_, now + report_interval);
+  if (own_ != sent && has_come(published_at_ + report_interval, now)) {
+    published_at_ = now;
+    own_.version = sent.version + 1;
+    merge(self_, own_, now);
+    sender_.publish(now);
+    // The report is evidence too, which may call for another.
+    deadline_ = std::min(deadline_, now + report_interval);
+  }
+  if (!sender_.is_broadcasting() && needs_broadcast()) sender_.turn_to_broadcast(now);
+}
+
+bool Membership::needs_broadcast() const {
+  return !accused_.empty() || !timed_out_.empty() ||
+         !electorate_.is_quorum(electorate_.everyone() - gone_ - given_up_, left_);
 }
 
 bool Membership::has_settled(Time now) {
@@ -338,9 +373,10 @@ bool Membership::has_settled(Time now) {
   // will know within the timeout, unless it has been paused, and may yet clear itself or another.
   // But its pauses stop its clock, which must not keep the others from naming whom they accuse.
   const Time cleared_by = accused_.empty() ? never : accused_at_ + time_to_clear + 2 * latency();
-  const Duration patience = 3 * reminder_interval() + 2 * latency();
+  const Duration patience = 3 * reminder_interval() + 2 * latency() + sender_.longest_detour();
   return std::ranges::all_of((electorate_.everyone() - timed_out_ - gone_).ranks(), [&](int agent) {
-    return (status_of(agent).answered_at >= alarmed_at_ || !staying().contains(agent)) &&
+    return (status_of(agent).answered_at >= alarmed_at_ || sender_.has_answered_a_leader(agent) ||
+            !staying().contains(agent)) &&
            (!reports_[agent].has_doubts ||
             (reports_[agent].doubts_only_the_accused && !accused_.contains(agent) &&
              has_come(cleared_by, now)) ||
@@ -463,12 +499,6 @@ bool Membership::are_paused(const AgentSet& agents, Time since, Time now) {
     if (agent != self_) are_all &= is_paused(agent, since, now);
   }
   return are_all;
-}
-
-Duration Membership::latency() const {
-  Duration most{};
-  for (const int agent : staying().ranks()) most = std::max(most, status_of(agent).latency);
-  return most;
 }
 
 bool Membership::have_answered(const AgentSet& agents, Time since) const {

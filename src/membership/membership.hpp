@@ -1,7 +1,8 @@
 // One generation, as one agent sees it: who is lost, how the epochs ended, and who forms the next.
 // No I/O: reports and votes go in, messages and decisions come out, and time is an argument.
 //
-// At an alarm, each agent halts its processes' ledgers and reports to all the others. Once the
+// At an alarm, each agent halts its processes' ledgers and reports to all the others, in a large
+// job through a leader (report_sender.hpp). Once the
 // reports have held still for a moment, a pure function of them gives a ruling (blame.hpp), the
 // lowest agent that has reported proposes it, and Paxos fixes it. Once every agent that stays is
 // ready, a second instance fixes the succession.
@@ -12,7 +13,7 @@
 #pragma once
 
 #include "membership/blame.hpp"
-#include "membership/mesh.hpp"
+#include "membership/report_sender.hpp"
 
 namespace relay {
 
@@ -20,14 +21,21 @@ class Membership {
  public:
   /// Losses that strike together are noticed a little apart, and should make one list.
   static constexpr Duration settling_time = 300ms;
+  /// Among so many agents or fewer, all reports go straight to all: that is two hops quicker, and
+  /// a round of them is under a thousand messages. See journal/111-reports-through-a-leader.md.
+  static constexpr int default_most_to_broadcast = 32;
 
   /// The references must outlive it, this agent must have members, and the others must be in the
   /// mesh.
-  Membership(const Roster& roster, const Electorate& electorate, Mesh& mesh);
+  Membership(const Roster& roster, const Electorate& electorate, Mesh& mesh,
+             int most_to_broadcast = default_most_to_broadcast);
+  /// Its parts point into it.
+  Membership(const Membership&) = delete;
+  Membership& operator=(const Membership&) = delete;
 
   const Electorate& electorate() const { return electorate_; }
   int self() const { return self_; }
-  const PeerStatus& status_of(int agent) const { return *statuses_[agent]; }
+  const PeerStatus& status_of(int agent) const { return colleagues_.status_of(agent); }
 
   /// For the agent to add what it knows of its own processes. step() sends what has changed.
   Report& own_report() { return own_; }
@@ -38,7 +46,9 @@ class Membership {
   bool is_secession(int from, const Succession& succession) const;
   /// Sends that agent everything that it may have missed.
   void repeat_to(int agent, Time now);
-  void send(int agent, PeerMessage::Body message, Time now);
+  void send(int agent, PeerMessage::Body message, Time now) {
+    colleagues_.send(agent, std::move(message), now);
+  }
   /// A connection with that agent or its processes has had no answer for the timeout. Returns
   /// whether that is news.
   bool complain_of(int agent, Time now);
@@ -67,7 +77,7 @@ class Membership {
     RegroupNews news;
   };
   void step(const Wishes& wishes, Time now);
-  Time deadline() const { return deadline_; }
+  Time deadline() const { return std::min({deadline_, sender_.deadline(), forwarder_.deadline()}); }
   /// The last thing to send before leaving.
   Farewell farewell() const;
 
@@ -105,6 +115,7 @@ class Membership {
   /// Whose votes a ballot needs.
   enum class Voters { quorum, quorum_or_all, all };
 
+  void hear_digest(int from, const Digest& digest, Time now);
   void merge(int from, const Report& report, Time now);
   bool is_well_formed(const Report& report) const;
   bool is_well_formed(const Ruling& ruling) const;
@@ -118,6 +129,9 @@ class Membership {
               Time now);
   void broadcast(PeerMessage::Body message, Time now);
   void publish(Time now);
+  /// Whether the agents may not all reach one leader, or each must hear the others at first hand.
+  bool needs_broadcast() const;
+  void remind_of_doubts(Time now);
 
   void update_doubts(Time now);
   bool awaits_word_of_a_dead_link() const;
@@ -143,7 +157,7 @@ class Membership {
   std::optional<Ruling> ruling_of_the_other_side() const;
   bool may_rule_alone(Time now);
   /// The most that a slow network adds to a round trip with any that stay.
-  Duration latency() const;
+  Duration latency() const { return colleagues_.latency_of(staying()); }
   void take_ruling(const Ruling& ruling, Time now);
   void let_the_named_leave(Time now);
   void seek_succession(const Wishes& wishes, Time now);
@@ -154,12 +168,14 @@ class Membership {
   const Roster& roster_;
   Mesh& mesh_;
   const Electorate& electorate_;
+  Colleagues colleagues_;
   const int self_;
-  /// By agent, as are the reports. This agent's is the one that it last sent.
-  std::vector<const PeerStatus*> statuses_;
+  /// By agent. This agent's is the one that it last sent.
   std::vector<Report> reports_;
   std::vector<Time> heard_at_;
   Report own_;
+  ReportForwarder forwarder_;
+  ReportSender sender_;
   /// Those that have timed out, which are reported together once there are no doubts.
   AgentSet timed_out_;
   AgentSet doubted_;

@@ -32,7 +32,8 @@ struct Ruling {
   static auto fields(auto& self) { return std::tie(self.verdict, self.named, self.done); }
 };
 
-/// All that one agent knows at first hand. It goes to every other whenever it has changed.
+/// All that one agent knows at first hand. It goes to every other whenever it has changed,
+/// straight or through a leader.
 struct Report {
   std::uint64_t version = 0;
   /// Set once it has halted its processes' ledgers.
@@ -96,6 +97,36 @@ struct Report {
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
                     self.left, self.withdrawn);
   }
+};
+
+/// A report for a leader to pass on.
+struct Submission {
+  Report report;
+
+  static auto fields(auto& self) { return std::tie(self.report); }
+};
+
+/// The reports that a leader passes on.
+struct Digest {
+  struct Entry {
+    /// All those that reported just this.
+    AgentSet authors;
+    Report report;
+
+    static auto fields(auto& self) { return std::tie(self.authors, self.report); }
+  };
+
+  std::vector<Entry> entries;
+
+  static auto fields(auto& self) { return std::tie(self.entries); }
+};
+
+/// To an author: every agent's kernel has that version of its report, but for those `missed`.
+struct Receipt {
+  std::uint64_t version = 0;
+  AgentSet missed;
+
+  static auto fields(auto& self) { return std::tie(self.version, self.missed); }
 };
 
 /// The last word of an agent that leaves in good order.
@@ -188,10 +219,11 @@ struct QueueState {
 /// Every connection opens with the dialler's AgentAddress. After that it carries these.
 struct PeerMessage {
   /// A bare Ruling or Succession is a decision. A roster is for an agent that is far behind.
-  using Body = std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling,
-                            Proposal<Succession>, Vote<Succession>, Succession, Farewell,
-                            PackedRoster, JoinRequest, OtherApplicants, PresenceQuery, Presence,
-                            RollCall, HeldUp, QueueQuery, QueueState, FarewellHeard>;
+  using Body =
+      std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
+                   Vote<Succession>, Succession, Farewell, PackedRoster, JoinRequest,
+                   OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
+                   QueueState, FarewellHeard, Submission, Digest, Receipt>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;

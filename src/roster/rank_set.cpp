@@ -42,6 +42,12 @@ bool RankSet::insert(Rank rank) {
   return true;
 }
 
+void RankSet::erase(Rank rank) {
+  if (!contains(rank)) return;
+  words_[word_of(rank)] &= ~bit_of(rank);
+  while (!words_.empty() && words_.back() == 0) words_.pop_back();
+}
+
 bool RankSet::merge(const RankSet& other) {
   if (includes(other)) return false;
   if (other.words_.size() > words_.size()) words_.resize(other.words_.size());

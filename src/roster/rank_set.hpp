@@ -25,6 +25,7 @@ class RankSet {
   // Both return whether the set grew.
   bool insert(Rank rank);
   bool merge(const RankSet& other);
+  void erase(Rank rank);
 
   friend RankSet operator-(RankSet one, const RankSet& other);
   bool operator==(const RankSet&) const = default;

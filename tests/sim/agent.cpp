@@ -27,7 +27,8 @@ Agent::Agent(Population& population, int id, int host, std::uint16_t port)
                [this](std::span<const std::byte> message) {
                  wiretap_.note(message, processes_.front()->body().id);
                }) {
-  core_.emplace(network_, network_.address(), timeouts_of(stage_.scenario));
+  core_.emplace(network_, network_.address(), timeouts_of(stage_.scenario), AgentCore::QueueGauge{},
+                stage_.scenario.most_to_broadcast.value_or(Membership::default_most_to_broadcast));
 }
 
 void Agent::connect_to(std::vector<AgentAddress> agents, std::function<void()> on_connected) {
@@ -86,6 +87,7 @@ void Agent::post(std::function<void()> errand) {
 
 void Agent::step() {
   const Time now = stage_.now();
+  const std::uint64_t messages_before = stage_.messages;
   network_.resume();
   pass_on(std::exchange(notices_, {}));
   for (const auto& errand : std::exchange(errands_, {})) errand();
@@ -93,6 +95,8 @@ void Agent::step() {
   std::vector<AgentCore::Notice> notices = core_->step(now);
   follow_roster();
   keep_record();
+  if (record_ != nullptr && record_->halted_at != never && !cohort_->messages_until_alarm)
+    cohort_->messages_until_alarm = messages_before;
   if (!body_.thread.is_running()) {
     notices_ = std::move(notices);
     return body_.thread.wake();
@@ -124,6 +128,7 @@ void Agent::follow_roster() {
   const auto found = std::ranges::find(cohort_->agents, &body_, &AgentRecord::body);
   record_ = found == cohort_->agents.end() ? nullptr : &*found;
   if (record_ != nullptr) record_->entered_at = stage_.now();
+  cohort_->messages_until_all_entered = stage_.messages;
   stage_.trace("agent {} on host {} {} generation {:x}", body_.id, body_.host,
                record_ != nullptr ? "enters" : "follows", roster->id);
 }

@@ -90,6 +90,9 @@ struct Cohort {
   std::vector<AgentRecord> agents;
   /// What the agents told each other had been decided.
   std::optional<Ruling> decision;
+  /// Stage::messages, when the last agent entered it and when the first halted its ledgers.
+  std::uint64_t messages_until_all_entered = 0;
+  std::optional<std::uint64_t> messages_until_alarm;
 
   /// When a process first aborted.
   Time aborted_at = never;

@@ -55,6 +55,9 @@ struct Settings {
   /// --signing: signed connections. Use it after a change to the agents' calls. See
   /// journal/bug-69-paused-host-named.md.
   Signing signing = Signing::none;
+  /// --most-to-broadcast: at 0, reports go through a leader in small jobs too. Use that after a
+  /// change to how reports travel. See journal/111-reports-through-a-leader.md.
+  std::optional<int> most_to_broadcast;
   /// A share of the timeout.
   /// --round-trip: a slow network. Use it after a change to a timer. See
   /// journal/bug-59-slow-network.md.
@@ -104,10 +107,10 @@ class Sweep {
     fmt::print(
         "{} runs, {} broke a promise. {} above 256 processes, {} of 4,096 or more. {} events, {} "
         "faults, {} epochs done ({} in a race with a loss), {} failed, {} regroups ({} with "
-        "newcomers), {} refused\n",
+        "newcomers), {} refused. A regroup took up to {} messages\n",
         total_.runs, broken_runs_, total_.large_runs, total_.full_runs, total_.events,
         total_.faults, total_.epochs_done, total_.races, total_.epochs_failed, total_.regroups,
-        total_.admissions, total_.refusals);
+        total_.admissions, total_.refusals, total_.most_messages_to_regroup);
     return broken_runs_ == 0;
   }
 
@@ -136,6 +139,7 @@ class Sweep {
     scenario.has_firewalls = !settings_.has_silent_cuts;
     scenario.blocks_ports = settings_.blocks_ports;
     scenario.signing = settings_.signing;
+    scenario.most_to_broadcast = settings_.most_to_broadcast;
     scenario.round_trip = std::chrono::duration_cast<Duration>(settings_.round_trip * timeout);
     scenario.makes_promises = settings_.has_batches;
     if (settings_.has_batches) scenario.crowding = Random{seed}.pick({1, 2, 16});
@@ -187,6 +191,9 @@ void add_options(CLI::App& app, Settings& settings) {
                "Others take the ports of the dead, and each seed gets one fault more");
   app.add_flag("--blocked-ports", settings.blocks_ports,
                "Every cut is a firewall that closes ports in one direction");
+  app.add_option("--most-to-broadcast", settings.most_to_broadcast,
+                 "Among more agents, reports go through a leader. Default: as in a real job")
+      ->check(CLI::NonNegativeNumber);
   app.add_option_function<int>(
          "--timeout", [](int seconds) { timeout = seconds * 1s; }, "In seconds. Default: 4")
       ->check(CLI::Range(2, 3600));

@@ -190,6 +190,10 @@ struct Scenario {
   long messages_per_socket = 1000;
   bool sends_past_losses = false;
   Signing signing = Signing::none;
+  /// In place of Membership::default_most_to_broadcast.
+  std::optional<int> most_to_broadcast;
+  /// From an alarm until all are in the next generation, the agents may send so many for each host.
+  std::optional<int> most_messages_per_host;
 
   std::vector<Fault> faults;
   /// Not even a cut this long may have anybody named.

@@ -56,6 +56,8 @@ struct Stage {
   /// Told of each moment and the process that brought it about. It may strike there and then.
   std::function<void(Moment, int process)> on_moment;
   std::vector<Violation> violations;
+  /// Of every kind, between all agents, so far.
+  std::uint64_t messages = 0;
   bool has_plant_sprung = false;
 };
 

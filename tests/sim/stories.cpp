@@ -1,5 +1,6 @@
 #include "stories.hpp"
 
+#include <numeric>
 #include <utility>
 
 #include "random.hpp"
@@ -607,10 +608,54 @@ Scenario launcher_stops_in_a_cut(std::uint64_t seed) {
   return crash_beside(Kind::stop_launcher, seed);
 }
 
+/// One loss among many hosts with a process each: of a process or a launcher, and of the lowest
+/// host or another. In one run of three the lowest agent that is left is paused.
+Scenario kill_among(int hosts, std::uint64_t seed) {
+  std::vector<int> host_of_rank(hosts);
+  std::iota(host_of_rank.begin(), host_of_rank.end(), 0);
+  Scenario scenario = job_on(std::move(host_of_rank), seed);
+  scenario.is_light = true;
+  scenario.epochs = 3;
+  scenario.most_messages_per_host = 50;
+  const Rank victim = seed % 4 < 2 ? 0 : Random{seed + 1}.between(2, hosts - 1);
+  scenario.faults = {after_first_epoch(seed % 2 == 0 ? Kind::crash : Kind::kill_launcher, victim)};
+  if (seed % 3 == 0) {
+    scenario.faults.push_back(after_first_epoch(Kind::stop_agent, victim == 0 ? 1 : 0, 4s));
+    // Two deputies do its work, and the regroup waits for it.
+    scenario.most_messages_per_host = 100;
+  }
+  return scenario;
+}
+
+/// A host loses power, or one link dies. Nobody is told before the timeout.
+Scenario silence_among_100(std::uint64_t seed) {
+  constexpr int hosts = 100;
+  Scenario scenario = kill_among(hosts, seed);
+  const Rank victim = *scenario.faults.front().victim;
+  std::vector<int> sides(hosts, -1);
+  sides[victim] = 0;
+  sides[1] = 1;
+  scenario.faults = {seed % 2 == 0 ? after_first_epoch(Kind::power_loss, victim, 10 * timeout)
+                                   : cut_between(sides, Cut::Manner::silent)};
+  scenario.most_messages_per_host = 50;
+  return scenario;
+}
+
+Scenario kill_among_200(std::uint64_t seed) {
+  return kill_among(200, seed);
+}
+
+Scenario kill_among_1000(std::uint64_t seed) {
+  return kill_among(1000, seed);
+}
+
 }  // namespace
 
 const std::map<std::string, Story>& stories() {
   static const std::map<std::string, Story> by_name{
+      {"silence-among-100", silence_among_100},
+      {"kill-among-200", kill_among_200},
+      {"kill-among-1000", kill_among_1000},
       {"sound-network", sound_network},
       {"cut-heals-in-time", cut_heals_in_time},
       {"losses-under-a-pause-limit", losses_under_a_pause_limit},

@@ -49,6 +49,21 @@ std::string text_of(const Farewell& farewell) {
   return "farewell, with " + text_of(farewell.report);
 }
 
+std::string text_of(const Submission& submission) {
+  return "a leader its " + text_of(submission.report);
+}
+
+std::string text_of(const Digest& digest) {
+  std::string text = "a digest";
+  for (const auto& [authors, report] : digest.entries)
+    text += fmt::format(", report {} of {}", report.version, authors.ranks());
+  return text;
+}
+
+std::string text_of(const Receipt& receipt) {
+  return fmt::format("a receipt for report {}, missed {}", receipt.version, receipt.missed.ranks());
+}
+
 std::string text_of(const JoinRequest& request) {
   return fmt::format("{} applicants, connected with ids {}", request.applicants.size(),
                      request.connected);
@@ -76,6 +91,7 @@ bool is_any_of(const PeerMessage::Body& body) {
 
 void Wiretap::note(std::span<const std::byte> bytes, int process) {
   if (!sender_.is_alive()) return;
+  ++population_.stage.messages;
   if (!std::ranges::equal(bytes, last_bytes_)) {
     last_bytes_.assign(bytes.begin(), bytes.end());
     examine(wire::decode<PeerMessage>(bytes).value());
@@ -88,8 +104,9 @@ void Wiretap::examine(const PeerMessage& message) {
   Stage& stage = population_.stage;
   is_of_a_ballot_ = is_any_of<Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
                               Vote<Succession>, Succession>(message.body);
-  is_news_ =
-      is_of_a_ballot_ || is_any_of<Report, Farewell, JoinRequest, PackedRoster>(message.body);
+  is_news_ = is_of_a_ballot_ ||
+             is_any_of<Report, Submission, Digest, Receipt, Farewell, JoinRequest, PackedRoster>(
+                 message.body);
   if (stage.is_traced && (is_news_ || is_any_of<HeldUp>(message.body))) {
     stage.trace("agent {} in {:x} sends {}", sender_.id, message.roster_id,
                 std::visit([](const auto& body) { return text_of(body); }, message.body));

@@ -1,6 +1,7 @@
 #include "world.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "agent.hpp"
 #include "outcome_checker.hpp"
@@ -31,6 +32,7 @@ class World {
   void check_for_hangs();
   void check();
   void count(const Cohort& cohort);
+  void count_messages(const Cohort& cohort);
 
   const Scenario& scenario_;
   Stage stage_;
@@ -193,7 +195,23 @@ void World::check() {
     check_outcomes(stage_, cohort, troubles, population_.cohorts);
     check_regroups(population_, cohort, troubles);
     count(cohort);
+    count_messages(cohort);
   }
+}
+
+void World::count_messages(const Cohort& cohort) {
+  if (cohort.roster.generation == 0) return;
+  const Cohort* const previous = population_.find_cohort(cohort.roster.previous_id);
+  if (previous == nullptr || !previous->messages_until_alarm) return;
+  const std::uint64_t messages =
+      cohort.messages_until_all_entered -
+      std::min(cohort.messages_until_all_entered, *previous->messages_until_alarm);
+  std::uint64_t& most = result_.coverage.most_messages_to_regroup;
+  most = std::max(most, messages);
+  const std::optional<int>& limit = scenario_.most_messages_per_host;
+  if (limit && std::cmp_greater(messages, *limit * scenario_.host_count))
+    stage_.report("Traffic", "{} agents sent {} messages to regroup", scenario_.host_count,
+                  messages);
 }
 
 void World::count(const Cohort& cohort) {
@@ -232,6 +250,7 @@ void Coverage::add(const Coverage& other) {
   regroups += other.regroups;
   admissions += other.admissions;
   refusals += other.refusals;
+  most_messages_to_regroup = std::max(most_messages_to_regroup, other.most_messages_to_regroup);
 }
 
 Result run(const Scenario& scenario, bool is_traced) {

@@ -22,6 +22,8 @@ struct Coverage {
   std::uint64_t regroups = 0;
   std::uint64_t admissions = 0;
   std::uint64_t refusals = 0;
+  /// Between agents, from an alarm until all were in the next generation.
+  std::uint64_t most_messages_to_regroup = 0;
 
   void add(const Coverage& other);
 };

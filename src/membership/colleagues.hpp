@@ -1,0 +1,38 @@
+// The mesh as one generation uses it: its agents go by their numbers in the electorate.
+#pragma once
+
+#include <vector>
+
+#include "membership/electorate.hpp"
+#include "membership/mesh.hpp"
+
+namespace relay {
+
+class Colleagues {
+ public:
+  /// The references must outlive it, this agent must have members, and the others must be in the
+  /// mesh.
+  Colleagues(const Roster& roster, const Electorate& electorate, Mesh& mesh);
+
+  int self() const { return self_; }
+  int count() const { return electorate_.size(); }
+  const AgentSet& everyone() const { return electorate_.everyone(); }
+  const PeerStatus& status_of(int agent) const { return *statuses_[agent]; }
+  /// The most that a slow network adds to a round trip with any of those.
+  Duration latency_of(const AgentSet& agents) const;
+
+  /// Nothing is sent to this agent itself.
+  void send(int agent, PeerMessage::Body message, Time now);
+  void send(const AgentSet& agents, PeerMessage::Body message, Time now);
+
+ private:
+  wire::Bytes encode(PeerMessage::Body message) const;
+
+  const Roster& roster_;
+  const Electorate& electorate_;
+  Mesh& mesh_;
+  int self_;
+  std::vector<const PeerStatus*> statuses_;
+};
+
+}  // namespace relay
