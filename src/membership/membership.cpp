@@ -348,8 +348,8 @@ void Membership::publish(Time now) {
 }
 
 bool Membership::needs_broadcast() const {
-  return !accused_.empty() || !timed_out_.empty() ||
-         !electorate_.is_quorum(electorate_.everyone() - gone_ - given_up_, left_);
+  return accused_.contains(self_) ||
+         !electorate_.is_quorum(electorate_.everyone() - gone_ - given_up_ - timed_out_, left_);
 }
 
 bool Membership::has_settled(Time now) {

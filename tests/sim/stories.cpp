@@ -632,8 +632,8 @@ Scenario silence_among_100(std::uint64_t seed) {
   constexpr int hosts = 100;
   Scenario scenario = kill_among(hosts, seed);
   const Rank victim = *scenario.faults.front().victim;
-  std::vector<int> sides(hosts, -1);
-  sides[victim] = 0;
+  std::vector<int> sides(hosts);
+  sides[victim] = -1;
   sides[1] = 1;
   scenario.faults = {seed % 2 == 0 ? after_first_epoch(Kind::power_loss, victim, 10 * timeout)
                                    : cut_between(sides, Cut::Manner::silent)};
