@@ -6,8 +6,9 @@
 namespace relay {
 namespace {
 
-/// A round costs a message for each agent, so among many they are further apart.
-constexpr Duration gathering_time_per_agent = 150us;
+/// A round costs a message for each agent. So among many they are further apart, and ever more so
+/// while reports trickle in.
+constexpr Duration gathering_time_per_agent = 75us;
 
 }  // namespace
 
@@ -48,7 +49,9 @@ void ReportForwarder::start_round(Time now) {
   round_ = {.digest = digest_of(std::exchange(waiting_, {})),
             .missed = others,
             .ends_by = now + longest_round(agents) + 2 * colleagues_.latency_of(others)};
-  next_round_ = now + agents * gathering_time_per_agent;
+  gathering_time_ =
+      std::min(gathering_time_ + agents * gathering_time_per_agent, longest_round(agents));
+  next_round_ = now + gathering_time_;
   colleagues_.send(others, round_->digest, now);
 }
 

@@ -47,6 +47,7 @@ class ReportForwarder {
   AgentSet waiting_;
   AgentSet forwarded_;
   std::optional<Round> round_;
+  Duration gathering_time_{};
   Time next_round_{};
   Time deadline_ = never;
 };

@@ -170,4 +170,18 @@ foreach(timeout 10 20)
   add_sim_test(launcher-stops-in-a-cut_${timeout} sim
                --seed 1 --runs 300 --story launcher-stops-in-a-cut --timeout ${timeout})
 endforeach()
+
+# Reports through a leader: what they cost in large jobs, and every kind of fault in small ones.
+add_sim_test(kill-among-200 sim --seed 1 --runs 12 --story kill-among-200 --timeout 30)
+add_sim_test(silence-among-100 sim --seed 1 --runs 8 --story silence-among-100 --timeout 30)
+add_sim_test(catches_broadcast sim --seed 1 --story kill-among-200 --timeout 30 --most-to-broadcast 200)
+set_tests_properties(sim.catches_broadcast PROPERTIES PASS_REGULAR_EXPRESSION "Traffic: 200 agents")
+add_sim_test(leaders sim --seed 1 --runs 6000 --scale mixed --most-to-broadcast 0)
+add_sim_test(leaders_on_a_slow_network sim
+             --seed 1 --runs 1000 --scale mixed --round-trip 0.1 --most-to-broadcast 0)
+add_sim_test(leaders_fail_at_every_step sim
+             --seed 1 --runs 50 --story ballots --exhaustive --most-to-broadcast 0)
+foreach(story troubled-ballots crashes-beside-a-paused-majority split-heals-at-the-timeout)
+  add_sim_test(leaders_${story} sim --seed 1 --runs 2000 --story ${story} --most-to-broadcast 0)
+endforeach()
 add_subdirectory(state)

@@ -26,6 +26,13 @@ TEST(RankSet, MergesToTheSameInAnyOrder) {
   EXPECT_EQ(set_of({3}) | set_of({300}), set_of({300}) | set_of({3}));
 }
 
+TEST(RankSet, IsTheSameAfterAnErasureAsIfItNeverHadTheRank) {
+  RankSet set = set_of({3, 300});
+  set.erase(300);
+  set.erase(5000);
+  EXPECT_EQ(set, set_of({3}));
+}
+
 TEST(RankSet, FitsOnlyAJobThatHasItsHighestRank) {
   EXPECT_TRUE(set_of({63}).fits(64));
   EXPECT_FALSE(set_of({64}).fits(64));
