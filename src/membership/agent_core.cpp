@@ -21,10 +21,10 @@ bool is_absent(const PeerStatus& status) {
 }  // namespace
 
 AgentCore::AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts,
-                     QueueGauge is_queue_full, int most_to_broadcast)
-    : mesh_(network, std::move(self), timeouts.timeout),
+                     QueueGauge is_queue_full, const TrafficLimits& limits)
+    : mesh_(network, std::move(self), timeouts.timeout, limits.checks_per_second),
       timeouts_(timeouts),
-      most_to_broadcast_(most_to_broadcast),
+      most_to_broadcast_(limits.most_to_broadcast),
       is_queue_full_(std::move(is_queue_full)) {}
 
 void AgentCore::connect_to(const std::vector<AgentAddress>& agents, Time now) {
@@ -66,8 +66,10 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
   } else if (std::holds_alternative<QueueEmptied>(message)) {
     if (std::exchange(process.is_asked_about_queue, false)) ++process.times_emptied;
   } else if (const auto* const silent = std::get_if<SilentLink>(&message)) {
-    if (process.rank && !has_judged_links_ && silent->peer >= 0 && silent->peer < roster_->size())
+    if (process.rank && !has_judged_links_ && silent->peer >= 0 && silent->peer < roster_->size()) {
       deaf_links_.note_silence(roster_->members[silent->peer].agent, now, silent->is_full);
+      mesh_.watch(roster_->members[silent->peer].agent, now);
+    }
   } else if (const auto* const proven = std::get_if<ProvenLink>(&message)) {
     if (process.rank && !has_judged_links_ && proven->peer >= 0 && proven->peer < roster_->size())
       deaf_links_.note_proof(roster_->members[proven->peer].agent, proven->is_full);

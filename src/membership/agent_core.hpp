@@ -38,8 +38,7 @@ class AgentCore {
   using QueueGauge = std::function<bool(const Member&)>;
 
   AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts,
-            QueueGauge is_queue_full = {},
-            int most_to_broadcast = Membership::default_most_to_broadcast);
+            QueueGauge is_queue_full = {}, const TrafficLimits& limits = {});
 
   /// The others' addresses are known before the roster is. Only a whole mesh may form a job, or an
   /// agent that was paused before it could be called would pass for unreachable.

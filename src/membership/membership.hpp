@@ -14,6 +14,7 @@
 
 #include "membership/blame.hpp"
 #include "membership/report_sender.hpp"
+#include "membership/traffic_limits.hpp"
 
 namespace relay {
 
@@ -21,14 +22,11 @@ class Membership {
  public:
   /// Losses that strike together are noticed a little apart, and should make one list.
   static constexpr Duration settling_time = 300ms;
-  /// Among so many agents or fewer, all reports go straight to all: that is two hops quicker, and
-  /// a round of them is under a thousand messages. See journal/111-reports-through-a-leader.md.
-  static constexpr int default_most_to_broadcast = 32;
 
   /// The references must outlive it, this agent must have members, and the others must be in the
   /// mesh.
   Membership(const Roster& roster, const Electorate& electorate, Mesh& mesh,
-             int most_to_broadcast = default_most_to_broadcast);
+             int most_to_broadcast = TrafficLimits{}.most_to_broadcast);
   /// Its parts point into it.
   Membership(const Membership&) = delete;
   Membership& operator=(const Membership&) = delete;

@@ -32,7 +32,9 @@ class Mesh {
  public:
   using Event = detector::Event;
 
-  Mesh(Network& network, AgentAddress self, Duration timeout);
+  /// For `checks_per_second`, see TrafficLimits.
+  Mesh(Network& network, AgentAddress self, Duration timeout,
+       std::optional<int> checks_per_second = {});
   /// The peers point into it.
   Mesh(const Mesh&) = delete;
   Mesh& operator=(const Mesh&) = delete;
@@ -62,11 +64,18 @@ class Mesh {
   /// Whether its kernel has taken questions from that time on, and the peer has let them lie. To
   /// ask this is to have it found out.
   bool is_paused(AgentId peer, Time since, Time now);
+  /// There is a reason to think that it may not answer, so it must not rest.
+  void watch(AgentId peer, Time now);
 
  private:
   void accept(Time now);
+  std::optional<Duration> sweep_period() const;
+  /// Takes those of other agents out of the events, and tells all of this one's.
+  void share_suspicions(std::vector<Event>& events, Time now);
 
   detector::Context context_;
+  std::optional<int> checks_per_second_;
+  Time next_alert_{};
   std::map<AgentId, detector::Peer> peers_;
 };
 

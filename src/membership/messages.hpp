@@ -182,6 +182,16 @@ using PresenceQuery = Signal<2>;
 /// For a leaver that may have missed the acknowledgement, since that connection was reset.
 using FarewellHeard = Signal<3>;
 
+/// Only for the peer's kernel to acknowledge.
+using Check = Signal<5>;
+
+/// From an agent whose sweep has found those silent. Everyone is to watch them.
+struct Suspicion {
+  std::vector<AgentId> agents;
+
+  static auto fields(auto& self) { return std::tie(self.agents); }
+};
+
 /// A ping that tells a paused peer from one that is running and can't get through.
 struct RollCall {
   /// For how long the connection that the peer dialled has shown no life.
@@ -223,7 +233,7 @@ struct PeerMessage {
       std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
                    Vote<Succession>, Succession, Farewell, PackedRoster, JoinRequest,
                    OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
-                   QueueState, FarewellHeard, Submission, Digest, Receipt>;
+                   QueueState, FarewellHeard, Submission, Digest, Receipt, Check, Suspicion>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;

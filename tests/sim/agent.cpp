@@ -28,7 +28,7 @@ Agent::Agent(Population& population, int id, int host, std::uint16_t port)
                  wiretap_.note(message, processes_.front()->body().id);
                }) {
   core_.emplace(network_, network_.address(), timeouts_of(stage_.scenario), AgentCore::QueueGauge{},
-                stage_.scenario.most_to_broadcast.value_or(Membership::default_most_to_broadcast));
+                stage_.scenario.traffic_limits);
 }
 
 void Agent::connect_to(std::vector<AgentAddress> agents, std::function<void()> on_connected) {

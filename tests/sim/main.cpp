@@ -57,7 +57,9 @@ struct Settings {
   Signing signing = Signing::none;
   /// --most-to-broadcast: at 0, reports go through a leader in small jobs too. Use that after a
   /// change to how reports travel. See journal/111-reports-through-a-leader.md.
-  std::optional<int> most_to_broadcast;
+  /// --checks-per-second: peers rest. Use it after a change to the detector. See
+  /// journal/112-letting-peers-rest.md.
+  TrafficLimits traffic_limits;
   /// A share of the timeout.
   /// --round-trip: a slow network. Use it after a change to a timer. See
   /// journal/bug-59-slow-network.md.
@@ -139,7 +141,7 @@ class Sweep {
     scenario.has_firewalls = !settings_.has_silent_cuts;
     scenario.blocks_ports = settings_.blocks_ports;
     scenario.signing = settings_.signing;
-    scenario.most_to_broadcast = settings_.most_to_broadcast;
+    scenario.traffic_limits = settings_.traffic_limits;
     scenario.round_trip = std::chrono::duration_cast<Duration>(settings_.round_trip * timeout);
     scenario.makes_promises = settings_.has_batches;
     if (settings_.has_batches) scenario.crowding = Random{seed}.pick({1, 2, 16});
@@ -191,9 +193,12 @@ void add_options(CLI::App& app, Settings& settings) {
                "Others take the ports of the dead, and each seed gets one fault more");
   app.add_flag("--blocked-ports", settings.blocks_ports,
                "Every cut is a firewall that closes ports in one direction");
-  app.add_option("--most-to-broadcast", settings.most_to_broadcast,
+  app.add_option("--most-to-broadcast", settings.traffic_limits.most_to_broadcast,
                  "Among more agents, reports go through a leader. Default: as in a real job")
       ->check(CLI::NonNegativeNumber);
+  app.add_option("--checks-per-second", settings.traffic_limits.checks_per_second,
+                 "Peers rest, and each agent checks so many a second. Default: all are probed")
+      ->check(CLI::PositiveNumber);
   app.add_option_function<int>(
          "--timeout", [](int seconds) { timeout = seconds * 1s; }, "In seconds. Default: 4")
       ->check(CLI::Range(2, 3600));

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "membership/traffic_limits.hpp"
 #include "os/clock.hpp"
 #include "paths.hpp"
 #include "relay/base/rank.hpp"
@@ -190,8 +191,7 @@ struct Scenario {
   long messages_per_socket = 1000;
   bool sends_past_losses = false;
   Signing signing = Signing::none;
-  /// In place of Membership::default_most_to_broadcast.
-  std::optional<int> most_to_broadcast;
+  TrafficLimits traffic_limits;
   /// From an alarm until all are in the next generation, the agents may send so many for each host.
   std::optional<int> most_messages_per_host;
 

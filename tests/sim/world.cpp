@@ -84,7 +84,10 @@ void World::launch() {
   agents_unconnected_ = scenario_.host_count;
   for (const auto& agent : population_.agents) {
     agent->connect_to(addresses, [this] {
-      if (--agents_unconnected_ == 0) start_job();
+      if (--agents_unconnected_ > 0) return;
+      if (!scenario_.traffic_limits.checks_per_second) return start_job();
+      // Most faults strike in a job's first second, and are to find the peers at rest.
+      stage_.timeline.at(stage_.now() + timeout * 3 / 2, [this] { start_job(); });
     });
   }
 }

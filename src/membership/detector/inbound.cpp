@@ -25,6 +25,11 @@ void Inbound::probe_as_usual(const Timing& timing) {
   is_probed_often_ = false;
 }
 
+void Inbound::stop_probing() {
+  connection_->keep_alive(0s);
+  is_probed_often_ = is_probed_early_ = false;
+}
+
 void Inbound::probe_often(bool is_often, const Timing& timing) {
   if (std::exchange(is_probed_often_, is_often) == is_often) return;
   if (connection_ && timing.keepalive > 1s)

@@ -29,8 +29,8 @@ class Inbound {
   /// What has just been read may have lain there for all of a pause of this agent.
   void backdate(Time alive_before_reading, Time now);
 
-  /// After a change of the timeout.
   void probe_as_usual(const Timing& timing);
+  void stop_probing();
   /// Once a second, or as usual again.
   void probe_often(bool is_often, const Timing& timing);
   /// Returns whether a probe has been brought forward, and may spare a ping.

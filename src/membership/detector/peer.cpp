@@ -28,7 +28,7 @@ Peer::Peer(Context& context, AgentAddress address, Time now)
 void Peer::note_new_timeout() {
   if (path_.signing.is_on() && path_.outbound.is_up())
     path_.outbound.connection()->limit_back_off(path_.timing().longest_back_off());
-  path_.inbound.probe_as_usual(path_.timing());
+  if (watch_.phase() == Watch::Phase::watched) path_.inbound.probe_as_usual(path_.timing());
   path_.dialer.schedule({});
   liveness_.note_new_timeout();
   next_look_ = {};
@@ -44,6 +44,7 @@ void Peer::accept(std::unique_ptr<Connection> connection, Time now) {
     liveness_ = Liveness{now};
   }
   close_check_.disprove();
+  watch_closely(now, now);
   is_stirred_ = true;
   path_.inbound.accept(std::move(connection), path_.timing(), now);
   liveness_.note_inbound_connection();
@@ -56,6 +57,7 @@ void Peer::step(const wire::Bytes& ping, Duration pause, std::vector<Event>& eve
   if (status_.is_gone) return;
   discount(pause, now);
   read_replies(now);
+  if (!path_.inbound.is_up() || !path_.outbound.is_up()) rouse(now);
   review_calls(now);
   try_signing(now);
   if (path_.dialer.call().is_open()) take_over_call(now);
@@ -67,7 +69,7 @@ void Peer::step(const wire::Bytes& ping, Duration pause, std::vector<Event>& eve
   status_.is_connected = path_.inbound.is_up() && path_.outbound.is_up();
   status_.is_held_up = roll_caller_.is_held_up();
   status_.latency = path_.trips.latency();
-  is_stirred_ = !put_to_rest();
+  is_stirred_ = !await_stir();
   context_->step_by(next_look_);
 }
 
@@ -78,10 +80,18 @@ void Peer::send(const wire::Bytes& message, Time now) {
 bool Peer::is_paused(Time since, Time now) {
   if (status_.is_gone) return false;
   if (!pause_probe_.covers(since)) {
+    watch_closely(now, now);
     pause_probe_.start(std::max(since, path_.inbound.heard_at()));
     look_soon(now);
   }
   return pause_probe_.phase() == PauseProbe::Phase::paused;
+}
+
+void Peer::suspect(Time now) {
+  if (status_.is_gone || !context_->sweep_period) return;
+  const bool was_resting = watch_.phase() == Watch::Phase::resting;
+  watch_closely(now + path_.timing().timeout, now);
+  if (was_resting && path_.outbound.is_clear()) write(own_message(Check{}), now);
 }
 
 void Peer::read(Duration pause, std::vector<Event>& events, Time now) {
@@ -123,6 +133,7 @@ bool Peer::hear(PeerMessage message, std::vector<Event>& events, Time now) {
     next_look_ = now;
     message.body = Ping{};
   }
+  if (std::holds_alternative<Check>(message.body)) return false;
   if (std::holds_alternative<FarewellHeard>(message.body)) return context_->is_leaving;
   const bool is_farewell = std::holds_alternative<Farewell>(message.body);
   events.push_back({address_.id, std::move(message)});
@@ -175,7 +186,7 @@ void Peer::clear() {
 }
 
 /// Whether only a packet or the next look can bring any change, and a packet would stir it.
-bool Peer::put_to_rest() {
+bool Peer::await_stir() {
   return status_.is_connected && !may_come_to_sign() && path_.dialer.is_idle() &&
          path_.outbound.is_settled() && !close_check_.is_pending() &&
          path_.inbound.connection()->is_flushed() &&
@@ -287,13 +298,20 @@ bool Peer::has_no_room(Time now) const {
 void Peer::look(const wire::Bytes& ping, Time now) {
   const Timing& timing = path_.timing();
   const Outbound& outbound = path_.outbound;
+  const bool is_swept = watch_.phase() == Watch::Phase::resting && now >= watch_.next_sweep();
+  rouse(now);
+  if (is_swept && outbound.is_clear()) {
+    watch_.note_sweep();
+    write(own_message(Check{}), now);
+  }
   note_answers(now);
-  const Time overdue_at = status_.answered_at + timing.keepalive + timing.grace();
+  const Time overdue_at = last_answer() + timing.keepalive + timing.grace();
   update_callable(overdue_at, now);
   // Keepalive is tried only once, but TCP retries a ping. A short timeout can't wait for keepalive,
   // and still leave time for a lossy network's tries.
-  const Time ping_at = std::min(overdue_at, status_.answered_at + timing.timeout / 4);
-  const bool awaits_probe = ping_if_due(ping, ping_at, now);
+  const Time ping_at = std::min(overdue_at, last_answer() + timing.timeout / 4);
+  const bool awaits_probe =
+      watch_.phase() == Watch::Phase::watched && ping_if_due(ping, ping_at, now);
 
   // A paused peer may have no room for more, and is not late while its kernel answers.
   const Duration allowance = path_.trips.allowance();
@@ -307,8 +325,11 @@ void Peer::look(const wire::Bytes& ping, Time now) {
   status_.pending_since = status_.is_jammed ? never : outbound.unacknowledged_since();
   judge(now);
   roll_answerer_.answer_if_held_up(path_, status_, now);
+  if (!awaits_probe) review_watch(now);
 
-  if (awaits_probe) {
+  if (watch_.phase() == Watch::Phase::resting) {
+    next_look_ = watch_.next_sweep();
+  } else if (awaits_probe) {
     next_look_ = rounded_up(now + look_interval, look_interval);
   } else if (status_.is_told && outbound.is_all_acknowledged() &&
              pause_probe_.phase() != PauseProbe::Phase::asking) {
@@ -437,12 +458,50 @@ void Peer::judge(Time now) {
   if (path_.dialer.call().is_ringing()) path_.dialer.call().connection->probe_now();
 }
 
+void Peer::rouse(Time now) {
+  if (watch_.phase() != Watch::Phase::resting) return;
+  watch_.rouse(path_.timing(), now);
+  liveness_.note_answer(watch_.presumed_answer());
+  liveness_.note_callable(watch_.presumed_answer());
+  path_.inbound.note_answer(watch_.presumed_answer());
+  look_soon(now);
+}
+
+void Peer::watch_closely(Time until, Time now) {
+  rouse(now);
+  if (watch_.phase() != Watch::Phase::watched) path_.inbound.probe_as_usual(path_.timing());
+  watch_.watch(until);
+}
+
+void Peer::review_watch(Time now) {
+  const std::optional<Duration>& period = context_->sweep_period;
+  if (!period) return watch_closely(now, now);
+  if (is_troubled()) {
+    // Everyone sees a close for itself.
+    if (watch_.is_sweeping() && !close_check_.is_pending()) context_->suspects.insert(address_.id);
+    // One that has never answered is only being called for the first time.
+    const bool is_new = path_.outbound.moved_at() == Time{};
+    return watch_closely(is_new ? now : now + path_.timing().timeout, now);
+  }
+  if (!watch_.may_rest(now) || !status_.is_told || !path_.outbound.is_all_acknowledged()) return;
+  if (pause_probe_.phase() == PauseProbe::Phase::asking || !path_.dialer.is_idle()) return;
+  if (watch_.phase() == Watch::Phase::watched) path_.inbound.stop_probing();
+  watch_.rest(next_sweep(context_->self.id, address_.id, *period, now));
+}
+
+bool Peer::is_troubled() const {
+  return !path_.inbound.is_up() || !path_.outbound.is_up() || status_.is_late ||
+         status_.is_jammed || status_.is_unreachable() || roll_caller_.is_held_up() ||
+         close_check_.is_pending();
+}
+
 void Peer::call_the_roll(Time now) {
   write(own_message(roll_caller_.call(path_.inbound, now)), now);
 }
 
 void Peer::write(const wire::Bytes& message, Time now) {
-  path_.outbound.write(message, status_.answered_at, now);
+  rouse(now);
+  path_.outbound.write(message, last_answer(), now);
   is_stirred_ = true;
   look_soon(now);
 }

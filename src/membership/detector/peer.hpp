@@ -2,6 +2,7 @@
 // sums them up in a PeerStatus.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "membership/detector/challenge.hpp"
@@ -9,6 +10,7 @@
 #include "membership/detector/data_check.hpp"
 #include "membership/detector/liveness.hpp"
 #include "membership/detector/pause_probe.hpp"
+#include "membership/detector/watch.hpp"
 
 namespace relay::detector {
 
@@ -25,6 +27,10 @@ struct Context {
   Timing timing;
   SigningScouts scouts;
   std::size_t peer_count = 0;
+  /// Set if peers may rest: how long a sweep of them all takes.
+  std::optional<Duration> sweep_period;
+  /// Those that the sweep has found silent, and that the others have yet to be told of.
+  std::set<AgentId> suspects;
   bool is_leaving = false;
   /// When the next step is due.
   Time deadline = never;
@@ -49,6 +55,8 @@ class Peer {
   void send(const wire::Bytes& message, Time now);
   /// As Mesh::is_paused().
   bool is_paused(Time since, Time now);
+  /// As Mesh::watch().
+  void suspect(Time now);
 
  private:
   void read(Duration pause, std::vector<Event>& events, Time now);
@@ -59,7 +67,7 @@ class Peer {
   void check_close(Time now);
   /// Forgets all but the address, for a peer that has gone.
   void clear();
-  bool put_to_rest();
+  bool await_stir();
 
   void review_calls(Time now);
   void try_signing(Time now);
@@ -70,7 +78,8 @@ class Peer {
   /// The signed call that is waiting with the peer's kernel, if any.
   const Call* signed_call(Time now) const;
   bool has_no_room(Time now) const;
-  Time seen_at() const { return std::max(path_.inbound.heard_at(), status_.answered_at); }
+  Time seen_at() const { return std::max(path_.inbound.heard_at(), last_answer()); }
+  Time last_answer() const { return std::max(status_.answered_at, watch_.presumed_answer()); }
 
   void look(const wire::Bytes& ping, Time now);
   void note_answers(Time now);
@@ -80,6 +89,12 @@ class Peer {
   bool ping_if_due(const wire::Bytes& ping, Time ping_at, Time now);
   void probe_for_a_pause(Time now);
   void judge(Time now);
+
+  /// Starts the clocks of a peer that is resting.
+  void rouse(Time now);
+  void watch_closely(Time until, Time now);
+  void review_watch(Time now);
+  bool is_troubled() const;
 
   void call_the_roll(Time now);
   void write(const wire::Bytes& message, Time now);
@@ -94,6 +109,7 @@ class Peer {
   AgentAddress address_;
   PeerStatus status_;
   Path path_;
+  Watch watch_;
   Liveness liveness_;
   CloseCheck close_check_;
   DataCheck data_check_;
