@@ -314,6 +314,10 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
       !os::Address::parse(enrolment.ip, enrolment.port)) {
     return who + " sent an enrolment that makes no sense";
   }
+  if (command_ && enrolment.command != *command_) {
+    return concat(who, " has another command or RELAY_JOB_NAME than the first to join there. ",
+                  advice_on_commands);
+  }
   try {
     guest.ledger.emplace(std::move(descriptors.front()));
   } catch (const Error& error) {
@@ -332,7 +336,8 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
     timeouts.pause_limit = std::max(*enrolment.pause_limit_ms, 1U) * 1ms;
   guest.pause_limit = timeouts.pause_limit;
   core_->enrol(member, guest.is_applicant, timeouts, *guest.ledger);
-  if (!enrolments_) enrolments_.emplace();
+  command_ = enrolment.command;
+  if (!enrolments_) enrolments_ = {.members = {}, .command = enrolment.command};
   if (!guest.is_applicant) enrolments_->members.push_back(member);
   return std::nullopt;
 }

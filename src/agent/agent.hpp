@@ -143,6 +143,8 @@ class Agent {
   std::unordered_map<std::uint64_t, Guest*> guest_of_;
   /// Yet to be sent to the rendezvous.
   std::optional<bootstrap::Enrolments> enrolments_;
+  /// That of the first process to enrol. It binds replacements and spares too.
+  std::optional<std::string> command_;
   bool has_said_connected_ = false;
   /// The roster may come after that, and is then owed a farewell.
   bool is_leaving_ = false;

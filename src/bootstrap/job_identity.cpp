@@ -23,7 +23,8 @@ std::string fingerprint_of_own_command() {
   std::vector<std::string> words;
   std::ifstream file{"/proc/self/cmdline"};
   for (std::string word; std::getline(file, word, '\0');) words.push_back(word);
-  return fingerprint_of_command(words);
+  const std::string name = os::text_from_environment("RELAY_JOB_NAME").value_or("");
+  return Secret{concat(fingerprint_of_command(words), ' ', name)}.fingerprint();
 }
 
 bool is_switched_on(const char* variable) {

@@ -17,7 +17,7 @@ struct JobIdentity {
 
 /// With RELAY_COMMANDS_DIFFER, all commands have the same.
 std::string fingerprint_of_command(const std::vector<std::string>& program_and_arguments);
-/// That of this process.
+/// That of this process, together with its RELAY_JOB_NAME, which a wrapper may have set.
 std::string fingerprint_of_own_command();
 
 inline constexpr const char* advice_on_commands =

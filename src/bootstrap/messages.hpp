@@ -91,8 +91,10 @@ struct Directory {
 /// Those since the last such message. It is empty if only a spare has begun to wait.
 struct Enrolments {
   std::vector<Member> members;
+  /// That of all their enrolments.
+  std::string command{};
 
-  static auto fields(auto& self) { return std::tie(self.members); }
+  static auto fields(auto& self) { return std::tie(self.members, self.command); }
 };
 
 /// A process ended before the job formed.
@@ -160,10 +162,12 @@ struct Enrolment {
   std::uint16_t port = 0;
   std::uint32_t timeout_ms = 0;
   std::optional<std::uint32_t> pause_limit_ms;
+  /// A fingerprint, under `relay run`, whose own command may be a wrapper's. Others have arrived.
+  std::string command{};
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.incarnation, self.ip, self.port, self.timeout_ms,
-                    self.pause_limit_ms);
+                    self.pause_limit_ms, self.command);
   }
 };
 

@@ -231,7 +231,12 @@ bool RendezvousServer::handle(Seat& seat, ToServer message) {
   }
   if (phase_ != Phase::enrolling) return false;
   if (auto* const enrolments = std::get_if<Enrolments>(&message)) {
-    return enrol(seat, std::move(enrolments->members));
+    if (!enrolled_command_) enrolled_command_ = {enrolments->command, seat.node.host};
+    if (enrolments->command == enrolled_command_->first)
+      return enrol(seat, std::move(enrolments->members));
+    abandon({concat("the processes on ", seat.node.host, " have another command or RELAY_JOB_NAME ",
+                    "than those on ", enrolled_command_->second, ". ", advice_on_commands)});
+    return true;
   }
   if (const auto* const address = std::get_if<AgentAddress>(&message))
     return note_address(seat, *address);

@@ -111,6 +111,8 @@ class RendezvousServer {
   std::vector<Member> members_;
   /// By launch rank, until the nodes are placed.
   std::vector<std::string> commands_;
+  /// The first that an agent has enrolled, and its host.
+  std::optional<std::pair<std::string, std::string>> enrolled_command_;
   int arrived_count_ = 0;
   int enrolled_count_ = 0;
   /// A program that never joins may end when it likes, so an absence counts only once some process

@@ -133,6 +133,7 @@ Enrolled AgentClient::enrol(std::uint64_t incarnation, const std::string& ip, st
 
   Enrolment enrolment{ticket_.serial, incarnation, ip, port, in_milliseconds(timeouts.timeout)};
   if (timeouts.pause_limit) enrolment.pause_limit_ms = in_milliseconds(*timeouts.pause_limit);
+  if (!is_side_process_) enrolment.command = fingerprint_of_own_command();
   for (Duration interval = first_call_interval;;
        interval = std::min(2 * interval, last_call_interval)) {
     if (!is_side_process_)
