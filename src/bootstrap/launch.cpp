@@ -92,7 +92,7 @@ struct Launcher {
 
 /// Of those that agree, the first with a size and a name counts. jsrun and Flux also set the
 /// variables of an MPI, and Slurm on a Cray those of PALS.
-constexpr std::array<Launcher, 9> launchers{{
+constexpr std::array<Launcher, 10> launchers{{
     {"jsrun", "JSM_NAMESPACE_RANK", "JSM_NAMESPACE_RANK", "JSM_NAMESPACE_SIZE",
      "JSM_NAMESPACE_LOCAL_RANK", jsrun_step},
     {"flux", "FLUX_TASK_RANK", "FLUX_TASK_RANK", "FLUX_JOB_SIZE", "FLUX_TASK_LOCAL_ID", flux_step},
@@ -102,6 +102,8 @@ constexpr std::array<Launcher, 9> launchers{{
     {"slurm", "SLURM_STEP_NUM_TASKS", "SLURM_PROCID", "SLURM_STEP_NUM_TASKS", "SLURM_LOCALID",
      slurm_step},
     {"pals", "PALS_RANKID", "PALS_RANKID", "PMI_SIZE", "PALS_LOCAL_RANKID", pals_step},
+    {"mvapich", "MV2_COMM_WORLD_RANK", "MV2_COMM_WORLD_RANK", "MV2_COMM_WORLD_SIZE",
+     "MV2_COMM_WORLD_LOCAL_RANK", nameless_step, true},
     {"pmi", "PMI_RANK", "PMI_RANK", "PMI_SIZE", "PMI_LOCAL_RANK", nameless_step, true},
     {"pmix", "PMIX_RANK", "PMIX_RANK", "PMI_SIZE", "PMI_LOCAL_RANK", nameless_step, true},
     {"alps", "ALPS_APP_PE", "ALPS_APP_PE", "PMI_SIZE", "PMI_LOCAL_RANK", nameless_step, true},
@@ -146,7 +148,13 @@ const Launcher* detect_launcher() {
     if (is_set(launcher.sign) && (!launcher.is_generic || present.empty()))
       present.push_back(&launcher);
   }
-  if (present.empty()) return nullptr;
+  if (present.empty()) {
+    // A container may have been given the rank alone. A batch script has rank 0 and no step.
+    const auto* const ranked = std::ranges::find_if(launchers, [](const Launcher& each) {
+      return os::text_from_environment(each.rank).value_or("0") != "0";
+    });
+    return ranked == launchers.end() ? nullptr : ranked;
+  }
   if (present.size() > 1) present = without_an_outer_step(present);
   for (const Launcher* const one : present) {
     for (const Launcher* const other : present) refuse_disagreement(*one, *other);
@@ -183,6 +191,17 @@ Step step_of(const Launcher& launcher) {
 Step Step::from_environment() {
   const Launcher* const launcher = find_launcher();
   return launcher == nullptr ? Step{} : step_of(*launcher);
+}
+
+void refuse_to_be_one_of_many(const char* advice) {
+  const Launcher* const launcher = find_launcher();
+  if (launcher == nullptr) return;
+  const int size = os::count_from_environment(launcher->size).value_or(1);
+  const int rank = os::count_from_environment(launcher->rank).value_or(0);
+  if (size <= 1 && rank == 0) return;
+  throw MisuseError(concat("this is rank ", rank, " of several that ", launcher->name,
+                           " has started, here on ", os::host_name(),
+                           ", and each would run a job of its own. ", advice));
 }
 
 std::optional<Launch> Launch::from_environment() {

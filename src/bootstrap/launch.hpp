@@ -21,6 +21,9 @@ struct Step {
   static Step from_environment();
 };
 
+/// For a process that takes no rank from its launcher. Throws MisuseError if that has several.
+void refuse_to_be_one_of_many(const char* advice);
+
 struct Launch {
   Rank rank = 0;
   int size = 1;

@@ -113,6 +113,7 @@ class Launchers(Step):
             "LSB_JOBID={step} PMIX_NAMESPACE=1 JSM_NAMESPACE_RANK={rank} JSM_NAMESPACE_SIZE={size}",
             "I_MPI_HYDRA_UUID={step} MPI_LOCALNRANKS={size} PMI_RANK={rank} PMI_SIZE={size}",
             "RELAY_JOB_NAME={step} PMI_RANK={rank} PMI_SIZE={size}",
+            "RELAY_JOB_NAME=m{step} MV2_COMM_WORLD_RANK={rank} MV2_COMM_WORLD_SIZE={size}",
             f"{OPEN_MPI} {SLURM}",
         ]:
             with self.subTest(self.launcher):
@@ -128,6 +129,12 @@ class Launchers(Step):
         ]:
             with self.subTest(self.launcher):
                 self.assert_refused(reason, "$PROGRAM")
+
+    def test_so_is_a_process_that_has_only_a_rank_above_0(self):
+        for self.launcher in ("SLURM_PROCID={rank}", "OMPI_COMM_WORLD_RANK={rank}"):
+            result = programs.finish(self.start(1, "$PROGRAM"))
+            self.assertEqual(result.stdout, "")
+            self.assertRegex(result.stderr, "not a rank and a size")
 
     def test_nested_ones_that_disagree_are_refused_until_one_is_chosen(self):
         self.launcher = f"PMIX_NAMESPACE=7 OMPI_COMM_WORLD_RANK=0 OMPI_COMM_WORLD_SIZE=1 {SLURM}"

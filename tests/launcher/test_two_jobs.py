@@ -8,7 +8,7 @@ import threading
 import time
 import unittest
 
-from harness import ENDLESS, PUPPET, LauncherTest, values
+from harness import ENDLESS, ONE_EPOCH, PUPPET, LauncherTest, values
 from programs import reserve_port
 
 WAITS = "waits for its own job"
@@ -133,6 +133,59 @@ class Commands(TwoJobs):
     def test_unless_all_say_that_they_differ(self):
         self.assert_one_new_job(self.launch(0, "--commands-differ", command=sample("a")),
                                 self.launch(1, command=sample("b"), RELAY_COMMANDS_DIFFER="1"))
+
+
+class Wrappers(TwoJobs):
+    """The launchers have one command, and a script chooses the sample."""
+
+    SCRIPTS = ['exec "$0" sample$RELAY_RANK', 'RELAY_JOB_NAME=sample$RELAY_RANK exec "$0"']
+    REASON = "another command or RELAY_JOB_NAME.*RELAY_COMMANDS_DIFFER=1"
+
+    def assert_nothing_done(self, *launchers):
+        for launcher in launchers:
+            self.assertNotEqual(launcher.finish(), 0)
+            self.assertEqual(launcher.remaining_lines(), [])
+            self.assertRegex(launcher.errors, self.REASON)
+
+    def test_two_samples_make_no_job_on_one_host(self):
+        for script in self.SCRIPTS:
+            self.assert_nothing_done(self.start("-n", 2, "sh", "-c", script, ONE_EPOCH))
+
+    def test_nor_on_two(self):
+        for name, script in enumerate(self.SCRIPTS):
+            self.assert_nothing_done(*[
+                self.launch(node, "--name", name, command=["sh", "-c", script, ONE_EPOCH])
+                for node in (0, 1)])
+
+    def test_unless_the_user_says_that_the_commands_differ(self):
+        command = ["sh", "-c", self.SCRIPTS[0], ONE_EPOCH]
+        for launcher in [self.launch(node, "--commands-differ", command=command)
+                         for node in (0, 1)]:
+            self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["done"]))
+
+    def test_a_replacement_does_not_bring_the_next_sample(self):
+        script = 'mkdir "$1/$RELAY_RANK" && exec "$0" crash-within 1; exec "$0" next'
+        launcher = self.start("-n", 3, "--restart", "--max-restarts", 1, "sh", "-c", script,
+                              ONE_EPOCH, self.folder, REGROUP="1")
+        launcher.finish()
+        self.assertRegex(launcher.errors, self.REASON)
+        self.assertEqual(launcher.remaining_lines(), ["done"] * 2)
+
+
+class UnderAnotherLauncher(LauncherTest):
+    def test_each_task_runs_a_job_of_its_own_only_if_the_user_says_so(self):
+        for rank in "01":
+            task = in_step("0") | {"SLURM_PROCID": rank}
+            launcher = self.start("-n", 1, ONE_EPOCH, **task)
+            self.assertEqual((launcher.finish(), launcher.remaining_lines()), (1, []))
+            self.assertRegex(launcher.errors, "a job of its own.*--nodes 1")
+            for launcher in [self.start("-n", 1, "--nodes", 1, ONE_EPOCH, **task),
+                             self.start("-n", 1, ONE_EPOCH, RELAY_LAUNCHER="none", **task)]:
+                self.assertEqual((launcher.finish(), launcher.remaining_lines()), (0, ["done"]))
+
+    def test_a_step_of_one_task_needs_no_word(self):
+        task = in_step("0") | {"SLURM_PROCID": "0", "SLURM_STEP_NUM_TASKS": "1"}
+        self.assertEqual(self.start("-n", 2, ONE_EPOCH, **task).finish(), 0)
 
 
 class Returning(TwoJobs):

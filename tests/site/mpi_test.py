@@ -1,5 +1,8 @@
 """Jobs under Open MPI's mpirun and MPICH's mpiexec, with and without MPI in the program."""
 
+import os
+import signal
+
 from mpi import MPIEXEC, MPIRUN, OVER_TCP, TEAMS, teams_in
 from programs import skip_case
 from site_harness import BIN, BRIEFLY, SiteTest, main, with_last_rank_held
@@ -28,7 +31,7 @@ class EitherMpi:
 
     def test_the_other_mpi_may_start_it_once_it_is_chosen(self):
         outer = [*self.outer_launcher, "-n", 1]
-        # A launcher may drop the output of a job that fails at once.
+        # If its job ends at once, MPICH's mpiexec may die of SIGPIPE before it prints anything.
         logged = ["sh", "-c", 'exec "$@" 2>>errors', "-", *BRIEFLY]
         run = self.start(*outer, *self.local_launcher, "-n", 2, *logged).finish()
         self.assertIn("Set RELAY_LAUNCHER", (self.home / "errors").read_text(), run.output)
@@ -66,6 +69,18 @@ class Mpich(EitherMpi, SiteTest):
         for _ in range(3):
             run = self.start(*MPIEXEC, *BRIEFLY, MPIEXEC_PORT_RANGE="23456:23456")
             self.check_verified(run, (6, 3))
+
+    def test_the_invitation_of_a_killed_job_does_not_mislead_the_next_on_that_port(self):
+        port = {"MPIEXEC_PORT_RANGE": "23457:23457"}
+        note_pid = ["sh", "-c", 'echo $$ >pid-$PMI_RANK; exec "$@"', "-"]
+        killed = self.start(*MPIEXEC, *note_pid, *with_last_rank_held("PMI_RANK"), *BRIEFLY, **port)
+        self.wait_for_invitations(1)
+        os.kill(int((self.home / "pid-0").read_text()), signal.SIGKILL)
+        killed.finish()
+        self.wait_for_invitations(1)
+        # The next job has an invitation of the same name, so none is left after it.
+        rank_zero_is_late = ["sh", "-c", '[ $PMI_RANK != 0 ] || sleep 1; exec "$@"', "-"]
+        self.check_verified(self.start(*MPIEXEC, *rank_zero_is_late, *BRIEFLY, **port), (6, 3))
 
     def test_a_c_program_joins_a_communicator(self):
         if not (BIN / "mpi-join-c").exists():

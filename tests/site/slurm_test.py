@@ -58,9 +58,12 @@ class Starting(AsSlurmUser, SiteTest):
         self.succeed(run)
         self.assertIn('"processes":1,', (self.home / "out").read_text())
 
-    def test_relay_run_keeps_its_own_job_inside_a_step(self):
-        run = self.start("srun", "-N2", "-n2", "relay", "run", "-n", 3, *BRIEFLY)
-        self.check_verified(run, (3, 1), (3, 1))
+    def test_relay_run_keeps_its_own_job_inside_a_step_if_it_is_told_to(self):
+        launchers = ["srun", "-N2", "-n2", "relay", "run", "-n", 3]
+        run = self.start(*launchers, *BRIEFLY).finish()
+        self.assertIn("a job of its own", run.output)
+        self.assertEqual((run.code, run.results()), (1, []))
+        self.check_verified(self.start(*launchers, "--nodes", 1, *BRIEFLY), (3, 1), (3, 1))
 
     def test_one_relay_run_to_a_node_makes_one_job(self):
         (self.home / "job.secret").touch(0o600)

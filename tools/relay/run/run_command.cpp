@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <memory>
 
+#include "bootstrap/launch.hpp"
 #include "insight/stats_writer.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
@@ -94,7 +95,8 @@ void add_rendezvous_flags(CLI::App& command, Flags& flags) {
   };
   // Off by default: see JobNaming, and fingerprint_of_command().
   add_switch("--rejoin", "RELAY_REJOIN", "return to the job of that name, if it is running");
-  add_switch("--commands-differ", "RELAY_COMMANDS_DIFFER", "the hosts run different commands");
+  add_switch("--commands-differ", "RELAY_COMMANDS_DIFFER",
+             "the hosts or ranks run different commands");
 }
 
 void add_environment_flags(CLI::App& command) {
@@ -240,6 +242,11 @@ void add_run_command(CLI::App& app, int& exit_code, std::span<char* const> argum
   command->callback([=, &exit_code] {
     const auto words = arguments.last(std::ranges::count(command->parse_order(), program));
     flags->options.command.assign(words.begin(), words.end());
+    if (command->count("--nodes") == 0) {
+      bootstrap::refuse_to_be_one_of_many(
+          "For one job, leave out `relay run`, or give it --nodes, --node-rank and --rendezvous. "
+          "For separate jobs, give it --nodes 1");
+    }
     exit_code = run(settle(*flags, command->count("--node-rank") > 0));
   });
 }
