@@ -10,7 +10,7 @@ from programs import is_alive, wait_until
 from subjects import merged, relay
 
 # Each rank takes its own word from the arguments.
-EACH_ITS_OWN = ["sh", "-c", 'shift $RELAY_RANK; exec "$0" $1', ONE_EPOCH]
+EACH_ITS_OWN = ["sh", "-c", 'shift $RELAY_RANK; RELAY_COMMANDS_DIFFER=1 exec "$0" $1', ONE_EPOCH]
 
 
 class StatsTest(LauncherTest):

@@ -339,13 +339,14 @@ class BadArguments(ErrorTest):
         for first, others in (("--histo h", ""), ("--plot p.svg", ""),
                               ("--parts --dump d", "--parts --dump e")):
             script = f'[ $RELAY_RANK = 0 ] && exec "$@" {first}; exec "$@" {others}'
-            result = self.attempt([*launcher(2), "sh", "-c", script, "-", KMER, "count", REAL_READS])
+            result = self.attempt([*launcher(2), "--commands-differ", "sh", "-c", script, "-", KMER,
+                                   "count", REAL_READS])
             self.assert_one_error(result, "other options")
             self.assertEqual(self.files(), set())
 
     def test_processes_with_different_options(self):
         script = f'exec "{KMER}" count -k $((21 + RELAY_RANK / 2)) {REAL_READS}'
-        self.assert_one_error(self.attempt([*launcher(3), "sh", "-c", script]),
+        self.assert_one_error(self.attempt([*launcher(3), "--commands-differ", "sh", "-c", script]),
                               "rank 2 .* has other options")
 
 

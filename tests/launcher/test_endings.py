@@ -11,6 +11,9 @@ import unittest
 from harness import ONE_EPOCH, PUPPET, LauncherTest
 from programs import is_alive, reserve_port, state_of, wait_until
 
+# Begins a script that gives the ranks different arguments.
+MIXED = "export RELAY_COMMANDS_DIFFER=1; "
+
 PIPED = ["sh", "-c", '"$@" | cat', "sh"]
 # Calls the launcher, and hangs up on its greeting, as a program of another version does.
 OTHER_VERSION = """
@@ -176,13 +179,13 @@ class HungProcesses(LauncherTest):
             self.assertRegex(launcher.errors, "sending SIGTERM to rank 2 on .* named lost")
 
     def test_so_is_one_that_hangs_in_a_job_that_another_aborted(self):
-        script = '[ $RELAY_RANK = 1 ] && exec "$0" hang; exec "$0" abort-within'
+        script = MIXED + '[ $RELAY_RANK = 1 ] && exec "$0" hang; exec "$0" abort-within'
         launcher = self.start("-n", 2, "--pause-limit", 5, "sh", "-c", script, ONE_EPOCH)
         self.assertEqual(launcher.finish(), 1)
         self.assertIn("sending SIGTERM to rank 1", launcher.errors)
 
     def test_so_are_those_on_other_hosts_whatever_failed_the_job(self):
-        script = '[ $RELAY_RANK -ge 2 ] && exec "$0" hang; exec "$0" $1 0'
+        script = MIXED + '[ $RELAY_RANK -ge 2 ] && exec "$0" hang; exec "$0" $1 0'
         jobs = []
         for failure in ("abort-within", "crash-within"):
             self.port = reserve_port(self)
@@ -230,7 +233,7 @@ class BusySurvivor(LauncherTest):
         self.check_that_it_finishes(launcher, survivor)
 
     def test_nor_does_the_crash_of_one_that_waits_to_regroup(self):
-        script = '[ $RELAY_RANK = 2 ] && exec "$0"; exec "$0" stop-within'
+        script = MIXED + '[ $RELAY_RANK = 2 ] && exec "$0"; exec "$0" stop-within'
         launcher = self.start("-n", 3, "--pause-limit", 10, "sh", "-c", script, ONE_EPOCH,
                               REGROUP="1")
         survivor, first = self.stopped(launcher, 2)
@@ -242,7 +245,7 @@ class BusySurvivor(LauncherTest):
         self.check_that_it_finishes(launcher, survivor)
 
     def test_nor_does_the_crash_on_another_host_of_one_that_was_told(self):
-        script = '[ $RELAY_RANK = 2 ] && exec "$0" crash-when-told; exec "$0" stop-within'
+        script = MIXED + '[ $RELAY_RANK = 2 ] && exec "$0" crash-when-told; exec "$0" stop-within'
         launchers = [self.start_node(node, 2, "-n", 1 + node, "--pause-limit", 10, "sh", "-c",
                                      script, ONE_EPOCH, REGROUP="1") for node in (0, 1)]
         survivor, = self.stopped(launchers[0], 1)
@@ -251,7 +254,7 @@ class BusySurvivor(LauncherTest):
         self.check_that_it_finishes(launchers[0], survivor)
 
     def test_nor_if_that_is_by_a_failed_assertion_or_a_handler_that_quits(self):
-        script = 'ulimit -c 0; [ $RELAY_RANK = 2 ] && exec "$0" $1; exec "$0" stop-within'
+        script = MIXED + 'ulimit -c 0; [ $RELAY_RANK = 2 ] && exec "$0" $1; exec "$0" stop-within'
         jobs = []
         for end in ("abort-when-told", "quit-when-told"):
             self.port = reserve_port(self)
@@ -290,7 +293,7 @@ class ReusedId(LauncherTest):
 class UnusedSpares(LauncherTest):
     def test_one_that_dies_of_not_being_admitted_is_not_restarted(self):
         # The member has left the job by the time that its wrapper sleeps.
-        script = 'ulimit -c 0; [ $RELAY_RANK = 1 ] && exec "$0"; "$0" slow; sleep 2'
+        script = MIXED + 'ulimit -c 0; [ $RELAY_RANK = 1 ] && exec "$0"; "$0" slow; sleep 2'
         launcher = self.start("-n", 1, "--spares", 1, "--restart", "sh", "-c", script, ONE_EPOCH)
         self.assertEqual(launcher.finish(), 0)
         self.assertIn("not admitted", launcher.errors)
