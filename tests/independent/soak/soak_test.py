@@ -240,9 +240,14 @@ def half_a_host_excluded(history):
 
 
 def both_sides_go_on(history):
-    """The side that was refused gets a generation of its own, beside the majority's."""
-    process = cast_out(history)
-    last, time = process.stints[-1], process.ending.time
+    """One process gets a generation of its own, beside a majority's that finished an epoch.
+
+    It is one that was refused, unless the cut left no majority and a new job took over."""
+    entered = {view.parent: view.entered for view in history.views if view.finished_an_epoch}
+    rivals = [stint for view in entered if view for stint in view.stints]
+    last = next((stint for stint in rivals if stint is cast_out(history).stints[-1]), rivals[0])
+    process, time = last.process, entered[last.view]
+    del process.stints[process.stints.index(last) + 1:]
     lineup = last.view.generation + 1, str(process.launch_rank), str(last.rank), "-"
     done = {(1, 0): Account(time, True, 0, 0, 0, (0, 0, 0))}
     process.stints.append(Stint(process, time, 0, lineup, done))
