@@ -27,7 +27,8 @@ class Session;
 
 namespace state {
 class Keeper;
-}
+struct Custody;
+}  // namespace state
 
 /// One thread at a time may use a job and its conveyors. Copies of a Job refer to the same job.
 class Job {
@@ -84,14 +85,20 @@ class Job {
   /// Runs the phase until it returns `done`, and then returns nothing. After `lost`, `broken_link`
   /// or `regrouping`, this object becomes the job of the survivors and the phase runs again, so it
   /// must make its own conveyors. Returns the failure if it has another reason, if the regroups
-  /// are used up, or if one is refused. The message then says which.
+  /// are used up without progress, or if one is refused. The message then says which.
   [[nodiscard]] std::optional<Failure> run_with_recovery(const std::function<Status(Job&)>& phase,
                                                          const RecoveryOptions& options = {});
 
-  /// Hands on the outcomes that this process knows, and leaves in good order. The same happens
-  /// when the last Job and conveyor of this process are destroyed. Exiting without either, by
-  /// std::exit() for one, counts as a crash.
+  /// Hands on the outcomes that this process knows, and leaves in good order. To call it instead of
+  /// regroup() is the only way to drop out without being in a list. Destroying the last Job and
+  /// conveyor leaves in good order too, but any that go on are told that this process was lost.
+  /// Exiting without either, by std::exit() for one, counts as a crash.
+  /// If a Checkpoints holds commits only in memory, this first regroups with the others to hand
+  /// them over. If nobody can take them, it leaves and throws Error.
   void leave();
+  /// For an exit handler, which can't know how the program ended: leaves as destroying the job
+  /// does.
+  void leave_at_exit();
 
  private:
   friend class ConveyorBase;
@@ -102,8 +109,12 @@ class Job {
   Job(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
 
   Failure await_failure();
-  /// For a language whose exceptions do not unwind through this object.
-  void leave_by_exception();
+  /// A generation may begin with a hand-over, which comes before all that the program does.
+  static Job enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> generation);
+  void hand_over();
+  state::Custody& custody();
+  /// Resets the count of regroups. All that stay in the job must call it alike.
+  void note_progress();
   /// The one in which this process came into the job.
   int first_generation() const;
   /// The same on all sides of this run of the job, or 0 if it can have only one.

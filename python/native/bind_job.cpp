@@ -23,17 +23,30 @@ JobHandle regroup(const JobHandle& self, const RegroupOptions& options) {
 }
 
 /// One turn of Job::run_with_recovery(), after a phase that has failed. The phase itself runs on
-/// Python's thread, so a stand-in fails once, and is done as soon as the job has regrouped.
+/// Python's thread, so a stand-in fails once, and breaks off once the job has regrouped.
 JobHandle recover(const JobHandle& self, const RegroupOptions& regrouping, int max_regroups) {
   const RecoveryOptions options{.max_regroups = max_regroups, .regrouping = regrouping};
   const auto work = [job = self.job, options]() mutable {
+    // To return `done` would count as progress.
+    struct Regrouped : std::exception {};
     const auto stand_in = [failed = job.generation()](const Job& current) {
-      return current.generation() == failed ? Status::failed : Status::done;
+      if (current.generation() != failed) throw Regrouped{};
+      return Status::failed;
     };
-    if (auto failure = job.run_with_recovery(stand_in, options)) throw JobFailed{*failure};
-    return job;
+    try {
+      throw JobFailed{job.run_with_recovery(stand_in, options).value()};
+    } catch (const Regrouped&) {
+      return job;
+    }
   };
   return {self.session, self.session->wait_for(work)};
+}
+
+/// The last turn, after a phase that has returned.
+void note_done(JobHandle& self) {
+  self.session->call([&] {
+    static_cast<void>(self.job.run_with_recovery([](const Job&) { return Status::done; }));
+  });
 }
 
 void check(const JobHandle& self) {
@@ -46,13 +59,10 @@ void abort_job(JobHandle& self, const std::string& message) {
   self.session->call([&] { self.job.abort(message); });
 }
 
-/// Returns a function that takes it back, and says whether that was in time.
-py::cpp_function give_up_at_next_call(const JobHandle& self, const std::string& message) {
-  const auto is_pending = std::make_shared<std::atomic<bool>>(true);
-  self.session->defer([job = self.job, message, is_pending]() mutable {
-    if (is_pending->exchange(false) && !job.failure()) job.abort(message, Reason::misuse);
+void give_up_at_next_call(const JobHandle& self, const std::string& message) {
+  self.session->defer([job = self.job, message]() mutable {
+    if (!job.failure()) job.abort(message, Reason::misuse);
   });
-  return py::cpp_function{[is_pending] { return is_pending->exchange(false); }};
 }
 
 /// The roster never changes, so these need no turn.
@@ -99,6 +109,7 @@ void bind_job(py::module_& module) {
       .def("give_up_at_next_call", give_up_at_next_call)
       .def("regroup", regroup)
       .def("recover", recover)
+      .def("note_done", note_done)
       .def("leave", [](const JobHandle& self) { self.session->leave(); });
 }
 

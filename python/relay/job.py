@@ -97,17 +97,23 @@ class Job:
 
         If that raises JobFailed for a reason that a retry can cure, this object becomes the job of
         the survivors and the phase runs again. Raises JobFailed, saying why, for any other reason,
-        once the job has regrouped `max_regroups` times, or if a regroup is refused.
+        after `max_regroups` regroups without progress, or if a regroup is refused.
         """
         options = _regroup_options(replacement_wait, allow_minority)
         while True:
             try:
-                return phase(self)
+                result = phase(self)
+                self._native.note_done()
+                return result
             except JobFailed:
                 self._native = self._native.recover(options, max_regroups)
 
     def leave(self):
-        """Leaves now. An epoch that the others are in, or begin later, names this process lost."""
+        """Leaves. An epoch that the others are in, or begin later, names this process lost.
+
+        To call this instead of regroup() is the only way to drop out without being in a list.
+        It first hands over the commits of any Checkpoints, and raises Error if none can take them.
+        """
         self._native.leave()
 
     def __repr__(self):
@@ -123,7 +129,7 @@ def _regroup_options(replacement_wait, allow_minority):
 
 @functools.cache
 def _leave_when_the_script_ends():
-    atexit.register(_native.leave_all, False)
+    atexit.register(_native.leave_all)
     report = sys.excepthook
 
     # Python waits for a script's other threads before it exits, perhaps for ever.
@@ -133,6 +139,6 @@ def _leave_when_the_script_ends():
         finally:
             is_interactive = hasattr(sys, "ps1") or sys.flags.inspect
             if not is_interactive:
-                _native.leave_all(True)
+                _native.leave_all()
 
     sys.excepthook = report_and_leave

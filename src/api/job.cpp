@@ -23,7 +23,7 @@ Job Job::join(const JobOptions& options) {
   try {
     auto process = std::make_shared<Process>(options);
     auto generation = process->join();
-    return {std::move(process), std::move(generation)};
+    return enter(std::move(process), std::move(generation));
   } catch (const std::exception&) {
     bootstrap::show_failure_to_join();
     throw;
@@ -39,7 +39,7 @@ Job Job::join(const Group& group, const JobOptions& options) {
   }
   auto process = std::make_shared<Process>(options, group);
   auto generation = process->join();
-  return {std::move(process), std::move(generation)};
+  return enter(std::move(process), std::move(generation));
 }
 
 std::optional<Rank> Job::rank_from_launcher() {
@@ -128,15 +128,16 @@ void Job::abort(const std::string& message, Reason reason) {
 }
 
 Job Job::regroup(const RegroupOptions& options) {
-  return {process_, process_->regroup(*generation_, options)};
+  return enter(process_, process_->regroup(*generation_, options));
 }
 
 void Job::leave() {
+  hand_over();
   process_->leave();
 }
 
-void Job::leave_by_exception() {
-  process_->leave({.is_by_exception = true});
+void Job::leave_at_exit() {
+  process_->leave({.is_implicit = true});
 }
 
 }  // namespace relay

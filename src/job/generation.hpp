@@ -9,8 +9,9 @@
 #include <vector>
 
 #include "job/wait_board.hpp"
-#include "membership/ledger.hpp"
-#include "membership/roster.hpp"
+#include "relay/base/detail/thread_guard.hpp"
+#include "roster/ledger.hpp"
+#include "roster/roster.hpp"
 
 namespace relay {
 
@@ -44,6 +45,7 @@ class Generation {
   const Rank self;
   Ledger ledger;
   WaitBoard wait_board;
+  detail::ThreadGuard thread_guard;
 
   // For the application's thread alone, so that a call that waits can see to the rest.
   std::vector<Station*> stations;
@@ -53,6 +55,8 @@ class Generation {
   bool is_making_container = false;
   /// A container's handler is running.
   bool is_in_handler = false;
+  /// See RegroupNews::has_progressed.
+  bool has_progressed = false;
 
  private:
   std::shared_ptr<LedgerMemory> ledger_memory_;

@@ -74,13 +74,16 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
     process.request = *request;
     process.asked_at = now;
     process.standing.is_carrying_on = true;
-    if (!has_told_ruling_) raise_alarm({Reason::regrouping, "a process called regroup()"});
+    const char* const why = request->news.asks_for_hand_over
+                                ? "a process is leaving, and hands over its state first"
+                                : "a process called regroup()";
+    if (!has_told_ruling_) raise_alarm({Reason::regrouping, why});
   } else if (std::holds_alternative<FailureSeen>(message)) {
     process.standing.has_failed = true;
     process.standing.is_carrying_on = false;
   } else if (const auto* const leave = std::get_if<Leave>(&message)) {
     process.has_left = true;
-    process.has_left_by_exception = leave->is_by_exception;
+    process.has_called_leave = !leave->is_implicit;
     process.has_left_excluded = process.rank && membership_->is_excluded(*process.rank);
     note_exit(incarnation);
   }
@@ -104,7 +107,7 @@ void AgentCore::report_exit(const Process& process) {
   if (!process.has_left)
     return raise_alarm(process.has_exited_in_order ? exit_cause() : crash_cause());
   if (!process.was_refused) report.left.insert(*process.rank);
-  if (process.has_left_by_exception) report.thrown_out.insert(*process.rank);
+  if (!process.was_refused && process.has_called_leave) report.withdrawn.insert(*process.rank);
   if (has_told_ruling_) report.dismissed.insert(*process.rank);
   if (report.cause) return;
   auto [done, possible, made] = process.ledger->read();
@@ -217,6 +220,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
       repeat_to(event.peer, now);
     }
   }
+  if (farewell_) refuse_applicants("this node has left the job, as all its members have");
   if (!roster_ || farewell_) return std::exchange(notices_, {});
 
   answer_for_the_gone();
@@ -457,6 +461,16 @@ void AgentCore::close_generation(const RanksByIncarnation& staying) {
 }
 
 void AgentCore::admit(const RanksByIncarnation& ranks) {
+  // A refusal can't be taken back, so that process is lost to this generation though it runs. A
+  // newcomer beside it would be told that a live neighbour is lost. The node gives up as a whole.
+  const auto is_seated_in_vain = [&](const auto& entry) {
+    const Process& process = entry.second;
+    return process.is_present && process.was_refused && !process.request &&
+           ranks.contains(entry.first);
+  };
+  if (std::ranges::any_of(processes_, is_seated_in_vain))
+    refuse_applicants("this node was cut off from the quorum, and its members have given up");
+
   std::vector<const Process*> absent;
   for (auto& [incarnation, process] : processes_) {
     const auto found = ranks.find(incarnation);
@@ -556,6 +570,7 @@ Membership::Wishes AgentCore::wishes() const {
         std::min<std::uint64_t>(process.request->replacement_wait_ms, 1ULL << 40) * 1ms;
     wishes.replacements_due = std::max(due, wishes.replacements_due.value_or(due));
     wishes.allow_minority &= process.request->allow_minority;
+    wishes.news.merge(process.request->news);
   }
   wishes.outsiders = outsiders();
   return wishes;
@@ -623,13 +638,8 @@ void AgentCore::look_after_applicants(Time now) {
     std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });
   }
   JoinRequest request{applicants()};
-  if (!request.applicants.empty() && !has_members_left()) {
-    for (auto& [incarnation, process] : processes_) {
-      if (!process.is_waiting_to_join()) continue;
-      refuse(process, "no member of the job is left, or none can be reached");
-      process.is_present = false;
-    }
-  }
+  if (!request.applicants.empty() && !has_members_left())
+    refuse_applicants("no member of the job is left, or none can be reached");
   if (membership_) return;
   for (const AgentId peer : mesh_.peers()) {
     if (mesh_.status_of(peer).is_connected) request.connected.push_back(peer);
@@ -666,6 +676,15 @@ bool AgentCore::is_needed(bool can_be_replaced) const {
          membership_->needs_own_vote(can_be_replaced) && has_members_left();
 }
 
+bool AgentCore::is_vacated() const {
+  const auto has_gone_in_order = [](const auto& entry) {
+    const Process& process = entry.second;
+    return !process.is_present && (process.has_left || !process.rank);
+  };
+  return membership_ && !electorate_->ranks_of(membership_->self()).empty() &&
+         std::ranges::all_of(processes_, has_gone_in_order) && !is_needed();
+}
+
 void AgentCore::leave(Time now) {
   if (farewell_) return;
   for (const auto& [incarnation, process] : processes_) note_exit(incarnation);
@@ -695,6 +714,14 @@ void AgentCore::refuse(Process& process, std::string why) {
   process.was_refused = true;
   process.standing.is_carrying_on = false;
   notices_.push_back({{process.standing.member.incarnation}, Refusal{std::move(why)}});
+}
+
+void AgentCore::refuse_applicants(const char* why) {
+  for (auto& [incarnation, process] : processes_) {
+    if (!process.is_waiting_to_join()) continue;
+    refuse(process, why);
+    process.is_present = false;
+  }
 }
 
 void AgentCore::tell_members(ToProcess message) {

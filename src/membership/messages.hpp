@@ -9,9 +9,9 @@
 #include <variant>
 #include <vector>
 
-#include "membership/ledger.hpp"
-#include "membership/packed_roster.hpp"
 #include "membership/paxos.hpp"
+#include "roster/ledger.hpp"
+#include "roster/packed_roster.hpp"
 
 namespace relay {
 
@@ -49,8 +49,8 @@ struct Report {
   RankSet exited;
   /// Of those, the ones that left in good order, and not for being refused a regroup.
   RankSet left;
-  /// Of those that left, the ones that did because of an exception.
-  RankSet thrown_out;
+  /// Of those that left, the ones that called leave(). Only they may drop out without a list.
+  RankSet withdrawn;
   /// Of those that exited, the ones that left in good order once they had a ruling.
   RankSet dismissed;
   /// One of those that exited had seen the failure, or aborted, and chose to end, not to regroup.
@@ -76,6 +76,8 @@ struct Report {
 
   /// All its processes that are still there wait in regroup().
   bool is_ready = false;
+  /// What they have said there.
+  RegroupNews news;
   /// They would be, if enough had applied.
   bool awaits_replacements = false;
   /// Its spares and replacements.
@@ -90,9 +92,9 @@ struct Report {
     return std::tie(self.version, self.cause, self.done, self.possible, self.done_by_leavers,
                     self.exited, self.dismissed, self.expelled, self.gone, self.dead, self.given_up,
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
-                    self.told, self.is_ready, self.awaits_replacements, self.applicants,
+                    self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
-                    self.left, self.thrown_out);
+                    self.left, self.withdrawn);
   }
 };
 
@@ -204,8 +206,11 @@ struct PeerMessage {
 struct RegroupRequest {
   std::uint64_t replacement_wait_ms = 0;
   bool allow_minority = false;
+  RegroupNews news;
 
-  static auto fields(auto& self) { return std::tie(self.replacement_wait_ms, self.allow_minority); }
+  static auto fields(auto& self) {
+    return std::tie(self.replacement_wait_ms, self.allow_minority, self.news);
+  }
 };
 
 /// A conveyor's link to that rank could not be made for the timeout.
@@ -235,9 +240,10 @@ struct ProvenLink {
 };
 
 struct Leave {
-  bool is_by_exception = false;
+  /// The program has not called leave(): it is ending, or has let go of the job.
+  bool is_implicit = false;
 
-  static auto fields(auto& self) { return std::tie(self.is_by_exception); }
+  static auto fields(auto& self) { return std::tie(self.is_implicit); }
 };
 
 /// The application has been told that the generation failed.
