@@ -59,7 +59,7 @@ class Starting(AsSlurmUser, SiteTest):
         self.assertIn('"processes":1,', (self.home / "out").read_text())
 
     def test_relay_run_keeps_its_own_job_inside_a_step_if_it_is_told_to(self):
-        launchers = ["srun", "-N2", "-n2", "relay", "run", "-n", 3]
+        launchers = ["srun", "-N2", "-n2", "--kill-on-bad-exit=0", "--wait=0", "relay", "run", "-n", 3]
         run = self.start(*launchers, *BRIEFLY).finish()
         self.assertIn("a job of its own", run.output)
         self.assertEqual((run.code, run.results()), (1, []))
