@@ -4,10 +4,14 @@
 #include <iomanip>
 #include <utility>
 
+#include "link/checksum.hpp"
 #include "os/text.hpp"
 
 namespace relay::insight {
 namespace {
+
+/// Under 1,000 bytes with its heading, even if every letter needs an escape.
+constexpr std::size_t piece_bytes = 420;
 
 /// A JSON string. A message may hold any bytes, and the line must stay valid.
 std::string as_json(std::string text) {
@@ -65,6 +69,25 @@ std::string line_of(const Record& record) {
       record.node_key, R"(,"host":)", as_json(record.host), R"(,"joined_us":)", record.joined);
   if (record.figures) add_figures(line, *record.figures);
   return line + "}\n";
+}
+
+std::vector<std::string> pieces_of(const Record& record) {
+  std::string line = line_of(record);
+  line.pop_back();
+  const std::size_t count = (line.size() + piece_bytes - 1) / piece_bytes;
+  const std::string heading = concat(Record::opening, record.run, R"(","checksum":)",
+                                     checksum_of_line(line), R"(,"pieces":)", count);
+  std::vector<std::string> pieces;
+  pieces.reserve(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    pieces.push_back(concat(heading, R"(,"piece":)", index, R"(,"text":)",
+                            as_json(line.substr(index * piece_bytes, piece_bytes)), "}\n"));
+  }
+  return pieces;
+}
+
+std::uint64_t checksum_of_line(std::string_view line) {
+  return checksum(std::as_bytes(std::span{line}), 0);
 }
 
 }  // namespace relay::insight

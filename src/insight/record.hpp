@@ -46,4 +46,9 @@ struct Record {
 /// With its newline.
 std::string line_of(const Record& record);
 
+/// The line as short lines of JSON, for a stream. Each has a piece of its text, and its checksum.
+/// srun breaks lines of over 1,024 bytes, and the parts of two processes' lines can look like one.
+std::vector<std::string> pieces_of(const Record& record);
+std::uint64_t checksum_of_line(std::string_view line);
+
 }  // namespace relay::insight

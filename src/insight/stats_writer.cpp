@@ -21,9 +21,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// For a FIFO's reader, or for another process to finish its line.
+/// For a FIFO's reader.
 constexpr Duration patience = 5s;
 constexpr Duration poll_interval = 2ms;
+/// Open MPI passes on 4 kB of output at a time, wherever in a line that ends. This gives it time
+/// to take each piece by itself. See journal/verification/statistics.md.
+constexpr Duration pause_after_a_piece = 2ms;
 
 /// The link in /proc through which `path` leads, as /dev/stdout and /dev/fd/3 do. It stands for an
 /// open stream. That may be a log, which holds more than statistics.
@@ -79,29 +82,6 @@ os::Descriptor open_stream(const fs::path& path) {
   }
 }
 
-/// A pipe mixes long lines that are written at once. Its holder may be paused, so a lock that
-/// can't be had in time is done without.
-class StreamLock {
- public:
-  explicit StreamLock(const os::Descriptor& stream) : number_(stream.number()) {
-    const Time limit = Clock::now() + patience;
-    while (!set(F_WRLCK) && (errno == EAGAIN || errno == EACCES) && Clock::now() < limit)
-      std::this_thread::sleep_for(poll_interval);
-  }
-  StreamLock(const StreamLock&) = delete;
-  StreamLock& operator=(const StreamLock&) = delete;
-  ~StreamLock() { set(F_UNLCK); }
-
- private:
-  bool set(short type) const {
-    struct flock whole {};
-    whole.l_type = type;
-    return ::fcntl(number_, F_SETLK, &whole) == 0;
-  }
-
-  int number_;
-};
-
 void write_all(const os::Descriptor& file, std::string_view text, const fs::path& path) {
   while (!text.empty()) {
     const ssize_t put = ::write(file.number(), text.data(), text.size());
@@ -139,15 +119,17 @@ void StatsWriter::announce(const std::string& run, std::uint64_t node_key) const
 void StatsWriter::write(const Record& record) {
   const os::MutedSignal muted_limit{SIGXFSZ};
   const os::MutedSignal muted_pipe{SIGPIPE};
-  const std::string line = line_of(record);
   if (!stream_ && is_stream(path_)) stream_ = open_stream(path_);
   if (stream_) {
-    const StreamLock lock{stream_};
-    write_all(stream_, line, path_);
+    for (const std::string& piece : pieces_of(record)) {
+      // A pipe keeps each short write whole.
+      write_all(stream_, piece, path_);
+      std::this_thread::sleep_for(pause_after_a_piece);
+    }
     return;
   }
   os::Descriptor file = StatsFolder{path_}.open_node_file(record.run, record.node_key);
-  write_all(file, line, path_);
+  write_all(file, line_of(record), path_);
   // NFS tells of a full disk only now.
   if (::close(file.release()) != 0) os::throw_system_error(concat("write ", path_));
 }

@@ -35,7 +35,7 @@ class Endings(StatsTest):
                                (4, "abort-within", "bad input"), (4, "abort-after 0", "bad input"),
                                (4, "abort-after 3", "bad input"), (4, "return-within", "middle")):
             with self.subTest(size=size, how=how):
-                self.run_job(size, ONE_EPOCH, *how.split())
+                self.assertNotEqual(self.run_job(size, ONE_EPOCH, *how.split()).finish(), 0)
                 stats = merged(self.path)
                 self.assertEqual(stats["missing"], [])
                 self.assertIn(why, " ".join(values(stats["failures"], "message")))
@@ -51,6 +51,20 @@ class Endings(StatsTest):
     def test_an_exit_after_the_last_epoch_is_not_among_the_failures(self):
         self.run_job(2, *EACH_ITS_OWN, "linger-after", "exit-after")
         self.assertEqual(merged(self.path)["failures"], [])
+
+    def test_a_crash_after_it_is_and_is_not_blamed_on_those_that_had_left(self):
+        launcher = self.start("-n", 3, "--stats", self.path, "sh", "-c",
+                              'cd "$1"; exec "$0" leave-on-cue', ONE_EPOCH, self.folder)
+        pids = [int(line.split()[1]) for line in sorted(launcher.lines(6)) if line != "done"]
+        (self.folder / "leave2").touch()
+        wait_until(lambda: not is_alive(pids[2]), "rank 2 has left")
+        os.kill(pids[1], signal.SIGKILL)
+        wait_until(lambda: "lost rank" in relay("status", "--pid", pids[0]).stdout, "rank 0 knows")
+        (self.folder / "leave0").touch()
+        launcher.finish()
+        [failure] = merged(self.path)["failures"]
+        self.assertEqual(failure["lost"], [1])
+        self.assertIn("lost rank 1 ", failure["message"])
 
     def test_there_is_no_verdict_that_a_crash_after_leaving_could_belie(self):
         for how, missing in (("crash-at-exit", [1]), ("leave-and-crash", [])):
@@ -129,6 +143,18 @@ class EarlierRun(StatsTest):
         self.order(slow, puppets, "exit 0")
         slow.finish()
         self.assertEqual(values(merged(self.path)["processes"], "reported"), [True, True])
+
+    def test_the_report_says_which_run_it_shows_and_lists_the_others(self):
+        def described(stats):
+            size = len(stats["processes"])
+            return rf"{stats['job']} \({stats['program']}, {size} processes, [-\d]+ [:\d]+ UTC\)"
+
+        self.assertRegex(relay("report", self.path).stderr,
+                         rf"^relay: this is run {described(self.earlier)}\n$")
+        self.run_job(2, ONE_EPOCH)
+        later = described(merged(self.path))
+        self.assertRegex(relay("report", "--json", self.path).stderr,
+                         rf"this is run {later}.*--run.*\n  {later}\n  {described(self.earlier)}")
 
     def test_a_run_that_is_not_there_is_refused(self):
         self.assert_refused("no statistics of run other", self.path, "--run", "other")

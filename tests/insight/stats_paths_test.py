@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 
 from harness import ONE_EPOCH, RELAY, LauncherTest, values
-from programs import clean_environment, run, skip_case
+from programs import PATIENCE_S, clean_environment, run, skip_case
 from subjects import merged, relay
 
 FORMAT_1 = (Path(__file__).parent / "data" / "format-1.json").read_text()
@@ -112,6 +112,14 @@ class Streams(PathTest):
                 run([RELAY, "run", "-n", str(size), "--stats", "/dev/stdout", ONE_EPOCH, how],
                     stdout=log)
         self.assertEqual(values(merged(self.path)["processes"], "reported"), [False, False])
+
+    def test_the_report_reads_a_pipe(self):
+        log = run([RELAY, "run", "-n", "2", "--stats", "/dev/stdout", ONE_EPOCH]).stdout
+        for text, size in ((log, 2), (FORMAT_1, 3)):
+            answer = subprocess.run([RELAY, "report", "--json", "/dev/stdin"], input=text,
+                                    capture_output=True, text=True, timeout=PATIENCE_S)
+            self.assertEqual(answer.returncode, 0, answer.stderr)
+            self.assertEqual(len(json.loads(answer.stdout)["processes"]), size)
 
     def test_a_pipe_that_nobody_reads_kills_nobody(self):
         reader, pipe = os.pipe()

@@ -53,6 +53,23 @@ class Statistics(SubjectTest):
         self.assertRegex(self.report(), r"Rank 1 \(on .*\) is hot")
         self.assertIn("Counted before packing", self.report())
 
+    def test_a_streams_lines_are_short_and_may_be_mixed_but_not_altered(self):
+        job = self.start_job(2, 1, "--stats", "/dev/stderr")
+        # Long enough for about a hundred slices.
+        time.sleep(1.5)
+        self.tell("close")
+        job.finish()
+        pushed = values(job.events("finished", 2), "pushed")
+        lines = job.errors.splitlines(keepends=True)
+        self.assertGreater(len(job.errors), 2 * 1024)
+        self.assertLessEqual(max(map(len, lines)), 1000)
+        self.path.write_text("".join(f"0: {line}" for line in lines[::2] + lines[1::2]))
+        self.assertEqual(values(merged(self.path)["processes"], "pushed"), pushed)
+        # Two lines that were joined at the wrong place can still be JSON.
+        self.path.write_text(re.sub(r"(\],\[\d+)", r"\g<1>7", job.errors))
+        self.assertEqual(merged(self.path)["missing"], [0, 1])
+        self.assertIn("is damaged", relay("report", self.path).stderr)
+
     def test_a_pause_is_a_stall_with_its_rank(self):
         job = self.start_recorded_job(4, 2, "--memory", "1M")
         self.pause(2)

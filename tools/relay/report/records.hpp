@@ -1,10 +1,9 @@
-// Finds the lines of one run in folders of statistics and in saved streams, and reads them.
+// Reads the lines that processes write for RELAY_STATS. Other text may come first on a line.
 #pragma once
 
-#include <filesystem>
-#include <functional>
+#include <cstdint>
+#include <map>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -12,17 +11,16 @@
 
 namespace relay::tool {
 
-/// Other text may come before the record, as in a log. Nothing if it is damaged.
-std::optional<insight::Record> parse_record(std::string_view line);
+/// Empty unless the line has a record or a piece of one, which may be damaged after the name.
+std::string_view run_of(std::string_view line);
 
-/// Whether it is a folder, or a file with any record in it.
-bool holds_records(const std::filesystem::path& path);
+class RecordReader {
+ public:
+  /// Nothing while the record lacks pieces. Throws Error if it is damaged.
+  std::optional<insight::Record> read(std::string_view line);
 
-/// The run that began last. Throws Error unless every path agrees on that.
-std::string latest_run_in(std::span<const std::filesystem::path> paths);
-
-/// Gives `take` each record of that run, and warns of damaged ones.
-void read_records(const std::filesystem::path& path, const std::string& run,
-                  const std::function<void(insight::Record)>& take);
+ private:
+  std::map<std::uint64_t, std::map<std::uint64_t, std::string>> pieces_by_checksum_;
+};
 
 }  // namespace relay::tool

@@ -10,7 +10,7 @@
 #include "os/log.hpp"
 #include "os/text.hpp"
 #include "report/page.hpp"
-#include "report/records.hpp"
+#include "report/source.hpp"
 #include "report/summary.hpp"
 
 namespace relay::tool {
@@ -25,12 +25,12 @@ struct Request {
   bool wants_json = false;
 };
 
-nlohmann::ordered_json load_merged(const fs::path& path, const std::string& run) {
-  std::ifstream file{path};
-  if (!file) os::throw_system_error("read " + path.string());
+nlohmann::ordered_json load_merged(const Source& source, const std::string& run) {
+  const fs::path& path = source.path();
+  const auto file = source.open();
   nlohmann::ordered_json merged;
   try {
-    merged = read_merged(file);
+    merged = read_merged(*file);
     stats_of(merged);
   } catch (const Error& error) {
     throw Error(fmt::format("{} is not a file that `relay run --stats` or RELAY_STATS wrote: {}",
@@ -42,15 +42,14 @@ nlohmann::ordered_json load_merged(const fs::path& path, const std::string& run)
 }
 
 nlohmann::ordered_json merge(const Request& request) {
-  // Lines are read more than once, which a pipe does not allow.
-  const fs::path& first = request.paths.front();
-  if (request.paths.size() == 1 && (fs::is_other(first) || !holds_records(first)))
-    return load_merged(first, request.run);
+  const std::vector<Source> sources(request.paths.begin(), request.paths.end());
+  if (sources.size() == 1 && !sources.front().holds_records())
+    return load_merged(sources.front(), request.run);
 
-  const std::string run = request.run.empty() ? latest_run_in(request.paths) : request.run;
+  const std::string run = request.run.empty() ? choose_latest_run(sources) : request.run;
   Summary summary;
-  for (const fs::path& path : request.paths)
-    read_records(path, run, [&](insight::Record record) { summary.add(std::move(record)); });
+  for (const Source& source : sources)
+    source.read(run, [&](insight::Record record) { summary.add(std::move(record)); });
   if (summary.is_empty()) throw Error(fmt::format("there are no statistics of run {} here", run));
   nlohmann::ordered_json merged = summary.to_json();
   if (const std::vector<int> missing = merged.at("missing"); !missing.empty()) {
