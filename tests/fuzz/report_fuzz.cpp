@@ -20,8 +20,14 @@ Script script_of(const std::string& text) {
 nlohmann::ordered_json merge(const std::string& text) {
   tool::Summary summary;
   std::istringstream lines{text};
+  tool::RecordReader reader;
   for (std::string line; std::getline(lines, line);) {
-    auto record = tool::parse_record(line);
+    std::optional<insight::Record> record;
+    try {
+      record = reader.read(line);
+    } catch (const Error&) {
+      continue;
+    }
     // A row for each of a million ranks is sound, but slow.
     if (record && record->launch_size < 1000) summary.add(*std::move(record));
   }
@@ -33,18 +39,16 @@ nlohmann::ordered_json merge(const std::string& text) {
 
 std::vector<Script> seeds() {
   std::string lines;
+  std::string pieces;
   for (const Rank rank : {0, 3}) {
     const auto number = static_cast<std::uint64_t>(rank);
-    lines += insight::line_of({"run",
-                               "<script>",
-                               4,
-                               {number, rank, 0},
-                               number / 2,
-                               "host",
-                               1,
-                               insight::Record::Figures{1, false, {{9, 2, 1}}, sample_account()}});
+    const insight::Record::Figures figures{1, false, {{9, 2, 1}}, sample_account()};
+    const insight::Record record{"run",      "<script>", 4, {number, rank, 0},
+                                 number / 2, "host",     1, figures};
+    lines += insight::line_of(record);
+    for (const std::string& piece : insight::pieces_of(record)) pieces += piece;
   }
-  return {script_of(lines), script_of(merge(lines).dump())};
+  return {script_of(lines), script_of(pieces), script_of(merge(lines).dump())};
 }
 
 void play(Script script) {

@@ -28,6 +28,13 @@ class Starting(AsSlurmUser, SiteTest):
             run = self.start("srun", "-N3", "-n7", f"--distribution={layout}", *BRIEFLY)
             self.check_verified(run, (7, 3))
 
+    def test_statistics_come_whole_through_labelled_output(self):
+        run = self.start(*SRUN, "--label", BENCH, "--items", 100_000, "--epochs", 200,
+                         RELAY_STATS="/dev/stdout")
+        (self.home / "log").write_text(self.succeed(run).output)
+        [stats] = self.succeed(self.start("relay", "report", "--json", "log")).results()
+        self.assertEqual([row["reported"] for row in stats["processes"]], [True] * 6)
+
     def test_slurms_own_mpi_plugins_make_no_difference(self):
         for plugin in ("pmi2", "pmix"):
             self.check_verified(self.start(*SRUN, f"--mpi={plugin}", *BRIEFLY), (6, 3))
