@@ -13,7 +13,7 @@ The rule is in [the journal](../92-each-process-writes-its-own-statistics.md).
 | One path | Reruns that fail before or in the join, 6 jobs at once, stale and overlaid copies, a cut file, a deleted file, links, a FIFO, `chdir`, `fork`. |
 | Files of bba8e21 | Files and streams are read. In 20 starts of 8 processes, such a file at the path moved into the folder whole. |
 
-No folder gave a wrong count, mixed two runs or hid a missing process.
+No folder gave a wrong count, mixed two runs or hid a missing process. The first row was repeated after the mends, with named jobs.
 
 ## Found and mended
 
