@@ -185,7 +185,10 @@ class Presentation(KmerTest):
     def test_alone_it_writes_its_statistics_once(self):
         result = self.succeed([KMER, "count", "-n", 2, REAL_READS],
                               variables={"RELAY_STATS": "/dev/stdout"})
-        lines = [json.loads(line) for line in result.stdout.splitlines()]
+        texts = {}
+        for piece in map(json.loads, result.stdout.splitlines()):
+            texts[piece["checksum"]] = texts.get(piece["checksum"], "") + piece["text"]
+        lines = [json.loads(text) for text in texts.values()]
         self.assertEqual(len({line["run"] for line in lines}), 1)
         self.assertEqual(sorted(line["rank"] for line in lines if "slices" in line), [0, 1])
 
