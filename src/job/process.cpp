@@ -52,7 +52,7 @@ Process::Process(const JobOptions& options, const std::optional<Group>& group)
 
 Process::~Process() {
   if (is_inherited()) static_cast<void>(control_.release());
-  leave({.is_by_exception = std::uncaught_exceptions() > exceptions_at_start_});
+  leave({.is_implicit = true});
 }
 
 void Process::show_life() {
