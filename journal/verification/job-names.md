@@ -30,6 +30,7 @@ to every other, and printed its job's size and the samples that it had received.
 - So does a process that joins several jobs in turn and skips one. The manual now says both.
 - Behind `env -i`, each rank is a job of one. `srun -n 3 mpiexec -n 1` and an MPI nested in itself make separate jobs, as they do for MPI.
 - Under `relay run -n 1 mpirun -n 3`, one process is a job of one and two are refused. The exit code is 2.
+- **Bug 530,** which bba8e21 has too. With MPICH on a fixed port, the agent of a start that was killed answers the next job's early ranks, with the old failure. Nothing mixes, but that job does not start.
 
 ## Two failures of tests
 
@@ -45,6 +46,8 @@ It is noticed in all 15 records, and in none once the checker's rule is taken ou
 ## The tests
 
 Slurm's test of a killed job's invitation no longer meets that file, since the step is now part of its name. One under MPICH on a fixed port does.
+Its second run failed, which is how bug 530 was found. That sequence is now the bug's case, and the site's test waits until only the file is left.
+A selection of 22 tests passed twice in a row with one home folder, in which they left 8 records of names.
 Nine scripts in the tests that give ranks different arguments now say so, and assert the same.
 
 ## Not tried

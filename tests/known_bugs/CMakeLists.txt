@@ -50,6 +50,7 @@ add_known_bug_script(424 launcher/wrapped_rank_is_stopped_by_the_terminal.sh)
 add_known_bug_script(426 hosts/names_have_only_ipv6.sh)
 add_known_bug_script(427 launcher/mpich_with_a_pmi_port.sh)
 add_known_bug_script(463 launcher/pause_limit_of_the_host_before.sh)
+add_known_bug_script(530 launcher/agent_of_a_killed_start_answers.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON)
 

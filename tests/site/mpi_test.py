@@ -3,9 +3,10 @@
 import os
 import signal
 
+from losses import agents_on
 from mpi import MPIEXEC, MPIRUN, OVER_TCP, TEAMS, teams_in
 from programs import skip_case
-from site_harness import BIN, BRIEFLY, SiteTest, main, with_last_rank_held
+from site_harness import BIN, BRIEFLY, HOSTS, SiteTest, main, wait_until, with_last_rank_held
 
 
 class EitherMpi:
@@ -73,10 +74,13 @@ class Mpich(EitherMpi, SiteTest):
     def test_the_invitation_of_a_killed_job_does_not_mislead_the_next_on_that_port(self):
         port = {"MPIEXEC_PORT_RANGE": "23457:23457"}
         note_pid = ["sh", "-c", 'echo $$ >pid-$PMI_RANK; exec "$@"', "-"]
-        killed = self.start(*MPIEXEC, *note_pid, *with_last_rank_held("PMI_RANK"), *BRIEFLY, **port)
+        killed = self.start(*MPIEXEC, *note_pid, *with_last_rank_held("PMI_RANK"), *BRIEFLY, **port,
+                            RELAY_STARTUP_TIMEOUT_S="10")
         self.wait_for_invitations(1)
         os.kill(int((self.home / "pid-0").read_text()), signal.SIGKILL)
         killed.finish()
+        # What its agents do to the next job is known_bugs.530.
+        wait_until(lambda: not any(map(agents_on, HOSTS)), "only the invitation is left")
         self.wait_for_invitations(1)
         # The next job has an invitation of the same name, so none is left after it.
         rank_zero_is_late = ["sh", "-c", '[ $PMI_RANK != 0 ] || sleep 1; exec "$@"', "-"]
