@@ -26,7 +26,7 @@ class TwoLosses(EventTest):
         self.assert_ends(result, 6, restored=[0, 1])
 
     def test_a_process_on_each_of_two_nodes(self):
-        self.assert_ends(self.run_job(8, 4, 3, "kill making 1 1 6"), 6, restored=[0, 1])
+        self.assert_ends(self.run_job(8, 4, 3, "kill making 1 1 3"), 6, restored=[0, 1])
 
     def test_even_if_those_are_the_only_nodes(self):
         for victims in ["0 2", "0 3"]:

@@ -109,9 +109,9 @@ class Program {
       if (event.when != when) continue;
       if (when == "slice" ? number < event.phase : number != event.phase) continue;
       const bool is_named = std::ranges::count(event.victims, job_.launch_rank(job_.rank())) > 0;
-      if (is_named && event.what == "doom") std::raise(SIGKILL);
+      if (is_named && event.what == "doom") static_cast<void>(std::raise(SIGKILL));
       if (!is_named || is_replacement_) continue;
-      if (event.what == "kill") std::raise(SIGKILL);
+      if (event.what == "kill") static_cast<void>(std::raise(SIGKILL));
       if (event.what == "damage") damage_files();
       if (event.what == "starve") starve();
       is_leaving_ |= event.what == "leave";
@@ -119,15 +119,15 @@ class Program {
   }
 
   /// A restore loads the values before it deals out the entries, and saves them afterwards.
-  relay::detail::KeptValues watch_restore(const bool& is_restoring) {
+  relay::detail::KeptValues watch_restore() {
     const auto plain = relay::detail::KeptValues::of(phase_);
     auto watched = plain;
     watched.load = [this, plain](relay::detail::Reader bytes) {
       plain.load(bytes);
       if (job_.generation() > 0) pass("dealing");
     };
-    watched.save = [this, plain, &is_restoring](relay::detail::Bytes& bytes) {
-      if (is_restoring && job_.generation() > 0) pass("copying");
+    watched.save = [this, plain](relay::detail::Bytes& bytes) {
+      if (is_restoring_ && job_.generation() > 0) pass("copying");
       plain.save(bytes);
     };
     return watched;
@@ -136,10 +136,10 @@ class Program {
   Status attempt() {
     relay::Updates updates{job_};
     relay::Array<std::uint64_t> table{updates, entries_};
-    bool is_restoring = true;
-    relay::State state{watch_restore(is_restoring), checkpoints_, updates};
+    is_restoring_ = true;
+    relay::State state{watch_restore(), checkpoints_, updates};
     if (state.restore() == Status::failed) return Status::failed;
-    is_restoring = false;
+    is_restoring_ = false;
     if (job_.rank() == 0) fmt::print("restored {}\n", state.phase());
 
     while (state.phase() < phases_) {
@@ -189,13 +189,14 @@ class Program {
   bool is_replacement_ = job_.generation() > 0;
   relay::Checkpoints checkpoints_{checkpoint_options()};
   std::uint64_t phase_ = 0;
+  bool is_restoring_ = false;
   bool is_leaving_ = false;
 };
 
 }  // namespace
 
 int main(int argc, char** argv) {
-  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  static_cast<void>(std::setvbuf(stdout, nullptr, _IOLBF, 0));
   try {
     std::vector<Event> events;
     std::transform(argv + 2, argv + argc, std::back_inserter(events), parse_event);
