@@ -58,6 +58,12 @@ struct [[gnu::packed]] Packed {
   RELAY_FIELDS(letter, number)
 };
 
+struct [[gnu::packed]] PackedWithPadding {
+  char letter;
+  long double number;
+  RELAY_FIELDS(letter, number)
+};
+
 union Foreign {
   int whole;
   float real;
@@ -67,6 +73,12 @@ union Foreign {
 
 template <>
 inline constexpr int relay::layout_version<described::Foreign> = 2;
+
+template <typename T>
+requires requires {
+  typename T::Vouched;
+}
+inline constexpr int relay::layout_version<T> = 1;
 
 namespace described {
 namespace {
@@ -103,6 +115,8 @@ TEST(Description, NeverChanges) {
             "point: St7complexIfE{64 bits} @256+64; 320 bits}>");
 #ifndef __clang__  // It gives the same, but its sanitizer reports the reference to a packed field.
   EXPECT_EQ(fields_of<Packed>(), "{letter: char @0+8; number: uint64 @8+64; 72 bits}");
+  EXPECT_EQ(fields_of<PackedWithPadding>(),
+            "{letter: char @0+8; number: PFvReE{128 bits} @8+128; 136 bits}");
 #endif
   EXPECT_EQ(description_of<Foreign>(), "N9described7ForeignE{version 2; 32 bits}");
   EXPECT_EQ(description_of<__uint128_t>(), "PFvRoE{128 bits}");
@@ -115,6 +129,31 @@ TEST(Description, TakesALocalStruct) {
   };
   static_assert(std::is_aggregate_v<Local> && sizeof(Local) == sizeof(int));
   EXPECT_EQ(fields_of<Local>(), "{visit: int32 @0+32; 32 bits}");
+}
+
+TEST(Description, TakesALocalStructThatCannotHaveAList) {
+  struct Local : Packed {
+    using Vouched [[maybe_unused]] = void;
+    char more;
+  };
+  EXPECT_EQ(fields_of<Local>(), "{version 1; 80 bits}");
+}
+
+struct Unnamed {
+  enum : std::uint8_t { one } kind;
+  RELAY_FIELDS(kind)
+};
+
+TEST(Description, HasNoNameThatTheCompilerHasNumbered) {
+  EXPECT_EQ(description_of<Unnamed>(),
+            "N9described12_GLOBAL__N_17UnnamedE{kind: {uint8} @0+8; 8 bits}");
+  [] {
+    struct InLambda {
+      int count;
+      RELAY_FIELDS(count)
+    };
+    EXPECT_EQ(description_of<InLambda>(), "{count: int32 @0+32; 32 bits}");
+  }();
 }
 
 struct Misnamed {

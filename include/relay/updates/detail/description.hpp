@@ -29,6 +29,9 @@ struct BitRange {
   std::size_t count = 0;
 };
 
+template <typename T>
+concept MayBeBitField = std::is_integral_v<T> || std::is_enum_v<T>;
+
 /// Finds the places of a struct's fields, in memory that no constructor has touched.
 template <ListsFields T>
 class FieldPlaces {
@@ -57,13 +60,13 @@ class FieldPlaces {
     });
   }
 
+  /// A copy need not have the padding of its original, so of other fields this is the first byte.
   std::string bytes_of_field(std::size_t index) const {
     std::string bytes;
-    with_field(index, [&](const auto& field) {
-      bytes.resize(sizeof field);
-      std::memcpy(bytes.data(),
-                  const_cast<const std::remove_cvref_t<decltype(field)>*>(std::addressof(field)),
-                  sizeof field);
+    with_field(index, [&]<typename Field>(const Field& field) {
+      bytes.resize(MayBeBitField<Field> ? sizeof field : 1);
+      std::memcpy(bytes.data(), const_cast<const std::remove_cv_t<Field>*>(std::addressof(field)),
+                  bytes.size());
     });
     return bytes;
   }
@@ -78,9 +81,14 @@ class FieldPlaces {
       if (bytes_of_field(index) != unchanged && range.count++ == 0) range.first = bit;
       byte = 0;
     }
-    if (range.count > 0) return range;
-    throw MisuseError(std::string{"RELAY_FIELDS("} + FieldList::names<T>() +
-                      ") has a name that is no field of its struct. List only the fields");
+    if (range.count == 0) {
+      throw MisuseError(std::string{"RELAY_FIELDS("} + FieldList::names<T>() +
+                        ") has a name that is no field of its struct. List only the fields");
+    }
+    with_field(index, [&]<typename Field>(const Field& field) {
+      if (!MayBeBitField<Field>) range.count = sizeof field * CHAR_BIT;
+    });
+    return range;
   }
 
   std::unique_ptr<Memory> memory_ = std::make_unique<Memory>();
@@ -121,12 +129,16 @@ std::string description_of_fields() {
   return text;
 }
 
+/// A type without a name, and a lambda around a local struct, get a number from the compiler, which
+/// differs between compilers and changes with unrelated edits. A name with one does not count.
+std::string lasting_name(const std::type_info& type);
+
 /// As the ABI spells it. The standard library lacks the type_info of some built-in types, such as
 /// _Float16, but that of a pointer to a function is always made.
 template <typename T>
 std::string name_of() {
   if constexpr (std::is_class_v<T> || std::is_union_v<T> || std::is_enum_v<T>) {
-    return typeid(T).name();
+    return lasting_name(typeid(T));
   } else {
     return typeid(void (*)(T&)).name();
   }
