@@ -31,7 +31,11 @@ Elements<T> elements_of(std::vector<T> values) {
 }
 
 /// Signed integers are added as unsigned ones: the bits are the same, and overflow is defined.
+template <typename UnsignedPart>
 struct WrappingAdd {
+  /// Commits of that format have the counters as unsigned ones.
+  using PartInFormat1 = UnsignedPart;
+
   template <typename Value>
   void operator()(Value& value, const Value& amount) const {
     using Bits = std::make_unsigned_t<Value>;
@@ -157,10 +161,10 @@ py::class_<Handle> bind_container(py::module_& module, const std::string& name) 
       .def("statistics", &Handle::statistics);
 }
 
-template <typename Value, typename Operation = Add>
+template <typename Value, typename ArrayOperation = Add, typename MapOperation = Add>
 void bind_containers_of(py::module_& module, const std::string& type) {
-  using ArrayHandle = CountersHandle<Array<Value, Operation>>;
-  using MapHandle = CountersHandle<HashMap<std::uint64_t, Value, Operation>>;
+  using ArrayHandle = CountersHandle<Array<Value, ArrayOperation>>;
+  using MapHandle = CountersHandle<HashMap<std::uint64_t, Value, MapOperation>>;
   bind_elements<Value>(module, type);
   bind_container<ArrayHandle>(module, "Array_" + type)
       .def(py::init<const UpdatesHandle&, const ConveyorOptions&, bool, std::uint64_t>())
@@ -171,6 +175,13 @@ void bind_containers_of(py::module_& module, const std::string& type) {
       .def("local_entries", &MapHandle::local_entries);
 }
 
+template <typename Value>
+void bind_signed_containers_of(py::module_& module, const std::string& type) {
+  using Bits = std::make_unsigned_t<Value>;
+  bind_containers_of<Value, WrappingAdd<ArrayPart<Bits>>,
+                     WrappingAdd<HashMapPart<std::uint64_t, Bits>>>(module, type);
+}
+
 }  // namespace
 
 void bind_counters(py::module_& module) {
@@ -179,8 +190,8 @@ void bind_counters(py::module_& module) {
       .def("finish", &UpdatesHandle::finish)
       .def("progress", &UpdatesHandle::progress);
   static_assert(std::is_same_v<Rank, std::int32_t>, "owners() returns the Elements of int32");
-  bind_containers_of<std::int32_t, WrappingAdd>(module, "int32");
-  bind_containers_of<std::int64_t, WrappingAdd>(module, "int64");
+  bind_signed_containers_of<std::int32_t>(module, "int32");
+  bind_signed_containers_of<std::int64_t>(module, "int64");
   bind_containers_of<std::uint32_t>(module, "uint32");
   bind_containers_of<std::uint64_t>(module, "uint64");
   bind_containers_of<float>(module, "float32");

@@ -8,10 +8,10 @@ from programs import temporary_folder
 FORMATS = [1, 2, 3]
 
 
-def unpack(test, number):
+def unpack(test, number, kind="format"):
     """Returns a folder of the test's own, with the contents of that format's archive."""
     folder = temporary_folder(test)
-    archive = pathlib.Path(__file__).parents[1] / "state" / "formats" / f"format-{number}.tar.gz"
+    archive = pathlib.Path(__file__).parents[1] / "state" / "formats" / f"{kind}-{number}.tar.gz"
     subprocess.run(["tar", "--no-same-owner", "-xzf", archive, "-C", folder], check=True)
     return folder
 

@@ -186,7 +186,7 @@ class Container {
   /// Empty, except in a phase that a State can resume.
   std::vector<detail::Tally> applied_by_sender_;
   detail::TypedChute<Update> chute_;
-  detail::KeptPart kept_ = detail::describe_part(part_, chute_);
+  detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
 };
 

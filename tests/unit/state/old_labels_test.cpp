@@ -159,6 +159,42 @@ TEST(Outline, TellsTheFirstFloatOrPaddingOfALongClass) {
   EXPECT_FALSE(integers.contradicts(integers));
 }
 
+template <typename First, typename Second>
+class Hidden {
+ public:
+  constexpr Hidden() {}
+
+ private:
+  [[maybe_unused]] First first_ = {};
+  [[maybe_unused]] Second second_ = {};
+};
+
+TEST(Outline, TellsThatPaddingHasMoved) {
+  const Outline outline = outline_of<Hidden<char, int>>();
+  EXPECT_TRUE(outline.contradicts(outline_of<Hidden<int, char>>()));
+  EXPECT_FALSE(outline.contradicts(outline_of<Hidden<char, unsigned>>()));
+  std::uint64_t digest = 0;
+  digest_word(digest, 0xffffffff000000ff);
+  EXPECT_EQ(outline.padding, digest | 1);
+}
+
+#if __has_builtin(__builtin_clear_padding)
+TEST(Outline, StaysAsCommitsHaveItBehindALongArrayWithPadding) {
+  struct Point {
+    int number;
+    char letter;
+  };
+  using Value = LongClass<Point, Pair<char, long>>;
+  alignas(Value) RawBytes<sizeof(Value)> bytes;
+  std::memset(&bytes, 0xff, sizeof bytes);
+  __builtin_clear_padding(static_cast<Value*>(static_cast<void*>(&bytes)));
+  std::uint64_t digest = 0;
+  digest_bytes(digest, bytes);
+  EXPECT_EQ(outline_of<Value>().padding, digest | 1);
+  EXPECT_EQ(outline_of<Value>().compiler, outline_of<int>().compiler);
+}
+#endif
+
 TEST(Layout, TakesAnyPlainType) {
   EXPECT_NE(layout_of<Odd>(), layout_of<Empty>());
   EXPECT_NE(layout_of<Padded<Greedy>>(), layout_of<Padded<std::optional<int>>>());

@@ -29,7 +29,7 @@ struct KeptPart {
   std::function<std::uint64_t()> updates_sent = [] { return 0; };
 };
 
-template <typename Part>
+template <typename Operation, typename Part>
 KeptPart describe_part(Part& part, const auto& chute) {
   using Key = typename Part::Key;
   using Value = typename Part::Value;
@@ -52,7 +52,7 @@ KeptPart describe_part(Part& part, const auto& chute) {
       }
     };
     if constexpr (requires { part.drop_entries(); }) kept.clear = [&part] { part.drop_entries(); };
-    kept.stored_type = [&part] { return stored_type_of(part); };
+    kept.stored_type = [&part] { return stored_type_of<Operation>(part); };
   }
   kept.updates_sent = [&chute] { return chute.statistics().pushed; };
   return kept;

@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "relay/updates/detail/field_list.hpp"
+#include "relay/updates/detail/old_padding.hpp"
 #include "relay/updates/detail/stored_hash.hpp"
 #include "relay/updates/key.hpp"
 
@@ -167,10 +168,13 @@ struct Outline {
   std::uint64_t compiler = 0;
   /// Whether it has neither padding nor floating-point numbers.
   std::uint64_t is_all_integers = 0;
-  std::uint64_t unread = 0;
+  /// Stands for where its padding is, or is 0 if that is not known.
+  std::uint64_t padding = 0;
 
   bool contradicts(const Outline& other) const {
-    return compiler == other.compiler && is_all_integers != other.is_all_integers;
+    if (compiler != other.compiler) return false;
+    return is_all_integers != other.is_all_integers ||
+           (padding != 0 && other.padding != 0 && padding != other.padding);
   }
 };
 
@@ -179,7 +183,7 @@ Outline outline_of() {
   if constexpr (Sequence<T>) {
     return outline_of<typename T::value_type>();
   } else {
-    Outline outline{.is_all_integers = KeyType<T> ? 1U : 0U};
+    Outline outline{.is_all_integers = KeyType<T> ? 1U : 0U, .padding = old_padding_of<T>()};
     for (const char letter : std::string_view{__VERSION__}) digest_bytes(outline.compiler, letter);
     return outline;
   }
@@ -191,11 +195,21 @@ struct OldLabels {
   Outline outline{};
 };
 
+/// The operation of a binding's container names the part, if the binding had another in format 1.
+template <typename Part, typename Operation>
+std::uint64_t label_in_format_1(std::uint64_t size) {
+  if constexpr (requires { typename Operation::PartInFormat1; }) {
+    return old_label<typename Operation::PartInFormat1>({size});
+  } else {
+    return old_label<Part>({size});
+  }
+}
+
 /// `size` is an array's, and 0 for a hash map.
-template <typename Part>
+template <typename Part, typename Operation>
 OldLabels old_labels_of_part(std::uint64_t size) {
   using Value = typename Part::Value;
-  return {old_label<Part>({size}),
+  return {label_in_format_1<Part, Operation>(size),
           old_label<Part>({size, layout_of<typename Part::Key>(), layout_of<Value>()}),
           outline_of<Value>()};
 }

@@ -17,7 +17,7 @@ struct StoredType {
   OldLabels old;
 };
 
-template <typename Part>
+template <typename Operation, typename Part>
 StoredType stored_type_of(const Part& part) {
   using Key = typename Part::Key;
   using Value = typename Part::Value;
@@ -34,7 +34,7 @@ StoredType stored_type_of(const Part& part) {
   } else if constexpr (!has_known_fields<Value>()) {
     type.unlisted = typeid(Value).name();
   } else {
-    type.old = old_labels_of_part<Part>(size);
+    type.old = old_labels_of_part<Part, Operation>(size);
   }
   return type;
 }
