@@ -262,6 +262,11 @@ class Strangers(CaseTest):
         lines = lines_of(3, "labels", self.directory, "12", "23")
         self.assert_all_fail(lines, 2, "misuse: .*made in another order")
 
+    def test_a_label_that_stays_may_be_given_to_an_unlike_container_too(self):
+        for labels in ["10", "11", "10"]:
+            self.assertEqual(lines_of(2, "labels-of-unlike", self.directory, labels), [])
+        self.assertEqual(lines_of(3, "labels-of-unlike", self.folder / "other", "12", "22"), [])
+
     def test_a_job_that_only_reads_leaves_the_labels_as_they_were(self):
         for labels in ["12", "34"]:
             self.assertEqual(lines_of(2, "labels", self.directory, labels), [])

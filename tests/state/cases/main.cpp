@@ -206,8 +206,9 @@ int prefill_a_map(const Arguments& arguments) {
   });
 }
 
-/// Arguments: DIRECTORY, and for each attempt two digits, which are the labels of two like arrays.
+/// Arguments: DIRECTORY, and for each attempt two digits, which are the labels of two arrays.
 /// Rank 1 is lost in all but the last.
+template <typename Second>
 int label_arrays(const Arguments& arguments) {
   relay::Checkpoints checkpoints{{.directory = arguments.at(0)}};
   return recover([&](relay::Job& job) {
@@ -218,7 +219,7 @@ int label_arrays(const Arguments& arguments) {
     };
     relay::Updates updates{job};
     relay::Array<int> first{updates, 4, options(0)};
-    relay::Array<int> second{updates, 4, options(1)};
+    relay::Array<Second> second{updates, 4, options(1)};
     const Status status = relay::State{checkpoints, updates}.run(1, [](std::uint64_t) {});
     if (status == Status::failed || updates.finish() == Status::failed) return Status::failed;
     if (job.generation() + 2 < std::ssize(arguments)) kill_in(job, job.generation(), 1);
@@ -393,7 +394,8 @@ int main(int argc, char** argv) {
       {"afresh-from-directory", start_afresh_from_a_directory},
       {"hold-nothing", hold_nothing},
       {"prefill", prefill_a_map},
-      {"labels", label_arrays},
+      {"labels", label_arrays<int>},
+      {"labels-of-unlike", label_arrays<long>},
       {"differ", differ},
       {"change-a-slice", change_a_slice<int>},
       {"change-a-slice-of-edges", change_a_slice<Edge>},
