@@ -14,9 +14,8 @@ Commit bba8e21 refused the directories and `relay-kmer` checkpoints of commit 14
 | **Read all three, write the third** | The shards never changed, so only the manifest has three readers. A restore writes nothing, so a kill loses nothing, and the next commit replaces the old one as any commit does. |
 
 A program works out the label that each release would have given its types, and a commit passes by any of them. So the
-probing of format 2 stays, in `old_labels.hpp`, and runs only when a `State` restores. The search for padding is deleted. Of
-format 2's outline, only "has no padding or floats" is still compared. That misses an edit which moves the padding of a small class with a constructor,
-if it is made before the first new commit; keeping the check would have kept both ways of finding padding.
+probing of format 2 stays, in `old_labels.hpp`, and runs only when a `State` restores. The search for padding was deleted at
+first. [A check](verification/stored-types-and-formats.md) then had an edited class restored as garbage, which format 2's own release refused, so it is back in `old_padding.hpp`.
 
 ## What else was in the way
 
@@ -24,6 +23,7 @@ if it is made before the first new commit; keeping the check would have kept bot
   lengths. Format 2 digested structs by their bytes, so only its keys and numbers are compared. The same rule opens the halves of commit 3bbd24f, which were refused.
 - **`relay-kmer`** of format 1 knew the reads by their sizes and ends ([bug 16](bug-16-input-known-by-its-ends.md)). Such a
   checkpoint is taken under that check, with a notice. A later one can't pass by it, since its hash is of the content.
+- **Python** kept its signed counters as unsigned ones in format 1, so their labels are those of the unsigned types.
 - **Labels used the hash that chooses a key's owner.** A new owner hash would have changed every label and digest on disk. They
   now use `stored_hash.hpp`. The old labels also digest the names `ArrayPart`, `HashMapPart`, `KeptValues` and `Named`, so those must stay.
 

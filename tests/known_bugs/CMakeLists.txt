@@ -54,6 +54,7 @@ add_known_bug_script(426 hosts/names_have_only_ipv6.sh)
 add_known_bug_script(427 launcher/mpich_with_a_pmi_port.sh)
 add_known_bug_script(462 launcher/node_that_has_left_counts_against.sh)
 add_known_bug_script(463 launcher/pause_limit_of_the_host_before.sh)
+add_known_bug_script(520 state/struct_in_a_lambda.sh)
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON)
 
