@@ -8,12 +8,12 @@
 #include <tuple>
 #include <vector>
 
-#include "conveyor/plan.hpp"
 #include "delivery_checker.hpp"
 #include "endgame/endgame.hpp"
 #include "fake_shared_link.hpp"
 #include "fake_stream.hpp"
 #include "membership/messages.hpp"
+#include "plan/plan.hpp"
 
 namespace relay::sim {
 
@@ -41,7 +41,7 @@ struct MemberRecord {
   Time told_at = never;
   /// When it ended its last epoch before the others' last.
   Time quit_at = never;
-  bool has_chosen_to_leave = false;
+  bool has_called_leave = false;
   Time asked_to_regroup_at = never;
   Time refused_at = never;
 };
