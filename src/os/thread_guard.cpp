@@ -72,6 +72,10 @@ ThreadGuard::~ThreadGuard() {
   std::erase(registry().guards, this);
 }
 
+ThreadMarks& ThreadGuard::find_marks() const {
+  return own_marks;
+}
+
 ThreadGuard::Admission ThreadGuard::admit_unfavoured() {
   if (is_taken_.exchange(true, std::memory_order_acquire)) return refuse();
   const ThreadMarks* const favoured = favoured_;
@@ -127,14 +131,14 @@ bool ThreadGuard::close_gates() {
   return was_any_open;
 }
 
-ThreadGuard::Gate::Gate(ThreadGuard& guard) : guard_(guard) {
+void ThreadGuard::add(Gate& gate) {
   const std::scoped_lock lock{registry().mutex};
-  guard_.gates_.push_back(this);
+  gates_.push_back(&gate);
 }
 
-ThreadGuard::Gate::~Gate() {
+void ThreadGuard::remove(Gate& gate) {
   const std::scoped_lock lock{registry().mutex};
-  std::erase(guard_.gates_, this);
+  std::erase(gates_, &gate);
 }
 
 }  // namespace relay::detail

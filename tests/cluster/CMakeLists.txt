@@ -3,7 +3,13 @@
 
 file(GLOB client_sources CONFIGURE_DEPENDS client/*.cpp)
 add_executable(cluster-client ${client_sources})
-target_link_libraries(cluster-client PRIVATE relay_internals GTest::gmock)
+target_link_libraries(cluster-client PRIVATE relay_internals GTest::gmock ${CMAKE_DL_LIBS})
+
+add_library(cluster-plugin MODULE plugin.cpp)
+target_link_libraries(cluster-plugin PRIVATE Relay::relay)
+add_dependencies(cluster-client cluster-plugin)
+set_property(SOURCE client/threads_test.cpp
+             PROPERTY COMPILE_DEFINITIONS PLUGIN_PATH="$<TARGET_FILE:cluster-plugin>")
 
 # A light test's processes mostly wait. A heavy one keeps about eight cores busy.
 set(light_labels cluster sanitize)
@@ -78,7 +84,8 @@ add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
   Threads.AtOnceAreNeverDoneAndWrong
   Threads.ACallDuringAnotherFailsThePhaseEverywhere
   Threads.MayTakeTurnsUnderALock
-  Threads.MayHandAPhaseOnAsTheyExit)
+  Threads.MayHandAPhaseOnAsTheyExit
+  Threads.APluginIsNoSecondThread)
 add_scenarios(light SHAPES 3:1:1 SCENARIOS Threads.APartOfALargerJobIsRefused)
 
 add_scenarios(light SHAPES 4:2:2 SCENARIOS

@@ -1,4 +1,5 @@
 // Threads may take turns at a job. Two at once fail the phase, and never leave it done and wrong.
+#include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -169,6 +170,34 @@ TEST_F(Threads, MayHandAPhaseOnAsTheyExit) {
   }
   std::thread{[&] { EXPECT_EQ(updates.finish(), relay::Status::done); }}.join();
   EXPECT_EQ(counts.local().values()[0], 15 * steps);
+}
+
+// This program exports no symbols, so the plugin has thread-local variables of its own.
+TEST_F(Threads, APluginIsNoSecondThread) {
+  void* const plugin = dlopen(PLUGIN_PATH, RTLD_NOW);
+  ASSERT_NE(plugin, nullptr);
+  auto* const add_one =
+      reinterpret_cast<void (*)(Counts&, std::uint64_t)>(dlsym(plugin, "add_one"));
+  ASSERT_NE(add_one, nullptr);
+
+  Counts counts{updates, ranks};
+  relay::Mailbox<int> mailbox{updates,
+                              [&](int /*item*/, relay::Rank /*from*/) { add_one(counts, self); }};
+  const std::uint64_t steps = 20'000 * ranks;
+  for (std::uint64_t step = 0; step < steps; ++step) {
+    add_one(counts, step % ranks);
+    mailbox.send(static_cast<relay::Rank>(step % ranks), 1);
+  }
+  finish();
+  EXPECT_EQ(counts.local().values()[0], 2 * steps);
+
+  relay::Mailbox<char> overlap{updates, [&](char /*item*/, relay::Rank /*from*/) {
+                                 const std::jthread second{[&] { add_one(counts, 0); }};
+                               }};
+  if (self == 0) overlap.send(0, 1);
+  ASSERT_EQ(updates.finish(), relay::Status::failed);
+  expect_two_threads(updates);
+  expect_recovery(ranks);
 }
 
 // The gate takes the place of a test of each owner's rank.

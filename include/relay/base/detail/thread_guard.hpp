@@ -23,7 +23,9 @@ struct ThreadMarks {
   std::uintptr_t key = 0;
 };
 
-// One for all the shared libraries of a program, which may hand a job to each other.
+// The shared libraries of a program normally share it. But a plugin with its own copy of Relay may
+// have another, so a guard goes by that of the copy that made it. The plugin finds all gates
+// closed.
 [[gnu::visibility("default")]] inline constinit thread_local ThreadMarks own_marks;
 
 class ThreadGuard {
@@ -34,7 +36,7 @@ class ThreadGuard {
   ThreadGuard();
   ThreadGuard(const ThreadGuard&) = delete;
   ThreadGuard& operator=(const ThreadGuard&) = delete;
-  ~ThreadGuard();
+  virtual ~ThreadGuard();
 
   /// A thread has been refused, and what it brought is lost. No epoch may be done after that.
   bool has_refused() const { return has_refused_.load(std::memory_order_relaxed); }
@@ -43,7 +45,19 @@ class ThreadGuard {
   enum class Admission : unsigned char { refused, admitted, holds_the_flag };
   struct ThreadExit;
 
-  Admission admit_unfavoured();
+  [[gnu::always_inline]] ThreadMarks& marks() const {
+    if (open_to_.load(std::memory_order_relaxed) == &own_marks) [[likely]] {
+      return own_marks;
+    }
+    return find_marks();
+  }
+
+  // Virtual, so that they run in the copy of Relay that made this guard.
+  virtual ThreadMarks& find_marks() const;
+  virtual Admission admit_unfavoured();
+  virtual void add(Gate& gate);
+  virtual void remove(Gate& gate);
+
   Admission refuse();
   bool take_over();
   void count_entry();
@@ -65,14 +79,16 @@ class ThreadGuard {
 class ThreadGuard::Entry {
  public:
   [[gnu::always_inline]] explicit Entry(ThreadGuard& guard)
-      : guard_(guard), outer_(own_marks.inside.load(std::memory_order_relaxed)) {
+      : guard_(guard),
+        marks_(guard.marks()),
+        outer_(marks_.inside.load(std::memory_order_relaxed)) {
     if (outer_ == &guard) return;
-    own_marks.inside.store(&guard, std::memory_order_relaxed);
+    marks_.inside.store(&guard, std::memory_order_relaxed);
     // Its partner is the barrier in take_over().
     std::atomic_signal_fence(std::memory_order_seq_cst);
-    if (guard.open_to_.load(std::memory_order_relaxed) != &own_marks) [[unlikely]] {
+    if (guard.open_to_.load(std::memory_order_relaxed) != &marks_) [[unlikely]] {
       admission_ = guard.admit_unfavoured();
-      if (admission_ == Admission::refused) own_marks.inside.store(outer_);
+      if (admission_ == Admission::refused) marks_.inside.store(outer_);
     }
   }
   Entry(const Entry&) = delete;
@@ -80,7 +96,7 @@ class ThreadGuard::Entry {
 
   /// The partners of both stores are in admit_unfavoured() and take_over().
   [[gnu::always_inline]] ~Entry() {
-    own_marks.inside.store(outer_, std::memory_order_release);
+    marks_.inside.store(outer_, std::memory_order_release);
     if (admission_ == Admission::holds_the_flag) [[unlikely]] {
       guard_.is_taken_.store(false, std::memory_order_release);
     }
@@ -90,6 +106,7 @@ class ThreadGuard::Entry {
 
  private:
   ThreadGuard& guard_;
+  ThreadMarks& marks_;
   const ThreadGuard* outer_;
   Admission admission_ = Admission::admitted;
 };
@@ -114,10 +131,10 @@ class ThreadGuard::Gate {
     }
   };
 
-  explicit Gate(ThreadGuard& guard);
+  explicit Gate(ThreadGuard& guard) : guard_(guard) { guard_.add(*this); }
   Gate(const Gate&) = delete;
   Gate& operator=(const Gate&) = delete;
-  ~Gate();
+  ~Gate() { guard_.remove(*this); }
 
   [[gnu::always_inline]] bool is_open() const {
 #if defined(__x86_64__)
@@ -132,9 +149,10 @@ class ThreadGuard::Gate {
   }
   /// Opening needs an Entry, and has no effect unless this thread is favoured.
   void set_open(bool is_open) {
-    const bool is_favoured = guard_.open_to_.load(std::memory_order_relaxed) == &own_marks;
-    own_marks.key = reinterpret_cast<std::uintptr_t>(&own_marks);
-    key_.store(is_open && is_favoured ? own_marks.key : closed, std::memory_order_relaxed);
+    ThreadMarks& marks = guard_.marks();
+    const bool is_favoured = guard_.open_to_.load(std::memory_order_relaxed) == &marks;
+    marks.key = reinterpret_cast<std::uintptr_t>(&marks);
+    key_.store(is_open && is_favoured ? marks.key : closed, std::memory_order_relaxed);
   }
 
  private:
