@@ -101,6 +101,9 @@ class _Stream:
         self._refusal = None
 
     def __enter__(self):
+        if self._is_entered:
+            raise MisuseError("a stream has one epoch, and so one block. Call conveyor.stream() "
+                              "again for the next")
         self._is_entered = True
         return self
 
@@ -168,9 +171,10 @@ class Conveyor:
             with conveyor.stream(batches) as arrivals:
                 for items, senders in arrivals: ...
 
-        A batch is fetched when the one before has been accepted, so its arrays may be reused. They
-        must not be views of counters. Once the loop ends, every process has dealt with all its
-        arrivals. Leaving the block before that fails the job. Raises JobFailed.
+        A batch is fetched when the one before has been accepted, so its arrays may be reused then.
+        Until then they are read in place, so the loop must not change them, and they must not be
+        views of counters. Once the loop ends, every process has dealt with all its arrivals.
+        Leaving the block before that fails the job. Raises JobFailed.
         """
         batches = (self._batch(_arguments.unshared(targets), _arguments.unshared(items))
                    for targets, items in batches)

@@ -268,6 +268,17 @@ class Misuse(unittest.TestCase):
 
         self.assertEqual(run(program, processes=1, nodes=1).results, {0: True})
 
+    def test_a_second_block_is_refused_and_not_taken_for_an_empty_epoch(self):
+        def program():
+            stream = relay.Conveyor(relay.Job.join(), np.int64).stream([(0, [1])])
+            with stream as arrivals:
+                received = [items.tolist() for items, _ in arrivals]
+            with raises(relay.MisuseError, "one block"), stream as arrivals:
+                list(arrivals)
+            return received
+
+        self.assertEqual(run_alone(program), [[1]])
+
     def test_a_stream_is_read_only_inside_a_block(self):
         def program():
             conveyor = relay.Conveyor(relay.Job.join(), np.int64)
