@@ -29,7 +29,7 @@ that sends would hang. An update does not throw, since that ends a program insid
 
 One process sends 16-byte updates to itself, in tables that fit the cache, with the smallest handler. That is the worst case, since nothing else takes time.
 Instructions are Callgrind's, for making and applying one update. Times are the lowest tenth of 100 runs in shuffled turns, as a multiple of the old code's, with GCC 12 at `-O3`.
-The machine was an Intel Xeon (model 207) with a load of 30 to 45 on 32 threads. The old program against a copy of itself gave 0.99 to 1.01. There is no figure from an idle machine, or for a job of many processes.
+The machine was an Intel Xeon (model 207) with a load of 30 to 45 on 32 threads. The old program against a copy of itself gave 0.99 to 1.01. [An idle machine's figures](#on-an-idle-machine) follow.
 
 | Instructions, time | `Array` | `HashMap` | `Mailbox` | Combining `Array` |
 |---|---|---|---|---|
@@ -59,6 +59,43 @@ It had also caught a part that was assigned from a larger job, so that assignmen
 The count is less than any whole design needs, since nothing would yet know which threads to sum. This is the library's main path, and has no spare test to give up, so it stays as it is,
 and [the guarantees](../docs/guarantees.md) say so. `begin`, `advance`, `flush` and the slow halves of `push` and `pull` do enter the guard, which cost 0.99 to 1.01.
 So two threads that overlap in those calls, or one there and one in an update, are found.
+
+## On an idle machine
+
+An AMD EPYC (model 1) with 32 threads timed bba8e21 against 3c9ecbbe, in turn, seven times each. A process sends 4 million 16-byte updates, each a count of 1, to tables of 4,096 entries a process,
+and a run's figure is its median of seven such phases. Each cell has the old code's median in nanoseconds an update, and the new code's as a multiple of it.
+The last column puts a gate in front of a plain `push`, and is a multiple of the new code without it. That gate is in the caller, and has no slow path.
+
+| Processes | `Array` | `HashMap` | `Mailbox` | Combining `Array` | Plain conveyor | ... with a gate |
+|---|---|---|---|---|---|---|
+| 1, `-O2` | 4.92, 0.96 | 12.66, 1.02 | 4.42, **1.26** | 6.42, 0.98 | 3.88, 0.99 | 1.53 |
+| 1, `-O3` | 4.95, 0.97 | 13.07, 1.00 | 4.40, **1.29** | 6.14, **1.03** | 3.66, **1.06** | 1.53 |
+| 32, `-O2` | 12.48, 1.02 | 24.90, 1.01 | 12.46, **1.05** | 12.72, 0.99 | 11.89, 0.95 | 1.17 |
+| 32, `-O3` | 12.36, 1.00 | 25.14, **1.03** | 12.09, **1.13** | 12.67, 1.02 | 11.74, 1.00 | 1.15 |
+
+With 32 processes the old code's own runs spread by 10 to 26%, except the map's, which spread by under 3%. The plain conveyor's inline code is the same in both commits, so its column shows how much else moves a figure.
+**Arrays, maps and combining pay 3% at most. A mailbox pays more than the busy machine showed: 0.6 to 1.6 ns, which is 5 to 13% in a full job, and up to 29% alone.**
+
+## How often a plain conveyor's race gets through
+
+Three threads push one item at a time without a lock, in a job of one process, on four busy cores. Of 20 runs, this many were `done` with items missing:
+
+| Pushes | 300 | 6,000 | 120,000 |
+|---|---|---|---|
+| OpenMP | 3 | 13, and 7 from C | 0 |
+| `std::thread` | 0 | 0 | 0 |
+
+All the others failed or were right. A race is found when two threads meet in a slow half, so it is short bursts that get through. Two checks that would be free don't work:
+
+- **Refusing a call inside an OpenMP region** also refuses `omp critical`, which is legal, and sees no other kind of thread.
+- **Looking at a window as it is sealed** finds nothing. Two threads write one slot and move the cursor once, which is just what one push leaves.
+
+## A plugin was taken for a second thread
+
+A thread was named by the address of its marks. A plugin that links Relay and is loaded by `dlopen` has marks of its own, unless the program exports its symbols. So one thread
+that called `add` in such a plugin failed as "two threads at once", where bba8e21 gave the right sums. A linker flag to export the marks would only help those who link by our recipe.
+Now a guard finds the marks through a virtual call, and so in the copy that made it. The favoured thread skips that call, and the gates' test is as it was. They stay closed to such a plugin, which takes the slow path.
+This came after the timings above, and adds a comparison to each entry, such as that of `ask`.
 
 ## Wrong guesses
 
