@@ -337,7 +337,8 @@ static void recovery_redoes_a_phase_up_to_its_bound(void) {
   losses_due = 100;
   CHECK(relay_job_run_with_recovery(job, lose_a_rank_while_any_are_due, &losses_due, &twice) ==
         RELAY_FAILED);
-  CHECK(relay_job_generation(job) == 2 && error_mentions("max_regroups is 2"));
+  /* The phase that was done has reset the count. */
+  CHECK(relay_job_generation(job) == 3 && error_mentions("max_regroups is 2"));
   CHECK(relay_job_regroup(job, NULL) == RELAY_OK);
 }
 

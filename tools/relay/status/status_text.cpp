@@ -1,6 +1,7 @@
 #include "status/status_text.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <map>
 
