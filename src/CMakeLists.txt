@@ -51,12 +51,13 @@ if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
   target_compile_options(relay_objects PRIVATE ${inline_flags})
 endif()
 
+target_link_libraries(relay PRIVATE ${CMAKE_DL_LIBS})
+
 # UCX is loaded at run time, and only by a program that asks for it.
 if(RELAY_WITH_UCX)
   find_path(UCX_INCLUDE_DIR ucp/api/ucp.h REQUIRED)
   find_library(UCX_LIBRARY libucp.so.0 REQUIRED)
   target_include_directories(relay_objects SYSTEM PRIVATE ${UCX_INCLUDE_DIR})
-  target_link_libraries(relay PRIVATE ${CMAKE_DL_LIBS})
   set_source_files_properties(link/ucx/library.cpp PROPERTIES
                               COMPILE_DEFINITIONS RELAY_UCX_LIBRARY="${UCX_LIBRARY}")
   # Only they may have UCX's TCP transport, which lets strangers write to a process's memory.

@@ -203,6 +203,7 @@ Agent::Program Agent::program(int serial) const {
           .process_id = conduct.process_id,
           .has_unfinished_epoch = conduct.unfinished > 0,
           .has_chosen_to_end = conduct.has_chosen_to_end,
+          .exit_code = conduct.exit_code,
           .caller = guest.caller};
 }
 

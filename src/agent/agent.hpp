@@ -41,6 +41,7 @@ class Agent {
     int process_id = 0;
     bool has_unfinished_epoch = false;
     bool has_chosen_to_end = false;
+    int exit_code = 0;
     /// Its process id as it is seen from here, or zero.
     int caller = 0;
   };

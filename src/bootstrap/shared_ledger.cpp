@@ -38,6 +38,11 @@ LedgerMemory::Row& SharedLedger::row(ConveyorId conveyor) {
   return mapped_rows()[conveyor];
 }
 
+Conduct& SharedLedger::map_conduct_for_good() const {
+  std::byte* const page = os::Mapping::shared(memory_, first_bytes).release();
+  return reinterpret_cast<Front*>(page)->header.conduct;
+}
+
 bool SharedLedger::has_died() const {
   // glibc would trust the rest of the mutex, so only the kernel's word of it is read.
   const int word = std::atomic_ref{front().life.__data.__lock}.load();

@@ -37,6 +37,8 @@ class SharedLedger final : public LedgerMemory {
   const Conduct& conduct() const { return front().header.conduct; }
   const Attendance& attendance() const { return front().header.attendance; }
   Row& row(ConveyorId conveyor) override;
+  /// A view that outlasts this object, until the process ends.
+  Conduct& map_conduct_for_good() const;
 
   /// Whether a thread has died during its Vigil. It never waits, whatever the memory holds.
   bool has_died() const;

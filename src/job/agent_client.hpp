@@ -39,6 +39,8 @@ class AgentClient {
   int crowding() const;
   /// How many processes share this one's cores, on whichever emulated nodes.
   int core_sharers() const { return ticket_.core_sharers; }
+  /// Whether the agent is a `relay run`. Only until release().
+  bool is_launcher() const { return channel_ && !is_side_process_; }
 
   /// Waits until the job has formed. Throws StartupError if it does not.
   bootstrap::Enrolled enrol(std::uint64_t incarnation, const std::string& ip, std::uint16_t port,

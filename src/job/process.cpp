@@ -2,10 +2,8 @@
 
 #include <unistd.h>
 
-#include <list>
-#include <mutex>
-
 #include "bootstrap/listening.hpp"
+#include "job/exit_witness.hpp"
 #include "job/signs_of_life.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
@@ -13,26 +11,6 @@
 
 namespace relay {
 namespace {
-
-/// Tells a call of exit() from a crash.
-struct ExitWitness {
-  std::weak_ptr<SharedLedger> memory;
-
-  ~ExitWitness() {
-    const auto ledger = memory.lock();
-    if (ledger && ledger->header().conduct.process_id == ::getpid())
-      ledger->header().conduct.has_chosen_to_end = true;
-  }
-};
-
-void witness_exit(const std::shared_ptr<SharedLedger>& memory) {
-  static std::mutex mutex;
-  // A process may be in several jobs.
-  static std::list<ExitWitness> witnesses;
-  const std::scoped_lock lock{mutex};
-  witnesses.remove_if([](const ExitWitness& witness) { return witness.memory.expired(); });
-  witnesses.emplace_back().memory = memory;
-}
 
 /// Runs before any member opens a descriptor.
 int prepare_this_process() {
@@ -92,6 +70,7 @@ bootstrap::Enrolled Process::enrol() {
       agent_.enrol(incarnation, ip, address.port(), timeouts_, *ledger_memory_);
   vigil.reset();
   witness_exit(ledger_memory_);
+  if (agent_.is_launcher()) witness_exit_code(*ledger_memory_);
   observer_.note_run(agent_.secret(), enrolled.member);
   control_ = std::make_unique<ControlThread>(
       agent_.secret(), timeouts_, *ledger_memory_, work_flag(),

@@ -60,6 +60,8 @@ struct Conduct {
   std::atomic<int> unfinished = 0;
   /// It has left the job, or called exit().
   std::atomic<bool> has_chosen_to_end = false;
+  /// What it has given to exit() or returned from main(), or else zero.
+  std::atomic<int> exit_code = 0;
 };
 
 /// What a process shares with its agent, through all generations. There is no lock, which a stopped

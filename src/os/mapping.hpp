@@ -36,6 +36,8 @@ class Mapping {
   void move_to_huge_pages();
 
   std::span<std::byte> bytes() const { return bytes_; }
+  /// Leaves it mapped.
+  std::byte* release() { return std::exchange(bytes_, {}).data(); }
 
  private:
   Mapping(void* start, std::size_t bytes);

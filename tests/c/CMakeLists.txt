@@ -100,4 +100,7 @@ endif()
 
 set(headers ${PROJECT_SOURCE_DIR}/include)
 add_c_script(relay.exports exports_test.py $<TARGET_FILE:relay_c> ${headers}/relay.h relay_)
+# Python can't load a library that was built with a sanitizer, so this lacks that label.
+add_python_test(c.relay.unloading unloading_test.py ARGS $<TARGET_FILE:relay_c> TIMEOUT 300
+                LABELS c PROCESSORS 2)
 add_c_script(convey.exports exports_test.py $<TARGET_FILE:relay_convey> ${headers}/convey.h convey_)

@@ -138,6 +138,9 @@ int main(int argc, char** argv) {
   if (is_told("crash-after")) std::raise(SIGKILL);
   if (is_told("leave-and-crash")) job.leave(), std::raise(SIGKILL);
   if (is_told("crash-at-exit") || is_told("exit-after") || is_told("exit-on-cue")) std::exit(0);
+  if (is_told("return-3-after")) return 3;
+  if (is_told("exit-3-after")) std::exit(3);
+  if (is_told("fork-exits-3") && ::fork() == 0) std::exit(3);
   if (is_told("quit-after")) std::_Exit(0);
   if (is_told("abort-after")) return job.abort("bad input"), 1;
 }

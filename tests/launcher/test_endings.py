@@ -38,6 +38,14 @@ class Unfinished(LauncherTest):
     def test_a_pipe_does_not_hide_a_crash_between_epochs(self):
         self.assert_fails("the job failed, although", *PIPED, ONE_EPOCH, "crash-after")
 
+    def test_a_pipe_does_not_hide_an_error_between_epochs(self):
+        for how in (["return-3-after"], ["exit-3-after"], ["return-3-after", 2]):
+            self.assert_fails("its program's exit code was not 0", *PIPED, ONE_EPOCH, *how)
+
+    def test_the_error_of_a_fork_is_not_the_programs(self):
+        launcher = self.start("-n", 1, *PIPED, ONE_EPOCH, "fork-exits-3")
+        self.assertEqual((launcher.finish(), launcher.errors), (0, ""))
+
     def test_an_epoch_that_all_give_up_is_a_failure(self):
         for how in ("return-within", "quit-within"):
             self.assert_fails("the job failed, although", ONE_EPOCH, how)
@@ -174,6 +182,12 @@ class HungProcesses(LauncherTest):
                          [0, 3, 0, 128 + signal.SIGTERM])
         for launcher in (regrouping, giving_up, alone):
             self.assertRegex(launcher.errors, "sending SIGTERM to rank 2 on .* named lost")
+
+    def test_so_is_one_that_its_wrapper_put_in_another_process_group(self):
+        launcher = self.start("-n", 3, "--pause-limit", 5, "sh", "-c", 'timeout 1000 "$@"; exit',
+                              "sh", ONE_EPOCH, "hang", 2, REGROUP="1")
+        self.assertEqual(launcher.finish(), 0, launcher.errors)
+        self.assertRegex(launcher.errors, "sending SIGTERM to rank 2 on .* named lost")
 
     def test_so_is_one_that_hangs_in_a_job_that_another_aborted(self):
         script = '[ $RELAY_RANK = 1 ] && exec "$0" hang; exec "$0" abort-within'

@@ -335,6 +335,14 @@ class OtherFailures(unittest.TestCase):
         self.assertEqual(outcome.results, dict.fromkeys(range(4), "aborted"))
         self.assertEqual(outcome.status, 1)
 
+    def test_a_pipe_does_not_hide_an_exception_between_epochs(self):
+        def program():
+            relay.Conveyor(relay.Job.join(), np.int64).exchange(0, [1])
+            raise ValueError("planted")
+
+        outcome = run(program, flags=["sh", "-c", '"$@" | cat', "sh"])
+        self.assertEqual((outcome.results, outcome.status), ({}, 1))
+
     def test_a_job_that_never_forms_names_who_is_missing(self):
         def program():
             if launch_rank == 1:

@@ -159,6 +159,10 @@ void Children::signal_all(int signal) const {
   }
 }
 
+bool Children::is_in_a_group(pid_t pid) const {
+  return serial_of_.contains(pid) || serial_of_.contains(::getpgid(pid));
+}
+
 void Children::become_child(const bootstrap::Ticket& ticket, std::optional<int> core,
                             pid_t launcher, const os::Lifeline& lifeline,
                             const os::Descriptor& error_pipe) {

@@ -67,6 +67,8 @@ class Children {
   bool is_empty() const { return serial_of_.empty(); }
 
   void signal_all(int signal) const;
+  /// Whether signal_all() reaches that process.
+  bool is_in_a_group(pid_t pid) const;
   const Leftovers& leftovers() const { return leftovers_; }
 
  private:

@@ -272,10 +272,20 @@ void Launcher::dismiss_stragglers(Time now) {
     dismissal_ = now + patience->time;
   } else if (now >= dismissal_) {
     report_dismissal(*patience);
-    children_.signal_all(is_dismissing_ ? SIGKILL : SIGTERM);
-    children_.signal_all(SIGCONT);
+    signal_stragglers(is_dismissing_ ? SIGKILL : SIGTERM);
+    signal_stragglers(SIGCONT);
     is_dismissing_ = true;
     dismissal_ = now + time_to_clean_up;
+  }
+}
+
+/// A wrapper such as `timeout` takes its program out of the rank's process group.
+void Launcher::signal_stragglers(int signal) const {
+  children_.signal_all(signal);
+  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
+    const Agent::Program program = agent_.program(serial);
+    if (program.is_present && program.caller > 0 && !children_.is_in_a_group(program.caller))
+      ::kill(program.caller, signal);
   }
 }
 
@@ -424,6 +434,10 @@ const char* Launcher::shortcoming_of(const Exit& exit) const {
     return "a second program in it could not join. Give each its own `relay run`";
   if (failed_as_orphans_.contains(exit.serial))
     return "that was a wrapper, and its program outlived it and then failed";
+  if (program.process_id != exit.pid && program.exit_code != 0) {
+    return "that was a wrapper or a pipe, and its program's exit code was not 0. A program that "
+           "has finished must exit with 0";
+  }
   if (dismissed_.contains(exit.serial)) return "the launcher had to end it";
   return nullptr;
 }

@@ -59,6 +59,7 @@ class Launcher {
   bool may_yet_be_admitted() const;
 
   void dismiss_stragglers(Time now);
+  void signal_stragglers(int signal) const;
   std::optional<Patience> patience_with_stragglers() const;
   void report_dismissal(const Patience& patience) const;
   void await_leftovers(Time limit, bool heeds_signals);
