@@ -168,7 +168,8 @@ void print_outcome(const Settings& settings, const Outcome& outcome) {
   } else if (outcome.figures) {
     print_table(settings, outcome);
   }
-  std::fflush(stdout);
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+    throw std::runtime_error("could not write the result to standard output");
 }
 
 void write_report(const std::filesystem::path& directory, const Outcome& outcome) {

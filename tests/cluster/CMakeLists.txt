@@ -142,6 +142,7 @@ add_scenarios(light SHAPES 2:2:1 SCENARIOS
 
 add_drivers(light bench
   Shapes.test_no_launcher Shapes.test_one_node Shapes.test_primes Shapes.test_one_process_a_node
+  Shapes.test_a_result_that_can_not_be_written_is_a_failure
   Shapes.test_unequal_nodes Workloads RequestAndReply ClosedEarly Packing Output)
 add_drivers(heavy bench Shapes.test_many_processes)
 

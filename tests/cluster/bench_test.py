@@ -40,6 +40,11 @@ class Shapes(BenchCase):
         figures = self.verified(programs.run(bench("--items", 100000, "--check-order")))
         self.assertEqual((figures["updates"], figures["max_neighbours"]), (100000, 0))
 
+    def test_a_result_that_can_not_be_written_is_a_failure(self):
+        result = programs.run(["sh", "-c", '"$@" >/dev/full', "sh", *bench("--items", "1000")])
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("could not write the result", result.stderr)
+
     def test_one_node(self):
         self.check_all_hops((1, 1), (2, 1), (7, 1))
 
