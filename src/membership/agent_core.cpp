@@ -74,7 +74,10 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
     process.request = *request;
     process.asked_at = now;
     process.standing.is_carrying_on = true;
-    if (!has_told_ruling_) raise_alarm({Reason::regrouping, "a process called regroup()"});
+    const char* const why = request->news.asks_for_hand_over
+                                ? "a process is leaving, and hands over its state first"
+                                : "a process called regroup()";
+    if (!has_told_ruling_) raise_alarm({Reason::regrouping, why});
   } else if (std::holds_alternative<FailureSeen>(message)) {
     process.standing.has_failed = true;
     process.standing.is_carrying_on = false;
@@ -458,6 +461,16 @@ void AgentCore::close_generation(const RanksByIncarnation& staying) {
 }
 
 void AgentCore::admit(const RanksByIncarnation& ranks) {
+  // A refusal can't be taken back, so that process is lost to this generation though it runs. A
+  // newcomer beside it would be told that a live neighbour is lost. The node gives up as a whole.
+  const auto is_seated_in_vain = [&](const auto& entry) {
+    const Process& process = entry.second;
+    return process.is_present && process.was_refused && !process.request &&
+           ranks.contains(entry.first);
+  };
+  if (std::ranges::any_of(processes_, is_seated_in_vain))
+    refuse_applicants("this node was cut off from the quorum, and its members have given up");
+
   std::vector<const Process*> absent;
   for (auto& [incarnation, process] : processes_) {
     const auto found = ranks.find(incarnation);
@@ -557,6 +570,7 @@ Membership::Wishes AgentCore::wishes() const {
         std::min<std::uint64_t>(process.request->replacement_wait_ms, 1ULL << 40) * 1ms;
     wishes.replacements_due = std::max(due, wishes.replacements_due.value_or(due));
     wishes.allow_minority &= process.request->allow_minority;
+    wishes.news.merge(process.request->news);
   }
   wishes.outsiders = outsiders();
   return wishes;
