@@ -53,6 +53,7 @@ add_planted_bug(forged-close "Accuracy: rank [^\n]* which is healthy")
 add_planted_bug(minority-goes-on "Quorum: generation")
 add_planted_bug(false-refusal "Quorum: process [0-9]+ was refused")
 add_planted_bug(silent-exit "P4: process [0-9]+ is told of a loss in no list")
+add_planted_bug(early-farewell "No hang: process [0-9]+ hangs")
 add_sim_test(catches_late-farewell sim --seed 1 --runs 20 --story launcher-dies-after-its-ranks-left
              --plant late-farewell)
 set_tests_properties(sim.catches_late-farewell PROPERTIES

@@ -102,8 +102,13 @@ void Agent::step() {
 
   const bool is_vacated = restarts_due_ == 0 && errands_.empty() && core_->is_vacated() &&
                           stage_.scenario.plant != Plant::late_farewell;
-  if (body_.left_at == never &&
-      (body_.must_leave || is_vacated || (processes_left_ == 0 && !core_->is_needed()))) {
+  const auto has_left = [](Process* process) {
+    return !process->body().is_alive() && !process->body().has_crashed;
+  };
+  const bool is_early =
+      stage_.scenario.plant == Plant::early_farewell && std::ranges::any_of(processes_, has_left);
+  if (body_.left_at == never && (body_.must_leave || is_vacated || is_early ||
+                                 (processes_left_ == 0 && !core_->is_needed()))) {
     stage_.trace("agent {} says farewell", body_.id);
     body_.left_at = now;
     core_->leave(now);

@@ -235,7 +235,8 @@ void add_options(CLI::App& app, Settings& settings) {
               {"minority-goes-on", Plant::minority_goes_on},
               {"false-refusal", Plant::false_refusal},
               {"silent-exit", Plant::silent_exit},
-              {"late-farewell", Plant::late_farewell}});
+              {"late-farewell", Plant::late_farewell},
+              {"early-farewell", Plant::early_farewell}});
 }
 
 }  // namespace

@@ -115,6 +115,7 @@ enum class Plant {
   false_refusal,
   silent_exit,
   late_farewell,
+  early_farewell,
 };
 
 /// `any` is mostly `mixed`, a tenth of the time `large`, and now and then `full`. From `ambush` on,

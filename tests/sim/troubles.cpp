@@ -17,6 +17,11 @@ Time later_by(Time time, Duration duration) {
   return time == never ? never : time + duration;
 }
 
+/// One whose farewell has been heard is gone for the job, though it still waits for its children.
+bool had_gone_by(const AgentBody& agent, Time time) {
+  return std::min(agent.parted_at, agent.ended_at) < time;
+}
+
 }  // namespace
 
 Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), cohort_(cohort) {
@@ -36,8 +41,9 @@ Troubles::Troubles(const Stage& stage, const Cohort& cohort) : stage_(stage), co
   const auto blame = [&](int agent, int other, Time time) {
     // Against the dead, there is no call to name the living.
     for (const auto& [end, other_end] : {std::pair{agent, other}, std::pair{other, agent}}) {
-      const bool has_ended = cohort.agents[end].body->ended_at < time;
-      if (cohort.agents[other_end].body->ended_at < time && !has_ended) continue;
+      if (had_gone_by(*cohort.agents[other_end].body, time) &&
+          !had_gone_by(*cohort.agents[end].body, time))
+        continue;
       nameable_from_[end] = std::min(nameable_from_[end], time);
     }
   };
