@@ -111,7 +111,10 @@ std::optional<Rank> Job::rank_of_previous(Rank previous) const {
 
 std::optional<Failure> Job::failure() const {
   const auto verdict = generation_->ledger.verdict();
-  if (verdict) return explain(*verdict, generation_->roster);
+  if (verdict) {
+    generation_->has_told_failure = true;
+    return explain(*verdict, generation_->roster);
+  }
   // To ask for a verdict that is on its way is to wait for it, which is no pause.
   if (generation_->ledger.is_halted()) process_->show_life();
   return std::nullopt;
@@ -128,7 +131,8 @@ void Job::abort(const std::string& message, Reason reason) {
 }
 
 Job Job::regroup(const RegroupOptions& options) {
-  return enter(process_, process_->regroup(*generation_, options));
+  const RegroupNews news{.is_unaware = !generation_->has_told_failure};
+  return enter(process_, process_->regroup(*generation_, options, news));
 }
 
 void Job::leave() {

@@ -20,7 +20,7 @@ void Job::hand_over() {
   std::shared_ptr<Generation> latest = process_->latest_generation();
   if (!latest) return;
   const auto regroup_with_the_rest = [&] {
-    latest = process_->regroup(*latest, {}, /*asks_for_hand_over=*/true);
+    latest = process_->regroup(*latest, {}, {.asks_for_hand_over = true});
     return Job{process_, latest};
   };
   try {

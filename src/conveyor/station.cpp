@@ -118,7 +118,10 @@ Status Station::advance(bool no_more_pushes) {
       allowance_bytes_ = first_allowance_bytes;
       at_allowance_since_.reset();
     }
-    if (status == Status::failed) process_->note_failure(*generation_);
+    if (status == Status::failed) {
+      generation_->has_told_failure = true;
+      process_->note_failure(*generation_);
+    }
     return status;
   }
 

@@ -57,6 +57,8 @@ class Generation {
   bool is_in_handler = false;
   /// See RegroupNews::has_progressed.
   bool has_progressed = false;
+  /// The program has been given `failed`, or the Failure.
+  bool has_told_failure = false;
 
  private:
   std::shared_ptr<LedgerMemory> ledger_memory_;

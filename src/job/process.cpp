@@ -97,15 +97,15 @@ std::shared_ptr<Generation> Process::await_admission(const bootstrap::Enrolled& 
 }
 
 std::shared_ptr<Generation> Process::regroup(Generation& generation, const RegroupOptions& options,
-                                             bool asks_for_hand_over) {
+                                             RegroupNews news) {
   if (!control_) throw MisuseError("regroup: this process has left the job");
   // Off by default: see RegroupOptions::replacement_wait. No journal entry covers it.
   const Duration wait = options.replacement_wait
                             ? bounded(*options.replacement_wait)
                             : os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);
+  news.has_progressed = generation.has_progressed;
   const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
-                               options.allow_minority,
-                               {generation.has_progressed, asks_for_hand_over}};
+                               options.allow_minority, news};
   control_->run([&](ControlPlane& plane, Time) {
     if (plane.generation().get() != &generation) {
       throw MisuseError("regroup: this job has been regrouped. Use the job that was returned then");

@@ -26,7 +26,7 @@ class Process {
   bootstrap::Enrolled enrol();
   std::shared_ptr<Generation> await_admission(const bootstrap::Enrolled& enrolled);
   std::shared_ptr<Generation> regroup(Generation& generation, const RegroupOptions& options,
-                                      bool asks_for_hand_over = false);
+                                      RegroupNews news = {});
   /// Null if this process has no part in the job any more.
   std::shared_ptr<Generation> latest_generation();
   void leave(Leave notice = {});

@@ -585,7 +585,8 @@ Succession Membership::draw_succession(const Wishes& wishes) const {
   }
   if (model == nullptr) model = judging_.decision() ? &*judging_.decision() : &*told_;
   // To call leave() instead of regrouping is how a job shrinks. Any other end is in a list.
-  succession.unlisted = succession.lost - model->verdict.lost - own_.withdrawn;
+  succession.unlisted = succession.lost - own_.withdrawn;
+  if (!succession.news.is_unaware) succession.unlisted = succession.unlisted - model->verdict.lost;
   for (const Report& report : reports_)
     succession.unlisted = succession.unlisted - report.withdrawn;
   return succession;

@@ -53,13 +53,18 @@ struct RegroupNews {
   bool has_progressed = false;
   /// A process wants to leave, and must first hand over what it holds.
   bool asks_for_hand_over = false;
+  /// A program regroups without having been told of a failure, so no list has reached it.
+  bool is_unaware = false;
 
   void merge(const RegroupNews& other) {
     has_progressed |= other.has_progressed;
     asks_for_hand_over |= other.asks_for_hand_over;
+    is_unaware |= other.is_unaware;
   }
   bool operator==(const RegroupNews&) const = default;
-  static auto fields(auto& self) { return std::tie(self.has_progressed, self.asks_for_hand_over); }
+  static auto fields(auto& self) {
+    return std::tie(self.has_progressed, self.asks_for_hand_over, self.is_unaware);
+  }
 };
 
 /// What leads from one generation to the next.

@@ -139,6 +139,29 @@ class Losses(unittest.TestCase):
                              {rank: [[victim], 5, 1, 2_400_000]
                               for rank in range(6) if rank != victim})
 
+    def test_a_regroup_that_no_failure_called_for_drops_only_those_that_leave(self):
+        def program(ending):
+            def phase(job):
+                return len(relay.Conveyor(job, np.int64).exchange(range(job.size),
+                                                                  range(job.size)).items)
+
+            job = relay.Job.join()
+            phase(job)
+            if launch_rank == 3:
+                job.leave()
+            if launch_rank == 1 and ending == "kill":
+                os.kill(os.getpid(), signal.SIGKILL)
+            if launch_rank in (1, 3):
+                sys.exit(0)
+            job = job.regroup()
+            with raises(relay.JobFailed, "rank 1") as caught:
+                phase(job)
+            return job.size, caught.exception.lost, phase(job.regroup())
+
+        for ending in ("kill", "exit"):
+            with self.subTest(ending):
+                self.assertEqual(run(program, ending).results, {0: [3, [1], 2], 2: [3, [1], 2]})
+
     def test_a_kill_during_a_phase_of_counters_is_raised_and_recovered_from(self):
         def program():
             def phase(job):
