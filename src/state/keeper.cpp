@@ -153,6 +153,7 @@ void Keeper::run_restore() {
   const Bytes orders = exchange_.scatter(orders_by_rank);
   Reader reader{orders};
   const auto choice = reader.take<RestorePlan::Choice>();
+  const auto tasks = reader.take<std::vector<RestorePlan::Task>>();
   align_values();
   next_serial_ = choice.next_serial;
   has_gone_back_ = choice.goes_back;
@@ -172,7 +173,7 @@ void Keeper::run_restore() {
     types_.require_label_of(choice.manifest);
     values_.load(Reader{choice.manifest.values});
   } else if (choice.source != Source::nothing) {
-    deal_out(choice, reader.take<std::vector<RestorePlan::Task>>());
+    deal_out(choice, tasks);
   }
   // A job that was killed may have left two commits, and there may be no room for a third.
   if (directory_ && job_.rank() == 0) directory_->remove_older(claim_);
@@ -181,7 +182,9 @@ void Keeper::run_restore() {
   HeldCommit& commit = save(choice.manifest.phases, choice.manifest.attempts);
   send_copies(commit);
   if (choice.source == Source::memory && !commit.manifest.is_untouched()) write_to_disk(commit);
-  if (choice.source == Source::both) replace_on_disk_if_possible(commit);
+  if (choice.source == Source::both && !try_to_replace_on_disk(commit)) {
+    keep_dealt(choice.manifest, tasks);
+  }
   confirm(commit);
 }
 
@@ -381,6 +384,9 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
   types_.require_label_of(manifest);
   for (const detail::KeptPart* const part : parts_) part->clear();
   values_.load(Reader{manifest.values});
+  const bool is_known =
+      store_.dealt.serial == manifest.serial && store_.dealt.writer == choice.writer;
+  if (choice.source != Source::memory && !is_known) store_.dealt = {manifest.serial, choice.writer};
 
   exchange_.begin(Exchange::small_cell_bytes,
                   [this](Rank /*from*/, std::uint64_t container, const Bytes& entries) {
@@ -392,11 +398,8 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
   std::size_t batched_bytes = 0;
   for (std::size_t index = 0; index < tasks.size(); ++index) {
     const auto& [id, is_on_disk, extent] = tasks[index];
-    Bytes read;
-    if (is_on_disk != 0) {
-      read = directory_->read_shard(manifest.serial, choice.writer, manifest.origin_of(id), extent);
-    }
-    const Bytes& shard = is_on_disk != 0 ? read : store_.commits.at(manifest.serial).shards.at(id);
+    const Bytes& shard = is_on_disk != 0 ? read_once(choice, id, extent)
+                                         : store_.commits.at(manifest.serial).shards.at(id);
     const std::size_t container = manifest.container_of(id);
     if (!shard.empty()) parts_[container]->deal(Reader{shard}, by_owner);
     batched_bytes += shard.size();
@@ -408,6 +411,28 @@ void Keeper::deal_out(const RestorePlan::Choice& choice, std::span<const Restore
     batched_bytes = 0;
   }
   exchange_.finish();
+}
+
+const Bytes& Keeper::read_once(const RestorePlan::Choice& choice, ShardId id,
+                               const Extent& extent) {
+  const Manifest& manifest = choice.manifest;
+  std::map<ShardId, Bytes>& shards = store_.dealt.shards;
+  if (!shards.contains(id)) {
+    shards.emplace(
+        id, directory_->read_shard(manifest.serial, choice.writer, manifest.origin_of(id), extent));
+  }
+  return shards.at(id);
+}
+
+/// Of a commit that confirm() is about to free. A salvaged part is not what its file has.
+void Keeper::keep_dealt(const Manifest& manifest, std::span<const RestorePlan::Task> tasks) {
+  for (const RestorePlan::Task& task : tasks) {
+    if (task.is_on_disk != 0) continue;
+    HeldCommit& held = store_.commits.at(manifest.serial);
+    const Rank origin = manifest.origin_of(task.shard);
+    if (std::ranges::count(held.salvaged, origin, &Salvage::origin) > 0) continue;
+    store_.dealt.shards.insert(held.shards.extract(task.shard));
+  }
 }
 
 void Keeper::send_dealt(std::size_t container, std::span<Bytes> by_owner) {
@@ -496,6 +521,7 @@ void Keeper::write_to_disk(const HeldCommit& commit) {
   const WrittenCommit written = gather_written(commit, write_own_shards(commit));
   if (job_.rank() == 0) directory_->publish(written);
   exchange_.barrier();
+  store_.dealt = {};
   // Only now, or a rank 0 that was left behind could remove what the survivors are reading.
   if (job_.rank() == 0) directory_->remove_older(claim_);
 }
@@ -503,7 +529,7 @@ void Keeper::write_to_disk(const HeldCommit& commit) {
 /// The commit is now cut into other shards, and only files of those can fill the next gaps in
 /// memory. But this job has written it before, so it must not fail for want of room. A commit of
 /// another job is never replaced so: a program with wrong types would spoil it just by reading.
-void Keeper::replace_on_disk_if_possible(const HeldCommit& commit) {
+bool Keeper::try_to_replace_on_disk(const HeldCommit& commit) {
   std::vector<Extent> extents;
   try {
     extents = write_own_shards(commit);
@@ -527,8 +553,10 @@ void Keeper::replace_on_disk_if_possible(const HeldCommit& commit) {
       // The next commit or restore removes what is left.
     }
   }
-  exchange_.barrier();
-  if (is_published) directory_->remove_older(claim_);
+  if (!decode<bool>(exchange_.broadcast(encode(is_published)))) return false;
+  store_.dealt = {};
+  if (job_.rank() == 0) directory_->remove_older(claim_);
+  return true;
 }
 
 void Keeper::confirm(HeldCommit& commit) {

@@ -44,6 +44,8 @@ class Keeper {
   std::vector<Claim> find_predecessors(std::span<const Inventory> by_rank) const;
   std::size_t index_of(const detail::KeptPart& part) const;
   void deal_out(const RestorePlan::Choice& choice, std::span<const RestorePlan::Task> tasks);
+  const Bytes& read_once(const RestorePlan::Choice& choice, ShardId id, const Extent& extent);
+  void keep_dealt(const Manifest& manifest, std::span<const RestorePlan::Task> tasks);
   void send_dealt(std::size_t container, std::span<Bytes> by_owner);
 
   Progress start_feed(const detail::Feed& feed) const;
@@ -64,7 +66,7 @@ class Keeper {
   /// Only rank 0 gets the extents.
   WrittenCommit gather_written(const HeldCommit& commit, const std::vector<Extent>& extents);
   void write_to_disk(const HeldCommit& commit);
-  void replace_on_disk_if_possible(const HeldCommit& commit);
+  bool try_to_replace_on_disk(const HeldCommit& commit);
   void confirm(HeldCommit& commit);
 
   Store& store_;

@@ -112,28 +112,39 @@ void take_first_values(RestorePlan& plan, const Candidates& candidates) {
   plan.choice.manifest.attempts.clear();
 }
 
-void read_shard(RestorePlan& plan, const WrittenCommit& commit, ShardId shard) {
-  plan.choice.writer = commit.writer;
-  // In runs, so that a file has few readers. Containers differ in size, so each is shared out.
-  const Manifest& manifest = commit.manifest;
+/// By shard: who has kept it from an earlier restore of the same commit, or nobody.
+std::vector<Rank> find_earlier_dealers(std::span<const Inventory> by_rank,
+                                       const WrittenCommit& commit) {
+  std::vector<Rank> dealers(commit.extents.size(), nobody);
+  for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
+    const Inventory& held = by_rank[rank];
+    if (held.dealt_serial != commit.manifest.serial || held.dealt_writer != commit.writer) continue;
+    for (const ShardId shard : held.dealt_shards) dealers.at(shard) = rank;
+  }
+  return dealers;
+}
+
+/// In runs, so that a file has few readers. Containers differ in size, so each is shared out.
+std::size_t choose_reader(const Manifest& manifest, ShardId shard, std::size_t readers) {
   const std::size_t place = manifest.origin_of(shard) * shards_per_part + shard % shards_per_part;
-  const std::size_t rank = place * plan.tasks_by_rank.size() / (manifest.ranks * shards_per_part);
-  plan.tasks_by_rank[rank].push_back({shard, /*is_on_disk=*/1, commit.extents[shard]});
+  return place * readers / (manifest.ranks * shards_per_part);
 }
 
-void take_from_disk(RestorePlan& plan, const WrittenCommit& commit) {
-  plan.choice.source = Source::disk;
+/// A shard on disk is what its copies were. Only those that nobody holds are read, so that damage
+/// to the others costs nothing.
+void take_from_disk(RestorePlan& plan, std::span<const Inventory> by_rank,
+                    const WrittenCommit& commit, const Candidate* held) {
   plan.choice.manifest = commit.manifest;
-  for (ShardId shard = 0; shard < commit.extents.size(); ++shard) read_shard(plan, commit, shard);
-}
-
-/// A shard on disk is what its copies were. Only those that are gone are read, so that damage to
-/// the others costs nothing.
-void take_from_both(RestorePlan& plan, const Candidate& candidate, const WrittenCommit& commit) {
-  take_from_memory(plan, candidate);
-  plan.choice.source = Source::both;
+  if (held != nullptr) take_from_memory(plan, *held);
+  plan.choice.source = held != nullptr ? Source::both : Source::disk;
+  plan.choice.writer = commit.writer;
+  const std::vector<Rank> earlier = find_earlier_dealers(by_rank, commit);
   for (ShardId shard = 0; shard < commit.extents.size(); ++shard) {
-    if (candidate.dealers.at(shard) == nobody) read_shard(plan, commit, shard);
+    if (held != nullptr && held->dealers.at(shard) != nobody) continue;
+    const std::size_t rank = earlier[shard] != nobody
+                                 ? earlier[shard]
+                                 : choose_reader(commit.manifest, shard, by_rank.size());
+    plan.tasks_by_rank[rank].push_back({shard, /*is_on_disk=*/1, commit.extents[shard]});
   }
 }
 
@@ -148,6 +159,9 @@ Inventory take_inventory(const Store& store, const Setup& setup) {
   Inventory inventory{{}, store.confirmed_phases, store.claims, setup};
   inventory.first_state = store.first_state;
   inventory.lineage = store.lineage;
+  inventory.dealt_serial = store.dealt.serial;
+  inventory.dealt_writer = store.dealt.writer;
+  for (const auto& [shard, bytes] : store.dealt.shards) inventory.dealt_shards.push_back(shard);
   for (const auto& [serial, held] : store.commits) {
     inventory.commits.push_back(
         {held.manifest, held.origin, {}, held.salvaged, held.is_confirmed, held.writer});
@@ -211,11 +225,8 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   }
   if (const auto written = directory ? directory->newest() : std::nullopt) {
     const auto held = candidates.find(written->manifest.serial);
-    if (held != candidates.end() && held->second.writer == written->writer) {
-      take_from_both(plan, held->second, *written);
-    } else {
-      take_from_disk(plan, *written);
-    }
+    const bool is_held = held != candidates.end() && held->second.writer == written->writer;
+    take_from_disk(plan, by_rank, *written, is_held ? &held->second : nullptr);
   } else {
     take_first_values(plan, candidates);
   }

@@ -54,10 +54,15 @@ struct Inventory {
   std::vector<Claim> all_claims = {};
   Manifest first_state = {};
   std::uint64_t lineage = 0;
+  /// See DealtShards.
+  std::uint64_t dealt_serial = 0;
+  Claim dealt_writer = no_claim;
+  std::vector<ShardId> dealt_shards = {};
 
   static auto fields(auto& self) {
     return std::tie(self.commits, self.confirmed_phases, self.claims, self.setup,
-                    self.knows_all_claims, self.all_claims, self.first_state, self.lineage);
+                    self.knows_all_claims, self.all_claims, self.first_state, self.lineage,
+                    self.dealt_serial, self.dealt_writer, self.dealt_shards);
   }
 };
 
@@ -92,6 +97,7 @@ enum class Source : std::uint8_t {
 struct RestorePlan {
   struct Task {
     ShardId shard = 0;
+    /// Or among the DealtShards.
     std::uint64_t is_on_disk = 0;
     Extent extent = {};  ///< If so.
   };

@@ -28,6 +28,7 @@ std::size_t Checkpoints::held_bytes() const {
   for (const auto& [serial, commit] : store_->commits) {
     for (const auto& [id, shard] : commit.shards) bytes += shard.size();
   }
+  for (const auto& [id, shard] : store_->dealt.shards) bytes += shard.size();
   return bytes;
 }
 

@@ -106,6 +106,15 @@ struct HeldCommit {
   std::vector<std::uint64_t> names = {};
 };
 
+/// Shards of the directory's commit, which a restore has dealt out and cut anew. What it made of
+/// them does not mix with the files, so only these can stand in for one that is damaged later.
+struct DealtShards {
+  /// They name the commit's folder.
+  std::uint64_t serial = 0;
+  Claim writer = no_claim;
+  std::map<ShardId, Bytes> shards = {};
+};
+
 struct Store {
   CheckpointOptions options;
   /// The same in every process, and never that of another Store of the job. 0 before a restore.
@@ -114,6 +123,8 @@ struct Store {
   bool has_run_to_the_end = false;
   /// By serial. One whose epoch failed is kept too, since it may have been done for a lost process.
   std::map<std::uint64_t, HeldCommit> commits;
+  /// Kept until the directory has a newer commit.
+  DealtShards dealt;
   /// No restore may go back to fewer phases. Empty in a process that was not in the job from its
   /// start, until it has seen a commit done.
   std::optional<std::uint64_t> confirmed_phases;

@@ -51,6 +51,37 @@ class TwoLosses(EventTest):
         self.assertNotEqual(result.returncode, 0)
 
 
+class DamagedFile(EventTest):
+    """More are lost than there are copies, before the directory has the job's own commit."""
+
+    def restart(self, processes, *events, **variables):
+        variables["DIRECTORY"] = str(temporary_folder(self) / "saved")
+        self.assert_ends(self.run_job(processes, processes, 1, **variables), processes, [0])
+        return self.run_job(processes, processes, 2, *events, **variables)
+
+    def test_a_survivor_has_what_it_read_after_a_restart(self):
+        result = self.restart(3, "damage restored 0 2", "kill restored 0 2",
+                              DAMAGED="rank-0", NO_COPIES="1")
+        self.assert_ends(result, 2, restored=[1])
+
+    def test_also_with_copies_when_a_whole_group_is_lost(self):
+        result = self.restart(7, "damage restored 0 1", "kill making 1 1 3 5", DAMAGED="rank-0")
+        self.assert_ends(result, 4, restored=[1])
+
+    def test_and_what_it_dealt_out_if_there_was_no_room_to_write_it_again(self):
+        events = ["kill committed 1 3", "fill copying 1 1", "damage restored 1 2",
+                  "kill restored 1 2"]
+        result = self.run_job(4, 4, 2, *events, DIRECTORY=str(temporary_folder(self) / "saved"),
+                              DAMAGED="rank-0", NO_COPIES="1")
+        self.assert_ends(result, 2, restored=[0, 1])
+
+    def test_but_a_file_that_only_the_lost_had_read_stops_the_job(self):
+        result = self.restart(3, "damage restored 0 2", "kill restored 0 2",
+                              DAMAGED="rank-2", NO_COPIES="1")
+        self.assertEqual(result.stdout.count("rank-2 is damaged"), 2, result)
+        self.assertNotEqual(result.returncode, 0)
+
+
 class Leaving(EventTest):
     def test_all_nodes_but_one_leave_at_once(self):
         result = self.run_job(12, 6, 4, "leave committed 2 0 1 2 3 4 5 6 7 10 11")

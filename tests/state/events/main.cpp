@@ -3,15 +3,16 @@
 // An event is "WHAT WHEN PHASE LAUNCH_RANK...". It strikes those processes, but no replacement.
 //   WHAT  kill, leave, or starve, after which large allocations are refused.
 //         `doom` is a kill that strikes replacements too, and `damage` spoils the directory's
-//         files.
+//         files whose names begin with DAMAGED. After `fill`, no file can grow in that restore.
 //   WHEN  committed  That many phases have just been committed.
 //         making     In the middle of that phase, or when it fails if that comes first.
 //         slice      At a slice of that number or a higher one, in any phase.
 //         failed     That phase has failed, and the process has not regrouped.
+//         restored   The restore of the generation of that number is done.
 //         dealing    In the restore of that many phases, before any entry is dealt out.
 //         copying    In the same, when all are dealt out and the new copies are yet to be made.
-// Variables: DIRECTORY, ENTRIES, MAX_REGROUPS, AFRESH (no copies, and may start afresh), and
-// LEAVE_AT_END.
+// Variables: DIRECTORY, ENTRIES, MAX_REGROUPS, AFRESH (no copies, and may start afresh),
+// NO_COPIES and LEAVE_AT_END.
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -66,17 +67,27 @@ void starve() {
   ::setrlimit(RLIMIT_AS, &limit);
 }
 
+void limit_files(rlim_t bytes) {
+  static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
+  rlimit limit{};
+  ::getrlimit(RLIMIT_FSIZE, &limit);
+  limit.rlim_cur = std::min(bytes, limit.rlim_max);
+  ::setrlimit(RLIMIT_FSIZE, &limit);
+}
+
 void damage_files() {
   for (const auto& file :
        std::filesystem::recursive_directory_iterator{variable("DIRECTORY", "")}) {
-    if (file.path().filename().string().starts_with("rank-"))
+    if (file.path().filename().string().starts_with(variable("DAMAGED", "rank-")))
       std::ofstream{file.path()} << "damaged";
   }
 }
 
 relay::CheckpointOptions checkpoint_options() {
   if (variable("AFRESH") != nullptr) return {.copies = 0, .may_start_afresh = true};
-  return {.directory = variable("DIRECTORY", "")};
+  relay::CheckpointOptions options{.directory = variable("DIRECTORY", "")};
+  if (variable("NO_COPIES") != nullptr) options.copies = 0;
+  return options;
 }
 
 class Program {
@@ -113,6 +124,7 @@ class Program {
       if (!is_named || is_replacement_) continue;
       if (event.what == "kill") static_cast<void>(std::raise(SIGKILL));
       if (event.what == "damage") damage_files();
+      if (event.what == "fill") limit_files(0);
       if (event.what == "starve") starve();
       is_leaving_ |= event.what == "leave";
     }
@@ -140,7 +152,9 @@ class Program {
     relay::State state{watch_restore(), checkpoints_, updates};
     if (state.restore() == Status::failed) return Status::failed;
     is_restoring_ = false;
+    limit_files(RLIM_INFINITY);
     if (job_.rank() == 0) fmt::print("restored {}\n", state.phase());
+    pass("restored", job_.generation());
 
     while (state.phase() < phases_) {
       if (run_phase(state, table) == Status::failed) return Status::failed;
