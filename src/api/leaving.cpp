@@ -1,4 +1,5 @@
 // Where a Job's generations meet the hand-over of committed state.
+#include <chrono>
 #include <exception>
 #include <utility>
 
@@ -20,7 +21,9 @@ void Job::hand_over() {
   std::shared_ptr<Generation> latest = process_->latest_generation();
   if (!latest) return;
   const auto regroup_with_the_rest = [&] {
-    latest = process_->regroup(*latest, {}, /*asks_for_hand_over=*/true);
+    // Whether to wait for replacements is for those that stay.
+    const RegroupOptions options{.replacement_wait = std::chrono::seconds{0}};
+    latest = process_->regroup(*latest, options, /*asks_for_hand_over=*/true);
     return Job{process_, latest};
   };
   try {

@@ -124,9 +124,10 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
   const Duration wait = options.replacement_wait
                             ? bounded(*options.replacement_wait)
                             : os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);
-  const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
-                               options.allow_minority,
-                               {generation.has_progressed, asks_for_hand_over}};
+  const RegroupRequest request{
+      static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
+      options.allow_minority,
+      {generation.has_progressed, asks_for_hand_over, !asks_for_hand_over}};
   control_->run([&](ControlPlane& plane, Time) {
     if (plane.generation().get() != &generation) {
       throw MisuseError("regroup: this job has been regrouped. Use the job that was returned then");

@@ -53,13 +53,18 @@ struct RegroupNews {
   bool has_progressed = false;
   /// A process wants to leave, and must first hand over what it holds.
   bool asks_for_hand_over = false;
+  /// A process means to go on with the job.
+  bool goes_on = false;
 
   void merge(const RegroupNews& other) {
     has_progressed |= other.has_progressed;
     asks_for_hand_over |= other.asks_for_hand_over;
+    goes_on |= other.goes_on;
   }
   bool operator==(const RegroupNews&) const = default;
-  static auto fields(auto& self) { return std::tie(self.has_progressed, self.asks_for_hand_over); }
+  static auto fields(auto& self) {
+    return std::tie(self.has_progressed, self.asks_for_hand_over, self.goes_on);
+  }
 };
 
 /// What leads from one generation to the next.

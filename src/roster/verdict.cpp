@@ -49,6 +49,9 @@ Failure explain(const Verdict& verdict, const Roster& roster) {
   const std::string who = "lost " + name_ranks(roster, failure.lost);
   failure.message = failure.reason == Reason::lost ? concat(who, ": ", failure.message)
                                                    : concat(failure.message, "; ", who);
+  if (roster.begins_with_hand_over && verdict.cause == leaving_cause()) {
+    failure.message += ". A generation that began with a hand-over needs one more regroup";
+  }
   return failure;
 }
 

@@ -125,7 +125,16 @@ class Leaving(EventTest):
         self.assert_ends(self.run_job(2, 2, 3, DIRECTORY=directory), 2, restored=[1])
 
     def test_all_may_leave_once_the_last_phase_is_run(self):
-        self.assert_ends(self.run_job(4, 2, 2, LEAVE_AT_END="1"), 4, restored=[0], leavers=4)
+        self.assert_ends(self.run_job(4, 2, 2, LEAVE_AT_END="4"), 4, restored=[0], leavers=4)
+
+    def test_no_spare_is_admitted_when_some_leave_and_the_rest_have_finished(self):
+        result = self.run_job(4, 2, 2, flags=["--spares", 1], LEAVE_AT_END="3")
+        self.assert_ends(result, 4, restored=[0], leavers=3)
+
+    def test_the_failure_after_a_hand_over_says_what_to_do(self):
+        result = self.run_job(3, 3, 2, "leave committed 1 0")
+        self.assert_ends(result, 2, restored=[0, 1], leavers=1)
+        self.assertIn("needs one more regroup", result.stderr)
 
 
 class CountOfRegroups(EventTest):

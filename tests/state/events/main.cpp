@@ -12,7 +12,7 @@
 //         dealing    In the restore of that many phases, before any entry is dealt out.
 //         copying    In the same, when all are dealt out and the new copies are yet to be made.
 // Variables: DIRECTORY, ENTRIES, MAX_REGROUPS, AFRESH (no copies, and may start afresh),
-// NO_COPIES and LEAVE_AT_END.
+// NO_COPIES and LEAVE_AT_END (how many do, while the rest return).
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -106,7 +106,8 @@ class Program {
       fmt::print("failed: {}\n", failure->message);
       return 1;
     }
-    if (!is_leaving_ && variable("LEAVE_AT_END") == nullptr) return 0;
+    const bool leaves_at_end = job_.rank() < std::stoi(variable("LEAVE_AT_END", "0"));
+    if (!is_leaving_ && !leaves_at_end) return 0;
     job_.leave();
     fmt::print("left\n");
     return 0;
