@@ -104,6 +104,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
                             ? bounded(*options.replacement_wait)
                             : os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);
   news.has_progressed = generation.has_progressed;
+  news.goes_on = !news.asks_for_hand_over;
   const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
                                options.allow_minority, news};
   control_->run([&](ControlPlane& plane, Time) {
