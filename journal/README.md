@@ -20,6 +20,10 @@ The first whole version is commit d4a1f91, tagged `baseline`. Later versions are
 | Python | [batches, turns and leaving](54-python.md), [rules, not guesses](97-python-takes-rules-not-guesses.md) |
 | Scale | [what broke](40-scale.md) |
 
+## Independent checks
+
+Each record is by a model that had written none of the code: [commits](verification/commits.md), [exit codes](verification/exit-codes.md), [job names](verification/job-names.md), [kmer refusals](verification/kmer-refusals.md), [lists](verification/lists.md), [python and threads](verification/python-and-threads.md), [statistics](verification/statistics.md), [stored types and formats](verification/stored-types-and-formats.md).
+
 ## Bugs
 
 Each file `bug-NN-*.md` tells how one bug showed, its cause, its fix, its test, what the fix cost, and what an attempt to break the fix found.
