@@ -41,6 +41,7 @@ class Agent {
     int process_id = 0;
     bool has_unfinished_epoch = false;
     bool has_chosen_to_end = false;
+    int exit_code = 0;
     /// Its process id as it is seen from here, or zero.
     int caller = 0;
   };
@@ -144,6 +145,8 @@ class Agent {
   std::unordered_map<std::uint64_t, Guest*> guest_of_;
   /// Yet to be sent to the rendezvous.
   std::optional<bootstrap::Enrolments> enrolments_;
+  /// That of the first process to enrol. It binds replacements and spares too.
+  std::optional<std::string> command_;
   bool has_said_connected_ = false;
   /// The roster may come after that, and is then owed a farewell.
   bool is_leaving_ = false;

@@ -2,10 +2,8 @@
 
 #include <unistd.h>
 
-#include <list>
-#include <mutex>
-
 #include "bootstrap/listening.hpp"
+#include "job/exit_witness.hpp"
 #include "job/signs_of_life.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
@@ -13,26 +11,6 @@
 
 namespace relay {
 namespace {
-
-/// Tells a call of exit() from a crash.
-struct ExitWitness {
-  std::weak_ptr<SharedLedger> memory;
-
-  ~ExitWitness() {
-    const auto ledger = memory.lock();
-    if (ledger && ledger->header().conduct.process_id == ::getpid())
-      ledger->header().conduct.has_chosen_to_end = true;
-  }
-};
-
-void witness_exit(const std::shared_ptr<SharedLedger>& memory) {
-  static std::mutex mutex;
-  // A process may be in several jobs.
-  static std::list<ExitWitness> witnesses;
-  const std::scoped_lock lock{mutex};
-  witnesses.remove_if([](const ExitWitness& witness) { return witness.memory.expired(); });
-  witnesses.emplace_back().memory = memory;
-}
 
 /// Runs before any member opens a descriptor.
 int prepare_this_process() {
@@ -92,6 +70,7 @@ bootstrap::Enrolled Process::enrol() {
       agent_.enrol(incarnation, ip, address.port(), timeouts_, *ledger_memory_);
   vigil.reset();
   witness_exit(ledger_memory_);
+  if (agent_.is_launcher()) witness_exit_code(*ledger_memory_);
   observer_.note_run(agent_.secret(), enrolled.member);
   control_ = std::make_unique<ControlThread>(
       agent_.secret(), timeouts_, *ledger_memory_, work_flag(),
@@ -118,15 +97,16 @@ std::shared_ptr<Generation> Process::await_admission(const bootstrap::Enrolled& 
 }
 
 std::shared_ptr<Generation> Process::regroup(Generation& generation, const RegroupOptions& options,
-                                             bool asks_for_hand_over) {
+                                             RegroupNews news) {
   if (!control_) throw MisuseError("regroup: this process has left the job");
   // Off by default: see RegroupOptions::replacement_wait. No journal entry covers it.
   const Duration wait = options.replacement_wait
                             ? bounded(*options.replacement_wait)
                             : os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);
+  news.has_progressed = generation.has_progressed;
+  news.goes_on = !news.asks_for_hand_over;
   const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
-                               options.allow_minority,
-                               {generation.has_progressed, asks_for_hand_over}};
+                               options.allow_minority, news};
   control_->run([&](ControlPlane& plane, Time) {
     if (plane.generation().get() != &generation) {
       throw MisuseError("regroup: this job has been regrouped. Use the job that was returned then");
