@@ -63,7 +63,7 @@ void Mesh::watch(AgentId peer, Time now) {
 }
 
 std::optional<Duration> Mesh::sweep_period() const {
-  if (!checks_per_second_) return std::nullopt;
+  if (checks_per_second_.value_or(0) <= 0) return std::nullopt;
   const Duration period = std::ssize(peers_) * Duration{1s} / *checks_per_second_;
   return period > context_.timing.keepalive ? std::optional{period} : std::nullopt;
 }
