@@ -243,6 +243,7 @@ std::vector<PeerMessage::Body> samples_from_a_peer() {
   return {Ping{},
           crash,
           dead_link,
+          Suspicion{{3, 99}},
           Submission{crash},
           Digest{{{dead_link.unreachable, crash}}},
           Receipt{1, dead_link.unreachable},

@@ -185,4 +185,9 @@ add_sim_test(leaders_fail_at_every_step sim
 foreach(story troubled-ballots crashes-beside-a-paused-majority split-heals-at-the-timeout)
   add_sim_test(leaders_${story} sim --seed 1 --runs 2000 --story ${story} --most-to-broadcast 0)
 endforeach()
+
+# Peers that rest. With a slower sweep than these, news of a dead link is later than is promised.
+add_sim_test(resting sim --seed 1 --runs 2000 --scale mixed --checks-per-second 2 --most-to-broadcast 0)
+add_sim_test(resting_in_a_split sim
+             --seed 1 --runs 30 --story wide-split-heals-at-the-timeout --checks-per-second 4)
 add_subdirectory(state)
