@@ -27,6 +27,9 @@ add_state_tests(resume Resuming OnlyWhatIsMissing Misuse)
 add_state_tests(directory NewJobs BadFiles FullDisk)
 add_state_tests(cases Fence Strangers Restores DifferingCalls ChangedSlices)
 add_state_tests(formats EveryFormat)
+# A sanitizer's own allocator dies under a limit on the address space.
+add_state_tests(events NoRoom)
+set_tests_properties(state.events.NoRoom PROPERTIES LABELS state)
 
 add_python_test(state.fields.Compiling fields_test.py TIMEOUT 600 PROCESSORS 1 LABELS state
                 ENVIRONMENT CXX=${CMAKE_CXX_COMPILER}

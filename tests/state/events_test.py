@@ -111,13 +111,6 @@ class Leaving(EventTest):
             self.assertEqual(result.stdout.count("no process stays in the job"), processes, result)
             self.assertNotEqual(result.returncode, 0)
 
-    def test_so_does_one_whose_state_has_no_room_elsewhere(self):
-        result = self.run_job(6, 6, 2, "starve committed 1 5", "leave committed 1 0 1 2 3 4",
-                              ENTRIES=str(16 << 20))
-        self.assertEqual(result.stdout.count("without handing over"), 5, result)
-        self.assertEqual(result.stdout.count("too little memory"), 6, result)
-        self.assertNotEqual(result.returncode, 0)
-
     def test_all_may_leave_if_a_directory_has_the_commit(self):
         directory = str(temporary_folder(self) / "saved")
         result = self.run_job(3, 3, 3, "leave committed 1 0 1 2", DIRECTORY=directory)
@@ -135,6 +128,15 @@ class Leaving(EventTest):
         result = self.run_job(3, 3, 2, "leave committed 1 0")
         self.assert_ends(result, 2, restored=[0, 1], leavers=1)
         self.assertIn("needs one more regroup", result.stderr)
+
+
+class NoRoom(EventTest):
+    def test_a_leaver_whose_state_has_no_room_elsewhere_says_so_and_fails(self):
+        result = self.run_job(6, 6, 2, "starve committed 1 5", "leave committed 1 0 1 2 3 4",
+                              ENTRIES=str(16 << 20))
+        self.assertEqual(result.stdout.count("without handing over"), 5, result)
+        self.assertEqual(result.stdout.count("too little memory"), 6, result)
+        self.assertNotEqual(result.returncode, 0)
 
 
 class CountOfRegroups(EventTest):
