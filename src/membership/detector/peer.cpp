@@ -162,6 +162,8 @@ void Peer::read_replies(Time now) {
 void Peer::discount(Duration pause, Time now) {
   path_.outbound.discount(pause, now);
   if (pause < own_pause) return;
+  // The kernel has not probed it meanwhile, so its silence means nothing.
+  if (watch_.phase() == Watch::Phase::checking) start_clocks(now);
   liveness_.discount(pause, path_, now);
   roll_answerer_.note_own_pause();
   status_.troubled_at = path_.woken_at = now;
@@ -459,7 +461,10 @@ void Peer::judge(Time now) {
 }
 
 void Peer::rouse(Time now) {
-  if (watch_.phase() != Watch::Phase::resting) return;
+  if (watch_.phase() == Watch::Phase::resting) start_clocks(now);
+}
+
+void Peer::start_clocks(Time now) {
   watch_.rouse(path_.timing(), now);
   liveness_.note_answer(watch_.presumed_answer());
   liveness_.note_callable(watch_.presumed_answer());

@@ -90,8 +90,9 @@ class Peer {
   void probe_for_a_pause(Time now);
   void judge(Time now);
 
-  /// Starts the clocks of a peer that is resting.
+  /// If it is resting.
   void rouse(Time now);
+  void start_clocks(Time now);
   void watch_closely(Time until, Time now);
   void review_watch(Time now);
   bool is_troubled() const;
