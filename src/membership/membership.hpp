@@ -54,6 +54,7 @@ class Membership {
   bool is_paused(int agent, Time since, Time now) {
     return mesh_.is_paused(electorate_.id_of(agent), since, now);
   }
+  bool is_broadcasting() const { return sender_.is_broadcasting(); }
   /// A process here could not call that rank for the timeout.
   void note_dead_link(Rank peer) { uncallable_.insert(peer); }
   /// The links with that agent's processes keep going deaf.

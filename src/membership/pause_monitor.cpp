@@ -83,9 +83,12 @@ bool PauseMonitor::judge(int agent, Time now) {
   // On a slow network, its answer may be held up for longer than the limit by a cut that is over.
   const bool is_slow = status.latency > 0s;
   // So it may by losses. One that is running then says so at a roll call, which restarts its time.
-  if (!is_slow && due != never && now >= due - *limit_ * 3 / 4)
-    membership_.is_paused(agent, due - *limit_ * 3 / 4, now);
-  const bool is_paused = now >= due && (!is_slow || membership_.is_paused(agent, due, now));
+  const bool has_ignored_the_roll = !is_slow && due != never && now >= due - *limit_ * 3 / 4 &&
+                                    membership_.is_paused(agent, due - *limit_ * 3 / 4, now);
+  // Where reports go through a leader, little else is written that would show a stalled connection.
+  const bool is_plain = has_ignored_the_roll || membership_.is_broadcasting();
+  const bool is_paused =
+      now >= due && (is_slow ? membership_.is_paused(agent, due, now) : is_plain);
   if (is_paused && status.answered_at >= due) {
     membership_.own_report().given_up.insert(agent);
   } else if (now >= due) {
