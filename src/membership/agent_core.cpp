@@ -33,9 +33,16 @@ void AgentCore::connect_to(const std::vector<AgentAddress>& agents, Time now) {
 }
 
 bool AgentCore::is_connected() const {
-  return std::ranges::all_of(mesh_.peers(), [&](AgentId peer) {
-    return mesh_.status_of(peer).is_connected || mesh_.status_of(peer).is_gone;
-  });
+  return std::ranges::all_of(mesh_.peers(), [&](AgentId peer) { return is_connected_with(peer); });
+}
+
+bool AgentCore::is_connected_with(AgentId peer) const {
+  return mesh_.status_of(peer).is_connected || mesh_.status_of(peer).is_gone;
+}
+
+void AgentCore::forget(AgentId peer) {
+  if (std::ranges::count(mesh_.peers(), peer) > 0) mesh_.forget(peer);
+  std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });
 }
 
 void AgentCore::enrol(const Member& member, bool is_applicant, const Timeouts& timeouts,

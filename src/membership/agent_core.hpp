@@ -44,6 +44,10 @@ class AgentCore {
   /// agent that was paused before it could be called would pass for unreachable.
   void connect_to(const std::vector<AgentAddress>& agents, Time now);
   bool is_connected() const;
+  /// Of an agent that connect_to() was given.
+  bool is_connected_with(AgentId peer) const;
+  /// For one that the first roster leaves out, whether or not it has been called.
+  void forget(AgentId peer);
   /// The first generation, or the latest for an agent that comes late.
   void start(Roster roster, Time now) { enter(std::move(roster), now); }
   const std::optional<Roster>& roster() const { return roster_; }
