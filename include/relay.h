@@ -176,6 +176,9 @@ int relay_job_run_with_recovery(relay_job* job, relay_phase phase, void* context
 int relay_job_generation(const relay_job* job);
 /* The rank that a process was launched with, which no regroup changes. */
 int relay_job_launch_rank(const relay_job* job, int rank);
+/* Returns how many launch ranks this generation lacks, and stores the first `capacity` of them. In
+ * generation 0 they are those that the job has started without, under RELAY_MIN_NODES. */
+int relay_job_missing_ranks(const relay_job* job, int* ranks, size_t capacity);
 /* Each returns 1 and stores the answer, or 0: for a newcomer, and for a rank that was lost. */
 int relay_job_previous_rank(const relay_job* job, int rank, int* previous);
 int relay_job_rank_of_previous(const relay_job* job, int previous, int* rank);

@@ -1,8 +1,10 @@
 // The functions of relay.h that deal with a job.
 #include "job.hpp"
 
+#include <algorithm>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "errors.hpp"
 #include "options.hpp"
@@ -177,6 +179,15 @@ int relay_job_generation(const relay_job* job) {
 
 int relay_job_launch_rank(const relay_job* job, int rank) {
   return guarded([&] { return job_of(job).launch_rank(rank); });
+}
+
+int relay_job_missing_ranks(const relay_job* job, int* ranks, size_t capacity) {
+  return guarded([&] {
+    const std::vector<relay::Rank> missing = job_of(job).missing_ranks();
+    if (capacity > 0) required(ranks, "the ranks");
+    std::copy_n(missing.begin(), std::min(capacity, missing.size()), ranks);
+    return static_cast<int>(missing.size());
+  });
 }
 
 int relay_job_previous_rank(const relay_job* job, int rank, int* previous) {

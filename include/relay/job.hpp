@@ -64,6 +64,9 @@ class Job {
   /// The RELAY_RANK that a process was launched with, which no regroup changes. A replacement has
   /// that of the process it replaces. Ranks are in the order of launch ranks.
   Rank launch_rank(Rank rank) const;
+  /// The launch ranks below RELAY_SIZE that this generation lacks, ascending. In generation 0 they
+  /// are those that the job has started without, under --min-nodes or RELAY_MIN_NODES.
+  std::vector<Rank> missing_ranks() const;
   /// The rank that a process had in the generation before, or nothing for a newcomer, and for
   /// everyone in generation 0.
   std::optional<Rank> previous_rank(Rank rank) const;

@@ -102,6 +102,7 @@ void bind_job(py::module_& module) {
       .def("host_of", from_roster(&Job::host_of))
       .def("generation", from_roster(&Job::generation))
       .def("launch_rank", from_roster(&Job::launch_rank))
+      .def("missing_ranks", from_roster(&Job::missing_ranks))
       .def("previous_rank", from_roster(&Job::previous_rank))
       .def("rank_of_previous", from_roster(&Job::rank_of_previous))
       .def("check", check)

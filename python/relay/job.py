@@ -70,6 +70,10 @@ class Job:
         """The rank that a process was launched with, which no regroup changes."""
         return self._native.launch_rank(rank)
 
+    def missing_ranks(self):
+        """The launch ranks that this generation lacks: at first, those that it started without."""
+        return self._native.missing_ranks()
+
     def previous_rank(self, rank):
         """The rank that a process had in the generation before, or None for a newcomer."""
         return self._native.previous_rank(rank)

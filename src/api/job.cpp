@@ -96,6 +96,19 @@ Rank Job::launch_rank(Rank rank) const {
   return generation_->roster.members[checked(rank, *generation_)].launch_rank;
 }
 
+std::vector<Rank> Job::missing_ranks() const {
+  RankSet present;
+  for (const Member& member : generation_->roster.members) {
+    if (member.launch_rank >= 0 && member.launch_rank < generation_->roster.launch_size)
+      present.insert(member.launch_rank);
+  }
+  std::vector<Rank> missing;
+  for (Rank rank = 0; rank < generation_->roster.launch_size; ++rank) {
+    if (!present.contains(rank)) missing.push_back(rank);
+  }
+  return missing;
+}
+
 std::optional<Rank> Job::previous_rank(Rank rank) const {
   const Rank previous = generation_->roster.previous_ranks[checked(rank, *generation_)];
   if (previous == Roster::newcomer) return std::nullopt;

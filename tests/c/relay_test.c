@@ -307,6 +307,10 @@ static void lose_a_rank(relay_conveyor* conveyor) {
 static void survivors_learn_who_was_killed_and_regroup(void) {
   for_both_kinds(lose_a_rank);
   CHECK(relay_job_generation(job) == 2 && relay_job_launch_rank(job, victim) == victim + 2);
+  int missing[2] = {-1, -1};
+  CHECK(relay_job_missing_ranks(job, NULL, 0) == 2);
+  CHECK(relay_job_missing_ranks(job, missing, 1) == 2 && missing[0] == victim && missing[1] == -1);
+  CHECK(relay_job_missing_ranks(job, missing, 2) == 2 && missing[1] == victim + 1);
 }
 
 static int lose_a_rank_while_any_are_due(relay_job* current, void* context) {

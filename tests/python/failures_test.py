@@ -131,6 +131,7 @@ class Losses(unittest.TestCase):
             assert job.failure.lost == caught.exception.lost
             job = job.regroup()
             assert job.rank_of_previous(victim) is None
+            assert job.missing_ranks() == [victim]
             assert job.previous_rank(job.rank) == job.launch_rank(job.rank) == launch_rank
             return caught.exception.lost, job.size, job.generation, phase(job)
 
