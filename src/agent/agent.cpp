@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "bootstrap/invitation.hpp"
 #include "bootstrap/listening.hpp"
@@ -23,11 +24,18 @@ std::optional<RendezvousServer> open_server(os::Poller& poller, Agent::Config& c
   if (!config.rendezvous_listener) return std::nullopt;
   config.rendezvous.address =
       RendezvousAddress::of_listener(config.rendezvous_listener->own_address());
+  const Announcement& node = config.rendezvous.node;
+  const int likely_size = static_cast<int>(
+      std::min<std::int64_t>(std::int64_t{node.node_count} * node.process_count, max_processes));
   return std::optional<RendezvousServer>{
       std::in_place, poller, std::move(*config.rendezvous_listener),
       Secret{config.rendezvous.secret},
-      RendezvousServer::Expecting{config.job_size ? 0 : config.rendezvous.node.node_count,
-                                  config.job_size.value_or(0), config.rendezvous.node.identity}};
+      RendezvousServer::Expecting{
+          .node_count = config.job_size ? 0 : node.node_count,
+          .job_size = config.job_size.value_or(0),
+          .identity = node.identity,
+          .min_nodes = node.min_nodes,
+          .startup_timeout = config.rendezvous.startup_timeout(likely_size)}};
 }
 
 void tell(Channel& channel, const FromAgent& message) {
@@ -70,14 +78,12 @@ void Agent::step(Time now) {
   follow_start_up(now);
   for (int serial = 0; serial < std::ssize(guests_); ++serial) answer(serial);
 
-  if (core_) {
+  // One that was left out must not call those that have started.
+  if (core_ && !failure()) {
     const auto notices = core_->step(now);
     for (const AgentCore::Notice& notice : notices) deliver(notice);
     if (is_vacated()) core_->leave(now);
-    if (client_.directory() && !has_said_connected_ && core_->is_connected()) {
-      has_said_connected_ = true;
-      client_.send(Connected{});
-    }
+    if (calls_) call_the_others(now);
   }
   const auto needs_retry = [](const Guest& guest) {
     return guest.channel && guest.channel->needs_retry();
@@ -92,8 +98,9 @@ void Agent::step(Time now) {
 
 Time Agent::deadline() const {
   const auto of = [](const auto& part) { return part ? part->deadline() : never; };
+  const Time of_mesh = failure() ? never : std::min({of(network_), of(core_), of(calls_)});
   return std::min({client_.deadline(), next_retry_, next_life_check_, of(server_), of(watch_),
-                   of(reception_), of(network_), of(core_)});
+                   of(reception_), of_mesh});
 }
 
 void Agent::follow_start_up(Time now) {
@@ -102,10 +109,18 @@ void Agent::follow_start_up(Time now) {
   client_.step(now);
   if (placement() && !core_ && !failure()) join_the_mesh(now);
   if (client_.directory() && !had_directory && core_)
-    core_->connect_to(client_.directory()->agents, now);
+    calls_.emplace(client_.directory()->agents, id_);
 
   auto outcome = client_.take_outcome();
   if (!outcome) return;
+  if (std::exchange(calls_, std::nullopt)) {
+    std::set<AgentId> members;
+    for (const AgentAddress& agent : outcome->roster.agents) members.insert(agent.id);
+    // Nobody is to wait for those that were left out, not even to say farewell.
+    for (const AgentAddress& agent : client_.directory()->agents) {
+      if (!members.contains(agent.id)) core_->forget(agent.id);
+    }
+  }
   core_->start(std::move(outcome->roster), now);
   if (is_leaving_) core_->leave(now);
   // A stranger's call must not end a running job.
@@ -115,6 +130,13 @@ void Agent::follow_start_up(Time now) {
                  RendezvousWatch::Config{outcome->server_address, Secret{client_.config().secret},
                                          client_.config().node, outcome->layout},
                  std::move(outcome->channel));
+}
+
+void Agent::call_the_others(Time now) {
+  auto unreached = calls_->step([&](const AgentAddress& agent) { core_->connect_to({agent}, now); },
+                                [&](AgentId peer) { return core_->is_connected_with(peer); }, now);
+  if (!unreached) return;
+  client_.send(unreached->empty() ? ToServer{Connected{}} : Unreached{std::move(*unreached)});
 }
 
 void Agent::join_the_mesh(Time now) {
@@ -291,7 +313,7 @@ void Agent::greet(Caller caller) {
   std::optional<std::string> objection =
       arrival != nullptr
           ? concat("the job on ", os::host_name(), " already has a rank ", arrival->rank,
-                   ". Two jobs may have the same RELAY_JOB_NAME")
+                   ", or has started without it. Two jobs may have the same RELAY_JOB_NAME")
           : concat("the agent on ", os::host_name(), " could make no sense of an enrolment");
   if (is_side_process_ && arrival != nullptr && !placement()) {
     guests_.push_back({.member = {.launch_rank = arrival->rank, .node_key = id_},
@@ -365,7 +387,10 @@ void Agent::answer(int serial) {
   if (guest.told == Told::reached && core_) give(Told::ticket, ticket_for(serial));
   if (roster() == nullptr || !guest.ledger) return;
   const std::optional<int> generation = roster()->generation;
-  give(Told::outcome, Enrolled{guest.member, guest.is_applicant ? generation : std::nullopt});
+  Enrolled enrolled{guest.member, guest.is_applicant ? generation : std::nullopt};
+  if (server_ && guest.member.launch_rank == 0 && !guest.is_applicant)
+    enrolled.warning = server_->shortfall();
+  give(Told::outcome, enrolled);
 }
 
 void Agent::listen_to(Guest& guest, Time now, bool checks_life) {

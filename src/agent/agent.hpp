@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 
+#include "agent/paced_calls.hpp"
 #include "agent/socket_network.hpp"
 #include "bootstrap/rendezvous_client.hpp"
 #include "bootstrap/rendezvous_server.hpp"
@@ -116,6 +117,7 @@ class Agent {
   /// On this host, leaving out that for this agent's signed calls.
   int count_needed_ports() const;
   void follow_start_up(Time now);
+  void call_the_others(Time now);
   void take_calls(Time now);
   void greet(Caller caller);
   /// Returns why not, if it can't be.
@@ -147,7 +149,6 @@ class Agent {
   std::optional<bootstrap::Enrolments> enrolments_;
   /// That of the first process to enrol. It binds replacements and spares too.
   std::optional<std::string> command_;
-  bool has_said_connected_ = false;
   /// The roster may come after that, and is then owed a farewell.
   bool is_leaving_ = false;
   Time next_retry_ = never;
@@ -156,6 +157,8 @@ class Agent {
   /// Once placed.
   std::optional<SocketNetwork> network_;
   std::optional<AgentCore> core_;
+  /// From the directory to the roster.
+  std::optional<PacedCalls> calls_;
 };
 
 }  // namespace relay

@@ -48,6 +48,7 @@ Agent::Config config_for(const bootstrap::Invitation& invitation, std::optional<
       .local_listener = os::Socket{os::Descriptor{local_listener_number}},
       .job_size = job_size};
   if (job_size) config.rendezvous_listener.emplace(os::Descriptor{rendezvous_listener_number});
+  config.rendezvous.node.min_nodes = os::count_from_environment(min_nodes_variable).value_or(0);
   return config;
 }
 

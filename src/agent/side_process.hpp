@@ -17,6 +17,7 @@ inline constexpr const char* invitation_variable = "RELAY_AGENT_INVITATION";
 inline constexpr const char* starter_variable = "RELAY_AGENT_STARTER";
 /// Only on rank 0's host.
 inline constexpr const char* job_size_variable = "RELAY_AGENT_JOB_SIZE";
+inline constexpr const char* min_nodes_variable = "RELAY_AGENT_MIN_NODES";
 
 /// When a step's last task on a host ends, Slurm kills what it can find of the step there: by its
 /// control group, or by descent. `control_groups` is as in /proc, if known.

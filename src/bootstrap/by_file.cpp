@@ -13,6 +13,7 @@
 #include "channel/handshake.hpp"
 #include "os/address.hpp"
 #include "os/descriptor.hpp"
+#include "os/environment.hpp"
 #include "os/text.hpp"
 
 namespace relay::bootstrap {
@@ -125,7 +126,11 @@ class FileCourier : public Courier {
     throw StartupError(concat(
         "the job did not start: rank ", rank_, " on ", os::host_name(),
         " finds that this step or name has had its job, or a start that failed. Give each job its "
-        "own srun or mpirun, or its own RELAY_JOB_NAME, such as run7-$sample"));
+        "own srun or mpirun, or its own RELAY_JOB_NAME, such as run7-$sample",
+        os::text_from_environment("RELAY_MIN_NODES")
+            ? ". Or this rank is late, and the job has started without it, as RELAY_MIN_NODES "
+              "allows"
+            : ""));
   }
 
   /// The file's name stands for the job's. It is inside too, where no renaming can change it.

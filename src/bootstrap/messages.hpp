@@ -7,12 +7,14 @@
 //   Ticket *     <-                      <-     Placement, once all are there
 //                      AgentAddress      ->
 //                                        <-     Directory, once all agents listen
+//                      Unreached         ->     once it has called them all, if some don't answer
 //                      Connected         ->     once it has connections with them all
 //   Enrolment    ->    Enrolments        ->
 //   Enrolled     <-                      <-     JobDescriptor, once every process has enrolled
 //
 // * `relay run` needs neither: it announces how many processes it has, and starts them with their
-// tickets. A StartFailure may take the place of any answer, and OtherJob that of the first. A
+// tickets. A StartFailure may take the place of any answer, and OtherJob that of the first. With
+// --min-nodes, "all" may become all but a few (host_selection.hpp), which get a StartFailure. A
 // `relay run` that has lost the rendezvous while its job runs calls again:
 //
 //                      Announcement      ->     with a RunningJob
@@ -61,11 +63,14 @@ struct Announcement {
   bool is_name_spent = false;
   /// RendezvousClient fills this in.
   std::uint64_t kernel_key = 0;
+  /// --min-nodes, or zero.
+  int min_nodes = 0;
 
+  RankLayout::Share share() const { return {process_count, spare_count, cores_key, kernel_key}; }
   static auto fields(auto& self) {
     return std::tie(self.node_rank, self.node_count, self.process_count, self.spare_count,
                     self.host, self.cores_key, self.job, self.identity, self.may_rejoin,
-                    self.is_name_spent, self.kernel_key);
+                    self.is_name_spent, self.kernel_key, self.min_nodes);
   }
 };
 
@@ -84,6 +89,13 @@ struct Arrival {
 
 struct Directory {
   std::vector<AgentAddress> agents;
+
+  static auto fields(auto& self) { return std::tie(self.agents); }
+};
+
+/// Those of the directory that the sender has no connection with yet. Each replaces the last.
+struct Unreached {
+  std::vector<AgentId> agents;
 
   static auto fields(auto& self) { return std::tie(self.agents); }
 };
@@ -137,19 +149,22 @@ struct StartFailure {
   std::string message;
   /// Launch ranks, ascending. There may be none before the placement.
   std::vector<Rank> missing;
+  /// The job starts all the same, without the receiver.
+  bool is_left_out = false;
 
-  static auto fields(auto& self) { return std::tie(self.message, self.missing); }
+  static auto fields(auto& self) { return std::tie(self.message, self.missing, self.is_left_out); }
 };
 
 /// The whole sentence, for people.
 inline std::string explain(const StartFailure& failure) {
+  if (failure.is_left_out) return concat("the job starts without this host: ", failure.message);
   const std::string names =
       failure.missing.empty() ? "" : concat(", for lack of ", list_named("rank", failure.missing));
   return concat("the job did not start", names, ": ", failure.message);
 }
 
 using ToServer = std::variant<Announcement, Arrival, AgentAddress, Connected, Enrolments, Absence,
-                              GivingUp, EndedWell, JobDescriptor>;
+                              GivingUp, EndedWell, JobDescriptor, Unreached>;
 using FromServer = std::variant<Placement, Directory, JobDescriptor, StartFailure, DescriptorWanted,
                                 EndedWell, OtherJob, SeatProbe>;
 
@@ -179,8 +194,10 @@ struct Enrolled {
   Member member;
   /// For an applicant: the job's generation, as far as its agent knows.
   std::optional<int> applies_to;
+  /// For launch rank 0 to log, since an agent may have no log: whom the job has started without.
+  std::string warning{};
 
-  static auto fields(auto& self) { return std::tie(self.member, self.applies_to); }
+  static auto fields(auto& self) { return std::tie(self.member, self.applies_to, self.warning); }
 };
 
 using ToAgent = std::variant<Arrival, Enrolment, FromProcess>;

@@ -138,6 +138,7 @@ bool RendezvousClient::handle(FromServer message) {
   if (auto* const failure = std::get_if<StartFailure>(&message)) {
     const auto is_rank = [](Rank rank) { return rank >= 0 && rank < max_processes; };
     if (!std::ranges::all_of(failure->missing, is_rank)) return false;
+    if (failure->is_left_out) spend_the_name();
     fail(std::move(*failure));
     return true;
   }

@@ -1,5 +1,5 @@
-// Where the nodes of a job find each other. It gives each node its ranks, gathers the processes'
-// addresses and hands back the roster. It has no timeout: an agent says when it has waited enough.
+// Where the nodes of a job find each other. It gives each agent that calls a seat, and has a
+// Formation make a job of them.
 //
 // Once the job has formed, its only use is to give a restarted launcher its place back. If it has
 // been restarted itself, it learns of the job from the first surviving launcher to call.
@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "bootstrap/formation.hpp"
 #include "bootstrap/messages.hpp"
 #include "channel/reception.hpp"
 
@@ -25,6 +26,9 @@ class RendezvousServer {
     int job_size = 0;
     /// Under `relay run`, as in node rank 0's own announcement.
     JobIdentity identity;
+    /// Zero if the job needs them all. With so many, it waits only a part of the timeout for more.
+    int min_nodes = 0;
+    Duration startup_timeout{};
   };
 
   RendezvousServer(os::Poller& poller, os::Socket listener, const Secret& secret,
@@ -32,9 +36,11 @@ class RendezvousServer {
 
   /// Call after every wait on the poller.
   void step(Time now);
-  Time deadline() const { return std::min(reception_.deadline(), next_review_); }
+  Time deadline() const;
   os::Address address() const { return reception_.address(); }
 
+  /// Whom the job has started without, and why. Empty if it has all.
+  const std::string& shortfall() const { return formation_.shortfall(); }
   /// Keeps it for restarted launchers, if it is of a later generation than the one it has.
   void note_roster(const Roster& roster);
   /// The job ended well on this node, so the others must not look for this rendezvous again.
@@ -43,18 +49,7 @@ class RendezvousServer {
   bool is_flushed() const;
 
  private:
-  enum class Phase { announcing, enrolling, formed, abandoned };
-
-  /// One for each agent: by node rank, or else in the order of calling.
-  struct Seat {
-    std::unique_ptr<Channel> channel;
-    Announcement node;
-    Placement placement;
-    std::vector<Rank> ranks;
-    std::optional<AgentAddress> address;
-    bool is_connected = false;
-    bool has_ended_well = false;
-  };
+  using Phase = Formation::Phase;
 
   /// A launcher that has announced itself, and has no seat yet.
   struct Claim {
@@ -76,49 +71,25 @@ class RendezvousServer {
   void serve(Seat& seat);
   /// Returns whether the message made sense.
   bool handle(Seat& seat, ToServer message);
-  void note_arrival(Seat& seat, const Arrival& arrival);
-  bool note_address(Seat& seat, const AgentAddress& address);
-  bool enrol(const Seat& seat, std::vector<Member> members);
   bool note_descriptor(const Seat& seat, JobDescriptor descriptor);
   void vacate(Seat& seat);
-  void note_absence(const std::vector<Rank>& ranks, const std::string& explanation);
 
-  bool have_all_come() const;
-  std::optional<StartFailure> objection_to_starting() const;
-  void place_nodes();
-  void form_job();
+  Phase phase() const { return has_formed_ ? Phase::formed : formation_.phase(); }
   void resume_job(Time now);
   void enter_formed_phase();
-  StartFailure describe_timeout() const;
-  void abandon(const StartFailure& failure);
-  void broadcast(const FromServer& message);
 
   Reception reception_;
   /// Whether agents bring the ranks that another launcher has given.
   bool takes_arrivals_;
   JobIdentity identity_;
-  /// Of the latest launcher of another job, for the error if this one's never come.
-  std::string other_jobs_call_;
   std::vector<Seat> seats_;
-  Directory directory_;
+  int min_nodes_;
+  Formation formation_;
+  bool has_formed_ = false;
   std::list<Claim> claims_;
   Time next_review_ = never;
-  Phase phase_ = Phase::announcing;
-  /// Empty until the nodes are placed, or a survivor has told of its job.
+  /// Empty until the job has formed, or a survivor has told of it.
   std::optional<RankLayout> layout_;
-
-  /// By launch rank, with incarnation 0 until the process enrols, and no host until it arrives.
-  std::vector<Member> members_;
-  /// By launch rank, until the nodes are placed.
-  std::vector<std::string> commands_;
-  /// The first that an agent has enrolled, and its host.
-  std::optional<std::pair<std::string, std::string>> enrolled_command_;
-  int arrived_count_ = 0;
-  int enrolled_count_ = 0;
-  /// A program that never joins may end when it likes, so an absence counts only once some process
-  /// waits for the job.
-  bool is_awaited_ = false;
-  std::optional<StartFailure> absences_;
   Roster roster_;
 };
 

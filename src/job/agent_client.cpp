@@ -5,6 +5,7 @@
 #include <limits>
 #include <thread>
 
+#include "bootstrap/host_selection.hpp"
 #include "bootstrap/launch.hpp"
 #include "bootstrap/listening.hpp"
 #include "job/agent_launch.hpp"
@@ -39,6 +40,7 @@ AgentClient::AgentClient(const JobOptions& options, const std::optional<Group>& 
     ticket_ = std::move(*ticket);
   } else if (const auto launch = Launch::from_environment(); launch && launch->size > 1) {
     command_ = fingerprint_of_own_command();
+    min_nodes_ = min_nodes_from_environment();
     arrive(launch->rank, launch->size, *by_file(*launch, next_turn(*launch)), options);
   }
   if (!ticket_.agent.empty()) os::Lifeline::tie_if_strayed();
@@ -58,7 +60,7 @@ Invitation AgentClient::host_rendezvous(int job_size, Courier& courier, const Jo
   Invitation invitation{.secret = random_secret()};
   try {
     const os::Address address = chosen_address(options).value_or(*os::Address::parse("0.0.0.0", 0));
-    const HostedRendezvous rendezvous{listen_at(address, options), job_size};
+    const HostedRendezvous rendezvous{listen_at(address, options), job_size, min_nodes_};
     invitation.host = address.is_wildcard() ? os::host_name() : address.ip();
     invitation.port = rendezvous.listener.own_address().port();
     const auto local = os::Socket::listen(os::Address::local(agents_socket_for(invitation.secret)));
@@ -142,7 +144,10 @@ Enrolled AgentClient::enrol(std::uint64_t incarnation, const std::string& ip, st
     channel_->send(wire::encode(ToAgent{enrolment}), {ledger.descriptor()});
     const Time deadline =
         is_side_process_ ? Clock::now() + invited_timeout() + patience_with_the_agent : never;
-    if (const auto enrolled = await<Enrolled>(deadline)) return *enrolled;
+    if (const auto enrolled = await<Enrolled>(deadline)) {
+      if (!enrolled->warning.empty()) os::log(os::LogLevel::warn, enrolled->warning);
+      return *enrolled;
+    }
 
     if (is_side_process_) throw_about_agent("has gone, or is paused");
     if (channel_->state() == Channel::State::refused)

@@ -60,6 +60,8 @@ class AgentClient {
   bool is_side_process_ = false;
   /// As in Arrival.
   std::string command_;
+  /// Zero in a group, which keeps its ranks and so needs them all.
+  int min_nodes_ = 0;
   os::Poller poller_;
   std::unique_ptr<Channel> channel_;
 };

@@ -37,8 +37,10 @@ std::vector<std::string> environment_for(const bootstrap::Invitation& invitation
                                          const HostedRendezvous* rendezvous) {
   std::vector<std::string> variables{concat(invitation_variable, '=', invitation.to_text()),
                                      concat(starter_variable, '=', ::getpid())};
-  if (rendezvous != nullptr)
+  if (rendezvous != nullptr) {
     variables.push_back(concat(job_size_variable, '=', rendezvous->job_size));
+    variables.push_back(concat(min_nodes_variable, '=', rendezvous->min_nodes));
+  }
   if (options.listen_address || options.interface) {
     variables.push_back("RELAY_LISTEN_ADDRESS=" + options.listen_address.value_or(""));
     variables.push_back("RELAY_INTERFACE=" + options.interface.value_or(""));

@@ -13,6 +13,8 @@ namespace relay {
 struct HostedRendezvous {
   os::Socket listener;
   int job_size = 0;
+  /// RELAY_MIN_NODES, or zero.
+  int min_nodes = 0;
 };
 
 std::span<const std::byte> agent_program();

@@ -72,6 +72,7 @@ Agent::Config Launcher::agent_config() {
                                         return startup_timeout(job_size);
                                       }}};
   options_.naming.apply_to(config.rendezvous);
+  config.rendezvous.node.min_nodes = options_.min_nodes;
   config.is_ending_with_zero = [this](pid_t pid) { return children_.is_ending_with_zero(pid); };
   config.serial_of_process = [this](pid_t pid) { return children_.serial_of_process(pid); };
   if (options_.node_rank == 0) config.rendezvous_listener = options_.address.listen();

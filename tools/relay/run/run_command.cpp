@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <memory>
 
+#include "bootstrap/host_selection.hpp"
 #include "bootstrap/launch.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
@@ -88,6 +89,14 @@ void add_rendezvous_flags(CLI::App& command, Flags& flags) {
           "--name", [](const std::string& name) { ::setenv("RELAY_JOB_NAME", name.c_str(), 1); },
           "RELAY_JOB_NAME: the same on every host, and new for each job")
       ->type_name("NAME")
+      ->group(group);
+  command
+      .add_option_function<std::string>(
+          "--min-nodes",
+          [](const std::string& count) { ::setenv("RELAY_MIN_NODES", count.c_str(), 1); },
+          "RELAY_MIN_NODES: start without absent or bad hosts, if this many are left")
+      ->type_name("N")
+      ->needs(nodes)
       ->group(group);
   const auto add_switch = [&](const char* flag, const char* variable, const char* help) {
     const auto set = [variable] { ::setenv(variable, "1", 1); };
@@ -181,6 +190,13 @@ void read_timeouts(RunOptions& options) {
       timeout.value_or(30s) + os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);
 }
 
+int read_min_nodes(int node_count) {
+  const int count = bootstrap::min_nodes_from_environment();
+  if (count == 0 || (count > node_count / 2 && count <= node_count)) return count;
+  throw MisuseError(concat("--min-nodes or RELAY_MIN_NODES is ", count, ", but must be from ",
+                           node_count / 2 + 1, " to ", node_count, ": over half of --nodes"));
+}
+
 RunOptions settle(const Flags& flags, bool has_node_rank) {
   RunOptions options = flags.options;
   if (options.emulated_nodes > options.process_count) {
@@ -196,6 +212,7 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
   } else if (has_node_rank && !flags.rendezvous.empty()) {
     options.address = bootstrap::RendezvousAddress::parse(flags.rendezvous);
     options.secret = read_secret(flags);
+    options.min_nodes = read_min_nodes(options.node_count);
   } else {
     throw MisuseError(
         "--nodes needs --node-rank and --rendezvous. For many nodes on one host, use "

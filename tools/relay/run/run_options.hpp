@@ -37,6 +37,8 @@ struct RunOptions {
 
   int node_count = 1;
   int node_rank = 0;
+  /// Zero, for all of them, by default: see bootstrap::min_nodes_from_environment().
+  int min_nodes = 0;
   bootstrap::RendezvousAddress address = bootstrap::RendezvousAddress::on_this_host();
   std::string secret;
   JobNaming naming;

@@ -1,0 +1,118 @@
+// How the rendezvous makes a job of the agents in its seats. It gives each node its ranks, gathers
+// the processes' addresses and hands back the roster. It gives up only when an agent says that it
+// has waited enough, but with a least number of nodes it may go on without a few before that.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "bootstrap/host_selection.hpp"
+#include "bootstrap/messages.hpp"
+#include "channel/channel.hpp"
+
+namespace relay::bootstrap {
+
+/// One for each agent: by node rank, or else in the order of calling.
+struct Seat {
+  std::unique_ptr<Channel> channel;
+  Announcement node;
+  Placement placement;
+  std::vector<Rank> ranks;
+  std::optional<AgentAddress> address;
+  /// By seat. Nothing until its agent has called all the others.
+  std::optional<AgentSet> unreached;
+  std::size_t enrolled_count = 0;
+  /// Why it is no part of generation 0, once that is certain.
+  std::optional<Trouble> trouble;
+  bool has_ended_well = false;
+};
+
+void broadcast(std::vector<Seat>& seats, const FromServer& message);
+
+class Formation {
+ public:
+  enum class Phase { announcing, enrolling, formed, abandoned };
+
+  /// As in RendezvousServer::Expecting. `seats` must outlive this.
+  Formation(std::vector<Seat>& seats, int job_size, int min_nodes, Duration startup_timeout);
+
+  /// Returns whether the message made sense.
+  bool hear(Seat& seat, ToServer message);
+  void note_gone(Seat& seat);
+  /// A sentence for the error, if this job's launchers never come.
+  void note_other_job(std::string call) { other_jobs_call_ = std::move(call); }
+  void step(Time now);
+  Time deadline() const;
+
+  Phase phase() const { return phase_; }
+  // Once it has formed.
+  const RankLayout& layout() const { return layout_; }
+  Roster take_roster() { return std::move(roster_); }
+  const std::string& shortfall() const { return shortfall_; }
+
+ private:
+  void note_arrival(Seat& seat, const Arrival& arrival);
+  bool note_address(Seat& seat, const AgentAddress& address);
+  bool note_unreached(Seat& seat, const std::vector<AgentId>& agents);
+  bool enrol(Seat& seat, std::vector<Member> members);
+  void note_absence(Seat& seat, Trouble trouble, const std::vector<Rank>& ranks,
+                    const std::string& explanation);
+
+  /// Each takes the next step of start-up, once all are ready for it or the rest have had their
+  /// time.
+  void await_announcements(Time now);
+  void await_addresses(Time now);
+  void await_connections(Time now);
+  bool is_look_due(Time now);
+  bool is_last_call_over(const LeftOut& left_out, Time now);
+  std::vector<Candidate> candidates() const;
+  /// Those that are out for good, and those that have not come or are not `ready`.
+  LeftOut laggards(bool (*is_ready)(const Seat&) = nullptr) const;
+  /// Whether the job may start without them.
+  bool can_spare(const LeftOut& left_out) const;
+  bool have_all_come() const;
+  std::optional<StartFailure> objection_to_starting() const;
+  void place_nodes();
+  void form_job(const LeftOut& left_out);
+  void tell_left_out(int node, const std::vector<Candidate>& hosts);
+  /// Adds why the job does not start without them either.
+  void abandon_for_lack_of(const LeftOut& left_out, StartFailure failure);
+  StartFailure describe_absent() const;
+  StartFailure describe_timeout(const LeftOut& left_out) const;
+  void abandon(const StartFailure& failure);
+
+  std::vector<Seat>& seats_;
+  /// Whether agents bring the ranks that another launcher has given.
+  bool takes_arrivals_;
+  int min_nodes_;
+  Duration patience_;
+  Phase phase_ = Phase::announcing;
+  std::string other_jobs_call_;
+  /// Those of the directory, once that has gone out.
+  std::unordered_map<AgentId, int> seat_of_agent_;
+  LastCall last_call_{patience_};
+  Time next_look_{};
+  /// Some agent's start-up timeout has passed, in this round.
+  bool is_time_up_ = false;
+  std::string shortfall_;
+
+  /// By launch rank, with incarnation 0 until the process enrols, and no host until it arrives.
+  std::vector<Member> members_;
+  /// By launch rank, until the nodes are placed.
+  std::vector<std::string> commands_;
+  /// The first that an agent has enrolled, and its host.
+  std::optional<std::pair<std::string, std::string>> enrolled_command_;
+  int arrived_count_ = 0;
+  /// A program that never joins may end when it likes, so an absence counts only once some process
+  /// waits for the job.
+  bool is_awaited_ = false;
+  std::optional<StartFailure> absences_;
+  RankLayout layout_;
+  Roster roster_;
+};
+
+}  // namespace relay::bootstrap
