@@ -54,7 +54,7 @@ class Pipeline {
         settings_(settings),
         kept_(kept),
         filing_(std::get<Filing<Word>>(kept.filings)),
-        reads_(team, settings, kept.inputs),
+        reads_(team, settings, kept.inputs, kept.left_out),
         outputs_(team, settings, kept.printing) {}
 
   Summary run() && {

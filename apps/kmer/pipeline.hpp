@@ -19,6 +19,8 @@ struct Carryover {
   /// This job has built the graph, or has checked it against the reads.
   bool is_graph_checked = false;
   std::vector<InputFile> inputs;
+  /// The launch ranks that the job has started without.
+  std::vector<relay::Rank> left_out;
   /// One of them is used, as k decides.
   std::tuple<Filing<Narrow>, Filing<Wide>> filings;
   Printing printing = Printing::not_begun;

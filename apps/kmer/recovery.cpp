@@ -30,7 +30,9 @@ class Recovery {
       : job_(job),
         settings_(settings),
         memory_(settings.max_memory_bytes),
-        fatal_step_(fatal_step_of(job, settings)) {}
+        fatal_step_(fatal_step_of(job, settings)) {
+    if (job.generation() == 0) kept_.left_out = job.missing_ranks();
+  }
 
   bool run() {
     const auto phase = [this](const relay::Job&) { return attempt(); };

@@ -154,10 +154,18 @@ std::uint64_t compare_digests(Team& team, std::span<const InputFile> inputs,
 
 }  // namespace
 
-std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, bool may_repeat) {
+std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, bool may_repeat,
+                          std::span<const relay::Rank> left_out) {
   compare_fingerprints(team, inputs);
   const std::vector<Viewer> viewers = find_viewers(team, inputs);
   const Viewer own = scatter(team, viewers);
+  if (!left_out.empty() && own.viewers < team.size()) {
+    throw std::runtime_error(fmt::format(
+        "the job has started without some hosts, such as that of launch rank {}, and each host has "
+        "input of its own, so theirs might go uncounted. Put the input on a shared file system, or "
+        "launch only the good hosts",
+        left_out.front()));
+  }
 
   team.move_to(Step::indexing);
   const std::uint64_t block_bytes = choose_block_bytes(inputs);

@@ -14,6 +14,8 @@ namespace kmer {
 /// block, and its later reads of `inputs` give those blocks or throw. So even what a process has
 /// passed on before it was lost is known to be of that content. Returns a digest of all of it.
 /// Unless `may_repeat`, it also returns nowhere if two of the inputs have the same text.
-std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, bool may_repeat);
+/// Nor if the hosts have copies, and the job has started without the launch ranks `left_out`.
+std::uint64_t pin_content(Team& team, std::span<InputFile> inputs, bool may_repeat,
+                          std::span<const relay::Rank> left_out);
 
 }  // namespace kmer

@@ -17,14 +17,15 @@ constexpr std::size_t most_held_inputs = 32;
 
 }  // namespace
 
-Reads::Reads(Team& team, const Settings& settings, std::vector<InputFile>& examined)
+Reads::Reads(Team& team, const Settings& settings, std::vector<InputFile>& examined,
+             std::span<const relay::Rank> left_out)
     : team_(team), k_(settings.k) {
   for (std::size_t index = examined.size(); index < settings.reads.size(); ++index) {
     examined.push_back(examine_input(settings.reads[index], index < most_held_inputs));
     team.attend();
   }
   inputs_ = examined;
-  fingerprint_ = pin_content(team, inputs_, settings.may_repeat_reads);
+  fingerprint_ = pin_content(team, inputs_, settings.may_repeat_reads, left_out);
   add_gzip_shares();
   own_bytes_ = total_bytes(inputs_, /*is_gzipped=*/false) / team.size();
   for (const Share& share : gzip_shares_) own_bytes_ += share.file_bytes();

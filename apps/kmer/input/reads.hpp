@@ -43,7 +43,8 @@ class Reads {
 
   /// Collective. Throws unless all processes see the same files. `examined` lasts through all
   /// attempts, so that none goes on with other files than the first has read.
-  Reads(Team& team, const Settings& settings, std::vector<InputFile>& examined);
+  Reads(Team& team, const Settings& settings, std::vector<InputFile>& examined,
+        std::span<const relay::Rank> left_out);
 
   int k() const { return k_; }
   /// A rough guess, and the same in every process.
