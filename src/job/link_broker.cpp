@@ -20,6 +20,8 @@ constexpr Duration time_to_empty_a_queue = 250ms;
 constexpr Duration longest_wait_to_ask = 500ms;
 /// On a lossy path a few attempts in a row fail by chance, and can take up a short timeout.
 constexpr int fewest_neglected_attempts = 6;
+/// For any network to answer a call, and between two mentions of one that it has not.
+constexpr Duration time_to_answer = 250ms;
 
 /// Within a node, each end sends its doorbell's two descriptors, and its pool.
 LinkParts parts_from(std::vector<os::Descriptor> descriptors) {
@@ -93,6 +95,10 @@ void LinkBroker::welcome(Rank rank, const Hello& request, std::unique_ptr<Channe
   visits_.insert_or_assign({request.conveyor, {request.hop, rank}}, std::move(visit));
 }
 
+bool LinkBroker::Call::is_overdue() const {
+  return unanswered >= time_to_answer && !is_reported && !has_met_a_full_queue;
+}
+
 void LinkBroker::step(Time now) {
   // The first dead link halts the job. All that are nearly as old must be known too, or the wrong
   // ends might be blamed.
@@ -103,9 +109,16 @@ void LinkBroker::step(Time now) {
     if ((is_neglected || std::max(call.unanswered, call.rebuffs.total()) >= limit) &&
         !std::exchange(call.is_reported, true))
       dead_links_.push_back(id.peer);
+    if (call.is_overdue() && now >= call.next_mention) {
+      call.next_mention = now + time_to_answer;
+      unanswered_calls_.push_back(id.peer);
+    }
   }
   if (is_halted) {
-    calls_.clear();
+    // Younger ones run their course while the agents wait for them.
+    const bool is_ruled = generation_.ledger.verdict().has_value();
+    std::erase_if(calls_,
+                  [&](const auto& entry) { return is_ruled || !entry.second.is_overdue(); });
     visits_.clear();
     finished_.clear();
     ordered_.clear();
@@ -241,6 +254,7 @@ void LinkBroker::hear(const QueueState& state) {
   for (auto& [id, call] : calls_) {
     if (id.peer != state.rank || !std::exchange(call.awaits_queue_state, false)) continue;
     if (state.is_full) {
+      call.has_met_a_full_queue = true;
       call.unanswered = 0s;
       call.rebuffs = {};
       call.neglect = {};

@@ -44,6 +44,8 @@ class LinkBroker {
   void step(Time now);
   /// Peers that could not be called for the timeout. Each is given once.
   std::vector<Rank> take_dead_links() { return std::exchange(dead_links_, {}); }
+  /// Peers that may soon be among those. Each is given again and again.
+  std::vector<Rank> take_unanswered_calls() { return std::exchange(unanswered_calls_, {}); }
   /// Peers whose agents are to be asked why calls go unanswered, and what they say.
   std::vector<Rank> take_queue_queries() { return std::exchange(queue_queries_, {}); }
   void hear(const QueueState& state);
@@ -99,6 +101,11 @@ class LinkBroker {
     Duration held{};
     bool awaits_queue_state = false;
     bool is_reported = false;
+    bool has_met_a_full_queue = false;
+    Time next_mention{};
+
+    /// Whether it looks like a dead link so far.
+    bool is_overdue() const;
   };
 
   struct Visit {
@@ -132,6 +139,7 @@ class LinkBroker {
   std::map<std::pair<ConveyorId, LinkId>, Visit> visits_;
   std::map<LinkId, LinkParts> finished_;
   std::vector<Rank> dead_links_;
+  std::vector<Rank> unanswered_calls_;
   std::vector<Rank> queue_queries_;
 };
 

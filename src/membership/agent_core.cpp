@@ -67,6 +67,9 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
   } else if (const auto* const link = std::get_if<DeadLink>(&message)) {
     if (process.rank && link->peer >= 0 && link->peer < roster_->size())
       report_dead_link(*process.rank, link->peer);
+  } else if (const auto* const call = std::get_if<UnansweredCall>(&message)) {
+    if (process.rank && call->peer >= 0 && call->peer < roster_->size())
+      membership_->note_unanswered_call(call->peer, now);
   } else if (const auto* const query = std::get_if<QueueQuery>(&message)) {
     if (process.rank) ask_about_queue(incarnation, query->rank, now);
   } else if (std::holds_alternative<QueueEmptied>(message)) {

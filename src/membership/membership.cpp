@@ -22,6 +22,9 @@ constexpr Duration time_to_decide = 1500ms;
 constexpr Duration time_for_the_other_side = 1s;
 /// A report goes to everyone, so changes are gathered for this long.
 constexpr Duration report_interval = 50ms;
+/// A process repeats itself more often while its call is unanswered.
+constexpr Duration life_of_an_unanswered_call = 1s;
+constexpr const char* could_not_be_called = "could not be called for the timeout";
 
 bool exceeds(const EpochByConveyor& epochs, EpochByConveyor floor) {
   return raise_to(floor, epochs);
@@ -198,7 +201,7 @@ std::optional<Cause> Membership::look_for_trouble(Time now) {
   for (const Rank rank : (uncallable_ - lost_).ranks()) {
     const int agent = electorate_.number_of(roster_.members[rank].agent).value();
     if (agent != self_ && reported_.contains(agent) && complain_of(agent, now)) {
-      cause = {Reason::lost, "could not be called for the timeout"};
+      cause = {Reason::lost, could_not_be_called};
     }
   }
   for (const int agent : deaf_.ranks()) {
@@ -274,6 +277,7 @@ void Membership::update_doubts(Time now) {
   // It may have a complaint as soon as a paused agent reports, and nothing can be ruled before.
   own_.has_doubts |= awaits_word_of_a_dead_link();
   own_.has_doubts |= awaits_word_of_deaf_links();
+  own_.has_doubts |= awaits_unanswered_calls(now);
   own_.doubts_only_the_accused = !doubted_.empty() && accused_.includes(doubted_ | timed_out_);
   if (!own_.has_doubts) {
     own_.unreachable = timed_out_;
@@ -295,6 +299,27 @@ bool Membership::awaits_word_of_deaf_links() const {
     if (status_of(agent).is_unreachable()) return false;
   }
   return true;
+}
+
+/// Processes make a conveyor at different times, so its dead links time out one after another. Each
+/// would cost a regroup, and perhaps its healthy end. But other news does not wait for them.
+bool Membership::awaits_unanswered_calls(Time now) {
+  if (unanswered_at_.empty() || !lost_.empty() || told_) return false;
+  for (int agent = 0; agent < electorate_.size(); ++agent) {
+    const std::optional<Cause>& cause = (agent == self_ ? own_ : reports_[agent]).cause;
+    if (cause && cause->reason != Reason::broken_link && cause->detail != could_not_be_called)
+      return false;
+    if (status_of(agent).is_unreachable()) return false;
+  }
+  return std::ranges::any_of(unanswered_at_, [&](const auto& call) {
+    const int agent = electorate_.number_of(roster_.members[call.first].agent).value();
+    // Nothing could come of it while that agent is paused, or once the pair is known to be dead.
+    return agent != self_ && reported_.contains(agent) && !timed_out_.contains(agent) &&
+           !reports_[agent].unreachable.contains(self_) &&
+           !has_come(
+               std::min(call.second, alarmed_at_ + mesh_.timeout()) + life_of_an_unanswered_call,
+               now);
+  });
 }
 
 bool Membership::awaits_word_of_a_dead_link() const {

@@ -11,6 +11,8 @@
 // given, or else its own. It goes on only with those that were told the same.
 #pragma once
 
+#include <map>
+
 #include "membership/blame.hpp"
 #include "membership/mesh.hpp"
 
@@ -48,6 +50,7 @@ class Membership {
   }
   /// A process here could not call that rank for the timeout.
   void note_dead_link(Rank peer) { uncallable_.insert(peer); }
+  void note_unanswered_call(Rank peer, Time now) { unanswered_at_[peer] = now; }
   /// The links with that agent's processes keep going deaf.
   void note_deaf_link(int agent) { deaf_.insert(agent); }
   /// Whether some agent was named for its deaf links with this one, and with no other.
@@ -122,6 +125,7 @@ class Membership {
   void update_doubts(Time now);
   bool awaits_word_of_a_dead_link() const;
   bool awaits_word_of_deaf_links() const;
+  bool awaits_unanswered_calls(Time now);
   /// The others wait for an agent with doubts only while it shows that it is running. The news is
   /// due 2 s after the timeout, however long that is, but signs must not fill a slow link.
   Duration reminder_interval() const {
@@ -164,6 +168,7 @@ class Membership {
   AgentSet timed_out_;
   AgentSet doubted_;
   RankSet uncallable_;
+  std::map<Rank, Time> unanswered_at_;
   AgentSet deaf_;
 
   // What follows from the reports.

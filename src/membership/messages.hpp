@@ -220,6 +220,14 @@ struct DeadLink {
   static auto fields(auto& self) { return std::tie(self.peer); }
 };
 
+/// A call to that rank has had no answer yet, and may become a DeadLink. This is said several times
+/// a second for as long as it holds.
+struct UnansweredCall {
+  Rank peer = 0;
+
+  static auto fields(auto& self) { return std::tie(self.peer); }
+};
+
 /// A link with that rank has carried nothing for the timeout, though its host answers. This is said
 /// about once a second for as long as it holds.
 struct SilentLink {
@@ -253,7 +261,7 @@ using QueueEmptied = Signal<9>;
 
 /// A Cause raises the alarm.
 using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery,
-                                 SilentLink, ProvenLink, QueueEmptied>;
+                                 SilentLink, ProvenLink, QueueEmptied, UnansweredCall>;
 
 // From an agent to one of its processes.
 

@@ -35,6 +35,7 @@ inline std::vector<FromProcess> samples_from_a_process() {
           ProvenLink{2},
           SilentLink{2, true},
           QueueEmptied{},
+          UnansweredCall{2},
           Leave{}};
 }
 

@@ -54,6 +54,7 @@ class ControlPlaneTest : public testing::Test {
       if (auto message = caller ? caller->receive_as<Message>() : std::nullopt) answer = message;
       while (const auto said = agent ? agent->receive_as<bootstrap::ToAgent>() : std::nullopt) {
         const auto& message = std::get<FromProcess>(*said);
+        if (std::holds_alternative<UnansweredCall>(message)) continue;
         const auto* const query = std::get_if<QueueQuery>(&message);
         if (query == nullptr) {
           told_to_agent.push_back(message);
