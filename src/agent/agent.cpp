@@ -89,7 +89,7 @@ void Agent::step(Time now) {
     return guest.channel && guest.channel->needs_retry();
   };
   next_retry_ = std::ranges::any_of(guests_, needs_retry) ? now + retry_interval : never;
-  if (watch_) watch_->step(now, core_->is_carrying_on() ? roster() : nullptr);
+  if (watch_) watch_->step(now, may_carry_on() ? roster() : nullptr);
   if (server_ && roster() != nullptr) server_->note_roster(*roster());
   if (server_) server_->step(now);
   // Only `relay run` can be started again.
@@ -137,6 +137,18 @@ void Agent::call_the_others(Time now) {
                                 [&](AgentId peer) { return core_->is_connected_with(peer); }, now);
   if (!unreached) return;
   client_.send(unreached->empty() ? ToServer{Connected{}} : Unreached{std::move(*unreached)});
+}
+
+/// A program may take its time between a failure and its regroup, and a node rank 0 that has come
+/// back meanwhile must have applied by then.
+bool Agent::may_carry_on() const {
+  const auto has_yet_to_choose = [&](const Guest& guest) {
+    if (!guest.channel || !guest.ledger) return false;
+    const Standing& own = core_->standing(guest.member.incarnation);
+    return own.has_failed && own.generation == roster()->generation &&
+           guest.regrouped_from != own.generation;
+  };
+  return core_->is_carrying_on() || std::ranges::any_of(guests_, has_yet_to_choose);
 }
 
 void Agent::join_the_mesh(Time now) {

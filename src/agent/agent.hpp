@@ -118,6 +118,8 @@ class Agent {
   int count_needed_ports() const;
   void follow_start_up(Time now);
   void call_the_others(Time now);
+  /// Whether a process here goes on with the job, or may yet ask to.
+  bool may_carry_on() const;
   void take_calls(Time now);
   void greet(Caller caller);
   /// Returns why not, if it can't be.

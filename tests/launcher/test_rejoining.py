@@ -97,6 +97,14 @@ class NodeZero(ThreePairs):
         self.tell([1], "regroup 0 0")
         self.assert_applies(restarted, 0, generation=0)
 
+    def test_it_has_applied_by_the_time_that_the_survivors_of_a_failure_regroup(self):
+        self.kill_launcher(0)
+        self.tell([1, 2], "await-failure")
+        self.tell([1, 2], "fail 0")
+        self.assert_applies(self.launch(0), 0, generation=0)
+        time.sleep(TIME_TO_APPLY_S)
+        self.regroup_nodes([0, 1, 2], 1, new=[0], wait_s=0)
+
     def test_it_is_refused_with_another_count_and_can_try_again(self):
         self.kill_launcher(0)
         mistaken = self.launch(0, count=3)
@@ -153,11 +161,11 @@ class TheNextJob(ThreePairs):
         super().setUp()
         self.start_job()
 
-    def assert_a_new_job_forms(self):
-        # It even has the same name, which these hosts have forgotten.
-        first = self.start_node(0, 3, "-n", 2, *ENDLESS, *self.obedient_puppet)
+    def assert_a_new_job_forms(self, **name):
+        # By default it even has the same name, which these hosts have forgotten.
+        first = self.start_node(0, 3, "-n", 2, *ENDLESS, *self.obedient_puppet, **name)
         time.sleep(2 * CALL_INTERVAL_S)
-        for launcher in [first, self.launch(1), self.launch(2)]:
+        for launcher in [first, self.launch(1, **name), self.launch(2, **name)]:
             joined = launcher.events("joined", 2)
             self.assertEqual(values(joined, "must_apply"), [False, False])
             self.assertNotEqual(joined[0]["signature"], self.puppets[0][0]["signature"])
@@ -170,7 +178,14 @@ class TheNextJob(ThreePairs):
     def test_is_not_drawn_into_one_that_failed_and_is_not_regrouping(self):
         self.tell([1, 2], "fail 0")
         self.kill_launcher(0)
-        self.assert_a_new_job_forms()
+        self.assert_a_new_job_forms(RELAY_JOB_NAME="next")
+
+    def test_is_not_drawn_into_one_of_its_name_that_it_did_not_ask_to_rejoin(self):
+        self.tell([1, 2], "fail 0")
+        self.kill_launcher(0)
+        first = self.launch(0, RELAY_REJOIN="")
+        self.assertEqual(first.finish(), 1)
+        self.assertIn("the job of this name is running", first.errors)
 
     def test_is_not_drawn_into_one_that_its_processes_have_left(self):
         self.tell([1, 2], "leave")
