@@ -34,9 +34,16 @@ void AgentCore::connect_to(const std::vector<AgentAddress>& agents, Time now) {
 }
 
 bool AgentCore::is_connected() const {
-  return std::ranges::all_of(mesh_.peers(), [&](AgentId peer) {
-    return mesh_.status_of(peer).is_connected || mesh_.status_of(peer).is_gone;
-  });
+  return std::ranges::all_of(mesh_.peers(), [&](AgentId peer) { return is_connected_with(peer); });
+}
+
+bool AgentCore::is_connected_with(AgentId peer) const {
+  return mesh_.status_of(peer).is_connected || mesh_.status_of(peer).is_gone;
+}
+
+void AgentCore::forget(AgentId peer) {
+  if (std::ranges::count(mesh_.peers(), peer) > 0) mesh_.forget(peer);
+  std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });
 }
 
 void AgentCore::enrol(const Member& member, bool is_applicant, const Timeouts& timeouts,
@@ -61,6 +68,9 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
   } else if (const auto* const link = std::get_if<DeadLink>(&message)) {
     if (process.rank && link->peer >= 0 && link->peer < roster_->size())
       report_dead_link(*process.rank, link->peer);
+  } else if (const auto* const call = std::get_if<UnansweredCall>(&message)) {
+    if (process.rank && call->peer >= 0 && call->peer < roster_->size())
+      membership_->note_unanswered_call(call->peer, now);
   } else if (const auto* const query = std::get_if<QueueQuery>(&message)) {
     if (process.rank) ask_about_queue(incarnation, query->rank, now);
   } else if (std::holds_alternative<QueueEmptied>(message)) {

@@ -12,6 +12,8 @@
 // given, or else its own. It goes on only with those that were told the same.
 #pragma once
 
+#include <map>
+
 #include "membership/blame.hpp"
 #include "membership/report_sender.hpp"
 #include "membership/traffic_limits.hpp"
@@ -57,6 +59,7 @@ class Membership {
   bool is_broadcasting() const { return sender_.is_broadcasting(); }
   /// A process here could not call that rank for the timeout.
   void note_dead_link(Rank peer) { uncallable_.insert(peer); }
+  void note_unanswered_call(Rank peer, Time now) { unanswered_at_[peer] = now; }
   /// The links with that agent's processes keep going deaf.
   void note_deaf_link(int agent) { deaf_.insert(agent); }
   /// Whether some agent was named for its deaf links with this one, and with no other.
@@ -135,6 +138,7 @@ class Membership {
   void update_doubts(Time now);
   bool awaits_word_of_a_dead_link() const;
   bool awaits_word_of_deaf_links() const;
+  bool awaits_unanswered_calls(Time now);
   /// The others wait for an agent with doubts only while it shows that it is running. The news is
   /// due 2 s after the timeout, however long that is, but signs must not fill a slow link.
   Duration reminder_interval() const {
@@ -179,6 +183,7 @@ class Membership {
   AgentSet timed_out_;
   AgentSet doubted_;
   RankSet uncallable_;
+  std::map<Rank, Time> unanswered_at_;
   AgentSet deaf_;
 
   // What follows from the reports.
