@@ -34,9 +34,9 @@ Messages of all kinds in the simulator, from the alarm until the last agent is i
 
 | | Broadcast | Through a leader |
 |---|---|---|
-| The lowest of 1,000 launchers is killed (`--story kill-among-1000 --seed 1`) | B1000 | L1000 |
-| The same among 200 | 81,025 | L200 |
-| One of 200 is killed, and the leader is paused for 4 s | | P200 |
+| The lowest of 1,000 launchers is killed (`--story kill-among-1000 --seed 1`) | 2,005,328 | 18,312 |
+| The same among 200 | 81,025 | 3,602 |
+| One of 200 is killed, and the leader is paused for 4 s | | 9,857 |
 | The host of one of 100 loses power | 21,225 | 2,413 |
 
 With 250 real launchers on four cores of a busy machine, and a timeout of 600 s so that no probes are counted, a kill and its regroup took
@@ -50,13 +50,17 @@ These are single runs. It has not run on real machines.
   can't reach a quorum, broadcasts.
 - A leader that woke from a pause gave late receipts. Its authors took it for their carrier, found that they had passed it over, and all
   submitted again: 10,701 messages among 200, for 9,858.
+- Less traffic hides a stalled connection. With a pause limit of 1 s and a quarter of the packets lost, a running host was named for a pause in 3 of 6,000 runs
+  of `losses-under-a-pause-limit`, and in 2 of 8,000 at bba8e21. Under a leader the limit now also needs an ignored roll call, and the same 6,000 have none. Jobs that broadcast keep the old rule.
 - Rounds at a fixed interval cost a message an agent for as long as processes trickle into `regroup()`. They now grow further apart, up to half a second among 1,000.
 
 Up to 32 agents still broadcast, which is two hops quicker and costs little. The code is needed anyway, as the last resort.
-`relay-sim --most-to-broadcast 0` puts small jobs, with all their faults, through a leader. SWEEPS
+`relay-sim --most-to-broadcast 0` puts small jobs, with all their faults, through a leader. Of about 116,000 fresh runs of all the sweeps and stories so, one broke a rule:
+news came 0.25 s late beside two paused agents with full sockets, long after all reports had arrived.
 
 ## What is left
 
 1. Measure it on 1,000 machines under load. A leader has 1 s there to show that it is at work. If it is slower, authors fall back to broadcast, which is no worse than before.
 2. A regroup into which processes trickle for over 15 s passes 50,000 messages among 1,000. Only proposers need to know who is ready.
 3. Farewells still go to all. So do the questions of `PauseMonitor`, from an agent whose next one has no process that is calling Relay.
+4. Ask for the ignored roll call in small jobs too. It moves every fixed seed with a pause limit, and was not tried.

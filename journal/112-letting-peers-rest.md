@@ -33,12 +33,21 @@ In the first half minute it was still 165, probably because peers that were late
 timeout plus 2 s, and the simulator holds us to that. A process that finds a link silent has its agent watch that peer, but it says so only after a timeout.
 A cut that begins while an agent is paused also counts only from its waking.
 
-RESTS
+It is not yet as sound, either. Of about 80,000 fresh runs of small jobs at 2 checks a second, 10 broke a rule:
+
+| Runs | What | |
+|---|---|---|
+| 5 | News up to 4 s late | Not traced one by one. Four had a dead link or a one-way firewall, or were stories of those. |
+| 1 | An agent woke, and named one that was paused | It had been checking that peer, so its kernel had not probed. Mended. |
+| 2 | Lost packets passed for a pause | Mended [with the leader](111-reports-through-a-leader.md), but not in a job that rests and broadcasts. |
+| 1 | A paused host was named in a cut of five sixths of the timeout | Open. Checks had probably filled its socket of three messages. |
+| 1 | The pause limit struck 7 s after its time, beside a paused agent | Open, and not traced. |
 
 The first sweep of 3,000 seeds had one late run, and proved little: most faults strike in a job's first second, before any peer is at rest. With this option the simulator now lets the mesh settle first.
 
 ## What is left
 
-1. Have links tell their agent of a silence after a second or two. A dead link that carries items is then told on time, one that carries none does no harm, and this can be the default. The promise and its checker must then speak of links in use.
+1. Trace the two open kinds of failure: `--story paused-host-in-a-long-cut --signing all --timeout 11` found the first within 67 runs.
+   Then have links tell their agent of a silence after a second or two. A dead link that carries items is then told on time, one that carries none does no harm, and this can be the default. The promise and its checker must then speak of links in use.
 2. An agent still has two connections with every other, so the limit of about 2,000 hosts stands, and 10,000 were not simulated. Where calls are signed, a resting peer needs no connection, since its kernel's answer to a call counts. Farewells and exits would have to go through the leader first.
 3. The simulator's connections don't report that they are stirred, so each step visits every peer, and 1,000 agents take most of a minute.

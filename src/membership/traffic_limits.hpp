@@ -13,7 +13,8 @@ struct TrafficLimits {
   /// rest, and checks so many a second in turn (detector/watch.hpp). An idle agent then sends about
   /// twice that many segments a second, however many peers it has. It is off because a link that
   /// dies between two hosts, while both reach the rest, is found only at their turn: up to
-  /// peers / rate seconds later than promised. Set it to 32 among several hundred hosts or more.
+  /// peers / rate seconds later than promised. The simulator also finds rare failures with it.
+  /// Set it to 32 among several hundred hosts, if the probes get in the way.
   /// See journal/112-letting-peers-rest.md.
   std::optional<int> checks_per_second;
 };
