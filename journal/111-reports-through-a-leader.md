@@ -55,8 +55,13 @@ These are single runs. It has not run on real machines.
 - Rounds at a fixed interval cost a message an agent for as long as processes trickle into `regroup()`. They now grow further apart, up to half a second among 1,000.
 
 Up to 32 agents still broadcast, which is two hops quicker and costs little. The code is needed anyway, as the last resort.
-`relay-sim --most-to-broadcast 0` puts small jobs, with all their faults, through a leader. Of about 116,000 fresh runs of all the sweeps and stories so, one broke a rule:
-news came 0.25 s late beside two paused agents with full sockets, long after all reports had arrived.
+`relay-sim --most-to-broadcast 0` puts small jobs, with all their faults, through a leader. Two such sweeps of the suite's stories and options, of about 116,000 fresh runs each, broke a rule in three.
+All were late news, long after the reports had arrived. Those seeds pass at bba8e21, where the delays differ, so only their traces say that the cause is older:
+
+| Seed, with `--most-to-broadcast 0` | Late by | |
+|---|---|---|
+| 510000053, `--scale mixed --timeout 10`; 730000210, `--story troubled-ballots` | 0.25 s; 0.85 s | Ballots stalled beside paused agents, whose sockets were full. |
+| 730000970, `--scale mixed --round-trip 0.1` | 10 s | After two splits, with all agents broadcasting, one answered each roll call that it was held up, and so kept another in doubt. `RollAnswerer` allows a write 0.1 s however slow the network. |
 
 ## What is left
 
