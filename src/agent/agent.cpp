@@ -49,7 +49,8 @@ Agent::Agent(os::Poller& poller, Config config, Time now)
       server_(open_server(poller, config)),
       client_(poller, config.rendezvous, now),
       is_ending_with_zero_(std::move(config.is_ending_with_zero)),
-      serial_of_process_(std::move(config.serial_of_process)) {
+      serial_of_process_(std::move(config.serial_of_process)),
+      expects_replacement_(std::move(config.expects_replacement)) {
   if (!is_side_process_) return;
   reception_.emplace(poller, std::move(*config.local_listener), Secret{config.rendezvous.secret},
                      Callees{agent_at(socket_name_)});
@@ -71,6 +72,7 @@ void Agent::step(Time now) {
   for (int serial = 0; serial < std::ssize(guests_); ++serial) answer(serial);
 
   if (core_) {
+    core_->expect_applicant(expects_replacement_ && expects_replacement_());
     const auto notices = core_->step(now);
     for (const AgentCore::Notice& notice : notices) deliver(notice);
     if (is_vacated()) core_->leave(now);
@@ -204,6 +206,7 @@ Agent::Program Agent::program(int serial) const {
           .has_unfinished_epoch = conduct.unfinished > 0,
           .has_chosen_to_end = conduct.has_chosen_to_end,
           .exit_code = conduct.exit_code,
+          .has_seen_progress = conduct.has_seen_progress,
           .caller = guest.caller};
 }
 

@@ -28,6 +28,8 @@ class Agent {
     std::function<bool(int)> is_ending_with_zero;
     /// The serial of the ticket that the process with that id has inherited, if it is known.
     std::function<std::optional<int>(int)> serial_of_process;
+    /// Whether a replacement is on its way, and has yet to join.
+    std::function<bool()> expects_replacement;
   };
 
   /// What is known of the program that a ticket went to, whatever wrapper it runs in.
@@ -42,6 +44,7 @@ class Agent {
     bool has_unfinished_epoch = false;
     bool has_chosen_to_end = false;
     int exit_code = 0;
+    bool has_seen_progress = false;
     /// Its process id as it is seen from here, or zero.
     int caller = 0;
   };
@@ -139,6 +142,7 @@ class Agent {
   std::optional<Reception> reception_;
   std::function<bool(int)> is_ending_with_zero_;
   std::function<std::optional<int>(int)> serial_of_process_;
+  std::function<bool()> expects_replacement_;
 
   /// By serial.
   std::deque<Guest> guests_;

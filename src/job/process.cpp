@@ -99,13 +99,15 @@ std::shared_ptr<Generation> Process::await_admission(const bootstrap::Enrolled& 
 std::shared_ptr<Generation> Process::regroup(Generation& generation, const RegroupOptions& options,
                                              bool asks_for_hand_over) {
   if (!control_) throw MisuseError("regroup: this process has left the job");
-  // Off by default: see RegroupOptions::replacement_wait. No journal entry covers it.
-  const Duration wait = options.replacement_wait
-                            ? bounded(*options.replacement_wait)
-                            : os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);
+  const std::optional<Duration> chosen =
+      options.replacement_wait
+          ? std::optional{bounded(*options.replacement_wait)}
+          : std::optional<Duration>{os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S")};
+  const Duration wait = chosen.value_or(time_to_start_a_replacement);
   const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
                                options.allow_minority,
-                               {generation.has_progressed, asks_for_hand_over}};
+                               {generation.has_progressed, asks_for_hand_over},
+                               /*waits_only_for_expected=*/!chosen};
   control_->run([&](ControlPlane& plane, Time) {
     if (plane.generation().get() != &generation) {
       throw MisuseError("regroup: this job has been regrouped. Use the job that was returned then");

@@ -45,6 +45,8 @@ class Process {
   void count_unfinished(const Generation& generation, int change);
   /// The application has been told that this generation failed.
   void note_failure(const Generation& generation);
+  /// Tells the launcher.
+  void note_progress() { conduct().has_seen_progress = true; }
 
   void show_life();
   void show_life_during(const std::function<void()>& work);

@@ -230,7 +230,10 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     watch_for_pauses(now);
     judge_silent_links(now);
     // Nobody needs to know of them until there is a regroup.
-    if (membership_->own_report().cause) membership_->own_report().applicants = applicants();
+    if (Report& report = membership_->own_report(); report.cause) {
+      report.applicants = applicants();
+      report.expects_applicant = expects_applicant_;
+    }
     membership_->step(wishes(), now);
     tell_processes();
     if (!membership_->succession()) break;
@@ -569,6 +572,8 @@ Membership::Wishes AgentCore::wishes() const {
         process.asked_at +
         std::min<std::uint64_t>(process.request->replacement_wait_ms, 1ULL << 40) * 1ms;
     wishes.replacements_due = std::max(due, wishes.replacements_due.value_or(due));
+    if (!process.request->waits_only_for_expected)
+      wishes.unexpected_due = std::max(due, wishes.unexpected_due);
     wishes.allow_minority &= process.request->allow_minority;
     wishes.news.merge(process.request->news);
   }

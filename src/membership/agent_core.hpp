@@ -55,6 +55,8 @@ class AgentCore {
              LedgerMemory& ledger);
   void hear(std::uint64_t process, const FromProcess& message, Time now);
   void note_exit(std::uint64_t process, bool is_orderly = false);
+  /// Whether a replacement is on its way, and has yet to enrol.
+  void expect_applicant(bool is_expected) { expects_applicant_ = is_expected; }
   const Standing& standing(std::uint64_t process) const { return processes_.at(process).standing; }
   /// Whether some process here goes on with the job.
   bool is_carrying_on() const;
@@ -159,6 +161,7 @@ class AgentCore {
   Mesh mesh_;
   Timeouts timeouts_;
   bool has_own_timeouts_ = false;
+  bool expects_applicant_ = false;
   std::map<std::uint64_t, Process> processes_;
   std::vector<Notice> notices_;
   DeafLinks deaf_links_;

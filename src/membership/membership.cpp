@@ -547,8 +547,14 @@ void Membership::seek_succession(const Wishes& wishes, Time now) {
         expelled.merge(report.expelled | electorate_.ranks_of(report.given_up));
       return roster_.after(*succession).full_size() >= roster_.full_size() - expelled.count();
     };
-    own_.is_ready =
-        !wishes.replacements_due || has_come(*wishes.replacements_due, now) || is_complete();
+    const auto is_any_expected = [&] {
+      return std::ranges::any_of(staying().ranks(), [&](int agent) {
+        const Report& report = agent == self_ ? own_ : reports_[agent];
+        return report.expects_applicant && !report.has_left;
+      });
+    };
+    own_.is_ready = !wishes.replacements_due || has_come(*wishes.replacements_due, now) ||
+                    is_complete() || (has_come(wishes.unexpected_due, now) && !is_any_expected());
   }
   own_.awaits_replacements = succession && !own_.is_ready;
   const auto is_ready = [&](int agent) {

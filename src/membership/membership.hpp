@@ -65,6 +65,8 @@ class Membership {
     /// The applicants of agents that have no members, and the addresses of those agents.
     Succession outsiders;
     RegroupNews news;
+    /// Until when some of them wait even for replacements that no agent expects.
+    Time unexpected_due{};
   };
   void step(const Wishes& wishes, Time now);
   Time deadline() const { return deadline_; }

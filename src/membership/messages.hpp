@@ -82,6 +82,8 @@ struct Report {
   bool awaits_replacements = false;
   /// Its spares and replacements.
   std::vector<Member> applicants;
+  /// Its launcher is starting another, or is about to.
+  bool expects_applicant = false;
   bool has_left = false;
   /// Another has gone for a deaf link with this one alone, and this one has a deaf link again.
   bool is_suspect = false;
@@ -94,7 +96,7 @@ struct Report {
                     self.unreachable, self.vouched, self.has_doubts, self.doubts_only_the_accused,
                     self.told, self.is_ready, self.news, self.awaits_replacements, self.applicants,
                     self.has_left, self.made_by_leavers, self.has_quitter, self.is_suspect,
-                    self.left, self.withdrawn);
+                    self.left, self.withdrawn, self.expects_applicant);
   }
 };
 
@@ -207,9 +209,12 @@ struct RegroupRequest {
   std::uint64_t replacement_wait_ms = 0;
   bool allow_minority = false;
   RegroupNews news;
+  /// The wait ends once no agent expects an applicant.
+  bool waits_only_for_expected = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.replacement_wait_ms, self.allow_minority, self.news);
+    return std::tie(self.replacement_wait_ms, self.allow_minority, self.news,
+                    self.waits_only_for_expected);
   }
 };
 

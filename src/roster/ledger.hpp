@@ -62,6 +62,8 @@ struct Conduct {
   std::atomic<bool> has_chosen_to_end = false;
   /// What it has given to exit() or returned from main(), or else zero.
   std::atomic<int> exit_code = 0;
+  /// In any generation. See RegroupNews::has_progressed.
+  std::atomic<bool> has_seen_progress = false;
 };
 
 /// What a process shares with its agent, through all generations. There is no lock, which a stopped

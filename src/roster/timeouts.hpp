@@ -7,6 +7,9 @@
 
 namespace relay {
 
+/// The longest that a regroup waits by default for a replacement that a launcher is starting.
+constexpr std::chrono::seconds time_to_start_a_replacement{10};
+
 struct Timeouts {
   Duration timeout{};
   std::optional<Duration> pause_limit;
