@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "job/generation.hpp"
+#include "job/process.hpp"
 #include "os/log.hpp"
 #include "relay/job.hpp"
 #include "roster/verdict.hpp"
@@ -69,6 +70,7 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
 
 void Job::note_progress() {
   generation_->has_progressed = true;
+  process_->note_progress();
 }
 
 /// A phase may return before the survivors have settled on a failure, as it does right after an

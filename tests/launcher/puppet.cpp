@@ -1,10 +1,11 @@
 // A process for the launcher's tests. It enrols, prints what it was told as a line of JSON, and
 // then exits, or with a folder as its argument obeys the lines added to FOLDER/PID:
 //
-//   regroup WAIT_S ALLOW_MINORITY    await-failure    fail GENERATION    leave    throw    exit
-//   CODE
+//   regroup WAIT_S ALLOW_MINORITY    await-failure    fail GENERATION    leave    throw
+//   progress    exit CODE
 //
-// A negative WAIT_S stands for the longest wait that a program can give.
+// A negative WAIT_S stands for the longest wait that a program can give. `regroup-by-default` gives
+// no options.
 //
 // Unlike a real program, it can exit while it waits to be admitted, and stays if it is refused.
 #include <unistd.h>
@@ -68,6 +69,9 @@ class Puppet {
       if (number < 0) options.replacement_wait = std::chrono::milliseconds::max();
       return begin([this, options] { return process_.regroup(latest(), options); });
     }
+    if (verb == "regroup-by-default")
+      return begin([this] { return process_.regroup(latest(), {}); });
+    if (verb == "progress") process_.note_progress();
     while (verb == "await-failure" && !latest().ledger.verdict()) std::this_thread::sleep_for(10ms);
     if (verb == "fail") process_.note_failure(*generations_.at(number));
     if (verb == "leave") process_.leave();

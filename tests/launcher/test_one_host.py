@@ -54,10 +54,11 @@ class Starting(LauncherTest):
         flags = ("--timeout 2.5 --pause-limit 9 --listen-address 127.0.0.2 --port-range 9000-9001 "
                  "--memory 4M --restart")
         expected = ("RANK=0 SIZE=1 TIMEOUT_S=2.5 PAUSE_LIMIT_S=9 LISTEN_ADDRESS=127.0.0.2 "
-                    "PORT_RANGE=9000-9001 MEMORY_BYTES=4M REPLACEMENT_WAIT_S=10")
+                    "PORT_RANGE=9000-9001 MEMORY_BYTES=4M")
         environment = self.start("-n", 1, *flags.split(), "env").remaining_lines()
         for setting in expected.split():
             self.assertIn("RELAY_" + setting, environment)
+        self.assertNotIn("RELAY_REPLACEMENT_WAIT_S", " ".join(environment))
         launcher = self.start("-n", 1, "--restart", "env", RELAY_REPLACEMENT_WAIT_S="1")
         self.assertIn("RELAY_REPLACEMENT_WAIT_S=1", launcher.remaining_lines())
 

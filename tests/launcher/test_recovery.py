@@ -15,6 +15,10 @@ from programs import is_alive, state_of, wait_until
 KILLED = 128 + signal.SIGKILL
 # Goes before a puppet and its folder. A replacement never gets as far as joining.
 ONLY_ONCE = ["sh", "-c", 'mkdir "$1/began$RELAY_RANK" 2>/dev/null || exec sleep 1000; exec "$0" "$1"']
+# The same, but a replacement joins once there is a file `go`.
+LATE_THE_SECOND_TIME = [
+    "sh", "-c", 'mkdir "$1/began$RELAY_RANK" 2>/dev/null || until [ -e "$1/go" ]; do sleep 0.1; '
+    'done; exec "$0" "$1"']
 
 
 class RecoveryTest(LauncherTest):
@@ -297,6 +301,38 @@ class Replacements(RecoveryTest):
         wait_until(lambda: launcher.errors.count("died") == 2, "both deaths are reported")
         self.assert_ends(launcher, [survivor], KILLED)
         self.assertEqual(launcher.errors.count("restarting"), 1)
+
+    def test_progress_starts_the_count_again(self):
+        launcher, (survivor, dead) = self.start_job(2, "--restart", "--max-restarts", 1)
+        for generation in range(1, 4):
+            self.order(launcher, [dead], "progress")
+            self.kill([dead])
+            [dead] = launcher.events("joined", 1)
+            self.regroup({launcher: [survivor, dead]}, generation, [dead])
+        self.kill([dead])
+        wait_until(lambda: launcher.errors.count("died") == 4, "all deaths are reported")
+        self.assert_ends(launcher, [survivor], KILLED)
+        self.assertEqual(launcher.errors.count("restarting"), 3)
+
+    def regroup_before_the_replacement_has_joined(self):
+        """Its host has no survivor. Returns the survivor's launcher."""
+        launchers = [self.start_node(node, 2, "-n", 1, "--restart", *LATE_THE_SECOND_TIME,
+                                     *self.obedient_puppet) for node in range(2)]
+        survivor, dead = (launcher.events("joined", 1) for launcher in launchers)
+        self.kill(dead)
+        self.order(launchers[0], survivor, "await-failure")
+        self.order(None, survivor, "regroup-by-default")
+        return launchers[0]
+
+    def test_a_regroup_waits_for_one_that_is_being_started(self):
+        launcher = self.regroup_before_the_replacement_has_joined()
+        time.sleep(2)
+        Path(self.obedient_puppet[-1], "go").touch()
+        self.assertEqual(len(launcher.events("regrouped", 1)[0]["members"]), 2)
+
+    def test_but_not_for_ever(self):
+        launcher = self.regroup_before_the_replacement_has_joined()
+        self.assertEqual(len(launcher.events("regrouped", 1)[0]["members"]), 1)
 
     def test_the_program_of_a_dead_wrapper_does_not_run_beside_its_replacement(self):
         launcher = self.start("-n", 2, "--restart", "sh", "-c", '"$@"; true', "sh",

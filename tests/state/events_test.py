@@ -112,6 +112,12 @@ class CountOfRegroups(EventTest):
                               MAX_REGROUPS="2")
         self.assert_ends(result, 5, restored=range(4))
 
+    def test_a_commit_resets_the_count_of_restarts_too(self):
+        events = [f"doom committed {phase} 2" for phase in range(1, 4)]
+        result = self.run_job(4, 2, 4, *events, flags=["--restart", "--max-restarts", 1],
+                              ENTRIES="100003")
+        self.assert_ends(result, 4, restored=range(4))
+
     def test_a_slice_that_always_kills_ends_the_job(self):
         result = self.run_job(4, 1, 2, "doom making 1 3", flags=["--restart"], MAX_REGROUPS="2")
         self.assertEqual(result.stdout.count("max_regroups is 2"), 3, result)

@@ -86,10 +86,10 @@ struct ConveyorOptions {
 
 struct RegroupOptions {
   /// RELAY_REPLACEMENT_WAIT_S. How long to wait for replacements of the processes that exited.
-  /// Default: not at all, or 10 s under `relay run --restart`.
-  /// A wait lets them into this regroup; the gain was not measured. It is off because nothing is
-  /// replaced by default. Set it if something else starts processes or launchers again. No journal
-  /// entry covers the default; see docs/reference.md.
+  /// Default: only for one that `relay run --restart` is starting, and for at most 10 s.
+  /// A longer wait lets others into this regroup, but the job stands idle and further losses add
+  /// up. Set it if something else starts processes or launchers again, and the job must keep its
+  /// size. See journal/130-whom-a-regroup-waits-for.md.
   std::optional<std::chrono::milliseconds> replacement_wait;
   /// Lets a side of any size carry on. Two sides may then both believe that they are the job.
   /// That is why it is off. It gains a job that outlives the loss of its quorum, which was not

@@ -210,6 +210,57 @@ TEST_F(AgentAmongPeers, SaysWhatALeaverKnewToBeDoneWhenItSaysThatThatHasGone) {
   }
 }
 
+/// Agent 3's process has died, all know the list, and this agent's process asks to regroup.
+class AgentWithoutReplacement : public AgentAmongPeers {
+ protected:
+  void ask(bool waits_only_for_expected, bool is_expected) {
+    say(1, Report{.version = 1, .cause = crash_cause()});
+    say(2, Report{.version = 1, .cause = crash_cause()});
+    say_of_the_dead(is_expected);
+    say(1, Ruling{.verdict = {.cause = crash_cause(), .lost = set_of({3})}});
+    run_for(1s);
+    core.hear(process, RegroupRequest{10'000, false, {}, waits_only_for_expected}, now);
+  }
+
+  void say_of_the_dead(bool is_expected) {
+    Report report{.version = ++version_, .cause = crash_cause(), .exited = set_of({3})};
+    report.expects_applicant = is_expected;
+    say(3, report);
+  }
+
+  bool is_ready_after(Duration span) {
+    run_for(span);
+    return last_report().is_ready;
+  }
+
+ private:
+  decltype(Report::version) version_ = 0;
+};
+
+TEST_F(AgentWithoutReplacement, DoesNotWaitForOneThatNobodyExpects) {
+  ask(/*waits_only_for_expected=*/true, /*is_expected=*/false);
+  EXPECT_TRUE(is_ready_after(100ms));
+}
+
+TEST_F(AgentWithoutReplacement, WaitsAllTheSameIfTheProgramSaysSo) {
+  ask(/*waits_only_for_expected=*/false, /*is_expected=*/false);
+  EXPECT_FALSE(is_ready_after(9s));
+  EXPECT_TRUE(is_ready_after(2s));
+}
+
+TEST_F(AgentWithoutReplacement, WaitsUntilItIsNoLongerExpected) {
+  ask(/*waits_only_for_expected=*/true, /*is_expected=*/true);
+  EXPECT_FALSE(is_ready_after(3s));
+  say_of_the_dead(/*is_expected=*/false);
+  EXPECT_TRUE(is_ready_after(100ms));
+}
+
+TEST_F(AgentWithoutReplacement, DoesNotWaitForEverForOneThatIsExpected) {
+  ask(/*waits_only_for_expected=*/true, /*is_expected=*/true);
+  EXPECT_FALSE(is_ready_after(9s));
+  EXPECT_TRUE(is_ready_after(2s));
+}
+
 TEST_F(AgentAmongPeers, RemembersADeathThatTheSuccessionHasMissed) {
   core.hear(process, RegroupRequest{}, now);
   reset_connections_with(3);

@@ -74,6 +74,7 @@ Agent::Config Launcher::agent_config() {
   options_.naming.apply_to(config.rendezvous);
   config.is_ending_with_zero = [this](pid_t pid) { return children_.is_ending_with_zero(pid); };
   config.serial_of_process = [this](pid_t pid) { return children_.serial_of_process(pid); };
+  config.expects_replacement = [this] { return expects_replacement(); };
   if (options_.node_rank == 0) config.rendezvous_listener = options_.address.listen();
   return config;
 }
@@ -157,9 +158,7 @@ void Launcher::reap_children() {
       report_due_ =
           std::min(report_due_, Clock::now() + (exit->signal == 0 ? time_to_gather_exits : 0s));
     }
-    const bool is_job_ending = ending_signal_ || is_dismissing_;
-    if (exit->signal != 0 && !is_job_ending &&
-        posts_[exit->serial].restarts < options_.max_restarts) {
+    if (exit->signal != 0 && may_restart(exit->serial)) {
       kill_remains(*exit);
       to_replace_.push_back(exit->serial);
     }
@@ -199,6 +198,29 @@ void Launcher::report_exits() {
   }
 }
 
+/// The limit is for a rank that always dies, and not for a long job on bad machines.
+int Launcher::fruitless_restarts(int serial) const {
+  return agent_.program(serial).has_seen_progress ? 0 : posts_[serial].restarts;
+}
+
+bool Launcher::may_restart(int serial) const {
+  return !ending_signal_ && !is_dismissing_ && fruitless_restarts(serial) < options_.max_restarts;
+}
+
+/// A regroup waits for it. See journal/130-whom-a-regroup-waits-for.md.
+bool Launcher::expects_replacement() const {
+  if (options_.max_restarts == 0) return false;
+  for (int serial = 0; serial < std::ssize(posts_); ++serial) {
+    if (!is_running_[serial]) continue;
+    const Agent::Program program = agent_.program(serial);
+    const bool is_starting = !program.has_joined && agent_.standing(serial).is_applicant;
+    // The kernel may take seconds to free a large process, and only then says how it died.
+    const bool is_dying = program.has_joined && !program.is_present && !program.has_chosen_to_end;
+    if (is_starting || (is_dying && may_restart(serial))) return true;
+  }
+  return !to_replace_.empty();
+}
+
 void Launcher::replace_the_dead() {
   if (to_replace_.empty() || !agent_.roster()) return;
   const bool may_job_go_on = !ending_signal_ && (options_.node_count > 1 || has_running_member());
@@ -207,7 +229,7 @@ void Launcher::replace_the_dead() {
     // A spare that lets NotAdmitted escape dies of SIGABRT, and so would each of its successors.
     if (agent_.standing(serial).is_applicant && !agent_.has_members_left()) continue;
     Post post = posts_[serial];
-    ++post.restarts;
+    post.restarts = fruitless_restarts(serial) + 1;
     os::write_log_line(concat("restarting rank ", post.launch_rank, " (", post.restarts, " of ",
                               options_.max_restarts, " times)"));
     try {

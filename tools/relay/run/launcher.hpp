@@ -50,6 +50,9 @@ class Launcher {
   void note_orphans_exit(const Exit& exit);
   void kill_remains(const Exit& exit) const;
   void report_exits();
+  int fruitless_restarts(int serial) const;
+  bool may_restart(int serial) const;
+  bool expects_replacement() const;
   void replace_the_dead();
   bool has_running_member() const;
   bool is_hung(int serial) const { return agent_.is_hung(serial, Clock::now()); }

@@ -13,6 +13,7 @@
 #include "bootstrap/launch.hpp"
 #include "os/environment.hpp"
 #include "os/log.hpp"
+#include "roster/timeouts.hpp"
 #include "run/launcher.hpp"
 #include "stats/stats_writer.hpp"
 
@@ -61,7 +62,9 @@ void add_host_flags(CLI::App& command, Flags& flags) {
       "Bind the processes to cores, round robin (default: if there is one for each core)");
   auto* const restart = command.add_flag(
       "--restart", flags.restart, "Replace a process that dies of a signal, at the next regroup");
-  command.add_option("--max-restarts", flags.max_restarts, "For each rank (default 10)")
+  command
+      .add_option("--max-restarts", flags.max_restarts,
+                  "For each rank, without progress (default 10)")
       ->needs(restart)
       ->check(CLI::Range(0, max_processes).description(""));
   command.add_option("--spares", options.spare_count, "Extra processes that wait for a regroup")
@@ -177,8 +180,11 @@ void read_timeouts(RunOptions& options) {
     options.startup_timeout = 60s;
   }
   options.exit_timeout = os::seconds_from_environment("RELAY_EXIT_TIMEOUT_S").value_or(60s);
+  const std::chrono::seconds usual_wait =
+      options.max_restarts > 0 ? time_to_start_a_replacement : 0s;
   options.recovery_time =
-      timeout.value_or(30s) + os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(0s);
+      timeout.value_or(30s) +
+      os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S").value_or(usual_wait);
 }
 
 RunOptions settle(const Flags& flags, bool has_node_rank) {
@@ -201,10 +207,7 @@ RunOptions settle(const Flags& flags, bool has_node_rank) {
         "--nodes needs --node-rank and --rendezvous. For many nodes on one host, use "
         "--emulate-nodes");
   }
-  if (flags.restart) {
-    options.max_restarts = flags.max_restarts;
-    ::setenv("RELAY_REPLACEMENT_WAIT_S", "10", /*overwrite=*/0);
-  }
+  if (flags.restart) options.max_restarts = flags.max_restarts;
   read_timeouts(options);
   // Better one error now than one from every process.
   os::seconds_from_environment("RELAY_PAUSE_LIMIT_S");

@@ -28,7 +28,7 @@ struct RunOptions {
   /// off. Give --pin if the job has its cores to itself. See docs/tuning.md and
   /// journal/13-buffers-and-waiting.md.
   std::optional<bool> pin;
-  /// For each launch rank. Zero without --restart.
+  /// For each launch rank, since a process of that rank last saw progress. Zero without --restart.
   /// With it, a job gets its size back after a crash; the gain was not measured. It is off because
   /// a replacement has no state, and only a program that regroups can use it. Turn it on for one
   /// that can bring a newcomer up to date. No journal entry covers the default; see
