@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <exception>
-#include <limits>
 #include <set>
 #include <utility>
 
@@ -21,9 +20,6 @@ namespace {
 
 constexpr const char* must_resume_alike =
     "this phase was begun by run_resumable(). Call that again, with the same container and slices";
-
-/// Each process shows the next what it is about to do, so any that differs is found.
-constexpr std::uint64_t comparison_tag = std::numeric_limits<std::uint64_t>::max();
 
 std::uint64_t digest_of_places(const std::map<std::size_t, const detail::KeptPart*>& by_number) {
   std::uint64_t digest = 0;
@@ -146,13 +142,15 @@ void Keeper::run_restore() {
       plan.choice.lineage = generation << 32 | ++job_.custody().lineages;
     // After the choice, which may be a commit whose publisher did not live to sync its name.
     if (directory_) directory_->make_durable();
-    for (const auto& tasks : plan.tasks_by_rank) {
-      orders_by_rank.push_back(encode(plan.choice) + encode(tasks));
+    for (Rank rank = 0; rank < job_.size(); ++rank) {
+      orders_by_rank.push_back(encode(plan.choice) + encode(plan.copies_by_rank[rank]) +
+                               encode(plan.tasks_by_rank[rank]));
     }
   }
   const Bytes orders = exchange_.scatter(orders_by_rank);
   Reader reader{orders};
   const auto choice = reader.take<RestorePlan::Choice>();
+  const auto old_copies = reader.take<std::vector<Copy>>();
   align_values();
   next_serial_ = choice.next_serial;
   has_gone_back_ = choice.goes_back;
@@ -178,8 +176,11 @@ void Keeper::run_restore() {
   if (directory_ && job_.rank() == 0) directory_->remove_older(claim_);
 
   // The loss took copies along, so make new ones.
+  const auto restored = store_.commits.find(choice.manifest.serial);
+  const Base base{restored != store_.commits.end() ? &restored->second : nullptr,
+                  {old_copies.begin(), old_copies.end()}};
   HeldCommit& commit = save(choice.manifest.phases, choice.manifest.attempts);
-  send_copies(commit);
+  send_copies(commit, base);
   if (choice.source == Source::memory && !commit.manifest.is_untouched()) write_to_disk(commit);
   if (choice.source == Source::both) replace_on_disk_if_possible(commit);
   confirm(commit);
@@ -354,8 +355,13 @@ void Keeper::salvage(Progress progress, const detail::Feed& feed) {
   std::map<ShardId, Bytes> shards;
   save_part(manifest, *parts_[progress.container], shards);
   save_part(manifest, receipts_.part(), shards);
+  std::map<ShardId, std::optional<ChangedWords>> changed;
+  for (const auto& [id, shard] : shards) {
+    changed[id] = find_changes(last_commit_->shards.at(id), shard);
+  }
   last_commit_->salvaged.reserve(1);
   // Nothing from here on can fail.
+  last_commit_->changed_by_salvage.swap(changed);
   for (auto& [id, shard] : shards) last_commit_->shards.at(id).swap(shard);
   last_commit_->salvaged.push_back({job_.rank(), progress});
 }
@@ -364,7 +370,8 @@ void Keeper::commit_phase() {
   job_.show_life_during([this] {
     align_values();
     HeldCommit& commit = save(phases_ + 1, {});
-    send_copies(commit);
+    send_copies(commit,
+                {last_commit_, copies_of(last_commit_->manifest, job_.rank(), holders_by_shard_)});
     write_to_disk(commit);
     confirm(commit);
   });
@@ -451,26 +458,9 @@ void Keeper::save_part(const Manifest& manifest, const detail::KeptPart& part,
   for (Bytes& shard : saved) shards[id++] = std::move(shard);
 }
 
-void Keeper::send_copies(HeldCommit& commit) {
-  const Bytes manifest = encode(commit.manifest);
-  std::vector<Message> messages{{(job_.rank() + 1) % job_.size(), comparison_tag, manifest}};
-
-  for (const auto& [id, shard] : commit.shards) {
-    for (const Rank holder : holders_by_shard_[id % shards_per_part]) {
-      messages.push_back({holder, id, shard});
-    }
-  }
-
-  exchange_.begin(Exchange::large_cell_bytes, [&](Rank from, std::uint64_t tag, Bytes bytes) {
-    if (tag != comparison_tag) {
-      commit.shards[tag] = std::move(bytes);
-    } else if (bytes != manifest) {
-      throw MisuseError("its State differs from that of rank " + std::to_string(from) +
-                        ". All processes must keep the same containers, and equal values");
-    }
-  });
-  exchange_.send(messages);
-  exchange_.finish();
+void Keeper::send_copies(HeldCommit& commit, const Base& base) {
+  const std::set<Copy> copies = copies_of(commit.manifest, job_.rank(), holders_by_shard_);
+  exchange_copies(exchange_, store_.spares, commit, copies, base);
 }
 
 std::vector<Extent> Keeper::write_own_shards(const HeldCommit& commit) const {

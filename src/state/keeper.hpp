@@ -11,6 +11,7 @@
 #include "relay/state/detail/feed.hpp"
 #include "relay/state/detail/kept_values.hpp"
 #include "relay/updates/updates.hpp"
+#include "state/copies.hpp"
 #include "state/directory.hpp"
 #include "state/exchange.hpp"
 #include "state/kept_types.hpp"
@@ -59,7 +60,7 @@ class Keeper {
   HeldCommit& save(std::uint64_t phases, std::vector<Attempt> attempts);
   void save_part(const Manifest& manifest, const detail::KeptPart& part,
                  std::map<ShardId, Bytes>& shards) const;
-  void send_copies(HeldCommit& commit);
+  void send_copies(HeldCommit& commit, const Base& base);
   std::vector<Extent> write_own_shards(const HeldCommit& commit) const;
   /// Only rank 0 gets the extents.
   WrittenCommit gather_written(const HeldCommit& commit, const std::vector<Extent>& extents);

@@ -98,6 +98,22 @@ void take_from_memory(RestorePlan& plan, const Candidate& candidate) {
   }
 }
 
+/// The new commit's shards have the same numbers then, and most are much like the old.
+void list_copies(RestorePlan& plan, std::span<const Inventory> by_rank) {
+  const Manifest& manifest = plan.choice.manifest;
+  if (manifest.ranks != std::ssize(by_rank)) return;
+  for (Rank rank = 0; rank < manifest.ranks; ++rank) {
+    for (const Inventory::Commit& held : by_rank[rank].commits) {
+      if (held.manifest.serial != manifest.serial) continue;
+      for (const ShardId shard : held.shards) {
+        const Rank origin = manifest.origin_of(shard);
+        if (origin == rank || held.has_salvaged(origin)) continue;
+        plan.copies_by_rank[origin].push_back({shard, rank});
+      }
+    }
+  }
+}
+
 void take_first_values(RestorePlan& plan, const Candidates& candidates) {
   for (const auto& [serial, candidate] : candidates) {
     if (!candidate.is_confirmed || candidate.manifest.phases > 0) continue;
@@ -197,6 +213,7 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   const Candidates candidates = find_candidates(by_rank);
   RestorePlan plan;
   plan.tasks_by_rank.resize(by_rank.size());
+  plan.copies_by_rank.resize(by_rank.size());
   const std::uint64_t serial_on_disk = directory ? directory->highest_serial() : 0;
   plan.choice.next_serial =
       1 + std::max(candidates.empty() ? 0 : candidates.begin()->first, serial_on_disk);
@@ -207,6 +224,7 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   const Candidate* const newest = newest_whole(candidates, confirmed);
   if (newest != nullptr && newest->manifest.serial >= serial_on_disk) {
     take_from_memory(plan, *newest);
+    list_copies(plan, by_rank);
     return plan;
   }
   if (const auto written = directory ? directory->newest() : std::nullopt) {

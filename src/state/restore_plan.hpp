@@ -118,6 +118,8 @@ struct RestorePlan {
 
   Choice choice;
   std::vector<std::vector<Task>> tasks_by_rank;
+  /// The copies of the shards that had that rank, where the job has its old size.
+  std::vector<std::vector<Copy>> copies_by_rank;
 };
 
 /// Takes the newest commit that is whole, in memory or in the directory. Throws Error if that

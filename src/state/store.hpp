@@ -1,6 +1,7 @@
 // What a commit is made of, and what one process holds of it.
 #pragma once
 
+#include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <exception>
@@ -13,6 +14,7 @@
 #include "relay/state/checkpoints.hpp"
 #include "relay/updates/detail/encoding.hpp"
 #include "state/claim.hpp"
+#include "state/delta.hpp"
 #include "state/spare_buffers.hpp"
 
 namespace relay::state {
@@ -25,6 +27,13 @@ constexpr std::size_t shards_per_part = 16;
 
 /// Shards are numbered by the rank that saved them, which is their origin, and then by container.
 using ShardId = std::uint64_t;
+
+struct Copy {
+  ShardId shard = 0;
+  std::int64_t holder = 0;
+
+  auto operator<=>(const Copy&) const = default;
+};
 
 /// How far a resumable phase has got.
 struct Progress {
@@ -104,6 +113,8 @@ struct HeldCommit {
   Claim writer = no_claim;
   /// The program's own labels, by container.
   std::vector<std::uint64_t> names = {};
+  /// How its own salvaged shards differ from their copies, or nothing if that is much.
+  std::map<ShardId, std::optional<ChangedWords>> changed_by_salvage = {};
 };
 
 struct Store {

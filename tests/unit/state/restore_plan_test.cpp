@@ -53,6 +53,16 @@ TEST(RestorePlan, NewcomersAloneDoNotStartAfresh) {
   EXPECT_EQ(plan_for({{}, {{}, 0}}).choice.source, Source::nothing);
 }
 
+TEST(RestorePlan, ListsTheCopiesThatAreUnchangedIfTheJobHasItsOldSize) {
+  Inventory::Commit heir = held_by(1, 4, all);
+  EXPECT_EQ(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}}).copies_by_rank[0].size(),
+            shards_per_part);
+  EXPECT_TRUE(plan_for({{{held_by(0, 4, all)}, 4}, {}}).copies_by_rank[0].empty());
+  EXPECT_TRUE(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}, {}}).copies_by_rank[0].empty());
+  heir.salvaged.push_back({.origin = 0});
+  EXPECT_TRUE(plan_for({{{held_by(0, 4, all)}, 4}, {{heir}, 4}}).copies_by_rank[0].empty());
+}
+
 TEST(RestorePlan, EachSurvivorDealsOutItsOwnShards) {
   const RestorePlan plan = plan_for({{{held_by(0, 4, all)}, 4}, {{held_by(1, 4, all)}, 4}});
   for (const Rank rank : {0, 1}) {
