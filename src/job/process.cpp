@@ -97,16 +97,17 @@ std::shared_ptr<Generation> Process::await_admission(const bootstrap::Enrolled& 
 }
 
 std::shared_ptr<Generation> Process::regroup(Generation& generation, const RegroupOptions& options,
-                                             bool asks_for_hand_over) {
+                                             RegroupNews news) {
   if (!control_) throw MisuseError("regroup: this process has left the job");
   const std::optional<Duration> chosen =
       options.replacement_wait
           ? std::optional{bounded(*options.replacement_wait)}
           : std::optional<Duration>{os::seconds_from_environment("RELAY_REPLACEMENT_WAIT_S")};
   const Duration wait = chosen.value_or(time_to_start_a_replacement);
+  news.has_progressed = generation.has_progressed;
+  news.goes_on = !news.asks_for_hand_over;
   const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
-                               options.allow_minority,
-                               {generation.has_progressed, asks_for_hand_over},
+                               options.allow_minority, news,
                                /*waits_only_for_expected=*/!chosen};
   control_->run([&](ControlPlane& plane, Time) {
     if (plane.generation().get() != &generation) {
