@@ -34,24 +34,32 @@ void measure_commits(Comparison& comparison, std::uint64_t items, std::uint64_t 
   const auto send = [&] { send_once(conveyor, {seed, job.rank(), items}); };
 
   relay::Updates updates{job};
-  const auto compare = [&](const std::string& name) {
+  // A commit sends only what has changed, so every value changes before each.
+  const auto compare = [&](const std::string& name, auto change_all) {
     relay::Checkpoints checkpoints;
     std::optional<relay::State> state;
     const auto restore = [&] { require_done(state.emplace(checkpoints, updates).restore(), job); };
     restore();
-    comparison.print(name + ", commit", send, [&] { require_done(state->commit(), job); });
+    comparison.print(
+        name + ", commit", send, [&] { require_done(state->commit(), job); }, change_all);
     comparison.print(name + ", restore", send, restore);
   };
   {
     relay::Array<std::uint64_t> array{updates, 2 * items * job.size()};
     array.local().fill(scramble);
-    compare("Array");
+    compare("Array", [&] {
+      for (std::uint64_t& value : array.local().values()) value = scramble(value);
+    });
   }
   relay::HashMap<std::uint64_t, std::uint64_t> map{updates};
-  for (KeyStream keys{seed, job.rank(), items}; !keys.empty(); keys.pop()) {
-    map.add(keys.front(), scramble(keys.front()));
-  }
-  compare("HashMap");
+  const auto add_to_all = [&] {
+    for (KeyStream keys{seed, job.rank(), items}; !keys.empty(); keys.pop()) {
+      map.add(keys.front(), scramble(keys.front()));
+    }
+    finish(updates);
+  };
+  add_to_all();
+  compare("HashMap", add_to_all);
 }
 
 }  // namespace bench

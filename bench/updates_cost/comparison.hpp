@@ -31,10 +31,16 @@ class Comparison {
 
   /// Runs the two in turn, and prints their medians and the second's time over the first's.
   void print(std::string_view name, auto first, auto second) {
+    print(name, first, second, [] {});
+  }
+
+  /// `prepare` comes before each turn, and is not timed.
+  void print(std::string_view name, auto first, auto second, auto prepare) {
     std::vector<double> first_s;
     std::vector<double> second_s;
     std::vector<double> ratios;
     for (int run = 0; run < runs_; ++run) {
+      prepare();
       first_s.push_back(seconds_of(first));
       second_s.push_back(seconds_of(second));
       ratios.push_back(second_s.back() / first_s.back());
