@@ -1,11 +1,13 @@
-# Bug 438: a loss ends a job whose directory has no room for a second checkpoint (open)
+# Bug 438: a loss ends a job whose directory has no room for a second checkpoint
 
 **Found by** a tester of the operator's tools.
 
 **How it shows.** `relay-kmer` commits once, so room for one checkpoint does until a process dies. The survivors then fail with "No space left on device", or on a read-only directory. Nothing is lost: a new job goes on from the checkpoint. So it was at 149963b.
 
-**Cause.** A restore from memory writes its commit to the directory again, and that must succeed, since the commit in memory may never have got there. [The page on state](../docs/state.md#a-directory) asks for room for two.
+**Cause.** A restore from memory writes its commit to the directory again, and that must succeed, since the commit in memory may never have got there.
 
-**Left to try.** No fix has been built. The write could be optional if the directory's newest commit is the same one. But that needs its files read and verified first, or a damaged commit would pass for a copy ([bug 259](../README.md#known-issues)).
+**Fix.** If the directory's newest manifest can be read and has as many phases, the survivors try to write and go on if they can't, as they already did after reading from it. Otherwise the write must still succeed.
 
-**Test.** `known_bugs.438-no_room_for_a_second_checkpoint`.
+The files are not read first, which an earlier note here had asked for. If they are damaged they were so before the loss, and the write that would heal them is still tried. What a failed write leaves out of the directory is the half of a resumable phase that was salvaged, which nobody was promised there.
+
+**Test.** `test_nor_do_those_that_have_all_in_memory` and `test_unless_the_directory_has_lost_their_commit` in `tests/state/cases_test.py`.

@@ -182,7 +182,13 @@ void Keeper::run_restore() {
                   {old_copies.begin(), old_copies.end()}};
   HeldCommit& commit = save(choice.manifest.phases, choice.manifest.attempts);
   send_copies(commit, base);
-  if (choice.source == Source::memory && !commit.manifest.is_untouched()) write_to_disk(commit);
+  if (choice.source == Source::memory && !commit.manifest.is_untouched()) {
+    if (choice.is_written) {
+      try_to_replace_on_disk(commit);
+    } else {
+      write_to_disk(commit);
+    }
+  }
   if (choice.source == Source::both && !try_to_replace_on_disk(commit)) {
     keep_dealt(choice.manifest, tasks);
   }

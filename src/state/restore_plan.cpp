@@ -164,6 +164,15 @@ void take_from_disk(RestorePlan& plan, std::span<const Inventory> by_rank,
   }
 }
 
+bool has_phases_of(const Directory& directory, const Manifest& manifest) {
+  try {
+    const std::optional<WrittenCommit> written = directory.newest();
+    return written && written->manifest.phases == manifest.phases;
+  } catch (const Error&) {
+    return false;  // It is damaged, and the commit from memory replaces it.
+  }
+}
+
 [[noreturn]] void report_gone(const std::string& why) {
   throw Error("the committed state is gone: " + why +
               ". Start the job again, with more copies or a directory for its checkpoints");
@@ -239,6 +248,7 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank,
   if (newest != nullptr && newest->manifest.serial >= serial_on_disk) {
     take_from_memory(plan, *newest);
     list_copies(plan, by_rank);
+    plan.choice.is_written = directory && has_phases_of(*directory, newest->manifest);
     return plan;
   }
   if (const auto written = directory ? directory->newest() : std::nullopt) {

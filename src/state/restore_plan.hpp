@@ -115,10 +115,12 @@ struct RestorePlan {
     std::uint64_t lineage = 0;
     /// Committed phases are gone, and the program may start afresh.
     bool goes_back = false;
+    /// Of a commit from memory: the directory has its phases, so it need not be written again.
+    bool is_written = false;
 
     static auto fields(auto& self) {
       return std::tie(self.source, self.manifest, self.writer, self.next_serial, self.first_state,
-                      self.lineage, self.goes_back);
+                      self.lineage, self.goes_back, self.is_written);
     }
   };
 

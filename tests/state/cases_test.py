@@ -112,6 +112,18 @@ class Fence(CaseTest):
         self.assertEqual(len(self.commits()), 1)
         self.assertEqual(self.phases(0), ["restored 4"])
 
+    def test_nor_do_those_that_have_all_in_memory(self):
+        with self.held_job(3, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", FULL_IN_RESTORE="1") as later:
+            pass
+        self.assertEqual(later, ["restored 3", "committed 4"])
+        self.assertEqual(len(self.commits()), 1)
+        self.assertEqual(self.phases(0), ["restored 4"])
+
+    def test_unless_the_directory_has_lost_their_commit(self):
+        with self.held_job(3, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", FULL_IN_RESTORE="1") as later:
+            shutil.rmtree(self.commits()[0])
+        self.assert_all_fail(later, 2, "aborted: .*No space left")
+
     def test_a_damaged_manifest_costs_survivors_nothing(self):
         with self.held_job(3, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1", NO_COPIES="1") as later:
             (self.commits()[0] / "manifest").write_bytes(b"damaged")
