@@ -1,5 +1,5 @@
 // The epoch in which every process gives the copies of its shards to their holders. One that holds
-// an earlier copy gets only what has changed. See journal/131-copies-of-what-changed.md.
+// an earlier copy may get only what has changed. See journal/131-copies-of-what-changed.md.
 #pragma once
 
 #include <cstdint>

@@ -489,7 +489,11 @@ void Keeper::save_part(const Manifest& manifest, const detail::KeptPart& part,
   for (Bytes& shard : saved) shards[id++] = std::move(shard);
 }
 
-void Keeper::send_copies(HeldCommit& commit, const Base& base) {
+void Keeper::send_copies(HeldCommit& commit, Base base) {
+  // Within a host, to send all takes less time than to find and apply the changes.
+  std::erase_if(base.copies, [this](const Copy& copy) {
+    return job_.host_of(static_cast<Rank>(copy.holder)) == job_.host_of(job_.rank());
+  });
   const std::set<Copy> copies = copies_of(commit.manifest, job_.rank(), holders_by_shard_);
   exchange_copies(exchange_, store_.spares, commit, copies, base);
 }

@@ -62,7 +62,7 @@ class Keeper {
   HeldCommit& save(std::uint64_t phases, std::vector<Attempt> attempts);
   void save_part(const Manifest& manifest, const detail::KeptPart& part,
                  std::map<ShardId, Bytes>& shards) const;
-  void send_copies(HeldCommit& commit, const Base& base);
+  void send_copies(HeldCommit& commit, Base base);
   std::vector<Extent> write_own_shards(const HeldCommit& commit) const;
   /// Only rank 0 gets the extents.
   WrittenCommit gather_written(const HeldCommit& commit, const std::vector<Extent>& extents);

@@ -2,7 +2,7 @@
 
 import unittest
 
-from programs import launcher, program, run, temporary_folder
+from programs import launcher, new_job, program, run, skip_case, temporary_folder
 
 
 class EventTest(unittest.TestCase):
@@ -135,6 +135,46 @@ class Leaving(EventTest):
         result = self.run_job(3, 3, 2, "leave committed 1 0")
         self.assert_ends(result, 2, restored=[0, 1], leavers=1)
         self.assertIn("needs one more regroup", result.stderr)
+
+
+class CopiesOfChanges(EventTest):
+    """Four hosts of two processes, with a table of which each phase changes 6%."""
+
+    ENTRIES = 400_003
+    # The hosts differ in name. The last line has the bytes that have passed between them.
+    SCRIPT = """ip link set lo up; relay=$1; shift
+        for host in 0 1 2 3; do
+          unshare --uts sh -c 'hostname $0 && exec "$@"' host$host "$relay" run -n 2 --nodes 4 \\
+            --node-rank $host --rendezvous 127.0.0.1:7000 --restart "$@" &
+          launchers="$launchers $!"
+        done
+        for each in $launchers; do wait $each || code=1; done
+        awk '/lo:/ { print $2 }' /proc/net/dev >&2; exit $code"""
+
+    def run_hosts(self, phases, *events):
+        if run(["unshare", "-rnu", "ip", "link", "set", "lo", "up"]).returncode != 0:
+            skip_case(self, "it can't make namespaces of its own")
+        variables = {**new_job(), "RELAY_SECRET": "copies of changes", "RELAY_PACKING": "off",
+                     "ENTRIES": str(self.ENTRIES)}
+        return run(["unshare", "-rn", "sh", "-c", self.SCRIPT, "sh", program("relay"),
+                    program("state-events"), phases, *events], variables)
+
+    def assert_whole_copies_at_most(self, result, count):
+        sent_bytes = int(result.stderr.splitlines()[-1])
+        self.assertLess(sent_bytes, count * 2 * 8 * self.ENTRIES)
+
+    def test_commits_send_little(self):
+        result = self.run_hosts(20)
+        self.assert_ends(result, 8, restored=[0])
+        self.assert_whole_copies_at_most(result, 7)
+
+    def test_such_copies_stand_in_for_two_hosts(self):
+        self.assert_ends(self.run_hosts(4, "kill committed 3 0 1 4 5"), 8, restored=[0, 3])
+
+    def test_so_do_those_that_a_restore_makes_of_half_a_phase(self):
+        events = ["kill making 1 2", "kill committed 2 0 1 4 5", "kill making 3 3",
+                  "kill copying 3 6 7"]
+        self.assert_ends(self.run_hosts(5, *events), 8, restored=[0, 1, 2, 3])
 
 
 class CountOfRegroups(EventTest):
