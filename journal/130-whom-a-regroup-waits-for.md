@@ -26,6 +26,7 @@ A rank that dies at once, or in a slice that always kills, still stops at the li
 
 **What they gain.** With both rules and nothing else, the job ends rightly after 198 s, where it had lost its commit. They were not timed apart.
 That is one commit for each kill. [Sending less](131-copies-of-what-changed.md) does the rest.
+A host that is killed in the middle of a phase of `relay-bench --resume` now makes it 1.22 times as long, in one run.
 
 **Left, in order.**
 

@@ -36,6 +36,8 @@ A shard goes whole if its size has changed, or if a delta would be over three qu
 | In commits | 131.8 s | 3,740 MB |
 | In restores too | 111.4 s | 2,984 MB |
 
+Beside seven or more other such jobs on the same four cores it took 122, 142 and 122 s. A round that is short of processor time falls back to one commit, or none.
+
 **What it costs.** Four processes of one host commit 64 MiB each. These are milliseconds, the median of three, in two runs.
 
 | Words changed | 0% | 10% | 30% | 50% | 70% | 100% |
