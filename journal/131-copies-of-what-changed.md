@@ -37,6 +37,8 @@ A shard goes whole if its size has changed, or if a delta would be over three qu
 | In restores too | 111.4 s | 2,984 MB |
 
 Beside seven or more other such jobs on the same four cores it took 122, 142 and 122 s. A round that is short of processor time falls back to one commit, or none.
+One later run had only 79 commits after 150 s, with none lost. From the 33rd kill on its restores took 1.0 to 1.9 s, and even the kills came late. Other tests shared its cores for the first 88 s, which does not explain the rest.
+What else ran there was not recorded. The same build alone then took 101.8 s, through 50 kills.
 
 **What it costs.** Four processes of one host commit 64 MiB each. These are milliseconds, the median of three, in two runs.
 
