@@ -34,6 +34,10 @@ Cause cause_of(const FaultyLink& link, Rank self) {
   }
 }
 
+bool has_bad_bytes(const Link* link) {
+  return link->fault() == LinkFault::damaged || link->fault() == LinkFault::mismatched;
+}
+
 }  // namespace
 
 Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
@@ -46,7 +50,7 @@ Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
       first_turns_(std::move(routes.first_turns)),
       porters_(make_porters(std::move(routes.hops), make_links, crowding)),
       waves_(tree, make_links(LinkId::tree, WaveLinks::peers_of(tree))),
-      endgame_(ledger, conveyor, waves_.is_root(), waves_.child_count()) {}
+      endgame_(ledger, conveyor, tree) {}
 
 Engine::~Engine() {
   if (!is_running() || ledger_.is_halted()) return;
@@ -257,6 +261,12 @@ std::uint64_t Engine::passed_on() const {
   return count;
 }
 
+std::uint64_t Engine::carried() const {
+  std::uint64_t count = 0;
+  for (const Porter& porter : porters_) count += porter.taken();
+  return count;
+}
+
 void Engine::set_phase(Phase phase) {
   phase_ = phase;
   push_->targets = phase == Phase::open ? static_cast<unsigned>(first_turns_.size()) : 0;
@@ -328,6 +338,7 @@ void Engine::move_items(Time now, bool is_caller_streaming) {
 
 void Engine::run_endgame(Time now) {
   waves_.feed(endgame_);
+  if (carried() != carried_before_epoch_) endgame_.note_items();
   const auto is_at_rest = [&] {
     return phase_ == Phase::closed && std::ranges::none_of(porters_, &Porter::holds_items);
   };
@@ -341,17 +352,23 @@ void Engine::run_endgame(Time now) {
 }
 
 void Engine::report_faults() {
-  std::optional<FaultyLink> faulty = waves_.find_fault(endgame_.has_voted());
+  std::optional<FaultyLink> faulty = waves_.find_fault(endgame_.may_be_done_elsewhere());
   // After the vote no item is on its way, and peers that have heard `done` may let go of their
   // links.
-  if (!endgame_.has_voted()) {
+  if (!endgame_.has_voted() && !faulty) {
     for (Porter& porter : porters_) faulty = faulty ? faulty : porter.find_fault();
+    // They may after an early vote too. If a link has really lost an item, its sender reports it.
+    if (faulty && endgame_.may_be_done_elsewhere() &&
+        std::ranges::none_of(links(), has_bad_bytes)) {
+      return;
+    }
   }
   if (faulty) ledger_.raise_alarm(cause_of(*faulty, self_));
 }
 
 Status Engine::end_epoch(Status outcome) {
   set_phase(outcome == Status::done ? Phase::done : Phase::failed);
+  carried_before_epoch_ = carried();
   epochs_done_ += outcome == Status::done ? 1 : 0;
   deadline_ = never;
   return outcome;

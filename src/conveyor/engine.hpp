@@ -82,6 +82,8 @@ class Engine {
 
   bool is_running() const { return phase_ == Phase::open || phase_ == Phase::closed; }
   std::uint64_t passed_on() const;
+  /// Items that this process has pushed or forwarded, over all epochs.
+  std::uint64_t carried() const;
   /// Whether the caller has just put an item back.
   bool has_unpulled() const { return pulled() == pulled_after_unpull_; }
   void open_links(std::size_t item_bytes);
@@ -138,6 +140,7 @@ class Engine {
   Time streaming_until_{};
   int empty_turns_left_ = 0;
   std::uint64_t epochs_done_ = 0;
+  std::uint64_t carried_before_epoch_ = 0;
 };
 
 }  // namespace relay

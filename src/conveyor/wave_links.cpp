@@ -10,7 +10,8 @@ std::vector<Rank> WaveLinks::peers_of(const TreePosition& tree) {
   return peers;
 }
 
-WaveLinks::WaveLinks(const TreePosition& tree, LinkSet set) : gateway_(std::move(set.gateway)) {
+WaveLinks::WaveLinks(const TreePosition& tree, LinkSet set)
+    : gateway_(std::move(set.gateway)), witness_children_(tree.witness_children) {
   auto next = set.links.begin();
   for (const Rank child : tree.children) children_.push_back({child, std::move(*next++)});
   if (tree.parent) parent_ = {*tree.parent, std::move(*next)};
@@ -36,12 +37,18 @@ void WaveLinks::feed(Endgame& endgame) {
 }
 
 void WaveLinks::send(const Endgame::Output& output) {
+  const std::uint64_t messages_before = messages_;
   if (output.to_parent) send_on(*parent_->link, *output.to_parent);
   if (output.to_children) {
     for (const TreeLink& child : children_) send_on(*child.link, *output.to_children);
   }
+  if (output.to_witnesses) {
+    for (const TreeLink& child : std::span{children_}.first(witness_children_)) {
+      send_on(*child.link, *output.to_witnesses);
+    }
+  }
   // Answers carry the credit back, so no message waits for any, and this needs no timer.
-  if (gateway_ && (output.to_parent || output.to_children)) gateway_->serve();
+  if (gateway_ && messages_ != messages_before) gateway_->serve();
 }
 
 std::vector<WaveMessage> WaveLinks::peek() {

@@ -19,9 +19,6 @@ class WaveLinks {
 
   WaveLinks(const TreePosition& tree, LinkSet set);
 
-  bool is_root() const { return !parent_; }
-  std::size_t child_count() const { return children_.size(); }
-
   /// Hands the endgame what has arrived, and sends what it makes of that.
   void feed(Endgame& endgame);
   void send(const Endgame::Output& output);
@@ -48,6 +45,7 @@ class WaveLinks {
   std::unique_ptr<Gateway> gateway_;
   std::optional<TreeLink> parent_;
   std::vector<TreeLink> children_;
+  std::size_t witness_children_;
   std::uint64_t messages_ = 0;
 };
 

@@ -30,19 +30,25 @@ std::string describe(const EpochTerms& terms) {
 
 }  // namespace
 
-Endgame::Endgame(Ledger& ledger, ConveyorId conveyor, bool is_root, std::size_t child_count)
-    : ledger_(ledger), conveyor_(conveyor), is_root_(is_root), child_count_(child_count) {}
+Endgame::Endgame(Ledger& ledger, ConveyorId conveyor, const TreePosition& tree)
+    : ledger_(ledger),
+      conveyor_(conveyor),
+      is_root_(!tree.parent),
+      is_witness_(tree.is_witness),
+      child_count_(tree.children.size()),
+      witness_children_(tree.witness_children) {}
 
 void Endgame::begin(Epoch epoch, EpochTerms terms) {
   epoch_ = epoch;
   terms_ = terms;
   is_done_ = false;
-  has_voted_ = false;
+  has_voted_ = has_voted_early_ = false;
   has_given_notice_ = false;
   previous_sums_.reset();
   pause_ = {};
   resume_at_ = {};
   start_wave(Kind::count);
+  may_be_empty_ = true;
   ledger_.await(conveyor_, epoch);
 }
 
@@ -66,8 +72,7 @@ Endgame::Output Endgame::hear_parent(const WaveMessage& message) {
     hear_notice(message);
     return {};
   }
-  if (message.kind != Kind::done) return start_wave(message.kind);
-  return ledger_.finish(conveyor_, epoch_) ? accept_done() : Output{};
+  return message.kind == Kind::done ? finish() : start_wave(message.kind);
 }
 
 void Endgame::hear_child(const WaveMessage& message) {
@@ -83,25 +88,29 @@ void Endgame::hear_child(const WaveMessage& message) {
                                 ", and another with ", describe(theirs))});
     return;
   }
-  ++children_heard_;
+  --children_awaited_;
+  may_be_empty_ = may_be_empty_ && message.kind == Kind::empty_answer;
   sums_.pushed += message.tally.pushed;
   sums_.delivered += message.tally.delivered;
 }
 
 bool Endgame::wants_tally(Time now) const {
-  return wave_ && children_heard_ == child_count_ && now >= resume_at_;
+  return wave_ && children_awaited_ == 0 && now >= resume_at_;
 }
 
 Endgame::Output Endgame::answer(Tally own, Time now) {
-  if (wave_ == Kind::count_and_vote) {
+  if (wave_ != Kind::count) {
     has_voted_ = ledger_.vote(conveyor_, epoch_);
     if (!has_voted_) return {};
+  } else if (may_be_empty_ && !is_witness_) {
+    has_voted_early_ = ledger_.vote(conveyor_, epoch_);
+    if (!has_voted_early_) return {};
   }
   sums_.pushed += own.pushed;
   sums_.delivered += own.delivered;
   if (is_root_) return judge_wave(now);
   wave_.reset();
-  return {.to_parent = message_of(Kind::answer)};
+  return {.to_parent = message_of(may_be_empty_ ? Kind::empty_answer : Kind::answer)};
 }
 
 Endgame::Output Endgame::accept_done() {
@@ -116,24 +125,34 @@ void Endgame::hear_notice(const WaveMessage& notice) {
 }
 
 Endgame::Output Endgame::start_wave(Kind kind) {
-  if (has_voted_) ledger_.withdraw_vote(conveyor_);
-  has_voted_ = false;
+  if (has_voted_ || has_voted_early_) ledger_.withdraw_vote(conveyor_);
+  has_voted_ = has_voted_early_ = may_be_empty_ = false;
   wave_ = kind;
-  children_heard_ = 0;
   sums_ = {};
+  if (kind == Kind::witnesses_vote) {
+    children_awaited_ = witness_children_;
+    return {.to_witnesses = message_of(kind)};
+  }
+  children_awaited_ = child_count_;
   return {.to_children = message_of(kind)};
 }
 
 Endgame::Output Endgame::judge_wave(Time now) {
+  // Only a delivery can reopen a process. So if none had pushed when it answered, none ever will.
+  if (may_be_empty_) return witness_children_ > 0 ? start_wave(Kind::witnesses_vote) : finish();
   const bool is_unchanged = sums_ == previous_sums_;
-  if (wave_ == Kind::count_and_vote && is_unchanged) {
-    wave_.reset();
-    return ledger_.finish(conveyor_, epoch_) ? accept_done() : Output{};
+  if (wave_ == Kind::witnesses_vote || (wave_ == Kind::count_and_vote && is_unchanged)) {
+    return finish();
   }
   pause_ = is_unchanged ? std::clamp(2 * pause_, shortest_pause, longest_pause) : Duration{};
   resume_at_ = now + pause_;
   previous_sums_ = sums_;
   return start_wave(sums_.pushed == sums_.delivered ? Kind::count_and_vote : Kind::count);
+}
+
+Endgame::Output Endgame::finish() {
+  wave_.reset();
+  return ledger_.finish(conveyor_, epoch_) ? accept_done() : Output{};
 }
 
 WaveMessage Endgame::message_of(Kind kind) const {

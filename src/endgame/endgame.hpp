@@ -8,6 +8,11 @@
 // An answer to a closing wave is also the vote of roster/ledger.hpp. So a process is in doubt
 // about the outcome only after everything has been delivered, for the length of one wave.
 //
+// An epoch without items is shorter. A process that has carried none votes *early*, as it answers
+// the first wave. If all did, only the witnesses (route/tree.hpp) have yet to vote, and the closing
+// wave goes to them alone. Until then each of them can vouch that nobody is done, so that a paused
+// node does not hold back the news of a loss.
+//
 // Waves also compare the terms of the epoch. A process that is making a container which the others
 // never make comes to no wave, so they give notice to their neighbours in the tree as they begin,
 // and it looks for that as it waits.
@@ -19,6 +24,7 @@
 
 #include "os/clock.hpp"
 #include "roster/ledger.hpp"
+#include "route/tree.hpp"
 
 namespace relay {
 
@@ -42,7 +48,18 @@ struct EpochTerms {
 };
 
 struct WaveMessage {
-  enum class Kind : std::uint8_t { count, count_and_vote, done, answer, notice };
+  enum class Kind : std::uint8_t {
+    count,
+    count_and_vote,
+    done,
+    answer,
+    notice,
+    /// An answer to the first wave: no process below has carried an item, and all but the
+    /// witnesses have voted.
+    empty_answer,
+    /// The closing wave of an empty epoch.
+    witnesses_vote,
+  };
 
   Epoch epoch = 0;
   Tally tally;
@@ -58,9 +75,10 @@ class Endgame {
   struct Output {
     std::optional<WaveMessage> to_parent;
     std::optional<WaveMessage> to_children;
+    std::optional<WaveMessage> to_witnesses;
   };
 
-  Endgame(Ledger& ledger, ConveyorId conveyor, bool is_root, std::size_t child_count);
+  Endgame(Ledger& ledger, ConveyorId conveyor, const TreePosition& tree);
 
   /// The first wave needs no message: every process joins it by coming to rest.
   void begin(Epoch epoch, EpochTerms terms);
@@ -75,6 +93,9 @@ class Endgame {
   Output hear_parent(const WaveMessage& message);
   void hear_child(const WaveMessage& message);
 
+  /// This process has pushed or passed on an item in this epoch. Say so before the next answer().
+  void note_items() { may_be_empty_ = false; }
+
   /// Whether the wave now waits for this process alone.
   bool wants_tally(Time now) const;
   /// When wants_tally(), and this process is at rest: it has nothing to push or pass on.
@@ -85,6 +106,10 @@ class Endgame {
   bool is_done() const { return is_done_; }
   /// While true, every item has been delivered as far as this process knows.
   bool has_voted() const { return has_voted_; }
+  /// While true, others may have heard `done` and let go of their links.
+  bool may_be_done_elsewhere() const {
+    return is_done_ || has_voted_ || (has_voted_early_ && may_be_empty_);
+  }
   /// When wants_tally() may change with no message.
   Time deadline(Time now) const { return now < resume_at_ ? resume_at_ : never; }
 
@@ -92,22 +117,28 @@ class Endgame {
   void hear_notice(const WaveMessage& notice);
   Output start_wave(WaveMessage::Kind kind);
   Output judge_wave(Time now);
+  Output finish();
   WaveMessage message_of(WaveMessage::Kind kind) const;
 
   Ledger& ledger_;
   ConveyorId conveyor_;
   bool is_root_;
+  bool is_witness_;
   std::size_t child_count_;
+  std::size_t witness_children_;
 
   Epoch epoch_ = 0;
   EpochTerms terms_;
   bool is_done_ = false;
   bool has_voted_ = false;
+  bool has_voted_early_ = false;
   bool has_given_notice_ = false;
+  /// Nothing has shown that the epoch has items.
+  bool may_be_empty_ = false;
 
   /// The wave that this process has yet to answer, if any, and the sums so far.
   std::optional<WaveMessage::Kind> wave_;
-  std::size_t children_heard_ = 0;
+  std::size_t children_awaited_ = 0;
   Tally sums_;
 
   // At the root.

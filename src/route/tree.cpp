@@ -9,15 +9,16 @@ namespace {
 // sockets in a row.
 constexpr int fan_out = 16;
 
-int parent_index(int index) {
-  return (index - 1) / fan_out;
-}
+/// Nodes from `first` up to `end`. The first is the parent of the rest, which lie in up to
+/// `fan_out` branches of their own. So the witnesses are spread evenly over the job.
+struct Branch {
+  int first = 0;
+  int end = 0;
 
-template <typename Visit>
-void for_each_child_index(int index, int count, Visit visit) {
-  const int first = index * fan_out + 1;
-  for (int child = first; child < std::min(first + fan_out, count); ++child) visit(child);
-}
+  int child_count() const { return std::min(end - first - 1, fan_out); }
+  Branch child(int index) const { return {start_of(index), start_of(index + 1)}; }
+  int start_of(int index) const { return first + 1 + (end - first - 1) * index / child_count(); }
+};
 
 }  // namespace
 
@@ -25,18 +26,29 @@ TreePosition tree_position(const Shape& shape, Rank rank) {
   const int node = shape.node_of(rank);
   const int index = shape.local_index(rank);
   const auto local_ranks = shape.ranks_on(node);
-  const auto head_of = [&](int any_node) { return shape.ranks_on(any_node).front(); };
 
   TreePosition position;
   if (index > 0) {
-    position.parent = local_ranks[parent_index(index)];
+    position.parent = local_ranks[(index - 1) / fan_out];
   } else {
-    if (node > 0) position.parent = head_of(parent_index(node));
-    for_each_child_index(node, shape.node_count(),
-                         [&](int child) { position.children.push_back(head_of(child)); });
+    const auto head_of = [&](Branch branch) { return shape.ranks_on(branch.first).front(); };
+    Branch branch{0, shape.node_count()};
+    int depth = 0;
+    for (; branch.first != node; ++depth) {
+      position.parent = head_of(branch);
+      int child = 0;
+      while (branch.child(child).end <= node) ++child;
+      branch = branch.child(child);
+    }
+    for (int child = 0; child < branch.child_count(); ++child) {
+      position.children.push_back(head_of(branch.child(child)));
+    }
+    position.is_witness = depth <= 1;
+    position.witness_children = depth == 0 ? position.children.size() : 0;
   }
-  for_each_child_index(index, static_cast<int>(local_ranks.size()),
-                       [&](int child) { position.children.push_back(local_ranks[child]); });
+  const int first = index * fan_out + 1;
+  const int end = std::min(first + fan_out, static_cast<int>(local_ranks.size()));
+  for (int child = first; child < end; ++child) position.children.push_back(local_ranks[child]);
   return position;
 }
 

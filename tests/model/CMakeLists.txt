@@ -26,6 +26,8 @@ function(add_model_bug name promise)
 endfunction()
 
 add_model_bug(one_wave P3 ${items})
+add_model_bug(items_unnoted P3 ${items})
+add_model_bug(no_early_vote P6 ${one_fault} -DCHAIN)
 add_model_bug(silence_is_loss P4 ${one_fault})
 foreach(bug no_wait_in_doubt no_wait_across_a_dead_link flag_before_row rows_before_flag)
   add_model_bug(${bug} P6 ${one_fault})

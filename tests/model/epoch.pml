@@ -9,18 +9,22 @@
  * outcome is checked as the absence of invalid end states.
  *
  * CMakeLists.txt says how the states are spent: on PUSHES, FAULTS or BALLOTS. -DCHAIN makes the
- * tree 0-1-2 instead of 0 with two children. Each -DBUG_... plants a bug. */
+ * tree 0-1-2 instead of 0 with two children, so that node 2 is no witness and may vote early. Each
+ * -DBUG_... plants a bug. */
 
 #define N 3
 #ifdef CHAIN
 #define CHILDREN(rank) (BIT(rank + 1) & EVERYONE)
 #define PARENT (_pid - 1)
+#define WITNESSES 3
 #else
 #define CHILDREN(rank) (rank == 0 -> 6 : 0)
 #define PARENT 0
+#define WITNESSES 7
 #endif
 
-mtype = { none, count, count_and_vote, announcement, voting, finishing, working, done, failed };
+mtype = { none, count, count_and_vote, witnesses_vote, announcement, voting, finishing, working,
+          done, failed };
 
 typedef Node {
   bit is_open = true;
@@ -28,6 +32,7 @@ typedef Node {
 
   /* The endgame. Sets of ranks are bit masks. */
   unsigned untold : 3; unsigned heard : 3; unsigned sum_pushed : 2; unsigned sum_delivered : 2;
+  bit may_be_empty = true;
   /* The ledger. The process writes a row and then reads the flag. The agent does the reverse. */
   bit is_halted, row_voted, row_done;
   /* The agent. */
@@ -39,7 +44,7 @@ typedef Node {
 
 Node node[N];
 chan from_parent[N] = [2] of { mtype };
-chan to_parent[N] = [1] of { byte, byte };
+chan to_parent[N] = [1] of { byte, byte, bit };
 byte previous_pushed = 255, previous_delivered;
 
 /* The agents whose reports are final, and what those say. */
@@ -98,6 +103,7 @@ inline forget_endgame() {
   self.pushed = 0;
   self.delivered = 0;
   self.wave = none;
+  self.may_be_empty = false;
   self.heard = 0;
   self.sum_pushed = 0;
   self.sum_delivered = 0;
@@ -106,17 +112,18 @@ inline forget_endgame() {
 }
 
 inline tell_children(kind) {
-  self.untold = CHILDREN(_pid);
+  self.untold = CHILDREN(_pid) & (kind == witnesses_vote -> WITNESSES : EVERYONE);
   self.to_tell = (self.untold -> kind : none)
 }
 
 inline start_wave(kind) {
   self.row_voted = false;
   self.wave = kind;
-  self.heard = 0;
+  self.may_be_empty = false;
   self.sum_pushed = 0;
   self.sum_delivered = 0;
-  tell_children(kind)
+  tell_children(kind);
+  self.heard = CHILDREN(_pid) & ~self.untold
 }
 
 /* All that stay have taken the one decision, so each must have the outcome that it gives. One that
@@ -174,7 +181,8 @@ inline judge_wave() {
                   self.sum_delivered == previous_delivered)
 #endif
   if
-  :: is_final -> begin_writing(finishing)
+  :: self.may_be_empty -> start_wave(witnesses_vote)
+  :: !self.may_be_empty && (is_final || self.wave == witnesses_vote) -> begin_writing(finishing)
   :: else ->
      previous_pushed = self.sum_pushed;
      previous_delivered = self.sum_delivered;
@@ -192,10 +200,12 @@ inline answer_wave() {
   :: _pid == 0 -> judge_wave()
   :: else ->
      if
-     :: !node[PARENT].is_halted -> to_parent[_pid] ! self.sum_pushed, self.sum_delivered
+     :: !node[PARENT].is_halted ->
+        to_parent[_pid] ! self.sum_pushed, self.sum_delivered, self.may_be_empty
      :: else
      fi;
      self.wave = none;
+     self.may_be_empty = false;
      self.sum_pushed = 0;
      self.sum_delivered = 0
   fi
@@ -207,8 +217,8 @@ inline stop_listening() {
   self.on_their_way_here = 0;
   do
   :: nempty(from_parent[_pid]) -> from_parent[_pid] ? _
-  :: HAS(CHILDREN(_pid), 1) && nempty(to_parent[1]) -> to_parent[1] ? _, _
-  :: HAS(CHILDREN(_pid), 2) && nempty(to_parent[2]) -> to_parent[2] ? _, _
+  :: HAS(CHILDREN(_pid), 1) && nempty(to_parent[1]) -> to_parent[1] ? _, _, _
+  :: HAS(CHILDREN(_pid), 2) && nempty(to_parent[2]) -> to_parent[2] ? _, _, _
   :: true -> break
   od
 }
@@ -299,16 +309,25 @@ inline raise_alarm(one_side, other_side) {
 
 #define may_raise_alarm (faults_left > 0 && !has_alarm_been_raised && is_present)
 
+inline note_items() {
+#ifdef BUG_ITEMS_UNNOTED
+  skip
+#else
+  self.may_be_empty = false
+#endif
+}
+
 #define steps_towards(rank) \
   :: d_step { is_running && self.is_open && pushes_left > 0 && rank != _pid -> \
-       pushes_left--; self.pushed++; undelivered++; \
+       pushes_left--; self.pushed++; undelivered++; note_items(); \
        node[rank].on_their_way_here = node[rank].on_their_way_here + !node[rank].is_halted } \
   :: d_step { HAS(self.untold, rank) -> \
        if :: !node[rank].is_halted -> from_parent[rank] ! self.to_tell :: else fi; \
        self.untold = self.untold & ~BIT(rank); \
        self.to_tell = (self.untold -> self.to_tell : none) } \
   :: d_step { is_running && HAS(CHILDREN(_pid), rank) && nempty(to_parent[rank]) -> \
-       to_parent[rank] ? child_pushed, child_delivered; \
+       to_parent[rank] ? child_pushed, child_delivered, child_is_empty; \
+       self.may_be_empty = self.may_be_empty && child_is_empty; \
        self.heard = self.heard | BIT(rank); \
        self.sum_pushed = self.sum_pushed + child_pushed; \
        self.sum_delivered = self.sum_delivered + child_delivered } \
@@ -321,7 +340,13 @@ inline raise_alarm(one_side, other_side) {
        farewells = set; own_value = ruling_from(REPORTS(1)); ask_to_accept() } \
   :: d_step { may_decide(set) -> decide(); take_decision() }
 
-hidden byte child_pushed, child_delivered;
+hidden byte child_pushed, child_delivered, child_is_empty;
+
+#ifdef BUG_NO_EARLY_VOTE
+#define must_vote (self.wave != count)
+#else
+#define must_vote (self.wave != count || (self.may_be_empty && !HAS(WITNESSES, _pid)))
+#endif
 
 #define is_at_rest (is_running && !self.is_open && self.heard == CHILDREN(_pid))
 #define has_outcome(rank) (HAS(gone, rank) || node[rank].outcome != working)
@@ -343,10 +368,15 @@ active [N] proctype relay() {
        from_parent[_pid] ? _; start_wave(count) }
   :: d_step { is_running && from_parent[_pid] ? [count_and_vote] ->
        from_parent[_pid] ? _; start_wave(count_and_vote) }
+  :: d_step { is_running && from_parent[_pid] ? [witnesses_vote] ->
+       from_parent[_pid] ? _; start_wave(witnesses_vote) }
   :: d_step { is_running && from_parent[_pid] ? [announcement] ->
        from_parent[_pid] ? _; begin_writing(finishing) }
-  :: d_step { is_at_rest && self.wave == count -> answer_wave() }
-  :: d_step { is_at_rest && self.wave == count_and_vote -> begin_writing(voting) }
+  :: d_step { is_at_rest && self.wave == count && !must_vote -> answer_wave() }
+  :: d_step { is_at_rest && self.wave != none && must_vote -> begin_writing(voting) }
+  /* The root may take the long way after all, so that searches without pushes cover both. */
+  :: d_step { _pid == 0 && is_at_rest && self.may_be_empty ->
+       self.may_be_empty = false; answer_wave() }
   :: d_step { self.half_done != none -> end_writing(); check_agreement() }
 
   /* The agent. */

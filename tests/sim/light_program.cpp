@@ -6,7 +6,7 @@ LightProgram::LightProgram(const Post& post)
     : post_(post),
       tree_(tree_position(post.cohort.shape, post.rank)),
       epoch_{.conveyor = post.ledger.add_conveyor()},
-      endgame_(post.ledger, epoch_.conveyor, !tree_.parent, tree_.children.size()) {}
+      endgame_(post.ledger, epoch_.conveyor, tree_) {}
 
 Status LightProgram::step() {
   if (status_ != Status::working) {
@@ -14,16 +14,19 @@ Status LightProgram::step() {
                          (post_.body.must_leave && epoch_.epoch > 0);
     if (status_ == Status::failed || is_last) return status_;
     endgame_.begin(++epoch_.epoch, {});
+    // Half the epochs end as those with items do.
+    const bool has_items = (post_.stage.scenario.seed + epoch_.epoch) % 2 == 0;
+    if (has_items && post_.rank == post_.cohort.shape.size() / 2) endgame_.note_items();
     post_.checker_of(epoch_).note_advance(post_.rank, /*no_more_pushes=*/true);
     begun_at_ = post_.stage.now();
   }
-  const bool had_voted = endgame_.has_voted();
+  const bool had_voted = post_.has_voted(epoch_);
   status_ = advance();
   if (!post_.body.is_alive()) return Status::working;
   if (status_ != Status::working) {
     post_.record_outcome(epoch_, status_, begun_at_);
     post_.body.application.wake();
-  } else if (!had_voted && endgame_.has_voted()) {
+  } else if (!had_voted && post_.has_voted(epoch_)) {
     post_.stage.on_moment(Moment::vote, post_.body.id);
   }
   return Status::working;
@@ -66,6 +69,11 @@ void LightProgram::hear_waves() {
 
 void LightProgram::send(const Endgame::Output& output) {
   if (output.to_parent) send_to(*tree_.parent, *output.to_parent);
+  if (output.to_witnesses) {
+    for (const Rank child : std::span{tree_.children}.first(tree_.witness_children)) {
+      send_to(child, *output.to_witnesses);
+    }
+  }
   if (!output.to_children) return;
   for (const Rank child : tree_.children) send_to(child, *output.to_children);
 }

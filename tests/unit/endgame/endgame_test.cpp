@@ -29,7 +29,9 @@ struct InAnEpoch : testing::Test {
 
   SharedLedger memory;
   Ledger ledger{memory};
-  Endgame endgame{ledger, ledger.add_conveyor(), IsRoot, IsRoot ? 1 : 0};
+  Endgame endgame{
+      ledger, ledger.add_conveyor(),
+      IsRoot ? TreePosition{.children = {1}, .is_witness = true} : TreePosition{.parent = 0}};
   Time now = Time{} + 1h;
 };
 

@@ -47,6 +47,27 @@ TEST(Tree, LeavesEachNodeButTheRootsByOneEdge) {
   }
 }
 
+TEST(Tree, TheWitnessesAreTheRootAndItsChildrenOnOtherNodes) {
+  for (const Shape& shape : shapes()) {
+    const Rank root = shape.ranks_on(0).front();
+    for (Rank rank = 0; rank < shape.size(); ++rank) {
+      const TreePosition position = tree_position(shape, rank);
+      const bool is_remote_child = position.parent == root && !shape.share_node(rank, root);
+      ASSERT_EQ(position.is_witness, rank == root || is_remote_child);
+      ASSERT_EQ(position.witness_children, rank == root ? std::min(shape.node_count() - 1, 16) : 0);
+    }
+  }
+}
+
+TEST(Tree, EverySixteenthOfTheNodesHasAWitness) {
+  const Shape shape = samples::uniform(256, 1);
+  std::vector<int> witnesses(16);
+  for (Rank rank = 0; rank < shape.size(); ++rank) {
+    witnesses[rank / 16] += tree_position(shape, rank).is_witness ? 1 : 0;
+  }
+  EXPECT_EQ(std::ranges::count(witnesses, 0), 0);
+}
+
 TEST(Tree, ListsChildrenOnOtherNodesFirst) {
   const std::vector<Rank> expected{3, 6, 1, 2};
   EXPECT_EQ(tree_position(samples::uniform(3, 3), 0).children, expected);
