@@ -1,7 +1,6 @@
 #include "job/waiter.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 #include <thread>
 #include <utility>
 
@@ -21,12 +20,7 @@ struct Manner {
 };
 
 /// The next wave of the endgame is usually moments away.
-int knob(const char* name, int usual) {
-  return std::getenv(name) ? std::atoi(std::getenv(name)) : usual;
-}
-const Manner when_ending{100us, 2ms, knob("X_SPIN", 1000) * 1us, 100ms};
-const bool adapts = knob("X_ADAPT", 0);
-
+constexpr Manner when_ending{100us, 2ms, 1ms, 100ms};
 constexpr Manner when_held_up{100us, 2ms, 0ms, 100ms};
 constexpr Manner when_free_to_push{10us, 1ms, 0ms, 1ms};
 
@@ -59,13 +53,9 @@ bool Waiter::rest(Client& client, const Call& call) {
   const Duration allowance = std::exchange(has_napped_, false) ? cold_turn : 0us;
   const bool was_absent = call.now > last_return_ + manner.absence + allowance;
   const bool is_idle = !has_moved(client);
-  if (!is_idle && call.is_ending && call.now - idle_since_ > 100us) {
-    was_wait_long_ = call.now - idle_since_ > manner.crowded_spin;
-  }
-  const Duration crowded_spin = adapts && was_wait_long_ ? 0us : manner.crowded_spin;
   if (!is_idle || was_absent || call.max_nap == 0s) {
     stay_awake(call.now);
-  } else if (call.now >= idle_since_ + (is_crowded ? crowded_spin : manner.spin)) {
+  } else if (call.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
     has_napped_ = prepare_or_nap(client, call, length_of_nap(call, manner.shortest_nap));
   } else if (is_crowded || call.now >= idle_since_ + selfish_spin) {
     std::this_thread::yield();

@@ -86,7 +86,6 @@ class Waiter {
   Time last_return_{};
   /// In the last call.
   bool has_napped_ = false;
-  bool was_wait_long_ = false;
   bool is_armed_ = false;
   std::uint64_t arming_ = 0;
   Time armed_at_{};

@@ -1,7 +1,6 @@
 #include "route/tree.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace relay {
 namespace {
@@ -9,7 +8,6 @@ namespace {
 // Two levels reach 273 nodes and three reach 4,369, while no process writes to more than 16
 // sockets in a row.
 constexpr int fan_out = 16;
-const int node_fan_out = std::getenv("X_FAN") ? std::atoi(std::getenv("X_FAN")) : fan_out;
 
 /// Nodes from `first` up to `end`. The first is the parent of the rest, which lie in up to
 /// `fan_out` branches of their own. So the witnesses are spread evenly over the job.
@@ -17,7 +15,7 @@ struct Branch {
   int first = 0;
   int end = 0;
 
-  int child_count() const { return std::min(end - first - 1, node_fan_out); }
+  int child_count() const { return std::min(end - first - 1, fan_out); }
   Branch child(int index) const { return {start_of(index), start_of(index + 1)}; }
   int start_of(int index) const { return first + 1 + (end - first - 1) * index / child_count(); }
 };
