@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "membership/traffic_limits.hpp"
 #include "os/clock.hpp"
 #include "paths.hpp"
 #include "relay/base/rank.hpp"
@@ -191,6 +192,9 @@ struct Scenario {
   long messages_per_socket = 1000;
   bool sends_past_losses = false;
   Signing signing = Signing::none;
+  TrafficLimits traffic_limits;
+  /// From an alarm until all are in the next generation, the agents may send so many for each host.
+  std::optional<int> most_messages_per_host;
 
   std::vector<Fault> faults;
   /// Not even a cut this long may have anybody named.
