@@ -78,7 +78,12 @@ std::vector<std::string> Outputs::publish(const Spectrum& spectrum) {
     team_.attend_during([&] { plot_->publish(); });
     names.push_back(settings_.plot_path);
   }
-  if (standard_output_) standard_output_->print();
+  if (standard_output_) {
+    standard_output_->print();
+    // A barrier can end on the word of a process that died while it waited there. Only the next
+    // shows that loss, and without it the job would not recover, and would exit with an error.
+    barrier(team_);
+  }
   team_.stop_pulse();
   // If the lead dies before this, the others must still be there to do it all again.
   barrier(team_);
