@@ -40,6 +40,11 @@ doubt no sooner than before. Above that, the tree now deals the nodes out in run
 is paused, and that no witness can report. Then the outcome waits for the paused node, even if that had not closed. P3 and P6 are
 untouched: `done` still needs a vote in every ledger. The model has the early vote, and catches `no_early_vote` and `items_unnoted`.
 
+**A second price, which a test found.** A process that dies while it waits in an empty epoch has already voted. If the last one closes before
+the agent has seen that death, the epoch is done and the next one fails, as P6 allows. But `relay-kmer` had no next epoch after printing,
+so it once exited with 137 instead of recovering. It now runs one more. The simulator, for its part, did not notice when early voters
+were made to report closed links; `early_vote_test.cpp` does.
+
 ## The options
 
 | Option | At 256 x 16 | |
