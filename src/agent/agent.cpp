@@ -57,7 +57,8 @@ Agent::Agent(os::Poller& poller, Config config, Time now)
       server_(open_server(poller, config)),
       client_(poller, config.rendezvous, now),
       is_ending_with_zero_(std::move(config.is_ending_with_zero)),
-      serial_of_process_(std::move(config.serial_of_process)) {
+      serial_of_process_(std::move(config.serial_of_process)),
+      expects_replacement_(std::move(config.expects_replacement)) {
   if (!is_side_process_) return;
   reception_.emplace(poller, std::move(*config.local_listener), Secret{config.rendezvous.secret},
                      Callees{agent_at(socket_name_)});
@@ -80,6 +81,7 @@ void Agent::step(Time now) {
 
   // One that was left out must not call those that have started.
   if (core_ && !failure()) {
+    core_->expect_applicant(expects_replacement_ && expects_replacement_());
     const auto notices = core_->step(now);
     for (const AgentCore::Notice& notice : notices) deliver(notice);
     if (is_vacated()) core_->leave(now);
@@ -240,6 +242,7 @@ Agent::Program Agent::program(int serial) const {
           .has_unfinished_epoch = conduct.unfinished > 0,
           .has_chosen_to_end = conduct.has_chosen_to_end,
           .exit_code = conduct.exit_code,
+          .has_seen_progress = conduct.has_seen_progress,
           .caller = guest.caller};
 }
 

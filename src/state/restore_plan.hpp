@@ -115,15 +115,19 @@ struct RestorePlan {
     std::uint64_t lineage = 0;
     /// Committed phases are gone, and the program may start afresh.
     bool goes_back = false;
+    /// Of a commit from memory: the directory has its phases, so it need not be written again.
+    bool is_written = false;
 
     static auto fields(auto& self) {
       return std::tie(self.source, self.manifest, self.writer, self.next_serial, self.first_state,
-                      self.lineage, self.goes_back);
+                      self.lineage, self.goes_back, self.is_written);
     }
   };
 
   Choice choice;
   std::vector<std::vector<Task>> tasks_by_rank;
+  /// The copies of the shards that had that rank, where the job has its old size.
+  std::vector<std::vector<Copy>> copies_by_rank;
 };
 
 /// Takes the newest commit that is whole, in memory or in the directory. Throws Error if that
