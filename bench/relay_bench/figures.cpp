@@ -28,6 +28,12 @@ struct Account {
   std::int32_t is_right;
 };
 
+/// The same under --kmers.
+struct TableAccount {
+  std::uint64_t keys;
+  std::uint64_t bytes;
+};
+
 /// Equal in processes whose clocks can be compared. Clones of a virtual machine share a boot id,
 /// and unnamed hosts a name, so it takes both.
 std::uint64_t clock_identity() {
@@ -129,6 +135,13 @@ Figures verify_and_add_up(Exchange& exchange, const Settings& settings, const Ti
   Figures figures = add_up(accounts);
   figures.first_push = run.first_push;
   figures.hops = run.statistics.hops;
+  if (settings.kmers > 0) {
+    const std::vector<TableAccount> own_table{{run.table_keys, run.table_bytes}};
+    for (const TableAccount& table : exchange.gather(own_table)) {
+      figures.table_keys += table.keys;
+      figures.max_table_bytes = std::max(figures.max_table_bytes, table.bytes);
+    }
+  }
   if (settings.latency) {
     figures.waits = gather_waits(exchange, run.waits);
     if (durations_by_clock(accounts).size() > 1) {

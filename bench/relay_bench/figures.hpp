@@ -22,6 +22,8 @@ struct Figures {
   std::uint64_t max_intake = 0;  ///< The updates that the busiest target took.
   std::uint64_t wire_bytes = 0;
   std::size_t max_bytes_per_process = 0;
+  std::uint64_t table_keys = 0;  ///< Under --kmers, in the whole job.
+  std::uint64_t max_table_bytes = 0;
   int max_neighbours = 0;
   int hops = 0;
   WaitHistogram waits;

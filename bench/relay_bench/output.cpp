@@ -48,6 +48,10 @@ std::string who_pushes(const Settings& settings) {
   return "each";
 }
 
+std::string_view work_of(const Settings& settings) {
+  return settings.kmers > 0 ? "k-mer" : name_of(settings.work);
+}
+
 void print_row(std::string_view label, const std::string& text) {
   fmt::print("  {:<10}{}\n", label, text);
 }
@@ -71,6 +75,11 @@ void print_table(const Settings& settings, const Outcome& outcome) {
   print_row("routes", fmt::format("{}, at most {} a process", counted(figures.hops, "hop", "hops"),
                                   counted(figures.max_neighbours, "neighbour", "neighbours")));
   print_row("memory", "at most " + in_mebibytes(figures.max_bytes_per_process) + " a process");
+  if (settings.kmers > 0) {
+    print_row("tables", fmt::format("{}, in at most {} a process",
+                                    counted(figures.table_keys, "k-mer", "k-mers"),
+                                    in_mebibytes(figures.max_table_bytes)));
+  }
   if (outcome.nodes > 1) print_row("network", in_mebibytes(figures.wire_bytes));
   if (!outcome.lost.empty()) {
     print_row("lost", fmt::format("{} (the phase was {})", fmt::join(outcome.lost, ", "),
@@ -106,6 +115,10 @@ Json describe(const Figures& figures, std::uint64_t epochs) {
             {"max_intake_per_s", per_second(figures.max_intake, figures.duration)},
             {"seconds_per_epoch", figures.duration.count() / static_cast<double>(epochs)},
             {"hops", figures.hops}};
+  if (figures.max_table_bytes > 0) {
+    json["table_keys"] = figures.table_keys;
+    json["max_table_bytes"] = figures.max_table_bytes;
+  }
   if (figures.verified) json["first_push_unix_time"] = unix_time_of(figures.first_push);
   if (const WaitHistogram& waits = figures.waits; waits.samples() > 0) {
     json["wait_samples"] = waits.samples();
@@ -130,7 +143,8 @@ void print_json(const Settings& settings, const Outcome& outcome) {
                    {"epochs", settings.epochs},
                    {"item_bytes", settings.item_bytes},
                    {"pattern", name_of(settings.pattern)},
-                   {"work", name_of(settings.work)},
+                   {"work", work_of(settings)},
+                   {"kmers", settings.kmers},
                    {"values", name_of(settings.values)},
                    {"combine", settings.combine},
                    {"resume", settings.resume},
@@ -157,7 +171,7 @@ void print_heading(const relay::Job& job, const Settings& settings, std::uint64_
              counted(job.node_count(), "node", "nodes"),
              counted(settings.items, "update", "updates"), settings.item_bytes,
              who_pushes(settings), counted(settings.epochs, "epoch", "epochs"),
-             name_of(settings.pattern), name_of(settings.work), seed);
+             name_of(settings.pattern), work_of(settings), seed);
   std::fflush(stream);
 }
 

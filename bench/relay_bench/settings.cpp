@@ -18,6 +18,7 @@ constexpr const char* footer =
     "The exit status is 0 only if the phase was done and verified.\n\n"
     "Examples:\n"
     "  relay run -n 32 --emulate-nodes 8 relay-bench --items 10000000 --pattern hot\n"
+    "  relay run -n 32 relay-bench --kmers 10000000              # counting in large tables\n"
     "  relay run -n 32 relay-bench --items 0 --epochs 10000      # the cost of an empty epoch\n"
     "  relay run -n 16 --emulate-nodes 4 relay-bench --batch 128  # 100 rounds of requests\n"
     "  relay run -n 32 --emulate-nodes 8 relay-bench --items 500 --hops 3 --latency --lone";
@@ -77,8 +78,21 @@ void add_uneven_options(CLI::App& app, Settings& settings) {
   }
 }
 
+void add_kmers_option(CLI::App& app, Settings& settings) {
+  app.add_option("--kmers", settings.kmers,
+                 "Count {k-mer, 1} in a HashMap, with this many distinct k-mers a process and a\n"
+                 "skewed spectrum. --items is then 8 times as many by default")
+      ->check(CLI::Range(1.0, 1e12).description(""))
+      ->excludes("--values", "--work", "--item-bytes", "--spans", "--check-order", "--latency",
+                 "--combine", "--resume", "--batch", "--close-early");
+}
+
 void check_combination(const Settings& settings) {
   check_workload(settings);
+  if (settings.kmers > 0 && settings.pattern != PatternKind::uniform &&
+      settings.pattern != PatternKind::hot) {
+    throw CLI::ValidationError("--kmers", "it takes the patterns uniform and hot");
+  }
   if (settings.combine && (settings.item_bytes != 16 || settings.work == WorkKind::append)) {
     throw CLI::ValidationError("--combine", "it takes 16-byte updates, and table or count work");
   }
@@ -113,6 +127,7 @@ std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
   add_workload_options(app, settings);
   add_run_options(app, settings);
   add_uneven_options(app, settings);
+  add_kmers_option(app, settings);
   try {
     relay::cli::parse(app, argc, argv);
     check_combination(settings);
@@ -122,6 +137,7 @@ std::variant<Settings, EarlyExit> parse_settings(int argc, char** argv) {
   }
   if (settings.lone && app.count("--items") == 0) settings.items = 500;
   if (settings.batch > 0 && app.count("--items") == 0) settings.items = 100 * settings.batch;
+  if (settings.kmers > 0 && app.count("--items") == 0) settings.items = 8 * settings.kmers;
   return settings;
 }
 

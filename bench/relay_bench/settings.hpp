@@ -57,6 +57,10 @@ struct Settings : Workload {
   /// conveyor. Turn it on to time a loss. See journal/69-resuming-a-phase.md.
   bool resume = false;
 
+  /// --kmers: times counting in large tables, and gains nothing. It is off because the main job's
+  /// table stays in the cache. Turn it on to time HashMap. See journal/140-a-count-to-measure.md.
+  std::uint64_t kmers = 0;  ///< Distinct ones for each process.
+
   /// --batch and --close-early measure when a part-filled block leaves, and gain nothing. They are
   /// off because the main job is a stream. Turn them on after a change to flushing. See
   /// bench/README.md and journal/73-flushing-on-evidence.md.

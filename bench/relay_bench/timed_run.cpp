@@ -7,6 +7,7 @@
 #include "relay_bench/closed_early.hpp"
 #include "relay_bench/combined_epochs.hpp"
 #include "relay_bench/epoch_loops.hpp"
+#include "relay_bench/kmer_count.hpp"
 #include "relay_bench/request_reply.hpp"
 #include "relay_bench/run_steps.hpp"
 #include "workload/patterns.hpp"
@@ -89,6 +90,7 @@ class Runner {
 
 TimedRun run_as_set(const relay::Job& job, const Settings& settings,
                     std::optional<std::uint64_t>& seed) {
+  if (settings.kmers > 0) return run_kmer_count(job, settings, seed);
   if (settings.batch > 0) return run_requests_and_replies(job, settings, seed);
   if (settings.close_early) return run_closed_early(job, settings, seed);
   if (settings.combine && settings.work == WorkKind::count) {

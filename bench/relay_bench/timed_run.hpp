@@ -24,7 +24,9 @@ struct TimedRun {
   std::vector<Tally> sent;  ///< By target.
   Tally replies;            ///< Under --batch, those that came back.
   Tally replies_due;
-  std::uint64_t withheld = 0;  ///< Under --close-early, the items that were left unpushed.
+  std::uint64_t withheld = 0;    ///< Under --close-early, the items that were left unpushed.
+  std::uint64_t table_keys = 0;  ///< Under --kmers.
+  std::uint64_t table_bytes = 0;
 };
 
 /// Sets `seed` to rank 0's, which picks a fresh one if it has none. Throws JobFailed.

@@ -149,7 +149,7 @@ add_scenarios(light SHAPES 2:2:1 SCENARIOS
 
 add_drivers(light bench
   Shapes.test_no_launcher Shapes.test_one_node Shapes.test_primes Shapes.test_one_process_a_node
-  Shapes.test_unequal_nodes Workloads RequestAndReply ClosedEarly Packing Output)
+  Shapes.test_unequal_nodes Workloads RequestAndReply ClosedEarly KmerCount Packing Output)
 add_drivers(heavy bench Shapes.test_many_processes)
 
 add_cluster_test(example.histogram light ${bin}/relay run -n 6 --emulate-nodes 3 ${bin}/histogram)

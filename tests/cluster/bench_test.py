@@ -159,6 +159,27 @@ class ClosedEarly(BenchCase):
             self.assertEqual(self.run_bench(1, 1, "--close-early", "--items", items)["updates"], items)
 
 
+class KmerCount(BenchCase):
+    def test_the_tables_hold_as_many_kmers_as_were_asked_for(self):
+        for (processes, nodes, hops), kmers in itertools.product(SHAPES, (2000, 300000)):
+            with self.subTest(processes=processes, nodes=nodes, kmers=kmers):
+                figures = self.run_bench(processes, nodes, "--hops", hops, "--kmers", kmers,
+                                         "--seed", 1)
+                self.assertEqual(figures["updates"], processes * kmers * 8)
+                self.assertAlmostEqual(figures["table_keys"] / processes / kmers, 1.02, delta=0.04)
+                self.assertGreater(figures["max_table_bytes"], 16 * kmers)
+
+    def test_a_hot_process_takes_its_share_and_thirty_percent(self):
+        figures = self.run_bench(5, 2, "--kmers", 200000, "--pattern", "hot", "--epochs", 2)
+        self.assertAlmostEqual(figures["max_intake_per_s"] / figures["updates_per_s"],
+                               0.3 + 0.7 / 5, delta=0.01)
+
+    def test_flags_that_would_be_ignored_are_refused(self):
+        for flags in ("--pattern zipf", "--work count", "--resume", "--combine", "--batch 1"):
+            with self.subTest(flags):
+                self.assertEqual(programs.run(bench("--kmers", 9, *flags.split())).returncode, 2)
+
+
 class Packing(BenchCase):
     def bytes_an_item(self, packing, *options):
         """For each item that leaves its node, which two thirds do."""
