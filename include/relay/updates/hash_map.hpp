@@ -11,13 +11,14 @@
 #include "relay/updates/container.hpp"
 #include "relay/updates/detail/divisor.hpp"
 #include "relay/updates/detail/hash_table.hpp"
+#include "relay/updates/detail/partition_map.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
 #include "relay/updates/key.hpp"
 
 namespace relay {
 
-/// One process's entries. The upper half of a key's hash chooses its owner. Its slot follows from a
-/// hash that is the table's own.
+/// One process's entries. A key's owner is that of its home: see partition_map.hpp. Its slot
+/// follows from a hash that is the table's own.
 template <KeyType K, typename T>
 class HashMapPart {
  public:
@@ -69,7 +70,7 @@ class HashMapPart {
     return {owner_among(ranks_, key), key};
   }
   [[gnu::always_inline]] static Rank owner_among(const detail::Divisor& ranks, const Key& key) {
-    return static_cast<Rank>((detail::hash_key(key) >> 32) * ranks.value() >> 32);
+    return static_cast<Rank>(detail::range_of(detail::hash_key(key), ranks.value()));
   }
 
   bool is_large() const { return table_.is_large(); }

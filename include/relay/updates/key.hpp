@@ -57,6 +57,12 @@ template <KeyType Key>
   return hash ^ (hash >> 32);
 }
 
+/// Undoes hash_key() with its default multiplier, for a key of one word at most.
+constexpr std::uint64_t word_with_hash(std::uint64_t hash) {
+  const std::uint64_t folded = (hash ^ (hash >> 32)) * 0xcfee444d8b59a89b;
+  return (folded ^ (folded >> 32)) * 0xf1de83e19937733d;
+}
+
 /// As hash_key(), for a multiplier that is kept from whoever chooses the keys. fold_key() won't do
 /// for several words: a change of a word's top bit passes any multiplier alike, and the next word
 /// can undo it. In the upper half of a product, the change depends on the multiplier.
