@@ -1,8 +1,8 @@
 // The table behind a HashMap: extendible hashing over segments with linear probing.
 //
 // The upper half of a key's hash chooses a segment through a directory, and the lower half a bucket
-// in it. The first segment doubles until it fills a huge page. From then on a segment that is full
-// splits in two, so no insertion moves more than one segment's entries, however large the table.
+// in it. The first segment doubles up to a size that fits a core's own cache. From then on a
+// segment that is full splits in two, so no insertion moves more than one segment's entries.
 #pragma once
 
 #include <algorithm>
@@ -21,6 +21,7 @@
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/huge_pages.hpp"
 #include "relay/updates/detail/lookahead.hpp"
+#include "relay/updates/detail/segment_store.hpp"
 #include "relay/updates/key.hpp"
 
 namespace relay::detail {
@@ -28,13 +29,30 @@ namespace relay::detail {
 template <KeyType Key, typename Value>
 class HashTable {
  public:
+  HashTable() = default;
+  HashTable(const HashTable& other)
+      : multiplier_(other.multiplier_),
+        segment_slots_(other.segment_slots_),
+        store_(other.store_),
+        segments_(other.segments_),
+        directory_(other.directory_),
+        directory_mask_(other.directory_mask_),
+        value_of_free_key_(other.value_of_free_key_) {
+    for (std::size_t index = 0; index < segments_.size(); ++index) {
+      segments_[index].slots = store_.segment(index);
+    }
+  }
+  HashTable& operator=(const HashTable& other) { return *this = HashTable{other}; }
+  HashTable(HashTable&&) = default;
+  HashTable& operator=(HashTable&&) = default;
+
   std::size_t size() const {
     std::size_t entries = value_of_free_key_ ? 1 : 0;
     for (const Segment& segment : segments_) entries += segment.used;
     return entries;
   }
 
-  std::size_t memory_bytes() const { return segments_.size() * segment_slots_ * sizeof(Slot); }
+  std::size_t memory_bytes() const { return store_.memory_bytes(); }
 
   /// Makes room for this many entries in all. A segment that gets more than its share still splits.
   void reserve(std::size_t entries) {
@@ -46,14 +64,21 @@ class HashTable {
     for (std::size_t index = 0; index < segments_.size(); ++index) {
       while (segments_[index].depth < depth) split(index);
     }
+    // Chance gives some segments more than their share.
+    for (Segment& segment : segments_) {
+      segment.limit = std::max<std::uint32_t>(segment.limit, segment_slots_ * 11 / 16);
+    }
   }
 
   /// Whether it fills a huge page. From then on no slot is ever freed.
-  bool is_large() const { return segment_slots_ == most_slots; }
+  bool is_large() const {
+    return segments_.size() * segment_slots_ * sizeof(Slot) >= huge_page_bytes &&
+           segment_slots_ == most_slots;
+  }
 
   [[gnu::always_inline]] Whereabouts whereabouts_of(const Key& key) const {
     const Hash hash = hash_of(key);
-    return {segments_[segment_of(hash)].slots.data() + first_slot_of(hash), hash};
+    return {segments_[segment_of(hash)].slots + first_slot_of(hash), hash};
   }
 
   [[gnu::always_inline]] static void prefetch(const void* bucket) {
@@ -107,7 +132,7 @@ class HashTable {
   void for_each(auto&& visit) const {
     if (value_of_free_key_) visit(free_key(), *value_of_free_key_);
     for (const Segment& segment : segments_) {
-      for (const Slot& slot : segment.slots) {
+      for (const Slot& slot : slots_of(segment)) {
         if (!is_free(slot.key)) visit(slot.key, slot.value);
       }
     }
@@ -121,7 +146,7 @@ class HashTable {
       for (std::size_t next = first, count = 0; next < end; next += count) {
         const Segment& segment = segments_[next / segment_slots_];
         count = std::min(end - next, segment_slots_ - next % segment_slots_);
-        visit(segment, std::span{segment.slots}.subspan(next % segment_slots_, count));
+        visit(segment, slots_of(segment).subspan(next % segment_slots_, count));
       }
     };
     const bool has_free_key = run == 0 && value_of_free_key_;
@@ -147,9 +172,9 @@ class HashTable {
   };
 
   struct Segment {
-    LargeVector<Slot> slots;
-    std::size_t used = 0;
-    std::size_t limit = 0;
+    Slot* slots;
+    std::uint32_t used = 0;
+    std::uint32_t limit = 0;
     /// Its keys are those whose hashes have this prefix in the lowest `depth` bits of the upper
     /// half.
     std::uint32_t prefix = 0;
@@ -163,8 +188,11 @@ class HashTable {
   /// Searches start only at the first slot of a bucket, so most end within one line of the cache.
   static constexpr std::size_t bucket_slots =
       std::clamp<std::size_t>(std::bit_floor(line_bytes / sizeof(Slot)), 1, 4);
+  /// With few slots in each, segments would fill too unevenly.
+  static constexpr std::size_t segment_bytes =
+      sizeof(Slot) <= line_bytes ? huge_page_bytes / 8 : huge_page_bytes;
   static constexpr std::size_t most_slots = std::max(
-      fewest_slots, ((huge_page_bytes - 1) / (bucket_slots * sizeof(Slot)) + 1) * bucket_slots);
+      fewest_slots, ((segment_bytes - 1) / (bucket_slots * sizeof(Slot)) + 1) * bucket_slots);
 
   /// Zero bytes mark a free slot, so that key's own value is kept aside. Key{} would not do: a
   /// constructor may leave the bytes unset, or set them differently each time.
@@ -186,11 +214,15 @@ class HashTable {
     return ((hash & 0xffffffff) * (segment_slots_ - bucket_slots) >> 32) & ~(bucket_slots - 1);
   }
 
+  std::span<Slot> slots_of(const Segment& segment) const {
+    return {segment.slots, segment_slots_};
+  }
+
   /// The slot that holds the key, or the free one where it belongs.
-  [[gnu::always_inline]] auto& probe(auto& segment, const Key& key, Hash hash) const {
-    auto* slot = segment.slots.data() + first_slot_of(hash);
+  [[gnu::always_inline]] Slot& probe(const Segment& segment, const Key& key, Hash hash) const {
+    Slot* slot = segment.slots + first_slot_of(hash);
     while (!is_same_key(slot->key, key) && !is_free(slot->key)) {
-      if (++slot == segment.slots.data() + segment_slots_) slot = segment.slots.data();
+      if (++slot == segment.slots + segment_slots_) slot = segment.slots;
     }
     return *slot;
   }
@@ -208,9 +240,9 @@ class HashTable {
   }
 
   /// An estimate, if the values are plain and the slots are only some of the segment's.
-  static std::size_t packed_size(const Segment& segment, std::span<const Slot> slots) {
+  std::size_t packed_size(const Segment& segment, std::span<const Slot> slots) const {
     if constexpr (Item<Value>) {
-      return segment.used * slots.size() / segment.slots.size() * (sizeof(Key) + sizeof(Value));
+      return segment.used * slots.size() / segment_slots_ * (sizeof(Key) + sizeof(Value));
     }
     std::size_t bytes = 0;
     for (const Slot& slot : slots) {
@@ -249,11 +281,11 @@ class HashTable {
 
   /// Segments fill at the same pace. Their limits lie between 5/8 and 3/4 of their slots, or all
   /// would split at the same moment.
-  static Segment make_segment(std::size_t slots, std::size_t index) {
+  static Segment make_segment(Slot* first, std::size_t slots, std::size_t index) {
     constexpr std::uint32_t golden_ratio = 0x9e3779b9;
     const std::uint64_t fraction = static_cast<std::uint32_t>(index * golden_ratio);
-    return {.slots = LargeVector<Slot>(slots),
-            .limit = slots * 3 / 4 - (slots / 8 * fraction >> 32)};
+    return {.slots = first,
+            .limit = static_cast<std::uint32_t>(slots * 3 / 4 - (slots / 8 * fraction >> 32))};
   }
 
   [[gnu::noinline]] Value& grow_and_insert(Key key, Hash hash) {
@@ -275,9 +307,11 @@ class HashTable {
 
   void double_only_segment() {
     const std::size_t slots = std::min(2 * segment_slots_, most_slots);
-    Segment old = std::exchange(segments_.front(), make_segment(slots, 0));
+    const auto old_store = std::exchange(store_, SegmentStore<Slot>{slots});
+    const std::span<Slot> old_slots = slots_of(segments_.front());
+    segments_.front() = make_segment(store_.segment(0), slots, 0);
     segment_slots_ = slots;
-    for (Slot& slot : old.slots) {
+    for (Slot& slot : old_slots) {
       if (!is_free(slot.key)) place(segments_.front(), std::move(slot), hash_of(slot.key));
     }
   }
@@ -285,7 +319,8 @@ class HashTable {
   void split(std::size_t index) {
     const std::size_t new_bit = std::size_t{1} << segments_[index].depth;
     if (new_bit == directory_.size()) double_directory();
-    segments_.push_back(make_segment(segment_slots_, segments_.size()));
+    segments_.push_back(
+        make_segment(store_.segment(segments_.size()), segment_slots_, segments_.size()));
 
     Segment& old = segments_[index];
     Segment& added = segments_.back();
@@ -307,7 +342,8 @@ class HashTable {
   /// Starting from a free slot, each run of entries is met from its front. So an entry that stays
   /// can only move back, into the part that is already in order.
   void place_again(Segment& segment) {
-    const auto start = std::ranges::find_if(segment.slots, is_free, &Slot::key);
+    const std::span<Slot> slots = slots_of(segment);
+    const auto start = std::ranges::find_if(slots, is_free, &Slot::key);
     const auto move_all = [&](auto slot, auto end) {
       for (; slot != end; ++slot) {
         if (is_free(slot->key)) continue;
@@ -316,21 +352,16 @@ class HashTable {
         place(segments_[segment_of(hash)], std::exchange(*slot, Slot{}), hash);
       }
     };
-    move_all(start, segment.slots.end());
-    move_all(segment.slots.begin(), start);
-  }
-
-  static std::vector<Segment> first_segments() {
-    std::vector<Segment> segments;
-    segments.push_back(make_segment(fewest_slots, 0));
-    return segments;
+    move_all(start, slots.end());
+    move_all(slots.begin(), start);
   }
 
   /// With one for all tables, keys that come in another's order, say from its for_each() or from a
   /// file that it wrote, would pile up in one run of slots, and take quadratic time to insert.
   std::uint64_t multiplier_ = hash_key(std::random_device{}()) | 1;
   std::size_t segment_slots_ = fewest_slots;
-  std::vector<Segment> segments_ = first_segments();
+  SegmentStore<Slot> store_{fewest_slots};
+  std::vector<Segment> segments_{make_segment(store_.segment(0), fewest_slots, 0)};
   /// Indices into segments_.
   std::vector<std::uint32_t> directory_{0};
   std::size_t directory_mask_ = 0;
