@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 #include <vector>
+#include "relay/updates/detail/knob.hpp"
 
 namespace relay::detail {
 namespace {
@@ -235,6 +236,15 @@ void Chute::drain_backlog() {
       backlog_.pop();
       if (waiting_) --waiting_->entries_ahead;
     }
+  }
+}
+
+void Chute::deliver_or_catch_up() {
+  if (!has_deferred_work()) return deliver();
+  const std::uint64_t arrivals = deferred_work_->arrivals();
+  deliver();
+  if ((deferred_work_->arrivals() == arrivals || (!knob_open && wants_to_close_)) && deferred_work_->use_lull(wants_to_close_)) {
+    conveyor().note_work();
   }
 }
 

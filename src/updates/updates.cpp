@@ -122,6 +122,7 @@ void Updates::begin_phase_if_needed() {
                                                          : Ending::when_closed);
     chute->status_ = Status::working;
     chute->is_closed_ = false;
+    if (chute->deferred_work_ != nullptr) chute->deferred_work_->begin_phase();
   }
   set_handling(nullptr);
 }
@@ -189,8 +190,10 @@ bool Updates::serve_chutes(bool is_finishing) {
     Chute& chute = **place;
     if (chute.status_ != Status::working) continue;
     // A phase that was given up in finish() must not open again, which would be misuse.
-    if (!has_given_up_)
-      chute.is_closed_ = may_close && chute.backlog_.empty() && chute.set_aside_.empty();
+    if (!has_given_up_) {
+      chute.wants_to_close_ = may_close && chute.backlog_.empty() && chute.set_aside_.empty();
+      chute.is_closed_ = chute.wants_to_close_ && !chute.has_deferred_work();
+    }
     if (is_finishing) chute.conveyor().note_caller(detail::CallerKind::awaits_the_end);
     chute.status_ = chute.advance(chute.is_closed_);
     if (chute.status_ == Status::failed) {
@@ -229,7 +232,7 @@ void Updates::run_handler_of(Chute& chute) {
     set_handling(nullptr);
   };
   try {
-    chute.deliver();
+    chute.deliver_or_catch_up();
   } catch (const std::bad_alloc& error) {
     give_up(Reason::aborted, std::string{"has too little memory: "} +
                                  cause_of(error, "the system refused an allocation for an update"));

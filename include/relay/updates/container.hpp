@@ -111,6 +111,7 @@ class Container {
                  const Arrivals<Update> batch = conveyor.pull_batch();
                  if (!applied_by_sender_.empty()) {
                    apply_and_count(batch, operation);
+                 } else if (defer_or_apply(batch, operation)) {
                  } else if (chute_.work_flag().is_watched()) {
                    apply_and_show_life(batch, operation);
                  } else {
@@ -119,6 +120,10 @@ class Container {
                  return !batch.empty();
                }}) {
     part_.walk_guard().attach(chute_);
+    if constexpr (may_defer) {
+      part_.counting_table().allow_log(options.buffer_bytes, chute_.work_flag());
+      chute_.set_deferred_work(&part_.counting_table());
+    }
     kept_.name = options.conveyor.label;
     if (!options.is_scratch) chute_.set_kept_part(&kept_);
     if constexpr (detail::is_combining<Operation>) {
@@ -134,6 +139,9 @@ class Container {
   requires Item<typename Source::Value>
   friend class Gather;
   friend class State;
+
+  static constexpr bool may_defer = detail::is_addition<Operation> && std::same_as<Value, Argument> &&
+                                    requires(Part & part) { part.counting_table(); };
 
   struct Update {
     Key local_key;
@@ -167,6 +175,26 @@ class Container {
       return;
     }
     send(place, argument);
+  }
+
+  /// False if it has left the whole batch alone.
+  bool defer_or_apply(const Arrivals<Update> batch, Operation& operation) {
+    if constexpr (may_defer) {
+      if (chute_.is_closed() || batch.empty()) return false;
+      const std::size_t deferred = part_.counting_table().defer(batch);
+      if (deferred == 0) return false;
+      if (deferred < batch.size()) apply_rest(batch, deferred, operation);
+      return true;
+    }
+    return false;
+  }
+
+  [[gnu::noinline, gnu::flatten]] void apply_rest(const Arrivals<Update> batch, std::size_t first, Operation& operation) {
+    const auto apply_one = [&](const Arrival<Update>& arrival, const auto& whereabouts) {
+      operation(part_.value_at(arrival.item.local_key, whereabouts), arrival.item.argument);
+      return true;
+    };
+    detail::look_ahead(part_, batch, apply_one, first);
   }
 
   void apply(const Arrivals<Update> batch, Operation& operation, auto note_sender) {

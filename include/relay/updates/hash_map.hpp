@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "relay/updates/container.hpp"
+#include "relay/updates/detail/counting_table.hpp"
 #include "relay/updates/detail/divisor.hpp"
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/partition_map.hpp"
@@ -26,45 +27,36 @@ class HashMapPart {
   using Value = T;
 
   explicit HashMapPart(const Job& job) : walk_guard_(job.size()), ranks_(job.size()) {}
-  HashMapPart(const HashMapPart&) = default;
-  HashMapPart& operator=(const HashMapPart&) = default;
-  // A part that is moved from is left empty, since updates may still come for it.
-  HashMapPart(HashMapPart&& other)
-      : walk_guard_(other.walk_guard_),
-        ranks_(other.ranks_),
-        table_(std::exchange(other.table_, {})) {}
-  HashMapPart& operator=(HashMapPart&& other) {
-    walk_guard_ = other.walk_guard_;
-    ranks_ = other.ranks_;
-    table_ = std::exchange(other.table_, {});
-    return *this;
-  }
 
-  std::size_t size() const { return table_.size(); }
+  std::size_t size() const { return table_.settled().size(); }
 
   /// Of the table, without what the values themselves allocate.
-  std::size_t memory_bytes() const { return table_.memory_bytes(); }
+  std::size_t memory_bytes() const { return table_.settled().memory_bytes(); }
+
+  /// The most that counts have taken so far while they waited: see UpdateOptions::buffer_bytes.
+  std::size_t peak_buffer_bytes() const { return table_.peak_log_bytes(); }
 
   /// Makes room for this many entries in this process, so that the table need not grow meanwhile.
   /// It moves the entries, as an update may.
   void reserve(std::size_t entries) {
     walk_guard_.reject_reserve_if_in_use();
-    table_.reserve(entries);
+    table_.settled().reserve(entries);
   }
 
   /// Null unless this process owns the key and it has been updated. Valid until the next update.
-  const Value* find(const Key& key) const { return table_.find(key); }
+  const Value* find(const Key& key) const { return table_.settled().find(key); }
 
   /// Calls visit(key, value) for each entry, in no particular order. Updates move the entries, so
   /// this map must get none meanwhile: one from `visit` throws MisuseError, and one that arrives
   /// while `visit` updates another container fails the phase.
   void for_each(std::invocable<const Key&, const Value&> auto visit) const {
     const detail::WalkGuard::Walk walk{walk_guard_};
-    table_.for_each(visit);
+    table_.settled().for_each(visit);
   }
 
   // For Container and Gather.
   detail::WalkGuard& walk_guard() { return walk_guard_; }
+  auto& counting_table() requires detail::is_countable<Key, Value> { return table_; }
 
   [[gnu::always_inline]] detail::Place<Key> place_of(const Key& key) const {
     return {owner_among(ranks_, key), key};
@@ -73,9 +65,9 @@ class HashMapPart {
     return static_cast<Rank>(detail::range_of(detail::hash_key(key), ranks.value()));
   }
 
-  bool is_large() const { return table_.is_large(); }
+  bool is_large() const { return table_.unsettled().is_large(); }
   [[gnu::always_inline]] detail::Whereabouts whereabouts_of(const Key& key) const {
-    return table_.whereabouts_of(key);
+    return table_.unsettled().whereabouts_of(key);
   }
   [[gnu::always_inline]] static void prefetch(const void* address) {
     detail::HashTable<Key, Value>::prefetch(address);
@@ -84,9 +76,9 @@ class HashMapPart {
     detail::HashTable<Key, Value>::narrow_down(key, whereabouts);
   }
 
-  [[gnu::always_inline]] Value& value_at(const Key& key) { return table_.find_or_insert(key); }
+  [[gnu::always_inline]] Value& value_at(const Key& key) { return table_.unsettled().find_or_insert(key); }
   [[gnu::always_inline]] Value& value_at(const Key& key, const detail::Whereabouts& whereabouts) {
-    return table_.find_or_insert(key, whereabouts);
+    return table_.unsettled().find_or_insert(key, whereabouts);
   }
 
   Value answer_at(const Key& key) const {
@@ -98,12 +90,12 @@ class HashMapPart {
   static const Key& key_of(const Key& local) { return local; }
   /// An empty table keeps the room that was reserved.
   void drop_entries() {
-    if (size() > 0) table_ = detail::HashTable<Key, Value>{};
+    if (size() > 0) table_.settled() = {};
   }
   /// A shard has keys and values in turn.
   void save(std::span<detail::Bytes> shards, const detail::Allocate& allocate) const {
     for (std::size_t index = 0; index < shards.size(); ++index) {
-      shards[index] = table_.pack(index, shards.size(), allocate);
+      shards[index] = table_.settled().pack(index, shards.size(), allocate);
     }
   }
   static void read_shard(detail::Reader shard, auto visit) {
@@ -116,7 +108,7 @@ class HashMapPart {
  private:
   detail::WalkGuard walk_guard_;
   detail::Divisor ranks_;
-  detail::HashTable<Key, Value> table_;
+  detail::CountingTable<Key, Value> table_;
 };
 
 template <KeyType Key, typename Value, typename Operation = Add, Item Argument = Value>

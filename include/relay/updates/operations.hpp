@@ -41,5 +41,12 @@ inline constexpr bool is_combining = false;
 template <typename Operation>
 inline constexpr bool is_combining<Combining<Operation>> = true;
 
+/// Whether on integers it only adds, so that nobody can tell the order of its updates. Not by
+/// inheritance, since a derived operation may do more.
+template <typename Operation>
+inline constexpr bool is_addition = std::same_as<Operation, Add>;
+template <typename Operation>
+inline constexpr bool is_addition<Combining<Operation>> = is_addition<Operation>;
+
 }  // namespace detail
 }  // namespace relay

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <limits>
 #include <optional>
 
 #include "relay/base/options.hpp"
@@ -27,6 +28,9 @@ struct UpdateOptions {
   /// that is left out by mistake gives a wrong answer in silence. Turn it on for one whose contents
   /// need not outlive a loss. See journal/67-what-a-commit-is.md.
   bool is_scratch = false;
+  /// For a hash map that adds integers: the cap on the memory in which counts wait during a phase,
+  /// which is otherwise half of the table's size. With 0 they don't wait.
+  std::size_t buffer_bytes = std::numeric_limits<std::size_t>::max();
 };
 
 }  // namespace relay

@@ -11,6 +11,7 @@
 
 #include "relay/conveyor_base.hpp"
 #include "relay/updates/detail/backlog.hpp"
+#include "relay/updates/detail/deferred_work.hpp"
 #include "relay/updates/detail/spool.hpp"
 #include "relay/updates/options.hpp"
 #include "relay/updates/updates.hpp"
@@ -41,6 +42,10 @@ class Chute {
 
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
+
+  void set_deferred_work(DeferredWork* work) { deferred_work_ = work; }
+  /// From then on, whatever is pulled must be applied at once.
+  bool is_closed() const { return is_closed_; }
 
   /// Between these, the program may not send, and an arrival fails the phase. Walks may nest.
   void begin_walk();
@@ -120,6 +125,9 @@ class Chute {
   /// Nothing, and the phase fails, if the scratch file does not give it back.
   std::optional<Backlog::Entry> oldest_set_aside();
   void drain_backlog();
+  bool has_deferred_work() const { return deferred_work_ != nullptr && deferred_work_->is_pending(); }
+  /// Calls deliver(), and gives deferred work the turn if nothing has arrived.
+  void deliver_or_catch_up();
   void set_clearance(Clearance clearance);
 
   Updates& updates_;
@@ -135,9 +143,12 @@ class Chute {
   std::size_t allowance_bytes_ = 0;
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
+  DeferredWork* deferred_work_ = nullptr;
   Status status_ = Status::done;
   /// What the last advance() was told.
   bool is_closed_ = false;
+  /// Only deferred work keeps it from closing.
+  bool wants_to_close_ = false;
   std::optional<Waiting> waiting_;
   /// Between phases, several threads may read a part at once.
   std::atomic<int> walks_ = 0;

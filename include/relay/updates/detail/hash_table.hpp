@@ -11,6 +11,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <memory>
 #include <new>
 #include <optional>
 #include <random>
@@ -20,6 +21,7 @@
 
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/huge_pages.hpp"
+#include "relay/updates/detail/knob.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/segment_store.hpp"
 #include "relay/updates/key.hpp"
@@ -164,6 +166,9 @@ class HashTable {
   }
 
  private:
+  template <KeyType, typename>
+  friend class BulkCount;
+
   using Hash = std::uint64_t;
 
   struct Slot {
@@ -318,6 +323,7 @@ class HashTable {
 
   void split(std::size_t index) {
     const std::size_t new_bit = std::size_t{1} << segments_[index].depth;
+    const auto scratch = std::make_unique_for_overwrite<std::byte[]>(std::is_trivially_copyable_v<Slot> && sizeof(Slot) <= line_bytes && segments_[index].used > 0 ? (segments_[index].used + 1) * sizeof(Slot) + 2 * segment_slots_ / bucket_slots : 0);
     if (new_bit == directory_.size()) double_directory();
     segments_.push_back(
         make_segment(store_.segment(segments_.size()), segment_slots_, segments_.size()));
@@ -329,7 +335,11 @@ class HashTable {
     for (std::size_t entry = added.prefix; entry < directory_.size(); entry += 2 * new_bit) {
       directory_[entry] = static_cast<std::uint32_t>(segments_.size() - 1);
     }
-    if (old.used > 0) place_again(old);
+    if (old.used == 0) return;
+    if constexpr (std::is_trivially_copyable_v<Slot> && sizeof(Slot) <= line_bytes) {
+      if (knob_split) return deal_out(old, added, new_bit, scratch);
+    }
+    place_again(old);
   }
 
   void double_directory() {
@@ -337,6 +347,35 @@ class HashTable {
     directory_.resize(2 * entries);
     std::copy_n(directory_.data(), entries, directory_.data() + entries);
     directory_mask_ = directory_.size() - 1;
+  }
+
+  /// As place_again(), without the branches that can't be predicted: which slots are free, which
+  /// half an entry goes to, and how full its bucket is.
+  void deal_out(Segment& old, Segment& added, std::size_t new_bit, const auto& scratch) {
+    const std::size_t buckets = segment_slots_ / bucket_slots;
+    auto* const taken = reinterpret_cast<std::uint8_t*>(scratch.get());
+    std::byte* const entries = scratch.get() + 2 * buckets;
+    std::fill_n(taken, 2 * buckets, 0);
+    std::byte* end = entries;
+    for (Slot& slot : slots_of(old)) {
+      std::memcpy(end, &slot, sizeof slot);
+      end += sizeof slot * !is_free(slot.key);
+      slot = Slot{};
+    }
+    const std::array<Slot*, 2> halves{old.slots, added.slots};
+    std::uint32_t moved = 0;
+    for (const std::byte* next = entries; next != end; next += sizeof(Slot)) {
+      Slot entry;
+      std::memcpy(&entry, next, sizeof entry);
+      const Hash hash = hash_of(entry.key);
+      const bool moves = ((hash >> 32) & new_bit) != 0;
+      std::size_t bucket = first_slot_of(hash) / bucket_slots;
+      while (taken[2 * bucket + moves] == bucket_slots) bucket = bucket + 1 == buckets ? 0 : bucket + 1;
+      halves[moves][bucket * bucket_slots + taken[2 * bucket + moves]++] = entry;
+      moved += moves;
+    }
+    old.used -= moved;
+    added.used = moved;
   }
 
   /// Starting from a free slot, each run of entries is met from its front. So an entry that stays

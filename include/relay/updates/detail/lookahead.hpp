@@ -16,10 +16,10 @@ struct Whereabouts {
   std::uint64_t hash;
 };
 
-/// Calls use(arrival, whereabouts) for each arrival in order, until it returns false. Items have a
+/// Calls use(arrival, whereabouts) for each arrival from index `first` on, until it returns false. Items have a
 /// `local_key` of the part.
 template <typename Part, typename T>
-[[gnu::always_inline]] inline void look_ahead(const Part& part, const Arrivals<T> batch, auto use) {
+[[gnu::always_inline]] inline void look_ahead(const Part& part, const Arrivals<T> batch, auto use, std::size_t first = 0) {
   constexpr std::size_t chunk_items = 512;
   constexpr std::size_t step_items = 8;
   constexpr std::size_t lead_items = 16;
@@ -27,7 +27,7 @@ template <typename Part, typename T>
   // All addresses come first. A prefetch that misses the TLB holds up the instructions behind it,
   // so misses overlap only where prefetches stand close together.
   std::array<Whereabouts, chunk_items> chunk;
-  for (std::size_t first = 0; first < batch.size(); first += chunk_items) {
+  for (; first < batch.size(); first += chunk_items) {
     const std::size_t count = std::min(chunk_items, batch.size() - first);
     for (std::size_t index = 0; index < count; ++index) {
       chunk[index] = part.whereabouts_of(batch[first + index].item.local_key);
