@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <string>
 #include <vector>
-#include "relay/updates/detail/knob.hpp"
 
 namespace relay::detail {
 namespace {
@@ -239,13 +238,11 @@ void Chute::drain_backlog() {
   }
 }
 
-void Chute::deliver_or_catch_up() {
-  if (!has_deferred_work()) return deliver();
-  const std::uint64_t arrivals = deferred_work_->arrivals();
+void Chute::deliver_and_catch_up() {
   deliver();
-  if ((deferred_work_->arrivals() == arrivals || (!knob_open && wants_to_close_)) && deferred_work_->use_lull(wants_to_close_)) {
-    conveyor().note_work();
-  }
+  if (!wants_to_close_ || !has_deferred_work()) return;
+  deferred_work_->catch_up();
+  conveyor().note_work();
 }
 
 void Chute::update_clearance() {

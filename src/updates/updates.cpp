@@ -122,6 +122,7 @@ void Updates::begin_phase_if_needed() {
                                                          : Ending::when_closed);
     chute->status_ = Status::working;
     chute->is_closed_ = false;
+    chute->wants_to_close_ = false;
     if (chute->deferred_work_ != nullptr) chute->deferred_work_->begin_phase();
   }
   set_handling(nullptr);
@@ -232,7 +233,7 @@ void Updates::run_handler_of(Chute& chute) {
     set_handling(nullptr);
   };
   try {
-    chute.deliver_or_catch_up();
+    chute.deliver_and_catch_up();
   } catch (const std::bad_alloc& error) {
     give_up(Reason::aborted, std::string{"has too little memory: "} +
                                  cause_of(error, "the system refused an allocation for an update"));

@@ -180,7 +180,7 @@ class Container {
   /// False if it has left the whole batch alone.
   bool defer_or_apply(const Arrivals<Update> batch, Operation& operation) {
     if constexpr (may_defer) {
-      if (chute_.is_closed() || batch.empty()) return false;
+      if (chute_.wants_to_close() || batch.empty()) return false;
       const std::size_t deferred = part_.counting_table().defer(batch);
       if (deferred == 0) return false;
       if (deferred < batch.size()) apply_rest(batch, deferred, operation);

@@ -37,35 +37,36 @@ class BulkCount {
   }
   static std::uint64_t multiplier_of(const Table& table) { return table.multiplier_; }
 
-  /// Has the calls of add() for `bytes` of keys also fetch the segment with this prefix, in order.
-  void fetch_meanwhile(std::size_t prefix, std::size_t bytes) {
-    const auto slots = std::as_bytes(table_.slots_of(table_.segments_[table_.segment_of(prefix << 32)]));
-    // With fewer keys than lines, many would be fetched in vain.
-    if (bytes / sizeof(Key) >= slots.size() / Table::line_bytes) unfetched_ = slots;
-    keys_a_line_ = bytes / sizeof(Key) / (slots.size() / Table::line_bytes);
-  }
-
-  /// Counts the first of these keys, at least one, and returns their size. If it throws, it has
-  /// counted none. `upcoming` is null, or the start of as many keys for a later call.
+  /// Counts the first of these keys and returns their size, or splits a segment and returns 0.
+  /// If it throws, it has counted none. `upcoming` is null, or where a later call's keys start.
   std::size_t add(std::span<const std::byte> keys, const std::byte* upcoming) {
-    if (const std::size_t added = add_without_growth(keys, upcoming); added > 0) {
-      return added * sizeof(Key);
+    std::size_t done = 0;
+    while (done < keys.size()) {
+      const auto chunk = keys.subspan(done, std::min(keys.size() - done, knob_chunk * sizeof(Key)));
+      const std::size_t count = find_buckets(chunk, upcoming == nullptr ? chunk.data() : upcoming + done);
+      if (count == 0) break;
+      for (std::size_t lines = count / 6; lines > 0 && unfetched_.size() >= 64; --lines) {
+        __builtin_prefetch(unfetched_.data(), 0, 2);
+        unfetched_ = unfetched_.subspan(64);
+      }
+      if (knob_fused) {
+        count_in_buckets(chunk, count);
+      } else {
+      narrow_down(chunk, count);
+      count_at_slots(chunk, count);
+      }
+      done += count * sizeof(Key);
     }
-    table_.split(table_.segment_of(table_.hash_of(key_at(keys, 0))));
-    return 0;
+    if (done == 0) table_.split(table_.segment_of(table_.hash_of(key_at(keys, 0))));
+    return done;
   }
 
  private:
   using Slot = typename Table::Slot;
   using Segment = typename Table::Segment;
 
-  static constexpr std::size_t most_keys = 512;
-  static constexpr std::size_t lead_keys = 16;
-
-  struct Start {
-    Slot* bucket;
-    Segment* segment;
-  };
+  /// A segment may get this many entries more than its limit, and still has free slots.
+  static constexpr std::size_t chunk_keys = 512;
 
   [[gnu::always_inline]] static Key key_at(std::span<const std::byte> keys, std::size_t index) {
     std::array<std::byte, sizeof(Key)> bytes;
@@ -74,10 +75,9 @@ class BulkCount {
   }
 
   /// A bit for each slot of the bucket that has the key or is free.
-  template <bool Sse>
   [[gnu::always_inline]] static unsigned places_for(const Key& key, const Slot* bucket) {
 #if defined(__SSE2__)
-    if constexpr (Sse && sizeof(Key) == 8 && sizeof(Slot) == 16) {
+    if constexpr (sizeof(Key) == 8 && sizeof(Slot) == 16) {
       const auto slot = [bucket](int index) {
         return _mm_loadu_ps(reinterpret_cast<const float*>(bucket + index));
       };
@@ -101,64 +101,98 @@ class BulkCount {
     return places;
   }
 
-  std::size_t add_without_growth(std::span<const std::byte> keys, const std::byte* upcoming) {
-    return knob_sse ? add_without_growth<true>(keys, upcoming) : add_without_growth<false>(keys, upcoming);
+  /// Has the next calls fetch a segment in order.
+ public:
+  void fetch_meanwhile(std::size_t prefix) {
+    if (knob_sweep) unfetched_ = std::as_bytes(table_.slots_of(table_.segments_[table_.segment_of(prefix << 32)]));
   }
+ private:
+  std::span<const std::byte> unfetched_;
 
-  /// Stops at a key that the table must see for itself, and returns its index.
-  template <bool Sse>
-  [[gnu::noinline]] std::size_t add_without_growth(std::span<const std::byte> keys, const std::byte* upcoming) {
-    const std::size_t most = std::min(keys.size() / sizeof(Key), most_keys);
-    std::array<Start, most_keys + lead_keys> starts;
-    std::size_t count = 0;
-    for (; count < most; ++count) {
-      const Key key = key_at(keys, count);
-      const auto hash = table_.hash_of(key);
-      Segment& segment = table_.segments_[table_.segment_of(hash)];
-      if (segment.used > segment.limit) [[unlikely]] break;
-      starts[count] = {segment.slots + table_.first_slot_of(hash), &segment};
-      if (Table::is_free(key)) [[unlikely]] {
-        add_one(table_.find_or_insert(key));
-        starts[count] = {idle_bucket_.data(), &idle_segment_};
-      }
-    }
-    std::fill_n(&starts[count], lead_keys, Start{});
-
-    const std::size_t segment_slots = table_.segment_slots_;
-    const std::size_t lines = unfetched_.empty() ? 0 : std::min(unfetched_.size() / 64, count / keys_a_line_ + 1);
-    const std::byte* sweep = unfetched_.data();
-    const std::size_t stride = count == 0 ? 0 : lines * 64 / count;
-    unfetched_ = unfetched_.subspan(stride * count);
-    for (std::size_t index = 0; index < std::min(count, lead_keys); ++index) {
-      Table::prefetch(starts[index].bucket);
-    }
-    if (upcoming == nullptr) upcoming = keys.data();
+  /// Stops at a key whose segment must split first, and returns its index.
+  [[gnu::noinline]] std::size_t find_buckets(std::span<const std::byte> keys, const std::byte* upcoming) {
+    const std::uint64_t multiplier = table_.multiplier_;
+    const std::uint32_t* const directory = table_.directory_.data();
+    const std::size_t mask = table_.directory_mask_;
+    Segment* const segments = table_.segments_.data();
+    const std::size_t count = keys.size() / sizeof(Key);
     for (std::size_t index = 0; index < count; ++index) {
-      Table::prefetch(starts[index + lead_keys].bucket);
-      __builtin_prefetch(upcoming + index * sizeof(Key));
-      if (stride > 0) __builtin_prefetch(sweep += stride, 0, 2);
       const Key key = key_at(keys, index);
-      auto [bucket, segment] = starts[index];
-      unsigned places = places_for<Sse>(key, bucket);
-      while (places == 0) [[unlikely]] {
-        bucket += Table::bucket_slots;
-        if (bucket == segment->slots + segment_slots) bucket = segment->slots;
-        places = places_for<Sse>(key, bucket);
+      const auto hash = hash_key_secretly(key, multiplier);
+      Segment* segment = segments + directory[(hash >> 32) & mask];
+      if (segment->used > segment->limit) [[unlikely]] return index;
+      Slot* bucket = segment->slots + Table::first_slot_among(Table::most_slots, hash);
+      if (Table::is_free(key)) [[unlikely]] {
+        count_free_key();
+        bucket = idle_bucket_.data();
+        segment = &idle_segment_;
       }
-      Slot& slot = bucket[std::countr_zero(places)];
-      segment->used += Table::is_free(slot.key) ? 1 : 0;
-      slot.key = key;
-      add_one(slot.value);
+      Table::prefetch(bucket);
+      __builtin_prefetch(upcoming + index * sizeof(Key));
+      slots_[index] = bucket;
+      segments_[index] = segment;
     }
     return count;
   }
 
+  void count_free_key() {
+    auto& value = table_.value_of_free_key_;
+    add_one(value ? *value : value.emplace());
+  }
+
+  /// To the key's slot, the first free one, or else the start of the next bucket.
+  [[gnu::noinline]] void narrow_down(std::span<const std::byte> keys, std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      const unsigned places = places_for(key_at(keys, index), slots_[index]);
+      slots_[index] += std::countr_zero(places | 1U << Table::bucket_slots);
+      __builtin_prefetch(slots_[index], /*for writing*/ 1);
+    }
+  }
+
+  [[gnu::noinline]] void count_at_slots(std::span<const std::byte> keys, std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      const Key key = key_at(keys, index);
+      Slot* slot = slots_[index];
+      Segment& segment = *segments_[index];
+      // Another key may have taken the slot since.
+      while (is_taken_by_another(*slot, key)) [[unlikely]] {
+        if (++slot == segment.slots + Table::most_slots) slot = segment.slots;
+      }
+      segment.used += Table::is_free(slot->key) ? 1 : 0;
+      slot->key = key;
+      add_one(slot->value);
+    }
+  }
+
+  [[gnu::noinline]] void count_in_buckets(std::span<const std::byte> keys, std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      const Key key = key_at(keys, index);
+      Slot* bucket = slots_[index];
+      Segment& segment = *segments_[index];
+      unsigned places = places_for(key, bucket);
+      while (places == 0) [[unlikely]] {
+        bucket += Table::bucket_slots;
+        if (bucket == segment.slots + Table::most_slots) bucket = segment.slots;
+        places = places_for(key, bucket);
+      }
+      Slot& slot = bucket[std::countr_zero(places)];
+      segment.used += Table::is_free(slot.key) ? 1 : 0;
+      slot.key = key;
+      add_one(slot.value);
+    }
+  }
+
+  /// By arithmetic, so that it is one branch and not two.
+  [[gnu::always_inline]] static bool is_taken_by_another(const Slot& slot, const Key& key) {
+    return std::min(difference_of(slot.key, key), difference_of(slot.key, Table::free_key())) != 0;
+  }
+
   Table& table_;
+  std::array<Slot*, chunk_keys> slots_;
+  std::array<Segment*, chunk_keys> segments_;
   /// The key of zero bytes has no slot, and goes through the motions here.
   std::array<Slot, Table::bucket_slots> idle_bucket_{};
   Segment idle_segment_{};
-  std::span<const std::byte> unfetched_;
-  std::size_t keys_a_line_ = 0;
 };
 
 }  // namespace relay::detail

@@ -45,7 +45,7 @@ class Chute {
 
   void set_deferred_work(DeferredWork* work) { deferred_work_ = work; }
   /// From then on, whatever is pulled must be applied at once.
-  bool is_closed() const { return is_closed_; }
+  bool wants_to_close() const { return wants_to_close_; }
 
   /// Between these, the program may not send, and an arrival fails the phase. Walks may nest.
   void begin_walk();
@@ -126,8 +126,8 @@ class Chute {
   std::optional<Backlog::Entry> oldest_set_aside();
   void drain_backlog();
   bool has_deferred_work() const { return deferred_work_ != nullptr && deferred_work_->is_pending(); }
-  /// Calls deliver(), and gives deferred work the turn if nothing has arrived.
-  void deliver_or_catch_up();
+  /// Calls deliver(), and takes a step of the deferred work if only that keeps the chute open.
+  void deliver_and_catch_up();
   void set_clearance(Clearance clearance);
 
   Updates& updates_;
@@ -147,7 +147,7 @@ class Chute {
   Status status_ = Status::done;
   /// What the last advance() was told.
   bool is_closed_ = false;
-  /// Only deferred work keeps it from closing.
+  /// It is closed, or only deferred work keeps it open.
   bool wants_to_close_ = false;
   std::optional<Waiting> waiting_;
   /// Between phases, several threads may read a part at once.

@@ -73,26 +73,32 @@ class CountingTable final : public DeferredWork {
   std::size_t defer(const Arrivals<Update> batch) {
     arrivals_ += batch.size();
     if (!log_ && !start_log()) return 0;
+    if (!knob_two) {
     for (std::size_t taken = 0;;) {
       taken = append(batch, taken);
       if (taken == batch.size() || batch[taken].item.argument != 1) return taken;
-      if (!make_room_for(batch[taken].item.local_key)) return taken;
+      if (!make_room_in(BulkCount<Key, Value>::prefix_of(batch[taken].item.local_key, BulkCount<Key, Value>::multiplier_of(table_)) % KeyLog::lanes)) return taken;
     }
+    }
+    std::size_t taken = 0;
+    for (Chunk chunk; taken < batch.size(); taken += chunk.count) {
+      read_ones(batch, taken, chunk);
+      if (chunk.count == 0) break;
+      for (std::size_t index = 0; (index = append(chunk, index)) < chunk.count;) {
+        if (!make_room_in(chunk.lanes[index])) return taken + index;
+      }
+    }
+    return taken;
   }
 
   void begin_phase() override { arrivals_ = 0; }
-  std::uint64_t arrivals() const override { return arrivals_; }
   bool is_pending() const override { return is_pending_.load(std::memory_order_acquire); }
 
-  bool use_lull(bool wants_to_close) override {
+  void catch_up() override {
     if constexpr (is_countable<Key, Value>) {
-      if (!is_pending()) return false;
-      if (!wants_to_close && (!knob_idle || log_->used_bytes() < most_log_bytes() / 8 * 7)) return false;
-      if (wants_to_close && !knob_open) { settle(); return true; }
       if (!log_->empty()) apply_next_lane();
       if (log_->empty()) end_log();
     }
-    return true;
   }
 
  private:
@@ -122,6 +128,46 @@ class CountingTable final : public DeferredWork {
     is_pending_.store(false, std::memory_order_release);
   }
 
+  struct Chunk {
+    static constexpr std::size_t most_keys = 256;
+
+    std::size_t count = 0;
+    std::array<std::uint16_t, most_keys + 1> lanes;
+    std::array<std::array<std::byte, sizeof(Key)>, most_keys> keys;
+  };
+
+  /// Fills the chunk with the updates from `first` on, up to one that adds another amount than 1.
+  template <typename Update>
+  [[gnu::noinline]] void read_ones(const Arrivals<Update> batch, std::size_t first, Chunk& chunk) const {
+    const std::uint64_t multiplier = BulkCount<Key, Value>::multiplier_of(table_);
+    const std::size_t most = std::min(batch.size() - first, Chunk::most_keys);
+    const std::size_t mask = KeyLog::lanes - 1;
+    std::size_t count = 0;
+    for (; count < most; ++count) {
+      const Update update = batch[first + count].item;
+      if (update.argument != 1) [[unlikely]] break;
+      std::memcpy(&chunk.keys[count], &update.local_key, sizeof(Key));
+      chunk.lanes[count] = BulkCount<Key, Value>::prefix_of(update.local_key, multiplier) & mask;
+    }
+    chunk.lanes[count] = 0;
+    chunk.count = count;
+  }
+
+  /// Stops at a key whose lane has no room, and returns its index.
+  [[gnu::noinline]] std::size_t append(const Chunk& chunk, std::size_t index) {
+    std::byte** const ends = log_->ends();
+    std::size_t lane = chunk.lanes[index];
+    for (const std::size_t count = chunk.count; index < count; ++index) {
+      std::byte*& end = ends[std::exchange(lane, chunk.lanes[index + 1])];
+      std::byte* const place = end;
+      if (!KeyLog::has_room(place)) [[unlikely]] break;
+      end = place + sizeof(Key);
+      std::memcpy(place, &chunk.keys[index], sizeof(Key));
+      __builtin_prefetch(place + 64, /*for writing*/ 1, 2);
+    }
+    return index;
+  }
+
   /// Stops at an update that adds another amount or whose lane has no room, and returns its index.
   template <typename Update>
   [[gnu::noinline]] std::size_t append(const Arrivals<Update> batch, std::size_t index) {
@@ -140,9 +186,7 @@ class CountingTable final : public DeferredWork {
     return index;
   }
 
-  bool make_room_for(const Key& key) {
-    const std::uint64_t multiplier = BulkCount<Key, Value>::multiplier_of(table_);
-    const std::size_t lane = BulkCount<Key, Value>::prefix_of(key, multiplier) % KeyLog::lanes;
+  bool make_room_in(std::size_t lane) {
     while (!log_->extend(lane, most_log_bytes())) {
       if (log_->empty()) return false;
       apply_next_lane();
@@ -155,7 +199,7 @@ class CountingTable final : public DeferredWork {
   [[gnu::noinline]] void apply_next_lane() const {
     const std::size_t lane = log_->next_turn();
     BulkCount<Key, Value> count{table_};
-    if (knob_sweep) count.fetch_meanwhile(log_->upcoming_lane(), log_->bytes_in(lane));
+    count.fetch_meanwhile(log_->upcoming_lane());
     while (log_->bytes_in(lane) > 0) {
       log_->pop(lane, count.add(log_->front(lane), log_->second_block(lane)));
       flag_.raise();

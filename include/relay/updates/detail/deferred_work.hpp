@@ -2,18 +2,14 @@
 // any, so that nobody is done before they have been applied.
 #pragma once
 
-#include <cstdint>
-
 namespace relay::detail {
 
 class DeferredWork {
  public:
   virtual void begin_phase() = 0;
   virtual bool is_pending() const = 0;
-  /// Grows whenever something arrives.
-  virtual std::uint64_t arrivals() const = 0;
-  /// For a turn in which nothing arrived. Takes a short step, and returns whether there was one.
-  virtual bool use_lull(bool wants_to_close) = 0;
+  /// Does a part of it that is short enough for one turn. Only if is_pending().
+  virtual void catch_up() = 0;
 
  protected:
   ~DeferredWork() = default;

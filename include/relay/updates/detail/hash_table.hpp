@@ -40,9 +40,7 @@ class HashTable {
         directory_(other.directory_),
         directory_mask_(other.directory_mask_),
         value_of_free_key_(other.value_of_free_key_) {
-    for (std::size_t index = 0; index < segments_.size(); ++index) {
-      segments_[index].slots = store_.segment(index);
-    }
+    find_segments();
   }
   HashTable& operator=(const HashTable& other) { return *this = HashTable{other}; }
   HashTable(HashTable&&) = default;
@@ -73,10 +71,7 @@ class HashTable {
   }
 
   /// Whether it fills a huge page. From then on no slot is ever freed.
-  bool is_large() const {
-    return segments_.size() * segment_slots_ * sizeof(Slot) >= huge_page_bytes &&
-           segment_slots_ == most_slots;
-  }
+  bool is_large() const { return segment_slots_ == most_slots && memory_bytes() >= huge_page_bytes; }
 
   [[gnu::always_inline]] Whereabouts whereabouts_of(const Key& key) const {
     const Hash hash = hash_of(key);
@@ -215,9 +210,10 @@ class HashTable {
     return directory_[(hash >> 32) & directory_mask_];
   }
   /// Never in the last bucket, so that every search has a next one to look at.
-  std::size_t first_slot_of(Hash hash) const {
-    return ((hash & 0xffffffff) * (segment_slots_ - bucket_slots) >> 32) & ~(bucket_slots - 1);
+  static std::size_t first_slot_among(std::size_t slots, Hash hash) {
+    return ((hash & 0xffffffff) * (slots - bucket_slots) >> 32) & ~(bucket_slots - 1);
   }
+  std::size_t first_slot_of(Hash hash) const { return first_slot_among(segment_slots_, hash); }
 
   std::span<Slot> slots_of(const Segment& segment) const {
     return {segment.slots, segment_slots_};
@@ -325,6 +321,7 @@ class HashTable {
     const std::size_t new_bit = std::size_t{1} << segments_[index].depth;
     const auto scratch = std::make_unique_for_overwrite<std::byte[]>(std::is_trivially_copyable_v<Slot> && sizeof(Slot) <= line_bytes && segments_[index].used > 0 ? (segments_[index].used + 1) * sizeof(Slot) + 2 * segment_slots_ / bucket_slots : 0);
     if (new_bit == directory_.size()) double_directory();
+    if (segments_.size() == store_.capacity() && store_.grow()) find_segments();
     segments_.push_back(
         make_segment(store_.segment(segments_.size()), segment_slots_, segments_.size()));
 
@@ -340,6 +337,12 @@ class HashTable {
       if (knob_split) return deal_out(old, added, new_bit, scratch);
     }
     place_again(old);
+  }
+
+  void find_segments() {
+    for (std::size_t index = 0; index < segments_.size(); ++index) {
+      segments_[index].slots = store_.segment(index);
+    }
   }
 
   void double_directory() {

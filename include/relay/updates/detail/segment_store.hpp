@@ -4,45 +4,51 @@
 #include <algorithm>
 #include <bit>
 #include <cstddef>
+#include <utility>
 #include <vector>
 
 #include "relay/updates/detail/huge_pages.hpp"
 
 namespace relay::detail {
 
-/// It doubles until it fills a huge page, and then grows by one at a time. Slots never move.
+/// It doubles until it fills a huge page. From then on it grows by one at a time, and no slot moves.
 template <typename Slot>
 class SegmentStore {
  public:
-  /// With one segment.
-  explicit SegmentStore(std::size_t segment_slots) : segment_slots_(segment_slots) {
-    chunks_.emplace_back(segment_slots);
+  /// With room for one segment.
+  explicit SegmentStore(std::size_t segment_slots)
+      : segment_slots_(segment_slots),
+        segments_a_page_(std::bit_ceil((huge_page_bytes - 1) / (segment_slots * sizeof(Slot)) + 1)) {
+    pages_.emplace_back(segment_slots);
   }
 
-  std::size_t memory_bytes() const { return segments_ * segment_slots_ * sizeof(Slot); }
+  std::size_t memory_bytes() const { return slots_ * sizeof(Slot); }
+  /// In segments.
+  std::size_t capacity() const { return slots_ / segment_slots_; }
 
-  /// The first slot of a segment, which is made if it is the next. Its slots then are Slot{}.
   Slot* segment(std::size_t index) {
-    const std::size_t per_page = std::bit_ceil((huge_page_bytes - 1) / segment_bytes() + 1);
-    if (index == segments_) {
-      const std::size_t added = std::min(segments_, per_page);
-      chunks_.emplace_back(added * segment_slots_);
-      segments_ += added;
+    return pages_[index / segments_a_page_].data() + index % segments_a_page_ * segment_slots_;
+  }
+
+  /// The new slots are Slot{}. Returns whether the others have moved.
+  bool grow() {
+    const bool doubles = capacity() < segments_a_page_;
+    if (doubles) {
+      LargeVector<Slot> doubled(2 * slots_);
+      std::ranges::move(pages_.front(), doubled.begin());
+      pages_.front() = std::move(doubled);
+    } else {
+      pages_.emplace_back(segments_a_page_ * segment_slots_);
     }
-    if (index < per_page) {
-      return chunks_[std::bit_width(index)].data() +
-             (index - std::bit_floor(index)) * segment_slots_;
-    }
-    return chunks_[std::bit_width(per_page) - 1 + index / per_page].data() +
-           index % per_page * segment_slots_;
+    slots_ = pages_.size() * pages_.front().size();
+    return doubles;
   }
 
  private:
-  std::size_t segment_bytes() const { return segment_slots_ * sizeof(Slot); }
-
   std::size_t segment_slots_;
-  std::size_t segments_ = 1;
-  std::vector<LargeVector<Slot>> chunks_;
+  std::size_t segments_a_page_;
+  std::size_t slots_ = segment_slots_;
+  std::vector<LargeVector<Slot>> pages_;
 };
 
 }  // namespace relay::detail
