@@ -38,8 +38,9 @@ class Pip(unittest.TestCase):
         self.assertEqual(versions[0], versions[1])
 
         ignored_signals = ["grep", "SigIgn", "/proc/self/status"]
-        self.assertEqual(user.run(venv / "bin/relay", "run", "-n", "1", *ignored_signals),
-                         user.run(*ignored_signals))
+        launched = user.attempt(venv / "bin/relay", "run", "-n", "1", *ignored_signals)
+        self.assertEqual(launched.stdout, user.run(*ignored_signals))
+        self.assertIn("rank 0 exited with code 0: it ended before it had joined", launched.stderr)
 
 
 if __name__ == "__main__":
