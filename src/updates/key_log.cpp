@@ -1,5 +1,6 @@
 #include "relay/updates/detail/key_log.hpp"
 
+#include <cstring>
 #include <new>
 #include <utility>
 
@@ -54,7 +55,8 @@ bool KeyLog::extend(std::size_t lane, std::size_t most_bytes) {
 
 bool KeyLog::add_page() {
   try {
-    std::unique_ptr<std::byte, Unmap> page{static_cast<std::byte*>(map_huge_pages(huge_page_bytes))};
+    std::unique_ptr<std::byte, Unmap> page{
+        static_cast<std::byte*>(map_huge_pages(huge_page_bytes))};
     pages_.push_back(std::move(page));
   } catch (const std::bad_alloc&) {
     return false;
@@ -67,17 +69,14 @@ bool KeyLog::add_page() {
 }
 
 std::size_t KeyLog::next_turn() {
-  while (chains_[upcoming_lane_].blocks == 0) upcoming_lane_ = lane_after(upcoming_lane_);
+  while (!has_keys_in(upcoming_lane_)) upcoming_lane_ = lane_after(upcoming_lane_);
   return std::exchange(upcoming_lane_, lane_after(upcoming_lane_));
-}
-
-std::size_t KeyLog::upcoming_lane() const {
-  return upcoming_lane_;
 }
 
 std::span<const std::byte> KeyLog::front(std::size_t lane) const {
   const Chain& chain = chains_[lane];
-  return {chain.first_key, chain.blocks <= 1 ? ends_[lane] : block_of(chain.first_key) + block_bytes};
+  return {chain.first_key,
+          chain.blocks <= 1 ? ends_[lane] : block_of(chain.first_key) + block_bytes};
 }
 
 const std::byte* KeyLog::second_block(std::size_t lane) const {

@@ -210,6 +210,14 @@ add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
   LargeTables.AReservedMapDoesNotGrow
   LargeTables.AnOperationThatThrowsInMidBatchFailsThePhase)
 
+add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
+  LargeCounts.AreExactAfterEachPhase
+  LargeCounts.WaitInNoMoreMemoryThanTheCap
+  LargeCounts.AnOperationThatDoesMoreThanAddSeesEveryUpdate
+  LargeCounts.AreExactForWideKeysAndNarrowValues
+  LargeCounts.ProgressAloneShowsThemToAReferenceThatWasTakenBefore
+  LargeCounts.AreExactWhereAProcessOnlyFinishesAndWhereAHandlerSendsThem)
+
 add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS RandomPrograms.AgreeWithTheModel)
 add_scenarios(heavy SHAPES 8:4:3 SCENARIOS RandomPrograms.AgreeWithTheModel)
 # They start last. Beside the simulators, each of their many short waits costs a whole time slice.

@@ -111,11 +111,8 @@ class Container {
                  const Arrivals<Update> batch = conveyor.pull_batch();
                  if (!applied_by_sender_.empty()) {
                    apply_and_count(batch, operation);
-                 } else if (defer_or_apply(batch, operation)) {
-                 } else if (chute_.work_flag().is_watched()) {
-                   apply_and_show_life(batch, operation);
-                 } else {
-                   apply(batch, operation, [](const Update& /*update*/, Rank /*from*/) {});
+                 } else if (!defer_or_apply(batch, operation)) {
+                   apply_at_once(batch, operation);
                  }
                  return !batch.empty();
                }}) {
@@ -140,8 +137,10 @@ class Container {
   friend class Gather;
   friend class State;
 
-  static constexpr bool may_defer = detail::is_addition<Operation> && std::same_as<Value, Argument> &&
-                                    requires(Part & part) { part.counting_table(); };
+  static constexpr bool may_defer =
+      detail::is_addition<Operation> && std::same_as<Value, Argument> && requires(Part & part) {
+    part.counting_table();
+  };
 
   struct Update {
     Key local_key;
@@ -177,19 +176,26 @@ class Container {
     send(place, argument);
   }
 
-  /// False if it has left the whole batch alone.
-  bool defer_or_apply(const Arrivals<Update> batch, Operation& operation) {
+  /// Has the part apply the first updates later. False if it takes none, and none has been applied.
+  bool defer_or_apply([[maybe_unused]] const Arrivals<Update> batch,
+                      [[maybe_unused]] Operation& operation) {
     if constexpr (may_defer) {
-      if (chute_.wants_to_close() || batch.empty()) return false;
+      if (!part_.is_large() || batch.empty() || chute_.wants_to_close()) return false;
       const std::size_t deferred = part_.counting_table().defer(batch);
-      if (deferred == 0) return false;
-      if (deferred < batch.size()) apply_rest(batch, deferred, operation);
-      return true;
+      if (deferred > 0 && deferred < batch.size()) apply_rest(batch, deferred, operation);
+      return deferred > 0;
+    } else {
+      return false;
     }
-    return false;
   }
 
-  [[gnu::noinline, gnu::flatten]] void apply_rest(const Arrivals<Update> batch, std::size_t first, Operation& operation) {
+  void apply_at_once(const Arrivals<Update> batch, Operation& operation) {
+    if (chute_.work_flag().is_watched()) return apply_and_show_life(batch, operation);
+    apply(batch, operation, [](const Update& /*update*/, Rank /*from*/) {});
+  }
+
+  [[gnu::noinline, gnu::flatten]] void apply_rest(const Arrivals<Update> batch, std::size_t first,
+                                                  Operation& operation) {
     const auto apply_one = [&](const Arrival<Update>& arrival, const auto& whereabouts) {
       operation(part_.value_at(arrival.item.local_key, whereabouts), arrival.item.argument);
       return true;

@@ -30,7 +30,7 @@ class HashMapPart {
 
   std::size_t size() const { return table_.settled().size(); }
 
-  /// Of the table, without what the values themselves allocate.
+  /// Of the table, without its buffer and what the values themselves allocate.
   std::size_t memory_bytes() const { return table_.settled().memory_bytes(); }
 
   /// The most that counts have taken so far while they waited: see UpdateOptions::buffer_bytes.
@@ -76,7 +76,9 @@ class HashMapPart {
     detail::HashTable<Key, Value>::narrow_down(key, whereabouts);
   }
 
-  [[gnu::always_inline]] Value& value_at(const Key& key) { return table_.unsettled().find_or_insert(key); }
+  [[gnu::always_inline]] Value& value_at(const Key& key) {
+    return table_.unsettled().find_or_insert(key);
+  }
   [[gnu::always_inline]] Value& value_at(const Key& key, const detail::Whereabouts& whereabouts) {
     return table_.unsettled().find_or_insert(key, whereabouts);
   }

@@ -29,7 +29,7 @@ struct UpdateOptions {
   /// need not outlive a loss. See journal/67-what-a-commit-is.md.
   bool is_scratch = false;
   /// For a hash map that adds integers: the cap on the memory in which counts wait during a phase,
-  /// which is otherwise half of the table's size. With 0 they don't wait.
+  /// which is otherwise half of the table's size. Below 4 MiB they don't wait.
   std::size_t buffer_bytes = std::numeric_limits<std::size_t>::max();
 };
 

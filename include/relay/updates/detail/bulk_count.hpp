@@ -1,11 +1,13 @@
 // Adds 1 to many keys of a large table that fall in few segments. Those are in the cache, so what
-// costs is branches: here a key takes the same path whether it is new or not.
+// costs is branches and waiting for addresses. A key takes the same path whether it is new or not,
+// in three short loops, none of which has to work out where it stores.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
 #include <span>
 #include <type_traits>
@@ -31,30 +33,24 @@ class BulkCount {
 
   explicit BulkCount(Table& table) : table_(table) {}
 
-  /// The lowest bits of this choose the key's segment.
-  [[gnu::always_inline]] static std::size_t prefix_of(const Key& key, std::uint64_t multiplier) {
-    return hash_key_secretly(key, multiplier) >> 32;
+  /// Returns a function of a key, whose lowest bits choose the key's segment.
+  static auto prefixes_in(const Table& table) {
+    return [multiplier = table.multiplier_](const Key& key) {
+      return hash_key_secretly(key, multiplier) >> 32;
+    };
   }
-  static std::uint64_t multiplier_of(const Table& table) { return table.multiplier_; }
 
   /// Counts the first of these keys and returns their size, or splits a segment and returns 0.
   /// If it throws, it has counted none. `upcoming` is null, or where a later call's keys start.
   std::size_t add(std::span<const std::byte> keys, const std::byte* upcoming) {
     std::size_t done = 0;
     while (done < keys.size()) {
-      const auto chunk = keys.subspan(done, std::min(keys.size() - done, knob_chunk * sizeof(Key)));
-      const std::size_t count = find_buckets(chunk, upcoming == nullptr ? chunk.data() : upcoming + done);
+      const auto chunk = keys.subspan(done, std::min(keys.size() - done, chunk_keys * sizeof(Key)));
+      const std::size_t count =
+          find_buckets(chunk, upcoming == nullptr ? chunk.data() : upcoming + done);
       if (count == 0) break;
-      for (std::size_t lines = count / 6; lines > 0 && unfetched_.size() >= 64; --lines) {
-        __builtin_prefetch(unfetched_.data(), 0, 2);
-        unfetched_ = unfetched_.subspan(64);
-      }
-      if (knob_fused) {
-        count_in_buckets(chunk, count);
-      } else {
       narrow_down(chunk, count);
       count_at_slots(chunk, count);
-      }
       done += count * sizeof(Key);
     }
     if (done == 0) table_.split(table_.segment_of(table_.hash_of(key_at(keys, 0))));
@@ -66,7 +62,7 @@ class BulkCount {
   using Segment = typename Table::Segment;
 
   /// A segment may get this many entries more than its limit, and still has free slots.
-  static constexpr std::size_t chunk_keys = 512;
+  static constexpr std::size_t chunk_keys = 128;
 
   [[gnu::always_inline]] static Key key_at(std::span<const std::byte> keys, std::size_t index) {
     std::array<std::byte, sizeof(Key)> bytes;
@@ -101,16 +97,9 @@ class BulkCount {
     return places;
   }
 
-  /// Has the next calls fetch a segment in order.
- public:
-  void fetch_meanwhile(std::size_t prefix) {
-    if (knob_sweep) unfetched_ = std::as_bytes(table_.slots_of(table_.segments_[table_.segment_of(prefix << 32)]));
-  }
- private:
-  std::span<const std::byte> unfetched_;
-
   /// Stops at a key whose segment must split first, and returns its index.
-  [[gnu::noinline]] std::size_t find_buckets(std::span<const std::byte> keys, const std::byte* upcoming) {
+  [[gnu::noinline]] std::size_t find_buckets(std::span<const std::byte> keys,
+                                             const std::byte* upcoming) {
     const std::uint64_t multiplier = table_.multiplier_;
     const std::uint32_t* const directory = table_.directory_.data();
     const std::size_t mask = table_.directory_mask_;
@@ -120,7 +109,8 @@ class BulkCount {
       const Key key = key_at(keys, index);
       const auto hash = hash_key_secretly(key, multiplier);
       Segment* segment = segments + directory[(hash >> 32) & mask];
-      if (segment->used > segment->limit) [[unlikely]] return index;
+      if (segment->used > segment->limit) [[unlikely]]
+        return index;
       Slot* bucket = segment->slots + Table::first_slot_among(Table::most_slots, hash);
       if (Table::is_free(key)) [[unlikely]] {
         count_free_key();
@@ -156,29 +146,11 @@ class BulkCount {
       Segment& segment = *segments_[index];
       // Another key may have taken the slot since.
       while (is_taken_by_another(*slot, key)) [[unlikely]] {
-        if (++slot == segment.slots + Table::most_slots) slot = segment.slots;
-      }
+          if (++slot == segment.slots + Table::most_slots) slot = segment.slots;
+        }
       segment.used += Table::is_free(slot->key) ? 1 : 0;
       slot->key = key;
       add_one(slot->value);
-    }
-  }
-
-  [[gnu::noinline]] void count_in_buckets(std::span<const std::byte> keys, std::size_t count) {
-    for (std::size_t index = 0; index < count; ++index) {
-      const Key key = key_at(keys, index);
-      Slot* bucket = slots_[index];
-      Segment& segment = *segments_[index];
-      unsigned places = places_for(key, bucket);
-      while (places == 0) [[unlikely]] {
-        bucket += Table::bucket_slots;
-        if (bucket == segment.slots + Table::most_slots) bucket = segment.slots;
-        places = places_for(key, bucket);
-      }
-      Slot& slot = bucket[std::countr_zero(places)];
-      segment.used += Table::is_free(slot.key) ? 1 : 0;
-      slot.key = key;
-      add_one(slot.value);
     }
   }
 

@@ -125,7 +125,9 @@ class Chute {
   /// Nothing, and the phase fails, if the scratch file does not give it back.
   std::optional<Backlog::Entry> oldest_set_aside();
   void drain_backlog();
-  bool has_deferred_work() const { return deferred_work_ != nullptr && deferred_work_->is_pending(); }
+  bool has_deferred_work() const {
+    return deferred_work_ != nullptr && deferred_work_->is_pending();
+  }
   /// Calls deliver(), and takes a step of the deferred work if only that keeps the chute open.
   void deliver_and_catch_up();
   void set_clearance(Clearance clearance);

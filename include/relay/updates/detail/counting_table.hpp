@@ -1,20 +1,22 @@
 // A hash map's table, and the counts that it still owes.
 //
 // Adding 1 in a table far larger than the cache costs a line read and a line written, for 8 bytes
-// of use. So such keys wait in a log, sorted by segment, and a segment then gets several for each of
-// its lines at once. Every read sees them applied. See journal/142-counts-wait-for-their-segment.md.
+// of use. So such keys wait in a log, sorted by segment, and a segment then gets several for each
+// of its lines at once. Every read sees them applied. See
+// journal/142-counts-wait-for-their-segment.md.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <concepts>
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
 #include <mutex>
 #include <optional>
 #include <utility>
 
-#include "relay/arrivals.hpp"
 #include "relay/updates/detail/bulk_count.hpp"
 #include "relay/updates/detail/deferred_work.hpp"
 #include "relay/updates/detail/hash_table.hpp"
@@ -50,7 +52,8 @@ class CountingTable final : public DeferredWork {
   /// With all counts applied. Several threads may call this at once.
   const Table& settled() const {
     if constexpr (is_countable<Key, Value>) {
-      if (is_pending()) [[unlikely]] settle();
+      if (is_pending()) [[unlikely]]
+        settle();
     }
     return table_;
   }
@@ -69,17 +72,11 @@ class CountingTable final : public DeferredWork {
   std::size_t peak_log_bytes() const { return peak_log_bytes_; }
 
   /// Takes as many of the first updates as add 1 and are worth the wait, and returns how many.
-  template <typename Update>
-  std::size_t defer(const Arrivals<Update> batch) {
+  /// The batch is not empty.
+  [[gnu::noinline]] std::size_t defer(const auto& batch) {
+    if (batch[0].item.argument != 1) return 0;
     arrivals_ += batch.size();
     if (!log_ && !start_log()) return 0;
-    if (!knob_two) {
-    for (std::size_t taken = 0;;) {
-      taken = append(batch, taken);
-      if (taken == batch.size() || batch[taken].item.argument != 1) return taken;
-      if (!make_room_in(BulkCount<Key, Value>::prefix_of(batch[taken].item.local_key, BulkCount<Key, Value>::multiplier_of(table_)) % KeyLog::lanes)) return taken;
-    }
-    }
     std::size_t taken = 0;
     for (Chunk chunk; taken < batch.size(); taken += chunk.count) {
       read_ones(batch, taken, chunk);
@@ -102,20 +99,23 @@ class CountingTable final : public DeferredWork {
   }
 
  private:
-  /// A smaller table stays in the last cache, or nearly.
-  static inline const std::size_t least_table_bytes = knob_least << 20;
-  /// Twice what the lanes' part-filled blocks take.
-  static inline const std::size_t least_log_bytes = 4 << 20;
+  /// The lanes' part-filled blocks take this much. So a table of less than twice that has no log.
+  static constexpr std::size_t least_log_bytes = KeyLog::lanes * KeyLog::block_bytes;
 
-  std::size_t most_log_bytes() const { return std::min(cap_bytes_, std::max(least_log_bytes, table_.memory_bytes() / knob_share)); }
+  struct Chunk {
+    static constexpr std::size_t most_keys = 256;
+
+    std::size_t count = 0;
+    std::array<std::uint16_t, most_keys + 1> lanes;
+    std::array<std::array<std::byte, sizeof(Key)>, most_keys> keys;
+  };
+
+  std::size_t most_log_bytes() const { return std::min(cap_bytes_, table_.memory_bytes() / 2); }
 
   /// Waiting pays only if many more come. So first there must have been one for every other line of
   /// the table, since the phase began or the table was last read.
   bool start_log() {
-    if (table_.memory_bytes() < least_table_bytes || arrivals_ < table_.memory_bytes() / 128 ||
-        most_log_bytes() < least_log_bytes) {
-      return false;
-    }
+    if (most_log_bytes() < least_log_bytes || arrivals_ < table_.memory_bytes() / 128) return false;
     log_.emplace(sizeof(Key));
     is_pending_.store(true, std::memory_order_relaxed);
     return true;
@@ -128,26 +128,19 @@ class CountingTable final : public DeferredWork {
     is_pending_.store(false, std::memory_order_release);
   }
 
-  struct Chunk {
-    static constexpr std::size_t most_keys = 256;
-
-    std::size_t count = 0;
-    std::array<std::uint16_t, most_keys + 1> lanes;
-    std::array<std::array<std::byte, sizeof(Key)>, most_keys> keys;
-  };
-
   /// Fills the chunk with the updates from `first` on, up to one that adds another amount than 1.
-  template <typename Update>
-  [[gnu::noinline]] void read_ones(const Arrivals<Update> batch, std::size_t first, Chunk& chunk) const {
-    const std::uint64_t multiplier = BulkCount<Key, Value>::multiplier_of(table_);
+  [[gnu::noinline]] void read_ones(const auto& arrivals, std::size_t first, Chunk& chunk) const {
+    // A copy, which the stores below can't alias.
+    const auto batch = arrivals;
+    const auto prefix_of = BulkCount<Key, Value>::prefixes_in(table_);
     const std::size_t most = std::min(batch.size() - first, Chunk::most_keys);
-    const std::size_t mask = KeyLog::lanes - 1;
     std::size_t count = 0;
     for (; count < most; ++count) {
-      const Update update = batch[first + count].item;
-      if (update.argument != 1) [[unlikely]] break;
+      const auto update = batch[first + count].item;
+      if (update.argument != 1) [[unlikely]]
+        break;
       std::memcpy(&chunk.keys[count], &update.local_key, sizeof(Key));
-      chunk.lanes[count] = BulkCount<Key, Value>::prefix_of(update.local_key, multiplier) & mask;
+      chunk.lanes[count] = prefix_of(update.local_key) % KeyLog::lanes;
     }
     chunk.lanes[count] = 0;
     chunk.count = count;
@@ -160,28 +153,11 @@ class CountingTable final : public DeferredWork {
     for (const std::size_t count = chunk.count; index < count; ++index) {
       std::byte*& end = ends[std::exchange(lane, chunk.lanes[index + 1])];
       std::byte* const place = end;
-      if (!KeyLog::has_room(place)) [[unlikely]] break;
+      if (!KeyLog::has_room(place)) [[unlikely]]
+        break;
       end = place + sizeof(Key);
       std::memcpy(place, &chunk.keys[index], sizeof(Key));
       __builtin_prefetch(place + 64, /*for writing*/ 1, 2);
-    }
-    return index;
-  }
-
-  /// Stops at an update that adds another amount or whose lane has no room, and returns its index.
-  template <typename Update>
-  [[gnu::noinline]] std::size_t append(const Arrivals<Update> batch, std::size_t index) {
-    const std::uint64_t multiplier = BulkCount<Key, Value>::multiplier_of(table_);
-    std::byte** const ends = log_->ends();
-    const std::size_t mask = KeyLog::lanes - 1;
-    for (; index < batch.size(); ++index) {
-      const Update update = batch[index].item;
-      std::byte*& end = ends[BulkCount<Key, Value>::prefix_of(update.local_key, multiplier) & mask];
-      std::byte* const place = end;
-      if (update.argument != 1 || !KeyLog::has_room(place)) [[unlikely]] break;
-      std::memcpy(place, &update.local_key, sizeof(Key));
-      __builtin_prefetch(place + 64, /*for writing*/ 1, 2);
-      end = place + sizeof(Key);
     }
     return index;
   }
@@ -199,8 +175,7 @@ class CountingTable final : public DeferredWork {
   [[gnu::noinline]] void apply_next_lane() const {
     const std::size_t lane = log_->next_turn();
     BulkCount<Key, Value> count{table_};
-    count.fetch_meanwhile(log_->upcoming_lane());
-    while (log_->bytes_in(lane) > 0) {
+    while (log_->has_keys_in(lane)) {
       log_->pop(lane, count.add(log_->front(lane), log_->second_block(lane)));
       flag_.raise();
     }

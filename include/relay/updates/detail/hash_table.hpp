@@ -16,12 +16,12 @@
 #include <optional>
 #include <random>
 #include <span>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/huge_pages.hpp"
-#include "relay/updates/detail/knob.hpp"
 #include "relay/updates/detail/lookahead.hpp"
 #include "relay/updates/detail/segment_store.hpp"
 #include "relay/updates/key.hpp"
@@ -71,7 +71,9 @@ class HashTable {
   }
 
   /// Whether it fills a huge page. From then on no slot is ever freed.
-  bool is_large() const { return segment_slots_ == most_slots && memory_bytes() >= huge_page_bytes; }
+  bool is_large() const {
+    return segment_slots_ == most_slots && memory_bytes() >= huge_page_bytes;
+  }
 
   [[gnu::always_inline]] Whereabouts whereabouts_of(const Key& key) const {
     const Hash hash = hash_of(key);
@@ -188,6 +190,8 @@ class HashTable {
   /// Searches start only at the first slot of a bucket, so most end within one line of the cache.
   static constexpr std::size_t bucket_slots =
       std::clamp<std::size_t>(std::bit_floor(line_bytes / sizeof(Slot)), 1, 4);
+  static constexpr bool has_plain_slots =
+      std::is_trivially_copyable_v<Slot> && sizeof(Slot) <= line_bytes;
   /// With few slots in each, segments would fill too unevenly.
   static constexpr std::size_t segment_bytes =
       sizeof(Slot) <= line_bytes ? huge_page_bytes / 8 : huge_page_bytes;
@@ -213,7 +217,9 @@ class HashTable {
   static std::size_t first_slot_among(std::size_t slots, Hash hash) {
     return ((hash & 0xffffffff) * (slots - bucket_slots) >> 32) & ~(bucket_slots - 1);
   }
-  std::size_t first_slot_of(Hash hash) const { return first_slot_among(segment_slots_, hash); }
+  std::size_t first_slot_of(Hash hash) const {
+    return first_slot_among(segment_slots_, hash);
+  }
 
   std::span<Slot> slots_of(const Segment& segment) const {
     return {segment.slots, segment_slots_};
@@ -319,7 +325,9 @@ class HashTable {
 
   void split(std::size_t index) {
     const std::size_t new_bit = std::size_t{1} << segments_[index].depth;
-    const auto scratch = std::make_unique_for_overwrite<std::byte[]>(std::is_trivially_copyable_v<Slot> && sizeof(Slot) <= line_bytes && segments_[index].used > 0 ? (segments_[index].used + 1) * sizeof(Slot) + 2 * segment_slots_ / bucket_slots : 0);
+    // All memory comes first, so that nothing has changed if there is none.
+    const auto scratch =
+        std::make_unique_for_overwrite<std::byte[]>(scratch_bytes_for(segments_[index]));
     if (new_bit == directory_.size()) double_directory();
     if (segments_.size() == store_.capacity() && store_.grow()) find_segments();
     segments_.push_back(
@@ -333,10 +341,16 @@ class HashTable {
       directory_[entry] = static_cast<std::uint32_t>(segments_.size() - 1);
     }
     if (old.used == 0) return;
-    if constexpr (std::is_trivially_copyable_v<Slot> && sizeof(Slot) <= line_bytes) {
-      if (knob_split) return deal_out(old, added, new_bit, scratch);
+    if constexpr (has_plain_slots) {
+      deal_out(old, added, new_bit, scratch.get());
+    } else {
+      place_again(old);
     }
-    place_again(old);
+  }
+
+  std::size_t scratch_bytes_for(const Segment& segment) const {
+    if (!has_plain_slots || segment.used == 0) return 0;
+    return 2 * segment_slots_ / bucket_slots + (segment.used + 1) * sizeof(Slot);
   }
 
   void find_segments() {
@@ -354,10 +368,10 @@ class HashTable {
 
   /// As place_again(), without the branches that can't be predicted: which slots are free, which
   /// half an entry goes to, and how full its bucket is.
-  void deal_out(Segment& old, Segment& added, std::size_t new_bit, const auto& scratch) {
+  void deal_out(Segment& old, Segment& added, std::size_t new_bit, std::byte* scratch) {
     const std::size_t buckets = segment_slots_ / bucket_slots;
-    auto* const taken = reinterpret_cast<std::uint8_t*>(scratch.get());
-    std::byte* const entries = scratch.get() + 2 * buckets;
+    auto* const taken = reinterpret_cast<std::uint8_t*>(scratch);
+    std::byte* const entries = scratch + 2 * buckets;
     std::fill_n(taken, 2 * buckets, 0);
     std::byte* end = entries;
     for (Slot& slot : slots_of(old)) {
@@ -373,7 +387,8 @@ class HashTable {
       const Hash hash = hash_of(entry.key);
       const bool moves = ((hash >> 32) & new_bit) != 0;
       std::size_t bucket = first_slot_of(hash) / bucket_slots;
-      while (taken[2 * bucket + moves] == bucket_slots) bucket = bucket + 1 == buckets ? 0 : bucket + 1;
+      while (taken[2 * bucket + moves] == bucket_slots)
+        bucket = bucket + 1 == buckets ? 0 : bucket + 1;
       halves[moves][bucket * bucket_slots + taken[2 * bucket + moves]++] = entry;
       moved += moves;
     }

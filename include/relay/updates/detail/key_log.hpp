@@ -6,25 +6,22 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "relay/updates/detail/huge_pages.hpp"
-#include "relay/updates/detail/knob.hpp"
 
 namespace relay::detail {
 
 class KeyLog {
  public:
-  static inline const std::size_t lanes = knob_lanes;
+  static constexpr std::size_t lanes = 1024;
   static constexpr std::size_t block_bytes = 4096;
 
   explicit KeyLog(std::size_t key_bytes);
 
   bool empty() const { return used_blocks_ == 0; }
-  std::size_t used_bytes() const { return used_blocks_ * block_bytes; }
   std::size_t pool_bytes() const { return pages_.size() * huge_page_bytes; }
 
   /// By lane, where its next key goes. At a multiple of block_bytes, it needs extend() first.
@@ -33,12 +30,12 @@ class KeyLog {
     return reinterpret_cast<std::uintptr_t>(end) % block_bytes != 0;
   }
   /// False if the pool is used up, and can't grow within `most_bytes` or gets no memory.
+  /// After true, the lane must get a key.
   bool extend(std::size_t lane, std::size_t most_bytes);
 
-  /// The lane whose turn it is, and one after it. Not if empty().
+  /// The lane whose turn it is. Not if empty().
   std::size_t next_turn();
-  std::size_t upcoming_lane() const;
-  std::size_t bytes_in(std::size_t lane) const { return chains_[lane].blocks * block_bytes; }
+  bool has_keys_in(std::size_t lane) const { return chains_[lane].blocks > 0; }
 
   /// The keys of a lane's oldest block, and the block after it or null.
   std::span<const std::byte> front(std::size_t lane) const;

@@ -16,10 +16,11 @@ struct Whereabouts {
   std::uint64_t hash;
 };
 
-/// Calls use(arrival, whereabouts) for each arrival from index `first` on, until it returns false. Items have a
-/// `local_key` of the part.
+/// Calls use(arrival, whereabouts) for each arrival from index `first` on, until it returns false.
+/// Items have a `local_key` of the part.
 template <typename Part, typename T>
-[[gnu::always_inline]] inline void look_ahead(const Part& part, const Arrivals<T> batch, auto use, std::size_t first = 0) {
+[[gnu::always_inline]] inline void look_ahead(const Part& part, const Arrivals<T> batch, auto use,
+                                              std::size_t first = 0) {
   constexpr std::size_t chunk_items = 512;
   constexpr std::size_t step_items = 8;
   constexpr std::size_t lead_items = 16;

@@ -11,14 +11,16 @@
 
 namespace relay::detail {
 
-/// It doubles until it fills a huge page. From then on it grows by one at a time, and no slot moves.
+/// It doubles until it fills a huge page. From then on it grows by one at a time, and no slot
+/// moves.
 template <typename Slot>
 class SegmentStore {
  public:
   /// With room for one segment.
   explicit SegmentStore(std::size_t segment_slots)
       : segment_slots_(segment_slots),
-        segments_a_page_(std::bit_ceil((huge_page_bytes - 1) / (segment_slots * sizeof(Slot)) + 1)) {
+        segments_a_page_(
+            std::bit_ceil((huge_page_bytes - 1) / (segment_slots * sizeof(Slot)) + 1)) {
     pages_.emplace_back(segment_slots);
   }
 
