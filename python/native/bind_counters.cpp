@@ -1,6 +1,7 @@
 // The updates layer's arrays and hash maps of numbers, for relay/counters.py.
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <type_traits>
 #include <vector>
@@ -43,6 +44,15 @@ struct WrappingAdd {
   }
 };
 
+}  // namespace
+}  // namespace relay::python
+
+template <typename Part>
+inline constexpr bool relay::detail::is_addition<relay::python::WrappingAdd<Part>> = true;
+
+namespace relay::python {
+namespace {
+
 template <typename Container>
 class CountersHandle {
  public:
@@ -50,9 +60,10 @@ class CountersHandle {
 
   /// `extent` is an array's size, and nothing for a hash map.
   CountersHandle(const UpdatesHandle& updates, const ConveyorOptions& conveyor, bool is_scratch,
-                 auto... extent)
+                 std::optional<std::size_t> buffer_bytes, auto... extent)
       : session_(*updates.session), phases_(updates.phases) {
-    const UpdateOptions options{.conveyor = conveyor, .is_scratch = is_scratch};
+    UpdateOptions options{.conveyor = conveyor, .is_scratch = is_scratch};
+    if (buffer_bytes) options.buffer_bytes = *buffer_bytes;
     container_ = session_.wait_for([phases = phases_, options, extent...] {
       const auto container = std::make_shared<Container>(phases->updates, extent..., options);
       phases->containers.push_back(container);
@@ -92,6 +103,11 @@ class CountersHandle {
   /// Of a hash map.
   void reserve(std::uint64_t keys) {
     session_.call([&] { container_->reserve(keys); });
+  }
+
+  /// Of a hash map.
+  std::size_t peak_buffer_bytes() const {
+    return session_.call([&] { return container_->local().peak_buffer_bytes(); });
   }
 
   /// Of a hash map: a copy of the keys, and one of their values.
@@ -167,11 +183,14 @@ void bind_containers_of(py::module_& module, const std::string& type) {
   using MapHandle = CountersHandle<HashMap<std::uint64_t, Value, MapOperation>>;
   bind_elements<Value>(module, type);
   bind_container<ArrayHandle>(module, "Array_" + type)
-      .def(py::init<const UpdatesHandle&, const ConveyorOptions&, bool, std::uint64_t>())
+      .def(py::init<const UpdatesHandle&, const ConveyorOptions&, bool, std::optional<std::size_t>,
+                    std::uint64_t>())
       .def("local_values", &ArrayHandle::local_values);
   bind_container<MapHandle>(module, "HashMap_" + type)
-      .def(py::init<const UpdatesHandle&, const ConveyorOptions&, bool>())
+      .def(py::init<const UpdatesHandle&, const ConveyorOptions&, bool,
+                    std::optional<std::size_t>>())
       .def("reserve", &MapHandle::reserve)
+      .def("peak_buffer_bytes", &MapHandle::peak_buffer_bytes)
       .def("local_entries", &MapHandle::local_entries);
 }
 

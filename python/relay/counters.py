@@ -47,7 +47,7 @@ class Updates:
 
 
 class _Counters:
-    def __init__(self, kind, updates, dtype, is_scratch, options, *extent):
+    def __init__(self, kind, updates, dtype, is_scratch, options, *extent, buffer_bytes=None):
         self.updates = updates
         self.dtype = np.dtype(dtype)
         if self.dtype not in _NATIVE_TYPES:
@@ -55,7 +55,7 @@ class _Counters:
             raise TypeError(f"counters can't be of dtype {self.dtype}. Use one of {names}")
         native_class = getattr(_native, f"{kind}_{_NATIVE_TYPES[self.dtype]}")
         self._native = native_class(updates._native, _arguments.conveyor_options(**options),
-                                    is_scratch, *extent)
+                                    is_scratch, buffer_bytes, *extent)
 
     def add(self, keys, amounts=1):
         """Adds amounts[i], or one amount, to the counter of each keys[i]. Raises JobFailed.
@@ -100,11 +100,18 @@ class Array(_Counters):
 
 
 class HashMap(_Counters):
-    """A counter for each 64-bit key that has been added to. The options are those of Array."""
+    """A counter for each 64-bit key that has been added to.
+
+    `buffer_bytes` caps the memory in which counts wait in a phase. The other options are Array's.
+    """
 
     # is_scratch: see include/relay/updates/options.hpp and journal/67-what-a-commit-is.md.
-    def __init__(self, updates, dtype=np.int64, *, is_scratch=False, **options):
-        super().__init__("HashMap", updates, dtype, is_scratch, options)
+    def __init__(self, updates, dtype=np.int64, *, is_scratch=False, buffer_bytes=None, **options):
+        super().__init__("HashMap", updates, dtype, is_scratch, options, buffer_bytes=buffer_bytes)
+
+    def peak_buffer_bytes(self):
+        """The most memory that counts have taken in this process while they waited."""
+        return self._native.peak_buffer_bytes()
 
     def reserve(self, keys):
         """Makes room for this process's share of that many distinct keys in the whole job."""

@@ -398,6 +398,24 @@ class Counters(unittest.TestCase):
 
         self.assertEqual(sum(run_cleanly(program)), 50_000)
 
+    def test_counts_in_a_large_hash_map_wait_within_the_cap(self):
+        def program():
+            updates = relay.Updates(relay.Job.join())
+            keys = np.arange(600_000, dtype=np.uint64)
+            peaks = []
+            for label, cap in enumerate((None, 0)):
+                counts = relay.HashMap(updates, label=label, buffer_bytes=cap)
+                counts.add(np.tile(keys, 3))
+                updates.finish()
+                found, values = counts.local_entries()
+                assert np.array_equal(np.sort(found), keys) and (values == 3).all()
+                peaks.append(counts.peak_buffer_bytes())
+            return peaks
+
+        free, capped = run(program, processes=1).results[0]
+        self.assertTrue(0 < free <= 8 << 20, free)
+        self.assertEqual(capped, 0)
+
     def test_keys_and_amounts_that_are_counters_are_read_as_they_were(self):
         def program():
             updates = relay.Updates(relay.Job.join())
