@@ -180,7 +180,7 @@ class Container {
   bool defer_or_apply([[maybe_unused]] const Arrivals<Update> batch,
                       [[maybe_unused]] Operation& operation) {
     if constexpr (may_defer) {
-      if (!part_.is_large() || batch.empty() || chute_.wants_to_close()) return false;
+      if (!part_.is_large() || batch.empty() || chute_.is_closed()) return false;
       const std::size_t deferred = part_.counting_table().defer(batch);
       if (deferred > 0 && deferred < batch.size()) apply_rest(batch, deferred, operation);
       return deferred > 0;

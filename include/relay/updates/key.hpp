@@ -26,21 +26,15 @@ template <KeyType Key>
   return word;
 }
 
-/// Zero only if they are the same.
+/// Not by memcmp(), which becomes a call wherever the compiler takes the code for cold.
 template <KeyType Key>
-[[gnu::always_inline]] inline std::uint64_t difference_of(const Key& one, const Key& other) {
+[[gnu::always_inline]] inline bool is_same_key(const Key& one, const Key& other) {
   std::uint64_t difference = 0;
 #pragma GCC unroll 4
   for (std::size_t offset = 0; offset < sizeof(Key); offset += sizeof difference) {
     difference |= word_of(one, offset) ^ word_of(other, offset);
   }
-  return difference;
-}
-
-/// Not by memcmp(), which becomes a call wherever the compiler takes the code for cold.
-template <KeyType Key>
-[[gnu::always_inline]] inline bool is_same_key(const Key& one, const Key& other) {
-  return difference_of(one, other) == 0;
+  return difference == 0;
 }
 
 /// Folds a key into one word. With an odd multiplier, the upper bits depend on all of the key.

@@ -79,6 +79,26 @@ TEST(CountingTable, GrowsWhileItAppliesKeysThatAreAllNew) {
   expect_exact_growth<std::array<std::uint32_t, 3>>();
 }
 
+TEST(CountingTable, ALaneMayHaveKeysOfSeveralSegmentsThatSplit) {
+  // Only the keys of one lane come, so that its segment splits further than there are lanes.
+  HashTable<Word, Word> table;
+  table.reserve(keys);
+  const auto prefix_of = BulkCount<Word, Word>::prefixes_in(table);
+  constexpr int lane_bits = 5;
+  std::vector<Word> lane;
+  for (Word key = 0; lane.size() < 100'000; ++key) {
+    if (prefix_of(key) % (1 << lane_bits) == prefix_of(0) % (1 << lane_bits)) lane.push_back(key);
+  }
+  BulkCount<Word, Word> count{table, lane_bits};
+  for (int round = 0; round < 2; ++round) {
+    for (auto left = std::as_bytes(std::span{lane}); !left.empty();) {
+      left = left.subspan(count.add(left, nullptr));
+    }
+  }
+  EXPECT_EQ(table.size(), lane.size());
+  for (const Word key : lane) ASSERT_EQ(*table.find(key), 2) << key;
+}
+
 TEST(CountingTable, OneKeyMayFillTheWholeLog) {
   for (const Word key : {0, 7}) {
     Table table;

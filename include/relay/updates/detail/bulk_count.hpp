@@ -1,6 +1,5 @@
 // Adds 1 to many keys of a large table that fall in few segments. Those are in the cache, so what
-// costs is branches and waiting for addresses. A key takes the same path whether it is new or not,
-// in three short loops, none of which has to work out where it stores.
+// costs is instructions and branches. A key takes the same path whether it is new or not.
 #pragma once
 
 #include <algorithm>
@@ -31,7 +30,8 @@ class BulkCount {
  public:
   using Table = HashTable<Key, Value>;
 
-  explicit BulkCount(Table& table) : table_(table) {}
+  /// For keys whose prefixes are alike in the lowest `common_bits`.
+  BulkCount(Table& table, int common_bits) : table_(table), common_bits_(common_bits) {}
 
   /// Returns a function of a key, whose lowest bits choose the key's segment.
   static auto prefixes_in(const Table& table) {
@@ -43,18 +43,16 @@ class BulkCount {
   /// Counts the first of these keys and returns their size, or splits a segment and returns 0.
   /// If it throws, it has counted none. `upcoming` is null, or where a later call's keys start.
   std::size_t add(std::span<const std::byte> keys, const std::byte* upcoming) {
-    std::size_t done = 0;
-    while (done < keys.size()) {
-      const auto chunk = keys.subspan(done, std::min(keys.size() - done, chunk_keys * sizeof(Key)));
-      const std::size_t count =
-          find_buckets(chunk, upcoming == nullptr ? chunk.data() : upcoming + done);
-      if (count == 0) break;
-      narrow_down(chunk, count);
-      count_at_slots(chunk, count);
-      done += count * sizeof(Key);
+    const std::size_t first = table_.segment_of(table_.hash_of(key_at(keys, 0)));
+    Segment& segment = table_.segments_[first];
+    if (segment.used > segment.limit) {
+      table_.split(first);
+      return 0;
     }
-    if (done == 0) table_.split(table_.segment_of(table_.hash_of(key_at(keys, 0))));
-    return done;
+    keys = keys.first(std::min(keys.size(), most_keys * sizeof(Key)));
+    if (upcoming == nullptr) upcoming = keys.data();
+    return segment.depth <= common_bits_ ? add_to<true>(segment, keys, upcoming)
+                                         : add_to<false>(segment, keys, upcoming);
   }
 
  private:
@@ -62,7 +60,8 @@ class BulkCount {
   using Segment = typename Table::Segment;
 
   /// A segment may get this many entries more than its limit, and still has free slots.
-  static constexpr std::size_t chunk_keys = 128;
+  static constexpr std::size_t most_keys = 512;
+  static constexpr std::size_t lead_keys = 16;
 
   [[gnu::always_inline]] static Key key_at(std::span<const std::byte> keys, std::size_t index) {
     std::array<std::byte, sizeof(Key)> bytes;
@@ -97,74 +96,59 @@ class BulkCount {
     return places;
   }
 
-  /// Stops at a key whose segment must split first, and returns its index.
-  [[gnu::noinline]] std::size_t find_buckets(std::span<const std::byte> keys,
-                                             const std::byte* upcoming) {
+  /// Where all keys are of the first one's segment, neither loop has to ask the directory.
+  /// Otherwise it stops at a key whose segment must split.
+  template <bool IsOneSegment>
+  [[gnu::noinline]] std::size_t add_to(Segment& first, std::span<const std::byte> keys,
+                                       const std::byte* upcoming) {
+    std::array<Slot*, most_keys + lead_keys> buckets;
+    std::array<Segment*, IsOneSegment ? 0 : most_keys> segments;
     const std::uint64_t multiplier = table_.multiplier_;
-    const std::uint32_t* const directory = table_.directory_.data();
-    const std::size_t mask = table_.directory_mask_;
-    Segment* const segments = table_.segments_.data();
-    const std::size_t count = keys.size() / sizeof(Key);
-    for (std::size_t index = 0; index < count; ++index) {
-      const Key key = key_at(keys, index);
-      const auto hash = hash_key_secretly(key, multiplier);
-      Segment* segment = segments + directory[(hash >> 32) & mask];
-      if (segment->used > segment->limit) [[unlikely]]
-        return index;
-      Slot* bucket = segment->slots + Table::first_slot_among(Table::most_slots, hash);
-      if (Table::is_free(key)) [[unlikely]] {
-        count_free_key();
-        bucket = idle_bucket_.data();
-        segment = &idle_segment_;
+    Segment only = first;
+    std::size_t count = 0;
+    for (; count < keys.size() / sizeof(Key); ++count) {
+      const auto hash = hash_key_secretly(key_at(keys, count), multiplier);
+      Segment& segment = IsOneSegment ? only : table_.segments_[table_.segment_of(hash)];
+      if constexpr (!IsOneSegment) {
+        if (segment.used > segment.limit) break;
+        segments[count] = &segment;
       }
-      Table::prefetch(bucket);
-      __builtin_prefetch(upcoming + index * sizeof(Key));
-      slots_[index] = bucket;
-      segments_[index] = segment;
+      buckets[count] = segment.slots + Table::first_slot_among(Table::most_slots, hash);
+      __builtin_prefetch(upcoming + count * sizeof(Key));
     }
-    return count;
-  }
-
-  void count_free_key() {
-    auto& value = table_.value_of_free_key_;
-    add_one(value ? *value : value.emplace());
-  }
-
-  /// To the key's slot, the first free one, or else the start of the next bucket.
-  [[gnu::noinline]] void narrow_down(std::span<const std::byte> keys, std::size_t count) {
+    std::fill_n(&buckets[count], lead_keys, buckets.front());
+    for (std::size_t index = 0; index < lead_keys; ++index) Table::prefetch(buckets[index]);
     for (std::size_t index = 0; index < count; ++index) {
-      const unsigned places = places_for(key_at(keys, index), slots_[index]);
-      slots_[index] += std::countr_zero(places | 1U << Table::bucket_slots);
-      __builtin_prefetch(slots_[index], /*for writing*/ 1);
+      Table::prefetch(buckets[index + lead_keys]);
+      if constexpr (IsOneSegment) {
+        add_from(buckets[index], only, key_at(keys, index));
+      } else {
+        add_from(buckets[index], *segments[index], key_at(keys, index));
+      }
     }
+    if constexpr (IsOneSegment) first = only;
+    return count * sizeof(Key);
   }
 
-  [[gnu::noinline]] void count_at_slots(std::span<const std::byte> keys, std::size_t count) {
-    for (std::size_t index = 0; index < count; ++index) {
-      const Key key = key_at(keys, index);
-      Slot* slot = slots_[index];
-      Segment& segment = *segments_[index];
-      // Another key may have taken the slot since.
-      while (is_taken_by_another(*slot, key)) [[unlikely]] {
-          if (++slot == segment.slots + Table::most_slots) slot = segment.slots;
-        }
-      segment.used += Table::is_free(slot->key) ? 1 : 0;
-      slot->key = key;
-      add_one(slot->value);
+  [[gnu::always_inline]] void add_from(Slot* bucket, Segment& segment, const Key key) {
+    if (Table::is_free(key)) [[unlikely]] {
+      auto& value = table_.value_of_free_key_;
+      return add_one(value ? *value : value.emplace());
     }
-  }
-
-  /// By arithmetic, so that it is one branch and not two.
-  [[gnu::always_inline]] static bool is_taken_by_another(const Slot& slot, const Key& key) {
-    return std::min(difference_of(slot.key, key), difference_of(slot.key, Table::free_key())) != 0;
+    unsigned places = places_for(key, bucket);
+    while (places == 0) [[unlikely]] {
+        bucket += Table::bucket_slots;
+        if (bucket == segment.slots + Table::most_slots) bucket = segment.slots;
+        places = places_for(key, bucket);
+      }
+    Slot& slot = bucket[static_cast<unsigned>(std::countr_zero(places))];
+    segment.used += Table::is_free(slot.key) ? 1 : 0;
+    slot.key = key;
+    add_one(slot.value);
   }
 
   Table& table_;
-  std::array<Slot*, chunk_keys> slots_;
-  std::array<Segment*, chunk_keys> segments_;
-  /// The key of zero bytes has no slot, and goes through the motions here.
-  std::array<Slot, Table::bucket_slots> idle_bucket_{};
-  Segment idle_segment_{};
+  int common_bits_;
 };
 
 }  // namespace relay::detail

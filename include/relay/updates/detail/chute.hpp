@@ -45,7 +45,7 @@ class Chute {
 
   void set_deferred_work(DeferredWork* work) { deferred_work_ = work; }
   /// From then on, whatever is pulled must be applied at once.
-  bool wants_to_close() const { return wants_to_close_; }
+  bool is_closed() const { return is_closed_; }
 
   /// Between these, the program may not send, and an arrival fails the phase. Walks may nest.
   void begin_walk();

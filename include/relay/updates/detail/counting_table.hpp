@@ -7,8 +7,8 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <atomic>
+#include <bit>
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
@@ -77,15 +77,12 @@ class CountingTable final : public DeferredWork {
     if (batch[0].item.argument != 1) return 0;
     arrivals_ += batch.size();
     if (!log_ && !start_log()) return 0;
-    std::size_t taken = 0;
-    for (Chunk chunk; taken < batch.size(); taken += chunk.count) {
-      read_ones(batch, taken, chunk);
-      if (chunk.count == 0) break;
-      for (std::size_t index = 0; (index = append(chunk, index)) < chunk.count;) {
-        if (!make_room_in(chunk.lanes[index])) return taken + index;
-      }
+    const auto prefix_of = BulkCount<Key, Value>::prefixes_in(table_);
+    for (std::size_t taken = 0;;) {
+      taken = append(batch, taken);
+      if (taken == batch.size() || batch[taken].item.argument != 1) return taken;
+      if (!make_room_in(prefix_of(batch[taken].item.local_key) % KeyLog::lanes)) return taken;
     }
-    return taken;
   }
 
   void begin_phase() override { arrivals_ = 0; }
@@ -93,6 +90,8 @@ class CountingTable final : public DeferredWork {
 
   void catch_up() override {
     if constexpr (is_countable<Key, Value>) {
+      // While others still send, it pays to go on waiting.
+      if (std::exchange(arrivals_at_last_turn_, arrivals_) != arrivals_) return;
       if (!log_->empty()) apply_next_lane();
       if (log_->empty()) end_log();
     }
@@ -101,14 +100,6 @@ class CountingTable final : public DeferredWork {
  private:
   /// The lanes' part-filled blocks take this much. So a table of less than twice that has no log.
   static constexpr std::size_t least_log_bytes = KeyLog::lanes * KeyLog::block_bytes;
-
-  struct Chunk {
-    static constexpr std::size_t most_keys = 256;
-
-    std::size_t count = 0;
-    std::array<std::uint16_t, most_keys + 1> lanes;
-    std::array<std::array<std::byte, sizeof(Key)>, most_keys> keys;
-  };
 
   std::size_t most_log_bytes() const { return std::min(cap_bytes_, table_.memory_bytes() / 2); }
 
@@ -128,35 +119,20 @@ class CountingTable final : public DeferredWork {
     is_pending_.store(false, std::memory_order_release);
   }
 
-  /// Fills the chunk with the updates from `first` on, up to one that adds another amount than 1.
-  [[gnu::noinline]] void read_ones(const auto& arrivals, std::size_t first, Chunk& chunk) const {
+  /// Stops at an update that adds another amount or whose lane has no room, and returns its index.
+  [[gnu::noinline]] std::size_t append(const auto& arrivals, std::size_t index) {
     // A copy, which the stores below can't alias.
     const auto batch = arrivals;
     const auto prefix_of = BulkCount<Key, Value>::prefixes_in(table_);
-    const std::size_t most = std::min(batch.size() - first, Chunk::most_keys);
-    std::size_t count = 0;
-    for (; count < most; ++count) {
-      const auto update = batch[first + count].item;
-      if (update.argument != 1) [[unlikely]]
-        break;
-      std::memcpy(&chunk.keys[count], &update.local_key, sizeof(Key));
-      chunk.lanes[count] = prefix_of(update.local_key) % KeyLog::lanes;
-    }
-    chunk.lanes[count] = 0;
-    chunk.count = count;
-  }
-
-  /// Stops at a key whose lane has no room, and returns its index.
-  [[gnu::noinline]] std::size_t append(const Chunk& chunk, std::size_t index) {
     std::byte** const ends = log_->ends();
-    std::size_t lane = chunk.lanes[index];
-    for (const std::size_t count = chunk.count; index < count; ++index) {
-      std::byte*& end = ends[std::exchange(lane, chunk.lanes[index + 1])];
+    for (; index < batch.size(); ++index) {
+      const auto update = batch[index].item;
+      std::byte*& end = ends[prefix_of(update.local_key) % KeyLog::lanes];
       std::byte* const place = end;
-      if (!KeyLog::has_room(place)) [[unlikely]]
+      if (update.argument != 1 || !KeyLog::has_room(place)) [[unlikely]]
         break;
       end = place + sizeof(Key);
-      std::memcpy(place, &chunk.keys[index], sizeof(Key));
+      std::memcpy(place, &update.local_key, sizeof(Key));
       __builtin_prefetch(place + 64, /*for writing*/ 1, 2);
     }
     return index;
@@ -174,7 +150,7 @@ class CountingTable final : public DeferredWork {
   /// If the table gets no memory, the log keeps just the keys that were not counted.
   [[gnu::noinline]] void apply_next_lane() const {
     const std::size_t lane = log_->next_turn();
-    BulkCount<Key, Value> count{table_};
+    BulkCount<Key, Value> count{table_, std::countr_zero(KeyLog::lanes)};
     while (log_->has_keys_in(lane)) {
       log_->pop(lane, count.add(log_->front(lane), log_->second_block(lane)));
       flag_.raise();
@@ -194,6 +170,7 @@ class CountingTable final : public DeferredWork {
   mutable std::atomic<bool> is_pending_ = false;
   mutable std::mutex readers_;
   mutable std::size_t arrivals_ = 0;
+  std::size_t arrivals_at_last_turn_ = 0;
   std::size_t cap_bytes_ = 0;
   std::size_t peak_log_bytes_ = 0;
   WorkFlag flag_{nullptr};

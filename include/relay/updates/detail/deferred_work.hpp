@@ -8,7 +8,8 @@ class DeferredWork {
  public:
   virtual void begin_phase() = 0;
   virtual bool is_pending() const = 0;
-  /// Does a part of it that is short enough for one turn. Only if is_pending().
+  /// Called in each turn in which only this keeps the chute open. It takes a short step, unless
+  /// more has arrived since the last call.
   virtual void catch_up() = 0;
 
  protected:
