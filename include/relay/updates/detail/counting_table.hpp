@@ -35,18 +35,20 @@ class CountingTable final : public DeferredWork {
  public:
   using Table = HashTable<Key, Value>;
 
-  // Only the entries are copied or moved. A table that is moved from is left empty.
+  // Only the entries are copied or moved. A table that is moved from is left empty, which takes
+  // memory. NOLINTBEGIN(performance-noexcept-move-constructor)
   CountingTable() = default;
   CountingTable(const CountingTable& other) : table_(other.settled()) {}
   CountingTable(CountingTable&& other) : table_(std::exchange(other.settled(), {})) {}
   CountingTable& operator=(const CountingTable& other) {
-    settled() = other.settled();
+    if (this != &other) settled() = other.settled();
     return *this;
   }
   CountingTable& operator=(CountingTable&& other) {
     settled() = std::exchange(other.settled(), {});
     return *this;
   }
+  // NOLINTEND(performance-noexcept-move-constructor)
   ~CountingTable() = default;
 
   /// With all counts applied. Several threads may call this at once.
