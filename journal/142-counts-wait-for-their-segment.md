@@ -60,16 +60,19 @@ Baseline over new, as the ratio of medians.
 
 In series 1, a table's first 2 MiB stayed on small pages, and one of 8 MiB had no log. Both were changed after it.
 
+**The last step, 05575eb6, has not been timed on a quiet machine.** It joins the loops again, skips the directory where a lane is one segment, and logs during `finish()`. Four processes on a busy Intel machine, in turn with the baseline,
+took 0.93, 0.86 and 0.93 s for 1.37, 1.34 and 1.42 with 10 million keys and 40 million updates each. Twelve short phases on 3 million keys took 0.57, 0.54 and 0.56 s for 0.65, 0.73 and 0.63, and 5,000 keys 0.43, 0.55 and 0.41 for 0.50, 0.50 and 0.52.
+
 At 1 x 32 (series 1), of 39 ns an update, applying took 14, making and pushing 11, logging 6.5, and splits 1.5. The goal is 28 ns, and the table's own 22 would have to halve.
 At 8 x 4 (series 2), of 53 ns, the table took 17 and the direct path 3. Making and pushing took 9.5, and nearly all the rest is the path between nodes, which this work does not touch.
 A hot process takes about 19 ns for each of its updates while 31 others wait, so nothing but sharing its work can reach that floor.
 
 ## What is left, in order
 
-1. **Time it again on a faster path between nodes.** The table saves as many nanoseconds at 8 x 4 as at 1 x 32; the ratio is lower because the rest is larger.
+1. **Time it again**, also on a faster path between nodes. The table saves as many nanoseconds at 8 x 4 as at 1 x 32; the ratio is lower because the rest is larger.
 2. **Replicas for a hot process**, among its node-mates. Neither design tried here shares its work.
 3. **Hash once.** An update is hashed three times: for its owner, its lane and its bucket. With [the shortened hash](141-keys-partitions-and-owners.md) on the wire, the table's own could be one multiplication of that.
 4. **More lanes for tables over 256 MiB**, where a lane covers several segments. Then other amounts than 1, resumable phases, and `Array`.
-5. Nothing here was timed on Zen 5.
+5. Nothing here was timed on Zen 5, through Python, or with tables over 256 MiB. No test refuses a table memory while its log is applied.
 
 Traps: whatever reads or assigns an entry goes through `settled()`; `unsettled()` is only for additions and prefetches. A segment can be 512 entries over its limit. And timings on a busy machine differed by more than any two of these designs.

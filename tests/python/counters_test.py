@@ -412,7 +412,7 @@ class Counters(unittest.TestCase):
                 peaks.append(counts.peak_buffer_bytes())
             return peaks
 
-        free, capped = run(program, processes=1).results[0]
+        free, capped = run_cleanly(program, processes=1, nodes=1)[0]
         self.assertTrue(0 < free <= 8 << 20, free)
         self.assertEqual(capped, 0)
 
