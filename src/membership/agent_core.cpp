@@ -21,9 +21,10 @@ bool is_absent(const PeerStatus& status) {
 }  // namespace
 
 AgentCore::AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts,
-                     QueueGauge is_queue_full)
-    : mesh_(network, std::move(self), timeouts.timeout),
+                     QueueGauge is_queue_full, const TrafficLimits& limits)
+    : mesh_(network, std::move(self), timeouts.timeout, limits.checks_per_second),
       timeouts_(timeouts),
+      most_to_broadcast_(limits.most_to_broadcast),
       is_queue_full_(std::move(is_queue_full)) {}
 
 void AgentCore::connect_to(const std::vector<AgentAddress>& agents, Time now) {
@@ -33,9 +34,16 @@ void AgentCore::connect_to(const std::vector<AgentAddress>& agents, Time now) {
 }
 
 bool AgentCore::is_connected() const {
-  return std::ranges::all_of(mesh_.peers(), [&](AgentId peer) {
-    return mesh_.status_of(peer).is_connected || mesh_.status_of(peer).is_gone;
-  });
+  return std::ranges::all_of(mesh_.peers(), [&](AgentId peer) { return is_connected_with(peer); });
+}
+
+bool AgentCore::is_connected_with(AgentId peer) const {
+  return mesh_.status_of(peer).is_connected || mesh_.status_of(peer).is_gone;
+}
+
+void AgentCore::forget(AgentId peer) {
+  if (std::ranges::count(mesh_.peers(), peer) > 0) mesh_.forget(peer);
+  std::erase_if(early_, [&](const Mesh::Event& event) { return event.peer == peer; });
 }
 
 void AgentCore::enrol(const Member& member, bool is_applicant, const Timeouts& timeouts,
@@ -60,13 +68,18 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
   } else if (const auto* const link = std::get_if<DeadLink>(&message)) {
     if (process.rank && link->peer >= 0 && link->peer < roster_->size())
       report_dead_link(*process.rank, link->peer);
+  } else if (const auto* const call = std::get_if<UnansweredCall>(&message)) {
+    if (process.rank && call->peer >= 0 && call->peer < roster_->size())
+      membership_->note_unanswered_call(call->peer, now);
   } else if (const auto* const query = std::get_if<QueueQuery>(&message)) {
     if (process.rank) ask_about_queue(incarnation, query->rank, now);
   } else if (std::holds_alternative<QueueEmptied>(message)) {
     if (std::exchange(process.is_asked_about_queue, false)) ++process.times_emptied;
   } else if (const auto* const silent = std::get_if<SilentLink>(&message)) {
-    if (process.rank && !has_judged_links_ && silent->peer >= 0 && silent->peer < roster_->size())
+    if (process.rank && !has_judged_links_ && silent->peer >= 0 && silent->peer < roster_->size()) {
       deaf_links_.note_silence(roster_->members[silent->peer].agent, now, silent->is_full);
+      mesh_.watch(roster_->members[silent->peer].agent, now);
+    }
   } else if (const auto* const proven = std::get_if<ProvenLink>(&message)) {
     if (process.rank && !has_judged_links_ && proven->peer >= 0 && proven->peer < roster_->size())
       deaf_links_.note_proof(roster_->members[proven->peer].agent, proven->is_full);
@@ -424,7 +437,7 @@ void AgentCore::enter(Roster roster, Time now, std::optional<Succession> success
   rivals_.clear();
 
   if (electorate_->number_of(mesh_.self().id)) {
-    membership_.emplace(*roster_, *electorate_, mesh_);
+    membership_.emplace(*roster_, *electorate_, mesh_, most_to_broadcast_);
     pauses_.emplace(*roster_, *membership_, timeouts_);
     admit(ranks);
     for (const AgentId id : dead) {

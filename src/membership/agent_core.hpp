@@ -38,12 +38,16 @@ class AgentCore {
   using QueueGauge = std::function<bool(const Member&)>;
 
   AgentCore(Network& network, AgentAddress self, const Timeouts& timeouts,
-            QueueGauge is_queue_full = {});
+            QueueGauge is_queue_full = {}, const TrafficLimits& limits = {});
 
   /// The others' addresses are known before the roster is. Only a whole mesh may form a job, or an
   /// agent that was paused before it could be called would pass for unreachable.
   void connect_to(const std::vector<AgentAddress>& agents, Time now);
   bool is_connected() const;
+  /// Of an agent that connect_to() was given.
+  bool is_connected_with(AgentId peer) const;
+  /// For one that the first roster leaves out, whether or not it has been called.
+  void forget(AgentId peer);
   /// The first generation, or the latest for an agent that comes late.
   void start(Roster roster, Time now) { enter(std::move(roster), now); }
   const std::optional<Roster>& roster() const { return roster_; }
@@ -180,6 +184,7 @@ class AgentCore {
   bool has_told_ruling_ = false;
   bool has_judged_links_ = false;
 
+  int most_to_broadcast_;
   QueueGauge is_queue_full_;
   /// The processes that wait to hear of each rank's queue, and what other agents have asked.
   std::map<Rank, std::set<std::uint64_t>> queue_askers_;
