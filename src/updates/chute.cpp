@@ -238,6 +238,13 @@ void Chute::drain_backlog() {
   }
 }
 
+void Chute::deliver_and_catch_up() {
+  deliver();
+  if (!wants_to_close_ || !has_deferred_work()) return;
+  deferred_work_->catch_up();
+  conveyor().note_work();
+}
+
 void Chute::update_clearance() {
   const bool is_clear = status_ == Status::working && !updates_.has_given_up_ && backlog_.empty() &&
                         !waiting_ && !is_walked() && updates_.may_send_on(*this);

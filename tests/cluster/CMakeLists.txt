@@ -150,7 +150,7 @@ add_scenarios(light SHAPES 2:2:1 SCENARIOS
 add_drivers(light bench
   Shapes.test_no_launcher Shapes.test_one_node Shapes.test_primes Shapes.test_one_process_a_node
   Shapes.test_a_result_that_can_not_be_written_is_a_failure
-  Shapes.test_unequal_nodes Workloads RequestAndReply ClosedEarly Packing Output)
+  Shapes.test_unequal_nodes Workloads RequestAndReply ClosedEarly KmerCount Packing Output)
 add_drivers(heavy bench Shapes.test_many_processes)
 
 add_cluster_test(example.histogram light ${bin}/relay run -n 6 --emulate-nodes 3 ${bin}/histogram)
@@ -209,6 +209,14 @@ add_scenarios(light SHAPES 2:1:1 5:2:2 SCENARIOS
   LargeTables.AGatherStopsInMidBatchWhenRepliesHaveNoRoom
   LargeTables.AReservedMapDoesNotGrow
   LargeTables.AnOperationThatThrowsInMidBatchFailsThePhase)
+
+add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
+  LargeCounts.AreExactAfterEachPhase
+  LargeCounts.WaitInNoMoreMemoryThanTheCap
+  LargeCounts.AnOperationThatDoesMoreThanAddSeesEveryUpdate
+  LargeCounts.AreExactForWideKeysAndNarrowValues
+  LargeCounts.ProgressAloneShowsThemToAReferenceThatWasTakenBefore
+  LargeCounts.AreExactWhereAProcessOnlyFinishesAndWhereAHandlerSendsThem)
 
 add_scenarios(light SHAPES 1:1:1 3:1:1 5:2:2 SCENARIOS RandomPrograms.AgreeWithTheModel)
 add_scenarios(heavy SHAPES 8:4:3 SCENARIOS RandomPrograms.AgreeWithTheModel)
