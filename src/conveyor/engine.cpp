@@ -10,11 +10,11 @@ namespace relay {
 namespace {
 
 std::vector<Porter> make_porters(std::vector<HopRoutes> hops, const Engine::MakeLinks& make_links,
-                                 int crowding) {
+                                 const FlushPolicy& policy) {
   std::vector<Porter> porters;
   for (HopRoutes& routes : hops) {
     LinkSet links = make_links(static_cast<int>(porters.size()), routes.peers);
-    porters.emplace_back(std::move(routes), std::move(links), crowding);
+    porters.emplace_back(std::move(routes), std::move(links), policy);
   }
   return porters;
 }
@@ -37,14 +37,13 @@ Cause cause_of(const FaultyLink& link, Rank self) {
 }  // namespace
 
 Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
-               const TreePosition& tree, const MakeLinks& make_links, int crowding)
+               const TreePosition& tree, const MakeLinks& make_links, const FlushPolicy& policy)
     : ledger_(ledger),
       conveyor_(conveyor),
       self_(self),
-      lull_per_item_(crowding == 1 ? Duration{1ns} : crowding * 4ns),
-      most_empty_turns_(crowding == 1 ? 8 : 0),
+      policy_(policy),
       first_turns_(std::move(routes.first_turns)),
-      porters_(make_porters(std::move(routes.hops), make_links, crowding)),
+      porters_(make_porters(std::move(routes.hops), make_links, policy)),
       waves_(tree, make_links(LinkId::tree, WaveLinks::peers_of(tree))),
       endgame_(ledger, conveyor, waves_.is_root(), waves_.child_count()) {}
 
@@ -294,8 +293,8 @@ bool Engine::is_caller_streaming(Time now) {
 
   if (has_tried) {
     const auto items = static_cast<int>(std::min(pushed - pushed_by_last_flush_, most_items));
-    streaming_until_ = now + lull_per_item_ * items;
-    empty_turns_left_ = std::min(items / items_per_empty_turn, most_empty_turns_);
+    streaming_until_ = now + policy_.lull_per_item * items;
+    empty_turns_left_ = std::min(items / items_per_empty_turn, policy_.most_empty_turns);
   } else if (empty_turns_left_ > 0) {
     --empty_turns_left_;
   } else if (now >= streaming_until_) {

@@ -19,10 +19,9 @@ class Engine {
  public:
   using MakeLinks = std::function<LinkSet(int hop, std::span<const Rank> peers)>;
 
-  /// Calls `make_links` once for each hop, and for LinkId::tree. `crowding` processes share this
-  /// one's core.
+  /// Calls `make_links` once for each hop, and for LinkId::tree.
   Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes, const TreePosition& tree,
-         const MakeLinks& make_links, int crowding = 1);
+         const MakeLinks& make_links, const FlushPolicy& policy = {});
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
   /// In the middle of an epoch, this fails the job: the others would wait for ever.
@@ -98,11 +97,7 @@ class Engine {
   Ledger& ledger_;
   ConveyorId conveyor_;
   Rank self_;
-  /// The pause that a stream outlasts. On a shared core it is about a tenth of the time that the
-  /// items took, since each early block there costs a wake-up.
-  Duration lull_per_item_;
-  /// That a stream outlasts. None on a shared core, where an empty turn gives the core away.
-  int most_empty_turns_;
+  FlushPolicy policy_;
   std::vector<detail::Turn> first_turns_;
   std::vector<Porter> porters_;
   WaveLinks waves_;

@@ -65,7 +65,7 @@ void Station::connect(const ConveyorOptions& options) {
     const TreePosition tree = tree_position(generation.shape, generation.self);
     Wiring wiring{*process_, generation, conveyor, plan, routes, tree, adapter_, meanwhile};
     engine_.emplace(generation.ledger, conveyor, generation.self, std::move(routes), tree,
-                    std::bind_front(&Wiring::make_links, &wiring), process_->waiter().crowding());
+                    std::bind_front(&Wiring::make_links, &wiring), wiring.flush_policy());
     probe_->attach(*engine_);
     has_sockets_ = wiring.has_sockets();
     own_statistics_.memory_bound_bytes += wiring.unplanned_bytes();

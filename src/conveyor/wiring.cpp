@@ -50,6 +50,7 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       generation_(generation),
       plan_(plan),
       adapter_(adapter),
+      policy_(FlushPolicy::for_processes_per_core(process.waiter().crowding())),
       parent_(tree.parent),
       is_hop_cold_(find_cold_hops(process, generation, plan, routes)) {
   check_built(plan.fabric());
@@ -80,7 +81,7 @@ void Wiring::make_pool(int hop, std::span<const Rank> peers) {
     mapping.move_to_huge_pages();
     mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
   }
-  const bool is_read_in_batches = hop != LinkId::tree && !has_own_core();
+  const bool is_read_in_batches = hop != LinkId::tree && policy_.moves_in_batches;
   pools_[hop] = std::make_shared<SharedPool>(
       memory_of({hop, generation_.self}), writers, buffers,
       is_read_in_batches ? SharedPool::Blocks::shared : SharedPool::Blocks::dealt_out);
@@ -135,10 +136,6 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
   return set;
 }
 
-bool Wiring::has_own_core() const {
-  return process_.waiter().crowding() == 1;
-}
-
 Gateway::Settings Wiring::gateway_settings(int hop, std::span<const Rank> remote_peers) const {
   const auto links = static_cast<int>(remote_peers.size());
   if (hop == LinkId::tree) {
@@ -150,11 +147,11 @@ Gateway::Settings Wiring::gateway_settings(int hop, std::span<const Rank> remote
   const Shape& shape = generation_.shape;
   const os::Socket& socket = parts_->at({hop, remote_peers.front()}).connection->socket();
   return {
-      .sizes = has_own_core() ? sizes.in_short_bursts() : sizes,
+      .sizes = policy_.moves_in_batches ? sizes : sizes.in_short_bursts(),
       .path = {.gateways = static_cast<int>(shape.ranks_on(shape.node_of(generation_.self)).size()),
                .packet_bytes = socket.largest_packet_bytes()},
       .may_pack = plan_.may_pack(),
-      .patience = Patience{process_.waiter().crowding()}.longest()};
+      .patience = policy_.longest_wait};
 }
 
 std::size_t Wiring::smallest_packet_bytes(int hop, std::span<const Rank> remote_peers) const {
@@ -172,7 +169,7 @@ std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
   const BufferSizes& buffers = buffers_of(id.hop);
   const bool carries_items = id.hop != LinkId::tree;
   const SharedLink::Settings settings{.block_bytes = buffers.block_bytes,
-                                      .sends_in_batches = carries_items && !has_own_core(),
+                                      .sends_in_batches = carries_items && policy_.moves_in_batches,
                                       .outlasts_the_cache = carries_items && is_hop_cold_[id.hop]};
   const SharedLink::End self{generation_.self, pools_[id.hop]};
   if (id.peer == generation_.self)
@@ -229,7 +226,7 @@ std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,
   // Credit must not wait behind a long queue of this end's items. A short one has to be refilled
   // often, which on a shared core would cost a wake-up each time.
   constexpr std::size_t most_unsent_bytes = 16 << 10;
-  if (has_own_core()) socket.limit_unsent(most_unsent_bytes);
+  if (!policy_.moves_in_batches) socket.limit_unsent(most_unsent_bytes);
   // While this process is paused its kernel must take all that was granted, or it might drop
   // packets that it had invited. The sender's retries would then grow to minutes apart.
   constexpr std::size_t overhead_of_small_packets = 4;

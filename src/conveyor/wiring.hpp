@@ -24,6 +24,7 @@ class Wiring {
 
   /// Once for each hop, and for the tree. If the generation has failed, the links carry nothing.
   LinkSet make_links(int hop, std::span<const Rank> peers);
+  const FlushPolicy& flush_policy() const { return policy_; }
   bool has_sockets() const { return has_sockets_; }
   /// Beyond the plan's bound, if packets are so small that not even a block for each link fits it.
   std::size_t unplanned_bytes() const { return unplanned_bytes_; }
@@ -35,7 +36,6 @@ class Wiring {
   void make_pool(int hop, std::span<const Rank> peers);
   int pools_alike(int hop) const;
   SharedPool::Memory memory_of(LinkId owner) const;
-  bool has_own_core() const;
   bool is_remote(Rank peer) const;
   Gateway::Settings gateway_settings(int hop, std::span<const Rank> remote_peers) const;
   std::size_t smallest_packet_bytes(int hop, std::span<const Rank> remote_peers) const;
@@ -49,6 +49,7 @@ class Wiring {
   Generation& generation_;
   const Plan& plan_;
   std::unique_ptr<Adapter>& adapter_;
+  FlushPolicy policy_;
   std::optional<Rank> parent_;
   std::vector<bool> is_hop_cold_;
   /// By the hop and the process whose pool comes first in it.

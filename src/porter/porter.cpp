@@ -24,13 +24,12 @@ void read_ahead(std::span<const std::byte> records) {
 
 }  // namespace
 
-Porter::Porter(HopRoutes routes, LinkSet links, int crowding)
+Porter::Porter(HopRoutes routes, LinkSet links, const FlushPolicy& policy)
     : routes_(std::move(routes)),
       gateway_(std::move(links.gateway)),
       pool_(std::move(links.pool)),
       links_(std::move(links.links)),
-      crowding_(crowding),
-      patience_(crowding),
+      policy_(policy),
       may_narrow_(links.may_narrow),
       windows_(links_.size()),
       outgoing_(links_.size()),
@@ -96,7 +95,7 @@ void Porter::write_pair(detail::Turn turn, detail::WordPair item) {
 
 bool Porter::has_had_its_turn() const {
   constexpr std::size_t fewest_links = 8;
-  return crowding_ == 1 &&
+  return !policy_.moves_in_batches &&
          sent_in_turn_bytes_ >= std::max(links_.size(), fewest_links) * turn_sending_bytes;
 }
 
@@ -109,7 +108,7 @@ Time Porter::flush(bool is_more_coming) {
       if (filled_bytes(link) > 0 || outgoing_[link].has_promised_more) {
         send_window(link, SendReason::last);
         if (outgoing_[link].held_since != never) {
-          tails_due_ = std::min(tails_due_, now_ + patience_.for_one_of(links_.size()));
+          tails_due_ = std::min(tails_due_, now_ + policy_.wait_for_one_of(links_.size()));
         }
       }
     }
@@ -144,17 +143,17 @@ Time Porter::wake_writers() {
   pool_->wake_writers();
   if (now_ >= passed_over_due_) pool_->wake_passed_over();
   passed_over_due_ =
-      pool_->has_passed_over() ? std::min(passed_over_due_, now_ + patience_.longest()) : never;
+      pool_->has_passed_over() ? std::min(passed_over_due_, now_ + policy_.longest_wait) : never;
   return passed_over_due_;
 }
 
 Time Porter::send_overdue_windows() {
   if (is_flushed_) return never;
-  const Duration longest_wait = patience_.for_one_of(open_windows_);
+  const Duration longest_wait = policy_.wait_for_one_of(open_windows_);
   Time next_due = never;
   for (std::size_t link = 0; link < links_.size(); ++link) {
     Outgoing& outgoing = outgoing_[link];
-    Time due = outgoing.held_since == never ? never : outgoing.held_since + patience_.for_a_batch();
+    Time due = outgoing.held_since == never ? never : outgoing.held_since + policy_.batch_wait;
     if (filled_bytes(link) > 0) {
       outgoing.waiting_since = std::min(outgoing.waiting_since, now_);
       due = std::min(due, outgoing.waiting_since + longest_wait);
@@ -293,7 +292,7 @@ std::optional<FaultyLink> Porter::find_fault() {
 
 /// On a shared core each turn starts with cold caches, so items are left to pile up for a long one.
 bool Porter::is_time_to_read() {
-  if (is_reading_ || crowding_ == 1) return true;
+  if (is_reading_ || !policy_.moves_in_batches) return true;
   // The links of a pool all give the same answer.
   const std::size_t to_ask = pool_ && !gateway_ ? 1 : links_.size();
   is_reading_ = std::ranges::any_of(std::span{links_}.first(to_ask), &Link::is_pressing);
@@ -307,13 +306,13 @@ std::span<const std::byte> Porter::peek(std::size_t link) {
   const bool had_more = more_until != Time{};
   // Only a shared core gains from hearing of a stream before its first items.
   const bool has_more =
-      !records.empty() || ((had_more || crowding_ > 1) && links_[link]->has_more());
+      !records.empty() || ((had_more || policy_.moves_in_batches) && links_[link]->has_more());
   if (!has_more && !had_more) return records;
   links_with_more_ += static_cast<int>(has_more) - static_cast<int>(had_more);
   if (!has_more) {
     more_until = {};
   } else if (!had_more || !records.empty()) {
-    more_until = now_ + patience_.for_a_batch() + patience_.longest();
+    more_until = now_ + policy_.batch_wait + policy_.longest_wait;
   }
   return records;
 }

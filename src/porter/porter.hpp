@@ -11,8 +11,8 @@
 
 #include "gateway/gateway.hpp"
 #include "link/link.hpp"
+#include "porter/flush_policy.hpp"
 #include "porter/narrowing.hpp"
-#include "porter/patience.hpp"
 #include "porter/stage.hpp"
 #include "relay/base/window.hpp"
 #include "route/routes.hpp"
@@ -33,8 +33,8 @@ struct LinkLoad {
 
 class Porter {
  public:
-  /// links[i] leads to routes.peers[i]. `crowding` processes share this one's core.
-  Porter(HopRoutes routes, LinkSet links, int crowding);
+  /// links[i] leads to routes.peers[i].
+  Porter(HopRoutes routes, LinkSet links, const FlushPolicy& policy);
 
   void begin(std::uint64_t epoch, std::size_t item_bytes);
   /// Call at the start of each turn.
@@ -140,8 +140,7 @@ class Porter {
   std::unique_ptr<Gateway> gateway_;
   std::shared_ptr<SharedPool> pool_;
   std::vector<std::unique_ptr<Link>> links_;
-  int crowding_;
-  Patience patience_;
+  FlushPolicy policy_;
   Time now_{};
   Cargo cargo_{.record_bytes = 1};
   bool may_narrow_;

@@ -11,7 +11,7 @@ Lane::Lane(const Post& post)
       epoch_{.conveyor = post.ledger.add_conveyor()},
       engine_(post.ledger, epoch_.conveyor, post.rank, post.cohort.plan->routes_of(post.rank),
               tree_position(post.cohort.shape, post.rank), std::bind_front(&Lane::make_links, this),
-              post.stage.scenario.crowding) {
+              FlushPolicy::for_processes_per_core(post.stage.scenario.crowding)) {
   engine_.attach(push_, pull_);
   post.ledger.await(epoch_.conveyor, 1);
 }
@@ -106,7 +106,8 @@ Gateway::Settings Lane::draw_gateway(int hop, int links) const {
   return {.sizes = sizes,
           .may_pack = !random.one_in(4),
           .always_sorts = scenario.always_sorts,
-          .patience = random.pick<Duration>({1ms, Patience{scenario.crowding}.longest()})};
+          .patience = random.pick<Duration>(
+              {1ms, FlushPolicy::for_processes_per_core(scenario.crowding).longest_wait})};
 }
 
 std::unique_ptr<Link> Lane::make_shared_link(LinkId id) {

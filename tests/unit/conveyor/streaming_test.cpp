@@ -29,7 +29,7 @@ class Streaming : public testing::Test {
     };
     const Routes routes = Plan{shape, sizeof(Item), {.hops = 1}}.routes_of(0);
     engine_.emplace(ledger_, ledger_.add_conveyor(), 0, routes, tree_position(shape, 0), make_links,
-                    crowding);
+                    FlushPolicy::for_processes_per_core(crowding));
     engine_->attach(push_, pull_);
     engine_->begin(sizeof(Item), ending);
   }

@@ -87,7 +87,7 @@ class Route {
       } else {
         routes.turns.assign(2, {{0, 0}, {0, 1}, {1, 2}, {1, 3}});
       }
-      porters_.emplace_back(routes, hop == 1 ? network_links() : shared_links(), /*crowding=*/1);
+      porters_.emplace_back(routes, hop == 1 ? network_links() : shared_links(), FlushPolicy{});
     }
   }
 

@@ -22,7 +22,7 @@ Porter make_funnel() {
   }
   Porter porter{{.peers = {0, 1, 2}, .turns = {{{.link = 0}}, {{.link = 0}}, {{.link = 1}}}},
                 std::move(set),
-                /*crowding=*/1};
+                FlushPolicy{}};
   porter.set_time(start);
   porter.begin(1, sizeof(int));
   return porter;
@@ -38,7 +38,7 @@ Porter make_porter(int crowding = 1, std::size_t ring_bytes = 64) {
   }
   Porter porter{{.peers = {0, 1}, .turns = {{{.link = 1}}, {{.link = 0}}}, .senders = {{0}, {1}}},
                 std::move(set),
-                crowding};
+                FlushPolicy::for_processes_per_core(crowding)};
   porter.set_time(start);
   porter.begin(1, sizeof(int));
   return porter;
@@ -107,7 +107,7 @@ TEST(Porter, AnEndlessStreamOnAnotherLinkDoesNotHoldAWindowForEver) {
   Porter porter = make_porter();
   ASSERT_TRUE(push(porter, 0, 7));
   Link& busy = *porter.links()[1];
-  for (Time now = start; now <= start + Patience{}.longest(); now += 100us) {
+  for (Time now = start; now <= start + FlushPolicy{}.longest_wait; now += 100us) {
     porter.set_time(now);
     fill(porter, 1);
     porter.flush(/*is_more_coming=*/true);
@@ -190,7 +190,7 @@ TEST(Porter, OnASharedCoreItemsPileUpUntilThePoolIsNearlyFullOrIsFlushed) {
 
 TEST(Porter, OnASharedCoreAnItemWaitsForABatchOnlySoLongHoweverLargeThePool) {
   constexpr int crowding = 2;
-  const Duration limit = Patience{crowding}.for_a_batch();
+  const Duration limit = FlushPolicy::for_processes_per_core(crowding).batch_wait;
   Porter porter = make_porter(crowding, /*ring_bytes=*/1 << 20);
   detail::PullState state;
   ASSERT_FALSE(pull(porter, state));
@@ -212,7 +212,7 @@ struct TwoStreams : testing::Test {
     LinkSet set;
     set.links.push_back(test::make_loop(
         {rank, pool}, {.block_bytes = sizes.block_bytes, .sends_in_batches = true}));
-    Porter porter{{.peers = {rank}}, std::move(set), /*crowding=*/2};
+    Porter porter{{.peers = {rank}}, std::move(set), FlushPolicy::for_processes_per_core(2)};
     porter.set_time(start);
     porter.begin(1, sizeof(int));
     for (int item = 0; item < 5; ++item) EXPECT_TRUE(push(porter, 0, item));
@@ -232,7 +232,7 @@ TEST_F(TwoStreams, OnlyTheLastToEndWakesTheReader) {
 }
 
 TEST_F(TwoStreams, OneThatNeverEndsHoldsTheOtherBackOnlySoLong) {
-  ASSERT_LE(due, start + Patience{2}.longest());
+  ASSERT_LE(due, start + FlushPolicy::for_processes_per_core(2).longest_wait);
   first.set_time(due);
   EXPECT_EQ(first.flush(/*is_more_coming=*/false), never);
   EXPECT_TRUE(pool->take_pressing());
@@ -260,7 +260,7 @@ struct TwoWaiters : testing::Test {
     for (const Rank rank : {0, 1, 2, 3}) {
       set.links.push_back(test::make_loop({rank, pool}, {.block_bytes = sizes.block_bytes}));
     }
-    porter.emplace(HopRoutes{.peers = {0, 1, 2, 3}}, std::move(set), /*crowding=*/1);
+    porter.emplace(HopRoutes{.peers = {0, 1, 2, 3}}, std::move(set), FlushPolicy{});
     porter->set_time(start);
     porter->begin(1, sizeof(int));
     for (const std::size_t link : {2, 3, 0, 1}) fill(*porter, link);
@@ -277,8 +277,8 @@ struct TwoWaiters : testing::Test {
 TEST_F(TwoWaiters, OneIsWokenAtOnceAndTheOtherSoonEvenIfTheFirstNeverWrites) {
   const Time due = porter->serve();
   EXPECT_EQ(waiters(), 1);
-  EXPECT_LE(due, start + Patience{}.longest());
-  porter->set_time(start + Patience{}.longest());
+  EXPECT_LE(due, start + FlushPolicy{}.longest_wait);
+  porter->set_time(start + FlushPolicy{}.longest_wait);
   EXPECT_EQ(porter->serve(), never);
   EXPECT_EQ(waiters(), 0);
 }
@@ -291,10 +291,10 @@ TEST(Porter, AnItemInAFullBlockDoesNotWaitForEverForABurst) {
   LinkSet set{std::make_unique<Gateway>(Gateway::Settings{.sizes = sizes})};
   set.links.push_back(set.gateway->add_link(
       std::make_unique<TcpStream>(test::connect_to(listener.own_address()), poller), {}));
-  Porter porter{{.peers = {1}}, std::move(set), /*crowding=*/1};
+  Porter porter{{.peers = {1}}, std::move(set), FlushPolicy{}};
   porter.begin(1, sizeof(int));
 
-  for (Time now = start; now <= start + Patience{}.for_a_batch(); now += 100us) {
+  for (Time now = start; now <= start + FlushPolicy{}.batch_wait; now += 100us) {
     porter.set_time(now);
     for (int item = 0; item < 5; ++item) ASSERT_TRUE(push(porter, 0, 7));
     porter.flush(/*is_more_coming=*/true);
