@@ -99,7 +99,10 @@ Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
 
 /// Now, while the block is still in the cache.
 Block& NetworkLink::close_tail() {
-  Block& block = *std::exchange(tail_, nullptr);
+  return encode(*std::exchange(tail_, nullptr));
+}
+
+Block& NetworkLink::encode(Block& block) {
   const Cargo cargo = cargo_.in(block.form);
   const auto runs = has_one_byte_tags(cargo) && gateway_.should_sort()
                         ? RunWriter::sort(block.payload, cargo.item_bytes)

@@ -57,6 +57,8 @@ class NetworkLink final : public Link {
   /// Without the spare ones.
   std::size_t records_left_in_tail() const;
   Block& close_tail();
+  /// Turns its records into what travels, and takes the checksum of that.
+  Block& encode(Block& block);
   bool is_writing() const { return !unwritten_.empty(); }
   void continue_writing();
   /// Brings unacknowledged_ up to date.

@@ -350,11 +350,19 @@ void Porter::send_window(std::size_t link, SendReason reason) {
   const std::size_t items = filled_items(link);
   chooser_.note_window(outgoing_[link].form, items, outgoing_[link].escapes);
   if (Stage* const stage = outgoing_[link].stage) stage->close(windows_[link].next);
-  if (outgoing_[link].window_start != nullptr) --open_windows_;
   const Holding holding = links_[link]->send(bytes, reason);
+  count_sent(link, bytes, items);
+  close_window(link, reason, holding);
+}
+
+void Porter::count_sent(std::size_t link, std::size_t bytes, std::size_t items) {
   sent_in_turn_bytes_ += bytes;
   sent_items_ += items;
   loads_[link].sent_bytes += bytes;
+}
+
+void Porter::close_window(std::size_t link, SendReason reason, Holding holding) {
+  if (outgoing_[link].window_start != nullptr) --open_windows_;
   windows_[link] = {};
   const Time held_since = holding == Holding::nothing ? never
                           : holding == Holding::begun ? now_

@@ -120,6 +120,8 @@ class Porter {
   /// Moves on to the next window within the same room, if the link has a stage.
   bool refill_window(std::size_t link);
   void send_window(std::size_t link, SendReason reason);
+  void count_sent(std::size_t link, std::size_t bytes, std::size_t items);
+  void close_window(std::size_t link, SendReason reason, Holding holding);
   Time send_overdue_windows();
   void press_held_tails();
   /// Returns when to call again.
