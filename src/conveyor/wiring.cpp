@@ -1,6 +1,8 @@
 #include "conveyor/wiring.hpp"
 
+#include "gateway/loopback_link.hpp"
 #include "link/footprint.hpp"
+#include "link/lane_link.hpp"
 #include "link/shared_link.hpp"
 #include "link/tcp_stream.hpp"
 #include "os/cores.hpp"
@@ -52,7 +54,8 @@ Wiring::Wiring(Process& process, Generation& generation, ConveyorId conveyor, co
       adapter_(adapter),
       policy_(FlushPolicy::for_processes_per_core(process.waiter().crowding())),
       parent_(tree.parent),
-      is_hop_cold_(find_cold_hops(process, generation, plan, routes)) {
+      is_hop_cold_(find_cold_hops(process, generation, plan, routes)),
+      lanes_(routes.hops.front().by_lanes.lanes) {
   check_built(plan.fabric());
   std::vector<LinkOrder> orders;
   const auto order = [&](int hop, std::span<const Rank> peers) {
@@ -73,18 +76,30 @@ void Wiring::make_pool(int hop, std::span<const Rank> peers) {
   std::vector<Rank> writers{peers.begin(), peers.end()};
   std::erase_if(writers, std::bind_front(&Wiring::is_remote, this));
   if (writers.empty()) return;
+  if (plan_.has_lanes() && hop == 0) return make_lane_pool(peers);
+  if (plan_.has_lanes() && hop == 1) return;
   const BufferSizes& buffers = buffers_of(hop);
   if (hop == first_alike(hop)) {
-    const std::size_t bytes = SharedPool::bytes_for(writers.size(), buffers) * pools_alike(hop);
-    descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
-    os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
-    mapping.move_to_huge_pages();
-    mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
+    make_own_memory(hop, SharedPool::bytes_for(writers.size(), buffers) * pools_alike(hop));
   }
   const bool is_read_in_batches = hop != LinkId::tree && policy_.moves_in_batches;
   pools_[hop] = std::make_shared<SharedPool>(
       memory_of({hop, generation_.self}), writers, buffers,
       is_read_in_batches ? SharedPool::Blocks::shared : SharedPool::Blocks::dealt_out);
+}
+
+void Wiring::make_lane_pool(std::span<const Rank> peers) {
+  const LanePool::Sizes sizes = plan_.lane_share_of(generation_.self).pool;
+  make_own_memory(
+      0, LanePool::bytes_for(sizes) + SharedPool::bytes_for(peers.size(), plan_.buffers()));
+  lane_pool_ = std::make_shared<LanePool>(memory_of({0, generation_.self}), sizes);
+}
+
+void Wiring::make_own_memory(int hop, std::size_t bytes) {
+  descriptors_[hop] = std::make_shared<os::Descriptor>(os::make_shared_memory(bytes));
+  os::Mapping mapping = os::Mapping::shared(*descriptors_[hop]);
+  mapping.move_to_huge_pages();
+  mappings_[{hop, generation_.self}] = std::make_shared<os::Mapping>(std::move(mapping));
 }
 
 int Wiring::pools_alike(int hop) const {
@@ -93,6 +108,10 @@ int Wiring::pools_alike(int hop) const {
 
 SharedPool::Memory Wiring::memory_of(LinkId owner) const {
   const auto& mapping = mappings_.at({first_alike(owner.hop), owner.peer});
+  if (plan_.has_lanes() && owner.hop == 0) return {mapping};
+  if (plan_.has_lanes() && owner.hop != LinkId::tree) {
+    return {mapping, mapping->bytes().subspan(LanePool::bytes_for(LanePool{{mapping}}.sizes()))};
+  }
   const std::size_t bytes = mapping->bytes().size() / pools_alike(owner.hop);
   return {mapping,
           mapping->bytes().subspan(owner.hop == first_alike(owner.hop) ? 0 : bytes, bytes)};
@@ -103,9 +122,11 @@ bool Wiring::is_remote(Rank peer) const {
 }
 
 LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
+  if (plan_.has_lanes() && hop == 0) return make_lanes(peers);
   // With one hop on one node, widening the items costs more than was saved on their way.
   const bool does_narrowing_pay = plan_.hops() > 1 || plan_.network_crossings() > 0;
   LinkSet set{.pool = pools_[hop], .may_narrow = plan_.may_pack() && does_narrowing_pay};
+  if (hop == 1) set.intake = intake_;
   std::vector<Rank> remote_peers;
   std::ranges::copy_if(peers, std::back_inserter(remote_peers),
                        std::bind_front(&Wiring::is_remote, this));
@@ -121,7 +142,7 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
       unplanned_bytes_ += std::max(settings.sizes.footprint(), planned_bytes) - planned_bytes;
       packet_bytes_ = std::min(packet_bytes_, settings.sizes.packet_bytes);
     }
-    set.gateway = std::make_unique<Gateway>(settings);
+    set.gateway = std::make_unique<Gateway>(settings, set.intake);
     credit_bytes = settings.sizes.link_credit() * settings.sizes.block_bytes;
   }
   for (const Rank peer : peers) {
@@ -129,10 +150,47 @@ LinkSet Wiring::make_links(int hop, std::span<const Rank> peers) {
       set.links.push_back(std::make_unique<UnmadeLink>());
     } else if (is_remote(peer)) {
       set.links.push_back(make_network_link({hop, peer}, *set.gateway, credit_bytes));
+    } else if (set.intake) {
+      set.links.push_back(std::make_unique<LoopbackLink>(set.intake));
     } else {
       set.links.push_back(make_shared_link({hop, peer}));
     }
   }
+  return set;
+}
+
+LinkSet Wiring::make_lanes(std::span<const Rank> peers) {
+  LinkSet set{.may_narrow = plan_.may_pack()};
+  if (!parts_) {
+    set.links.resize(lanes_.size());
+    std::ranges::generate(set.links, [] { return std::make_unique<UnmadeLink>(); });
+    return set;
+  }
+  const auto writer = static_cast<int>(std::ranges::find(peers, generation_.self) - peers.begin());
+  std::vector<std::shared_ptr<LaneOutlet>> outlets;
+  std::vector<std::function<void()>> wakers;
+  for (const Rank peer : peers) {
+    wakers.emplace_back([doorbell = meet_neighbour({0, peer})] {
+      if (doorbell) doorbell->ring();
+    });
+    outlets.push_back(std::make_shared<LaneOutlet>(
+        LaneOutlet{.pool = std::make_shared<LanePool>(memory_of({0, peer})),
+                   .writer = writer,
+                   .wake_gateway = wakers.back(),
+                   .sends_in_batches = policy_.moves_in_batches,
+                   .outlasts_the_cache = is_hop_cold_[0]}));
+  }
+  for (const auto [gateway, exit] : lanes_) {
+    set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit));
+  }
+  intake_ =
+      std::make_shared<LaneIntake>(lane_pool_, std::move(wakers),
+                                   LaneIntake::Settings{.wakes_in_turn = policy_.moves_in_batches,
+                                                        .patience = policy_.longest_wait,
+                                                        .promise_lasts = policy_.promise_lasts()});
+  // Until a gateway says otherwise. One that serves only its own node has none.
+  intake_->set_burst(std::max(lane_pool_->sizes().shared_blocks() / 2, 1));
+  set.intake = intake_;
   return set;
 }
 
@@ -175,13 +233,18 @@ std::unique_ptr<Link> Wiring::make_shared_link(LinkId id) {
   if (id.peer == generation_.self)
     return std::make_unique<SharedLink>(self, self, nullptr, settings);
 
+  auto doorbell = meet_neighbour(id);
+  const SharedLink::End peer{id.peer, std::make_shared<SharedPool>(memory_of(id), buffers)};
+  return std::make_unique<SharedLink>(self, peer, std::move(doorbell), settings);
+}
+
+std::shared_ptr<const Doorbell> Wiring::meet_neighbour(LinkId id) {
+  if (id.peer == generation_.self) return nullptr;
   LinkParts parts = std::move(parts_->at(id));
   if (id.hop == first_alike(id.hop)) {
     mappings_[id] = std::make_shared<os::Mapping>(os::Mapping::shared(parts.pool));
   }
-  const SharedLink::End peer{id.peer, std::make_shared<SharedPool>(memory_of(id), buffers)};
-  return std::make_unique<SharedLink>(
-      self, peer, process_.doorbell_of(generation_.roster.members[id.peer], parts), settings);
+  return process_.doorbell_of(generation_.roster.members[id.peer], parts);
 }
 
 std::unique_ptr<Link> Wiring::make_network_link(LinkId id, Gateway& gateway,

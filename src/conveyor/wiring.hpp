@@ -34,6 +34,12 @@ class Wiring {
  private:
   /// This process's own, if any peer is on this node.
   void make_pool(int hop, std::span<const Rank> peers);
+  /// With lanes: the pools of the first hop and of the last, in one piece of memory.
+  void make_lane_pool(std::span<const Rank> peers);
+  void make_own_memory(int hop, std::size_t bytes);
+  /// Maps a neighbour's memory if this is the first link to need it.
+  std::shared_ptr<const Doorbell> meet_neighbour(LinkId id);
+  LinkSet make_lanes(std::span<const Rank> peers);
   int pools_alike(int hop) const;
   SharedPool::Memory memory_of(LinkId owner) const;
   bool is_remote(Rank peer) const;
@@ -57,6 +63,9 @@ class Wiring {
   // This process's own, by hop.
   std::map<int, std::shared_ptr<const os::Descriptor>> descriptors_;
   std::map<int, std::shared_ptr<SharedPool>> pools_;
+  std::vector<LaneRoutes::Lane> lanes_;
+  std::shared_ptr<LanePool> lane_pool_;
+  std::shared_ptr<LaneIntake> intake_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   bool has_sockets_ = false;
   std::size_t unplanned_bytes_ = 0;

@@ -15,14 +15,20 @@ constexpr Duration longest_look_interval = 100ms;
 
 }  // namespace
 
-Gateway::Gateway(const Settings& settings)
+Gateway::Gateway(const Settings& settings, std::shared_ptr<LaneIntake> intake)
     : settings_(settings),
-      pool_(sizes().pool, sizes().block_bytes),
+      intake_(std::move(intake)),
       empty_links_(sizes().links),
       sends_(sizes(), settings.patience),
       inbox_(sizes().total_credit(), sizes().block_bytes),
       grants_(sizes(), settings.patience),
-      window_(sizes(), settings.path) {}
+      window_(sizes(), settings.path) {
+  if (intake_) {
+    intake_->set_burst(sizes().burst);
+  } else {
+    pool_.emplace(sizes().pool, sizes().block_bytes);
+  }
+}
 
 std::unique_ptr<Link> Gateway::add_link(std::unique_ptr<Stream> stream,
                                         const FrameSequences& sequences) {
@@ -70,14 +76,15 @@ Block* Gateway::take_block_for(const NetworkLink& link) {
   const int most = sizes().links == 1 ? sizes().pool : sizes().pool - sizes().pool / 4;
   if (link.blocks_taken() == 0) {
     --empty_links_;
-  } else if (pool_.free_count() == empty_links_ || link.blocks_taken() >= most) {
+  } else if (pool_->free_count() == empty_links_ || link.blocks_taken() >= most) {
     return nullptr;
   }
-  return &pool_.take();
+  return &pool_->take();
 }
 
 void Gateway::give_back(const NetworkLink& link, Block& block) {
-  pool_.give_back(block);
+  if (intake_) return intake_->give_back(block);
+  pool_->give_back(block);
   if (link.blocks_taken() == 0) ++empty_links_;
 }
 
@@ -89,7 +96,8 @@ bool Gateway::note_burst() {
 
 Time Gateway::release_chains() {
   Time next = never;
-  int soon_free = pool_.free_count() - empty_links_;
+  int soon_free = intake_ ? intake_->free_blocks() : pool_->free_count() - empty_links_;
+  const int low_water = intake_ ? intake_->low_water() : sizes().pool / low_water_divisor;
   NetworkLink* longest = nullptr;
   for (NetworkLink* const link : links_) {
     // Small bursts gain nothing from long chains, and keep the wire busy only if many links ask.
@@ -104,7 +112,7 @@ Time Gateway::release_chains() {
     }
     if (link->blocks_held_back() > (longest ? longest->blocks_held_back() : 0)) longest = link;
   }
-  if (longest != nullptr && soon_free <= sizes().pool / low_water_divisor) {
+  if (longest != nullptr && soon_free <= low_water) {
     longest->stop_holding_back();
     next = std::min(next, now_ + settings_.patience);
   }

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "gateway/congestion_window.hpp"
@@ -37,7 +38,8 @@ class Gateway {
     std::size_t first_link = 0;
   };
 
-  explicit Gateway(const Settings& settings);
+  /// With lanes, the blocks that it sends come from their intake.
+  explicit Gateway(const Settings& settings, std::shared_ptr<LaneIntake> intake = nullptr);
   Gateway(const Gateway&) = delete;
   Gateway& operator=(const Gateway&) = delete;
 
@@ -58,6 +60,7 @@ class Gateway {
 
   const GatewaySizes& sizes() const { return settings_.sizes; }
   bool may_pack() const { return settings_.may_pack; }
+  bool has_lanes() const { return intake_ != nullptr; }
   bool should_sort() const;
   Time now() const { return now_; }
   void note_activity() { ++activity_; }
@@ -85,7 +88,9 @@ class Gateway {
   Time now_{};
   std::uint64_t activity_ = 0;
 
-  BlockPool pool_;
+  /// It has one of these two.
+  std::shared_ptr<LaneIntake> intake_;
+  std::optional<BlockPool> pool_;
   /// Links that have no block. One is kept for each, so that no link waits for another's peer.
   int empty_links_;
   Quota sends_;
@@ -108,6 +113,8 @@ struct LinkSet {
   std::unique_ptr<Gateway> gateway;
   /// What the others write into.
   std::shared_ptr<SharedPool> pool;
+  /// On both hops that it joins.
+  std::shared_ptr<LaneIntake> intake;
   std::vector<std::unique_ptr<Link>> links;
   /// About what this end sends. It reads narrow blocks either way.
   bool may_narrow = false;

@@ -26,9 +26,26 @@ constexpr Split with_many_links{36, 25, 4 << 20};
 constexpr Split with_few_links{75, 75, 48 << 10};
 constexpr int few_links = 12;
 constexpr std::size_t ample_link_bytes = 600 << 10;
+constexpr std::size_t ample_credit_bytes = ample_link_bytes * with_few_links.credit_percent / 100;
 
 constexpr std::size_t short_burst_bytes = 96 << 10;
 constexpr std::size_t short_write_bytes = 48 << 10;
+
+/// Spends so many bytes on credit, beyond the block that each link has already.
+void buy_credit(GatewaySizes& sizes, std::size_t bytes, int standing_percent) {
+  const GatewaySizes one_block{
+      .block_bytes = sizes.block_bytes, .floating = 1, .packet_bytes = sizes.packet_bytes};
+  const auto credit = static_cast<int>(bytes / one_block.footprint());
+  sizes.standing += credit * standing_percent / 100 / sizes.links;
+  sizes.floating = credit - (sizes.standing - 1) * sizes.links;
+}
+
+/// One grant should cover a burst and the standing credit for afterwards.
+int longest_burst(const GatewaySizes& sizes, std::size_t most_bytes) {
+  const int one_grant = std::max(sizes.link_credit() - sizes.standing, sizes.standing);
+  const auto most = static_cast<int>(most_bytes / sizes.block_bytes);
+  return std::max(std::min({one_grant, sizes.pool / 2, most}), 1);
+}
 
 }  // namespace
 
@@ -37,21 +54,28 @@ GatewaySizes GatewaySizes::within(std::size_t bytes, int links, std::size_t bloc
   GatewaySizes sizes{
       .links = links, .block_bytes = block_bytes, .pool = links, .packet_bytes = packet_bytes};
   const auto spare_bytes = [&] { return bytes - std::min(bytes, sizes.footprint()); };
-  const GatewaySizes one_block{
-      .block_bytes = block_bytes, .pool = 1, .floating = 1, .packet_bytes = packet_bytes};
   const Split split =
       links <= few_links && bytes / links >= ample_link_bytes ? with_few_links : with_many_links;
+  buy_credit(sizes, spare_bytes() * split.credit_percent / 100, split.standing_percent);
+  sizes.pool += static_cast<int>(spare_bytes() / BlockPool::footprint(block_bytes));
+  sizes.burst = longest_burst(sizes, split.longest_burst_bytes);
+  return sizes;
+}
 
-  const std::size_t credit_cost = one_block.inbox_bytes() + one_block.kernel_bytes();
-  const auto credit = static_cast<int>(spare_bytes() * split.credit_percent / 100 / credit_cost);
-  sizes.standing += credit * split.standing_percent / 100 / links;
-  sizes.floating = credit - (sizes.standing - 1) * links;
-  sizes.pool += static_cast<int>(spare_bytes() / one_block.pool_bytes());
-
-  // One grant should cover a burst and the standing credit for afterwards.
-  const int one_grant = std::max(sizes.link_credit() - sizes.standing, sizes.standing);
-  const auto longest_burst = static_cast<int>(split.longest_burst_bytes / block_bytes);
-  sizes.burst = std::max(std::min({one_grant, sizes.pool / 2, longest_burst}), 1);
+/// The blocks of lanes have left the cache anyway, so short bursts would gain nothing.
+GatewaySizes GatewaySizes::for_lanes(std::size_t bytes, int links, int pool,
+                                     std::size_t block_bytes, std::size_t packet_bytes) {
+  GatewaySizes sizes{.links = links,
+                     .block_bytes = block_bytes,
+                     .pool = pool,
+                     .packet_bytes = packet_bytes,
+                     .has_lanes = true};
+  const bool has_few_links = links <= few_links && bytes / links >= ample_credit_bytes;
+  buy_credit(sizes, bytes - std::min(bytes, sizes.footprint()),
+             (has_few_links ? with_few_links : with_many_links).standing_percent);
+  // Two bursts on standing credit, so that one is under way while the other's credit returns.
+  sizes.burst = longest_burst(sizes, has_few_links ? sizes.standing / 2 * block_bytes
+                                                   : with_many_links.longest_burst_bytes);
   return sizes;
 }
 
@@ -66,7 +90,7 @@ GatewaySizes GatewaySizes::in_short_bursts() const {
 }
 
 std::size_t GatewaySizes::pool_bytes() const {
-  return pool * BlockPool::footprint(block_bytes);
+  return has_lanes ? 0 : pool * BlockPool::footprint(block_bytes);
 }
 
 std::size_t GatewaySizes::inbox_bytes() const {

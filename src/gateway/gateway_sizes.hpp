@@ -28,10 +28,15 @@ struct GatewaySizes {
   int write = std::numeric_limits<int>::max();
   /// What a full packet carries, on the link that has the smallest.
   std::size_t packet_bytes = usual_packet_bytes;
+  /// The pool is a LanePool's shared blocks, and is counted there.
+  bool has_lanes = false;
 
   /// The largest that fit, or the smallest if none do.
   static GatewaySizes within(std::size_t bytes, int links, std::size_t block_bytes,
                              std::size_t packet_bytes = usual_packet_bytes);
+  /// The same, with such a pool.
+  static GatewaySizes for_lanes(std::size_t bytes, int links, int pool, std::size_t block_bytes,
+                                std::size_t packet_bytes);
   /// For a process with a core of its own, which needs no waking. Short bursts cost it little, and
   /// several are then under way at a time, which keeps a slow network busy.
   GatewaySizes in_short_bursts() const;

@@ -33,13 +33,17 @@ bool has_one_byte_tags(const Cargo& cargo) {
   return cargo.item_bytes > 0 && cargo.record_bytes == cargo.item_bytes + 1;
 }
 
-std::size_t constant_bytes(const Form& form) {
-  return form.is_narrow ? sizeof form.constant : 0;
+/// Another process filled it, long ago. Asking for all its lines at once lets their misses overlap.
+[[gnu::always_inline]] inline void fetch(std::span<const std::byte> bytes) {
+  constexpr std::size_t line_bytes = 64;
+  for (std::size_t at = 0; at < bytes.size(); at += line_bytes) {
+    __builtin_prefetch(&bytes[at], /*for reading*/ 0, /*into the second level*/ 2);
+  }
 }
 
 /// Moves a narrow block's constant from its payload to its form. False if nothing else is there.
 bool take_constant(Block& block) {
-  const std::size_t bytes = constant_bytes(block.form);
+  const std::size_t bytes = block.form.constant_bytes();
   if (block.payload.size() <= bytes) return false;
   std::memcpy(&block.form.constant, block.payload.last(bytes).data(), bytes);
   block.payload = block.payload.first(block.payload.size() - bytes);
@@ -75,7 +79,7 @@ std::span<std::byte> NetworkLink::reserve() {
 
 std::size_t NetworkLink::records_left_in_tail() const {
   const Form& form = tail_->form;
-  const std::size_t taken_bytes = tail_->payload.size() + constant_bytes(form);
+  const std::size_t taken_bytes = tail_->payload.size() + form.constant_bytes();
   const std::size_t records =
       (gateway_.sizes().block_bytes - taken_bytes) / cargo_.in(form).record_bytes;
   return records - std::min(records, form.spare_records());
@@ -97,9 +101,35 @@ Holding NetworkLink::send(std::size_t bytes, SendReason reason) {
   return Holding::nothing;
 }
 
-/// Now, while the block is still in the cache.
+Holding NetworkLink::adopt(Block& block, bool is_full) {
+  if (!is_full && append_to_tail(block)) {
+    gateway_.give_back(*this, block);
+    return Holding::nothing;
+  }
+  if (tail_ != nullptr) chain_.push(close_tail());
+  if (std::exchange(is_tail_due_, false)) stop_holding_back();
+  if (is_full) {
+    chain_.push(block);
+    return send(0, SendReason::full);
+  }
+  tail_ = &block;
+  if (blocks_held_back() >= gateway_.sizes().burst) stop_holding_back();
+  return Holding::nothing;
+}
+
+bool NetworkLink::append_to_tail(const Block& block) {
+  if (tail_ == nullptr || tail_->form != block.form) return false;
+  const std::size_t bytes = tail_->payload.size() + block.payload.size();
+  if (bytes + block.form.constant_bytes() > gateway_.sizes().block_bytes) return false;
+  std::ranges::copy(block.payload, tail_->payload.data() + tail_->payload.size());
+  tail_->payload = {tail_->payload.data(), bytes};
+  return true;
+}
+
+/// A block is encoded while it is in the cache: now if it was filled here, and else as it leaves.
 Block& NetworkLink::close_tail() {
-  return encode(*std::exchange(tail_, nullptr));
+  Block& block = *std::exchange(tail_, nullptr);
+  return gateway_.has_lanes() ? block : encode(block);
 }
 
 Block& NetworkLink::encode(Block& block) {
@@ -113,16 +143,24 @@ Block& NetworkLink::encode(Block& block) {
   const std::span buffer{block.payload.data() - packing_headroom_bytes,
                          packing_headroom_bytes + block.payload.size()};
   const std::size_t row_bytes = runs ? cargo.item_bytes : cargo.record_bytes;
-  const auto packed_bytes = gateway_.may_pack() ? pack(buffer, row_bytes) : std::nullopt;
+  const auto packed_bytes = should_try_packing() ? pack(buffer, row_bytes) : std::nullopt;
   block.is_packed = packed_bytes.has_value();
+  unpacked_blocks_ = block.is_packed ? 0 : unpacked_blocks_ + 1;
   if (packed_bytes) block.payload = buffer.first(*packed_bytes);
 
   if (runs) block.payload = runs->put_table_before(block.payload);
   std::memcpy(block.payload.data() + block.payload.size(), &block.form.constant,
-              constant_bytes(block.form));
-  block.payload = {block.payload.data(), block.payload.size() + constant_bytes(block.form)};
+              block.form.constant_bytes());
+  block.payload = {block.payload.data(), block.payload.size() + block.form.constant_bytes()};
   block.checksum = sequences_.sending.checksum_of_block(block.payload);
   return block;
+}
+
+/// The blocks of lanes are small, and trying each would cost random items a nanosecond.
+bool NetworkLink::should_try_packing() const {
+  constexpr std::uint64_t blocks_per_try = 16;
+  return gateway_.may_pack() && (!gateway_.has_lanes() || unpacked_blocks_ < blocks_per_try ||
+                                 unpacked_blocks_ % blocks_per_try == 0);
 }
 
 bool NetworkLink::drain() {
@@ -175,6 +213,11 @@ void NetworkLink::append_frame(int blocks, bool is_last) {
   parts_to_write_.push_back(bytes_of(lone_header_));
   for (int index = 0; index < blocks; ++index) {
     Block& block = next_due_block();
+    if (gateway_.has_lanes()) {
+      if (index == 0) fetch(block.payload);
+      if (index + 1 < blocks && !chain_.empty()) fetch(chain_.front().payload);
+      encode(block);
+    }
     leaving_.push(block);
     header.narrow |= (block.form.is_narrow ? 1 : 0) << index;
     header.packed |= (block.is_packed ? 1 : 0) << index;

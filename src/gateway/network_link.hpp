@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "gateway/block_pool.hpp"
+#include "gateway/lane_intake.hpp"
 #include "gateway/quota.hpp"
 #include "link/stream.hpp"
 
@@ -19,13 +20,14 @@ namespace relay {
 
 class Gateway;
 
-class NetworkLink final : public Link {
+class NetworkLink final : public LaneExit {
  public:
   NetworkLink(Gateway& gateway, std::unique_ptr<Stream> stream, const FrameSequences& sequences);
 
   void begin(const Cargo& cargo) override { cargo_ = cargo; }
   std::span<std::byte> reserve() override;
   Holding send(std::size_t bytes, SendReason reason) override;
+  Holding adopt(Block& block, bool is_full) override;
   bool drain() override;
   bool is_pressing() override;
   std::span<const std::byte> peek() override;
@@ -57,8 +59,11 @@ class NetworkLink final : public Link {
   /// Without the spare ones.
   std::size_t records_left_in_tail() const;
   Block& close_tail();
+  /// Copies its records to the tail, if they suit it and there is room.
+  bool append_to_tail(const Block& block);
   /// Turns its records into what travels, and takes the checksum of that.
   Block& encode(Block& block);
+  bool should_try_packing() const;
   bool is_writing() const { return !unwritten_.empty(); }
   void continue_writing();
   /// Brings unacknowledged_ up to date.
@@ -99,6 +104,8 @@ class NetworkLink final : public Link {
   std::vector<std::span<std::byte>> parts_to_write_;
   std::span<std::span<std::byte>> unwritten_;
   FrameHeader lone_header_;
+  /// In a row.
+  std::uint64_t unpacked_blocks_ = 0;
 
   int credit_ = 0;
   Claim unacknowledged_;

@@ -36,6 +36,8 @@ struct Form {
   /// How many records a block has room for beyond those that it offers, so that an escape is
   /// never split.
   std::size_t spare_records() const { return is_narrow ? escape_extra_records : 0; }
+  /// What the constant takes of a block that crosses the network.
+  std::size_t constant_bytes() const { return is_narrow ? sizeof constant : 0; }
 };
 
 /// What a link carries during one epoch.
@@ -114,6 +116,8 @@ class Link {
   void prefer(const Form& form) { preferred_form_ = form; }
   /// Of the room last reserved.
   const Form& room_form() const { return room_form_; }
+  /// How many of the items in that room are escapes. Say so before sending it.
+  void note_escapes(std::size_t escapes) { escapes_ = escapes; }
   /// Sends the front of the room last reserved, or all of it and spare records, and gives up the
   /// rest. With no bytes, it needs no room, and only the reason counts.
   virtual Holding send(std::size_t bytes, SendReason reason) = 0;
@@ -146,6 +150,7 @@ class Link {
  protected:
   Form preferred_form_;
   Form room_form_;
+  std::size_t escapes_ = 0;
   Form peeked_form_;
   LinkFault fault_ = LinkFault::none;
   LinkTraffic traffic_;

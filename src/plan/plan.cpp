@@ -35,10 +35,16 @@ ConveyorOptions with_environment(ConveyorOptions options) {
   return options;
 }
 
+bool are_lanes_allowed() {
+  return os::switch_from_environment("RELAY_LANES").value_or(false);
+}
+
 Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options,
-           Occasion occasion)
+           Occasion occasion, bool may_have_lanes)
     : tree_bytes_(tree_bytes_by_rank(shape)),
       choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options, occasion)),
+      lane_buffers_(may_have_lanes ? choose_lanes(choice_, tree_bytes_, max_item_bytes, options)
+                                   : std::nullopt),
       may_pack_(options.packing.value_or(true)),
       fabric_(options.fabric.value_or(Fabric::tcp)),
       label_(options.label),
@@ -52,7 +58,8 @@ std::uint64_t Plan::fingerprint() const {
                                    sizes.frame_bytes,
                                    sizes.socket_bytes,
                                    static_cast<std::uint64_t>(fabric_),
-                                   label_};
+                                   label_,
+                                   static_cast<std::uint64_t>(has_lanes())};
   const Groups& groups = grid().groups();
   for (Rank rank = 0; rank < groups.job_size(); ++rank) {
     const Seat seat = groups.seat_of(rank);
@@ -64,7 +71,11 @@ std::uint64_t Plan::fingerprint() const {
 }
 
 Routes Plan::routes_of(Rank rank) const {
-  return make_routes(grid(), rank);
+  return has_lanes() ? make_routes_by_lanes(grid(), rank) : make_routes(grid(), rank);
+}
+
+LaneShare Plan::lane_share_of(Rank rank) const {
+  return relay::lane_share_of(choice_, buffers(), demand_of(rank), rank);
 }
 
 int Plan::neighbours_of(Rank rank) const {
@@ -76,15 +87,21 @@ std::size_t Plan::memory_bytes_of(Rank rank) const {
 }
 
 MemoryUse Plan::memory_use_of(Rank rank) const {
-  return memory_use(demand_of(rank), buffers(), bound_bytes());
+  return memory_use(demand_of(rank), choice_.buffers, bound_bytes());
 }
 
 GatewaySizes Plan::gateway_of(Rank rank, int links, std::size_t packet_bytes) const {
+  if (has_lanes()) {
+    const LaneShare share = lane_share_of(rank);
+    return GatewaySizes::for_lanes(share.credit_bytes, links, share.pool.shared_blocks(),
+                                   buffers().frame_bytes, packet_bytes);
+  }
   return GatewaySizes::within(gateway_bytes_of(rank, links), links, buffers().frame_bytes,
                               packet_bytes);
 }
 
 std::size_t Plan::gateway_bytes_of(Rank rank, int links) const {
+  if (has_lanes()) return lane_share_of(rank).credit_bytes;
   return links * (memory_use_of(rank).tcp_link_bytes / demand_of(rank).tcp_links);
 }
 

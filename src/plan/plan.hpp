@@ -4,11 +4,13 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "gateway/gateway_sizes.hpp"
 #include "plan/choice.hpp"
 #include "plan/demand.hpp"
+#include "plan/lanes.hpp"
 #include "relay/base/options.hpp"
 #include "route/grid.hpp"
 #include "route/routes.hpp"
@@ -19,15 +21,25 @@ namespace relay {
 /// Fills what the code left empty from the environment.
 ConveyorOptions with_environment(ConveyorOptions options);
 
+/// RELAY_LANES, which is off by default. Lanes spare a gateway one sort and an item three passes
+/// through memory, but they have not yet been timed on a quiet machine. Turn them on to time them,
+/// on three hops, and make that the default for the shapes where they win. See
+/// journal/120-lanes.md.
+bool are_lanes_allowed();
+
 class Plan {
  public:
   /// Throws MisuseError if nothing fits the bound, saying how much would do.
   Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options,
-       Occasion occasion = Occasion::launch);
+       Occasion occasion = Occasion::launch, bool may_have_lanes = are_lanes_allowed());
 
   int hops() const { return choice_.grid->hops(); }
   /// None is zero. A block and a frame hold at least one record of the largest item.
-  const BufferSizes& buffers() const { return choice_.buffers; }
+  const BufferSizes& buffers() const { return lane_buffers_ ? *lane_buffers_ : choice_.buffers; }
+  /// Whether the first hop goes by lanes.
+  bool has_lanes() const { return lane_buffers_.has_value(); }
+  /// Only if so.
+  LaneShare lane_share_of(Rank rank) const;
   bool may_pack() const { return may_pack_; }
   Fabric fabric() const { return fabric_; }
   Occasion occasion() const { return occasion_; }
@@ -56,12 +68,13 @@ class Plan {
   int network_crossings() const { return choice_.network_crossings; }
   int max_neighbours() const { return choice_.peak.neighbours(); }
   std::size_t max_memory_bytes() const {
-    return choice_.peak.memory_bytes(buffers(), bound_bytes());
+    return choice_.peak.memory_bytes(choice_.buffers, bound_bytes());
   }
 
  private:
   std::vector<std::size_t> tree_bytes_;
   Choice choice_;
+  std::optional<BufferSizes> lane_buffers_;
   bool may_pack_;
   Fabric fabric_;
   std::uint64_t label_;

@@ -50,6 +50,11 @@ inline constexpr std::size_t min_ring_bytes = 4 * kib;
 /// After a regroup, frames and rings may be smaller by this factor if nothing else fits.
 inline constexpr std::size_t tightest_squeeze = 4;
 
+// Every process has a block open for each lane, and those should be a small part of the bound.
+inline constexpr std::size_t bound_per_open_byte = 8;
+inline constexpr std::size_t min_lane_block_bytes = page_bytes;
+inline constexpr std::size_t min_items_in_a_lane_block = 16;
+
 // The caps on rings and sockets are for the default bound, and grow in proportion to a larger one,
 // up to the last.
 inline constexpr std::size_t max_block_bytes = 32 * kib;

@@ -34,6 +34,9 @@ struct FlushPolicy {
     return std::min(wait_per_window * static_cast<Duration::rep>(windows), longest_wait);
   }
 
+  /// A peer that has promised more may be paused, so that counts only for so long.
+  Duration promise_lasts() const { return batch_wait + longest_wait; }
+
   /// Full blocks wait for others, a reader sleeps until it is pressed, a sender's turn lasts until
   /// it is refused, and bursts are as long as memory allows.
   bool moves_in_batches = false;

@@ -22,18 +22,24 @@ void read_ahead(std::span<const std::byte> records) {
   }
 }
 
+std::uintptr_t address_of(const std::byte* byte) {
+  return reinterpret_cast<std::uintptr_t>(byte);
+}
+
 }  // namespace
 
 Porter::Porter(HopRoutes routes, LinkSet links, const FlushPolicy& policy)
     : routes_(std::move(routes)),
       gateway_(std::move(links.gateway)),
       pool_(std::move(links.pool)),
+      intake_(std::move(links.intake)),
       links_(std::move(links.links)),
       policy_(policy),
       may_narrow_(links.may_narrow),
       windows_(links_.size()),
+      origins_(links_.size()),
       outgoing_(links_.size()),
-      loads_(links_.size()),
+      loads_(routes_.peers.size()),
       forwarding_order_(links_.size()),
       moved_links_(links_.size()),
       more_until_(links_.size()),
@@ -50,9 +56,17 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   is_reading_ = true;
   cargo_ = {epoch, item_bytes, item_bytes + routes_.tag_bytes};
   open_windows_ = 0;
+  open_escapes_ = 0;
+  windows_due_ = {};
   tails_due_ = never;
   sent_in_turn_bytes_ = 0;
+  if (has_lanes()) {
+    if (intake_) intake_->begin(cargo_);
+    // There may be hundreds, and an epoch without pushes has no need to touch them.
+    if (!std::exchange(are_links_in_use_, false)) return;
+  }
   std::ranges::fill(windows_, detail::WriteWindow{});
+  std::ranges::fill(origins_, 0);
   // A promise that is still open must be taken back in this epoch.
   for (Outgoing& outgoing : outgoing_) outgoing = {.has_promised_more = outgoing.has_promised_more};
   for (const auto& link : links_) link->begin(cargo_);
@@ -66,9 +80,13 @@ void Porter::set_time(Time now) {
 bool Porter::renew_window(std::size_t link) {
   if (refill_window(link)) return true;
   if (outgoing_[link].window_start != nullptr) send_window(link, SendReason::full);
+  if (has_lanes()) {
+    are_links_in_use_ = true;
+    links_[link]->begin(cargo_);
+  }
   links_[link]->prefer(chooser_.form());
   const std::span<std::byte> room = links_[link]->reserve();
-  loads_[link].is_full = room.empty();
+  load_of(link).is_full = room.empty();
   if (room.empty()) return false;
 
   const Form& form = links_[link]->room_form();
@@ -82,6 +100,7 @@ bool Porter::renew_window(std::size_t link) {
   }
   ++open_windows_;
   is_flushed_ = false;
+  windows_due_ = {};
   return true;
 }
 
@@ -91,12 +110,13 @@ void Porter::write_pair(detail::Turn turn, detail::WordPair item) {
   if (detail::try_write(window, &item, sizeof item, turn.tag, cargo_.record_bytes)) return;
   write_escape(window, item, turn.tag, cargo_.record_bytes - detail::word_bytes);
   ++outgoing_[turn.link].escapes;
+  ++open_escapes_;
 }
 
 bool Porter::has_had_its_turn() const {
   constexpr std::size_t fewest_links = 8;
   return !policy_.moves_in_batches &&
-         sent_in_turn_bytes_ >= std::max(links_.size(), fewest_links) * turn_sending_bytes;
+         sent_in_turn_bytes_ >= std::max(routes_.peers.size(), fewest_links) * turn_sending_bytes;
 }
 
 Time Porter::flush(bool is_more_coming) {
@@ -105,7 +125,7 @@ Time Porter::flush(bool is_more_coming) {
     next_flush = send_overdue_windows();
   } else if (!std::exchange(is_flushed_, true)) {
     for (std::size_t link = 0; link < links_.size(); ++link) {
-      if (filled_bytes(link) > 0 || outgoing_[link].has_promised_more) {
+      if (has_unsent(link) || outgoing_[link].has_promised_more) {
         send_window(link, SendReason::last);
         if (outgoing_[link].held_since != never) {
           tails_due_ = std::min(tails_due_, now_ + policy_.wait_for_one_of(links_.size()));
@@ -136,7 +156,11 @@ void Porter::press_held_tails() {
 
 Time Porter::serve() {
   const Time next_waking = pool_ ? wake_writers() : never;
-  return std::min(next_waking, gateway_ ? gateway_->serve() : never);
+  const Time next_serving = gateway_ ? gateway_->serve() : never;
+  // The blocks of lanes come back from the hop after them.
+  const bool returns_blocks = intake_ && !has_lanes();
+  return std::min(
+      {next_waking, next_serving, returns_blocks ? intake_->wake_writers(now_) : never});
 }
 
 Time Porter::wake_writers() {
@@ -149,12 +173,16 @@ Time Porter::wake_writers() {
 
 Time Porter::send_overdue_windows() {
   if (is_flushed_) return never;
+  if (now_ < windows_due_) return windows_due_;
   const Duration longest_wait = policy_.wait_for_one_of(open_windows_);
   Time next_due = never;
+  const std::size_t open_windows = open_windows_;
+  std::size_t waiting_windows = 0;
   for (std::size_t link = 0; link < links_.size(); ++link) {
     Outgoing& outgoing = outgoing_[link];
     Time due = outgoing.held_since == never ? never : outgoing.held_since + policy_.batch_wait;
-    if (filled_bytes(link) > 0) {
+    if (has_unsent(link)) {
+      ++waiting_windows;
       outgoing.waiting_since = std::min(outgoing.waiting_since, now_);
       due = std::min(due, outgoing.waiting_since + longest_wait);
     }
@@ -164,22 +192,24 @@ Time Porter::send_overdue_windows() {
       next_due = std::min(next_due, due);
     }
   }
+  // An open window that is still empty could be written at any time, unnoticed.
+  if (waiting_windows == open_windows && open_windows_ == open_windows) windows_due_ = next_due;
   return next_due;
 }
 
 std::uint64_t Porter::taken() const {
   if (open_windows_ == 0) return sent_items_;
-  // Wide windows share one division, since this runs several times a turn.
-  std::uint64_t items = sent_items_;
+  // The windows of each form share one division, since this runs several times a turn.
   std::size_t wide_bytes = 0;
+  std::size_t narrow_bytes = 0;
   for (std::size_t link = 0; link < links_.size(); ++link) {
-    if (outgoing_[link].form.is_narrow) {
-      items += filled_items(link);
-    } else {
-      wide_bytes += filled_bytes(link);
-    }
+    const bool is_narrow = windows_[link].narrow_end > windows_[link].end;
+    (is_narrow ? narrow_bytes : wide_bytes) += filled_bytes(link);
   }
-  return items + wide_bytes / cargo_.record_bytes;
+  const std::size_t narrow_records =
+      narrow_bytes == 0 ? 0 : narrow_bytes / (cargo_.record_bytes - detail::word_bytes);
+  return sent_items_ + wide_bytes / cargo_.record_bytes + narrow_records -
+         open_escapes_ * Form::escape_extra_records;
 }
 
 std::uint64_t Porter::activity() const {
@@ -188,6 +218,7 @@ std::uint64_t Porter::activity() const {
 }
 
 void Porter::forward_to(Porter& next) {
+  if (has_lanes()) return forward_blocks(next);
   if (!has_left_some_ && !is_time_to_read()) return;
   is_reading_ = false;
   has_left_some_ = false;
@@ -204,6 +235,7 @@ void Porter::forward_to(Porter& next) {
 }
 
 void Porter::forward_now(Porter& next, Rank self) {
+  if (has_lanes()) return forward_blocks(next);
   const auto own = std::ranges::find(routes_.peers, self);
   if (own == routes_.peers.end()) return;
   const auto link = static_cast<std::size_t>(own - routes_.peers.begin());
@@ -264,16 +296,20 @@ std::size_t Porter::pulled_from(const detail::PullState& pull) const {
 }
 
 Time Porter::expects_more_until() const {
+  if (has_lanes()) return intake_ ? intake_->expects_more_until() : Time{};
   return links_with_more_ == 0 ? Time{} : std::ranges::max(more_until_);
 }
 
 bool Porter::has_arrivals() {
+  if (has_lanes()) return intake_ && intake_->has_arrivals();
   has_peeked_ = true;
   return !widened_.empty() ||
          std::ranges::any_of(links_, [](const auto& link) { return !link->peek().empty(); });
 }
 
 bool Porter::holds_items() {
+  // What a lane has sent is with its gateway.
+  if (has_lanes()) return taken() != sent_items_ || has_arrivals();
   for (std::size_t link = 0; link < links_.size(); ++link) {
     if (filled_bytes(link) > 0 || !links_[link]->drain()) return true;
   }
@@ -281,6 +317,12 @@ bool Porter::holds_items() {
 }
 
 std::optional<FaultyLink> Porter::find_fault() {
+  // A neighbour that has let go shows on the last hop, which has the same peers.
+  if (has_lanes()) {
+    const auto writer = intake_ ? intake_->mismatched_writer() : std::nullopt;
+    if (!writer) return std::nullopt;
+    return FaultyLink{routes_.peers[*writer], LinkFault::mismatched};
+  }
   // A link within the node finds a fault only when it is read.
   if (!gateway_ && !std::exchange(has_peeked_, false)) return std::nullopt;
   for (std::size_t link = 0; link < links_.size(); ++link) {
@@ -312,16 +354,13 @@ std::span<const std::byte> Porter::peek(std::size_t link) {
   if (!has_more) {
     more_until = {};
   } else if (!had_more || !records.empty()) {
-    more_until = now_ + policy_.batch_wait + policy_.longest_wait;
+    more_until = now_ + policy_.promise_lasts();
   }
   return records;
 }
 
 std::size_t Porter::filled_bytes(std::size_t link) const {
-  if (const Stage* const stage = outgoing_[link].stage) {
-    return stage->filled_bytes(windows_[link].next);
-  }
-  return static_cast<std::size_t>(windows_[link].next - outgoing_[link].window_start);
+  return address_of(windows_[link].next) - origins_[link];
 }
 
 std::size_t Porter::filled_items(std::size_t link) const {
@@ -336,6 +375,9 @@ void Porter::move_window(std::size_t link, std::span<std::byte> room) {
   window.next = window.end = window.narrow_end = room.data();
   (form.is_narrow ? window.narrow_end : window.end) += room.size();
   window.constant = form.constant;
+  const Stage* const stage = outgoing_[link].stage;
+  origins_[link] =
+      address_of(room.data()) - (stage != nullptr ? stage->filled_bytes(room.data()) : 0);
 }
 
 bool Porter::refill_window(std::size_t link) {
@@ -350,6 +392,7 @@ void Porter::send_window(std::size_t link, SendReason reason) {
   const std::size_t items = filled_items(link);
   chooser_.note_window(outgoing_[link].form, items, outgoing_[link].escapes);
   if (Stage* const stage = outgoing_[link].stage) stage->close(windows_[link].next);
+  links_[link]->note_escapes(outgoing_[link].escapes);
   const Holding holding = links_[link]->send(bytes, reason);
   count_sent(link, bytes, items);
   close_window(link, reason, holding);
@@ -358,12 +401,15 @@ void Porter::send_window(std::size_t link, SendReason reason) {
 void Porter::count_sent(std::size_t link, std::size_t bytes, std::size_t items) {
   sent_in_turn_bytes_ += bytes;
   sent_items_ += items;
-  loads_[link].sent_bytes += bytes;
+  load_of(link).sent_bytes += bytes;
 }
 
 void Porter::close_window(std::size_t link, SendReason reason, Holding holding) {
-  if (outgoing_[link].window_start != nullptr) --open_windows_;
+  if (outgoing_[link].window_start != nullptr || outgoing_[link].has_adopted) --open_windows_;
   windows_[link] = {};
+  origins_[link] = 0;
+  open_escapes_ -= outgoing_[link].escapes;
+  windows_due_ = {};
   const Time held_since = holding == Holding::nothing ? never
                           : holding == Holding::begun ? now_
                                                       : std::min(outgoing_[link].held_since, now_);
@@ -382,6 +428,30 @@ std::span<const std::byte> Porter::take_widened(std::span<const std::byte> recor
 void Porter::release(std::size_t link, const Moved& moved) {
   if (moved.bytes > 0) links_[link]->release(moved.bytes);
   if (moved.is_cut_short) links_[link]->note_damage();
+}
+
+void Porter::forward_blocks(Porter& next) {
+  if (!intake_) return;
+  intake_->look(now_);
+  const std::vector<std::uint16_t>& exits = routes_.by_lanes.exits;
+  while (const auto delivery = intake_->next()) {
+    next.load_of(exits[delivery->exit]).is_full = intake_->is_awaited(delivery->exit);
+    next.adopt(exits[delivery->exit], *delivery);
+    passed_on_ += delivery->items;
+  }
+}
+
+void Porter::adopt(std::size_t link, const LaneIntake::Delivery& delivery) {
+  count_sent(link, delivery.block->payload.size(), delivery.items);
+  is_flushed_ = false;
+  windows_due_ = {};
+  const Holding holding =
+      dynamic_cast<LaneExit&>(*links_[link]).adopt(*delivery.block, delivery.is_full);
+  if (delivery.is_full) {
+    close_window(link, SendReason::full, holding);
+  } else if (!std::exchange(outgoing_[link].has_adopted, true)) {
+    ++open_windows_;
+  }
 }
 
 bool Porter::forward_link(std::size_t link, Porter& next) {

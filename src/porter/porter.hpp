@@ -33,7 +33,7 @@ struct LinkLoad {
 
 class Porter {
  public:
-  /// links[i] leads to routes.peers[i].
+  /// links[i] leads to routes.peers[i], or is routes.by_lanes.lanes[i].
   Porter(HopRoutes routes, LinkSet links, const FlushPolicy& policy);
 
   void begin(std::uint64_t epoch, std::size_t item_bytes);
@@ -96,6 +96,7 @@ class Porter {
   std::span<const std::unique_ptr<Link>> links() const { return links_; }
   std::span<const Rank> peers() const { return routes_.peers; }
   LinkTraffic traffic() const { return gateway_ ? gateway_->traffic() : LinkTraffic{}; }
+  /// By peer.
   std::span<LinkLoad> loads() { return loads_; }
 
  private:
@@ -107,6 +108,8 @@ class Porter {
     Time held_since = never;
     /// The peer has been told that more is coming.
     bool has_promised_more = false;
+    /// The link has adopted a part-filled block, which stands in for a window.
+    bool has_adopted = false;
     /// Set while the window is on the link's stage.
     Stage* stage = nullptr;
     // Of the window.
@@ -114,6 +117,13 @@ class Porter {
     std::size_t escapes = 0;
   };
 
+  bool has_lanes() const { return !routes_.by_lanes.lanes.empty(); }
+  LinkLoad& load_of(std::size_t link) {
+    return loads_[has_lanes() ? routes_.by_lanes.lanes[link].gateway : link];
+  }
+  bool has_unsent(std::size_t link) const {
+    return outgoing_[link].has_adopted || filled_bytes(link) > 0;
+  }
   std::size_t filled_bytes(std::size_t link) const;
   std::size_t filled_items(std::size_t link) const;
   void move_window(std::size_t link, std::span<std::byte> room);
@@ -133,6 +143,9 @@ class Porter {
   /// Takes records from the link whose turn it is, and leaves them in widened_.
   std::span<const std::byte> take_widened(std::span<const std::byte> records);
   void release(std::size_t link, const Moved& moved);
+  /// With lanes: hands their blocks to the links of the next hop, which always take them.
+  void forward_blocks(Porter& next);
+  void adopt(std::size_t link, const LaneIntake::Delivery& delivery);
   bool forward_link(std::size_t link, Porter& next);
   std::size_t link_after(std::size_t link) const {
     return link + 1 == links_.size() ? 0 : link + 1;
@@ -141,6 +154,8 @@ class Porter {
   HopRoutes routes_;
   std::unique_ptr<Gateway> gateway_;
   std::shared_ptr<SharedPool> pool_;
+  /// If this hop has lanes, or the one before it.
+  std::shared_ptr<LaneIntake> intake_;
   std::vector<std::unique_ptr<Link>> links_;
   FlushPolicy policy_;
   Time now_{};
@@ -149,12 +164,20 @@ class Porter {
   FormChooser chooser_;
 
   std::vector<detail::WriteWindow> windows_;
+  /// By link: the address that its window's `next` would have if nothing had been written. There
+  /// may be hundreds of links, so what every turn reads is kept together.
+  std::vector<std::uintptr_t> origins_;
   std::vector<Outgoing> outgoing_;
   std::vector<LinkLoad> loads_;
   /// By link, and null for those that are written directly.
   std::vector<std::unique_ptr<Stage>> stages_;
+  /// With lanes: whether any has been asked for room since begin().
+  bool are_links_in_use_ = false;
   /// An idle process calls taken() constantly, and this spares it the search.
   std::size_t open_windows_ = 0;
+  std::size_t open_escapes_ = 0;
+  /// No window is overdue before this. It is forgotten whenever one is opened or sent.
+  Time windows_due_{};
   /// Since the last flush().
   std::size_t sent_in_turn_bytes_ = 0;
   /// Nothing has been written, and no more promised, since all windows last left.

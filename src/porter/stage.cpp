@@ -12,7 +12,7 @@ namespace relay {
 static_assert(sizeof(Stage) <= stage_bytes);
 
 bool Stage::suits(std::size_t room_bytes, std::size_t record_bytes) {
-  return os::can_bypass_cache && room_bytes >= 4 * window_bytes && record_bytes <= window_bytes / 2;
+  return os::can_bypass_cache && room_bytes >= 3 * window_bytes && record_bytes <= window_bytes / 2;
 }
 
 std::span<std::byte> Stage::open(std::span<std::byte> room, std::size_t record_bytes) {
@@ -43,7 +43,12 @@ std::span<std::byte> Stage::refill(std::byte* next) {
 }
 
 void Stage::close(const std::byte* next) {
-  std::memcpy(room_.data() + copied_bytes_, waiting_, static_cast<std::size_t>(next - waiting_));
+  // After a refill the rest begins on a line. Before one, the few records had better stay cached.
+  const auto bytes = static_cast<std::size_t>(next - waiting_);
+  const std::size_t whole_lines_bytes = copied_bytes_ > 0 ? bytes / line_bytes * line_bytes : 0;
+  std::byte* const rest = room_.data() + copied_bytes_;
+  os::copy_past_cache(rest, waiting_, whole_lines_bytes);
+  std::memcpy(rest + whole_lines_bytes, waiting_ + whole_lines_bytes, bytes - whole_lines_bytes);
   if (copied_bytes_ > 0) os::order_copies();
 }
 

@@ -5,12 +5,29 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <vector>
 
 #include "relay/base/rank.hpp"
 #include "relay/base/window.hpp"
 
 namespace relay {
+
+/// A first hop with lanes has a link for each group, and not one for each peer. Its records have
+/// the second hop's tags, so a gateway passes whole blocks on. See link/lane_pool.hpp.
+struct LaneRoutes {
+  struct Lane {
+    /// Among HopRoutes::peers, which are the whole group, and the writers of each one's pool.
+    std::uint16_t gateway = 0;
+    /// Among that gateway's.
+    std::uint16_t exit = 0;
+  };
+
+  /// By link. There are none on any other hop.
+  std::vector<Lane> lanes;
+  /// By exit of this process: its link on the second hop.
+  std::vector<std::uint16_t> exits;
+};
 
 struct HopRoutes {
   /// Whom this process sends to or receives from on this hop, in ascending order; itself too, if
@@ -27,6 +44,8 @@ struct HopRoutes {
   std::vector<std::vector<detail::Turn>> turns;
   /// On the last hop: who pushed the item.
   std::vector<std::vector<Rank>> senders;
+  /// Instead of both.
+  LaneRoutes by_lanes;
 };
 
 struct Routes {

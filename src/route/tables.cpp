@@ -105,6 +105,43 @@ Routes make_routes(const Grid& grid, Rank rank) {
   return routes;
 }
 
+bool suits_lanes(const Grid& grid) {
+  const Groups& groups = grid.groups();
+  if (grid.hops() != max_hops || groups.count() < groups.summary().max_width) return false;
+  for (int group = 0; group < groups.count(); ++group) {
+    const Stretch node = groups.node_of({group, 0});
+    const Stretch places = groups.places_of(group);
+    if (node.begin != places.begin || node.end != places.end) return false;
+  }
+  return true;
+}
+
+Routes make_routes_by_lanes(const Grid& grid, Rank rank) {
+  const Groups& groups = grid.groups();
+  const Seat seat = groups.seat_of(rank);
+  Routes routes = make_routes(grid, rank);
+  HopRoutes& first = routes.hops[0];
+  first.turns = {};
+  first.tag_bytes = routes.hops[1].tag_bytes;
+
+  // A gateway's exits are in the order of the groups that they lead to.
+  const TurnFinder second_turn{grid, 1, routes.hops[1].peers};
+  std::vector<std::uint16_t> exits_by_gateway(first.peers.size());
+  for (int group = 0; group < groups.count(); ++group) {
+    const std::uint16_t gateway = routes.first_turns[groups.rank_of({group, 0})].link;
+    first.by_lanes.lanes.push_back({gateway, exits_by_gateway[gateway]++});
+    if (first.peers[gateway] == rank) {
+      first.by_lanes.exits.push_back(second_turn({seat, {group, 0}}).link);
+    }
+  }
+  for (Rank target = 0; target < groups.job_size(); ++target) {
+    const Journey journey{seat, groups.seat_of(target)};
+    routes.first_turns[target] = {static_cast<std::uint16_t>(journey.target.group),
+                                  static_cast<detail::Tag>(grid.step(1, journey).tag)};
+  }
+  return routes;
+}
+
 std::size_t first_turns_bytes(const Grid& grid) {
   return grid.groups().job_size() * sizeof(Turn);
 }

@@ -14,6 +14,11 @@ std::size_t tag_bytes(const Grid& grid, int hop);
 /// The grid's tags must fit a detail::Tag.
 Routes make_routes(const Grid& grid, Rank rank);
 
+/// Whether it has three hops, each node is one group, and each process is a gateway.
+bool suits_lanes(const Grid& grid);
+/// For such a grid: the same routes, with lanes on the first hop.
+Routes make_routes_by_lanes(const Grid& grid, Rank rank);
+
 /// The size of Routes::first_turns.
 std::size_t first_turns_bytes(const Grid& grid);
 /// The most that one link adds to the tables of a member of this group.

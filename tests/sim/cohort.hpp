@@ -101,6 +101,8 @@ struct Cohort {
   using Direction = std::tuple<ConveyorId, int, Rank, Rank>;
   std::map<Direction, Pipe> pipes;
   std::map<Direction, Wire> wires;
+  /// By conveyor and gateway.
+  std::map<std::pair<ConveyorId, Rank>, std::shared_ptr<LanePool>> lane_pools;
   /// By reader.
   std::vector<std::vector<Wave>> waves;
   std::map<EpochId, DeliveryChecker> deliveries;

@@ -2,14 +2,17 @@
 
 #include <algorithm>
 
+#include "gateway/loopback_link.hpp"
 #include "link/footprint.hpp"
+#include "link/lane_link.hpp"
+#include "route/tables.hpp"
 
 namespace relay::sim {
 
 Lane::Lane(const Post& post)
     : post_(post),
       epoch_{.conveyor = post.ledger.add_conveyor()},
-      engine_(post.ledger, epoch_.conveyor, post.rank, post.cohort.plan->routes_of(post.rank),
+      engine_(post.ledger, epoch_.conveyor, post.rank, draw_routes(),
               tree_position(post.cohort.shape, post.rank), std::bind_front(&Lane::make_links, this),
               FlushPolicy::for_processes_per_core(post.stage.scenario.crowding)) {
   engine_.attach(push_, pull_);
@@ -76,15 +79,78 @@ LinkSet Lane::make_links(int hop, std::span<const Rank> peers) {
   const auto is_remote = [&](Rank peer) {
     return !post_.cohort.shape.share_node(peer, post_.rank);
   };
-  LinkSet set{.may_narrow = true};
+  if (has_lanes() && hop == 0) return make_lanes(peers);
+  LinkSet set{.intake = hop == 1 ? intake_ : nullptr, .may_narrow = true};
   if (const auto links = static_cast<int>(std::ranges::count_if(peers, is_remote)); links > 0) {
-    set.gateway = std::make_unique<Gateway>(draw_gateway(hop, links));
+    set.gateway = std::make_unique<Gateway>(draw_gateway(hop, links), set.intake);
   }
   for (const Rank peer : peers) {
-    set.links.push_back(is_remote(peer) ? set.gateway->add_link(make_stream({hop, peer}), {})
-                                        : make_shared_link({hop, peer}));
+    if (is_remote(peer)) {
+      set.links.push_back(set.gateway->add_link(make_stream({hop, peer}), {}));
+    } else if (set.intake) {
+      set.links.push_back(std::make_unique<LoopbackLink>(set.intake));
+    } else {
+      set.links.push_back(make_shared_link({hop, peer}));
+    }
   }
   return set;
+}
+
+bool Lane::has_lanes() const {
+  return post_.stage.scenario.has_lanes && suits_lanes(post_.cohort.plan->grid());
+}
+
+Routes Lane::draw_routes() const {
+  return (has_lanes() ? make_routes_by_lanes : make_routes)(post_.cohort.plan->grid(), post_.rank);
+}
+
+/// The real lanes, on the real pools. A fault may strike wherever one process wakes another.
+LinkSet Lane::make_lanes(std::span<const Rank> peers) {
+  const auto policy = FlushPolicy::for_processes_per_core(post_.stage.scenario.crowding);
+  const auto writer = static_cast<int>(std::ranges::find(peers, post_.rank) - peers.begin());
+  std::vector<std::shared_ptr<LaneOutlet>> outlets;
+  std::vector<std::function<void()>> wakers;
+  for (const Rank peer : peers) {
+    wakers.emplace_back([&stage = post_.stage, &self = post_.body,
+                         &thread = post_.cohort.body_of(peer).application] {
+      stage.on_moment(Moment::step, self.id);
+      if (self.is_alive())
+        stage.timeline.at(self.application.runs_at(), [&thread] { thread.wake(); });
+    });
+    outlets.push_back(
+        std::make_shared<LaneOutlet>(LaneOutlet{.pool = lane_pool_of(peer),
+                                                .writer = writer,
+                                                .wake_gateway = wakers.back(),
+                                                .sends_in_batches = policy.moves_in_batches}));
+  }
+  intake_ =
+      std::make_shared<LaneIntake>(lane_pool_of(post_.rank), std::move(wakers),
+                                   LaneIntake::Settings{.wakes_in_turn = policy.moves_in_batches,
+                                                        .patience = policy.longest_wait,
+                                                        .promise_lasts = policy.promise_lasts()});
+  LinkSet set{.intake = intake_, .may_narrow = true};
+  const Routes routes = draw_routes();
+  for (const auto [gateway, exit] : routes.hops.front().by_lanes.lanes) {
+    set.links.push_back(std::make_unique<LaneLink>(outlets[gateway], exit));
+  }
+  return set;
+}
+
+/// Whoever needs it first makes it.
+std::shared_ptr<LanePool> Lane::lane_pool_of(Rank gateway) const {
+  std::shared_ptr<LanePool>& pool = post_.cohort.lane_pools[{epoch_.conveyor, gateway}];
+  if (pool) return pool;
+  const Grid& grid = post_.cohort.plan->grid();
+  const Seat seat = grid.groups().seat_of(gateway);
+  const Scenario& scenario = post_.stage.scenario;
+  LanePool::Sizes sizes{.writers = grid.groups().width_of(seat.group),
+                        .exits = grid.links(1, seat).total,
+                        .block_bytes = scenario.block_bytes};
+  sizes.blocks =
+      sizes.lanes() + (scenario.has_least_gateways ? 0 : post_.stage.random.pick({1, 4, 20, 50}));
+  const auto mapping =
+      std::make_shared<os::Mapping>(os::Mapping::anonymous(LanePool::bytes_for(sizes)));
+  return pool = std::make_shared<LanePool>(SharedPool::Memory{mapping}, sizes);
 }
 
 /// The tree's are as in src/conveyor/wiring.cpp. The others differ from process to process.

@@ -34,6 +34,10 @@ class Lane {
 
  private:
   LinkSet make_links(int hop, std::span<const Rank> peers);
+  bool has_lanes() const;
+  Routes draw_routes() const;
+  LinkSet make_lanes(std::span<const Rank> peers);
+  std::shared_ptr<LanePool> lane_pool_of(Rank gateway) const;
   Gateway::Settings draw_gateway(int hop, int links) const;
   std::unique_ptr<Link> make_shared_link(LinkId id);
   std::unique_ptr<Stream> make_stream(LinkId id);
@@ -43,6 +47,7 @@ class Lane {
   EpochId epoch_;
   /// For each link, whether its peer has made its end.
   std::vector<const bool*> far_ends_;
+  std::shared_ptr<LaneIntake> intake_;
   detail::PushState push_;
   detail::PullState pull_;
   Engine engine_;

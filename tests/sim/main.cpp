@@ -44,6 +44,9 @@ struct Settings {
   /// --sorted: sorts without congestion. Use it after a change to what journal/62-tags-or-runs.md
   /// describes.
   bool always_sorts = false;
+  /// --lanes: three hops, and lanes wherever the grid suits them. Use it after a change to what
+  /// journal/120-lanes.md describes.
+  bool has_lanes = false;
   /// --silent-cuts: no firewall answers. Use it after a change to the detector. No journal entry.
   bool has_silent_cuts = false;
   /// --taken-ports: strangers at the ports of the dead. Use it after a change to the detector. See
@@ -140,6 +143,8 @@ class Sweep {
     scenario.makes_promises = settings_.has_batches;
     if (settings_.has_batches) scenario.crowding = Random{seed}.pick({1, 2, 16});
     scenario.always_sorts = settings_.always_sorts;
+    scenario.has_lanes = settings_.has_lanes;
+    if (settings_.has_lanes) scenario.hops = 3;
     if (settings_.has_taken_ports) add_taken_ports(scenario);
     if (extra_fault) scenario.faults.push_back(*extra_fault);
     const Result result = sim::run(scenario, settings_.is_traced);
@@ -182,6 +187,8 @@ void add_options(CLI::App& app, Settings& settings) {
                "Full buffers promise more, and in two runs of three the cores are shared");
   app.add_flag("--sorted", settings.always_sorts,
                "Gateways sort their blocks even if the network is not congested");
+  app.add_flag("--lanes", settings.has_lanes,
+               "Three hops, with lanes wherever the grid suits them");
   app.add_flag("--silent-cuts", settings.has_silent_cuts, "No cut is a firewall that answers");
   app.add_flag("--taken-ports", settings.has_taken_ports,
                "Others take the ports of the dead, and each seed gets one fault more");

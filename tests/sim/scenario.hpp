@@ -171,6 +171,8 @@ struct Scenario {
   std::size_t block_bytes = 64;
   /// Every link then has one block and one credit, and there is nothing to share.
   bool has_least_gateways = false;
+  /// In every generation whose grid suits them.
+  bool has_lanes = false;
   // Of the links within a host.
   int records_per_buffer = 1;
   int buffers_per_link = 1;

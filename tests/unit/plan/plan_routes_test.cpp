@@ -31,8 +31,8 @@ std::size_t link_to(const HopRoutes& hop, Rank peer) {
 
 class PlanChecker {
  public:
-  PlanChecker(const Shape& shape, const ConveyorOptions& options)
-      : shape_(shape), plan_(shape, item_bytes, options) {}
+  PlanChecker(const Shape& shape, const ConveyorOptions& options, bool may_have_lanes = false)
+      : shape_(shape), plan_(shape, item_bytes, options, Occasion::launch, may_have_lanes) {}
 
   const Plan& plan() const { return plan_; }
 
@@ -71,6 +71,15 @@ class PlanChecker {
     int crossings = 0;
     for (int hop = 0; hop < plan_.hops(); ++hop) {
       const Rank from = at;
+      if (hop == 0 && plan_.has_lanes()) {
+        const HopRoutes& first = routes_of(from).hops[0];
+        const auto [gateway, exit] = first.by_lanes.lanes.at(turn.link);
+        at = first.peers.at(gateway);
+        ASSERT_TRUE(shape_.share_node(from, at));
+        ASSERT_EQ(routes_of(at).hops[0].peers, first.peers);
+        turn.link = routes_of(at).hops[0].by_lanes.exits.at(exit);
+        continue;
+      }
       at = routes_of(from).hops[hop].peers.at(turn.link);
       if (!shape_.share_node(from, at)) ++crossings;
 
@@ -96,7 +105,9 @@ class PlanChecker {
       const HopRoutes& hop = routes.hops[index];
       const auto& peers = hop.peers;
       ASSERT_EQ(std::adjacent_find(peers.begin(), peers.end(), std::greater_equal{}), peers.end());
-      ASSERT_EQ(hop.turns.size() + hop.senders.size(), peers.size());
+      const bool has_lanes = index == 0 && plan_.has_lanes();
+      ASSERT_EQ(hop.turns.size() + hop.senders.size(), has_lanes ? 0 : peers.size());
+      ASSERT_TRUE(!has_lanes || hop.tag_bytes == routes.hops[1].tag_bytes);
       ASSERT_LE(hop.tag_bytes, sizeof(detail::Tag));
       const auto suits_tags = [&](std::size_t length) {
         return std::has_single_bit(length) && length <= std::size_t{1} << (8 * hop.tag_bytes);
@@ -150,6 +161,31 @@ class PlanChecker {
     const Made tree = made_for(rank, WaveLinks::peers_of(tree_position(shape_, rank)), true);
     ASSERT_LE(tree.pool_bytes + tree.gateway_bytes, use.tree_bytes);
 
+    ASSERT_NO_FATAL_FAILURE(plan_.has_lanes() ? check_lanes(rank) : check_hops(rank));
+    ASSERT_EQ(plan_.memory_bytes_of(rank), use.ring_link_bytes + use.tcp_link_bytes +
+                                               use.tree_bytes + plan_.demand_of(rank).table_bytes +
+                                               tuning::other_bytes +
+                                               tuning::job_allowance_bytes(shape_.size()));
+  }
+
+  /// Lanes share out the memory of the links in a way of their own, and waste little of it.
+  void check_lanes(Rank rank) {
+    const MemoryUse use = plan_.memory_use_of(rank);
+    const std::vector<HopRoutes>& hops = routes_of(rank).hops;
+    const LanePool::Sizes pool = plan_.lane_share_of(rank).pool;
+    ASSERT_EQ(pool.writers, std::ssize(hops[0].peers));
+    ASSERT_EQ(pool.exits, std::ssize(hops[1].peers));
+    ASSERT_GE(pool.shared_blocks(), pool.lanes());
+    const std::size_t bytes = LanePool::bytes_for(pool) + pool.blocks * sizeof(Block) +
+                              hops[0].by_lanes.lanes.size() * stage_bytes +
+                              made_for(rank, hops[1].peers, false).gateway_bytes +
+                              made_for(rank, hops[2].peers, false).pool_bytes;
+    ASSERT_LE(bytes, use.ring_link_bytes + use.tcp_link_bytes);
+    ASSERT_GE(bytes, (use.ring_link_bytes + use.tcp_link_bytes) * 4 / 5);
+  }
+
+  void check_hops(Rank rank) {
+    const MemoryUse use = plan_.memory_use_of(rank);
     Made hops;
     // A gateway's share need not come to whole blocks.
     std::size_t rounding_bytes = plan_.demand_of(rank).tcp_links;
@@ -163,10 +199,6 @@ class PlanChecker {
     ASSERT_LE(hops.pool_bytes, use.ring_link_bytes);
     ASSERT_LE(hops.gateway_bytes, use.tcp_link_bytes);
     ASSERT_GE(hops.gateway_bytes + rounding_bytes, use.tcp_link_bytes);
-    ASSERT_EQ(plan_.memory_bytes_of(rank), use.ring_link_bytes + use.tcp_link_bytes +
-                                               use.tree_bytes + plan_.demand_of(rank).table_bytes +
-                                               tuning::other_bytes +
-                                               tuning::job_allowance_bytes(shape_.size()));
   }
 
   void check_report(Rank rank) {
@@ -238,6 +270,25 @@ TEST_P(EveryRoute, SampledFromLargeShapesReachesItsTargetAndNamesItsSender) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Hops, EveryRoute, testing::Values(0, 1, 2, 3));
+
+TEST(PlanRoutes, GoByLanesWhereEachProcessIsAGatewayAndHasRoomForThem) {
+  for (const Shape& shape : {samples::uniform(16, 16), Shape::even(249, 16)}) {
+    PlanChecker checker{shape, {}, /*may_have_lanes=*/true};
+    ASSERT_TRUE(checker.plan().has_lanes()) << samples::describe(shape);
+    ASSERT_NO_FATAL_FAILURE(checker.check_all()) << samples::describe(shape);
+  }
+  const Shape largest_shape = samples::uniform(256, 16);
+  PlanChecker largest{largest_shape, {}, /*may_have_lanes=*/true};
+  ASSERT_TRUE(largest.plan().has_lanes());
+  ASSERT_NO_FATAL_FAILURE(largest.check({0, 1, 17, 2049, 4095}));
+
+  const auto has_lanes = [](const Shape& shape, std::size_t bytes) {
+    return Plan{shape, bytes, {}, Occasion::launch, /*may_have_lanes=*/true}.has_lanes();
+  };
+  EXPECT_FALSE(has_lanes(samples::uniform(1000, 16), item_bytes));
+  EXPECT_FALSE(has_lanes(samples::uniform(8, 4), item_bytes));
+  EXPECT_FALSE(has_lanes(largest_shape, 4096));
+}
 
 // With little memory, plans turn to groups that split and mix nodes.
 TEST(PlanRoutes, HoldUnderTightBounds) {

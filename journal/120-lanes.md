@@ -1,0 +1,96 @@
+# Lanes: who sorts an item for the network, its sender or its gateway?
+
+## The problem
+
+On three hops an item was sorted three times: by its sender for a gateway, by that gateway for a link, and by the far gateway for
+its target. At bba8e21 it took about 90 ns of processor at 256 x 16 on 32 Zen 3 cores (343 to 363 million a second). A throwaway
+prototype, in which senders sort for the far node, was far faster in the same 8 MiB.
+
+Rates are millions of verified updates a second, with emulated nodes. These are single runs of that prototype, on the same machine.
+
+| Shape | bba8e21 | Lanes | ... and `splice` | Other |
+|---|---|---|---|---|
+| 256 x 16 | 343, 363 | 526 | 613 | With 6 gateways a node and not 16: 553, and 691 with `splice` |
+| 8 x 4 | 871 | 456 | 504 | With a cell for each target: 635, and 1,381 with `splice` |
+
+So lanes are for three hops. At 8 x 4 the sender already writes into its own gateway's blocks, and only `splice` is left to gain.
+
+**The roofline.** With 128 processes a core every turn begins with cold caches, so we counted an item's passes through memory. There
+were about 14: write and read the first ring (2); fetch, write back and read the gateway's block (3); the same for the kernel's
+pages (3); fetch and write back the inbox (2); write and read the last ring (2); and about 2 for the benchmark's own table. Lanes
+remove 3, and `splice` would remove 2 or 3 more. So lanes alone can give about 14 / 11 = 1.27 where memory is the limit. This is
+derived, not measured. The rest of the prototype's gain must come from what it lacks: requests and grants, and a control plane.
+
+## The options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| The prototype's: each sender has a pool, and links have standing credit only | It gives up requests and the congestion window, without which [capped links lose](61-how-much-to-grant.md). An idle sender's pool is wasted. |
+| A `SharedLink` for each far node | It needs no new structure, but each turn would look at 256 queues, and the gateway would still copy. |
+| One open block for each link, shared by all senders | It saves 1 MiB of open blocks at 256 x 16. But a sender that is stopped in the middle of a copy would jam the others. |
+| **The gateway's pool moves into shared memory, and senders fill its blocks** | Chains, bursts, credit, the congestion window, frames, UCX and the whole receiving side stay as they are. So do `push` and `pull`: a lane is a link of the first porter. |
+
+- A part-filled block is copied onto the link's tail if it fits, so that 16 senders' lone items take one credit and not 16.
+- A lane owns one block, which keeps the rule that no link waits for another's peer. If it always sent that one away, it would lie
+  idle from its return until the sender's next turn: 1 MiB of 3.5 at 256 x 16. So a lane trades it for a free one when it can.
+- Lanes get the memory of the first hop's rings and of the private pool. No grid, bound or refusal of the plan changes.
+
+## What it gains
+
+**Lanes have not been timed on a quiet machine, so they are off unless `RELAY_LANES=on`.** The one series on 32 Zen 3 cores lost up to
+two thirds of its time to other tenants. In its two rounds 16 x 16 gave 124 and 272 without lanes, and 121 and 565 with them, which shows nothing.
+
+On 8 busy cores of an Intel machine, at 16 x 16 with 3 million items a process, these are ns of processor an item, from single profiles.
+
+| Part | bba8e21 | Lanes |
+|---|---|---|
+| Sorting at the gateways | 7.7 | 3.6 |
+| Checksums | 1.8 | 3.3 |
+| The kernel's copy from the gateway | 2.0 | 0.9 |
+
+So the near sort is gone, and the checksum has taken over the first read from memory from the kernel. Whole jobs there, with their start
+and verification, took 45.8 and 44.8 ns an item, against 46.5 and 46.9 for the same build without lanes. **We had guessed a tenth to a
+third.** Senders slept as often as before, 104 to 119 times for a million items, and wake-ups are what the prototype saves.
+
+Each of these was one run beside those, and none is clear of the noise. None of them was kept, except the last.
+
+| Change | ns an item |
+|---|---|
+| Wake four waiting senders and not one | 43.4 |
+| Bursts of 64 KiB and not about 256 | 43.5 |
+| Release chains when a third of the pool is left, and not a sixteenth | 43.6 |
+| No stage, so plain stores | 43.7 |
+| Half as much again for the last hop's rings | 44.9 |
+| Blocks of 32 KiB and not 16 | 45.6 |
+| Prefetch a block before it is encoded (without: 44.5) | 45.8, 44.8 |
+
+With the blocks of 4 KiB that 256 x 16 gets, two costs of a block showed. Trying to pack each took 1.0 ns an item, so a link whose blocks
+don't pack now tries one in 16. And the first atomic step after a block's streaming stores waits for them, which took 1.1 ns and still does.
+
+Sixteen namespaces of 16 processes, on links of 200 Mbit/s, took these seconds for 500,000 items a process, on the same busy cores.
+
+| Queue | Without lanes | With |
+|---|---|---|
+| 1 MiB | 5.76, 5.80 (bba8e21); 5.83 | 6.13, 5.69 |
+| 128 KiB | 5.59, 5.63 (bba8e21) | 5.78 |
+
+## What is left, in order
+
+1. Time `bench/versions/run.py OLD/bin NEW/bin,RELAY_LANES=on` on a quiet machine, all cases, and with a core for each process. Turn lanes on in
+   `choose_lanes()` for the shapes that win, and delete the variable. Requests with replies at 16 x 16 were 0.89 in two noisy rounds: look at those first.
+2. Count wake-ups. A burst at 256 x 16 takes a press, a request, a grant and the burst itself, where the prototype has the first and last.
+3. `splice`, with the checksum taken by the sender while the records are in its stage. It is the only gain in sight at 8 x 4.
+4. Take and seal blocks several at a time, which would share the wait for the streaming stores.
+5. Fewer gateways where cores are shared, and a cell for each target in jobs of up to a few hundred processes.
+6. Nodes of several groups, and many nodes: at 16 a node the open blocks fit 320 nodes, and not 384.
+
+## Traps
+
+- Windows are in the porter and may be hundreds, so anything that a turn does for each link now shows. `Porter::taken()` and the
+  search for overdue windows together took more samples than the far gateway's sort, in a starved run at 256 x 16.
+- A neighbour that lets go of a conveyor is noticed on the last hop only. Lanes rely on it having the same peers as the first.
+- With `splice` a block is free only once the peer has *read* it, since over loopback an acknowledged page is still in the peer's
+  queue. The frame's header has no room for that count yet, and `splice` raises SIGPIPE.
+- Look at a timing machine's stolen time before its rates. One whole series, with runs of one binary from 121 to 565, was lost to it.
