@@ -23,15 +23,22 @@ function(add_cluster_test name weight)
                        PROCESSORS ${${weight}_processors})
 endfunction()
 
-# Runs each of cluster-client's SCENARIOS on each of the SHAPES, given as PROCESSES:NODES:HOPS.
+# Runs each of cluster-client's SCENARIOS on each of the SHAPES, given as PROCESSES:NODES:HOPS. A
+# fourth part, `lanes`, turns those on.
 function(add_scenarios weight)
   cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SHAPES;SCENARIOS")
   foreach(shape IN LISTS arg_SHAPES)
     string(REPLACE ":" ";" numbers ${shape})
-    list(POP_FRONT numbers processes nodes hops)
+    list(POP_FRONT numbers processes nodes hops lanes)
+    set(route ${hops}_hops)
+    set(variables RELAY_HOPS=${hops})
+    if(lanes)
+      string(APPEND route _by_lanes)
+      list(APPEND variables RELAY_LANES=on)
+    endif()
     foreach(scenario IN LISTS arg_SCENARIOS)
-      add_cluster_test(${scenario}/${processes}_on_${nodes}_in_${hops}_hops ${weight}
-        ${CMAKE_COMMAND} -E env RELAY_HOPS=${hops}
+      add_cluster_test(${scenario}/${processes}_on_${nodes}_in_${route} ${weight}
+        ${CMAKE_COMMAND} -E env ${variables}
         ${bin}/relay run -n ${processes} --emulate-nodes ${nodes} ${bin}/cluster-client ${scenario})
     endforeach()
   endforeach()
@@ -45,7 +52,7 @@ function(add_drivers weight file)
   endforeach()
 endfunction()
 
-add_scenarios(light SHAPES 1:1:1 4:1:1 5:2:2 7:3:3 SCENARIOS
+add_scenarios(light SHAPES 1:1:1 4:1:1 5:2:2 7:3:3 7:3:3:lanes SCENARIOS
   Delivery.ItemSizeChangesBetweenEpochs
   Delivery.UnpulledItemComesAgain
   Delivery.UnpulledItemHoldsBackDone
@@ -77,7 +84,7 @@ add_scenarios(light SHAPES 2:2:1 SCENARIOS
   Lifetime.DestroyedConveyorHoldsNoPort
   Sleep.WithNoBoundOnNaps)
 
-add_scenarios(light SHAPES 3:1:1 3:3:1 5:2:1 4:2:2 6:2:2 8:4:3 SCENARIOS
+add_scenarios(light SHAPES 3:1:1 3:3:1 5:2:1 4:2:2 6:2:2 8:4:3 8:4:3:lanes SCENARIOS
   Progress.FlushedItemsArriveWhileTheirSenderStaysAway)
 
 add_scenarios(light SHAPES 1:1:1 3:2:2 SCENARIOS
@@ -107,7 +114,7 @@ add_cluster_test(Recovery.OutlivesALossThatRaisesTheNeedForMemory light
   ${bin}/relay run -n 8 --emulate-nodes 2
   ${bin}/cluster-client Recovery.OutlivesALossThatRaisesTheNeedForMemory)
 
-add_scenarios(heavy SHAPES 4:1:1 9:9:2 16:4:3 SCENARIOS
+add_scenarios(heavy SHAPES 4:1:1 9:9:2 16:4:3 16:4:3:lanes SCENARIOS
   Progress.StalledConveyorDoesNotStallAnother
   Sleep.WhileOpenAndWhileClosed
   Sleep.WhilePushesAreRefused
@@ -170,7 +177,7 @@ set(container_scenarios
   Handlers.AtTheCapThePhaseFailsEverywhereWithinTheBound
   SizedItems.ArriveWholeAndInOrderFromNoBytesToMoreThanABuffer
   SizedItems.HandlersPassLargeItemsRoundARing)
-add_scenarios(light SHAPES 1:1:1 5:2:2 7:3:3 SCENARIOS ${container_scenarios})
+add_scenarios(light SHAPES 1:1:1 5:2:2 7:3:3 7:3:3:lanes SCENARIOS ${container_scenarios})
 add_scenarios(heavy SHAPES 16:1:1 24:8:3 SCENARIOS ${container_scenarios}
   SizedItems.AllSendTheLargestToOneTargetWithinTheBound)
 add_scenarios(heavy SHAPES 256:16:3 SCENARIOS
