@@ -32,7 +32,8 @@ struct Ruling {
   static auto fields(auto& self) { return std::tie(self.verdict, self.named, self.done); }
 };
 
-/// All that one agent knows at first hand. It goes to every other whenever it has changed.
+/// All that one agent knows at first hand. It goes to every other whenever it has changed,
+/// straight or through a leader.
 struct Report {
   std::uint64_t version = 0;
   /// Set once it has halted its processes' ledgers.
@@ -98,6 +99,36 @@ struct Report {
   }
 };
 
+/// A report for a leader to pass on.
+struct Submission {
+  Report report;
+
+  static auto fields(auto& self) { return std::tie(self.report); }
+};
+
+/// The reports that a leader passes on.
+struct Digest {
+  struct Entry {
+    /// All those that reported just this.
+    AgentSet authors;
+    Report report;
+
+    static auto fields(auto& self) { return std::tie(self.authors, self.report); }
+  };
+
+  std::vector<Entry> entries;
+
+  static auto fields(auto& self) { return std::tie(self.entries); }
+};
+
+/// To an author: every agent's kernel has that version of its report, but for those `missed`.
+struct Receipt {
+  std::uint64_t version = 0;
+  AgentSet missed;
+
+  static auto fields(auto& self) { return std::tie(self.version, self.missed); }
+};
+
 /// The last word of an agent that leaves in good order.
 struct Farewell {
   Report report;
@@ -151,6 +182,16 @@ using PresenceQuery = Signal<2>;
 /// For a leaver that may have missed the acknowledgement, since that connection was reset.
 using FarewellHeard = Signal<3>;
 
+/// Only for the peer's kernel to acknowledge.
+using Check = Signal<5>;
+
+/// From an agent whose sweep has found those silent. Everyone is to watch them.
+struct Suspicion {
+  std::vector<AgentId> agents;
+
+  static auto fields(auto& self) { return std::tie(self.agents); }
+};
+
 /// A ping that tells a paused peer from one that is running and can't get through.
 struct RollCall {
   /// For how long the connection that the peer dialled has shown no life.
@@ -188,10 +229,11 @@ struct QueueState {
 /// Every connection opens with the dialler's AgentAddress. After that it carries these.
 struct PeerMessage {
   /// A bare Ruling or Succession is a decision. A roster is for an agent that is far behind.
-  using Body = std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling,
-                            Proposal<Succession>, Vote<Succession>, Succession, Farewell,
-                            PackedRoster, JoinRequest, OtherApplicants, PresenceQuery, Presence,
-                            RollCall, HeldUp, QueueQuery, QueueState, FarewellHeard>;
+  using Body =
+      std::variant<Ping, Pong, Report, Proposal<Ruling>, Vote<Ruling>, Ruling, Proposal<Succession>,
+                   Vote<Succession>, Succession, Farewell, PackedRoster, JoinRequest,
+                   OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
+                   QueueState, FarewellHeard, Submission, Digest, Receipt, Check, Suspicion>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;
@@ -215,6 +257,14 @@ struct RegroupRequest {
 
 /// A conveyor's link to that rank could not be made for the timeout.
 struct DeadLink {
+  Rank peer = 0;
+
+  static auto fields(auto& self) { return std::tie(self.peer); }
+};
+
+/// A call to that rank has had no answer yet, and may become a DeadLink. This is said several times
+/// a second for as long as it holds.
+struct UnansweredCall {
   Rank peer = 0;
 
   static auto fields(auto& self) { return std::tie(self.peer); }
@@ -253,7 +303,7 @@ using QueueEmptied = Signal<9>;
 
 /// A Cause raises the alarm.
 using FromProcess = std::variant<Cause, DeadLink, RegroupRequest, Leave, FailureSeen, QueueQuery,
-                                 SilentLink, ProvenLink, QueueEmptied>;
+                                 SilentLink, ProvenLink, QueueEmptied, UnansweredCall>;
 
 // From an agent to one of its processes.
 
