@@ -39,8 +39,27 @@ Only the last was built.
 
 ## What it gains
 
-**Lanes have not been timed on a quiet machine, so they are off unless `RELAY_LANES=on`.** The one series on 32 Zen 3 cores lost up to
-two thirds of its time to other tenants. In its two rounds 16 x 16 gave 124 and 272 without lanes, and 121 and 565 with them, which shows nothing.
+These are three rounds in turn on 32 quiet Zen 3 cores, with fresh seeds, by `bench/versions/run.py` (`--scale 0.5` at 16 x 16, and 0.3 at 8 x 4).
+Lanes were on wherever they fit. Ratios are of the medians.
+
+| Case | bba8e21 | Lanes | Ratio |
+|---|---|---|---|
+| 256 x 16 | 348, 365, 361 | 348, 362, 322 | **0.96** |
+| 16 x 16 | 524, 548, 516 | 635, 626, 578 | **1.19** |
+| ... hot | 492, 441, 416 | 487, 524, 478 | 1.10 |
+| ... zipf | 526, 506, 441 | 501, 543, 505 | 1.00 |
+| ... {k-mer, 1} | 923, 885, 849 | 1,006, 1,006, 907 | 1.14 |
+| 249 processes on 16 nodes | 525, 539, 493 | 630, 583, 577 | 1.11 |
+| 16 x 16, us for an epoch of 2,000 items | 4,515, 4,063, 5,113 | 4,077, 4,038, 4,340 | 1.11 |
+| ... for an empty epoch | 947, 1,102, 1,099 | 997, 1,054, 871 | 1.10 |
+| ... for a lone item | 204, 262, 208 | 216, 196, 224 | 0.96 |
+| ... for a round of requests and replies | 7,067, 7,325, 7,555 | 7,392, 7,036, 7,514 | 0.99 |
+| 8 x 4, which has two hops and no lanes | 851, 773, 765 | 734, 837, 744 | 0.96 |
+| 8 x 4 forced to three hops, so a core each | 663, 638, 553 | 665, 615, 632 | 0.99 |
+
+**So the plan chooses lanes for up to 16 nodes, and at 256 x 16 they lost.** There a sender keeps 256 blocks open, which with their stages
+take a third of the lanes' memory, and blocks are 4 KiB and not 8 or 15. We believe that this eats the saved sort, but have no clean profile of it.
+Shapes in between were not timed.
 
 On 8 busy cores of an Intel machine, at 16 x 16 with 3 million items a process, these are ns of processor an item, from single profiles.
 
@@ -78,8 +97,8 @@ Sixteen namespaces of 16 processes, on links of 200 Mbit/s, took these seconds f
 
 ## What is left, in order
 
-1. Time `bench/versions/run.py OLD/bin NEW/bin,RELAY_LANES=on` on a quiet machine, all cases, and with a core for each process. Turn lanes on in
-   `choose_lanes()` for the shapes that win, and delete the variable. Requests with replies at 16 x 16 were 0.89 in two noisy rounds: look at those first.
+1. Profile 256 x 16 with `RELAY_LANES=on` on a quiet machine. Time 32 to 128 nodes, and raise `most_nodes_with_lanes` as far as lanes win. Time 8 x 4
+   and 1 x 32 with more rounds: they have no lanes, but share the porter's new books.
 2. Count wake-ups. A burst at 256 x 16 takes a press, a request, a grant and the burst itself, where the prototype has the first and last.
 3. `splice`, with the checksum taken by the sender while the records are in its stage. It is the only gain in sight at 8 x 4.
 4. Take and seal blocks several at a time, which would share the wait for the streaming stores.

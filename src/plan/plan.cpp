@@ -35,16 +35,18 @@ ConveyorOptions with_environment(ConveyorOptions options) {
   return options;
 }
 
-bool are_lanes_allowed() {
-  return os::switch_from_environment("RELAY_LANES").value_or(false);
+std::optional<bool> lanes_from_environment() {
+  return os::switch_from_environment("RELAY_LANES");
 }
 
 Plan::Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options,
-           Occasion occasion, bool may_have_lanes)
+           Occasion occasion, std::optional<bool> may_have_lanes)
     : tree_bytes_(tree_bytes_by_rank(shape)),
       choice_(choose_grid(shape, tree_bytes_, max_item_bytes, options, occasion)),
-      lane_buffers_(may_have_lanes ? choose_lanes(choice_, tree_bytes_, max_item_bytes, options)
-                                   : std::nullopt),
+      lane_buffers_(may_have_lanes.value_or(!options.hops &&
+                                            shape.node_count() <= tuning::most_nodes_with_lanes)
+                        ? choose_lanes(choice_, tree_bytes_, max_item_bytes, options)
+                        : std::nullopt),
       may_pack_(options.packing.value_or(true)),
       fabric_(options.fabric.value_or(Fabric::tcp)),
       label_(options.label),

@@ -21,17 +21,17 @@ namespace relay {
 /// Fills what the code left empty from the environment.
 ConveyorOptions with_environment(ConveyorOptions options);
 
-/// RELAY_LANES, which is off by default. Lanes spare a gateway one sort and an item three passes
-/// through memory, but they have not yet been timed on a quiet machine. Turn them on to time them,
-/// on three hops, and make that the default for the shapes where they win. See
-/// journal/120-lanes.md.
-bool are_lanes_allowed();
+/// RELAY_LANES. Unless it is set, lanes are on only where they were measured to win: where Relay
+/// chooses three hops for up to 16 nodes. They gain 1.19 at 16 x 16, but gave 0.96 at 256 x 16.
+/// Turn them on elsewhere to time a change to them. See journal/120-lanes.md.
+std::optional<bool> lanes_from_environment();
 
 class Plan {
  public:
   /// Throws MisuseError if nothing fits the bound, saying how much would do.
   Plan(const Shape& shape, std::size_t max_item_bytes, const ConveyorOptions& options,
-       Occasion occasion = Occasion::launch, bool may_have_lanes = are_lanes_allowed());
+       Occasion occasion = Occasion::launch,
+       std::optional<bool> may_have_lanes = lanes_from_environment());
 
   int hops() const { return choice_.grid->hops(); }
   /// None is zero. A block and a frame hold at least one record of the largest item.

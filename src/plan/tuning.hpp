@@ -50,6 +50,8 @@ inline constexpr std::size_t min_ring_bytes = 4 * kib;
 /// After a regroup, frames and rings may be smaller by this factor if nothing else fits.
 inline constexpr std::size_t tightest_squeeze = 4;
 
+/// See lanes_from_environment().
+inline constexpr int most_nodes_with_lanes = 16;
 // Every process has a block open for each lane, and those should be a small part of the bound.
 inline constexpr std::size_t bound_per_open_byte = 8;
 inline constexpr std::size_t min_lane_block_bytes = page_bytes;

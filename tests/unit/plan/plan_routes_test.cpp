@@ -31,7 +31,8 @@ std::size_t link_to(const HopRoutes& hop, Rank peer) {
 
 class PlanChecker {
  public:
-  PlanChecker(const Shape& shape, const ConveyorOptions& options, bool may_have_lanes = false)
+  PlanChecker(const Shape& shape, const ConveyorOptions& options,
+              std::optional<bool> may_have_lanes = std::nullopt)
       : shape_(shape), plan_(shape, item_bytes, options, Occasion::launch, may_have_lanes) {}
 
   const Plan& plan() const { return plan_; }
@@ -273,11 +274,12 @@ INSTANTIATE_TEST_SUITE_P(Hops, EveryRoute, testing::Values(0, 1, 2, 3));
 
 TEST(PlanRoutes, GoByLanesWhereEachProcessIsAGatewayAndHasRoomForThem) {
   for (const Shape& shape : {samples::uniform(16, 16), Shape::even(249, 16)}) {
-    PlanChecker checker{shape, {}, /*may_have_lanes=*/true};
+    PlanChecker checker{shape, {}};
     ASSERT_TRUE(checker.plan().has_lanes()) << samples::describe(shape);
     ASSERT_NO_FATAL_FAILURE(checker.check_all()) << samples::describe(shape);
   }
   const Shape largest_shape = samples::uniform(256, 16);
+  EXPECT_FALSE(PlanChecker(largest_shape, {}).plan().has_lanes());
   PlanChecker largest{largest_shape, {}, /*may_have_lanes=*/true};
   ASSERT_TRUE(largest.plan().has_lanes());
   ASSERT_NO_FATAL_FAILURE(largest.check({0, 1, 17, 2049, 4095}));
