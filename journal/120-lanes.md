@@ -61,6 +61,19 @@ Lanes were on wherever they fit. Ratios are of the medians.
 take a third of the lanes' memory, and blocks are 4 KiB and not 8 or 15. We believe that this eats the saved sort, but have no clean profile of it.
 Shapes in between were not timed.
 
+Five more rounds on Zen 3, with the plan choosing (43b0ef99, `--scale 0.4`). Only the first row has lanes.
+
+| Case | bba8e21 | 43b0ef99 | Ratio |
+|---|---|---|---|
+| 16 x 16 | 506, 515, 560, 510, 538 | 580, 599, 627, 638, 608 | 1.18 |
+| 8 x 4 | 838, 886, 790, 819, 804 | 761, 792, 787, 794, 788 | **0.96** |
+| 1 x 32 | 2,550, 2,342, 2,279, 2,363, 2,116 | 2,345, 2,327, 2,537, 2,247, 2,089 | 0.99 |
+| 2 x 16 | 1,162, 1,123, 1,181, 1,208, 1,197 | 1,197, 1,210, 1,101, 1,142, 1,234 | 1.01 |
+| 32 x 1 | 832, 722, 881, 797, 815 | 828, 851, 744, 839, 685 | 1.02 |
+
+8 x 4 had now given 0.96 twice, so we timed it against the commit without this work (94a00b54): 861 to 928 against 840 to 914 in ten runs
+each, a ratio of 1.01. So the 4% is noise, or came in between bba8e21 and that commit.
+
 On 8 busy cores of an Intel machine, at 16 x 16 with 3 million items a process, these are ns of processor an item, from single profiles.
 
 | Part | bba8e21 | Lanes |
@@ -97,8 +110,8 @@ Sixteen namespaces of 16 processes, on links of 200 Mbit/s, took these seconds f
 
 ## What is left, in order
 
-1. Profile 256 x 16 with `RELAY_LANES=on` on a quiet machine. Time 32 to 128 nodes, and raise `most_nodes_with_lanes` as far as lanes win. Time 8 x 4
-   and 1 x 32 with more rounds: they have no lanes, but share the porter's new books.
+1. Profile 256 x 16 with `RELAY_LANES=on` on a quiet machine. Time 32 to 128 nodes, and raise `most_nodes_with_lanes` as far as lanes win. Find
+   out whether 8 x 4 has really lost 4% since bba8e21.
 2. Count wake-ups. A burst at 256 x 16 takes a press, a request, a grant and the burst itself, where the prototype has the first and last.
 3. `splice`, with the checksum taken by the sender while the records are in its stage. It is the only gain in sight at 8 x 4.
 4. Take and seal blocks several at a time, which would share the wait for the streaming stores.
