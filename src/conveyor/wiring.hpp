@@ -24,6 +24,7 @@ class Wiring {
 
   /// Once for each hop, and for the tree. If the generation has failed, the links carry nothing.
   LinkSet make_links(int hop, std::span<const Rank> peers);
+  const FlushPolicy& flush_policy() const { return policy_; }
   bool has_sockets() const { return has_sockets_; }
   /// Beyond the plan's bound, if packets are so small that not even a block for each link fits it.
   std::size_t unplanned_bytes() const { return unplanned_bytes_; }
@@ -33,9 +34,14 @@ class Wiring {
  private:
   /// This process's own, if any peer is on this node.
   void make_pool(int hop, std::span<const Rank> peers);
+  /// With lanes: the pools of the first hop and of the last, in one piece of memory.
+  void make_lane_pool(std::span<const Rank> peers);
+  void make_own_memory(int hop, std::size_t bytes);
+  /// Maps a neighbour's memory if this is the first link to need it.
+  std::shared_ptr<const Doorbell> meet_neighbour(LinkId id);
+  LinkSet make_lanes(std::span<const Rank> peers);
   int pools_alike(int hop) const;
   SharedPool::Memory memory_of(LinkId owner) const;
-  bool has_own_core() const;
   bool is_remote(Rank peer) const;
   Gateway::Settings gateway_settings(int hop, std::span<const Rank> remote_peers) const;
   std::size_t smallest_packet_bytes(int hop, std::span<const Rank> remote_peers) const;
@@ -49,6 +55,7 @@ class Wiring {
   Generation& generation_;
   const Plan& plan_;
   std::unique_ptr<Adapter>& adapter_;
+  FlushPolicy policy_;
   std::optional<Rank> parent_;
   std::vector<bool> is_hop_cold_;
   /// By the hop and the process whose pool comes first in it.
@@ -56,6 +63,9 @@ class Wiring {
   // This process's own, by hop.
   std::map<int, std::shared_ptr<const os::Descriptor>> descriptors_;
   std::map<int, std::shared_ptr<SharedPool>> pools_;
+  std::vector<LaneRoutes::Lane> lanes_;
+  std::shared_ptr<LanePool> lane_pool_;
+  std::shared_ptr<LaneIntake> intake_;
   std::optional<std::map<LinkId, LinkParts>> parts_;
   bool has_sockets_ = false;
   std::size_t unplanned_bytes_ = 0;
