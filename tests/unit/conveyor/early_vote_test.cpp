@@ -75,7 +75,7 @@ class EarlyVote : public testing::Test {
                  Plan{shape_, sizeof(Item), {.hops = 1}}.routes_of(self),
                  tree_position(shape_, self),
                  std::bind_front(&EarlyVote::make_links, this),
-                 /*crowding=*/1};
+                 FlushPolicy{}};
 };
 
 TEST_F(EarlyVote, PeersMayThenLetGoOfTheirLinks) {
