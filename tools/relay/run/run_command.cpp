@@ -94,10 +94,11 @@ void add_rendezvous_flags(CLI::App& command, Flags& flags) {
       ->type_name("NAME")
       ->group(group);
   command
-      .add_option_function<int>(
-          "--min-nodes", [](int count) { ::setenv("RELAY_MIN_NODES", concat(count).c_str(), 1); },
+      .add_option_function<std::string>(
+          "--min-nodes",
+          [](const std::string& count) { ::setenv("RELAY_MIN_NODES", count.c_str(), 1); },
           "RELAY_MIN_NODES: start without absent or bad hosts, if this many are left")
-      ->needs(nodes)
+      ->type_name("N")
       ->group(group);
   const auto add_switch = [&](const char* flag, const char* variable, const char* help) {
     const auto set = [variable] { ::setenv(variable, "1", 1); };
