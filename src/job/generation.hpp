@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <utility>
@@ -57,8 +58,8 @@ class Generation {
   bool is_in_handler = false;
   /// See RegroupNews::has_progressed.
   bool has_progressed = false;
-  /// The program has been given `failed`, or the Failure.
-  bool has_told_failure = false;
+  /// The program has been given `failed`, or the Failure. Any thread may ask for that.
+  std::atomic<bool> has_told_failure = false;
 
  private:
   std::shared_ptr<LedgerMemory> ledger_memory_;
