@@ -89,7 +89,7 @@ class ConveyorBase {
       return push_pair(turn.link, turn.tag, detail::read_pair(item));
     }
     if (!renew_window(turn.link)) return false;
-    detail::write_record(window, item, item_bytes, turn.tag, push_.record_bytes);
+    detail::write_record(push_.windows[turn.link], item, item_bytes, turn.tag, push_.record_bytes);
     return true;
   }
 

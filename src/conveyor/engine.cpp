@@ -48,6 +48,7 @@ Engine::Engine(Ledger& ledger, ConveyorId conveyor, Rank self, Routes routes,
       policy_(policy),
       first_turns_(std::move(routes.first_turns)),
       porters_(make_porters(std::move(routes.hops), make_links, policy)),
+      shut_windows_(porters_.front().links().size()),
       waves_(tree, make_links(LinkId::tree, WaveLinks::peers_of(tree))),
       endgame_(ledger, conveyor, tree) {}
 
@@ -76,12 +77,18 @@ void Engine::begin(std::size_t item_bytes, Ending ending) {
 void Engine::open_links(std::size_t item_bytes) {
   for (Porter& porter : porters_) porter.begin(epoch_ + 1, item_bytes);
   *push_ = {.turns = first_turns_.data(),
-            .windows = porters_.front().windows(),
+            .windows = shut_windows_.data(),
             .record_bytes = porters_.front().record_bytes(),
             .targets = static_cast<unsigned>(first_turns_.size())};
 }
 
+void Engine::shut_windows() {
+  porters_.front().take_windows_back();
+  push_->windows = shut_windows_.data();
+}
+
 void Engine::pass_on(std::size_t item_bytes, Time now) {
+  shut_windows();
   porters_.back().release_arrivals(*pull_);
   if (!is_running() && !opened_early_at_) {
     open_links(item_bytes);
@@ -100,6 +107,7 @@ Status Engine::advance(bool no_more_pushes, Time now) {
   if (phase_ == Phase::unused) throw MisuseError("advance: no epoch has begun. Call begin() first");
   if (!is_running()) return has_failed() ? Status::failed : Status::done;
 
+  shut_windows();
   const bool has_left_some = pull_->next != pull_->end;
   porters_.back().release_arrivals(*pull_);
   const bool has_asked = std::exchange(has_asked_for_arrivals_, false);
@@ -160,15 +168,21 @@ bool Engine::admit_push(Rank target) {
 }
 
 bool Engine::renew_window(std::size_t link) {
-  has_asked_for_room_ = true;
-  if (porters_.front().has_had_its_turn()) return false;
-  if (!ledger_.is_halted() && porters_.front().renew_window(link)) return true;
-  ++refused_;
-  return false;
+  Porter& porter = porters_.front();
+  if (!porter.has_room(link)) {
+    has_asked_for_room_ = true;
+    if (porter.has_had_its_turn()) return false;
+    if (ledger_.is_halted() || !porter.renew_window(link)) {
+      ++refused_;
+      return false;
+    }
+  }
+  push_->windows = porter.windows();
+  return true;
 }
 
 bool Engine::push_pair(detail::Turn turn, detail::WordPair item) {
-  if (!porters_.front().has_room(turn.link) && !renew_window(turn.link)) return false;
+  if (!renew_window(turn.link)) return false;
   porters_.front().write_pair(turn, item);
   return true;
 }

@@ -35,6 +35,7 @@ class Engine {
   Status advance(bool no_more_pushes, Time now);
   void flush(Time now);
   bool admit_push(Rank target);
+  /// Afterwards, look the window up in the push state again.
   bool renew_window(std::size_t link);
   bool push_pair(detail::Turn turn, detail::WordPair item);
   bool next_arrivals();
@@ -86,6 +87,7 @@ class Engine {
   /// Whether the caller has just put an item back.
   bool has_unpulled() const { return pulled() == pulled_after_unpull_; }
   void open_links(std::size_t item_bytes);
+  void shut_windows();
   void set_phase(Phase phase);
   void note_closing(bool no_more_pushes);
   void reopen();
@@ -102,6 +104,9 @@ class Engine {
   FlushPolicy policy_;
   std::vector<detail::Turn> first_turns_;
   std::vector<Porter> porters_;
+  /// These have no room. They stand in for the first porter's from each advance() until a push is
+  /// accepted, so a turn without one need not count what the windows hold.
+  std::vector<detail::WriteWindow> shut_windows_;
   WaveLinks waves_;
   Endgame endgame_;
   detail::PushState* push_ = nullptr;

@@ -40,6 +40,8 @@ Porter::Porter(HopRoutes routes, LinkSet links, const FlushPolicy& policy)
       origins_(links_.size()),
       outgoing_(links_.size()),
       loads_(routes_.peers.size()),
+      busy_links_(links_.size()),
+      newly_opened_(links_.size()),
       forwarding_order_(links_.size()),
       moved_links_(links_.size()),
       more_until_(links_.size()),
@@ -57,19 +59,28 @@ void Porter::begin(std::uint64_t epoch, std::size_t item_bytes) {
   cargo_ = {epoch, item_bytes, item_bytes + routes_.tag_bytes};
   open_windows_ = 0;
   open_escapes_ = 0;
-  windows_due_ = {};
+  first_waiting_since_ = first_held_since_ = never;
   tails_due_ = never;
   sent_in_turn_bytes_ = 0;
-  if (has_lanes()) {
-    if (intake_) intake_->begin(cargo_);
-    // There may be hundreds, and an epoch without pushes has no need to touch them.
-    if (!std::exchange(are_links_in_use_, false)) return;
+  busy_links_.for_each([&](std::size_t link) {
+    windows_[link] = {};
+    origins_[link] = 0;
+    newly_opened_.erase(link);
+    // A promise that is still open must be taken back in this epoch.
+    outgoing_[link] = {.has_promised_more = outgoing_[link].has_promised_more};
+    if (!outgoing_[link].has_promised_more) busy_links_.erase(link);
+  });
+  // There may be hundreds of lanes, so each begins only when it is asked for room.
+  if (!has_lanes()) {
+    for (const auto& link : links_) link->begin(cargo_);
+  } else if (intake_) {
+    intake_->begin(cargo_);
   }
-  std::ranges::fill(windows_, detail::WriteWindow{});
-  std::ranges::fill(origins_, 0);
-  // A promise that is still open must be taken back in this epoch.
-  for (Outgoing& outgoing : outgoing_) outgoing = {.has_promised_more = outgoing.has_promised_more};
-  for (const auto& link : links_) link->begin(cargo_);
+}
+
+void Porter::take_windows_back() {
+  taken_ = taken();
+  are_windows_lent_ = false;
 }
 
 void Porter::set_time(Time now) {
@@ -80,10 +91,7 @@ void Porter::set_time(Time now) {
 bool Porter::renew_window(std::size_t link) {
   if (refill_window(link)) return true;
   if (outgoing_[link].window_start != nullptr) send_window(link, SendReason::full);
-  if (has_lanes()) {
-    are_links_in_use_ = true;
-    links_[link]->begin(cargo_);
-  }
+  if (has_lanes()) links_[link]->begin(cargo_);
   links_[link]->prefer(chooser_.form());
   const std::span<std::byte> room = links_[link]->reserve();
   load_of(link).is_full = room.empty();
@@ -98,10 +106,15 @@ bool Porter::renew_window(std::size_t link) {
     outgoing_[link].stage = stages_[link].get();
     move_window(link, stages_[link]->open(room, record_bytes));
   }
+  note_opened(link);
+  return true;
+}
+
+void Porter::note_opened(std::size_t link) {
   ++open_windows_;
   is_flushed_ = false;
-  windows_due_ = {};
-  return true;
+  busy_links_.insert(link);
+  newly_opened_.insert(link);
 }
 
 void Porter::write_pair(detail::Turn turn, detail::WordPair item) {
@@ -124,14 +137,14 @@ Time Porter::flush(bool is_more_coming) {
   if (is_more_coming) {
     next_flush = send_overdue_windows();
   } else if (!std::exchange(is_flushed_, true)) {
-    for (std::size_t link = 0; link < links_.size(); ++link) {
-      if (has_unsent(link) || outgoing_[link].has_promised_more) {
-        send_window(link, SendReason::last);
-        if (outgoing_[link].held_since != never) {
-          tails_due_ = std::min(tails_due_, now_ + policy_.wait_for_one_of(links_.size()));
-        }
+    busy_links_.for_each([&](std::size_t link) {
+      if (!has_unsent(link) && !outgoing_[link].has_promised_more) return;
+      send_window(link, SendReason::last);
+      if (outgoing_[link].held_since != never) {
+        tails_due_ = std::min(tails_due_, now_ + policy_.wait_for_one_of(links_.size()));
       }
-    }
+    });
+    first_waiting_since_ = never;
   }
   if (now_ >= tails_due_) press_held_tails();
   sent_in_turn_bytes_ = 0;
@@ -146,12 +159,12 @@ void Porter::flush_now() {
 
 void Porter::press_held_tails() {
   tails_due_ = never;
-  for (std::size_t link = 0; link < links_.size(); ++link) {
+  busy_links_.for_each([&](std::size_t link) {
     const Outgoing& outgoing = outgoing_[link];
     if (outgoing.held_since != never && !outgoing.has_promised_more) {
       send_window(link, SendReason::last);
     }
-  }
+  });
 }
 
 Time Porter::serve() {
@@ -173,39 +186,42 @@ Time Porter::wake_writers() {
 
 Time Porter::send_overdue_windows() {
   if (is_flushed_) return never;
-  if (now_ < windows_due_) return windows_due_;
-  const Duration longest_wait = policy_.wait_for_one_of(open_windows_);
-  Time next_due = never;
-  const std::size_t open_windows = open_windows_;
-  std::size_t waiting_windows = 0;
-  for (std::size_t link = 0; link < links_.size(); ++link) {
-    Outgoing& outgoing = outgoing_[link];
-    Time due = outgoing.held_since == never ? never : outgoing.held_since + policy_.batch_wait;
-    if (has_unsent(link)) {
-      ++waiting_windows;
-      outgoing.waiting_since = std::min(outgoing.waiting_since, now_);
-      due = std::min(due, outgoing.waiting_since + longest_wait);
-    }
-    if (due <= now_) {
-      send_window(link, SendReason::overdue);
-    } else {
-      next_due = std::min(next_due, due);
-    }
+  newly_opened_.for_each([&](std::size_t link) {
+    if (!has_unsent(link)) return;
+    newly_opened_.erase(link);
+    outgoing_[link].waiting_since = now_;
+    first_waiting_since_ = std::min(first_waiting_since_, now_);
+  });
+  const Duration window_wait = policy_.wait_for_one_of(open_windows_);
+  if (due_time(first_waiting_since_, first_held_since_, window_wait) <= now_) {
+    first_waiting_since_ = first_held_since_ = never;
+    busy_links_.for_each([&](std::size_t link) {
+      const Outgoing& outgoing = outgoing_[link];
+      if (due_time(outgoing.waiting_since, outgoing.held_since, window_wait) <= now_) {
+        send_window(link, SendReason::overdue);
+      }
+      first_waiting_since_ = std::min(first_waiting_since_, outgoing.waiting_since);
+      first_held_since_ = std::min(first_held_since_, outgoing.held_since);
+    });
   }
-  // An open window that is still empty could be written at any time, unnoticed.
-  if (waiting_windows == open_windows && open_windows_ == open_windows) windows_due_ = next_due;
-  return next_due;
+  return due_time(first_waiting_since_, first_held_since_, window_wait);
 }
 
-std::uint64_t Porter::taken() const {
+Time Porter::due_time(Time waiting_since, Time held_since, Duration window_wait) const {
+  return std::min(waiting_since == never ? never : waiting_since + window_wait,
+                  held_since == never ? never : held_since + policy_.batch_wait);
+}
+
+std::uint64_t Porter::count_taken() const {
   if (open_windows_ == 0) return sent_items_;
-  // The windows of each form share one division, since this runs several times a turn.
+  // The windows of each form share one division.
   std::size_t wide_bytes = 0;
   std::size_t narrow_bytes = 0;
-  for (std::size_t link = 0; link < links_.size(); ++link) {
+  busy_links_.for_each([&](std::size_t link) {
     const bool is_narrow = windows_[link].narrow_end > windows_[link].end;
-    (is_narrow ? narrow_bytes : wide_bytes) += filled_bytes(link);
-  }
+    narrow_bytes += is_narrow ? filled_bytes(link) : 0;
+    wide_bytes += is_narrow ? 0 : filled_bytes(link);
+  });
   const std::size_t narrow_records =
       narrow_bytes == 0 ? 0 : narrow_bytes / (cargo_.record_bytes - detail::word_bytes);
   return sent_items_ + wide_bytes / cargo_.record_bytes + narrow_records -
@@ -308,12 +324,9 @@ bool Porter::has_arrivals() {
 }
 
 bool Porter::holds_items() {
+  if (taken() != sent_items_) return true;
   // What a lane has sent is with its gateway.
-  if (has_lanes()) return taken() != sent_items_ || has_arrivals();
-  for (std::size_t link = 0; link < links_.size(); ++link) {
-    if (filled_bytes(link) > 0 || !links_[link]->drain()) return true;
-  }
-  return has_arrivals();
+  return (!has_lanes() && !std::ranges::all_of(links_, &Link::drain)) || has_arrivals();
 }
 
 std::optional<FaultyLink> Porter::find_fault() {
@@ -409,11 +422,17 @@ void Porter::close_window(std::size_t link, SendReason reason, Holding holding) 
   windows_[link] = {};
   origins_[link] = 0;
   open_escapes_ -= outgoing_[link].escapes;
-  windows_due_ = {};
+  newly_opened_.erase(link);
   const Time held_since = holding == Holding::nothing ? never
                           : holding == Holding::begun ? now_
                                                       : std::min(outgoing_[link].held_since, now_);
   outgoing_[link] = {.held_since = held_since, .has_promised_more = reason != SendReason::last};
+  first_held_since_ = std::min(first_held_since_, held_since);
+  if (held_since == never && reason == SendReason::last) {
+    busy_links_.erase(link);
+  } else {
+    busy_links_.insert(link);
+  }
 }
 
 std::span<const std::byte> Porter::take_widened(std::span<const std::byte> records) {
@@ -443,14 +462,14 @@ void Porter::forward_blocks(Porter& next) {
 
 void Porter::adopt(std::size_t link, const LaneIntake::Delivery& delivery) {
   count_sent(link, delivery.block->payload.size(), delivery.items);
+  taken_ += delivery.items;
   is_flushed_ = false;
-  windows_due_ = {};
   const Holding holding =
       dynamic_cast<LaneExit&>(*links_[link]).adopt(*delivery.block, delivery.is_full);
   if (delivery.is_full) {
     close_window(link, SendReason::full, holding);
   } else if (!std::exchange(outgoing_[link].has_adopted, true)) {
-    ++open_windows_;
+    note_opened(link);
   }
 }
 
@@ -465,6 +484,7 @@ bool Porter::forward_link(std::size_t link, Porter& next) {
     }
     release(link, moved);
     passed_on_ += moved.items;
+    next.taken_ += moved.items;
     moved_bytes += moved.bytes;
     if (moved.bytes < records.size()) {
       has_left_some_ = true;

@@ -12,6 +12,7 @@
 #include "gateway/gateway.hpp"
 #include "link/link.hpp"
 #include "porter/flush_policy.hpp"
+#include "porter/link_subset.hpp"
 #include "porter/narrowing.hpp"
 #include "porter/stage.hpp"
 #include "relay/base/window.hpp"
@@ -42,7 +43,15 @@ class Porter {
 
   // Sending.
 
-  detail::WriteWindow* windows() { return windows_.data(); }
+  /// Lends them to a writer that keeps no count, so that taken() has to look at each.
+  detail::WriteWindow* windows() {
+    are_windows_lent_ = true;
+    return windows_.data();
+  }
+  /// Nothing is written from now until the next windows().
+  void take_windows_back();
+  /// For sort_onto(), whose caller does the counting.
+  detail::WriteWindow* windows_to_sort_onto() { return windows_.data(); }
   std::size_t record_bytes() const { return cargo_.record_bytes; }
   /// Sends what a window holds and opens a new one. Returns whether there is room now.
   bool renew_window(std::size_t link);
@@ -63,7 +72,7 @@ class Porter {
   /// Sends every window, and leaves nothing to a timer: the caller may not be back for a while.
   void flush_now();
   /// Items written to this porter, over all epochs.
-  std::uint64_t taken() const;
+  std::uint64_t taken() const { return are_windows_lent_ ? count_taken() : taken_; }
   /// Changes whenever anything is sent, received or passed on.
   std::uint64_t activity() const;
 
@@ -124,6 +133,8 @@ class Porter {
   bool has_unsent(std::size_t link) const {
     return outgoing_[link].has_adopted || filled_bytes(link) > 0;
   }
+  std::uint64_t count_taken() const;
+  void note_opened(std::size_t link);
   std::size_t filled_bytes(std::size_t link) const;
   std::size_t filled_items(std::size_t link) const;
   void move_window(std::size_t link, std::span<std::byte> room);
@@ -133,6 +144,8 @@ class Porter {
   void count_sent(std::size_t link, std::size_t bytes, std::size_t items);
   void close_window(std::size_t link, SendReason reason, Holding holding);
   Time send_overdue_windows();
+  /// When a window and some held blocks that have waited since then are overdue.
+  Time due_time(Time waiting_since, Time held_since, Duration window_wait) const;
   void press_held_tails();
   /// Returns when to call again.
   Time wake_writers();
@@ -171,13 +184,19 @@ class Porter {
   std::vector<LinkLoad> loads_;
   /// By link, and null for those that are written directly.
   std::vector<std::unique_ptr<Stage>> stages_;
-  /// With lanes: whether any has been asked for room since begin().
-  bool are_links_in_use_ = false;
-  /// An idle process calls taken() constantly, and this spares it the search.
+  bool are_windows_lent_ = false;
+  /// Valid unless the windows are lent.
+  std::uint64_t taken_ = 0;
   std::size_t open_windows_ = 0;
   std::size_t open_escapes_ = 0;
-  /// No window is overdue before this. It is forgotten whenever one is opened or sent.
-  Time windows_due_{};
+  /// Those with a window, a promise of more or blocks held back.
+  LinkSubset busy_links_;
+  /// Those with a window in which flush() has seen nothing yet.
+  LinkSubset newly_opened_;
+  /// No later than any of Outgoing's times of these names. Only a search for the overdue raises
+  /// them.
+  Time first_waiting_since_ = never;
+  Time first_held_since_ = never;
   /// Since the last flush().
   std::size_t sent_in_turn_bytes_ = 0;
   /// Nothing has been written, and no more promised, since all windows last left.

@@ -22,7 +22,7 @@ template <std::size_t ItemBytes>
   const std::size_t in_bytes = cargo.record_bytes;
   const std::size_t out_bytes = next.record_bytes();
   const auto tag_mask = static_cast<detail::Tag>(turns.size() - 1);
-  detail::WriteWindow* const windows = next.windows();
+  detail::WriteWindow* const windows = next.windows_to_sort_onto();
 
   const std::byte* record = records.data();
   for (const std::byte* const end = record + records.size(); record != end; record += in_bytes) {
@@ -48,7 +48,7 @@ template <std::size_t ItemBytes>
                                     std::span<const Turn> turns) {
   const std::size_t out_bytes = next.record_bytes();
   const auto tag_mask = static_cast<detail::Tag>(turns.size() - 1);
-  detail::WriteWindow* const windows = next.windows();
+  detail::WriteWindow* const windows = next.windows_to_sort_onto();
 
   const auto forward = [&](WordPair item, detail::Tag tag) __attribute__((always_inline)) {
     const Turn turn = turns[tag & tag_mask];

@@ -54,7 +54,8 @@ bool Lane::push(Rank target) {
       if (!engine_.push_pair(turn, detail::read_pair(item.data()))) return false;
     } else {
       if (!engine_.renew_window(turn.link)) return false;
-      detail::write_record(window, item.data(), item.size(), turn.tag, push_.record_bytes);
+      detail::write_record(push_.windows[turn.link], item.data(), item.size(), turn.tag,
+                           push_.record_bytes);
     }
   }
   checker_->note_push(post_.rank, target);

@@ -59,7 +59,7 @@ inline constexpr std::size_t read_ahead_bytes = 3072;
 /// What push() needs.
 struct PushState {
   const Turn* turns = nullptr;     ///< By target rank.
-  WriteWindow* windows = nullptr;  ///< By Turn::link.
+  WriteWindow* windows = nullptr;  ///< By Turn::link. Any call of the library may change it.
   std::size_t record_bytes = 0;    ///< Of a wide record.
   unsigned targets = 0;            ///< The job's size while pushes are allowed, and zero otherwise.
 };
