@@ -1,7 +1,9 @@
 #include "conveyor/engine.hpp"
 
 #include <algorithm>
+#include <cstdio>
 #include <utility>
+#include "os/knob.hpp"
 
 #include "os/text.hpp"
 #include "relay/base/error.hpp"
@@ -108,6 +110,27 @@ Status Engine::advance(bool no_more_pushes, Time now) {
   if (!is_running()) return has_failed() ? Status::failed : Status::done;
 
   shut_windows();
+  if (KNOB(COUNT, 0) && self_ % 97 == 5) {
+    static struct Counts {
+      unsigned long turns = 0, last[4]{}, moved[4]{}, runs[4]{}, at[4]{};
+      ~Counts() {
+        std::fprintf(stderr, "vol turns %lu", turns);
+        for (int kind = 0; kind < 4; ++kind)
+          std::fprintf(stderr, " | %lu in %lu/%lu", last[kind], moved[kind], runs[kind]);
+        std::fputs("\n", stderr);
+      }
+    } counts;
+    const unsigned long seen[4] = {pushed(), porters_[porters_.size() / 2].taken(),
+                                   porters_.back().taken(), pulled()};
+    if (seen[0] + seen[3] > 20000) {
+      ++counts.turns;
+      for (int kind = 0; kind < 4; ++kind) {
+        if (std::exchange(counts.last[kind], seen[kind]) == seen[kind]) continue;
+        ++counts.moved[kind];
+        counts.runs[kind] += std::exchange(counts.at[kind], counts.turns) + 1 != counts.turns;
+      }
+    }
+  }
   const bool has_left_some = pull_->next != pull_->end;
   porters_.back().release_arrivals(*pull_);
   const bool has_asked = std::exchange(has_asked_for_arrivals_, false);

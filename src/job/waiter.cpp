@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 #include <utility>
+#include "os/knob.hpp"
 
 namespace relay {
 namespace {
@@ -57,6 +58,11 @@ bool Waiter::rest(Client& client, const Call& call) {
     stay_awake(call.now);
   } else if (call.now >= idle_since_ + (is_crowded ? manner.crowded_spin : manner.spin)) {
     has_napped_ = prepare_or_nap(client, call, length_of_nap(call, manner.shortest_nap));
+  } else if (!is_crowded && KNOB(PAUSE, 0) && !call.is_ending && call.is_held_up) {
+    while (Clock::now() < call.now + std::min<Duration>(call.now - idle_since_ + 2us, 30us)) {
+      for (int spin = 0; spin < 32; ++spin) __builtin_ia32_pause();
+    }
+    if (call.now >= idle_since_ + selfish_spin) std::this_thread::yield();
   } else if (is_crowded || call.now >= idle_since_ + selfish_spin) {
     std::this_thread::yield();
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include "os/knob.hpp"
 
 #include "link/footprint.hpp"
 #include "porter/sorting.hpp"
@@ -129,7 +130,8 @@ void Porter::write_pair(detail::Turn turn, detail::WordPair item) {
 bool Porter::has_had_its_turn() const {
   constexpr std::size_t fewest_links = 8;
   return !policy_.moves_in_batches &&
-         sent_in_turn_bytes_ >= std::max(routes_.peers.size(), fewest_links) * turn_sending_bytes;
+         sent_in_turn_bytes_ >=
+             std::max(routes_.peers.size(), fewest_links) * turn_sending_bytes * KNOB(TURN, 4) / 4;
 }
 
 Time Porter::flush(bool is_more_coming) {

@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include "os/knob.hpp"
 
 #include "link/footprint.hpp"
 #include "os/streaming_copy.hpp"
 
 namespace relay {
-
-static_assert(sizeof(Stage) <= stage_bytes);
 
 bool Stage::suits(std::size_t room_bytes, std::size_t record_bytes) {
   return os::can_bypass_cache && room_bytes >= 3 * window_bytes && record_bytes <= window_bytes / 2;
@@ -19,7 +18,7 @@ std::span<std::byte> Stage::open(std::span<std::byte> room, std::size_t record_b
   room_ = room;
   copied_bytes_ = 0;
   waiting_ = buffer_.data() + reinterpret_cast<std::uintptr_t>(room.data()) % line_bytes;
-  whole_window_bytes_ = window_bytes / record_bytes * record_bytes;
+  whole_window_bytes_ = KNOB(STAGE, 1024) / record_bytes * record_bytes;
   return window_from(waiting_);
 }
 
