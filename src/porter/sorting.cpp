@@ -49,9 +49,9 @@ template <std::size_t ItemBytes>
 
 /// Moves a few records at a time, and finds places for all of them before it copies any. One by
 /// one, each look at a window would wait until the processor knew where the last record had gone.
-template <std::size_t ItemBytes, std::size_t InBytes>
+template <std::size_t ItemBytes, std::size_t InBytes, int K, bool Pf>
 struct GroupSorter {
-  static constexpr std::size_t group_records = 6;
+  static constexpr std::size_t group_records = K;
   static constexpr std::size_t group_bytes = group_records * InBytes;
 
   /// Stops at a record whose window is full or of another form, and returns how many it has moved.
@@ -63,6 +63,7 @@ struct GroupSorter {
       const Turn& turn = turns[tag_of(record)];
       detail::WriteWindow& window = windows[turn.link];
       if (std::byte* const place = window.next; place < window.end) [[likely]] {
+        if (Pf) __builtin_prefetch(place + detail::write_ahead_bytes, 1);
         window.next = place + out_bytes;
         return move(group, places..., Place{place, turn.tag});
       }
@@ -81,7 +82,6 @@ struct GroupSorter {
   }
 
   [[gnu::always_inline]] static void copy(const std::byte* record, Place place) {
-    __builtin_prefetch(place.record + detail::write_ahead_bytes, 1);
     std::memcpy(place.record, record, ItemBytes);
     std::memcpy(place.record + ItemBytes, &place.tag, sizeof place.tag);
   }
@@ -92,10 +92,10 @@ struct GroupSorter {
   std::size_t out_bytes;
 };
 
-template <std::size_t ItemBytes, std::size_t InBytes>
+template <std::size_t ItemBytes, std::size_t InBytes, int K, bool Pf>
 [[gnu::noinline]] Moved sort_groups(Porter& next, std::span<const std::byte> records,
                                     const Cargo& cargo, std::span<const Turn> turns) {
-  using Sorter = GroupSorter<ItemBytes, InBytes>;
+  using Sorter = GroupSorter<ItemBytes, InBytes, K, Pf>;
   const Sorter sorter{turns.data(), turns.size() - 1, next.windows_to_sort_onto(),
                       next.record_bytes()};
   const std::byte* record = records.data();
@@ -145,8 +145,12 @@ Moved sort_onto(Porter& next, std::span<const std::byte> records, const Cargo& c
     case 8:
       return sort_wide<8>(next, records, cargo, turns);
     case 16:
-      if (cargo.record_bytes == 17 && KNOB(GROUP, 0))
-        return sort_groups<16, 17>(next, records, cargo, turns);
+      if (cargo.record_bytes == 17 && KNOB(GROUP, 0) == 1)
+        return sort_groups<16, 17, 4, true>(next, records, cargo, turns);
+      if (cargo.record_bytes == 17 && KNOB(GROUP, 0) == 2)
+        return sort_groups<16, 17, 4, false>(next, records, cargo, turns);
+      if (cargo.record_bytes == 17 && KNOB(GROUP, 0) == 3)
+        return sort_groups<16, 17, 8, false>(next, records, cargo, turns);
       return sort_wide<16>(next, records, cargo, turns);
     case 32:
       return sort_wide<32>(next, records, cargo, turns);
